@@ -1,0 +1,1 @@
+//! Top-k routing, bias controllers, capacity, the spill plan and the ledger.

@@ -1,0 +1,1 @@
+//! The simulator, the fault runner and the history checker.

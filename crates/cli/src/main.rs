@@ -1,0 +1,3 @@
+//! The `trimtab` program.
+
+fn main() {}

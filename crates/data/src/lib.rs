@@ -1,0 +1,1 @@
+//! Prepared token files, mixtures and batches.

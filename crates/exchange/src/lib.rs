@@ -1,0 +1,1 @@
+//! Authenticated connections and the collectives between hosts.

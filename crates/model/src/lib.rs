@@ -1,0 +1,1 @@
+//! Layers with their backward passes, the optimizer and Hugging Face names.

@@ -1,0 +1,1 @@
+//! Fixed-order kernels, exact sums and random numbers.

@@ -1,0 +1,1 @@
+//! The queue, users, HTTP API and dashboard.

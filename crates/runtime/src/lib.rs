@@ -1,0 +1,1 @@
+//! The training step, the host and the coordinator.

@@ -1,0 +1,1 @@
+//! Saved files on the hosts, and the small records on etcd or the embedded store.
