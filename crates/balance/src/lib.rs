@@ -1,1 +1,5 @@
 //! Top-k routing, bias controllers, capacity, the spill plan and the ledger.
+
+mod config;
+
+pub use config::*;

@@ -1,0 +1,256 @@
+//! The `[balance]` section of a job file.
+//!
+//! Every key but `spill` changes a job's result.
+
+use serde::{Deserialize, Serialize};
+
+/// The longest `count_lag`, in steps. Counts on their way are saved with every step.
+const COUNT_LAG_MAX: u32 = 64;
+/// The most slices in a step. Each costs a round of messages in every layer.
+const SLICES_MAX: usize = 1024;
+
+/// How a job keeps its experts evenly loaded.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct BalanceConfig {
+    /// The rule that sets the router's bias.
+    pub controller: ControllerKind,
+    /// An expert takes this many times its share of the global batch and drops the rest; `inf` drops nothing.
+    pub capacity_factor: f64,
+    /// Steps by which global counts reach the controller late.
+    pub count_lag: CountLag,
+    /// Slices that a step is routed in; see [`BalanceConfig::slices_wanted`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub slices: Option<usize>,
+    /// Tokens that steer together; see [`BalanceConfig::group_tokens_wanted`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub group_tokens: Option<usize>,
+    /// Whether hosts may take over blocks of a busier host's experts.
+    pub spill: bool,
+    /// Settings of the `steer` controller.
+    pub steer: SteerConfig,
+    /// Settings of the `pid` controller.
+    pub pid: PidGains,
+    /// Settings of the `sign` controller.
+    pub sign: SignConfig,
+    /// Settings of the `quantile` controller.
+    pub quantile: QuantileConfig,
+    /// Settings of the `aux` controller.
+    pub aux: AuxConfig,
+}
+
+/// The rule that sets the router's bias. All but `Steer` are there for comparison.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ControllerKind {
+    /// Corrects the bias after every slice of a step.
+    Steer,
+    /// PID on the load's error, once a step (arXiv 2609.39137).
+    Pid,
+    /// A fixed nudge against the sign of the error, once a step (arXiv 2408.15664).
+    Sign,
+    /// The bias that would have balanced the step before (arXiv 2607.24653).
+    Quantile,
+    /// No bias, and a balance term over the global batch in the loss (arXiv 2501.11873).
+    Aux,
+    /// The bias never moves.
+    None,
+}
+
+/// Steps by which global counts reach the controller late.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged, expecting = "a number of steps, or a list of them")]
+pub enum CountLag {
+    /// The same for every step.
+    Fixed(u32),
+    /// Step 1's counts are late by the first entry, step 2's by the second, and so on round.
+    Cycled(Vec<u32>),
+}
+
+/// Settings of the `steer` controller. The defaults need no tuning.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SteerConfig {
+    /// What a slice's correction is computed from.
+    pub nudge: Nudge,
+    /// Proportional gain of the `counts` nudge, on the log of the load.
+    pub kp: f64,
+    /// Integral gain of the `counts` nudge.
+    pub ki: f64,
+    /// Derivative gain of the `counts` nudge.
+    pub kd: f64,
+    /// Scales the noise that shares out equal scores; 0 turns it off.
+    pub dither: f64,
+}
+
+/// What `steer` computes a slice's correction from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Nudge {
+    /// Counts binned by how far each score lay from being chosen. Has no gain.
+    Margins,
+    /// PID on plain counts. Sends less, but its gains must suit the scores' scale.
+    Counts,
+}
+
+/// Gains of the `pid` controller, on the error `1 - load / share`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PidGains {
+    /// Proportional gain.
+    pub kp: f64,
+    /// Integral gain.
+    pub ki: f64,
+    /// Derivative gain.
+    pub kd: f64,
+}
+
+/// Settings of the `sign` controller.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SignConfig {
+    /// How far a bias moves in a step.
+    pub rate: f64,
+}
+
+/// Settings of the `quantile` controller.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct QuantileConfig {
+    /// The share of the way that a bias moves to its target in a step.
+    pub gain: f64,
+}
+
+/// Settings of the `aux` controller.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AuxConfig {
+    /// The weight of each layer's balance term in the loss.
+    pub weight: f64,
+}
+
+/// A key of `[balance]` whose value cannot be used.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("balance.{key} {remedy}")]
+pub struct ConfigError {
+    /// The key, without its section.
+    pub key: &'static str,
+    /// What the value must be.
+    pub remedy: String,
+}
+
+impl BalanceConfig {
+    /// Checks every key's range.
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        let refuse = |key, remedy: String| Err(ConfigError { key, remedy });
+        if self.capacity_factor.is_nan() || self.capacity_factor <= 0.0 {
+            return refuse("capacity_factor", "must be above 0; use 1.25, or inf to drop nothing".into());
+        }
+        if self.count_lag.cycle().is_empty() || self.count_lag.longest() > COUNT_LAG_MAX {
+            let remedy = format!("must be 0 to {COUNT_LAG_MAX} steps, or a list of one or more such numbers");
+            return refuse("count_lag", remedy);
+        }
+        if self.slices.is_some_and(|slices| !(1..=SLICES_MAX).contains(&slices)) {
+            return refuse("slices", format!("must be 1 to {SLICES_MAX}; leave it out for the default"));
+        }
+        if self.group_tokens == Some(0) {
+            return refuse("group_tokens", "must be at least 1; leave it out for the default".into());
+        }
+        let gains = [
+            ("steer.kp", self.steer.kp, 1.0),
+            ("steer.ki", self.steer.ki, 1.0),
+            ("steer.kd", self.steer.kd, 1.0),
+            ("steer.dither", self.steer.dither, 100.0),
+            ("pid.kp", self.pid.kp, 1.0),
+            ("pid.ki", self.pid.ki, 1.0),
+            ("pid.kd", self.pid.kd, 1.0),
+            ("sign.rate", self.sign.rate, 1.0),
+            ("quantile.gain", self.quantile.gain, 2.0),
+            ("aux.weight", self.aux.weight, 100.0),
+        ];
+        match gains.into_iter().find(|&(_, value, most)| !(0.0..=most).contains(&value)) {
+            Some((key, value, most)) => refuse(key, format!("is {value}; it must be from 0 to {most}")),
+            None => Ok(()),
+        }
+    }
+
+    /// Slices in a step, if it has that many sequences.
+    pub fn slices_wanted(&self) -> usize {
+        self.slices.unwrap_or(8)
+    }
+
+    /// Tokens that steer together, or `None` for the whole batch.
+    ///
+    /// While global counts are late, each group has only its own to steer by.
+    pub fn group_tokens_wanted(&self) -> Option<usize> {
+        self.group_tokens.or((self.count_lag.longest() > 0).then_some(32_768))
+    }
+}
+
+impl CountLag {
+    /// How late the counts of `step` (from 1) arrive.
+    pub fn of_step(&self, step: u64) -> u32 {
+        let cycle = self.cycle();
+        cycle[(step.saturating_sub(1) % cycle.len() as u64) as usize]
+    }
+
+    /// The longest lag of any step.
+    pub fn longest(&self) -> u32 {
+        self.cycle().iter().copied().max().unwrap_or(0)
+    }
+
+    fn cycle(&self) -> &[u32] {
+        match self {
+            Self::Fixed(lag) => std::slice::from_ref(lag),
+            Self::Cycled(lags) => lags,
+        }
+    }
+}
+
+impl Default for BalanceConfig {
+    fn default() -> Self {
+        Self {
+            controller: ControllerKind::Steer,
+            capacity_factor: 1.25,
+            count_lag: CountLag::Fixed(0),
+            slices: None,
+            group_tokens: None,
+            spill: true,
+            steer: SteerConfig::default(),
+            pid: PidGains::default(),
+            sign: SignConfig::default(),
+            quantile: QuantileConfig::default(),
+            aux: AuxConfig::default(),
+        }
+    }
+}
+
+impl Default for SteerConfig {
+    fn default() -> Self {
+        Self { nudge: Nudge::Margins, kp: 0.0, ki: 0.005, kd: 0.0, dither: 1.0 }
+    }
+}
+
+impl Default for PidGains {
+    fn default() -> Self {
+        Self { kp: 0.0, ki: 0.006, kd: 0.0 }
+    }
+}
+
+impl Default for SignConfig {
+    fn default() -> Self {
+        Self { rate: 0.001 }
+    }
+}
+
+impl Default for QuantileConfig {
+    fn default() -> Self {
+        Self { gain: 1.0 }
+    }
+}
+
+impl Default for AuxConfig {
+    fn default() -> Self {
+        Self { weight: 0.01 }
+    }
+}
