@@ -1,1 +1,3 @@
 //! Saved files on the hosts, and the small records on etcd or the embedded store.
+
+pub mod sabotage;

@@ -1,0 +1,43 @@
+//! Planted bugs, which prove that the fault tests can fail.
+//!
+//! Without the cargo feature `sabotage`, which only the simulator turns on, [`planted`] is the constant
+//! `false` and nothing can change it. With it, a bug is planted on one thread: the simulator runs a whole
+//! cluster on each, and no file, flag or variable of the environment is ever read.
+
+/// A mistake that a training runtime could plausibly make.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    /// A step is committed when each shard is on its writer's disk alone.
+    CommitBeforeSecondCopy,
+    /// Files are acknowledged without being synced.
+    NoFsync,
+    /// A commit overwrites the job's record, whatever epoch and step that holds.
+    NoFencing,
+    /// A new epoch starts with a fresh controller.
+    ControllerNotRestored,
+    /// An expert processes one row twice.
+    RepeatedRow,
+}
+
+#[cfg(feature = "sabotage")]
+thread_local! {
+    static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) };
+}
+
+/// Plants `bug` on this thread, in place of the last.
+#[cfg(feature = "sabotage")]
+pub fn plant(bug: Option<Bug>) {
+    PLANTED.set(bug);
+}
+
+/// Whether the caller should make the mistake.
+#[cfg(feature = "sabotage")]
+pub fn planted(bug: Bug) -> bool {
+    PLANTED.get() == Some(bug)
+}
+
+/// Whether the caller should make the mistake: never, in this build.
+#[cfg(not(feature = "sabotage"))]
+pub const fn planted(_: Bug) -> bool {
+    false
+}
