@@ -1,0 +1,184 @@
+//! A sound history passes, and each way of spoiling it breaks the promise that it should.
+
+use super::*;
+
+const STEPS: u64 = 250;
+
+/// 100 tokens, top-2, four experts of capacity 63: the first drops two.
+fn step(number: u64) -> Step {
+    let host_load = BTreeMap::from([("h0".to_owned(), 100), ("h1".to_owned(), 98)]);
+    Step {
+        step: number,
+        saved_at: number as f64,
+        digest: format!("d{number}"),
+        tokens: 100,
+        loss: 5.0,
+        heldout_loss: None,
+        layers: vec![Layer { demand: vec![65, 45, 45, 45], dropped: 2, host_load }],
+        extras: serde_json::Map::new(),
+    }
+}
+
+fn ledger() -> Vec<Dropped> {
+    let dropped = |step, token| Dropped { step, layer: 0, token, expert: 0, reason: "capacity".into() };
+    (1..=STEPS).flat_map(|step| [dropped(step, 98), dropped(step, 99)]).collect()
+}
+
+fn status(step: u64) -> Status {
+    Status { state: "running".into(), reason: None, saved_step: step, digest: Some(format!("d{step}")) }
+}
+
+fn at(asked_at: f64, answered_at: f64, seen: Seen) -> Observation {
+    Observation { client: "ada".into(), asked_at, answered_at, seen }
+}
+
+struct Run {
+    steps: Vec<Step>,
+    ledger: Vec<Dropped>,
+    more: Vec<Observation>,
+}
+
+/// The promises broken by a sound run once `spoil` has changed it.
+fn broken(spoil: impl FnOnce(&mut Run)) -> Vec<Promise> {
+    let mut run = Run { steps: (1..=STEPS).map(step).collect(), ledger: ledger(), more: Vec::new() };
+    let expected = Expected {
+        last_step: STEPS,
+        top_k: 2,
+        capacity_factor: 1.25,
+        copies: 2,
+        clean_steps: run.steps.clone(),
+        clean_drops: Some(ledger()),
+    };
+    spoil(&mut run);
+    let mut history = run.more;
+    history.push(at(900.0, 901.0, Seen::Steps(run.steps)));
+    history.push(at(902.0, 903.0, Seen::Drops { through_step: STEPS, dropped: run.ledger }));
+    check(&history, &expected).iter().map(|violation| violation.promise).collect()
+}
+
+fn broken_by(more: impl IntoIterator<Item = Observation>) -> Vec<Promise> {
+    broken(|run| run.more.extend(more))
+}
+
+fn set_loads(steps: &mut [Step], loads: &[(&str, u64)]) {
+    for step in steps {
+        step.layers[0].host_load = loads.iter().map(|(host, load)| (host.to_string(), *load)).collect();
+    }
+}
+
+#[test]
+fn a_sound_history_passes() {
+    let copies = Seen::Copies { step: 1, scarcest_file: "f".into(), domains: 2 };
+    assert_eq!(broken_by([at(0.0, 1.0, Seen::Followed(step(1))), at(1.0, 2.0, copies)]), []);
+}
+
+#[test]
+fn an_older_answer_is_allowed_only_if_it_overlaps_the_newer() {
+    let newer = || at(5.0, 6.0, Seen::Status(status(5)));
+    assert_eq!(broken_by([newer(), at(5.5, 7.0, Seen::Status(status(4)))]), []);
+    assert_eq!(broken_by([newer(), at(6.5, 7.0, Seen::Status(status(4)))]), [Promise::NeverGoesBack]);
+    assert_eq!(broken_by([newer(), at(6.5, 7.0, Seen::Steps(vec![]))]), [Promise::NeverGoesBack]);
+}
+
+#[test]
+fn a_stream_may_not_skip_or_repeat() {
+    for second in [1, 3] {
+        let stream = [1, second].map(|number| at(0.0, 4.0, Seen::Followed(step(number))));
+        assert_eq!(broken_by(stream), [Promise::NeverGoesBack]);
+    }
+}
+
+#[test]
+fn a_step_shown_unsaved_and_computed_again_is_caught() {
+    let early = Step { saved_at: 0.5, ..step(1) };
+    assert_eq!(broken_by([at(0.0, 0.5, Seen::Followed(early))]), [Promise::NeverChanges]);
+}
+
+#[test]
+fn a_status_must_match_a_record() {
+    let other = Status { digest: Some("other".into()), ..status(3) };
+    assert_eq!(broken_by([at(3.0, 4.0, Seen::Status(other))]), [Promise::NeverChanges]);
+    assert_eq!(broken_by([at(950.0, 951.0, Seen::Status(status(STEPS + 1)))]), [Promise::NeverChanges]);
+}
+
+#[test]
+fn one_copy_is_too_few() {
+    let copies = Seen::Copies { step: 1, scarcest_file: "f".into(), domains: 1 };
+    assert_eq!(broken_by([at(1.0, 2.0, copies)]), [Promise::EnoughCopies]);
+}
+
+#[test]
+fn a_repeated_or_lost_row_unbalances_the_books() {
+    for load in [97, 99] {
+        let loads = [("h0", 100), ("h1", load)];
+        assert_eq!(broken(|run| set_loads(&mut run.steps[7..8], &loads)), [Promise::BooksBalance]);
+    }
+}
+
+#[test]
+fn drops_below_capacity_are_caught() {
+    let promises = broken(|run| run.steps[7].layers[0].demand = vec![50; 4]);
+    assert_eq!(promises, [Promise::BooksBalance, Promise::SameAsCleanRun]);
+}
+
+#[test]
+fn the_ledger_must_name_each_drop_once() {
+    let spoilers: [fn(&mut Vec<Dropped>); 4] = [
+        |ledger| drop(ledger.remove(5)),
+        |ledger| ledger[1].token = 98,
+        |ledger| ledger[1].token = 100,
+        |ledger| ledger[1].reason.clear(),
+    ];
+    for spoil in spoilers {
+        assert_eq!(
+            broken(|run| spoil(&mut run.ledger)),
+            [Promise::DropsMatchLedger, Promise::SameAsCleanRun]
+        );
+    }
+    assert_eq!(broken(|run| run.ledger[0].token = 3), [Promise::SameAsCleanRun]);
+}
+
+#[test]
+fn another_digest_or_loss_is_caught() {
+    assert_eq!(broken(|run| run.steps[9].digest = "other".into()), [Promise::SameAsCleanRun]);
+    assert_eq!(broken(|run| run.steps[9].loss += 1e-12), [Promise::SameAsCleanRun]);
+}
+
+#[test]
+fn balance_is_judged_in_every_window_of_a_hundred_steps() {
+    let lopsided = [("h0", 140), ("h1", 58)];
+    assert_eq!(broken(|run| set_loads(&mut run.steps[60..130], &lopsided)), []);
+    assert_eq!(broken(|run| set_loads(&mut run.steps[60..140], &lopsided)), [Promise::HostsLevel]);
+}
+
+#[test]
+fn a_host_is_judged_on_the_steps_that_it_took_part_in() {
+    let visit = [("h0", 50), ("h1", 50), ("h2", 98)];
+    assert_eq!(broken(|run| set_loads(&mut run.steps[60..62], &visit)), [Promise::HostsLevel]);
+}
+
+#[test]
+fn a_job_that_stops_short_or_fails_is_caught() {
+    assert!(broken(|run| run.steps.truncate(200)).contains(&Promise::Finishes));
+    let failed = Status { state: "failed".into(), ..status(3) };
+    assert_eq!(broken_by([at(3.0, 4.0, Seen::Status(failed))]), [Promise::Finishes]);
+}
+
+#[test]
+fn a_history_survives_its_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("history.jsonl");
+    let mut record = step(1);
+    record.extras.insert("grad_norm".into(), 0.1.into());
+    let history = vec![at(0.0, 1.0, Seen::Followed(record))];
+    write_lines(&path, &history).unwrap();
+    assert_eq!(read_lines::<Observation>(&path).unwrap(), history);
+}
+
+#[test]
+fn pace_counts_kept_tokens_within_the_span() {
+    let steps: Vec<_> = (1..=10).map(step).collect();
+    assert_eq!(pace::goodput(&steps, 2.0, 6.0), 99.0);
+    assert_eq!(pace::quantile(&[3.0, 1.0, 2.0, 9.0], 0.5), 2.0);
+    assert_eq!(pace::quantile(&pace::step_seconds(&steps), 1.0), 1.0);
+}
