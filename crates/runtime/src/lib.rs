@@ -1,1 +1,3 @@
 //! The training step, the host and the coordinator.
+
+pub mod train;

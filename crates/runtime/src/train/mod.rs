@@ -1,0 +1,5 @@
+//! The distributed training step.
+
+mod record;
+
+pub use record::{Breakdown, DropReason, DropRecord, LayerRecord, SourceRecord, StepRecord};

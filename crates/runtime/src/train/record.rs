@@ -1,0 +1,162 @@
+//! What users see of a step. Field names are part of the public interface: add, never rename.
+//!
+//! No field is skipped or flattened, so a record travels in postcard as well as in JSON.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// One saved step, as `run --json` and `steps --json` print it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StepRecord {
+    /// Counts from 1.
+    pub step: u64,
+    /// Unix time in seconds. The saver fills it in.
+    pub saved_at: f64,
+    /// Covers weights, optimizer state, biases, controller state and data position. The saver fills it in.
+    pub digest: String,
+    /// Tokens in the step's batch.
+    pub tokens: u64,
+    /// Mean cross-entropy of the batch, in nats, without any balance term.
+    pub loss: f64,
+    /// Held-out loss weighted by the mixture in force, on steps that evaluate.
+    pub heldout_loss: Option<f64>,
+    /// Routing figures of each layer.
+    pub layers: Vec<LayerRecord>,
+    /// Held-out loss of each source; empty on steps that do not evaluate.
+    pub heldout_by_source: BTreeMap<String, f64>,
+    /// The learning rate that the step applied.
+    pub learning_rate: f64,
+    /// Norm of the whole gradient, before clipping.
+    pub gradient_norm: f64,
+    /// Tokens and drops of each data source in the batch.
+    pub sources: BTreeMap<String, SourceRecord>,
+    /// Each host's measured speed over the median host's, smoothed; keyed by process id.
+    pub host_speed: BTreeMap<String, f32>,
+    /// Where the step's time went: the mean over its hosts.
+    pub seconds: Breakdown,
+}
+
+impl StepRecord {
+    /// Assignments of a token to an expert, over all layers, before capacity.
+    pub fn assignments(&self) -> u64 {
+        self.layers.iter().flat_map(|layer| &layer.demand).sum()
+    }
+
+    /// Assignments dropped, over all layers.
+    pub fn dropped(&self) -> u64 {
+        self.layers.iter().map(|layer| layer.dropped).sum()
+    }
+
+    /// The share of assignments dropped, from 0 to 1.
+    pub fn dropped_share(&self) -> f64 {
+        self.dropped() as f64 / self.assignments().max(1) as f64
+    }
+
+    /// The busiest host's load over the mean, in the worst layer.
+    pub fn busiest_host(&self) -> f64 {
+        self.layers.iter().map(|layer| peak_over_mean(layer.host_load.values())).fold(1.0, f64::max)
+    }
+
+    /// The hottest expert's demand over its share, in the worst layer.
+    pub fn hottest_expert(&self) -> f64 {
+        self.layers.iter().map(|layer| peak_over_mean(layer.demand.iter())).fold(1.0, f64::max)
+    }
+}
+
+fn peak_over_mean<'a>(loads: impl ExactSizeIterator<Item = &'a u64>) -> f64 {
+    let count = loads.len() as f64;
+    let (peak, total) = loads.fold((0, 0), |(peak, total), &load| (load.max(peak), total + load));
+    peak as f64 * count / total.max(1) as f64
+}
+
+/// One layer of a step: `sum(demand) = tokens * top_k = sum(host_load) + dropped`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LayerRecord {
+    /// Each expert's assignments before capacity.
+    pub demand: Vec<u64>,
+    /// Assignments past capacity.
+    pub dropped: u64,
+    /// Assignments that each host processed, as counted by that host; keyed by process id.
+    pub host_load: BTreeMap<String, u64>,
+    /// Assignments that the router would not have made without the bias.
+    pub overridden: u64,
+    /// Assignments processed away from their expert's home.
+    pub spilled: u64,
+    /// Each expert's saved bias in ten-thousandths, rounded: for plots. An export has the exact values.
+    pub bias_e4: Vec<i32>,
+}
+
+/// One data source's part in a step.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceRecord {
+    /// Tokens of the batch that came from this source.
+    pub tokens: u64,
+    /// Assignments of those tokens that were dropped, over all layers.
+    pub dropped: u64,
+}
+
+/// Wall-clock seconds by kind of work. Every moment of a step falls under exactly one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Breakdown {
+    /// Reading the batch, attention, combine, head and optimizer, with their backward passes.
+    pub dense: f64,
+    /// Router scores and top-k.
+    pub routing: f64,
+    /// The controller's nudges, capacity and the spill plan.
+    pub steering: f64,
+    /// The experts, forward and backward.
+    pub experts: f64,
+    /// Laying rows out for the wire and moving bytes.
+    pub exchange: f64,
+    /// Idle in a collective until a slower host arrives.
+    pub waiting: f64,
+    /// Encoding the state, and waiting for earlier steps to be saved.
+    pub saving: f64,
+    /// Held-out evaluation.
+    pub evaluation: f64,
+}
+
+impl Breakdown {
+    /// Each kind of work with its name, in the order of the fields.
+    pub fn parts(&self) -> [(&'static str, f64); 8] {
+        [
+            ("dense", self.dense),
+            ("routing", self.routing),
+            ("steering", self.steering),
+            ("experts", self.experts),
+            ("exchange", self.exchange),
+            ("waiting", self.waiting),
+            ("saving", self.saving),
+            ("evaluation", self.evaluation),
+        ]
+    }
+
+    /// The whole step.
+    pub fn total(&self) -> f64 {
+        self.parts().iter().map(|(_, seconds)| seconds).sum()
+    }
+}
+
+/// One dropped assignment, as `drops --json` prints it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DropRecord {
+    /// The step it was dropped in.
+    pub step: u64,
+    /// Counts from 0.
+    pub layer: u32,
+    /// The token's index in the step's batch.
+    pub token: u64,
+    /// The expert that it chose.
+    pub expert: u32,
+    /// Why it was dropped.
+    pub reason: DropReason,
+}
+
+/// Why an assignment was dropped. A lost host is never a reason: its step is computed again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DropReason {
+    /// The expert's queue was full.
+    Capacity,
+}
