@@ -1,3 +1,33 @@
-//! The `trimtab` program.
+//! The `trimtab` program: parses the command line, runs one command and turns its outcome into an exit status.
 
-fn main() {}
+mod commands;
+mod failure;
+mod output;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::commands::Command;
+use crate::output::Output;
+
+/// Trains sparse mixture-of-experts models on many hosts, and keeps their work even.
+#[derive(Parser)]
+#[command(name = "trimtab", version, propagate_version = true)]
+struct Cli {
+    /// Print one JSON object a line on stdout, and all else on stderr
+    #[arg(long, global = true, display_order = 100)]
+    json: bool,
+
+    #[command(subcommand)]
+    command: Command,
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    output::log_to_stderr();
+    match cli.command.run(Output::new(cli.json)) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(failure) => failure.report(),
+    }
+}

@@ -1,0 +1,70 @@
+//! What a command prints. Results go to stdout, a flushed line at a time; all else goes to stderr.
+//!
+//! Nothing here panics on a closed pipe, as `println!` does.
+
+use std::fmt::Display;
+use std::io::{self, IsTerminal, Write};
+
+use serde::Serialize;
+use tracing_subscriber::EnvFilter;
+
+use crate::failure::Outcome;
+
+/// Whoever was reading stdout has gone.
+#[derive(Debug, thiserror::Error)]
+#[error("stdout is closed")]
+pub struct StdoutClosed;
+
+/// The command's way to stdout and stderr.
+#[derive(Clone, Copy)]
+pub struct Output {
+    /// Whether stdout carries JSON, and nothing else.
+    pub json: bool,
+}
+
+impl Output {
+    pub fn new(json: bool) -> Self {
+        Self { json }
+    }
+
+    /// Prints one result: `value` under `--json`, otherwise `text`.
+    pub fn result(self, value: &impl Serialize, text: impl Display) -> Outcome {
+        if self.json { line(serde_json::to_string(value)?) } else { line(text) }
+    }
+
+    /// Prints text for people, such as a table's heading: on stdout, or under `--json` on stderr.
+    pub fn text(self, text: impl Display) -> Outcome {
+        if self.json {
+            self.note(text);
+            return Ok(());
+        }
+        line(text)
+    }
+
+    /// Prints a remark on stderr.
+    pub fn note(self, text: impl Display) {
+        let _ = writeln!(io::stderr(), "{text}");
+    }
+}
+
+fn line(text: impl Display) -> Outcome {
+    // One write, so that a reader never sees half a line from a process that was killed.
+    let mut stdout = io::stdout().lock();
+    match stdout.write_all(format!("{text}\n").as_bytes()).and_then(|()| stdout.flush()) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(StdoutClosed.into()),
+        other => Ok(other?),
+    }
+}
+
+/// Sends `tracing` events to stderr. `TRIMTAB_LOG` filters them, as in `debug` or `trimtab_store=trace`.
+pub fn log_to_stderr() {
+    let filter =
+        EnvFilter::try_from_env("TRIMTAB_LOG").unwrap_or_else(|_| EnvFilter::new("warn,trimtab=info"));
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .with_target(false)
+        .log_internal_errors(false)
+        .init();
+}

@@ -1,0 +1,217 @@
+//! Records in a SQLite file: the one-machine default.
+//!
+//! - One process holds the folder at a time, by a lock that dies with the process.
+//! - Each row carries a checksum, because SQLite checks its own structure but not the values.
+//! - A damaged file is never served in part. It is set aside whole and the store starts empty, which
+//!   the leader notices and repairs from the hosts' disks.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, params};
+use tokio::sync::Mutex;
+
+use super::{Entry, Records, RecordsError};
+
+const DATABASE: &str = "records.db";
+const WRITE_AHEAD_LOG: &str = "records.db-wal";
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Records in a folder on this machine's disk.
+pub struct Embedded {
+    database: Arc<Mutex<Database>>,
+}
+
+impl Embedded {
+    /// Opens the store in `folder`, creating both if need be. Fails if another process has it open.
+    pub fn open(folder: &Path) -> Result<Self, RecordsError> {
+        let failed = |why: String| RecordsError(format!("cannot open {}: {why}", folder.display()));
+        fs::create_dir_all(folder).map_err(|error| failed(error.to_string()))?;
+        let lock = File::create(folder.join("lock")).map_err(|error| failed(error.to_string()))?;
+        lock.try_lock()
+            .map_err(|_| failed("another server has it open; several servers need etcd".into()))?;
+        let mut database = Database { folder: folder.to_owned(), connection: None, _lock: lock };
+        database.run(|_| Ok(())).map_err(|fault| failed(fault.to_string()))?;
+        Ok(Self { database: Arc::new(Mutex::new(database)) })
+    }
+
+    async fn call<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Connection) -> Result<T, Fault> + Send + 'static,
+    ) -> Result<T, RecordsError> {
+        // Callers wait here rather than on the blocking pool, so a hung disk ties up one thread.
+        let call = async {
+            let mut database = Arc::clone(&self.database).lock_owned().await;
+            tokio::task::spawn_blocking(move || database.run(work)).await
+        };
+        match tokio::time::timeout(CALL_TIMEOUT, call).await {
+            Ok(Ok(outcome)) => outcome.map_err(|fault| RecordsError(fault.to_string())),
+            Ok(Err(stopped)) => Err(RecordsError(stopped.to_string())),
+            Err(_) => Err(RecordsError(format!("its disk was silent for {CALL_TIMEOUT:?}"))),
+        }
+    }
+}
+
+#[async_trait]
+impl Records for Embedded {
+    async fn get(&self, key: &str) -> Result<Option<Entry>, RecordsError> {
+        let key = key.to_owned();
+        self.call(move |connection| read(connection, &key)).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<(String, Entry)>, RecordsError> {
+        let prefix = prefix.to_owned();
+        self.call(move |connection| scan(connection, &prefix)).await
+    }
+
+    async fn swap(
+        &self,
+        key: &str,
+        expected: Option<&[u8]>,
+        new: Option<&[u8]>,
+    ) -> Result<bool, RecordsError> {
+        let (key, expected, new) = (key.to_owned(), expected.map(<[u8]>::to_vec), new.map(<[u8]>::to_vec));
+        // No transaction is needed around the two statements: this is the file's only connection.
+        self.call(move |connection| {
+            let matches = read(connection, &key)? == expected;
+            if matches {
+                write(connection, &key, new.as_deref())?;
+            }
+            Ok(matches)
+        })
+        .await
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+enum Fault {
+    #[error("the file is damaged ({0})")]
+    Damaged(String),
+    #[error(transparent)]
+    Sqlite(rusqlite::Error),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl From<rusqlite::Error> for Fault {
+    fn from(error: rusqlite::Error) -> Self {
+        use ErrorCode::{DatabaseCorrupt, NotADatabase, ReadOnly, Unknown};
+        // Our statements are fixed, so "no such column" and the like (`Unknown`), a row of the wrong
+        // type (no code) or a header that forbids writing all mean that the file has changed.
+        match error.sqlite_error_code() {
+            Some(DatabaseCorrupt | NotADatabase | Unknown | ReadOnly) | None => {
+                Self::Damaged(error.to_string())
+            }
+            Some(_) => Self::Sqlite(error),
+        }
+    }
+}
+
+struct Database {
+    folder: PathBuf,
+    /// `None` after any fault, so that the next call checks the whole file again.
+    connection: Option<Connection>,
+    _lock: File,
+}
+
+impl Database {
+    fn run<T>(&mut self, work: impl FnOnce(&Connection) -> Result<T, Fault>) -> Result<T, Fault> {
+        let connection = match self.connection.take() {
+            Some(connection) => connection,
+            None => self.connect_or_start_afresh()?,
+        };
+        let outcome = work(&connection)?;
+        self.connection = Some(connection);
+        Ok(outcome)
+    }
+
+    fn connect_or_start_afresh(&self) -> Result<Connection, Fault> {
+        fs::create_dir_all(&self.folder)?;
+        let why = match connect(&self.folder) {
+            Err(Fault::Damaged(why)) => why,
+            other => return other,
+        };
+        let aside = self.folder.join("damaged");
+        fs::create_dir_all(&aside)?;
+        // The log goes first: left behind by a crash, it would be replayed into the new file.
+        for name in [WRITE_AHEAD_LOG, DATABASE] {
+            match fs::rename(self.folder.join(name), aside.join(name)) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
+                _ => {}
+            }
+        }
+        tracing::error!(
+            "the record store is damaged ({why}); it is set aside in {} and will be rebuilt from the hosts' disks",
+            aside.display()
+        );
+        connect(&self.folder)
+    }
+}
+
+/// Opens the file and checks all of it, which is cheap: it holds one small record a job.
+fn connect(folder: &Path) -> Result<Connection, Fault> {
+    let connection = Connection::open(folder.join(DATABASE))?;
+    connection.execute_batch(
+        "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
+         PRAGMA fullfsync = ON; PRAGMA wal_autocheckpoint = 128;
+         CREATE TABLE IF NOT EXISTS records
+             (key TEXT PRIMARY KEY, value BLOB NOT NULL, checksum BLOB NOT NULL) WITHOUT ROWID;",
+    )?;
+    let verdict: String = connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
+    if verdict != "ok" {
+        return Err(Fault::Damaged(verdict));
+    }
+    scan(&connection, "")?;
+    // The file's name, and the folder's own, must be as durable as the rows.
+    for folder in folder.canonicalize()?.ancestors().take(2) {
+        File::open(folder)?.sync_all()?;
+    }
+    Ok(connection)
+}
+
+fn read(connection: &Connection, key: &str) -> Result<Option<Entry>, Fault> {
+    let mut select = connection.prepare_cached("SELECT key, value, checksum FROM records WHERE key = ?1")?;
+    let record = select.query_row([key], |row| Ok(checked(row))).optional()?.transpose()?;
+    Ok(record.map(|(_, value)| value))
+}
+
+fn scan(connection: &Connection, prefix: &str) -> Result<Vec<(String, Entry)>, Fault> {
+    let mut select =
+        connection.prepare_cached("SELECT key, value, checksum FROM records WHERE key >= ?1 ORDER BY key")?;
+    let mut rows = select.query([prefix])?;
+    let mut records = Vec::new();
+    while let Some(row) = rows.next()? {
+        let record = checked(row)?;
+        if !record.0.starts_with(prefix) {
+            break;
+        }
+        records.push(record);
+    }
+    Ok(records)
+}
+
+fn write(connection: &Connection, key: &str, value: Option<&[u8]>) -> Result<(), Fault> {
+    match value {
+        Some(value) => connection
+            .prepare_cached("INSERT OR REPLACE INTO records VALUES (?1, ?2, ?3)")?
+            .execute(params![key, value, checksum(key, value)])?,
+        None => connection.prepare_cached("DELETE FROM records WHERE key = ?1")?.execute([key])?,
+    };
+    Ok(())
+}
+
+fn checked(row: &Row) -> Result<(String, Entry), Fault> {
+    let (key, value, stored): (String, Entry, [u8; 32]) = row.try_into()?;
+    if stored != checksum(&key, &value) {
+        return Err(Fault::Damaged(format!("the record {key:?} fails its checksum")));
+    }
+    Ok((key, value))
+}
+
+fn checksum(key: &str, value: &[u8]) -> [u8; 32] {
+    blake3::keyed_hash(blake3::hash(key.as_bytes()).as_bytes(), value).into()
+}

@@ -1,0 +1,39 @@
+//! The record store: a few small values that the whole pool agrees on.
+//!
+//! Invariants, on every implementation:
+//! - Calls are linearizable, and a swap that returned `true` survives a power cut.
+//! - A swap compares values, never revisions, so a store that was rolled back or rebuilt cannot make
+//!   an old state look like a new one.
+//! - Every call ends in bounded time. An error says nothing of whether a swap took effect.
+
+mod embedded;
+
+use async_trait::async_trait;
+
+pub use embedded::Embedded;
+
+/// The value of one record.
+pub type Entry = Vec<u8>;
+
+/// A linearizable map from keys to small values.
+#[async_trait]
+pub trait Records: Send + Sync + 'static {
+    /// The value under `key`.
+    async fn get(&self, key: &str) -> Result<Option<Entry>, RecordsError>;
+
+    /// Every record whose key starts with `prefix`, at one instant, in the order of the keys' bytes.
+    async fn list(&self, prefix: &str) -> Result<Vec<(String, Entry)>, RecordsError>;
+
+    /// Sets `key` to `new` if it holds `expected`, and says whether it did. `None` stands for no record.
+    async fn swap(
+        &self,
+        key: &str,
+        expected: Option<&[u8]>,
+        new: Option<&[u8]>,
+    ) -> Result<bool, RecordsError>;
+}
+
+/// The store gave no answer. A swap that ends this way may have happened, or may yet: read to find out.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the record store gave no answer: {0}")]
+pub struct RecordsError(pub String);
