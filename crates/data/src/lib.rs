@@ -1,1 +1,26 @@
 //! Prepared token files, mixtures and batches.
+//!
+//! - A sequence of a batch is a pure function of the data set, the job's `[data]` section, the
+//!   seed, the step and its index. Any host computes any sequence without looking at the others,
+//!   so the step number is the whole data position.
+//! - A read returns the tokens that the data set's digest names, or an error.
+
+mod batches;
+mod config;
+mod dataset;
+mod error;
+mod heldout;
+mod manifest;
+mod mixture;
+mod shuffle;
+mod split;
+mod token_file;
+mod writer;
+
+pub use batches::{BatchShape, Batches};
+pub use config::{DataConfig, Order, Phase};
+pub use dataset::Dataset;
+pub use error::DataError;
+pub use heldout::Heldout;
+pub use manifest::{TOKENIZER_FILE, VOCAB_MAX};
+pub use writer::{DatasetWriter, write_synthetic};

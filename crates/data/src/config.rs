@@ -1,0 +1,86 @@
+//! The job file's `[data]` section.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use crate::DataError;
+
+const PHASES_MAX: usize = 1024;
+
+/// What a job trains on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DataConfig {
+    /// A folder written by `trimtab data prepare`.
+    pub path: PathBuf,
+    /// The order in which each source is read.
+    #[serde(default)]
+    pub order: Order,
+    /// Shares of the sources over time. Empty means in proportion to their sizes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub mixture: Vec<Phase>,
+}
+
+/// The order in which a source is read. A source that runs out starts again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Order {
+    /// Each pass visits every sequence once, in a new order.
+    #[default]
+    Shuffled,
+    /// From the first token to the last.
+    Sequential,
+}
+
+/// The mixture from one step until the next phase.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Phase {
+    /// The first step of the phase, counted from 1.
+    pub from_step: u64,
+    /// Relative shares of sequences, by source. A source that is left out gets none.
+    pub weights: BTreeMap<String, f64>,
+}
+
+impl DataConfig {
+    /// Checks all that can be checked without the data set.
+    pub fn validate(&self) -> Result<(), DataError> {
+        if self.path.as_os_str().is_empty() {
+            return Err(DataError::invalid(
+                "data.path",
+                "is empty; name a folder made by `trimtab data prepare`",
+            ));
+        }
+        if self.mixture.len() > PHASES_MAX {
+            return Err(DataError::invalid("data.mixture", format!("may have at most {PHASES_MAX} phases")));
+        }
+        let from_step = |problem| DataError::invalid("data.mixture.from_step", problem);
+        if self.mixture.first().is_some_and(|first| first.from_step != 1) {
+            return Err(from_step("must be 1 in the first phase; steps count from 1"));
+        }
+        if !self.mixture.is_sorted_by(|earlier, later| earlier.from_step < later.from_step) {
+            return Err(from_step("must rise from each phase to the next; reorder the phases"));
+        }
+        self.mixture.iter().try_for_each(Phase::validate)
+    }
+}
+
+impl Phase {
+    fn validate(&self) -> Result<(), DataError> {
+        let step = self.from_step;
+        for (name, weight) in &self.weights {
+            if !weight.is_finite() || *weight < 0.0 {
+                let problem = format!("is {weight} from step {step}; use a finite number, 0 or more");
+                return Err(DataError::invalid(format!("data.mixture.weights.{name}"), problem));
+            }
+        }
+        let total: f64 = self.weights.values().sum();
+        if !total.is_normal() {
+            let problem = format!("add up to {total} from step {step}; give some source a weight such as 1");
+            return Err(DataError::invalid("data.mixture.weights", problem));
+        }
+        Ok(())
+    }
+}

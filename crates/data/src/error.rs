@@ -1,0 +1,76 @@
+//! Every way in which data can be unusable. Each message names the file or key, and the remedy.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// Why data could not be prepared, opened or read.
+#[derive(Debug, thiserror::Error)]
+pub enum DataError {
+    /// The folder holds no finished data set.
+    #[error(
+        "{0} is not a prepared data set; make one with `trimtab data prepare {0} --source NAME=FOLDER`, or \
+         correct `data.path`"
+    )]
+    NotPrepared(PathBuf),
+    /// A file differs from what was prepared.
+    #[error("{path} {problem}; copy the data set again, or prepare it again")]
+    Damaged {
+        /// The file.
+        path: PathBuf,
+        /// How it differs.
+        problem: String,
+    },
+    /// A key of the job file, or an argument of `data prepare`, cannot be used.
+    #[error("`{key}` {problem}")]
+    Invalid {
+        /// The dotted key, or the flag.
+        key: String,
+        /// What is wrong, and the remedy.
+        problem: String,
+    },
+    /// A file or folder given to `data prepare` cannot be used.
+    #[error("{path}: {problem}")]
+    BadInput {
+        /// The file or folder.
+        path: PathBuf,
+        /// What is wrong, and the remedy.
+        problem: String,
+    },
+    /// The operating system refused.
+    #[error("cannot use {path}: {error}")]
+    Io {
+        /// The file or folder.
+        path: PathBuf,
+        /// The system's reason.
+        error: io::Error,
+    },
+}
+
+impl DataError {
+    /// Whether the user's input is at fault rather than the machine.
+    pub fn is_bad_input(&self) -> bool {
+        match self {
+            Self::Io { error, .. } => matches!(
+                error.kind(),
+                io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied | io::ErrorKind::NotADirectory
+            ),
+            _ => true,
+        }
+    }
+
+    pub(crate) fn io(path: &Path) -> impl Fn(io::Error) -> Self {
+        move |error| Self::Io { path: path.to_owned(), error }
+    }
+
+    pub(crate) fn damaged(path: &Path, problem: impl Into<String>) -> Self {
+        Self::Damaged { path: path.to_owned(), problem: problem.into() }
+    }
+
+    pub(crate) fn invalid(key: impl Into<String>, problem: impl Into<String>) -> Self {
+        Self::Invalid { key: key.into(), problem: problem.into() }
+    }
+
+    pub(crate) fn bad_input(path: &Path, problem: impl Into<String>) -> Self {
+        Self::BadInput { path: path.to_owned(), problem: problem.into() }
+    }
+}

@@ -1,0 +1,181 @@
+//! One source's tokens on disk: `NAME.tokens`, a bare little-endian array, and `NAME.sums`.
+//!
+//! - `NAME.sums` holds a short checksum of each page, keyed by the hash of the whole file and the
+//!   page's place. A page or a checksum from anywhere else fails, yet opening reads nothing.
+//! - Every read copies its pages out of the map and checks the copy, so a file that changes while
+//!   a job runs gives an error, never a wrong token. See journal/checking-token-files.md.
+
+use std::fs::File;
+use std::io::{BufWriter, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use memmap2::{Advice, Mmap};
+use rayon::prelude::*;
+
+use crate::DataError;
+use crate::manifest::SourceEntry;
+
+const PAGE_BYTES: usize = 4096;
+const SUM_BYTES: usize = 8;
+/// Bounds the memory that checksums take while they are written.
+const PAGES_AT_ONCE: usize = 1 << 16;
+
+/// The narrowest of 1, 2 and 4 bytes that holds every token.
+pub(crate) fn token_bytes(vocab: usize) -> usize {
+    match vocab {
+        ..=0x100 => 1,
+        0x101..=0x1_0000 => 2,
+        _ => 4,
+    }
+}
+
+pub(crate) fn tokens_path(folder: &Path, source: &str) -> PathBuf {
+    folder.join(format!("{source}.tokens"))
+}
+
+fn sums_path(folder: &Path, source: &str) -> PathBuf {
+    folder.join(format!("{source}.sums"))
+}
+
+#[derive(Debug)]
+pub(crate) struct TokenFile {
+    tokens: Mapped,
+    sums: Mapped,
+    hash: blake3::Hash,
+    vocab: usize,
+}
+
+impl TokenFile {
+    pub fn open(folder: &Path, source: &SourceEntry, vocab: usize) -> Result<Self, DataError> {
+        let tokens = Mapped::tokens(folder, source, vocab)?;
+        let sums_bytes = tokens.map.len().div_ceil(PAGE_BYTES) * SUM_BYTES;
+        let sums = Mapped::open(sums_path(folder, &source.name), sums_bytes as u64)?;
+        Ok(Self { tokens, sums, hash: source.blake3, vocab })
+    }
+
+    /// Writes the checksums of a finished token file.
+    pub fn write_sums(folder: &Path, source: &SourceEntry, vocab: usize) -> Result<(), DataError> {
+        let tokens = Mapped::tokens(folder, source, vocab)?;
+        let path = sums_path(folder, &source.name);
+        let mut out = BufWriter::new(File::create(&path).map_err(DataError::io(&path))?);
+        for (run, pages) in tokens.map.chunks(PAGES_AT_ONCE * PAGE_BYTES).enumerate() {
+            let pages = pages.par_chunks(PAGE_BYTES).enumerate();
+            let sums: Vec<_> = pages
+                .map(|(page, bytes)| page_sum(&source.blake3, run * PAGES_AT_ONCE + page, bytes))
+                .collect();
+            out.write_all(sums.as_flattened()).map_err(DataError::io(&path))?;
+        }
+        out.flush().and_then(|()| out.get_ref().sync_all()).map_err(DataError::io(&path))
+    }
+
+    /// Fills `out` with the tokens from index `first` on, which must lie inside the file.
+    pub fn read(&self, first: u64, mut out: &mut [u32]) -> Result<(), DataError> {
+        self.check_sizes()?;
+        let width = token_bytes(self.vocab);
+        let mut offset = first as usize * width;
+        let mut buffer = [0; PAGE_BYTES];
+        while !out.is_empty() {
+            let bytes = &self.copy_page(offset / PAGE_BYTES, &mut buffer)?[offset % PAGE_BYTES..];
+            let (now, later) = out.split_at_mut(out.len().min(bytes.len() / width));
+            assert!(!now.is_empty(), "a read ran past the end of a token file");
+            for (token, bytes) in now.iter_mut().zip(bytes.chunks_exact(width)) {
+                *token = bytes.iter().rev().fold(0, |token, byte| token << 8 | u32::from(*byte));
+            }
+            if now.iter().any(|token| *token as usize >= self.vocab) {
+                return Err(DataError::damaged(&self.tokens.path, "holds a token outside the vocabulary"));
+            }
+            offset += now.len() * width;
+            out = later;
+        }
+        Ok(())
+    }
+
+    /// Checks every page, and the whole against its hash.
+    pub fn verify(&self) -> Result<(), DataError> {
+        self.check_sizes()?;
+        // A map of its own, because the one that `read` uses has read-ahead turned off.
+        let whole = Mapped::open(self.tokens.path.clone(), self.tokens.map.len() as u64)?;
+        let mut hasher = blake3::Hasher::new();
+        for (run, pages) in whole.map.chunks(PAGES_AT_ONCE * PAGE_BYTES).enumerate() {
+            hasher.update_rayon(pages);
+            (pages.par_chunks(PAGE_BYTES).enumerate())
+                .try_for_each(|(page, bytes)| self.check_page(run * PAGES_AT_ONCE + page, bytes))?;
+        }
+        if hasher.finalize() != self.hash {
+            return Err(DataError::damaged(&self.tokens.path, "has changed since it was prepared"));
+        }
+        Ok(())
+    }
+
+    /// Turns read-ahead off: a shuffled job wants one page here and one there.
+    pub fn expect_scattered_reads(self) -> Self {
+        // Only a hint, so a refusal costs nothing but speed.
+        let _ = self.tokens.map.advise(Advice::Random);
+        self
+    }
+
+    fn check_sizes(&self) -> Result<(), DataError> {
+        [&self.tokens, &self.sums]
+            .iter()
+            .try_for_each(|it| check_size(&it.path, &it.file, it.map.len() as u64))
+    }
+
+    fn copy_page<'a>(&self, page: usize, buffer: &'a mut [u8; PAGE_BYTES]) -> Result<&'a [u8], DataError> {
+        let rest = &self.tokens.map[page * PAGE_BYTES..];
+        let copy = &mut buffer[..rest.len().min(PAGE_BYTES)];
+        copy.copy_from_slice(&rest[..copy.len()]);
+        self.check_page(page, copy)?;
+        Ok(copy)
+    }
+
+    fn check_page(&self, page: usize, bytes: &[u8]) -> Result<(), DataError> {
+        if page_sum(&self.hash, page, bytes) == self.sums.map[page * SUM_BYTES..][..SUM_BYTES] {
+            return Ok(());
+        }
+        let problem =
+            format!("(or its .sums) has changed since it was prepared, near byte {}", page * PAGE_BYTES);
+        Err(DataError::damaged(&self.tokens.path, problem))
+    }
+}
+
+fn page_sum(file_hash: &blake3::Hash, page: usize, bytes: &[u8]) -> [u8; SUM_BYTES] {
+    let mut key = *file_hash.as_bytes();
+    key[..8].copy_from_slice(&(page as u64).to_le_bytes());
+    *blake3::keyed_hash(&key, bytes).as_bytes().first_chunk().expect("a hash is longer than a checksum")
+}
+
+#[derive(Debug)]
+struct Mapped {
+    path: PathBuf,
+    file: File,
+    map: Mmap,
+}
+
+impl Mapped {
+    fn tokens(folder: &Path, source: &SourceEntry, vocab: usize) -> Result<Self, DataError> {
+        Self::open(tokens_path(folder, &source.name), source.tokens * token_bytes(vocab) as u64)
+    }
+
+    #[allow(unsafe_code)]
+    fn open(path: PathBuf, bytes: u64) -> Result<Self, DataError> {
+        let file = File::open(&path).map_err(|error| match error.kind() {
+            ErrorKind::NotFound => DataError::damaged(&path, "is missing"),
+            _ => DataError::io(&path)(error),
+        })?;
+        check_size(&path, &file, bytes)?;
+        // SAFETY: another process may change or shorten the file. Mapped bytes are only copied or
+        // hashed, never used as an index or a length, and the size is checked before each read. A
+        // cut in the microseconds between check and copy raises SIGBUS, which is a host's death
+        // like any other.
+        let map = unsafe { Mmap::map(&file) }.map_err(DataError::io(&path))?;
+        Ok(Self { path, file, map })
+    }
+}
+
+fn check_size(path: &Path, file: &File, expected_bytes: u64) -> Result<(), DataError> {
+    let bytes = file.metadata().map_err(DataError::io(path))?.len();
+    if bytes == expected_bytes {
+        return Ok(());
+    }
+    Err(DataError::damaged(path, format!("has {bytes} bytes, and was prepared with {expected_bytes}")))
+}

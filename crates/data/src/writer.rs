@@ -1,0 +1,157 @@
+//! Writes a data set from tokens.
+//!
+//! - Files are made in a staging folder, synced, and renamed into place together. An interrupted
+//!   writer leaves nothing that opens.
+//! - An existing data set is never replaced, because jobs may be reading it. Writing the same one
+//!   again succeeds, so set-up scripts can be rerun.
+
+use std::fs::{self, File};
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+use tempfile::TempDir;
+
+use crate::manifest::{
+    self, MANIFEST_FILE, Manifest, SOURCE_TOKENS_MIN, SourceEntry, TOKENIZER_FILE, VOCAB_MAX,
+};
+use crate::shuffle::key;
+use crate::token_file::{TokenFile, token_bytes, tokens_path};
+use crate::{DataError, Dataset};
+
+/// A data set being written, one source at a time.
+#[derive(Debug)]
+pub struct DatasetWriter {
+    out: PathBuf,
+    staging: TempDir,
+    manifest: Manifest,
+}
+
+impl DatasetWriter {
+    /// Starts a data set that will appear at `out`.
+    pub fn create(out: &Path, vocab: usize, tokenizer_json: &[u8]) -> Result<Self, DataError> {
+        if !(1..=VOCAB_MAX).contains(&vocab) {
+            return Err(DataError::invalid("--vocab", format!("is {vocab}; use at most {VOCAB_MAX} tokens")));
+        }
+        if out.exists() && !out.join(MANIFEST_FILE).exists() && !is_empty_folder(out) {
+            return Err(DataError::bad_input(
+                out,
+                "is in use for something else; choose a new or empty folder",
+            ));
+        }
+        let out = fs::canonicalize(out).or_else(|_| std::path::absolute(out)).map_err(DataError::io(out))?;
+        let parent = out.parent().unwrap_or(&out);
+        fs::create_dir_all(parent).map_err(DataError::io(parent))?;
+        let staging = tempfile::Builder::new()
+            .prefix(".preparing-")
+            .tempdir_in(parent)
+            .map_err(DataError::io(parent))?;
+        write_synced(&staging.path().join(TOKENIZER_FILE), tokenizer_json)?;
+        let tokenizer_blake3 = blake3::hash(tokenizer_json);
+        let manifest = Manifest { format: manifest::FORMAT, vocab, tokenizer_blake3, sources: Vec::new() };
+        Ok(Self { out, staging, manifest })
+    }
+
+    /// Adds a source whose tokens are `runs`, end to end. One run is in memory at a time.
+    pub fn add_source(
+        &mut self,
+        name: &str,
+        runs: impl IntoIterator<Item = Result<Vec<u32>, DataError>>,
+    ) -> Result<(), DataError> {
+        check_names(self.manifest.sources.iter().map(|source| source.name.as_str()).chain([name]))?;
+        let (vocab, path) = (self.manifest.vocab, tokens_path(self.staging.path(), name));
+        let mut file = BufWriter::new(File::create(&path).map_err(DataError::io(&path))?);
+        let (mut hasher, mut tokens, mut bytes) = (blake3::Hasher::new(), 0, Vec::new());
+        for run in runs {
+            bytes.clear();
+            for token in run? {
+                assert!((token as usize) < vocab, "token {token} is outside the vocabulary");
+                bytes.extend_from_slice(&token.to_le_bytes()[..token_bytes(vocab)]);
+                tokens += 1;
+            }
+            hasher.update(&bytes);
+            file.write_all(&bytes).map_err(DataError::io(&path))?;
+        }
+        if tokens < SOURCE_TOKENS_MIN {
+            let problem =
+                format!("has {tokens} tokens; give it at least {SOURCE_TOKENS_MIN}, or leave it out");
+            return Err(DataError::invalid(format!("--source {name}"), problem));
+        }
+        file.flush().and_then(|()| file.get_ref().sync_all()).map_err(DataError::io(&path))?;
+        let source = SourceEntry { name: name.to_owned(), tokens, blake3: hasher.finalize() };
+        TokenFile::write_sums(self.staging.path(), &source, vocab)?;
+        self.manifest.sources.push(source);
+        Ok(())
+    }
+
+    /// Puts the data set in place, and opens it.
+    pub fn finish(mut self) -> Result<Dataset, DataError> {
+        check_names(self.manifest.sources.iter().map(|source| source.name.as_str()))?;
+        self.manifest.sources.sort_by(|a, b| a.name.cmp(&b.name));
+        if self.out.join(MANIFEST_FILE).exists() {
+            let same = |old: &Dataset| old.digest() == self.manifest.digest() && old.verify_all().is_ok();
+            return Dataset::open(&self.out).ok().filter(same).ok_or_else(|| {
+                DataError::bad_input(
+                    &self.out,
+                    "holds a different or damaged data set; delete it, or choose another folder",
+                )
+            });
+        }
+        write_synced(&self.staging.path().join(MANIFEST_FILE), self.manifest.to_json().as_bytes())?;
+        sync_folder(self.staging.path())?;
+        fs::rename(self.staging.path(), &self.out).map_err(DataError::io(&self.out))?;
+        self.out.parent().map_or(Ok(()), sync_folder)?;
+        Dataset::open(&self.out)
+    }
+}
+
+/// Checks the names of a data set's sources.
+pub(crate) fn check_names<'a>(names: impl IntoIterator<Item = &'a str>) -> Result<(), DataError> {
+    let mut seen = std::collections::BTreeSet::new();
+    for name in names {
+        let refuse = |problem| Err(DataError::invalid(format!("--source {name}"), problem));
+        if !manifest::is_source_name(name) {
+            return refuse("needs a name of 1 to 64 letters, digits, `-` and `_`");
+        }
+        if !seen.insert(name) {
+            return refuse("is given twice; give each source its own name");
+        }
+    }
+    if !(1..=manifest::SOURCES_MAX).contains(&seen.len()) {
+        return Err(DataError::invalid(
+            "--source",
+            format!("must be given 1 to {} times", manifest::SOURCES_MAX),
+        ));
+    }
+    Ok(())
+}
+
+/// Writes a made-up data set for tests and simulations, with the given number of tokens a source.
+///
+/// Each source has a skewed vocabulary of its own, and half of its tokens follow from the one
+/// before, so routers see imbalance and loss can fall. It has no real tokenizer.
+pub fn write_synthetic(out: &Path, vocab: usize, sources: &[(&str, usize)]) -> Result<Dataset, DataError> {
+    let mut writer = DatasetWriter::create(out, vocab, b"{}")?;
+    for (source, (name, tokens)) in (0..).zip(sources) {
+        let run = (0..*tokens as u64).scan(0, |previous, index| {
+            let dice = key(&[source, index]);
+            let skewed = (dice >> 32) % ((dice >> 8) % vocab as u64 + 1) + source * vocab as u64 / 3;
+            *previous = if dice.is_multiple_of(2) { *previous * 5 + 1 } else { skewed } % vocab as u64;
+            Some(*previous as u32)
+        });
+        writer.add_source(name, [Ok(run.collect())])?;
+    }
+    writer.finish()
+}
+
+fn is_empty_folder(path: &Path) -> bool {
+    fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_none())
+}
+
+fn write_synced(path: &Path, bytes: &[u8]) -> Result<(), DataError> {
+    let mut file = File::create(path).map_err(DataError::io(path))?;
+    file.write_all(bytes).and_then(|()| file.sync_all()).map_err(DataError::io(path))
+}
+
+fn sync_folder(path: &Path) -> Result<(), DataError> {
+    File::open(path).and_then(|folder| folder.sync_all()).map_err(DataError::io(path))
+}
