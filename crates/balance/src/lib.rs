@@ -1,5 +1,27 @@
-//! Top-k routing, bias controllers, capacity, the spill plan and the ledger.
+//! Keeps experts and hosts evenly loaded: routing, bias control, capacity, spill and the ledger.
+//!
+//! The crate does no I/O. Every result is a pure function of its arguments, to the bit, and all
+//! that hosts must share is vectors of integers that add in any order. One layer of one step goes:
+//!
+//! 1. [`Controller::steering`] for each group of sequences.
+//! 2. For each slice, [`Steering::choose`] on this host's rows; sum the slice's statistics over the
+//!    group's hosts; [`Steering::nudge`]. Then [`Steering::report`], on one host of the group.
+//! 3. Scan the counts over all hosts. [`Queues`] says which assignments fit the [`capacity`], and
+//!    [`Plan`] says which host computes them.
+//! 4. Senders and experts keep the [`Books`], which must balance before the step is saved.
+//! 5. Sum the step's statistics over all hosts; [`Controller::finish_step`].
 
+mod capacity;
 mod config;
+mod control;
+mod ledger;
+mod margins;
+mod plan;
+mod select;
 
+pub use capacity::{Queues, capacity, drop_warning};
 pub use config::*;
+pub use control::{Controller, Shape, StateError, Steering};
+pub use ledger::{Books, DropReason, DropRecord, LedgerError, Tally, decode_drops, encode_drops};
+pub use plan::{Plan, Portion};
+pub use select::top_k;

@@ -1,0 +1,194 @@
+//! The controller of one layer's bias, and all that it carries from step to step.
+//!
+//! Its state is a pure function of the job and of integer sums over the global batch, so every
+//! host holds the same bits. What a step measured waits in a queue until `count_lag` lets it
+//! through; the queue is saved with the rest, and a resumed run sees the same late counts.
+
+mod rivals;
+mod steering;
+
+use serde::{Deserialize, Serialize};
+
+pub use steering::Steering;
+
+use crate::{BalanceConfig, ControllerKind, Nudge, margins};
+
+/// No bias goes beyond this. Scores lie in 0..1, so more could only be wind-up.
+const BIAS_MAX: f64 = 1.0;
+
+/// What a controller needs to know of its layer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape {
+    /// Routed experts in the layer.
+    pub experts: usize,
+    /// Experts that each token chooses.
+    pub top_k: usize,
+    /// The job's seed, which keys the dither.
+    pub seed: u64,
+    /// The layer's index, which keys it too.
+    pub layer: usize,
+}
+
+/// Saved bytes that are not a controller's state for this layer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the saved controller state is damaged, or is not for {experts} experts")]
+pub struct StateError {
+    experts: usize,
+}
+
+/// The controller of one layer's bias. See the crate's documentation for the order of calls.
+#[derive(Clone, Debug)]
+pub struct Controller {
+    config: BalanceConfig,
+    shape: Shape,
+    state: State,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct State {
+    bias: Vec<f32>,
+    /// The last two errors that `pid` saw, newest first.
+    errors: [Vec<f32>; 2],
+    /// The step of the newest reading that has arrived.
+    newest_step: u64,
+    in_transit: Vec<Reading>,
+}
+
+/// What one step measured for each expert: a bias that balances it, or its load in shares.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Reading {
+    step: u64,
+    values: Vec<f32>,
+}
+
+impl Controller {
+    /// A controller with no bias yet. `config` must be valid.
+    pub fn new(config: &BalanceConfig, shape: Shape) -> Self {
+        let mut config = config.clone();
+        if shape.experts == shape.top_k {
+            // Every token takes every expert, so there is nothing to balance.
+            config.controller = ControllerKind::None;
+        }
+        let remembered = if config.controller == ControllerKind::Pid { shape.experts } else { 0 };
+        let errors = [vec![0.0; remembered], vec![0.0; remembered]];
+        let state = State { bias: vec![0.0; shape.experts], errors, newest_step: 0, in_transit: Vec::new() };
+        Self { config, shape, state }
+    }
+
+    /// Restores what [`Controller::to_bytes`] saved.
+    pub fn from_bytes(config: &BalanceConfig, shape: Shape, bytes: &[u8]) -> Result<Self, StateError> {
+        let fresh = Self::new(config, shape);
+        let fits = |state: &State| {
+            state.bias.len() == shape.experts
+                && state.errors.iter().all(|errors| errors.len() == fresh.state.errors[0].len())
+                && state.in_transit.iter().all(|reading| reading.values.len() == shape.experts)
+        };
+        match postcard::take_from_bytes(bytes) {
+            Ok((state, [])) if fits(&state) => Ok(Self { state, ..fresh }),
+            _ => Err(StateError { experts: shape.experts }),
+        }
+    }
+
+    /// The whole state, the same on every host.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(&self.state).expect("numbers always encode")
+    }
+
+    /// The saved bias: what the next step starts from, and what evaluation and export use.
+    pub fn bias(&self) -> &[f32] {
+        &self.state.bias
+    }
+
+    /// Starts from the bias of an imported model.
+    pub fn set_bias(&mut self, bias: &[f32]) {
+        self.state.bias.copy_from_slice(bias);
+    }
+
+    /// The length of a slice's statistics; 0 for a controller that acts once a step.
+    pub fn slice_words(&self) -> usize {
+        match (self.config.controller, self.config.steer.nudge) {
+            (ControllerKind::Steer, Nudge::Margins) => margins::words(self.shape.experts),
+            (ControllerKind::Steer, Nudge::Counts) => self.shape.experts,
+            _ => 0,
+        }
+    }
+
+    /// The length of a step's statistics. The first word counts overridden assignments.
+    pub fn step_words(&self) -> usize {
+        1 + match self.config.controller {
+            ControllerKind::Steer => steering::report_words(self.shape.experts),
+            ControllerKind::Quantile => margins::words(self.shape.experts),
+            _ => 0,
+        }
+    }
+
+    /// Begins to route one group of `group_tokens` tokens in `step`.
+    pub fn steering(&self, step: u64, group_tokens: usize) -> Steering {
+        Steering::new(&self.config, self.shape, &self.state.bias, step, group_tokens)
+    }
+
+    /// For `aux`, the `c` such that the layer adds `c[e] * score[e] / sum(score)` to the loss for
+    /// every token and expert. `demand` is this step's, over the global batch.
+    pub fn aux_coefficients(&self, demand: &[u64]) -> Option<Vec<f32>> {
+        let tokens = demand.iter().sum::<u64>() as f64 / self.shape.top_k as f64;
+        let coefficient = |load: f32| (self.config.aux.weight * f64::from(load) / tokens) as f32;
+        (self.config.controller == ControllerKind::Aux).then(|| in_shares(demand).map(coefficient).collect())
+    }
+
+    /// Ends `step`, given its demand and its statistics summed over all hosts.
+    ///
+    /// Returns how many assignments the router's raw scores would not have made.
+    pub fn finish_step(&mut self, step: u64, demand: &[u64], step_stats: &[i64]) -> u64 {
+        let (overridden, measured) = (step_stats[0] as u64, &step_stats[1..]);
+        let values = match self.config.controller {
+            ControllerKind::Steer => steering::mean_report(measured),
+            ControllerKind::Quantile => {
+                rivals::quantile_targets(&self.state.bias, measured, self.shape.top_k)
+            }
+            ControllerKind::Pid | ControllerKind::Sign => in_shares(demand).collect(),
+            ControllerKind::Aux | ControllerKind::None => return overridden,
+        };
+        self.state.in_transit.push(Reading { step, values });
+        let is_due = |reading: &mut Reading| {
+            reading.step + u64::from(self.config.count_lag.of_step(reading.step)) <= step
+        };
+        let arrived: Vec<Reading> = self.state.in_transit.extract_if(.., is_due).collect();
+        for reading in arrived {
+            self.receive(reading);
+        }
+        overridden
+    }
+
+    fn receive(&mut self, Reading { step, values }: Reading) {
+        let State { bias, errors, newest_step, .. } = &mut self.state;
+        // Under a cycled lag readings overtake each other. Errors add up in any order, but a
+        // target is worthless once a newer one has come.
+        let is_newest = step > *newest_step;
+        *newest_step = step.max(*newest_step);
+        match self.config.controller {
+            ControllerKind::Steer if is_newest => *bias = values,
+            ControllerKind::Quantile if is_newest => {
+                rivals::approach(bias, &values, self.config.quantile.gain)
+            }
+            ControllerKind::Sign => rivals::sign(bias, &values, self.config.sign.rate),
+            ControllerKind::Pid => rivals::pid(bias, errors, &values, self.config.pid),
+            _ => {}
+        }
+    }
+}
+
+/// Each expert's demand over the mean demand.
+fn in_shares(demand: &[u64]) -> impl Iterator<Item = f32> {
+    let mean = demand.iter().sum::<u64>().max(1) as f64 / demand.len() as f64;
+    demand.iter().map(move |&demand| (demand as f64 / mean) as f32)
+}
+
+/// Moves each bias, then centres and bounds them all. Only differences between biases choose
+/// experts, so centring changes no route; it stops a common drift from eating their precision.
+fn shift(bias: &mut [f32], shifts: impl Iterator<Item = f64>) {
+    let moved: Vec<f64> = bias.iter().zip(shifts).map(|(&bias, shift)| f64::from(bias) + shift).collect();
+    let mean = moved.iter().sum::<f64>() / moved.len() as f64;
+    for (bias, moved) in bias.iter_mut().zip(moved) {
+        *bias = (moved - mean).clamp(-BIAS_MAX, BIAS_MAX) as f32;
+    }
+}

@@ -1,0 +1,41 @@
+//! The published rules that move the bias once a step. Loads are in shares: 1 is the mean.
+
+use super::shift;
+use crate::PidGains;
+use crate::margins::Margins;
+
+/// DeepSeek's rule: a fixed step up for an idle expert, and down for a busy one.
+pub(super) fn sign(bias: &mut [f32], loads: &[f32], rate: f64) {
+    shift(bias, loads.iter().map(|&load| rate * f64::from(i8::from(load < 1.0) - i8::from(load > 1.0))));
+}
+
+/// PID on `1 - load`.
+pub(super) fn pid(bias: &mut [f32], past_errors: &mut [Vec<f32>; 2], loads: &[f32], gains: PidGains) {
+    pid_step(bias, past_errors, loads.iter().map(|load| 1.0 - load).collect(), gains);
+}
+
+/// One step of PID in velocity form. The bias is itself the integral, so its bound stops wind-up.
+pub(super) fn pid_step(bias: &mut [f32], past_errors: &mut [Vec<f32>; 2], errors: Vec<f32>, gains: PidGains) {
+    let change = |expert: usize| {
+        let [now, last, before] = [&errors, &past_errors[0], &past_errors[1]].map(|e| f64::from(e[expert]));
+        gains.ki * now + gains.kp * (now - last) + gains.kd * (now - 2.0 * last + before)
+    };
+    shift(bias, (0..errors.len()).map(change));
+    past_errors.swap(0, 1);
+    past_errors[0] = errors;
+}
+
+/// Quantile balancing: the bias at which each expert would have drawn its share of the step.
+pub(super) fn quantile_targets(bias: &[f32], histogram: &[i64], top_k: usize) -> Vec<f32> {
+    let experts = bias.len();
+    let margins = (0..experts).map(|expert| Margins::of_expert(histogram, expert));
+    let mut targets = bias.to_vec();
+    shift(&mut targets, margins.map(|m| m.shift_for(m.tokens() * top_k as f64 / experts as f64)));
+    targets
+}
+
+/// Moves the bias `gain` of the way to `targets`.
+pub(super) fn approach(bias: &mut [f32], targets: &[f32], gain: f64) {
+    let shifts: Vec<f64> = bias.iter().zip(targets).map(|(bias, to)| gain * f64::from(to - bias)).collect();
+    shift(bias, shifts.into_iter());
+}

@@ -1,0 +1,171 @@
+//! The books of one layer of one step, and the record of what was dropped.
+//!
+//! A tally is a wrapping sum, so hosts may add their parts in any order. The books balance only if
+//! every routed (token, expert) was dropped or else processed exactly once in each direction.
+
+use serde::{Deserialize, Serialize};
+use trimtab_numerics::Random;
+
+/// A count of assignments, with a checksum of which they were that does not depend on their order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// How many assignments were added.
+    pub count: i64,
+    /// The wrapping sum of their hashes.
+    pub checksum: i64,
+}
+
+impl Tally {
+    /// Adds one assignment; `token` is its index in the step's batch.
+    #[inline]
+    pub fn add(&mut self, token: u64, expert: u32) {
+        let hash = Random::new(0, "").fork(u64::from(expert)).bits(token);
+        self.merge(Self { count: 1, checksum: hash as i64 });
+    }
+
+    /// Adds all the assignments of another tally.
+    #[inline]
+    pub fn merge(&mut self, other: Self) {
+        self.count = self.count.wrapping_add(other.count);
+        self.checksum = self.checksum.wrapping_add(other.checksum);
+    }
+}
+
+/// What senders and experts saw of one layer's assignments.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Books {
+    /// Chosen by the router, as counted by senders.
+    pub routed: Tally,
+    /// Past capacity, as counted by senders.
+    pub dropped: Tally,
+    /// Processed in the forward pass, as counted by experts.
+    pub forward: Tally,
+    /// Processed in the backward pass, as counted by experts.
+    pub backward: Tally,
+}
+
+impl Books {
+    /// The length of [`Books::to_words`].
+    pub const WORDS: usize = 8;
+
+    /// The books as integers, to be summed over hosts with wrapping adds.
+    pub fn to_words(&self) -> [i64; Self::WORDS] {
+        bytemuck::cast(
+            [self.routed, self.dropped, self.forward, self.backward].map(|t| [t.count, t.checksum]),
+        )
+    }
+
+    /// Reads the first [`Books::WORDS`] integers.
+    pub fn from_words(words: &[i64]) -> Self {
+        let [routed, dropped, forward, backward] =
+            [0, 2, 4, 6].map(|at| Tally { count: words[at], checksum: words[at + 1] });
+        Self { routed, dropped, forward, backward }
+    }
+
+    /// Checks books that were summed over all hosts.
+    pub fn check(&self) -> Result<(), LedgerError> {
+        for (pass, processed) in [("forward", self.forward), ("backward", self.backward)] {
+            let mut accounted = processed;
+            accounted.merge(self.dropped);
+            if accounted.count != self.routed.count {
+                let (routed, dropped) = (self.routed.count, self.dropped.count);
+                return Err(LedgerError::Count { pass, routed, dropped, processed: processed.count });
+            }
+            if accounted != self.routed {
+                return Err(LedgerError::Checksum { pass });
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Why a step's books cannot be accepted.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LedgerError {
+    /// Rows were lost or repeated.
+    #[error(
+        "{routed} assignments were routed, but {dropped} dropped and {processed} processed in the {pass} pass"
+    )]
+    Count {
+        /// `forward` or `backward`.
+        pass: &'static str,
+        /// Assignments routed.
+        routed: i64,
+        /// Assignments dropped.
+        dropped: i64,
+        /// Assignments processed.
+        processed: i64,
+    },
+    /// As many rows were processed as routed, but not the same ones.
+    #[error("the assignments processed in the {pass} pass are not those that were routed")]
+    Checksum {
+        /// `forward` or `backward`.
+        pass: &'static str,
+    },
+    /// Stored drop records cannot be read.
+    #[error("the drop records are damaged")]
+    Damaged,
+}
+
+/// Why an assignment was not processed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum DropReason {
+    /// The expert's queue was full.
+    Capacity,
+}
+
+/// One dropped assignment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DropRecord {
+    /// The step, from 1.
+    pub step: u64,
+    /// The layer, from 0.
+    pub layer: u32,
+    /// The token's index in the step's batch.
+    pub token: u64,
+    /// The expert that it chose.
+    pub expert: u32,
+    /// Why it was dropped.
+    pub reason: DropReason,
+}
+
+/// The drops of one expert for one reason. Tokens ascend, and each is stored as its distance from
+/// the one before, which postcard writes in a byte or two.
+#[derive(Serialize, Deserialize)]
+struct Run {
+    layer: u32,
+    expert: u32,
+    reason: DropReason,
+    token_gaps: Vec<u64>,
+}
+
+/// Encodes one step's drops. The bytes do not depend on the order of `drops`.
+pub fn encode_drops(mut drops: Vec<DropRecord>) -> Vec<u8> {
+    let run_of = |drop: &DropRecord| (drop.layer, drop.expert, drop.reason);
+    drops.sort_unstable_by_key(|drop| (run_of(drop), drop.token));
+    let encode = |run: &[DropRecord]| {
+        let (layer, expert, reason) = run_of(&run[0]);
+        let gaps = run.iter().scan(0, |last, drop| Some(drop.token - std::mem::replace(last, drop.token)));
+        Run { layer, expert, reason, token_gaps: gaps.collect() }
+    };
+    let runs: Vec<Run> = drops.chunk_by(|a, b| run_of(a) == run_of(b)).map(encode).collect();
+    postcard::to_stdvec(&runs).expect("integers always encode")
+}
+
+/// Decodes one step's drops, sorted by layer, token and expert.
+pub fn decode_drops(step: u64, bytes: &[u8]) -> Result<Vec<DropRecord>, LedgerError> {
+    let Ok((runs, [])) = postcard::take_from_bytes::<Vec<Run>>(bytes) else {
+        return Err(LedgerError::Damaged);
+    };
+    let mut drops = Vec::new();
+    for Run { layer, expert, reason, token_gaps } in runs {
+        let mut token = 0u64;
+        for gap in token_gaps {
+            token = token.checked_add(gap).ok_or(LedgerError::Damaged)?;
+            drops.push(DropRecord { step, layer, token, expert, reason });
+        }
+    }
+    drops.sort_unstable();
+    Ok(drops)
+}

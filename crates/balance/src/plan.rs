@@ -1,0 +1,186 @@
+//! Which host computes which blocks of each expert's queue.
+//!
+//! Every host derives the same plan from the same counts, with no talk. A plan holds that:
+//! - an expert's portions tile its kept places in order, and are cut only between blocks, so the
+//!   plan cannot change a sum;
+//! - a host has at most one portion of an expert, and never both lends and borrows;
+//! - no host ends more than 3% or one block, whichever is more, above its target, and none above
+//!   1.25 times the mean so long as a block is at most a quarter of the mean.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::ops::Range;
+
+/// How far above its target a host may stay. Closing the gap would cost more in borrowed weights.
+const TOLERANCE_PERCENT: u64 = 3;
+/// The most that a fast host is given, in percent of the mean.
+const CEILING_PERCENT: u64 = 125;
+/// A host counts as slow below this percentage of the median speed; anything less marked is noise.
+const SLOW_PERCENT: u64 = 75;
+
+/// A run of one expert's queue, and the host that computes it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Portion {
+    /// The expert.
+    pub expert: u32,
+    /// The rank that computes it. If that is not the expert's home, it borrows the weights.
+    pub host: u32,
+    /// Places in the expert's queue. Never empty, and starts at a multiple of the block size.
+    pub places: Range<u64>,
+}
+
+/// The division of one layer's expert work among the hosts, for one step.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Plan {
+    /// Sorted by expert, then place.
+    portions: Vec<Portion>,
+    /// Expert `e` has `portions[expert_starts[e]..expert_starts[e + 1]]`.
+    expert_starts: Vec<usize>,
+    /// Indices of portions, sorted by host, then expert.
+    by_host: Vec<usize>,
+    loads: Vec<u64>,
+}
+
+impl Plan {
+    /// Plans `kept[e]` rows for each expert `e`, whose weights live on rank `homes[e]`.
+    ///
+    /// `speeds` has one entry for each host, in any unit. Without `spill`, all work stays at home.
+    pub fn new(kept: &[u64], block_rows: u64, homes: &[u32], speeds: &[u32], spill: bool) -> Self {
+        assert!(kept.len() == homes.len() && block_rows > 0 && !speeds.is_empty());
+        let mut draft = Draft::all_at_home(kept, block_rows, homes, speeds.len());
+        if spill {
+            draft.level(&targets(kept.iter().sum(), block_rows, speeds));
+        }
+        let Draft { at_home, lent: mut portions, loads, .. } = draft;
+        let home_portions = (0..).zip(homes).zip(at_home).filter(|&(_, rows)| rows > 0);
+        portions.extend(home_portions.map(|((expert, &host), rows)| Portion {
+            expert,
+            host,
+            places: 0..rows,
+        }));
+        portions.sort_unstable_by_key(|portion| (portion.expert, portion.places.start));
+        let expert_starts = (0..=kept.len())
+            .map(|e| portions.partition_point(|portion| (portion.expert as usize) < e))
+            .collect();
+        let mut by_host: Vec<usize> = (0..portions.len()).collect();
+        by_host.sort_by_key(|&index| portions[index].host);
+        Self { portions, expert_starts, by_host, loads }
+    }
+
+    /// An expert's portions, in the order of its queue.
+    pub fn of_expert(&self, expert: u32) -> &[Portion] {
+        &self.portions[self.expert_starts[expert as usize]..self.expert_starts[expert as usize + 1]]
+    }
+
+    /// A host's portions, in the order of their experts.
+    pub fn of_host(&self, host: u32) -> impl Iterator<Item = &Portion> {
+        let first = self.by_host.partition_point(|&index| self.portions[index].host < host);
+        let from_first = self.by_host[first..].iter().map(|&index| &self.portions[index]);
+        from_first.take_while(move |portion| portion.host == host)
+    }
+
+    /// The host that computes a kept place of an expert's queue.
+    #[inline]
+    pub fn host_of(&self, expert: u32, place: u64) -> u32 {
+        let portions = self.of_expert(expert);
+        portions[portions.partition_point(|portion| portion.places.end <= place)].host
+    }
+
+    /// The rows that each host computes.
+    pub fn loads(&self) -> &[u64] {
+        &self.loads
+    }
+}
+
+/// The rows that each host should compute: equal, except that slow hosts hand the others as much
+/// as the ceiling allows. They add up to at least `rows`.
+fn targets(rows: u64, block_rows: u64, speeds: &[u32]) -> Vec<u64> {
+    let hosts = speeds.len() as u64;
+    let median = u64::from(*speeds.to_vec().select_nth_unstable(speeds.len() / 2).1).max(1);
+    let shortfall = |&speed: &u32| match u64::from(speed) {
+        speed if speed * 100 < median * SLOW_PERCENT => u128::from(median - speed),
+        _ => 0,
+    };
+    let shortfalls: u128 = speeds.iter().map(shortfall).sum();
+    let all_at_median = u128::from(median * hosts);
+    let in_proportion = (u128::from(rows) * u128::from(median)).div_ceil(all_at_median - shortfalls) as u64;
+    let ceiling = rows * CEILING_PERCENT / (100 * hosts);
+    let ceiling = ceiling.saturating_sub(block_rows).min(ceiling * 100 / (100 + TOLERANCE_PERCENT));
+    let full = in_proportion.min(ceiling).max(rows.div_ceil(hosts));
+    let spare = u128::from(full * hosts - rows);
+    let relief = |speed| (spare * shortfall(speed) / shortfalls.max(1)) as u64;
+    speeds.iter().map(|speed| full.saturating_sub(relief(speed))).collect()
+}
+
+/// A plan in the making. Blocks leave from the tail of a queue, so its home keeps a prefix.
+struct Draft {
+    block_rows: u64,
+    at_home: Vec<u64>,
+    residents: Vec<Vec<u32>>,
+    lent: Vec<Portion>,
+    loads: Vec<u64>,
+}
+
+impl Draft {
+    fn all_at_home(kept: &[u64], block_rows: u64, homes: &[u32], hosts: usize) -> Self {
+        let mut residents = vec![Vec::new(); hosts];
+        let mut loads = vec![0; hosts];
+        for ((expert, &home), rows) in (0..).zip(homes).zip(kept) {
+            residents[home as usize].push(expert);
+            loads[home as usize] += rows;
+        }
+        Self { block_rows, at_home: kept.to_vec(), residents, lent: Vec::new(), loads }
+    }
+
+    /// Pairs the host most over its target with the one most under, and moves as much of the
+    /// former's largest expert as fits: large moves keep the borrowed experts few.
+    fn level(&mut self, targets: &[u64]) {
+        let limit = |host: usize| targets[host] + targets[host] * TOLERANCE_PERCENT / 100;
+        let hosts = 0..targets.len();
+        let over = hosts.clone().filter(|&host| self.loads[host] > limit(host));
+        let mut lenders: BinaryHeap<_> = over.map(|host| (self.loads[host] - targets[host], host)).collect();
+        let under = hosts.filter(|&host| self.loads[host] < targets[host]);
+        let mut borrowers: BinaryHeap<_> =
+            under.map(|host| (targets[host] - self.loads[host], host)).collect();
+
+        while let (Some((excess, lender)), Some(&(room, borrower))) = (lenders.pop(), borrowers.peek()) {
+            let largest = |&&expert: &&u32| (self.at_home[expert as usize], Reverse(expert));
+            let expert =
+                *self.residents[lender].iter().max_by_key(largest).expect("its load is its experts'");
+            let end = self.at_home[expert as usize];
+            let room_to_limit = limit(borrower) - self.loads[borrower];
+            let start = self.cut(end, excess, room, room_to_limit);
+            if start == end {
+                continue;
+            }
+            borrowers.pop();
+            self.lend(lender, Portion { expert, host: borrower as u32, places: start..end });
+            if self.loads[lender] > limit(lender) {
+                lenders.push((self.loads[lender] - targets[lender], lender));
+            }
+            // A borrower with room left got all that this expert or this lender could usefully
+            // give, so it never gets a second portion of the expert.
+            if self.loads[borrower] < targets[borrower] {
+                borrowers.push((targets[borrower] - self.loads[borrower], borrower));
+            }
+        }
+    }
+
+    /// Where to cut a queue that ends at `end`, for a lender `excess` rows over its target and a
+    /// borrower `room` rows under its own. Returns `end` if no move would help.
+    fn cut(&self, end: u64, excess: u64, room: u64, room_to_limit: u64) -> u64 {
+        let covering = |rows: u64| end.saturating_sub(rows) / self.block_rows * self.block_rows;
+        let within_limit = end.saturating_sub(room_to_limit).next_multiple_of(self.block_rows);
+        let start = covering(excess).max(within_limit.min(covering(room)));
+        // A tail of `excess + room` rows would only swap the two hosts' places.
+        if end - start < excess + room { start } else { end.min(start + self.block_rows) }
+    }
+
+    fn lend(&mut self, lender: usize, portion: Portion) {
+        let rows = portion.places.end - portion.places.start;
+        self.at_home[portion.expert as usize] -= rows;
+        self.loads[lender] -= rows;
+        self.loads[portion.host as usize] += rows;
+        self.lent.push(portion);
+    }
+}
