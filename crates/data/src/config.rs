@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
-use crate::DataError;
+use crate::{DataError, Dataset};
 
 const PHASES_MAX: usize = 1024;
 
@@ -64,6 +64,17 @@ impl DataConfig {
             return Err(from_step("must rise from each phase to the next; reorder the phases"));
         }
         self.mixture.iter().try_for_each(Phase::validate)
+    }
+
+    /// Checks that the data set has every source that the mixture names.
+    pub fn check_sources(&self, data: &Dataset) -> Result<(), DataError> {
+        let known = data.source_names();
+        let mut named = self.mixture.iter().flat_map(|phase| phase.weights.keys());
+        named.find(|name| !known.contains(&name.as_str())).map_or(Ok(()), |unknown| {
+            let problem =
+                format!("names a source that {} lacks; use {}", data.path().display(), known.join(", "));
+            Err(DataError::invalid(format!("data.mixture.weights.{unknown}"), problem))
+        })
     }
 }
 

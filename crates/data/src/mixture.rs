@@ -4,8 +4,6 @@
 //!   of its share, and no count ever goes down.
 //! - The counts are a closed form in integers, so a late step costs what an early one does.
 
-use std::collections::BTreeMap;
-
 use crate::{DataConfig, DataError, Dataset};
 
 /// Shares are kept as integers that add up to about this.
@@ -37,10 +35,12 @@ struct Quotas {
 impl Mixture {
     pub fn resolve(config: &DataConfig, data: &Dataset, sequences_per_step: u64) -> Result<Self, DataError> {
         config.validate()?;
+        config.check_sources(data)?;
         let names = data.source_names();
         let mut phases = Vec::new();
         for phase in &config.mixture {
-            phases.push((phase.from_step, by_number(&phase.weights, &names)?));
+            let weights = names.iter().map(|name| phase.weights.get(*name).copied().unwrap_or(0.0));
+            phases.push((phase.from_step, weights.collect()));
         }
         if phases.is_empty() {
             phases.push((1, (0..names.len()).map(|source| data.train_tokens(source) as f64).collect()));
@@ -130,14 +130,6 @@ impl Quotas {
         }
         sequences
     }
-}
-
-fn by_number(weights: &BTreeMap<String, f64>, names: &[&str]) -> Result<Vec<f64>, DataError> {
-    if let Some(unknown) = weights.keys().find(|name| !names.contains(&name.as_str())) {
-        let problem = format!("names a source that the data set lacks; it has {}", names.join(", "));
-        return Err(DataError::invalid(format!("data.mixture.weights.{unknown}"), problem));
-    }
-    Ok(names.iter().map(|name| weights.get(*name).copied().unwrap_or(0.0)).collect())
 }
 
 #[cfg(test)]

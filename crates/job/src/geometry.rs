@@ -1,0 +1,99 @@
+//! The units that a step is cut into.
+//!
+//! They come from the job file alone, never from `hosts`. Floating-point sums happen inside a unit
+//! and exact ones across units, so changing anything here changes every job's result.
+
+use std::ops::Range;
+
+use crate::JobSpec;
+
+/// Rows enough for matrix products to run at full speed, and few enough to stay in cache.
+const PACK_TOKENS: usize = 1024;
+/// Small jobs get smaller packs, so that there are this many to share among hosts.
+const PACKS_WANTED: usize = 64;
+const BLOCK_ROWS_MAX: usize = 512;
+const BLOCK_ROWS_MIN: usize = 4;
+/// Small jobs get smaller blocks, so that hosts can be levelled to within a few percent.
+const BLOCKS_WANTED: usize = 512;
+/// A job with many small experts may have a host for each, so their queues are cut too...
+const BLOCKS_PER_EXPERT_WANTED: usize = 4;
+/// ...but not below this, where converting a block's gradient costs as much as computing it.
+const BLOCK_ROWS_EFFICIENT: usize = 64;
+
+/// How a job's batch is cut. A token's index is `sequence * seq_len + position`, and canonical
+/// order is (slice, sequence, position, choice).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Geometry {
+    /// Sequences in a step.
+    pub sequences: usize,
+    /// Tokens in a sequence.
+    pub seq_len: usize,
+    /// Rounds that a step is routed in; at most `sequences`.
+    pub slices: usize,
+    /// Consecutive sequences whose dense gradients are summed together. The last pack may be short.
+    pub pack_sequences: usize,
+    /// Consecutive sequences that steer together. The last group may be short; the others have a
+    /// multiple of `slices`.
+    pub group_sequences: usize,
+    /// Consecutive places of an expert's queue whose gradients are summed together.
+    pub block_rows: usize,
+}
+
+impl JobSpec {
+    /// The units of this job's steps.
+    pub fn geometry(&self) -> Geometry {
+        let (tokens, seq_len) = (self.tokens_per_step, self.model.seq_len);
+        let sequences = tokens / seq_len;
+        let slices = self.balance.slices_wanted().min(sequences);
+        let groups =
+            self.balance.group_tokens_wanted().map_or(1, |wanted| ((tokens + wanted / 2) / wanted).max(1));
+        let assignments = tokens * self.model.top_k;
+        let by_expert =
+            (assignments / self.model.experts / BLOCKS_PER_EXPERT_WANTED).max(BLOCK_ROWS_EFFICIENT);
+        let block_rows = (assignments / BLOCKS_WANTED).min(by_expert).clamp(BLOCK_ROWS_MIN, BLOCK_ROWS_MAX);
+        Geometry {
+            sequences,
+            seq_len,
+            slices,
+            pack_sequences: (PACK_TOKENS / seq_len).min(sequences / PACKS_WANTED).max(1),
+            group_sequences: sequences.div_ceil(groups).next_multiple_of(slices).min(sequences),
+            block_rows: 1 << block_rows.ilog2(),
+        }
+    }
+}
+
+impl Geometry {
+    /// Tokens in a step.
+    pub fn tokens(&self) -> usize {
+        self.sequences * self.seq_len
+    }
+
+    /// Slices interleave, so every host has work in every slice.
+    pub fn slice_of(&self, sequence: usize) -> usize {
+        sequence % self.slices
+    }
+
+    /// Packs in a step.
+    pub fn packs(&self) -> usize {
+        self.sequences.div_ceil(self.pack_sequences)
+    }
+
+    /// The sequences of a pack.
+    pub fn pack(&self, pack: usize) -> Range<usize> {
+        self.run(pack, self.pack_sequences)
+    }
+
+    /// Groups in a step.
+    pub fn groups(&self) -> usize {
+        self.sequences.div_ceil(self.group_sequences)
+    }
+
+    /// The sequences of a group.
+    pub fn group(&self, group: usize) -> Range<usize> {
+        self.run(group, self.group_sequences)
+    }
+
+    fn run(&self, index: usize, length: usize) -> Range<usize> {
+        (index * length).min(self.sequences)..((index + 1) * length).min(self.sequences)
+    }
+}

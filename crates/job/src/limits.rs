@@ -1,0 +1,100 @@
+//! What a job file may ask for.
+//!
+//! Within these limits a step's assignments can be numbered in 32 bits and a whole job's in 64.
+//! Whether a job fits the memory of particular hosts is a later question, asked at submission.
+
+use std::ops::RangeInclusive;
+
+use crate::{JobError, JobSpec};
+
+const STEPS_MAX: u64 = 1 << 31;
+const ASSIGNMENTS_PER_STEP_MAX: u64 = 1 << 31;
+const HOSTS_MAX: u64 = 1 << 14;
+const COPIES_MAX: u64 = 16;
+const EVAL_TOKENS_MAX: u64 = 1 << 30;
+const NAME_BYTES_MAX: usize = 64;
+/// Every step's record and manifest list each expert of each layer.
+const EXPERTS_IN_ALL_LAYERS_MAX: u64 = 1 << 20;
+/// Every host scans a count for each slice and expert.
+const COUNTS_PER_LAYER_MAX: u64 = 1 << 22;
+/// An expert travels whole, with its optimizer state.
+const EXPERT_PARAMETERS_MAX: u64 = 1 << 26;
+/// Every host holds all dense weights.
+const DENSE_PARAMETERS_MAX: u64 = 1 << 31;
+
+impl JobSpec {
+    /// Checks every key, and the keys against each other. Call it after changing a field.
+    pub fn validate(&self) -> Result<(), JobError> {
+        self.model.validate()?;
+        self.optimizer.validate()?;
+        self.balance.validate()?;
+        self.data.validate()?;
+        self.check_name()?;
+        within("steps", self.steps, 1..=STEPS_MAX)?;
+        within("save.copies", self.save.copies as u64, 2..=COPIES_MAX)?;
+        within("eval.tokens", self.eval.tokens as u64, 1..=EVAL_TOKENS_MAX)?;
+        for (key, hosts) in [("hosts", self.hosts), ("min_hosts", self.min_hosts)] {
+            within(key, hosts.unwrap_or(1) as u64, 1..=HOSTS_MAX)?;
+        }
+        self.check_batch()?;
+        self.check_model_size(0)
+    }
+
+    fn check_name(&self) -> Result<(), JobError> {
+        let allowed = |c: char| c.is_alphanumeric() || "-_.+=@, ".contains(c);
+        let name = &self.name;
+        if name.len() <= NAME_BYTES_MAX
+            && name.starts_with(char::is_alphanumeric)
+            && name.chars().all(allowed)
+        {
+            return Ok(());
+        }
+        let problem = format!(
+            "must start with a letter or digit, and have at most {NAME_BYTES_MAX} of those, spaces and - _ . + = @ ,"
+        );
+        Err(JobError::key("name", problem))
+    }
+
+    fn check_batch(&self) -> Result<(), JobError> {
+        let (tokens, seq_len) = (self.tokens_per_step as u64, self.model.seq_len as u64);
+        within("tokens_per_step", tokens, seq_len..=ASSIGNMENTS_PER_STEP_MAX / self.model.top_k as u64)?;
+        if !tokens.is_multiple_of(seq_len) {
+            let nearest = tokens / seq_len * seq_len;
+            let problem =
+                format!("is {tokens}: make it a multiple of model.seq_len ({seq_len}), such as {nearest}");
+            return Err(JobError::key("tokens_per_step", problem));
+        }
+        let counts = self.geometry().slices as u64 * self.model.experts as u64;
+        at_most("balance.slices", "times model.experts", counts, COUNTS_PER_LAYER_MAX)
+    }
+
+    pub(crate) fn check_model_size(&self, vocab: usize) -> Result<(), JobError> {
+        let model = &self.model;
+        let [layers, hidden, experts] = [model.layers, model.hidden, model.experts].map(|size| size as u64);
+        at_most("model.experts", "times model.layers", layers * experts, EXPERTS_IN_ALL_LAYERS_MAX)?;
+        let expert = 3 * hidden * model.expert_width as u64;
+        at_most("model.expert_width", "times 3 times model.hidden", expert, EXPERT_PARAMETERS_MAX)?;
+        let layer = hidden * (4 * hidden + experts) + model.shared_experts as u64 * expert;
+        let dense = layers * layer + 2 * vocab as u64 * hidden;
+        at_most(
+            "model.hidden",
+            "sets the weights outside the experts, whose number",
+            dense,
+            DENSE_PARAMETERS_MAX,
+        )
+    }
+}
+
+fn within(key: &str, value: u64, range: RangeInclusive<u64>) -> Result<(), JobError> {
+    if range.contains(&value) {
+        return Ok(());
+    }
+    Err(JobError::key(key, format!("is {value}: set it from {} to {}", range.start(), range.end())))
+}
+
+fn at_most(key: &str, what: &str, value: u64, most: u64) -> Result<(), JobError> {
+    if value <= most {
+        return Ok(());
+    }
+    Err(JobError::key(key, format!("{what} is {value}, above the limit of {most}: lower it")))
+}

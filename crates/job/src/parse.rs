@@ -1,0 +1,106 @@
+//! From text and `--set` arguments to a checked [`JobSpec`].
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use toml::{Table, Value};
+use trimtab_model::ModelConfig;
+
+use crate::{JobError, JobSpec};
+
+const FILE_BYTES_MAX: usize = 256 << 10;
+/// The default batch is as many whole sequences as fit in this.
+const DEFAULT_TOKENS_PER_STEP: i64 = 16_384;
+
+impl JobSpec {
+    /// Parses a job file, applies `KEY=VALUE` overrides in order, and checks the result.
+    pub fn parse(text: &str, overrides: &[String]) -> Result<Self, JobError> {
+        if text.len() > FILE_BYTES_MAX {
+            return Err(JobError::Syntax(format!("it is longer than {FILE_BYTES_MAX} bytes")));
+        }
+        let mut table: Table = text.parse().map_err(|error| JobError::Syntax(format!("{error}")))?;
+        for argument in overrides {
+            apply_override(&mut table, argument)
+                .map_err(|problem| JobError::Override { argument: argument.clone(), problem })?;
+        }
+        table.entry("data").or_insert_with(|| Table::new().into());
+        let tokens_per_step = default_tokens_per_step(&table);
+        table.entry("tokens_per_step").or_insert(tokens_per_step.into());
+        let spec: Self = serde_path_to_error::deserialize(table).map_err(explain)?;
+        spec.validate()?;
+        Ok(spec)
+    }
+
+    /// [`JobSpec::parse`] on a file. A relative path in it is taken from the working directory, or,
+    /// if nothing is there, from the file's own folder.
+    pub fn read(path: &Path, overrides: &[String]) -> Result<Self, JobError> {
+        let text = File::open(path).and_then(|file| io::read_to_string(file.take(FILE_BYTES_MAX as u64 + 1)));
+        let text = text.map_err(|error| JobError::Unreadable { path: path.to_owned(), error })?;
+        let mut spec = Self::parse(&text, overrides)?;
+        look_beside(path, &mut spec.data.path);
+        Ok(spec)
+    }
+}
+
+fn look_beside(job_file: &Path, named: &mut PathBuf) {
+    let beside = job_file.with_file_name("").join(&*named);
+    if !named.exists() && beside.exists() {
+        *named = beside;
+    }
+}
+
+fn apply_override(mut table: &mut Table, argument: &str) -> Result<(), String> {
+    const USAGE: &str = "write KEY=VALUE, such as model.experts=512";
+    let (key, value) = argument.split_once('=').ok_or(USAGE)?;
+    let names: Vec<&str> = key.split('.').map(str::trim).collect();
+    if names.contains(&"") || names.len() > 8 {
+        return Err(USAGE.into());
+    }
+    let (last, sections) = names.split_last().ok_or(USAGE)?;
+    for name in sections {
+        let section = table.entry(*name).or_insert_with(|| Table::new().into());
+        table = section
+            .as_table_mut()
+            .ok_or_else(|| format!("`{name}` is not a section; set its whole value"))?;
+    }
+    let value = value.trim();
+    // Shells eat quotes, so a bare word is a string.
+    let parsed = match value.parse::<Value>() {
+        Ok(parsed) => parsed,
+        Err(error) if value.starts_with(['[', '{', '"', '\'']) => {
+            return Err(format!("the value is not TOML: {error}"));
+        }
+        Err(_) => value.into(),
+    };
+    table.insert((*last).to_owned(), parsed);
+    Ok(())
+}
+
+fn default_tokens_per_step(table: &Table) -> i64 {
+    let given = table.get("model").and_then(|model| model.get("seq_len")?.as_integer());
+    let seq_len = given.unwrap_or(ModelConfig::default().seq_len as i64).max(1);
+    (DEFAULT_TOKENS_PER_STEP / seq_len).max(1) * seq_len
+}
+
+/// Turns serde's words into the job file's.
+fn explain(error: serde_path_to_error::Error<toml::de::Error>) -> JobError {
+    let (path, message) = (error.path().to_string(), error.inner().message());
+    if let Some(name) = message.strip_prefix("missing field `") {
+        let key = format!("{path}.{name}");
+        return JobError::key(key.trim_matches(['.', '`']), "is required; add it to the job file");
+    }
+    let problem = match message.split_once(", expected ") {
+        Some((what, known)) if what.starts_with("unknown field") => {
+            format!("is not a key of a job file; use {known}")
+        }
+        _ => {
+            let plain = [("usize", "a whole number"), ("u64", "a whole number"), ("f64", "a number")];
+            format!(
+                "cannot be used: {}",
+                plain.iter().fold(message.to_owned(), |text, (rust, words)| text.replace(rust, words))
+            )
+        }
+    };
+    JobError::key(path, problem)
+}

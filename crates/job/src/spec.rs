@@ -1,0 +1,130 @@
+//! The keys of a job file, and their defaults.
+
+use serde::{Deserialize, Serialize};
+use trimtab_balance::BalanceConfig;
+use trimtab_data::DataConfig;
+use trimtab_model::{ModelConfig, OptimizerConfig};
+use trimtab_numerics::Precision;
+
+/// A job file. Make one with [`JobSpec::parse`], which also checks it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct JobSpec {
+    /// What people call the job. Several jobs may share a name.
+    #[serde(default = "default_name")]
+    pub name: String,
+    /// Keys the initial weights, the order of the data and all other randomness.
+    #[serde(default = "default_seed")]
+    pub seed: u64,
+    /// The last step. Steps count from 1.
+    pub steps: u64,
+    /// Tokens in the global batch: a multiple of `model.seq_len`.
+    pub tokens_per_step: usize,
+    /// Hosts wanted; without it, whoever starts the job chooses. Never changes the result.
+    pub hosts: Option<usize>,
+    /// The fewest hosts to go on with; see [`JobSpec::min_hosts`].
+    pub min_hosts: Option<usize>,
+    /// Higher goes first. Never changes the result.
+    #[serde(default)]
+    pub priority: i32,
+    /// The model's sizes.
+    #[serde(default)]
+    pub model: ModelConfig,
+    /// AdamW and its schedule.
+    #[serde(default)]
+    pub optimizer: OptimizerConfig,
+    /// The controller and the experts' capacity.
+    #[serde(default)]
+    pub balance: BalanceConfig,
+    /// How rows travel.
+    #[serde(default)]
+    pub exchange: ExchangeConfig,
+    /// How steps are saved.
+    #[serde(default)]
+    pub save: SaveConfig,
+    /// What is trained on.
+    pub data: DataConfig,
+    /// When and on how much held-out loss is measured.
+    #[serde(default)]
+    pub eval: EvalConfig,
+}
+
+fn default_name() -> String {
+    "job".to_owned()
+}
+
+fn default_seed() -> u64 {
+    1
+}
+
+impl JobSpec {
+    /// The fewest hosts to go on with: `min_hosts`, or else `save.copies`, and at most `hosts`.
+    pub fn min_hosts(&self) -> usize {
+        self.min_hosts.unwrap_or(self.save.copies).min(self.hosts.unwrap_or(usize::MAX))
+    }
+
+    /// The job file with every default written out. Parsing it gives this spec again.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("a checked spec holds only values that TOML has")
+    }
+}
+
+/// The `[exchange]` section.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ExchangeConfig {
+    /// What rows are rounded to on their way to and from experts, whether they travel or stay.
+    pub precision: Precision,
+}
+
+impl Default for ExchangeConfig {
+    fn default() -> Self {
+        Self { precision: Precision::Bf16 }
+    }
+}
+
+/// The `[save]` section. Never changes the result.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SaveConfig {
+    /// Hosts that hold each part of a step before it counts as saved.
+    pub copies: usize,
+    /// Also keep every step that is a multiple of this, for export; 0 keeps only the newest.
+    pub keep_every: u64,
+}
+
+impl SaveConfig {
+    /// Whether `step` stays after later ones are saved.
+    pub fn keeps(&self, step: u64) -> bool {
+        self.keep_every > 0 && step.is_multiple_of(self.keep_every)
+    }
+}
+
+impl Default for SaveConfig {
+    fn default() -> Self {
+        Self { copies: 2, keep_every: 0 }
+    }
+}
+
+/// The `[eval]` section. Never changes the result.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct EvalConfig {
+    /// Steps between evaluations; 0 evaluates only at the last.
+    pub every: u64,
+    /// The size of the held-out sample, over all sources.
+    pub tokens: usize,
+}
+
+impl EvalConfig {
+    /// Whether held-out loss is measured after `step`, in a job of `steps`.
+    pub fn is_due(&self, step: u64, steps: u64) -> bool {
+        step == steps || (self.every > 0 && step.is_multiple_of(self.every))
+    }
+}
+
+impl Default for EvalConfig {
+    fn default() -> Self {
+        Self { every: 100, tokens: 65_536 }
+    }
+}
