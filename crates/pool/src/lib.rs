@@ -1,1 +1,8 @@
-//! The queue, users, HTTP API and dashboard.
+//! The shared pool: who may do what, which job runs where, and the HTTP API with its client.
+
+pub mod api;
+mod client;
+mod token;
+
+pub use client::{Client, ClientConfig, ClientError};
+pub use token::Token;

@@ -1,0 +1,181 @@
+//! The API's client: one method for each route.
+
+pub(crate) mod transport;
+
+use std::env;
+use std::time::Duration;
+
+use bytes::Bytes;
+use reqwest::Method;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+pub use transport::{ClientConfig, ClientError};
+
+use self::transport::{Call, Transport};
+use crate::api::{
+    Credentials, DropsPage, DropsQuery, Estimate, HostStatus, JobReport, JobStatus, NewUser, Role, StepsPage,
+    StepsQuery, Submission, User,
+};
+use crate::token::{Token, random_hex};
+
+/// Long enough for a new server to take the lead, or for a pool to be restarted.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// For requests that are answered from memory and the record store. A frozen server costs this much.
+const QUICK: Duration = Duration::from_secs(5);
+/// For requests that read the hosts' disks.
+const SLOW: Duration = Duration::from_secs(30);
+const JOB_ID_BYTES: usize = 5;
+
+type Answer<T> = Result<T, ClientError>;
+
+/// A connection to a pool that lasts through outages. Cheap to clone.
+#[derive(Clone)]
+pub struct Client {
+    transport: Transport,
+}
+
+impl Client {
+    /// Checks the settings. Nothing is sent yet.
+    pub fn new(config: ClientConfig) -> Answer<Self> {
+        Ok(Self { transport: Transport::new(config, PATIENCE)? })
+    }
+
+    /// Uses `TRIMTAB_URL` (one or more, with commas between), `TRIMTAB_TOKEN` and `TRIMTAB_CA`.
+    pub fn from_env() -> Answer<Self> {
+        let required = |name| {
+            env::var(name).ok().filter(|value| !value.is_empty()).ok_or_else(|| {
+                ClientError::Settings(format!(
+                    "{name} is not set; give the --dir of a local cluster, or set TRIMTAB_URL and TRIMTAB_TOKEN"
+                ))
+            })
+        };
+        Self::new(ClientConfig {
+            urls: required("TRIMTAB_URL")?.split(',').map(str::to_owned).collect(),
+            token: required("TRIMTAB_TOKEN")?.into(),
+            authority: env::var_os("TRIMTAB_CA").filter(|path| !path.is_empty()).map(Into::into),
+        })
+    }
+
+    /// The same client, giving up on an outage after `patience`. Zero tries once.
+    pub fn with_patience(&self, patience: Duration) -> Self {
+        let mut client = self.clone();
+        client.transport.patience = patience;
+        client
+    }
+
+    /// Queues a job, once, however often the request has to be sent.
+    pub async fn submit(&self, mut submission: Submission) -> Answer<JobStatus> {
+        submission.id.get_or_insert_with(fresh_job_id);
+        self.post(&["jobs"], &submission).await
+    }
+
+    /// Checks a job as `submit` would, and says what it needs. Queues nothing.
+    pub async fn estimate(&self, submission: &Submission) -> Answer<Estimate> {
+        self.post(&["estimates"], submission).await
+    }
+
+    /// Every job, oldest first.
+    pub async fn queue(&self) -> Answer<Vec<JobStatus>> {
+        self.ask(Method::GET, &["jobs"], QUICK).await
+    }
+
+    /// One job, by id or by a name that only it has.
+    pub async fn status(&self, job: &str) -> Answer<JobStatus> {
+        self.ask(Method::GET, &["jobs", job], QUICK).await
+    }
+
+    /// A job's recent drops and balance, its copies, and warnings.
+    pub async fn report(&self, job: &str) -> Answer<JobReport> {
+        self.ask(Method::GET, &["jobs", job, "report"], SLOW).await
+    }
+
+    /// A page of saved steps.
+    pub async fn steps(&self, job: &str, query: StepsQuery) -> Answer<StepsPage> {
+        self.page(&["jobs", job, "steps"], &query).await
+    }
+
+    /// A page of dropped assignments.
+    pub async fn drops(&self, job: &str, query: DropsQuery) -> Answer<DropsPage> {
+        self.page(&["jobs", job, "drops"], &query).await
+    }
+
+    /// Holds a job at its saved step, and frees its hosts.
+    pub async fn pause(&self, job: &str) -> Answer<JobStatus> {
+        self.ask(Method::POST, &["jobs", job, "pause"], QUICK).await
+    }
+
+    /// Queues a paused job again.
+    pub async fn resume(&self, job: &str) -> Answer<JobStatus> {
+        self.ask(Method::POST, &["jobs", job, "resume"], QUICK).await
+    }
+
+    /// Stops a job for good. Its saved steps remain.
+    pub async fn cancel(&self, job: &str) -> Answer<JobStatus> {
+        self.ask(Method::POST, &["jobs", job, "cancel"], QUICK).await
+    }
+
+    /// Forgets a job that has ended, and frees its space.
+    pub async fn delete(&self, job: &str) -> Answer<()> {
+        let id = self.status(job).await?.id;
+        self.remove(&["jobs", &id]).await
+    }
+
+    /// Every host that the pool knows.
+    pub async fn hosts(&self) -> Answer<Vec<HostStatus>> {
+        self.ask(Method::GET, &["hosts"], QUICK).await
+    }
+
+    /// Starts moving work and copies off a host, or with `false` takes the host back in.
+    pub async fn drain(&self, host: &str, drain: bool) -> Answer<HostStatus> {
+        self.ask(if drain { Method::PUT } else { Method::DELETE }, &["hosts", host, "drain"], QUICK).await
+    }
+
+    /// Every user.
+    pub async fn users(&self) -> Answer<Vec<User>> {
+        self.ask(Method::GET, &["users"], QUICK).await
+    }
+
+    /// Adds a user, and gives the token.
+    pub async fn add_user(&self, user: &str, role: Role) -> Answer<Credentials> {
+        self.post(&["users"], &NewUser { user: user.into(), role, secret: Some(Token::fresh_secret()) }).await
+    }
+
+    /// Revokes a user's token. The user's jobs go on.
+    pub async fn revoke_user(&self, user: &str) -> Answer<()> {
+        if !self.users().await?.iter().any(|known| known.user == user) {
+            let message = format!("there is no user `{user}`; see `trimtab user list`");
+            return Err(ClientError::Refused { status: 404, message });
+        }
+        self.remove(&["users", user]).await
+    }
+
+    /// The body of any `GET` under `/v1`, for routes that do not answer in JSON.
+    pub async fn download(&self, path: &[&str], query: &impl Serialize, timeout: Duration) -> Answer<Bytes> {
+        self.transport.send(Call { method: Method::GET, path, timeout }, |request| request.query(query)).await
+    }
+
+    async fn page<T: DeserializeOwned>(&self, path: &[&str], query: &impl Serialize) -> Answer<T> {
+        Ok(serde_json::from_slice(&self.download(path, query, SLOW).await?)?)
+    }
+
+    async fn ask<T: DeserializeOwned>(&self, method: Method, path: &[&str], timeout: Duration) -> Answer<T> {
+        Ok(serde_json::from_slice(&self.transport.send(Call { method, path, timeout }, |request| request).await?)?)
+    }
+
+    async fn post<T: DeserializeOwned>(&self, path: &[&str], body: &impl Serialize) -> Answer<T> {
+        let call = Call { method: Method::POST, path, timeout: SLOW };
+        Ok(serde_json::from_slice(&self.transport.send(call, |request| request.json(body)).await?)?)
+    }
+
+    /// Deletes what was there a moment ago. If it is gone, a try whose answer was lost took effect.
+    async fn remove(&self, path: &[&str]) -> Answer<()> {
+        match self.transport.send(Call { method: Method::DELETE, path, timeout: SLOW }, |request| request).await {
+            Ok(_) | Err(ClientError::Refused { status: 404, .. }) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+pub(crate) fn fresh_job_id() -> String {
+    format!("j{}", random_hex(JOB_ID_BYTES))
+}

@@ -1,0 +1,213 @@
+//! Getting one answer out of a pool whose servers come and go.
+//!
+//! Invariants:
+//! - Every request of the API may be repeated, so anything short of a clear answer is tried again, on the
+//!   next server, until the patience runs out.
+//! - A token is never sent in the clear to anything but loopback, nor to where a redirect points.
+
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use reqwest::{Certificate, Method, RequestBuilder, StatusCode, Url};
+use tokio::time::{Instant, sleep};
+
+use crate::Token;
+use crate::api::Problem;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_DELAY_MIN: Duration = Duration::from_millis(20);
+const RETRY_DELAY_MAX: Duration = Duration::from_millis(500);
+/// An outage shorter than this is not worth a word.
+const QUIET_OUTAGE: Duration = Duration::from_secs(3);
+
+/// How to reach a pool.
+#[derive(Clone, Debug)]
+pub struct ClientConfig {
+    /// Any of the pool's servers. The more are listed, the more of them may be down.
+    pub urls: Vec<String>,
+    /// Who is asking.
+    pub token: Token,
+    /// The PEM certificate of a private authority, trusted in place of the system's.
+    pub authority: Option<PathBuf>,
+}
+
+/// Why a request got no useful answer.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// The client's own settings are wrong.
+    #[error("{0}")]
+    Settings(String),
+    /// The pool understood, and said no.
+    #[error("{message}")]
+    Refused {
+        /// The HTTP status.
+        status: u16,
+        /// What went wrong, and what to do about it.
+        message: String,
+    },
+    /// No server could answer in time. The request may have taken effect.
+    #[error("the pool gave no answer for {seconds} s: {last}")]
+    Unavailable {
+        /// How long the client tried.
+        seconds: u64,
+        /// What the last try met.
+        last: String,
+    },
+    /// The answer is not what this version of trimtab expects.
+    #[error("the pool's answer cannot be read ({0}); use the same version of trimtab as the pool")]
+    Unreadable(#[from] serde_json::Error),
+}
+
+impl ClientError {
+    /// Whether the user can put it right by changing what they gave.
+    pub fn is_bad_input(&self) -> bool {
+        matches!(self, Self::Settings(_) | Self::Refused { status: 400 | 404 | 409 | 413 | 422, .. })
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Transport {
+    http: reqwest::Client,
+    urls: Arc<[Url]>,
+    /// The server that answered last, as an index into `urls`.
+    preferred: Arc<AtomicUsize>,
+    token: Token,
+    pub(super) patience: Duration,
+}
+
+/// What to ask.
+pub(super) struct Call<'a> {
+    pub(super) method: Method,
+    pub(super) path: &'a [&'a str],
+    /// How long one server gets to answer.
+    pub(super) timeout: Duration,
+}
+
+enum Miss {
+    Final(ClientError),
+    Passing(String),
+}
+
+impl Transport {
+    pub(super) fn new(config: ClientConfig, patience: Duration) -> Result<Self, ClientError> {
+        let urls: Arc<[Url]> = config.urls.iter().map(|url| safe_url(url)).collect::<Result<_, _>>()?;
+        if urls.is_empty() {
+            return Err(ClientError::Settings("no server is named; set TRIMTAB_URL".into()));
+        }
+        if !config.token.expose().bytes().all(|byte| byte.is_ascii_graphic()) {
+            return Err(ClientError::Settings("TRIMTAB_TOKEN is not a token; copy it again".into()));
+        }
+        let needs_tls = urls.iter().any(|url| url.scheme() == "https");
+        let http = http_client(config.authority.as_deref(), needs_tls)?;
+        Ok(Self { http, urls, preferred: Arc::default(), token: config.token, patience })
+    }
+
+    /// The body of the first successful answer to `call`, which `complete` gives its query or body.
+    pub(super) async fn send(
+        &self,
+        call: Call<'_>,
+        complete: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Bytes, ClientError> {
+        let started = Instant::now();
+        let mut delay = RETRY_DELAY_MIN;
+        let mut warned = false;
+        loop {
+            let server = self.preferred.load(Ordering::Relaxed);
+            let mut url = self.urls[server].clone();
+            url.path_segments_mut().expect("HTTP URLs have paths").pop_if_empty().push("v1").extend(call.path);
+            let request = self.http.request(call.method.clone(), url).bearer_auth(self.token.expose());
+            let last = match try_once(complete(request.timeout(call.timeout))).await {
+                Ok(body) => return Ok(body),
+                Err(Miss::Final(error)) => return Err(error),
+                Err(Miss::Passing(why)) => format!("{}: {why}", self.urls[server].origin().ascii_serialization()),
+            };
+            self.preferred.store((server + 1) % self.urls.len(), Ordering::Relaxed);
+            if started.elapsed() >= self.patience {
+                return Err(ClientError::Unavailable { seconds: started.elapsed().as_secs(), last });
+            }
+            if started.elapsed() >= QUIET_OUTAGE && !std::mem::replace(&mut warned, true) {
+                tracing::warn!("waiting for the pool ({last})");
+            }
+            sleep(delay).await;
+            delay = (delay * 2).min(RETRY_DELAY_MAX);
+        }
+    }
+}
+
+async fn try_once(request: RequestBuilder) -> Result<Bytes, Miss> {
+    let response = request.send().await.map_err(classify)?;
+    let status = response.status();
+    let body = response.bytes().await.map_err(classify)?;
+    if status.is_success() {
+        return Ok(body);
+    }
+    let message = serde_json::from_slice::<Problem>(&body).map_or(status.to_string(), |problem| problem.error);
+    match status {
+        StatusCode::REQUEST_TIMEOUT
+        | StatusCode::TOO_MANY_REQUESTS
+        | StatusCode::BAD_GATEWAY
+        | StatusCode::SERVICE_UNAVAILABLE
+        | StatusCode::GATEWAY_TIMEOUT => Err(Miss::Passing(message)),
+        _ => Err(Miss::Final(ClientError::Refused { status: status.as_u16(), message })),
+    }
+}
+
+fn classify(error: reqwest::Error) -> Miss {
+    let cause = root_cause(&error);
+    // The TLS error is wrapped in I/O errors that hide its type. Waiting mends no certificate.
+    if cause.contains("invalid peer certificate") {
+        return Miss::Final(ClientError::Settings(format!(
+            "the server is not trusted ({cause}); set TRIMTAB_CA to the certificate of the pool's authority"
+        )));
+    }
+    Miss::Passing(cause)
+}
+
+pub(crate) fn root_cause(mut error: &dyn std::error::Error) -> String {
+    while let Some(source) = error.source() {
+        error = source;
+    }
+    error.to_string()
+}
+
+/// An HTTP client that uses no proxy and follows no redirect.
+pub(crate) fn http_client(authority: Option<&Path>, needs_tls: bool) -> Result<reqwest::Client, ClientError> {
+    // This fails only if a provider is installed already.
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    let builder = reqwest::Client::builder()
+        .no_proxy()
+        .redirect(reqwest::redirect::Policy::none())
+        .connect_timeout(CONNECT_TIMEOUT);
+    let builder = match authority {
+        // Loading the system's certificates takes longer than a request, and some machines have none.
+        _ if !needs_tls => builder.tls_certs_only([]),
+        Some(path) => builder.tls_certs_only(read_authority(path)?),
+        None => builder,
+    };
+    builder.build().map_err(|error| ClientError::Settings(format!("TLS cannot start: {}", root_cause(&error))))
+}
+
+fn read_authority(path: &Path) -> Result<Vec<Certificate>, ClientError> {
+    let certificates = std::fs::read(path).ok().and_then(|pem| Certificate::from_pem_bundle(&pem).ok());
+    certificates.filter(|certificates| !certificates.is_empty()).ok_or_else(|| {
+        ClientError::Settings(format!("{} is not a readable PEM certificate; check TRIMTAB_CA", path.display()))
+    })
+}
+
+/// Parses a server's URL, and refuses one to which a token would travel in the clear.
+pub(crate) fn safe_url(text: &str) -> Result<Url, ClientError> {
+    let url = Url::parse(text.trim()).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+    let url = url.ok_or_else(|| {
+        ClientError::Settings(format!("`{text}` is not a server's URL, such as https://pool.example:7070"))
+    })?;
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    let is_loopback = host == "localhost" || host.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback());
+    if url.scheme() == "http" && !is_loopback {
+        return Err(ClientError::Settings(format!("{text} would send the token in the clear; use https://")));
+    }
+    Ok(url)
+}
