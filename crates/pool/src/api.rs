@@ -170,6 +170,7 @@ pub struct StepsPage {
     /// The job when the page was read. There is more to fetch while its `saved_step` is past the page's end.
     pub job: JobStatus,
     /// In order, with no gap.
+    #[schema(value_type = Vec<Object>)]
     pub steps: Vec<StepRecord>,
 }
 
@@ -191,6 +192,7 @@ pub struct DropsQuery {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct DropsPage {
     /// In the order of their steps.
+    #[schema(value_type = Vec<Object>)]
     pub drops: Vec<DropRecord>,
     /// The query for the next page, if there is one.
     pub next: Option<DropsQuery>,

@@ -2,6 +2,7 @@
 
 pub mod api;
 mod client;
+pub mod schedule;
 mod token;
 
 pub use client::{Client, ClientConfig, ClientError};

@@ -159,7 +159,9 @@ impl Client {
     }
 
     async fn ask<T: DeserializeOwned>(&self, method: Method, path: &[&str], timeout: Duration) -> Answer<T> {
-        Ok(serde_json::from_slice(&self.transport.send(Call { method, path, timeout }, |request| request).await?)?)
+        Ok(serde_json::from_slice(
+            &self.transport.send(Call { method, path, timeout }, |request| request).await?,
+        )?)
     }
 
     async fn post<T: DeserializeOwned>(&self, path: &[&str], body: &impl Serialize) -> Answer<T> {
@@ -169,7 +171,11 @@ impl Client {
 
     /// Deletes what was there a moment ago. If it is gone, a try whose answer was lost took effect.
     async fn remove(&self, path: &[&str]) -> Answer<()> {
-        match self.transport.send(Call { method: Method::DELETE, path, timeout: SLOW }, |request| request).await {
+        match self
+            .transport
+            .send(Call { method: Method::DELETE, path, timeout: SLOW }, |request| request)
+            .await
+        {
             Ok(_) | Err(ClientError::Refused { status: 404, .. }) => Ok(()),
             Err(error) => Err(error),
         }

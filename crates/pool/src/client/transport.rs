@@ -118,12 +118,18 @@ impl Transport {
         loop {
             let server = self.preferred.load(Ordering::Relaxed);
             let mut url = self.urls[server].clone();
-            url.path_segments_mut().expect("HTTP URLs have paths").pop_if_empty().push("v1").extend(call.path);
+            url.path_segments_mut()
+                .expect("HTTP URLs have paths")
+                .pop_if_empty()
+                .push("v1")
+                .extend(call.path);
             let request = self.http.request(call.method.clone(), url).bearer_auth(self.token.expose());
             let last = match try_once(complete(request.timeout(call.timeout))).await {
                 Ok(body) => return Ok(body),
                 Err(Miss::Final(error)) => return Err(error),
-                Err(Miss::Passing(why)) => format!("{}: {why}", self.urls[server].origin().ascii_serialization()),
+                Err(Miss::Passing(why)) => {
+                    format!("{}: {why}", self.urls[server].origin().ascii_serialization())
+                }
             };
             self.preferred.store((server + 1) % self.urls.len(), Ordering::Relaxed);
             if started.elapsed() >= self.patience {
@@ -145,7 +151,8 @@ async fn try_once(request: RequestBuilder) -> Result<Bytes, Miss> {
     if status.is_success() {
         return Ok(body);
     }
-    let message = serde_json::from_slice::<Problem>(&body).map_or(status.to_string(), |problem| problem.error);
+    let message =
+        serde_json::from_slice::<Problem>(&body).map_or(status.to_string(), |problem| problem.error);
     match status {
         StatusCode::REQUEST_TIMEOUT
         | StatusCode::TOO_MANY_REQUESTS
@@ -177,6 +184,7 @@ pub(crate) fn root_cause(mut error: &dyn std::error::Error) -> String {
 /// An HTTP client that uses no proxy and follows no redirect.
 pub(crate) fn http_client(authority: Option<&Path>, needs_tls: bool) -> Result<reqwest::Client, ClientError> {
     // This fails only if a provider is installed already.
+    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with a C compiler alone")]
     let _ = rustls::crypto::ring::default_provider().install_default();
     let builder = reqwest::Client::builder()
         .no_proxy()
@@ -188,13 +196,18 @@ pub(crate) fn http_client(authority: Option<&Path>, needs_tls: bool) -> Result<r
         Some(path) => builder.tls_certs_only(read_authority(path)?),
         None => builder,
     };
-    builder.build().map_err(|error| ClientError::Settings(format!("TLS cannot start: {}", root_cause(&error))))
+    builder
+        .build()
+        .map_err(|error| ClientError::Settings(format!("TLS cannot start: {}", root_cause(&error))))
 }
 
 fn read_authority(path: &Path) -> Result<Vec<Certificate>, ClientError> {
     let certificates = std::fs::read(path).ok().and_then(|pem| Certificate::from_pem_bundle(&pem).ok());
     certificates.filter(|certificates| !certificates.is_empty()).ok_or_else(|| {
-        ClientError::Settings(format!("{} is not a readable PEM certificate; check TRIMTAB_CA", path.display()))
+        ClientError::Settings(format!(
+            "{} is not a readable PEM certificate; check TRIMTAB_CA",
+            path.display()
+        ))
     })
 }
 

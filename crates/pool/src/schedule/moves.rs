@@ -1,0 +1,196 @@
+//! From the hosts that jobs have toward those that they deserve, with as few changes as will do.
+//!
+//! Each change costs a job about a step. So idle hosts are used first, a host is taken only when it can be
+//! put to work in this round, and a job that changes once in a round may change again for free.
+
+use super::history::History;
+use super::shares::Shares;
+use super::{Claim, Grant, Host, Reason};
+
+/// A running job takes hosts from others only to grow by at least one part in this many.
+const WORTHWHILE_GROWTH: usize = 4;
+
+pub(super) fn toward(shares: &Shares, claims: &[Claim], hosts: &[Host], history: &History) -> Vec<Grant> {
+    let mut round = Round::new(shares, claims, hosts, history);
+    let order = round.order.clone();
+    // Starts go before growth, which can do with any number of hosts.
+    for &job in order.iter().filter(|&&job| shares.deserved[job] > 0) {
+        if round.given[job].len() < claims[job].min_hosts {
+            round.start(job);
+        }
+    }
+    for &job in order.iter().filter(|&&job| shares.deserved[job] > 0) {
+        round.grow(job);
+    }
+    // A job that is short of hosts and could not be mended frees the rest for backfill.
+    for job in 0..claims.len() {
+        if round.given[job].len() < claims[job].min_hosts {
+            round.idle.append(&mut round.given[job]);
+        }
+    }
+    for &job in &order {
+        round.backfill(job);
+    }
+    round.into_grants()
+}
+
+struct Round<'a> {
+    shares: &'a Shares,
+    claims: &'a [Claim],
+    hosts: &'a [Host],
+    /// Every user's first job, then every user's second, and so on.
+    order: Vec<usize>,
+    given: Vec<Vec<usize>>,
+    may_change: Vec<bool>,
+    idle: Vec<usize>,
+}
+
+impl<'a> Round<'a> {
+    fn new(shares: &'a Shares, claims: &'a [Claim], hosts: &'a [Host], history: &History) -> Self {
+        let mut taken = vec![false; hosts.len()];
+        let mut keep = |claim: &Claim| -> Vec<usize> {
+            let usable = claim.held.iter().copied().filter(|host| !claim.avoid.contains(host));
+            usable
+                .filter(|&host| !std::mem::replace(&mut taken[host], true))
+                .take(claim.hosts_wanted)
+                .collect()
+        };
+        let given: Vec<Vec<usize>> = claims.iter().map(&mut keep).collect();
+        let may_change = (claims.iter().zip(&given))
+            .map(|(claim, kept)| claims.len() == 1 || *kept != claim.held || history.may_change(claim))
+            .collect();
+
+        let mut idle: Vec<usize> = (0..hosts.len()).filter(|&host| !taken[host]).collect();
+        // Large hosts are left for jobs that need them, and a job's hosts are close together.
+        idle.sort_by_key(|&host| (hosts[host].room.memory_bytes, &hosts[host].failure_domain));
+
+        let mut places: Vec<(usize, usize)> =
+            shares.queues.iter().flat_map(|queue| queue.iter().copied().enumerate()).collect();
+        places.sort_by_key(|&(place, _)| place);
+        let order = places.into_iter().map(|(_, job)| job).collect();
+        Self { shares, claims, hosts, order, given, may_change, idle }
+    }
+
+    fn start(&mut self, job: usize) {
+        let held = self.given[job].len();
+        let needed = self.claims[job].min_hosts - held;
+        let mut offer = self.offer(job, self.shares.deserved[job] - held);
+        if offer.len() < needed && self.shares.suitable[job] < self.hosts.len() {
+            self.add_scarce_hosts(job, needed, &mut offer);
+        }
+        if offer.len() >= needed {
+            self.accept(job, &offer);
+        } else if self.shares.queues.iter().any(|queue| queue[0] == job) {
+            // A backfill here would have to settle in its turn, and the job might never find all free at once.
+            let reserved: Vec<usize> = self.idle_for(job).take(needed).collect();
+            self.idle.retain(|host| !reserved.contains(host));
+        }
+    }
+
+    fn grow(&mut self, job: usize) {
+        let held = self.given[job].len();
+        let short = self.shares.deserved[job].saturating_sub(held);
+        if held < self.claims[job].min_hosts || short == 0 || !self.may_change[job] {
+            return;
+        }
+        let mut offer = self.offer(job, short);
+        if offer.len() * WORTHWHILE_GROWTH < held {
+            offer.retain(|(_, giver)| giver.is_none());
+        }
+        self.accept(job, &offer);
+    }
+
+    /// Gives a job idle hosts beyond what it deserves.
+    fn backfill(&mut self, job: usize) {
+        let held = self.given[job].len();
+        let needed = self.claims[job].min_hosts.saturating_sub(held).max(1);
+        if self.idle.len() < needed {
+            return;
+        }
+        let room = self.shares.most(self.claims, job).saturating_sub(held);
+        let offer: Vec<_> = self.idle_for(job).take(room).map(|host| (host, None)).collect();
+        // Doubling pays even before a job has settled, and cannot happen often.
+        if offer.len() >= needed && (self.may_change[job] || offer.len() >= held) {
+            self.accept(job, &offer);
+        }
+    }
+
+    /// Idle hosts that suit a job; first any that it has held, so that it may need no change at all.
+    fn idle_for(&self, job: usize) -> impl Iterator<Item = usize> {
+        let claim = &self.claims[job];
+        let suitable = self.idle.iter().copied().filter(|&host| claim.suits(host, &self.hosts[host]));
+        let own = suitable.clone().filter(|host| claim.held.contains(host));
+        own.chain(suitable.filter(|host| !claim.held.contains(host)))
+    }
+
+    /// Up to `count` hosts for a job, each with the job that would give it up: idle hosts, then those that
+    /// settled jobs hold beyond what they deserve.
+    fn offer(&self, job: usize, count: usize) -> Vec<(usize, Option<usize>)> {
+        let mut offer: Vec<_> = self.idle_for(job).take(count).map(|host| (host, None)).collect();
+        if offer.len() == count {
+            return offer;
+        }
+        let surplus = |giver: usize| self.given[giver].len().saturating_sub(self.shares.deserved[giver]);
+        let mut givers: Vec<usize> = self
+            .order
+            .iter()
+            .rev()
+            .copied()
+            .filter(|&giver| self.may_change[giver] && surplus(giver) > 0)
+            .collect();
+        // Shrinking a job loses less than stopping one; a large surplus spares other jobs a change.
+        givers.sort_by_key(|&giver| (self.shares.deserved[giver] == 0, std::cmp::Reverse(surplus(giver))));
+        for giver in givers {
+            let wanted = surplus(giver).min(count - offer.len());
+            offer.extend(self.suitable_in(giver, job).take(wanted).map(|host| (host, Some(giver))));
+        }
+        offer
+    }
+
+    /// Shares count hosts as alike. A job that only some hosts suit may also take them from jobs behind it.
+    fn add_scarce_hosts(&self, job: usize, needed: usize, offer: &mut Vec<(usize, Option<usize>)>) {
+        for &giver in self.order.iter().rev().take_while(|&&giver| giver != job) {
+            for host in self.suitable_in(giver, job).filter(|_| self.may_change[giver]) {
+                if offer.len() < needed && !offer.contains(&(host, Some(giver))) {
+                    offer.push((host, Some(giver)));
+                }
+            }
+        }
+    }
+
+    /// The hosts of `giver` that suit `job`, last first, so that the rest keep their ranks.
+    fn suitable_in(&self, giver: usize, job: usize) -> impl Iterator<Item = usize> {
+        self.given[giver]
+            .iter()
+            .rev()
+            .copied()
+            .filter(move |&host| self.claims[job].suits(host, &self.hosts[host]))
+    }
+
+    fn accept(&mut self, job: usize, offer: &[(usize, Option<usize>)]) {
+        for &(host, giver) in offer {
+            let from = giver.map_or(&mut self.idle, |giver| &mut self.given[giver]);
+            from.retain(|&other| other != host);
+            self.given[job].push(host);
+            self.may_change[job] = true;
+        }
+        for giver in offer.iter().filter_map(|(_, giver)| *giver) {
+            if self.given[giver].len() < self.claims[giver].min_hosts {
+                self.idle.append(&mut self.given[giver]);
+            }
+        }
+    }
+
+    fn into_grants(self) -> Vec<Grant> {
+        let mut reasons = Reason::of_all(self.shares, self.claims, &self.given, self.hosts.len()).into_iter();
+        let grant = |(mut hosts, claim): (Vec<usize>, &Claim)| {
+            if hosts != claim.held {
+                hosts.sort_by_cached_key(|host| {
+                    claim.held.iter().position(|held| held == host).unwrap_or(usize::MAX)
+                });
+            }
+            Grant { hosts, reason: reasons.next().flatten() }
+        };
+        self.given.into_iter().zip(self.claims).map(grant).collect()
+    }
+}
