@@ -7,10 +7,12 @@
 //! - Every call ends in bounded time. An error says nothing of whether a swap took effect.
 
 mod embedded;
+mod etcd;
 
 use async_trait::async_trait;
 
 pub use embedded::Embedded;
+pub use etcd::{Etcd, EtcdMember, EtcdSetupError, EtcdTls, Seat};
 
 /// The value of one record.
 pub type Entry = Vec<u8>;

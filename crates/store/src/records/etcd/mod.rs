@@ -1,0 +1,140 @@
+//! Records in an etcd cluster, for pools in which no single machine may matter.
+//!
+//! - A read is harmless to repeat, so it goes to one member after another until any answers.
+//! - A swap is sent once. A second copy could land after the value had changed and changed back, so
+//!   when the first may be lost the caller gets an error, quickly, and reads to learn what happened.
+//! - Nothing rests on etcd's leases or watches.
+
+mod member;
+mod wire;
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use self::member::CALL_TIMEOUT;
+pub use self::member::{EtcdMember, EtcdSetupError, EtcdTls};
+pub use self::wire::Seat;
+use super::{Entry, Records, RecordsError};
+
+/// How long a call may be out before we look elsewhere too.
+const PATIENCE: Duration = Duration::from_millis(250);
+const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(25);
+/// A swap goes straight to a member that answered this lately. Otherwise a read finds a live one first.
+const TRUST: Duration = Duration::from_millis(500);
+
+/// Records under one prefix of an etcd cluster.
+pub struct Etcd {
+    members: Vec<EtcdMember>,
+    prefix: String,
+    favourite: Mutex<Favourite>,
+}
+
+/// The member that last answered a read.
+#[derive(Clone, Copy)]
+struct Favourite {
+    member: usize,
+    raft_term: u64,
+    trusted_until: Instant,
+}
+
+impl Etcd {
+    /// Keeps every key under `prefix`, so that several pools can share a cluster. Needs at least one member.
+    pub fn new(members: Vec<EtcdMember>, prefix: &str) -> Self {
+        assert!(!members.is_empty(), "an etcd cluster has members");
+        let favourite = Favourite { member: 0, raft_term: 0, trusted_until: Instant::now() };
+        Self { members, prefix: format!("{prefix}/"), favourite: Mutex::new(favourite) }
+    }
+
+    fn full_key(&self, key: &str) -> Vec<u8> {
+        [self.prefix.as_bytes(), key.as_bytes()].concat()
+    }
+
+    async fn read(&self, range: wire::Range) -> Result<Vec<wire::KeyValue>, RecordsError> {
+        let mut turn = self.favourite.lock().member;
+        let mut next_attempt = Instant::now();
+        let deadline = next_attempt + CALL_TIMEOUT;
+        let mut attempts = FuturesUnordered::new();
+        let mut failure = RecordsError(format!("no etcd member answered in {CALL_TIMEOUT:?}"));
+        loop {
+            if Instant::now() >= next_attempt {
+                let (member, range) = (turn % self.members.len(), range.clone());
+                attempts.push(async move { (member, self.members[member].range(range).await) });
+                (turn, next_attempt) = (turn + 1, Instant::now() + PATIENCE);
+            }
+            tokio::select! {
+                biased;
+                Some((member, answer)) = attempts.next() => match answer {
+                    Ok(answer) => {
+                        let (raft_term, trusted_until) = (answer.header.raft_term, Instant::now() + TRUST);
+                        *self.favourite.lock() = Favourite { member, raft_term, trusted_until };
+                        return Ok(answer.kvs);
+                    }
+                    Err(error) => (failure, next_attempt) = (error, Instant::now() + PAUSE_AFTER_REFUSAL),
+                },
+                () = sleep_until(deadline) => return Err(failure),
+                () = sleep_until(next_attempt) => {}
+            }
+        }
+    }
+
+    /// Ends when a write sent to `favourite` is likely lost: the member is cut off, or its leader has changed.
+    async fn write_is_in_doubt(&self, favourite: Favourite) -> RecordsError {
+        loop {
+            sleep(PATIENCE).await;
+            match self.members[favourite.member].probe().await {
+                Ok(raft_term) if raft_term == favourite.raft_term => {}
+                Ok(_) => return RecordsError("etcd changed its leader during a write".into()),
+                Err(error) => return error,
+            }
+        }
+    }
+}
+
+#[async_trait]
+impl Records for Etcd {
+    async fn get(&self, key: &str) -> Result<Option<Entry>, RecordsError> {
+        let mut found = self.read(wire::Range { key: self.full_key(key), range_end: Vec::new() }).await?;
+        Ok(found.pop().map(|record| record.value))
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<(String, Entry)>, RecordsError> {
+        let key = self.full_key(prefix);
+        // No UTF-8 text holds the byte 0xff, so this is above every key with the prefix.
+        let range_end = [&key[..], &[0xff]].concat();
+        let found = self.read(wire::Range { key, range_end }).await?;
+        let ours =
+            |record: wire::KeyValue| Some((record.key.strip_prefix(&self.prefix)?.to_owned(), record.value));
+        Ok(found.into_iter().filter_map(ours).collect())
+    }
+
+    async fn swap(
+        &self,
+        key: &str,
+        expected: Option<&[u8]>,
+        new: Option<&[u8]>,
+    ) -> Result<bool, RecordsError> {
+        if self.favourite.lock().trusted_until <= Instant::now() {
+            self.get(key).await?;
+        }
+        let favourite = *self.favourite.lock();
+        let txn = wire::Txn {
+            compare: wire::Compare::holds(self.full_key(key), expected),
+            success: wire::Operation::set(self.full_key(key), new),
+        };
+        let answer = tokio::select! {
+            biased;
+            answer = self.members[favourite.member].txn(txn) => answer,
+            doubt = self.write_is_in_doubt(favourite) => Err(doubt),
+        };
+        if answer.is_err() {
+            let member = (favourite.member + 1) % self.members.len();
+            *self.favourite.lock() = Favourite { member, trusted_until: Instant::now(), ..favourite };
+        }
+        answer.map(|answer| answer.succeeded)
+    }
+}

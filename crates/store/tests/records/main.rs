@@ -1,0 +1,5 @@
+//! The record store's promises, checked on the embedded store and on real etcd from PATH.
+
+mod contract;
+mod embedded;
+mod etcd;
