@@ -157,7 +157,7 @@ fn connect(folder: &Path) -> Result<Connection, Fault> {
     let connection = Connection::open(folder.join(DATABASE))?;
     connection.execute_batch(
         "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
-         PRAGMA fullfsync = ON; PRAGMA wal_autocheckpoint = 128;
+         PRAGMA fullfsync = ON; PRAGMA wal_autocheckpoint = 128; PRAGMA user_version = 1;
          CREATE TABLE IF NOT EXISTS records
              (key TEXT PRIMARY KEY, value BLOB NOT NULL, checksum BLOB NOT NULL) WITHOUT ROWID;",
     )?;
