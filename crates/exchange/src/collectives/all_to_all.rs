@@ -1,0 +1,104 @@
+//! Every member sends different bytes to every member.
+//!
+//! Directly, that is `size - 1` messages from each. Over the grid it is about `2 √size`, but most bytes
+//! travel twice. `journal/exchange.md` has the measurements behind the choice.
+
+use std::str::FromStr;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::Lane;
+use super::grid::Grid;
+use super::lane::Collective;
+use crate::MeshError;
+
+/// The largest mesh in which [`Route::Auto`] links everybody to everybody.
+const DIRECT_SIZE_MAX: usize = 160;
+
+/// How an all-to-all travels. It never changes what arrives.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Route {
+    /// Direct in small meshes, two hops in large ones.
+    #[default]
+    Auto,
+    /// One message to every peer.
+    Direct,
+    /// Along a row of the grid, then along a column.
+    TwoHop,
+}
+
+impl Route {
+    /// The route that `TRIMTAB_EXCHANGE` names, or `Auto`. Set it on every host or on none.
+    pub fn from_environment() -> Self {
+        let Ok(name) = std::env::var("TRIMTAB_EXCHANGE") else { return Self::Auto };
+        name.parse()
+            .inspect_err(|error| tracing::warn!("ignoring TRIMTAB_EXCHANGE: {error}"))
+            .unwrap_or_default()
+    }
+
+    fn is_direct(self, size: usize) -> bool {
+        self == Self::Direct || (self == Self::Auto && size <= DIRECT_SIZE_MAX)
+    }
+}
+
+impl FromStr for Route {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        match name {
+            "auto" => Ok(Self::Auto),
+            "direct" => Ok(Self::Direct),
+            "two-hop" => Ok(Self::TwoHop),
+            _ => Err(format!("`{name}` is not a route; use auto, direct or two-hop")),
+        }
+    }
+}
+
+impl Lane {
+    /// Sends `outgoing[r]` to rank `r`, and returns what each rank sent here. Nothing is copied outside the
+    /// operating system. Parts from peers are aligned to 8 bytes; this member's own comes back as given.
+    pub async fn all_to_all(&mut self, outgoing: Vec<Bytes>) -> Result<Vec<Bytes>, MeshError> {
+        assert_eq!(outgoing.len(), self.size(), "an all-to-all takes one part for each member");
+        let incoming = if self.route().is_direct(self.size()) {
+            self.begin(Collective::DirectAllToAll)?;
+            let everyone: Vec<usize> = (0..self.size()).collect();
+            self.swap(outgoing.into_iter().enumerate().collect(), &everyone).await?
+        } else {
+            self.begin(Collective::TwoHopAllToAll)?;
+            self.two_hops(outgoing).await?
+        };
+        self.end().await?;
+        Ok(incoming)
+    }
+
+    async fn two_hops(&mut self, mut outgoing: Vec<Bytes>) -> Result<Vec<Bytes>, MeshError> {
+        use std::mem::take;
+        let (rank, grid) = (self.rank(), Grid::square(self.size()));
+        let my_column = grid.column(grid.column_of(rank));
+
+        let along_row = (0..grid.columns).map(|column| {
+            (
+                grid.relay(rank, column),
+                grid.column(column).iter().map(|&to| take(&mut outgoing[to])).collect(),
+            )
+        });
+        let mut held = self.round(along_row.collect(), &grid.sources(rank), |_| my_column.len()).await?;
+
+        let along_column = my_column
+            .iter()
+            .enumerate()
+            .map(|(row, &to)| (to, held.iter_mut().map(|parts| take(&mut parts[row])).collect()));
+        let relayed =
+            self.round(along_column.collect(), &my_column, |relay| grid.sources(relay).len()).await?;
+
+        let mut incoming = vec![Bytes::new(); self.size()];
+        for (&relay, parts) in my_column.iter().zip(relayed) {
+            for (source, part) in grid.sources(relay).into_iter().zip(parts) {
+                incoming[source] = part;
+            }
+        }
+        Ok(incoming)
+    }
+}

@@ -1,0 +1,16 @@
+//! Operations that all the members of a mesh perform together.
+//!
+//! Each is a few *rounds*: send to some peers, then receive from some peers. Who talks to whom is a pure
+//! function of rank and size (`grid`, `butterfly`, `tree`), and no result depends on it.
+
+mod all_to_all;
+mod butterfly;
+mod grid;
+mod lane;
+mod packing;
+mod sums;
+mod tree;
+
+pub use all_to_all::Route;
+pub use lane::{Lane, LaneStats};
+pub use sums::Scan;

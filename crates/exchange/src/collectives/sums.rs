@@ -1,0 +1,153 @@
+//! Sums of integer vectors across members. Addition wraps, so it is exact in any order.
+//!
+//! Short vectors go whole through the butterfly. Long ones are cut into shares over the grid, so that each
+//! member sends about twice the vector in all, whatever the size of the mesh.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::Lane;
+use super::butterfly::Role;
+use super::grid::Grid;
+use super::lane::Collective;
+use super::packing::{pack, unpack};
+use crate::MeshError;
+
+/// Above this, the butterfly's extra bytes cost more than the grid's extra messages.
+const SHORT_VALUES_MAX: usize = 16 << 10;
+/// Up to this size a second dimension saves too few messages to pay for its two rounds.
+const FLAT_SIZE_MAX: usize = 10;
+
+/// The result of [`Lane::scan`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Scan {
+    /// The sum over the lower ranks; zeros at rank 0.
+    pub before: Vec<i64>,
+    /// The sum over all ranks.
+    pub total: Vec<i64>,
+}
+
+impl Lane {
+    /// Replaces `values` with their sum over all members, who must give equally many.
+    pub async fn all_reduce(&mut self, values: &mut [i64]) -> Result<(), MeshError> {
+        if values.len() <= SHORT_VALUES_MAX {
+            self.begin(Collective::ShortSum)?;
+            self.sum_whole(values, None).await?;
+        } else {
+            self.begin(Collective::LongSum)?;
+            self.sum_in_shares(values).await?;
+        }
+        self.end().await
+    }
+
+    /// Sums `values` over the lower ranks and over all ranks, in as many rounds as one short all-reduce.
+    pub async fn scan(&mut self, values: &[i64]) -> Result<Scan, MeshError> {
+        self.begin(Collective::Scan)?;
+        let mut scan = Scan { before: vec![0; values.len()], total: values.to_vec() };
+        self.sum_whole(&mut scan.total, Some(&mut scan.before)).await?;
+        self.end().await?;
+        Ok(scan)
+    }
+
+    /// `total` starts as this member's values, and `before` as zeros.
+    async fn sum_whole(
+        &mut self,
+        total: &mut [i64],
+        mut before: Option<&mut [i64]>,
+    ) -> Result<(), MeshError> {
+        let rank = self.rank();
+        let Role::Seated { has_guest, groups } = self.butterfly.role(rank) else {
+            self.send(rank - 1, vec![pack(total)]).await?;
+            let results = self.receive(rank - 1, 1 + usize::from(before.is_some())).await?;
+            let mut targets = results.iter().zip([Some(total), before].into_iter().flatten());
+            return targets.try_for_each(|(packed, target)| self.copy(rank - 1, packed, target));
+        };
+        let own = has_guest.then(|| total.to_vec());
+        if has_guest {
+            let guests = self.receive(rank + 1, 1).await?;
+            self.add(rank + 1, &guests[0], total)?;
+        }
+        for mut peers in groups {
+            peers.retain(|&peer| peer != rank);
+            for (&peer, subtotal) in peers.iter().zip(self.swap(to_each(&peers, total), &peers).await?) {
+                self.add(peer, &subtotal, total)?;
+                if let Some(before) = before.as_deref_mut().filter(|_| peer < rank) {
+                    self.add(peer, &subtotal, before)?;
+                }
+            }
+        }
+        if let Some(mut before_guest) = own {
+            let mut results = vec![pack(total)];
+            if let Some(before) = before {
+                before_guest.iter_mut().zip(before).for_each(|(own, lower)| *own = own.wrapping_add(*lower));
+                results.push(pack(&before_guest));
+            }
+            self.send(rank + 1, results).await?;
+        }
+        Ok(())
+    }
+
+    /// Each column sums one share of the vector and each of its members a share of that; then the sums
+    /// retrace those two hops.
+    async fn sum_in_shares(&mut self, values: &mut [i64]) -> Result<(), MeshError> {
+        let (rank, size) = (self.rank(), self.size());
+        let grid = if size <= FLAT_SIZE_MAX { Grid::flat(size) } else { Grid::square(size) };
+        let relays = (0..grid.columns).map(|column| grid.relay(rank, column)).collect();
+        let my_column = grid.column(grid.column_of(rank));
+        let along_row = Hop::new(rank, 0..values.len(), relays, grid.sources(rank));
+        let along_column = Hop::new(rank, along_row.own.clone(), my_column.clone(), my_column);
+
+        for hop in [&along_row, &along_column] {
+            for (owner, share) in &hop.others {
+                self.send(*owner, vec![pack(&values[share.clone()])]).await?;
+            }
+            for &source in &hop.sources {
+                let addend = self.receive(source, 1).await?;
+                self.add(source, &addend[0], &mut values[hop.own.clone()])?;
+            }
+        }
+        for hop in [&along_column, &along_row] {
+            self.swap(to_each(&hop.sources, &values[hop.own.clone()]), &[]).await?;
+            for (owner, share) in &hop.others {
+                let sum = self.receive(*owner, 1).await?;
+                self.copy(*owner, &sum[0], &mut values[share.clone()])?;
+            }
+        }
+        Ok(())
+    }
+
+    fn add(&self, peer: usize, packed: &[u8], values: &mut [i64]) -> Result<(), MeshError> {
+        unpack(packed, values, i64::wrapping_add).ok_or_else(|| self.blame(peer))
+    }
+
+    fn copy(&self, peer: usize, packed: &[u8], values: &mut [i64]) -> Result<(), MeshError> {
+        unpack(packed, values, |_, new| new).ok_or_else(|| self.blame(peer))
+    }
+}
+
+fn to_each(peers: &[usize], values: &[i64]) -> Vec<(usize, Bytes)> {
+    let mut packed = None;
+    peers.iter().map(|&peer| (peer, packed.get_or_insert_with(|| pack(values)).clone())).collect()
+}
+
+/// A range of the vector, split evenly among some owners of whom this member is one.
+struct Hop {
+    own: Range<usize>,
+    /// The other owners and their shares, starting after this member.
+    others: Vec<(usize, Range<usize>)>,
+    /// The other members that contribute to `own`.
+    sources: Vec<usize>,
+}
+
+impl Hop {
+    fn new(rank: usize, range: Range<usize>, owners: Vec<usize>, mut sources: Vec<usize>) -> Self {
+        let edge = |index: usize| range.start + range.len() * index / owners.len();
+        let share = |index: usize| edge(index)..edge(index + 1);
+        let place =
+            owners.iter().position(|&owner| owner == rank).expect("a member is in its row and column");
+        let others = (place + 1..owners.len()).chain(0..place).map(|index| (owners[index], share(index)));
+        sources.retain(|&source| source != rank);
+        Self { own: share(place), others: others.collect(), sources }
+    }
+}

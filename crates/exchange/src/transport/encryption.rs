@@ -1,0 +1,117 @@
+//! TLS 1.3 with no certificates to manage.
+//!
+//! The listening end's key pair is derived from the pool secret, and the dialling end accepts that raw
+//! public key (RFC 7250) alone, so nobody outside the pool can sit in the middle. The dialling end proves
+//! itself afterwards, inside the tunnel. Session keys are ephemeral.
+
+use std::sync::Arc;
+
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::{WebPkiSupportedAlgorithms, ring, verify_tls13_signature_with_raw_key};
+use rustls::pki_types::{CertificateDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
+use rustls::server::AlwaysResolvesServerRawPublicKeys;
+use rustls::sign::CertifiedKey;
+use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, Error, ServerConfig, SignatureScheme};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use super::{ConnectionError, Secret, Stream};
+
+/// What precedes the seed in an Ed25519 private key in PKCS #8 (RFC 8410).
+const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+pub(super) struct Encryption {
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+impl Encryption {
+    pub fn new(secret: &Secret) -> Self {
+        Self::configure(secret).expect("any 32 bytes are an Ed25519 seed, and ring has TLS 1.3")
+    }
+
+    fn configure(secret: &Secret) -> Result<Self, Error> {
+        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds in seconds anywhere")]
+        let provider = Arc::new(ring::default_provider());
+        let pkcs8 = [PKCS8_PREFIX, &secret.derive("trimtab tls key")].concat();
+        let key = ring::sign::any_eddsa_type(&pkcs8.into())?;
+        let public_key = key.public_key().ok_or(Error::NoCertificatesPresented)?.into_owned();
+        let identity = CertifiedKey::new(vec![public_key.to_vec().into()], key);
+        let verifier = PoolKey { public_key, algorithms: provider.signature_verification_algorithms };
+
+        let client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(verifier))
+            .with_no_client_auth();
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_no_client_auth()
+            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(Arc::new(identity))));
+        server.send_tls13_tickets = 0;
+        Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+    }
+
+    pub async fn connect(&self, stream: Box<dyn Stream>) -> Result<Box<dyn Stream>, ConnectionError> {
+        let name = ServerName::try_from("trimtab").expect("a valid name");
+        match self.connector.connect(name, stream).await {
+            Ok(tunnel) => Ok(Box::new(tunnel)),
+            Err(error) => match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+                Some(Error::InvalidCertificate(_)) => Err(ConnectionError::WrongSecret),
+                _ => Err(error.into()),
+            },
+        }
+    }
+
+    pub async fn accept(&self, stream: Box<dyn Stream>) -> Result<Box<dyn Stream>, ConnectionError> {
+        Ok(Box::new(self.acceptor.accept(stream).await?))
+    }
+}
+
+#[derive(Debug)]
+struct PoolKey {
+    public_key: SubjectPublicKeyInfoDer<'static>,
+    algorithms: WebPkiSupportedAlgorithms,
+}
+
+impl ServerCertVerifier for PoolKey {
+    fn verify_server_cert(
+        &self,
+        presented: &CertificateDer<'_>,
+        _intermediates: &[CertificateDer<'_>],
+        _name: &ServerName<'_>,
+        _ocsp: &[u8],
+        _now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        if presented[..] == self.public_key[..] {
+            Ok(ServerCertVerified::assertion())
+        } else {
+            Err(CertificateError::UnknownIssuer.into())
+        }
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _message: &[u8],
+        _presented: &CertificateDer<'_>,
+        _signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        _presented: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        verify_tls13_signature_with_raw_key(message, &self.public_key, signature, &self.algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        vec![SignatureScheme::ED25519]
+    }
+
+    fn requires_raw_public_keys(&self) -> bool {
+        true
+    }
+}

@@ -1,0 +1,125 @@
+//! Dialling and listening. Only connections that passed the handshake come out.
+//!
+//! Handshakes run side by side, bounded in number and in time, so a stranger who connects and says nothing
+//! holds one slot for a moment and delays nobody.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::handshake::Credentials;
+use super::{Connection, ConnectionError, Listener, Network, Purpose, Secret, Stream};
+
+const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
+const HANDSHAKES_MAX: usize = 256;
+/// When every slot is taken, the oldest handshake gives up its slot once it is this old.
+const HANDSHAKE_TIME_ASSURED: Duration = Duration::from_secs(2);
+const ADMITTED_MAX: usize = 1024;
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+/// A process's identity on a network.
+#[derive(Clone)]
+pub struct Endpoint {
+    network: Arc<dyn Network>,
+    credentials: Arc<Credentials>,
+}
+
+impl Endpoint {
+    /// A connection is encrypted if either of its ends sets `encrypt`.
+    pub fn new(network: Arc<dyn Network>, secret: Secret, encrypt: bool) -> Self {
+        Self { network, credentials: Arc::new(Credentials::new(secret, encrypt)) }
+    }
+
+    /// Connects to a member of the pool. One attempt, of at most ten seconds.
+    pub async fn dial(&self, address: &str, purpose: Purpose) -> Result<Connection, ConnectionError> {
+        let attempt =
+            async { self.credentials.introduce(self.network.connect(address).await?, purpose).await };
+        timeout(HANDSHAKE_TIME_MAX, attempt)
+            .await
+            .map_err(|_| ConnectionError::TimedOut(HANDSHAKE_TIME_MAX))?
+    }
+
+    /// Admits members of the pool at `address` until the acceptor is dropped.
+    pub async fn listen(&self, address: &str) -> io::Result<Acceptor> {
+        let listener = self.network.listen(address).await?;
+        let address = listener.address();
+        let (sender, admitted) = mpsc::channel(ADMITTED_MAX);
+        let task = tokio::spawn(accept_forever(listener, self.credentials.clone(), sender));
+        Ok(Acceptor { address, admitted, _task: AbortOnDropHandle::new(task) })
+    }
+}
+
+/// The connections that members of the pool make to one address.
+pub struct Acceptor {
+    address: String,
+    admitted: mpsc::Receiver<(Purpose, Connection)>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Acceptor {
+    /// The address as bound, with the port filled in if 0 was asked for.
+    pub fn address(&self) -> &str {
+        &self.address
+    }
+
+    /// The next authenticated connection. Cancel safe.
+    pub async fn next(&mut self) -> (Purpose, Connection) {
+        match self.admitted.recv().await {
+            Some(admitted) => admitted,
+            // The accepting task ends only when its runtime shuts down.
+            None => std::future::pending().await,
+        }
+    }
+}
+
+async fn accept_forever(
+    mut listener: Box<dyn Listener>,
+    credentials: Arc<Credentials>,
+    admitted: mpsc::Sender<(Purpose, Connection)>,
+) {
+    let mut handshakes = VecDeque::<(Instant, AbortOnDropHandle<()>)>::new();
+    loop {
+        let stream = match listener.accept().await {
+            Ok(stream) => stream,
+            Err(error) => {
+                // Usually the limit on open files, which passes.
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(ACCEPT_RETRY).await;
+                continue;
+            }
+        };
+        handshakes.retain(|(_, task)| !task.is_finished());
+        if handshakes.len() == HANDSHAKES_MAX
+            && let Some((started, oldest)) = handshakes.pop_front()
+        {
+            tokio::select! {
+                biased;
+                _ = oldest => {}
+                () = sleep_until(started + HANDSHAKE_TIME_ASSURED) => {}
+            }
+        }
+        let task = tokio::spawn(admit(stream, credentials.clone(), admitted.clone()));
+        handshakes.push_back((Instant::now(), AbortOnDropHandle::new(task)));
+    }
+}
+
+async fn admit(
+    stream: Box<dyn Stream>,
+    credentials: Arc<Credentials>,
+    admitted: mpsc::Sender<(Purpose, Connection)>,
+) {
+    match timeout(HANDSHAKE_TIME_MAX, credentials.admit(stream)).await {
+        // Fails only if the acceptor is gone, and then closing the connection is right.
+        Ok(Ok(member)) => drop(admitted.send(member).await),
+        Ok(Err(error @ (ConnectionError::WrongSecret | ConnectionError::Version { .. }))) => {
+            tracing::warn!(%error, "refused a connection");
+        }
+        Ok(Err(error)) => tracing::debug!(%error, "a handshake failed"),
+        Err(_) => tracing::debug!("a handshake timed out"),
+    }
+}

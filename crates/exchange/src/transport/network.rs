@@ -1,0 +1,80 @@
+//! The seam between this crate and the operating system. Nothing else here touches a socket, so a
+//! simulator that implements [`Network`] runs all the rest unchanged.
+
+use std::io;
+use std::net::SocketAddr;
+
+use async_trait::async_trait;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+
+/// Every host of a large pool may call a server at the same moment.
+const BACKLOG: u32 = 4096;
+
+/// A reliable, ordered stream of bytes in both directions.
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Stream for T {}
+
+/// A bound address.
+#[async_trait]
+pub trait Listener: Send + 'static {
+    /// The address as bound, with the port filled in if 0 was asked for.
+    fn address(&self) -> String;
+
+    /// The next incoming stream. Must be cancel safe.
+    async fn accept(&mut self) -> io::Result<Box<dyn Stream>>;
+}
+
+/// A way to reach other processes by `host:port`.
+#[async_trait]
+pub trait Network: Send + Sync + 'static {
+    /// Opens a stream. The caller bounds the time.
+    async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>>;
+
+    /// Binds an address.
+    async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
+}
+
+/// The real network.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Tcp;
+
+#[async_trait]
+impl Network for Tcp {
+    async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
+        without_delay(TcpStream::connect(address).await?)
+    }
+
+    async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        let wanted = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let socket = if wanted.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+        // A restarted process takes its old port back while the old connections linger.
+        socket.set_reuseaddr(true)?;
+        socket.bind(wanted)?;
+        let listener = socket.listen(BACKLOG)?;
+        Ok(Box::new(BoundTcp { address: listener.local_addr()?, listener }))
+    }
+}
+
+struct BoundTcp {
+    address: SocketAddr,
+    listener: TcpListener,
+}
+
+#[async_trait]
+impl Listener for BoundTcp {
+    fn address(&self) -> String {
+        self.address.to_string()
+    }
+
+    async fn accept(&mut self) -> io::Result<Box<dyn Stream>> {
+        without_delay(self.listener.accept().await?.0)
+    }
+}
+
+/// Frames are written whole, so Nagle's algorithm could only delay them.
+fn without_delay(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
+    stream.set_nodelay(true)?;
+    Ok(Box::new(stream))
+}
