@@ -2,17 +2,12 @@
 
 use std::sync::Arc;
 
+use trimtab_numerics::Random;
+
 use crate::mixture::{Draw, Mixture};
-use crate::shuffle::{key, permute};
+use crate::shuffle::permute;
 use crate::split::Part;
 use crate::{DataConfig, DataError, Dataset, Order};
-
-/// What a random key is for, so that no two uses share one.
-enum Use {
-    PlaceInBatch,
-    PlaceInPass,
-    PassOffset,
-}
 
 /// The size of a step's batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,7 +60,7 @@ impl Batches {
         if self.order == Order::Sequential && !self.mixture.is_mixed(step) {
             return sequence;
         }
-        permute(key(&[self.seed, Use::PlaceInBatch as u64, step]), self.shape.sequences as u64, sequence)
+        permute(Random::new(self.seed, "batch").fork(step), self.shape.sequences as u64, sequence)
     }
 
     /// Where a draw starts in its source's training tokens.
@@ -75,11 +70,10 @@ impl Batches {
             Order::Sequential => (u128::from(number) * u128::from(seq_len) % u128::from(tokens)) as u64,
             Order::Shuffled => {
                 let windows = (tokens / seq_len).max(1);
-                let pass_key =
-                    |purpose: Use| key(&[self.seed, purpose as u64, source as u64, number / windows]);
+                let pass = Random::new(self.seed, "pass").fork(source as u64).fork(number / windows);
                 // Each pass cuts the source in new places, so no remainder is left out for good.
-                let offset = pass_key(Use::PassOffset) % tokens;
-                offset + permute(pass_key(Use::PlaceInPass), windows, number % windows) * seq_len
+                let offset = pass.below(0, tokens);
+                offset + permute(pass.fork(1), windows, number % windows) * seq_len
             }
         }
     }

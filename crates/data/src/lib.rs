@@ -12,6 +12,8 @@ mod error;
 mod heldout;
 mod manifest;
 mod mixture;
+#[cfg(feature = "prepare")]
+pub mod prepare;
 mod shuffle;
 mod split;
 mod token_file;

@@ -10,11 +10,11 @@ use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use tempfile::TempDir;
+use trimtab_numerics::Random;
 
 use crate::manifest::{
     self, MANIFEST_FILE, Manifest, SOURCE_TOKENS_MIN, SourceEntry, TOKENIZER_FILE, VOCAB_MAX,
 };
-use crate::shuffle::key;
 use crate::token_file::{TokenFile, token_bytes, tokens_path};
 use crate::{DataError, Dataset};
 
@@ -133,7 +133,7 @@ pub fn write_synthetic(out: &Path, vocab: usize, sources: &[(&str, usize)]) -> R
     let mut writer = DatasetWriter::create(out, vocab, b"{}")?;
     for (source, (name, tokens)) in (0..).zip(sources) {
         let run = (0..*tokens as u64).scan(0, |previous, index| {
-            let dice = key(&[source, index]);
+            let dice = Random::new(source, "synthetic").bits(index);
             let skewed = (dice >> 32) % ((dice >> 8) % vocab as u64 + 1) + source * vocab as u64 / 3;
             *previous = if dice.is_multiple_of(2) { *previous * 5 + 1 } else { skewed } % vocab as u64;
             Some(*previous as u32)

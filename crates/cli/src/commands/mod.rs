@@ -1,6 +1,7 @@
 //! One file for each command. Each has its `Args`, and a `run` that does the work.
 
 mod completions;
+mod data;
 
 use clap::Subcommand;
 
@@ -12,6 +13,9 @@ pub enum Command {
     // Training on one machine.
 
     // Data and weights.
+    /// Prepare or check training data
+    #[command(subcommand)]
+    Data(data::Command),
 
     // Jobs in a pool.
 
@@ -26,6 +30,7 @@ impl Command {
             // Training on one machine.
 
             // Data and weights.
+            Self::Data(command) => data::run(command, output),
 
             // Jobs in a pool.
 

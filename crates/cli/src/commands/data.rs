@@ -1,0 +1,108 @@
+//! `trimtab data`: turns text into a data set, and checks a copy of one.
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+use serde_json::json;
+use trimtab_data::prepare::{Progress, Recipe, Vocabulary, prepare};
+use trimtab_data::{DataError, Dataset};
+
+use crate::failure::{Failure, Outcome};
+use crate::output::Output;
+
+const SKIPPED_NAMED_MAX: usize = 5;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Tokenize folders of text, JSONL or Parquet, holding out a twentieth of each
+    Prepare(PrepareArgs),
+    /// Check every byte of a data set against its digest, and describe it
+    Verify {
+        /// A folder written by `trimtab data prepare`
+        path: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct PrepareArgs {
+    /// The folder to write
+    out: PathBuf,
+    /// A named folder, or a single file; text and JSONL may be compressed as .gz or .zst
+    #[arg(long = "source", value_name = "NAME=FOLDER", required = true, num_args = 1.., value_parser = parse_source)]
+    sources: Vec<(String, PathBuf)>,
+    /// 256 is bytes; more trains a byte-level BPE
+    #[arg(long, value_name = "N", default_value_t = 256, conflicts_with = "tokenizer")]
+    vocab: usize,
+    /// Use this Hugging Face tokenizer
+    #[arg(long, value_name = "tokenizer.json")]
+    tokenizer: Option<PathBuf>,
+    /// The JSONL field or Parquet column that holds the text
+    #[arg(long, value_name = "NAME", default_value = "text")]
+    field: String,
+    /// What ends each file and record, such as '<|endoftext|>' [default: a newline]
+    #[arg(long, value_name = "TEXT", default_value = "\n", hide_default_value = true)]
+    separator: String,
+}
+
+fn parse_source(argument: &str) -> Result<(String, PathBuf), &'static str> {
+    let (name, folder) = argument.split_once('=').ok_or("write NAME=FOLDER, such as docs=/usr/share/doc")?;
+    Ok((name.to_owned(), folder.into()))
+}
+
+pub fn run(command: Command, output: Output) -> Outcome {
+    let data = match command {
+        Command::Prepare(args) => prepare_with_bar(args, output),
+        Command::Verify { path } => Dataset::open(path).and_then(|data| data.verify_all().map(|()| data)),
+    };
+    describe(&data.map_err(failure)?, output)
+}
+
+fn failure(error: DataError) -> Failure {
+    if error.is_bad_input() { Failure::BadInput(error.into()) } else { error.into() }
+}
+
+fn prepare_with_bar(args: PrepareArgs, output: Output) -> Result<Dataset, DataError> {
+    let vocabulary = args.tokenizer.map_or(Vocabulary::Size(args.vocab), Vocabulary::File);
+    let recipe = Recipe { sources: args.sources, vocabulary, field: args.field, separator: args.separator };
+    let bar = ProgressBar::new_spinner().with_message("listing files");
+    bar.enable_steady_tick(Duration::from_millis(100));
+    let skipped = AtomicUsize::new(0);
+    let data = prepare(&args.out, &recipe, &|progress| match progress {
+        Progress::Skipped(path) => {
+            if skipped.fetch_add(1, Ordering::Relaxed) < SKIPPED_NAMED_MAX {
+                bar.suspend(|| output.note(format_args!("skipping {}: not text", path.display())));
+            }
+        }
+        Progress::Training => bar.set_message("training the tokenizer"),
+        Progress::Tokenizing(bytes) => {
+            let template = "tokenizing {wide_bar} {bytes}/{total_bytes}, {bytes_per_sec}, {eta} left";
+            bar.set_style(ProgressStyle::with_template(template).expect("the template is constant"));
+            bar.set_length(bytes);
+            bar.reset();
+        }
+        Progress::Read(bytes) => bar.inc(bytes),
+    });
+    bar.finish_and_clear();
+    if let unnamed @ 1.. = skipped.into_inner().saturating_sub(SKIPPED_NAMED_MAX) {
+        output.note(format_args!("skipped {unnamed} more files that are not text"));
+    }
+    data
+}
+
+fn describe(data: &Dataset, output: Output) -> Outcome {
+    let (path, digest) = (data.path().display().to_string(), data.digest().to_hex());
+    let mut text = format!("{path}: vocabulary {}, digest {digest:.16}", data.vocab());
+    let mut sources = serde_json::Map::new();
+    for (source, name) in data.source_names().into_iter().enumerate() {
+        let (train, heldout) = (data.train_tokens(source), data.heldout_tokens(source));
+        sources.insert(name.to_owned(), json!({"train_tokens": train, "heldout_tokens": heldout}));
+        let [train, heldout] = [train, heldout].map(|tokens| HumanCount(tokens).to_string());
+        text += &format!("\n  {name:<16} {train:>15} tokens, and {heldout} held out");
+    }
+    output.result(
+        &json!({"path": path, "digest": digest.as_str(), "vocab": data.vocab(), "sources": sources}),
+        text,
+    )
+}
