@@ -1,5 +1,6 @@
 //! The `trimtab` program: parses the command line, runs one command and turns its outcome into an exit status.
 
+mod cluster;
 mod commands;
 mod failure;
 mod output;

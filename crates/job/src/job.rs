@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trimtab_data::{BatchShape, Batches, Dataset, Heldout};
 
-use crate::{EvalConfig, Geometry, JobError, JobSpec, SaveConfig};
+use crate::{Geometry, JobError, JobSpec};
 
 /// A job. One that arrives through serde has been checked like a job file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,19 +34,7 @@ impl Job {
 
     /// Equal for two jobs exactly when nothing that changes the result differs.
     pub fn fingerprint(&self) -> blake3::Hash {
-        // What is harmless is blanked, so that a key added later counts unless someone says otherwise.
-        let mut spec = JobSpec {
-            name: String::new(),
-            hosts: None,
-            min_hosts: None,
-            priority: 0,
-            save: SaveConfig::default(),
-            eval: EvalConfig::default(),
-            ..self.spec.clone()
-        };
-        spec.balance.spill = true;
-        spec.data.path.clear();
-        blake3::keyed_hash(self.data_digest.as_bytes(), spec.to_toml().as_bytes())
+        blake3::keyed_hash(self.data_digest.as_bytes(), self.spec.result_keys().to_toml().as_bytes())
     }
 
     /// The units of this job's steps.

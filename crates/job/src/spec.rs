@@ -63,6 +63,23 @@ impl JobSpec {
         self.min_hosts.unwrap_or(self.save.copies).min(self.hosts.unwrap_or(usize::MAX))
     }
 
+    /// This spec with the keys that cannot change the result set to fixed values.
+    pub fn result_keys(&self) -> Self {
+        // What is harmless is blanked, so that a key added later counts unless someone says otherwise.
+        let mut spec = Self {
+            name: String::new(),
+            hosts: None,
+            min_hosts: None,
+            priority: 0,
+            save: SaveConfig::default(),
+            eval: EvalConfig::default(),
+            ..self.clone()
+        };
+        spec.balance.spill = true;
+        spec.data.path.clear();
+        spec
+    }
+
     /// The job file with every default written out. Parsing it gives this spec again.
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("a checked spec holds only values that TOML has")

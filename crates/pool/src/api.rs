@@ -118,12 +118,25 @@ pub struct Copies {
     pub failure_domains: usize,
 }
 
+impl fmt::Display for Copies {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match (self.wanted, self.failure_domains) {
+            (1, _) => write!(formatter, "one only, because the pool has one host"),
+            (wanted, 1) => write!(formatter, "{wanted}, on different hosts, but all in one failure domain"),
+            (wanted, domains) => {
+                write!(formatter, "{wanted}, across {} failure domains", domains.min(wanted))
+            }
+        }
+    }
+}
+
 /// A job to queue.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Submission {
-    /// Sending the same id and job again queues nothing new. Without one, the server picks it.
-    #[schema(pattern = "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$")]
+    /// Sending the same id and job again queues nothing new, and only updates keys that cannot change
+    /// the result, such as `hosts` and `priority`. Without an id, the server picks one.
+    #[schema(pattern = "^[A-Za-z0-9_-]{1,64}$")]
     pub id: Option<String>,
     /// The job file's TOML. A relative `data.path` is looked up under the pool's data roots.
     #[schema(example = "steps = 10\ndata.path = \"reference\"")]

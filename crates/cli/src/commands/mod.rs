@@ -1,5 +1,6 @@
 //! One file for each command. Each has its `Args`, and a `run` that does the work.
 
+mod client;
 mod completions;
 mod data;
 
@@ -18,6 +19,8 @@ pub enum Command {
     Data(data::Command),
 
     // Jobs in a pool.
+    #[command(flatten)]
+    Client(client::Command),
 
     // Processes.
     /// Print a shell's completion script
@@ -33,6 +36,7 @@ impl Command {
             Self::Data(command) => data::run(command, output),
 
             // Jobs in a pool.
+            Self::Client(command) => block_on(command.run(output)),
 
             // Processes.
             Self::Completions(args) => completions::run(args, output),

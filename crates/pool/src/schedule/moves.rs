@@ -23,9 +23,9 @@ pub(super) fn toward(shares: &Shares, claims: &[Claim], hosts: &[Host], history:
         round.grow(job);
     }
     // A job that is short of hosts and could not be mended frees the rest for backfill.
-    for job in 0..claims.len() {
-        if round.given[job].len() < claims[job].min_hosts {
-            round.idle.append(&mut round.given[job]);
+    for (given, claim) in round.given.iter_mut().zip(claims) {
+        if given.len() < claim.min_hosts {
+            round.idle.append(given);
         }
     }
     for &job in &order {

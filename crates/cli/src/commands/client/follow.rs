@@ -1,0 +1,170 @@
+//! Watching a job until it ends.
+//!
+//! Invariant: a feed yields each saved step once and in order, whichever servers answer.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use indicatif::{HumanCount, HumanDuration, ProgressBar, ProgressStyle};
+use trimtab_pool::Client;
+use trimtab_pool::api::{JobState, JobStatus, StepRecord, StepsPage, StepsQuery};
+
+use super::Answered;
+use super::table::percent;
+use crate::failure::{Failure, Outcome};
+use crate::output::Output;
+
+/// A job that runs for weeks should not lose its watcher to a pool's restart.
+const FOLLOWER_PATIENCE: Duration = Duration::from_secs(3600);
+const POLL_WAIT_MS: u32 = 2000;
+/// Without a terminal there is no bar, but a line this often.
+const LINE_INTERVAL: Duration = Duration::from_secs(5);
+/// The pace is measured over this many steps.
+const PACE_STEPS: usize = 16;
+
+/// A job's saved steps, a page at a time.
+pub struct Feed {
+    client: Client,
+    job: String,
+    last_step: u64,
+    follows: bool,
+}
+
+impl Feed {
+    /// The steps after `last_step`. A feed that `follows` waits a little for new ones.
+    pub fn new(client: &Client, job: &JobStatus, last_step: u64, follows: bool) -> Self {
+        let client = if follows { client.with_patience(FOLLOWER_PATIENCE) } else { client.clone() };
+        Self { client, job: job.id.clone(), last_step, follows }
+    }
+
+    pub async fn next(&mut self) -> Outcome<StepsPage> {
+        let wait_ms = self.follows.then_some(POLL_WAIT_MS);
+        let query = StepsQuery { after: Some(self.last_step), limit: None, wait_ms };
+        let page = self.client.steps(&self.job, query).await.answered()?;
+        self.last_step = page.steps.last().map_or(self.last_step, |record| record.step);
+        Ok(page)
+    }
+
+    /// Whether every step that `job` had saved has been yielded.
+    pub fn has_caught_up(&self, job: &JobStatus) -> bool {
+        self.last_step >= job.saved_step
+    }
+}
+
+/// Shows a job's progress, or under `--json` prints its records from step 1. Fails unless the job ends done.
+pub async fn until_done(client: &Client, job: &JobStatus, output: Output) -> Outcome {
+    let shown = if output.json { 0 } else { job.saved_step.saturating_sub(1) };
+    let mut feed = Feed::new(client, job, shown, true);
+    let mut progress = Progress::new(job, output);
+    loop {
+        let page = feed.next().await?;
+        for record in page.steps {
+            if output.json {
+                output.result(&record, "")?;
+            }
+            progress.step(record);
+        }
+        progress.state(&page.job);
+        if page.job.state.has_ended() && feed.has_caught_up(&page.job) {
+            progress.bar.finish_and_clear();
+            return conclude(client, &page.job, output).await;
+        }
+    }
+}
+
+async fn conclude(client: &Client, job: &JobStatus, output: Output) -> Outcome {
+    if job.state != JobState::Done {
+        return Err(unfinished(job));
+    }
+    let report = client.report(&job.id).await.answered()?;
+    report.warnings.iter().for_each(|warning| output.note(format_args!("warning: {warning}")));
+    let losses = report.recent.map(|recent| {
+        let heldout = recent.heldout_loss.map(|loss| format!(", held-out loss {loss:.4}"));
+        format!(", loss {:.4}{}", recent.loss, heldout.unwrap_or_default())
+    });
+    let digest = job.digest.as_deref().unwrap_or_default();
+    output.text(format_args!(
+        "{} is done: {} steps{}, digest {digest:.16}",
+        job.name,
+        job.steps,
+        losses.unwrap_or_default()
+    ))
+}
+
+/// The failure for a job that ended without being done.
+pub fn unfinished(job: &JobStatus) -> Failure {
+    let ended = if job.state == JobState::Failed { "failed" } else { "was cancelled" };
+    let reason = job.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
+    Failure::other(format!(
+        "job {} {ended} with {} of {} steps saved{reason}",
+        job.id, job.saved_step, job.steps
+    ))
+}
+
+struct Progress {
+    bar: ProgressBar,
+    output: Output,
+    steps: u64,
+    /// When the last few steps were saved.
+    saved_at: VecDeque<f64>,
+    /// Steps up to this one were saved before the command began, so they say nothing of the pace now.
+    step_at_start: u64,
+    printed_at: Option<Instant>,
+    hold_up: Option<String>,
+}
+
+impl Progress {
+    fn new(job: &JobStatus, output: Output) -> Self {
+        let style = ProgressStyle::with_template("{bar:16} step {pos}/{len}  {wide_msg}");
+        let bar = ProgressBar::new(job.steps).with_style(style.expect("the template is valid"));
+        let bar = bar.with_position(job.saved_step).with_message("starting");
+        let (steps, step_at_start) = (job.steps, job.saved_step);
+        Self { bar, output, steps, saved_at: VecDeque::new(), step_at_start, printed_at: None, hold_up: None }
+    }
+
+    fn step(&mut self, record: StepRecord) {
+        if record.step <= self.step_at_start {
+            return;
+        }
+        self.saved_at.push_back(record.saved_at);
+        if self.saved_at.len() > PACE_STEPS {
+            self.saved_at.pop_front();
+        }
+        let step_seconds = (record.saved_at - self.saved_at[0]) / (self.saved_at.len() - 1) as f64;
+        let seconds_left =
+            Duration::try_from_secs_f64(step_seconds * self.steps.saturating_sub(record.step) as f64);
+        let (pace, left) = match seconds_left {
+            Ok(left) if step_seconds > 0.0 => (
+                format!("  {} tokens/s", HumanCount((record.tokens as f64 / step_seconds) as u64)),
+                format!("  {:#} left", HumanDuration(left)),
+            ),
+            _ => Default::default(),
+        };
+        let (loss, busiest, dropped) = (record.loss, record.busiest_host(), percent(record.dropped_share()));
+        let message = format!("loss {loss:.3}{pace}  busiest host {busiest:.2}x  drops {dropped}{left}");
+        let is_due =
+            self.printed_at.is_none_or(|at| at.elapsed() >= LINE_INTERVAL) || record.step == self.steps;
+        if self.bar.is_hidden() && is_due && !self.output.json {
+            self.printed_at = Some(Instant::now());
+            self.output.note(format_args!("step {}/{}  {message}", record.step, self.steps));
+        }
+        self.bar.set_position(record.step);
+        self.bar.set_message(message);
+    }
+
+    /// Says why the job is not training, whenever that changes.
+    fn state(&mut self, job: &JobStatus) {
+        let hold_up = match (job.state, &job.reason) {
+            (JobState::Paused, _) => Some("paused".to_owned()),
+            (JobState::Queued | JobState::Stalled, Some(reason)) => Some(format!("{}: {reason}", job.state)),
+            _ => None,
+        };
+        if let Some(text) = hold_up.as_ref().filter(|_| hold_up != self.hold_up) {
+            if self.bar.is_hidden() {
+                self.output.note(text);
+            }
+            self.bar.set_message(text.clone());
+        }
+        self.hold_up = hold_up;
+    }
+}

@@ -1,0 +1,113 @@
+//! The commands that are clients of a pool's API.
+
+mod control;
+mod drops;
+mod follow;
+mod hosts;
+mod queue;
+mod status;
+mod steps;
+mod submit;
+mod table;
+mod user;
+
+use std::path::PathBuf;
+
+use clap::Subcommand;
+use trimtab_pool::ClientError;
+
+use self::control::Change;
+pub use self::submit::{JobFile, train};
+use crate::cluster::{self, Session};
+use crate::failure::{Failure, Outcome};
+use crate::output::Output;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Queue a job in a pool, and follow it until it ends
+    Submit(submit::Args),
+    /// List the pool's jobs
+    Queue(queue::Args),
+    /// Show a job's progress, drops and copies, or why it waits
+    Status(Target),
+    /// Print the record of each saved step
+    Steps(steps::Args),
+    /// List the assignments that were dropped
+    Drops(drops::Args),
+    /// Hold a job at its saved step, and free its hosts
+    Pause(Target),
+    /// Queue a paused job again
+    Resume(Target),
+    /// Stop a job for good; its saved steps remain
+    Cancel(Target),
+    /// Forget a job that has ended, and free its space
+    Delete(Target),
+    /// List the pool's hosts
+    Hosts(Pool),
+    /// Move work and copies off a host, so that it can leave
+    Drain(hosts::DrainArgs),
+    /// Add, list and revoke users
+    User(user::Args),
+}
+
+impl Command {
+    pub async fn run(self, output: Output) -> Outcome {
+        match self {
+            Self::Submit(args) => submit::run(args, output).await,
+            Self::Queue(args) => queue::run(args, output).await,
+            Self::Status(target) => status::run(target, output).await,
+            Self::Steps(args) => steps::run(args, output).await,
+            Self::Drops(args) => drops::run(args, output).await,
+            Self::Pause(target) => control::run(target, Change::Pause, output).await,
+            Self::Resume(target) => control::run(target, Change::Resume, output).await,
+            Self::Cancel(target) => control::run(target, Change::Cancel, output).await,
+            Self::Delete(target) => control::delete(target, output).await,
+            Self::Hosts(pool) => hosts::list(pool, output).await,
+            Self::Drain(args) => hosts::drain(args, output).await,
+            Self::User(args) => user::run(args, output).await,
+        }
+    }
+}
+
+/// Which pool a command is for.
+#[derive(clap::Args)]
+pub struct Pool {
+    /// The folder of a local cluster, running or not [default: TRIMTAB_URL and TRIMTAB_TOKEN]
+    #[arg(long, global = true)]
+    dir: Option<PathBuf>,
+}
+
+impl Pool {
+    pub async fn connect(&self) -> Outcome<Session> {
+        cluster::connect(self.dir.as_deref()).await
+    }
+
+    /// A command for the user to try next, on the same pool.
+    fn suggest(&self, command: &str) -> String {
+        let dir = self.dir.as_ref().map(|dir| format!(" --dir {}", dir.display()));
+        format!("trimtab {command}{}", dir.unwrap_or_default())
+    }
+}
+
+/// Which job a command is for.
+#[derive(clap::Args)]
+pub struct Target {
+    /// The job's id, or its name if only one job has it
+    #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    pub job: String,
+    #[command(flatten)]
+    pub pool: Pool,
+}
+
+/// Gives a pool's refusal its exit status.
+pub trait Answered<T> {
+    fn answered(self) -> Outcome<T>;
+}
+
+impl<T> Answered<T> for Result<T, ClientError> {
+    fn answered(self) -> Outcome<T> {
+        self.map_err(
+            |error| if error.is_bad_input() { Failure::BadInput(error.into()) } else { error.into() },
+        )
+    }
+}

@@ -1,0 +1,53 @@
+//! `trimtab queue`: the pool's jobs.
+
+use trimtab_pool::api::JobStatus;
+
+use super::table::columns;
+use super::{Answered, Pool};
+use crate::failure::Outcome;
+use crate::output::Output;
+
+/// The table shows only this many of the jobs that have ended, unless asked for all.
+const ENDED_SHOWN: usize = 10;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    pool: Pool,
+    /// Only this user's jobs
+    #[arg(long, short)]
+    user: Option<String>,
+    /// Show every job that has ended, as --json does
+    #[arg(long, short)]
+    all: bool,
+}
+
+pub async fn run(args: Args, output: Output) -> Outcome {
+    let session = args.pool.connect().await?;
+    let mut jobs = session.client.queue().await.answered()?;
+    jobs.retain(|job| args.user.as_ref().is_none_or(|user| *user == job.user));
+    if output.json {
+        return jobs.iter().try_for_each(|job| output.result(job, ""));
+    }
+    let (ended, live): (Vec<_>, Vec<_>) = jobs.iter().partition(|job| job.state.has_ended());
+    let hidden = if args.all { 0 } else { ended.len().saturating_sub(ENDED_SHOWN) };
+    let rows = ended.into_iter().skip(hidden).chain(live).map(row);
+    output.text(columns(["ID", "NAME", "USER", "STATE", "STEP", "HOSTS", "PRIORITY", "REASON"], rows))?;
+    if hidden > 0 {
+        output.note(format_args!("and {hidden} older jobs that have ended; --all shows them"));
+    }
+    Ok(())
+}
+
+fn row(job: &JobStatus) -> [String; 8] {
+    [
+        job.id.clone(),
+        job.name.clone(),
+        job.user.clone(),
+        job.state.to_string(),
+        format!("{}/{}", job.saved_step, job.steps),
+        format!("{}/{}", job.hosts.len(), job.hosts_wanted),
+        job.priority.to_string(),
+        job.reason.clone().unwrap_or_default(),
+    ]
+}

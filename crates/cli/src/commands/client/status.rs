@@ -1,0 +1,87 @@
+//! `trimtab status`: how one job is doing.
+
+use std::time::Duration;
+
+use indicatif::HumanCount;
+use serde::Serialize;
+use trimtab_pool::ClientError;
+use trimtab_pool::api::{JobReport, JobStatus, Recent};
+
+use super::table::percent;
+use super::{Answered, Target};
+use crate::failure::Outcome;
+use crate::output::Output;
+
+#[derive(Serialize)]
+struct Status {
+    #[serde(flatten)]
+    job: JobStatus,
+    #[serde(flatten)]
+    report: Option<JobReport>,
+}
+
+pub async fn run(target: Target, output: Output) -> Outcome {
+    let session = target.pool.connect().await?;
+    let job = session.client.status(&target.job).await.answered()?;
+    // The state matters most when things are broken, so it does not depend on the report.
+    let report = match session.client.with_patience(Duration::ZERO).report(&job.id).await {
+        Ok(report) => Some(report),
+        Err(ClientError::Refused { status: 403, .. }) => None,
+        Err(error) => {
+            output.note(format_args!("warning: no details: {error}"));
+            None
+        }
+    };
+    let status = Status { job, report };
+    let lines: Vec<String> =
+        lines(&status).iter().map(|(label, text)| format!("{label:<10}{text}")).collect();
+    output.result(&status, lines.join("\n"))
+}
+
+fn lines(Status { job, report }: &Status) -> Vec<(&'static str, String)> {
+    let reason = job.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
+    let digest = job.digest.as_ref().map(|digest| format!(", digest {digest}")).unwrap_or_default();
+    let mut lines = vec![
+        ("job", format!("{} ({}), submitted by {}", job.name, job.id, job.user)),
+        ("state", format!("{}{reason}", job.state)),
+        ("saved", format!("step {} of {}{digest}", job.saved_step, job.steps)),
+    ];
+    if !job.state.has_ended() {
+        lines.push(("hosts", format!("{} of {} wanted", job.hosts.len(), job.hosts_wanted)));
+    }
+    if let Some(report) = report {
+        lines.extend(report.recent.iter().flat_map(recent_lines));
+        lines.push(("copies", report.copies.to_string()));
+        lines.extend(report.warnings.iter().map(|warning| ("warning", warning.clone())));
+    }
+    lines
+}
+
+fn recent_lines(recent: &Recent) -> Vec<(&'static str, String)> {
+    let window = format!("over steps {} to {}", recent.from_step, recent.to_step);
+    let heldout = recent.heldout_loss.map(|loss| format!(", held out {loss:.4}")).unwrap_or_default();
+    let by_layer: Vec<String> = recent.dropped_share_by_layer.iter().map(|&share| percent(share)).collect();
+    let by_source: Vec<String> = recent
+        .dropped_share_by_source
+        .iter()
+        .map(|(source, &share)| format!("{source} {}", percent(share)))
+        .collect();
+    let mut lines = vec![("loss", format!("{:.4}{heldout}", recent.loss))];
+    lines.extend(
+        recent.tokens_per_second.map(|pace| ("pace", format!("{} tokens/s", HumanCount(pace as u64)))),
+    );
+    lines.extend([
+        ("balance", format!("the busiest host had {:.2}x the mean load {window}", recent.busiest_host)),
+        (
+            "drops",
+            format!(
+                "{} of assignments ({}) {window}",
+                percent(recent.dropped_share),
+                HumanCount(recent.dropped)
+            ),
+        ),
+        ("", format!("by layer: {}", by_layer.join(", "))),
+        ("", format!("by source: {}", by_source.join(", "))),
+    ]);
+    lines
+}

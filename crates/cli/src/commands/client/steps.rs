@@ -1,0 +1,58 @@
+//! `trimtab steps`: the record of each saved step.
+
+use trimtab_pool::api::{JobState, StepRecord};
+
+use super::follow::{Feed, unfinished};
+use super::table::percent;
+use super::{Answered, Target};
+use crate::failure::Outcome;
+use crate::output::Output;
+
+const HEADING: &str = "   step     loss  held-out  dropped  busiest host  hottest expert  hosts  digest";
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// Keep printing until the job ends; the exit status is 1 if it failed
+    #[arg(long, short)]
+    follow: bool,
+    /// Start at this step
+    #[arg(long, value_name = "STEP", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+    from: u64,
+}
+
+pub async fn run(args: Args, output: Output) -> Outcome {
+    let session = args.target.pool.connect().await?;
+    let job = session.client.status(&args.target.job).await.answered()?;
+    // Nothing trains in a stopped cluster, so there is nothing to wait for.
+    let follows = args.follow && !session.stopped;
+    let mut feed = Feed::new(&session.client, &job, args.from - 1, follows);
+    if !output.json {
+        output.text(HEADING)?;
+    }
+    loop {
+        let page = feed.next().await?;
+        page.steps.iter().try_for_each(|record| output.result(record, row(record)))?;
+        if !follows && feed.has_caught_up(&job) {
+            return Ok(());
+        }
+        if page.job.state.has_ended() && feed.has_caught_up(&page.job) {
+            return if page.job.state == JobState::Failed { Err(unfinished(&page.job)) } else { Ok(()) };
+        }
+    }
+}
+
+fn row(record: &StepRecord) -> String {
+    format!(
+        "{:>7}  {:>7.4}  {:>8}  {:>7}  {:>11.2}x  {:>13.2}x  {:>5}  {:.12}",
+        record.step,
+        record.loss,
+        record.heldout_loss.map_or("-".into(), |loss| format!("{loss:.4}")),
+        percent(record.dropped_share()),
+        record.busiest_host(),
+        record.hottest_expert(),
+        record.layers.first().map_or(0, |layer| layer.host_load.len()),
+        record.digest
+    )
+}

@@ -1,0 +1,18 @@
+//! Columns for people.
+
+use comfy_table::{Table, presets};
+
+/// Lines up `rows` under `heading`, with no borders, so that `grep` and `awk` still work.
+pub fn columns<const N: usize>(heading: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let mut table = Table::new();
+    table.load_style(presets::NOTHING).set_header(heading).add_rows(rows);
+    for column in table.column_iter_mut() {
+        column.set_padding((0, 2));
+    }
+    table.trim_fmt()
+}
+
+/// A share from 0 to 1, as a percentage.
+pub fn percent(share: f64) -> String {
+    format!("{:.2}%", 100.0 * share)
+}
