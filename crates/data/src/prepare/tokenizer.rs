@@ -4,9 +4,10 @@
 use std::fs;
 use std::path::Path;
 
-use tokenizers::models::TrainerWrapper;
-use tokenizers::models::bpe::{BPE, BpeTrainer, Vocab};
-use tokenizers::pre_tokenizers::byte_level::ByteLevel;
+use tokenizers::{EncodeOptions, Override};
+use tokenizers_trainer::models::TrainerWrapper;
+use tokenizers_trainer::models::bpe::{BPE, BpeTrainer, Vocab};
+use tokenizers_trainer::pre_tokenizers::byte_level::ByteLevel;
 
 use crate::{DataError, VOCAB_MAX};
 
@@ -52,16 +53,18 @@ impl Tokenizer {
         model
             .train(&mut TrainerWrapper::from(trainer.build()), sample.iter())
             .map_err(|error| DataError::invalid("--vocab", format!("could not be trained: {error}")))?;
-        Ok(Self { vocab, json: to_json(&model), model: Some(model) })
+        let json = to_json(&model);
+        let model = tokenizers::from_bytes(&json).expect("both versions of the library know byte-level BPE");
+        Ok(Self { vocab, json, model: Some(model) })
     }
 
     pub fn load(path: &Path) -> Result<Self, DataError> {
         let refuse =
             |error| DataError::bad_input(path, format!("is not a Hugging Face tokenizer.json ({error})"));
         let json = fs::read(path).map_err(DataError::io(path))?;
-        let mut model = tokenizers::Tokenizer::from_bytes(&json).map_err(refuse)?;
-        model.with_padding(None).with_truncation(None).map_err(refuse)?;
-        let vocab = model.get_vocab(true).into_values().max().map_or(0, |last| last as usize + 1);
+        let model = tokenizers::from_bytes(&json).map_err(refuse)?;
+
+        let vocab = model.get_vocab(true).map(|(_, id)| id).max().map_or(0, |last| last as usize + 1);
         if !(1..=VOCAB_MAX).contains(&vocab) {
             return Err(DataError::bad_input(
                 path,
@@ -75,23 +78,23 @@ impl Tokenizer {
         let Some(model) = &self.model else {
             return Ok(text.iter().map(|byte| u32::from(*byte)).collect());
         };
-        match model.encode_fast(String::from_utf8_lossy(text), false) {
-            Ok(encoding) => Ok(encoding.get_ids().to_vec()),
-            Err(error) => Err(DataError::invalid(
-                "--tokenizer",
-                format!("cannot encode the text ({error}); use another"),
-            )),
-        }
+        let mut options = EncodeOptions::no_specials();
+        (options.padding, options.truncation) = (Override::Off, Override::Off);
+        let mut tokens = Vec::new();
+        model.encode_into(&String::from_utf8_lossy(text), &options, &mut tokens).map_err(|error| {
+            DataError::invalid("--tokenizer", format!("cannot encode the text ({error}); use another"))
+        })?;
+        Ok(tokens.into_iter().map(|token| token.id()).collect())
     }
 }
 
-fn byte_level(model: BPE) -> tokenizers::Tokenizer {
+fn byte_level(model: BPE) -> tokenizers_trainer::Tokenizer {
     let bytes = ByteLevel::default().add_prefix_space(false);
-    let mut tokenizer = tokenizers::Tokenizer::new(model);
+    let mut tokenizer = tokenizers_trainer::Tokenizer::new(model);
     tokenizer.with_pre_tokenizer(Some(bytes)).with_decoder(Some(bytes));
     tokenizer
 }
 
-fn to_json(tokenizer: &tokenizers::Tokenizer) -> Vec<u8> {
+fn to_json(tokenizer: &tokenizers_trainer::Tokenizer) -> Vec<u8> {
     tokenizer.to_string(false).expect("a BPE holds only strings and integers").into_bytes()
 }

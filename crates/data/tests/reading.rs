@@ -1,0 +1,119 @@
+//! Batches and the held-out sample, on data sets whose every token is its own index in its file.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use trimtab_data::{
+    BatchShape, Batches, DataConfig, DataError, Dataset, DatasetWriter, Heldout, Order, Phase,
+};
+
+const SHAPE: BatchShape = BatchShape { sequences: 10, seq_len: 50 };
+
+fn counting(folder: &Path, sources: &[(&str, u32)]) -> Arc<Dataset> {
+    let mut writer = DatasetWriter::create(folder, 100_000, b"{}").unwrap();
+    for (name, tokens) in sources {
+        writer.add_source(name, [Ok((0..*tokens).collect())]).unwrap();
+    }
+    Arc::new(writer.finish().unwrap())
+}
+
+fn batches(data: &Arc<Dataset>, order: Order, mixture: Vec<Phase>, seed: u64) -> Batches {
+    Batches::new(data.clone(), &DataConfig { path: "unused".into(), order, mixture }, seed, SHAPE).unwrap()
+}
+
+fn read_step(batches: &Batches, step: u64) -> Result<Vec<(usize, Vec<u32>)>, DataError> {
+    let read = |sequence| {
+        let mut tokens = vec![0; SHAPE.seq_len + 1];
+        Ok((batches.read(step, sequence, &mut tokens)?, tokens))
+    };
+    (0..SHAPE.sequences).map(read).collect()
+}
+
+/// The inputs of the first `steps` steps, end to end.
+fn inputs(batches: &Batches, steps: u64) -> Vec<u32> {
+    let sequences = (1..=steps).flat_map(|step| read_step(batches, step).unwrap());
+    sequences.flat_map(|(_, tokens)| tokens.into_iter().take(SHAPE.seq_len)).collect()
+}
+
+#[test]
+fn a_pass_visits_every_training_token_once_and_no_held_out_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let data = counting(folder.path(), &[("a", 30_000)]);
+    let steps_in_pass = 28_500 / 500;
+    let sequential = inputs(&batches(&data, Order::Sequential, vec![], 1), 2 * steps_in_pass);
+    let (train, again) = sequential.split_at(28_500);
+    assert!(train.is_sorted_by(|a, b| a < b) && train == again);
+
+    let mut shuffled = inputs(&batches(&data, Order::Shuffled, vec![], 1), 2 * steps_in_pass);
+    assert!(shuffled[..500] != inputs(&batches(&data, Order::Shuffled, vec![], 2), 1));
+    assert!(shuffled[..28_500] != shuffled[28_500..]);
+    for pass in shuffled.chunks_mut(28_500) {
+        assert!(!pass.is_sorted());
+        pass.sort();
+        assert!(pass == train);
+    }
+
+    let (sample, mut tokens, mut seen) = (Heldout::new(data, 1000, 50), [0; 51], BTreeSet::new());
+    for sequence in 0..sample.sequences() {
+        sample.read(sequence, &mut tokens).unwrap();
+        seen.extend(tokens);
+    }
+    assert_eq!(seen.len(), 20 * 51);
+    assert!(seen.iter().all(|token| train.binary_search(token).is_err()));
+    assert!(*seen.first().unwrap() < 15_000 && *seen.last().unwrap() > 29_000);
+}
+
+#[test]
+fn the_mixture_changes_at_its_step_and_a_source_shorter_than_a_sequence_wraps() {
+    let folder = tempfile::tempdir().unwrap();
+    let data = counting(folder.path(), &[("tiny", 40), ("big", 9000)]);
+    let phase = |from_step, big, tiny| Phase {
+        from_step,
+        weights: [("big".into(), big), ("tiny".into(), tiny)].into(),
+    };
+    let batches = batches(&data, Order::Shuffled, vec![phase(1, 7.0, 3.0), phase(5, 0.0, 0.1)], 1);
+    for (step, from_tiny) in [(1, 3), (4, 3), (5, 10), (1 << 31, 10)] {
+        let tiny: Vec<_> =
+            read_step(&batches, step).unwrap().into_iter().filter(|(source, _)| *source == 1).collect();
+        assert_eq!(tiny.len(), from_tiny);
+        assert!(tiny.iter().all(|(_, tokens)| tokens.windows(2).all(|pair| pair[1] == (pair[0] + 1) % 38)));
+        assert!((batches.weights(step)[1] - from_tiny as f64 / 10.0).abs() < 1e-9);
+    }
+    assert_eq!(Heldout::new(data, 1000, 50).sequences_of(1), 1);
+}
+
+#[test]
+fn a_file_that_changes_while_it_is_open_gives_an_error() {
+    let damages: [fn(&File); 3] = [
+        |file| file.write_all_at(&[7], 0).unwrap(),
+        |file| file.set_len(3).unwrap(),
+        |file| file.set_len(0).unwrap(),
+    ];
+    for (name, damage) in
+        ["a.tokens", "a.sums"].into_iter().flat_map(|name| damages.map(|damage| (name, damage)))
+    {
+        let folder = tempfile::tempdir().unwrap();
+        let data = counting(folder.path(), &[("a", 9000)]);
+        let batches = batches(&data, Order::Sequential, vec![], 1);
+        read_step(&batches, 1).unwrap();
+        damage(&File::options().write(true).open(folder.path().join(name)).unwrap());
+        assert!(matches!(read_step(&batches, 1), Err(DataError::Damaged { .. })));
+        assert!(data.verify_all().is_err());
+        assert!(Dataset::open(folder.path()).and_then(|data| data.verify_all()).is_err());
+    }
+}
+
+#[test]
+fn tokens_from_another_data_set_are_refused_even_with_their_own_checksums() {
+    let (ours, theirs) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    counting(ours.path(), &[("a", 9000)]);
+    trimtab_data::write_synthetic(theirs.path(), 100_000, &[("a", 9000)]).unwrap();
+    for name in ["a.tokens", "a.sums"] {
+        fs::copy(theirs.path().join(name), ours.path().join(name)).unwrap();
+    }
+    let data = Arc::new(Dataset::open(ours.path()).unwrap());
+    assert!(read_step(&batches(&data, Order::Shuffled, vec![], 1), 1).is_err());
+}

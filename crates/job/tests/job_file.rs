@@ -1,0 +1,99 @@
+//! Job files as users write them, good and bad.
+
+use proptest::prelude::*;
+use trimtab_job::{Job, JobError, JobSpec};
+
+const LEAST: &str = "steps = 10\ndata.path = 'data'";
+const TIDE: &str = include_str!("../../../bench/tide.toml");
+
+fn parse(text: &str, overrides: &[&str]) -> Result<JobSpec, JobError> {
+    JobSpec::parse(text, &overrides.iter().map(|it| it.to_string()).collect::<Vec<_>>())
+}
+
+fn job(overrides: &[&str]) -> Job {
+    Job { spec: parse(TIDE, overrides).unwrap(), vocab: 256, data_digest: blake3::hash(b"data") }
+}
+
+#[test]
+fn a_job_survives_both_wire_formats() {
+    let job = job(&["balance.capacity_factor=inf", "balance.count_lag=[0, 2]", "balance.controller=pid"]);
+    assert_eq!(postcard::from_bytes::<Job>(&postcard::to_stdvec(&job).unwrap()).unwrap(), job);
+    assert_eq!(serde_json::from_str::<Job>(&serde_json::to_string(&job).unwrap()).unwrap(), job);
+}
+
+#[test]
+fn the_fingerprint_covers_what_changes_the_result_and_nothing_else() {
+    let plain = job(&[]);
+    let harmless =
+        "name=x hosts=3 min_hosts=1 priority=9 save.copies=3 balance.spill=false eval.every=1 data.path=/x";
+    let same = job(&harmless.split(' ').collect::<Vec<_>>());
+    assert_eq!((same.fingerprint(), same.geometry()), (plain.fingerprint(), plain.geometry()));
+    for change in ["seed=2", "steps=9", "optimizer.lr=1", "exchange.precision=f32", "data.order=sequential"] {
+        assert_ne!(job(&[change]).fingerprint(), plain.fingerprint(), "{change}");
+    }
+    assert_ne!(Job { data_digest: blake3::hash(b"other"), ..job(&[]) }.fingerprint(), plain.fingerprint());
+}
+
+#[test]
+fn errors_name_the_key_and_the_remedy() {
+    for (text, set, complaint) in [
+        ("", "seed=1", "`data.path` is required"),
+        ("data.path = 'x'", "seed=1", "`steps` is required"),
+        (LEAST, "model.expert=4", "`model.expert` is not a key of a job file; use one of `layers`"),
+        (LEAST, "stpes=4", "`stpes` is not a key"),
+        (LEAST, "model.top_k=33", "`model.top_k` is 33, above model.experts (32)"),
+        (LEAST, "model.layers=-1", "`model.layers` cannot be used"),
+        (LEAST, "balance.controller=best", "expected one of `steer`"),
+        (LEAST, "tokens_per_step=1000", "such as 896"),
+        (LEAST, "save.copies=1", "`save.copies` is 1: set it from 2"),
+        (LEAST, "steps.x=1", "`steps` is not a section"),
+        (LEAST, "steps", "write KEY=VALUE"),
+        (LEAST, "data.mixture=[{from_step=2, weights={a=1}}]", "must be 1 in the first phase"),
+        (LEAST, "data.mixture=[{from_step=1, weights={a=-1}}]", "`data.mixture.weights.a` is -1"),
+        ("steps = ", "seed=1", "line 1"),
+    ] {
+        let error = parse(text, &[set]).unwrap_err().to_string();
+        assert!(error.contains(complaint), "{error}");
+    }
+}
+
+#[test]
+fn binding_refuses_a_mixture_of_unknown_sources() {
+    let folder = tempfile::tempdir().unwrap();
+    let data = trimtab_data::write_synthetic(folder.path(), 64, &[("code", 500)]).unwrap();
+    let error = Job::bind(parse(TIDE, &[]).unwrap(), &data).unwrap_err().to_string();
+    assert!(error.contains("data.mixture.weights.dictionary") && error.contains("use code"), "{error}");
+    assert!(Job::bind(parse(LEAST, &[]).unwrap(), &data).unwrap().spec.data.path.is_absolute());
+    assert!(job(&[]).check_data(&data).is_err());
+}
+
+#[test]
+fn the_default_batch_suits_any_sequence_length() {
+    assert_eq!(parse(LEAST, &["model.seq_len=100"]).unwrap().tokens_per_step, 16_300);
+}
+
+fn hostile_override() -> impl Strategy<Value = String> {
+    let keys = "seed steps tokens_per_step hosts min_hosts priority model.layers model.hidden model.heads \
+        model.seq_len model.experts model.top_k model.expert_width model.shared_experts optimizer.warmup_steps \
+        balance.slices balance.group_tokens balance.count_lag balance.capacity_factor save.keep_every eval.tokens model";
+    let values = "0 1 2 3 7 64 1024 32768 65535 1048576 2147483648 9223372036854775807 18446744073709551615 -1 nan inf [] {} x";
+    let choice = |words: &'static str| prop::sample::select(words.split_whitespace().collect::<Vec<_>>());
+    (choice(keys), choice(values)).prop_map(|(key, value)| format!("{key}={value}"))
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(5000))]
+
+    #[test]
+    fn any_job_file_is_refused_or_round_trips_and_tiles_its_batch(
+        overrides in prop::collection::vec(hostile_override(), 0..5),
+    ) {
+        let Ok(spec) = JobSpec::parse(LEAST, &overrides) else { return Ok(()) };
+        prop_assert_eq!(&JobSpec::parse(&spec.to_toml(), &[]).unwrap(), &spec);
+        let units = spec.geometry();
+        prop_assert_eq!(units.tokens(), spec.tokens_per_step);
+        for last in [units.pack(units.packs() - 1), units.group(units.groups() - 1)] {
+            prop_assert!(!last.is_empty() && last.end == units.sequences);
+        }
+    }
+}
