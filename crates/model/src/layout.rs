@@ -38,7 +38,11 @@ impl Layout {
 
     /// The tensor that holds the value at `offset`.
     pub fn tensor_at(&self, offset: usize) -> &Tensor {
-        &self.tensors[self.tensors.partition_point(|tensor| tensor.range.end <= offset)]
+        &self.tensors[self.index_at(offset)]
+    }
+
+    pub(crate) fn index_at(&self, offset: usize) -> usize {
+        self.tensors.partition_point(|tensor| tensor.range.end <= offset)
     }
 
     /// The layout of one routed expert.

@@ -1,8 +1,24 @@
-//! Fixed-order kernels, exact sums and random numbers.
+//! Arithmetic whose every bit is fixed by its inputs: not by the processor, the tiling or the order of arrival.
+//!
+//! - [`Vector`] and [`dispatch!`]: one kernel, compiled for each [`Path`].
+//! - [`Products`]: matrix products with one order of addition.
+//! - [`FixedPoint`]: sums across hosts, as integers.
+//! - [`Random`] and [`math`]: draws and elementary functions that are the same everywhere.
 
+mod fixed_point;
 pub mod math;
+mod matrix;
+#[doc(hidden)]
+pub mod path;
 mod precision;
+mod product;
 mod random;
+mod vector;
 
+pub use fixed_point::{FixedPoint, Overflow};
+pub use matrix::{Matrix, Strided, View, ViewMut, tiles};
+pub use path::{Path, UnknownPath};
 pub use precision::Precision;
+pub use product::{Left, LeftView, Products, Right, RightView};
 pub use random::Random;
+pub use vector::{LANES, Vector, add_scaled, dot, lanes, scale};

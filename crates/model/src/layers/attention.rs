@@ -1,0 +1,295 @@
+//! Causal self-attention with its norm and its residual, one sequence at a time.
+//!
+//! Scores exist for one head and one tile of queries at a time, against only the keys that the tile may see. The
+//! backward pass recomputes them from the tape.
+
+use std::f32::consts::LOG2_E;
+use std::ops::Range;
+
+use trimtab_numerics::{
+    LANES, Matrix, Right, Vector, View, ViewMut, add_scaled, dispatch, dot, lanes, tiles,
+};
+
+use super::{Factors, norm, rope, softmax};
+use crate::gradient::Sums;
+use crate::{DenseWeights, Model, OutOfRange};
+
+/// Part of the numerics: the gradients of keys and values add tile after tile, from the last to the first.
+const TILE_QUERIES: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Tape {
+    input: Vec<f32>,
+    /// For each token its queries, keys, values and what it attended to, in the job's precision. They are only
+    /// ever factors of products, which would round them anyway.
+    heads: Vec<u8>,
+    /// `[sequence, head, position]`.
+    softmaxes: Vec<Softmax>,
+}
+
+/// What turns a query's scores into its probabilities again.
+#[derive(Clone, Copy, Default)]
+struct Softmax {
+    largest: f32,
+    per_total: f32,
+}
+
+#[derive(Default)]
+pub(super) struct Scratch {
+    rows: Matrix,
+    d_rows: Matrix,
+    heads: Matrix,
+    d_heads: Matrix,
+    d_weights: [Matrix; 3],
+    head: HeadScratch,
+}
+
+#[derive(Default)]
+struct HeadScratch {
+    factors: Factors,
+    keys: Right,
+    keys_transposed: Right,
+    values: Right,
+    scores: Matrix,
+    d_scores: Matrix,
+}
+
+impl Model {
+    pub(super) fn attention_forward(
+        &self,
+        weights: &DenseWeights,
+        layer: usize,
+        stream: &mut [f32],
+        tape: &mut Tape,
+        scratch: &mut Scratch,
+    ) {
+        let (products, hidden, seq_len) = (self.products, self.config.hidden, self.config.seq_len);
+        assert!(stream.len().is_multiple_of(seq_len * hidden));
+        (*stream).clone_into(&mut tape.input);
+        tape.heads.resize(stream.len() * 4 * products.precision.value_bytes(), 0);
+        tape.softmaxes.resize(stream.len() / self.config.head_dim(), Softmax::default());
+        let mut taped_rows = tape.heads.chunks_exact_mut(4 * hidden * products.precision.value_bytes());
+        let mut softmaxes = tape.softmaxes.chunks_exact_mut(seq_len);
+        let (norm_weight, weights) =
+            (weights.row_at(self.offsets.layers[layer].attention_norm), &weights.layers[layer]);
+        for sequence in stream.chunks_exact_mut(seq_len * hidden) {
+            let mut rows = ViewMut::new(scratch.rows.flat(sequence.len()), hidden);
+            let mut heads = scratch.heads.shaped(seq_len, 4 * hidden);
+            dispatch!(self.path(), norm::forward(norm_weight, sequence, rows.view_mut()));
+            weights.qkv.apply(
+                products,
+                rows.view(),
+                heads.columns_mut(0..3 * hidden),
+                &mut scratch.head.factors,
+            );
+            dispatch!(self.path(), rope::turn(&self.rope, heads.columns_mut(0..2 * hidden), 1.0));
+            for (head, softmaxes) in (0..self.config.heads).zip(&mut softmaxes) {
+                self.attend(head, heads.view_mut(), softmaxes, &mut scratch.head);
+            }
+            weights.out.apply(
+                products,
+                heads.columns(3 * hidden..4 * hidden),
+                rows,
+                &mut scratch.head.factors,
+            );
+            dispatch!(self.path(), add_scaled(sequence, 1.0, scratch.rows.flat(seq_len * hidden)));
+            for (position, taped) in (0..seq_len).zip(&mut taped_rows) {
+                products.precision.encode(heads.row(position), taped);
+            }
+        }
+    }
+
+    pub(super) fn attention_backward(
+        &self,
+        weights: &DenseWeights,
+        layer: usize,
+        tape: &Tape,
+        d_stream: &mut [f32],
+        sums: &mut Sums,
+        scratch: &mut Scratch,
+    ) -> Result<(), OutOfRange> {
+        let (products, hidden, seq_len) = (self.products, self.config.hidden, self.config.seq_len);
+        assert_eq!(d_stream.len(), tape.input.len());
+        let offsets = self.offsets.layers[layer];
+        let (norm_weight, weights) = (weights.row_at(offsets.attention_norm), &weights.layers[layer]);
+        let [d_norm, d_qkv, d_out] = &mut scratch.d_weights;
+        let (mut d_norm, mut d_qkv, mut d_out) =
+            (d_norm.zeroed(1, hidden), d_qkv.zeroed(3 * hidden, hidden), d_out.zeroed(hidden, hidden));
+        let mut taped_rows = tape.heads.chunks_exact(4 * hidden * products.precision.value_bytes());
+        let mut softmaxes = tape.softmaxes.chunks_exact(seq_len);
+        for (input, d_sequence) in
+            tape.input.chunks(seq_len * hidden).zip(d_stream.chunks_mut(seq_len * hidden))
+        {
+            let (mut heads, mut d_heads) =
+                (scratch.heads.shaped(seq_len, 4 * hidden), scratch.d_heads.shaped(seq_len, 4 * hidden));
+            for (position, taped) in (0..seq_len).zip(&mut taped_rows) {
+                products.precision.decode(taped, heads.row_mut(position));
+            }
+            let (attended, d_attended) =
+                (heads.columns(3 * hidden..4 * hidden), d_heads.columns_mut(3 * hidden..4 * hidden));
+            let d_outputs = View::new(d_sequence, hidden);
+            weights.out.back(
+                products,
+                attended,
+                d_outputs,
+                d_attended,
+                d_out.view_mut(),
+                &mut scratch.head.factors,
+            );
+            for (head, softmaxes) in (0..self.config.heads).zip(&mut softmaxes) {
+                self.attend_backward(head, heads.view(), d_heads.view_mut(), softmaxes, &mut scratch.head);
+            }
+            dispatch!(self.path(), rope::turn(&self.rope, d_heads.columns_mut(0..2 * hidden), -1.0));
+            let (mut normed, mut d_normed) =
+                (scratch.rows.shaped(seq_len, hidden), scratch.d_rows.shaped(seq_len, hidden));
+            dispatch!(self.path(), norm::forward(norm_weight, input, normed.view_mut()));
+            let d_outputs = d_heads.columns(0..3 * hidden);
+            weights.qkv.back(
+                products,
+                normed.view(),
+                d_outputs,
+                d_normed.view_mut(),
+                d_qkv.view_mut(),
+                &mut scratch.head.factors,
+            );
+            dispatch!(
+                self.path(),
+                norm::backward(norm_weight, input, d_normed.view(), d_sequence, d_norm.row_mut(0))
+            );
+        }
+        sums.add(offsets.out, d_out.view())?;
+        for rows in tiles(3 * hidden, hidden) {
+            sums.add(offsets.qkv + rows.start * hidden, d_qkv.rows(rows))?;
+        }
+        sums.add(offsets.attention_norm, d_norm.view())
+    }
+
+    /// Where one head's queries, keys, values and result lie in a row of `4 * hidden`.
+    fn columns_of(&self, head: usize) -> [Range<usize>; 4] {
+        let width = self.config.head_dim();
+        [0, 1, 2, 3].map(|part| part * self.config.hidden + head * width).map(|start| start..start + width)
+    }
+
+    fn score_scale(&self) -> f32 {
+        1.0 / (self.config.head_dim() as f32).sqrt()
+    }
+
+    fn attend(&self, head: usize, mut heads: ViewMut, softmaxes: &mut [Softmax], scratch: &mut HeadScratch) {
+        let (products, [query, key, value, attended]) = (self.products, self.columns_of(head));
+        let left = &mut scratch.factors.left;
+        scratch.keys_transposed.pack_transposed(products, heads.columns(key));
+        scratch.values.pack(products, heads.columns(value));
+        for tile in tiles(heads.height(), TILE_QUERIES) {
+            let mut scores = scratch.scores.shaped(tile.len(), tile.end);
+            let queries = left.pack(products, heads.part(tile.clone(), query.clone()));
+            products.multiply(queries, scratch.keys_transposed.columns(0..tile.end), scores.view_mut());
+            dispatch!(
+                self.path(),
+                causal_softmax(scores.view_mut(), self.score_scale(), &mut softmaxes[tile.clone()])
+            );
+            let (weights, values) = (left.pack(products, scores.view()), scratch.values.rows(0..tile.end));
+            products.multiply(weights, values, heads.part_mut(tile, attended.clone()));
+        }
+        dispatch!(self.path(), normalise(heads.columns_mut(attended), softmaxes));
+    }
+
+    /// Fills the gradients of one head's queries, keys and values from that of its result.
+    fn attend_backward(
+        &self,
+        head: usize,
+        heads: View,
+        mut d_heads: ViewMut,
+        softmaxes: &[Softmax],
+        scratch: &mut HeadScratch,
+    ) {
+        let (products, [query, key, value, attended]) = (self.products, self.columns_of(head));
+        let Factors { left, inputs, d_outputs } = &mut scratch.factors;
+        scratch.keys.pack(products, heads.columns(key.clone()));
+        scratch.keys_transposed.pack_transposed(products, heads.columns(key.clone()));
+        scratch.values.pack_transposed(products, heads.columns(value.clone()));
+        // The last tile sees every key, so it can start all of their sums.
+        for tile in tiles(heads.height(), TILE_QUERIES).rev() {
+            let (seen, resume) = (0..tile.end, tile.end < heads.height());
+            let (mut scores, mut d_scores) =
+                (scratch.scores.shaped(tile.len(), tile.end), scratch.d_scores.shaped(tile.len(), tile.end));
+            let queries = heads.part(tile.clone(), query.clone());
+            let results =
+                [heads.part(tile.clone(), attended.clone()), d_heads.part(tile.clone(), attended.clone())];
+            products.multiply(
+                left.pack(products, queries),
+                scratch.keys_transposed.columns(seen.clone()),
+                scores.view_mut(),
+            );
+            products.multiply(
+                left.pack(products, results[1]),
+                scratch.values.columns(seen.clone()),
+                d_scores.view_mut(),
+            );
+            let softmaxes = &softmaxes[tile.clone()];
+            dispatch!(
+                self.path(),
+                causal_softmax_backward(
+                    scores.view_mut(),
+                    d_scores.view_mut(),
+                    self.score_scale(),
+                    softmaxes,
+                    results
+                )
+            );
+
+            let (weights, d_results) =
+                (d_outputs.pack(products, scores.view()).transposed(), inputs.pack(products, results[1]));
+            products.accumulate(weights, d_results, d_heads.part_mut(seen.clone(), value.clone()), resume);
+            let (by_key, queries) =
+                (d_outputs.pack(products, d_scores.view()).transposed(), inputs.pack(products, queries));
+            products.accumulate(by_key, queries, d_heads.part_mut(seen.clone(), key.clone()), resume);
+            let by_query = left.pack(products, d_scores.view());
+            products.multiply(by_query, scratch.keys.rows(seen), d_heads.part_mut(tile, query.clone()));
+        }
+    }
+}
+
+/// Turns a tile's scores into weights that are not yet divided by their total. The last row sees every key.
+#[inline(always)]
+fn causal_softmax<V: Vector>(mut scores: ViewMut, scale: f32, softmaxes: &mut [Softmax]) {
+    let first_seen = scores.width() - scores.height() + 1;
+    for (row, softmax) in softmaxes.iter_mut().enumerate() {
+        let (largest, total) =
+            softmax::exponentiate::<V>(scores.row_lines_mut(row), first_seen + row, scale * LOG2_E);
+        *softmax = Softmax { largest, per_total: 1.0 / total };
+    }
+}
+
+#[inline(always)]
+fn normalise<V: Vector>(mut results: ViewMut, softmaxes: &[Softmax]) {
+    for (row, softmax) in softmaxes.iter().enumerate() {
+        let result = results.row_mut(row);
+        for at in lanes(result.len()) {
+            (V::read(result, at) * V::splat(softmax.per_total)).write(result, at);
+        }
+    }
+}
+
+/// Turns `scores` into probabilities, and the probabilities' gradient into the scores'.
+#[inline(always)]
+fn causal_softmax_backward<V: Vector>(
+    mut scores: ViewMut,
+    mut d_scores: ViewMut,
+    scale: f32,
+    softmaxes: &[Softmax],
+    [results, d_results]: [View; 2],
+) {
+    let (first_seen, zero) = (scores.width() - scores.height() + 1, V::splat(0.0));
+    for (row, softmax) in softmaxes.iter().enumerate() {
+        // The mean of the probabilities' gradient under themselves, by a shorter sum than over the keys.
+        let mean = V::splat(dot::<V>(results.row(row), d_results.row(row)));
+        let mut seen = first_seen + row;
+        for (line, d_line) in scores.row_lines_mut(row).iter_mut().zip(d_scores.row_lines_mut(row)) {
+            let weight = ((V::load(line) - V::splat(softmax.largest)) * V::splat(scale * LOG2_E)).exp2();
+            let probability = (weight * V::splat(softmax.per_total)).first_or(seen, zero);
+            probability.store(line);
+            (probability * (V::load(d_line) - mean) * V::splat(scale)).store(d_line);
+            seen = seen.saturating_sub(LANES);
+        }
+    }
+}

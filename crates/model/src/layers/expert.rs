@@ -1,0 +1,196 @@
+//! A SwiGLU expert: `down(silu(gate(x)) * up(x))`.
+//!
+//! The inner activations are four times the size of everything else that a step keeps, so they never leave the
+//! cache: they exist for one tile of rows and one chunk of the width at a time, and the backward pass recomputes
+//! them.
+
+use std::ops::Range;
+
+use trimtab_numerics::{LANES, Left, LeftView, Matrix, Right, Vector, View, ViewMut, dispatch, tiles};
+
+use crate::gradient::Sums;
+use crate::{ExpertWeights, Model, OutOfRange};
+
+/// Part of the numerics: an input's gradient adds one chunk of the gate, then one of `up`, and so on.
+const CHUNK_WIDTH: usize = 64;
+const TILE_ROWS: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Scratch {
+    inputs: Left,
+    d_outputs: Left,
+    tile: Left,
+    /// Gate, up and inner values of one tile, or their gradients.
+    activations: [Matrix; 3],
+    /// For the weights' gradients, these hold all of a block's rows.
+    input_columns: Right,
+    d_output_columns: Right,
+    chunk_columns: [Right; 3],
+    d_weight: Matrix,
+    result: Matrix,
+}
+
+impl Model {
+    /// Runs a routed expert on any number of rows.
+    pub fn expert_forward(
+        &self,
+        weights: &ExpertWeights,
+        inputs: &[f32],
+        outputs: &mut [f32],
+        scratch: &mut super::Scratch,
+    ) {
+        self.swiglu_forward(weights, inputs, outputs, &mut scratch.expert);
+    }
+
+    /// Takes one block back through a routed expert: `d_rows` comes in as the outputs' gradient and leaves as
+    /// the inputs'.
+    pub fn expert_backward(
+        &self,
+        weights: &ExpertWeights,
+        inputs: &[f32],
+        d_rows: &mut [f32],
+        gradient: &mut [i64],
+        scratch: &mut super::Scratch,
+    ) -> Result<(), OutOfRange> {
+        let sums = &mut self.expert_sums(gradient, inputs.len() / self.config.hidden);
+        self.swiglu_backward(weights, inputs, d_rows, sums, 0, &mut scratch.expert)
+    }
+
+    pub(super) fn swiglu_forward(
+        &self,
+        weights: &ExpertWeights,
+        inputs: &[f32],
+        outputs: &mut [f32],
+        scratch: &mut Scratch,
+    ) {
+        assert_eq!(inputs.len(), outputs.len());
+        let (products, hidden) = (self.products, self.config.hidden);
+        scratch.inputs.pack(products, View::new(inputs, hidden));
+        let mut result = ViewMut::new(scratch.result.flat(inputs.len()), hidden);
+        for chunk in tiles(weights.width, CHUNK_WIDTH) {
+            for rows in tiles(result.height(), TILE_ROWS) {
+                let [gate, up, _] = &mut scratch.activations;
+                let [mut gate, mut up] = [gate, up].map(|matrix| matrix.shaped(rows.len(), chunk.len()));
+                self.gate_and_up(weights, scratch.inputs.rows(rows.clone()), &chunk, [&mut gate, &mut up]);
+                dispatch!(self.path(), activate(gate.lines_mut(), up.lines_mut()));
+                let (inner, down) =
+                    (scratch.tile.pack(products, gate.view()), weights.down.forward.rows(chunk.clone()));
+                products.accumulate(inner, down, result.rows_mut(rows), chunk.start > 0);
+            }
+        }
+        outputs.copy_from_slice(scratch.result.flat(inputs.len()));
+    }
+
+    /// The expert's tensors start at `offset` of `sums`.
+    pub(super) fn swiglu_backward(
+        &self,
+        weights: &ExpertWeights,
+        inputs: &[f32],
+        d_rows: &mut [f32],
+        sums: &mut Sums,
+        offset: usize,
+        scratch: &mut Scratch,
+    ) -> Result<(), OutOfRange> {
+        assert_eq!(inputs.len(), d_rows.len());
+        if inputs.is_empty() {
+            return Ok(());
+        }
+        let (products, hidden, tensor_len) =
+            (self.products, self.config.hidden, weights.width * self.config.hidden);
+        let (inputs, d_outputs) = (View::new(inputs, hidden), View::new(d_rows, hidden));
+        scratch.inputs.pack(products, inputs);
+        scratch.input_columns.pack(products, inputs);
+        scratch.d_outputs.pack(products, d_outputs);
+        scratch.d_output_columns.pack(products, d_outputs);
+        for chunk in tiles(weights.width, CHUNK_WIDTH) {
+            self.chunk_backward(weights, &chunk, inputs.height(), scratch);
+            let [d_gate, d_up, inner] = &scratch.chunk_columns;
+            for (start, d_chunk) in [(offset, d_gate), (offset + tensor_len, d_up)] {
+                let mut d_weight = scratch.d_weight.shaped(chunk.len(), hidden);
+                products.multiply(d_chunk.transposed(), scratch.input_columns.all(), d_weight.view_mut());
+                sums.add(start + chunk.start * hidden, d_weight.view())?;
+            }
+            let mut d_weight = scratch.d_weight.shaped(hidden, chunk.len());
+            products.multiply(scratch.d_output_columns.transposed(), inner.all(), d_weight.view_mut());
+            sums.add(offset + 2 * tensor_len + chunk.start, d_weight.view())?;
+        }
+        d_rows.copy_from_slice(scratch.result.flat(d_rows.len()));
+        Ok(())
+    }
+
+    /// Adds one chunk's part to the inputs' gradient in `scratch.result`, and fills `scratch.chunk_columns`.
+    fn chunk_backward(
+        &self,
+        weights: &ExpertWeights,
+        chunk: &Range<usize>,
+        height: usize,
+        scratch: &mut Scratch,
+    ) {
+        let (products, hidden) = (self.products, self.config.hidden);
+        let mut d_inputs = ViewMut::new(scratch.result.flat(height * hidden), hidden);
+        scratch.chunk_columns.iter_mut().for_each(|columns| columns.reshape(products, height, chunk.len()));
+        for rows in tiles(height, TILE_ROWS) {
+            let [mut gate, mut up, mut inner] =
+                scratch.activations.each_mut().map(|matrix| matrix.shaped(rows.len(), chunk.len()));
+            self.gate_and_up(weights, scratch.inputs.rows(rows.clone()), chunk, [&mut gate, &mut up]);
+            products.multiply(
+                scratch.d_outputs.rows(rows.clone()),
+                weights.down.backward.columns(chunk.clone()),
+                inner.view_mut(),
+            );
+            dispatch!(self.path(), activate_backward(gate.lines_mut(), up.lines_mut(), inner.lines_mut()));
+            for (columns, tile) in scratch.chunk_columns.iter_mut().zip([&gate, &up, &inner]) {
+                columns.pack_rows(products, rows.start, tile.view());
+            }
+            for (d_tile, linear, resume) in
+                [(&gate, &weights.gate, chunk.start > 0), (&up, &weights.up, true)]
+            {
+                let d_tile = scratch.tile.pack(products, d_tile.view());
+                products.accumulate(
+                    d_tile,
+                    linear.backward.rows(chunk.clone()),
+                    d_inputs.rows_mut(rows.clone()),
+                    resume,
+                );
+            }
+        }
+    }
+
+    fn gate_and_up(
+        &self,
+        weights: &ExpertWeights,
+        inputs: LeftView,
+        chunk: &Range<usize>,
+        [gate, up]: [&mut ViewMut; 2],
+    ) {
+        self.products.multiply(inputs, weights.gate.forward.columns(chunk.clone()), gate.view_mut());
+        self.products.multiply(inputs, weights.up.forward.columns(chunk.clone()), up.view_mut());
+    }
+}
+
+/// Turns `gate` into the inner activation.
+#[inline(always)]
+fn activate<V: Vector>(gate: &mut [[f32; LANES]], up: &[[f32; LANES]]) {
+    for (gate_line, up_line) in gate.iter_mut().zip(up) {
+        let gate = V::load(gate_line);
+        (gate * gate.sigmoid() * V::load(up_line)).store(gate_line);
+    }
+}
+
+/// Turns `gate` and `up` into their gradients, and the inner activation's gradient into the activation.
+#[inline(always)]
+fn activate_backward<V: Vector>(
+    gate: &mut [[f32; LANES]],
+    up: &mut [[f32; LANES]],
+    inner: &mut [[f32; LANES]],
+) {
+    for ((gate_line, up_line), inner_line) in gate.iter_mut().zip(up).zip(inner) {
+        let (gate, up, d_inner) = (V::load(gate_line), V::load(up_line), V::load(inner_line));
+        let sigmoid = gate.sigmoid();
+        let silu = gate * sigmoid;
+        let slope = silu.mul_add(V::splat(1.0) - sigmoid, sigmoid);
+        (d_inner * up * slope).store(gate_line);
+        (d_inner * silu).store(up_line);
+        (silu * up).store(inner_line);
+    }
+}

@@ -1,0 +1,96 @@
+//! Parameters arranged for the kernels. They are derived from the flat vectors, and never saved.
+
+use trimtab_numerics::{Products, Right, View};
+
+use crate::Model;
+
+/// A linear layer `y = x W^T`, packed for both directions.
+#[derive(Default)]
+pub(crate) struct Linear {
+    /// `W^T`.
+    pub forward: Right,
+    /// `W`, since `dx = dy W`.
+    pub backward: Right,
+}
+
+impl Linear {
+    /// Takes an `[outputs, inputs]` matrix from the start of `parameters`.
+    fn load(&mut self, products: Products, parameters: &[f32], outputs: usize, inputs: usize) {
+        let matrix = View::new(&parameters[..outputs * inputs], inputs);
+        self.forward.pack_transposed(products, matrix);
+        self.backward.pack(products, matrix);
+    }
+}
+
+/// One expert, from [`Model::load_expert`]. Loading costs about as much as ten rows do, so each thread can
+/// keep one of these and load it for every block.
+#[derive(Default)]
+pub struct ExpertWeights {
+    pub(crate) width: usize,
+    pub(crate) gate: Linear,
+    pub(crate) up: Linear,
+    pub(crate) down: Linear,
+}
+
+impl ExpertWeights {
+    fn load(&mut self, products: Products, parameters: &[f32], hidden: usize, width: usize) {
+        self.width = width;
+        self.gate.load(products, parameters, width, hidden);
+        self.up.load(products, &parameters[width * hidden..], width, hidden);
+        self.down.load(products, &parameters[2 * width * hidden..], hidden, width);
+    }
+}
+
+/// All but the routed experts, from [`Model::load_dense`].
+#[derive(Default)]
+pub struct DenseWeights {
+    /// The dense vector up to the head, for the tensors that are read by rows: embedding, norms and routers.
+    parameters: Vec<f32>,
+    hidden: usize,
+    pub(crate) layers: Vec<LayerWeights>,
+    pub(crate) head: Linear,
+}
+
+#[derive(Default)]
+pub(crate) struct LayerWeights {
+    pub qkv: Linear,
+    pub out: Linear,
+    pub router: Linear,
+    pub shared: Option<ExpertWeights>,
+}
+
+impl DenseWeights {
+    /// The `hidden` values at `offset` of the dense vector.
+    #[inline(always)]
+    pub(crate) fn row_at(&self, offset: usize) -> &[f32] {
+        &self.parameters[offset..][..self.hidden]
+    }
+}
+
+impl Model {
+    /// Arranges the dense vector for the passes, once a step.
+    pub fn load_dense(&self, parameters: &[f32], weights: &mut DenseWeights) {
+        assert_eq!(parameters.len(), self.dense_layout().parameters());
+        let (products, hidden, shared_width) =
+            (self.products, self.config.hidden, self.config.shared_width());
+        parameters[..self.offsets.head].clone_into(&mut weights.parameters);
+        weights.hidden = hidden;
+        weights.layers.resize_with(self.config.layers, LayerWeights::default);
+        for (layer, offsets) in weights.layers.iter_mut().zip(&self.offsets.layers) {
+            layer.qkv.load(products, &parameters[offsets.qkv..], 3 * hidden, hidden);
+            layer.out.load(products, &parameters[offsets.out..], hidden, hidden);
+            layer.router.load(products, &parameters[offsets.router..], self.config.experts, hidden);
+            layer.shared = (shared_width > 0).then(|| layer.shared.take().unwrap_or_default());
+            if let Some(shared) = &mut layer.shared {
+                shared.load(products, &parameters[offsets.shared..], hidden, shared_width);
+            }
+        }
+        weights.head.load(products, &parameters[self.offsets.head..], self.vocab, hidden);
+    }
+
+    /// Arranges a routed expert's vector for the passes.
+    pub fn load_expert(&self, parameters: &[f32], weights: &mut ExpertWeights) {
+        assert_eq!(parameters.len(), self.expert_layout().parameters());
+        weights.load(self.products, parameters, self.config.hidden, self.config.expert_width);
+    }
+}

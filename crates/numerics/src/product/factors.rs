@@ -1,0 +1,244 @@
+//! Packed factors, and views of their parts.
+//!
+//! A factor has a *depth*, along which the product sums, and an *outer* size: the rows of a left factor, the
+//! columns of a right one. Packing pads the depth with zeros to a whole pair, and leaves room for the outer size
+//! to reach a multiple of 32, so that the kernel never reads a partial tile.
+
+use std::ops::Range;
+
+use super::Products;
+use super::format::{Format, row_or_empty, with_format};
+use crate::matrix::Aligned;
+use crate::{LANES, Vector, View};
+
+/// Columns of a [`Right`] that lie together.
+pub(super) const PANEL: usize = 4 * LANES;
+pub(super) const OUTER_PADDING: usize = 2 * LANES;
+
+/// Word `w` of outer index `i` is at `start_of(i) + w * word_step`.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Shape {
+    pub outer: usize,
+    pub depth: usize,
+    pub values_per_word: usize,
+    pub outer_step: usize,
+    pub word_step: usize,
+    panel_step: usize,
+}
+
+impl Shape {
+    #[inline(always)]
+    pub fn start_of(&self, outer: usize) -> usize {
+        outer / PANEL * self.panel_step + outer % PANEL * self.outer_step
+    }
+
+    /// Words that hold `depth` values, padded to a whole pair.
+    #[inline(always)]
+    pub fn words(&self, depth: usize) -> usize {
+        depth.next_multiple_of(2) >> (self.values_per_word / 2)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Factor<'a> {
+    pub words: &'a [f32],
+    pub shape: Shape,
+}
+
+impl Factor<'_> {
+    #[inline(always)]
+    fn outer(self, range: Range<usize>) -> Self {
+        let linear = self.shape.panel_step == PANEL * self.shape.outer_step;
+        assert!(
+            range.end <= self.shape.outer && range.start.is_multiple_of(if linear { LANES } else { PANEL })
+        );
+        Self {
+            words: &self.words[self.shape.start_of(range.start)..],
+            shape: Shape { outer: range.len(), ..self.shape },
+        }
+    }
+
+    #[inline(always)]
+    fn depth(self, range: Range<usize>) -> Self {
+        let ends_a_pair =
+            range.end == self.shape.depth || range.end < self.shape.depth && range.end.is_multiple_of(2);
+        assert!(range.start.is_multiple_of(2) && ends_a_pair);
+        let start = self.shape.words(range.start) * self.shape.word_step;
+        Self { words: &self.words[start..], shape: Shape { depth: range.len(), ..self.shape } }
+    }
+}
+
+/// All or part of a left factor.
+#[derive(Clone, Copy)]
+pub struct LeftView<'a>(pub(super) Factor<'a>);
+
+/// All or part of a right factor.
+#[derive(Clone, Copy)]
+pub struct RightView<'a>(pub(super) Factor<'a>);
+
+/// A matrix packed to be the left factor of products. Reuse does not allocate.
+#[derive(Clone, Default)]
+pub struct Left {
+    words: Aligned,
+    shape: Shape,
+}
+
+impl Left {
+    /// Replaces the contents.
+    pub fn pack(&mut self, products: Products, matrix: View) -> LeftView<'_> {
+        let (outer, depth) = (matrix.height(), matrix.width());
+        let mut shape = Shape {
+            outer,
+            depth,
+            values_per_word: products.values_per_word(),
+            word_step: 1,
+            ..Shape::default()
+        };
+        shape.outer_step = shape.words(depth).next_multiple_of(LANES);
+        shape.panel_step = PANEL * shape.outer_step;
+        self.shape = shape;
+        self.words.grow_to((outer + OUTER_PADDING) * shape.outer_step);
+        with_format!(products, pack_left(matrix, &mut self.words, shape.outer_step));
+        self.all()
+    }
+
+    /// The whole matrix.
+    #[inline(always)]
+    pub fn all(&self) -> LeftView<'_> {
+        LeftView(Factor { words: &self.words, shape: self.shape })
+    }
+
+    /// Some rows, from a multiple of 16.
+    #[inline(always)]
+    pub fn rows(&self, rows: Range<usize>) -> LeftView<'_> {
+        LeftView(self.all().0.outer(rows))
+    }
+}
+
+/// A matrix packed to be the right factor of products or, transposed, the left. Reuse does not allocate.
+#[derive(Clone, Default)]
+pub struct Right {
+    words: Aligned,
+    shape: Shape,
+}
+
+impl Right {
+    /// Replaces the contents.
+    pub fn pack(&mut self, products: Products, matrix: View) -> RightView<'_> {
+        self.reshape(products, matrix.height(), matrix.width());
+        self.pack_rows(products, 0, matrix);
+        self.all()
+    }
+
+    /// Replaces the contents by the transpose of `matrix`.
+    pub fn pack_transposed(&mut self, products: Products, matrix: View) {
+        self.reshape(products, matrix.width(), matrix.height());
+        with_format!(products, pack_right_transposed(matrix, &mut self.words, self.shape));
+    }
+
+    /// Sets the shape, for [`Self::pack_rows`] to fill.
+    pub fn reshape(&mut self, products: Products, height: usize, width: usize) {
+        let values_per_word = products.values_per_word();
+        self.shape = Shape {
+            outer: width,
+            depth: height,
+            values_per_word,
+            outer_step: 1,
+            word_step: PANEL,
+            panel_step: 0,
+        };
+        self.shape.panel_step = self.shape.words(height).next_multiple_of(LANES) * PANEL;
+        self.words.grow_to(width.div_ceil(PANEL) * self.shape.panel_step);
+    }
+
+    /// Fills the rows from `first` on, which is even.
+    pub fn pack_rows(&mut self, products: Products, first: usize, rows: View) {
+        assert!(rows.width() == self.shape.outer && products.values_per_word() == self.shape.values_per_word);
+        let shape = self.rows(first..first + rows.height()).0.shape;
+        let words = &mut self.words[shape.words(first) * PANEL..];
+        with_format!(products, pack_right(rows, words, shape));
+    }
+
+    /// The whole matrix.
+    #[inline(always)]
+    pub fn all(&self) -> RightView<'_> {
+        RightView(Factor { words: &self.words, shape: self.shape })
+    }
+
+    /// Some rows, cut between pairs.
+    #[inline(always)]
+    pub fn rows(&self, rows: Range<usize>) -> RightView<'_> {
+        RightView(self.all().0.depth(rows))
+    }
+
+    /// Some columns, from a multiple of 64.
+    #[inline(always)]
+    pub fn columns(&self, columns: Range<usize>) -> RightView<'_> {
+        RightView(self.all().0.outer(columns))
+    }
+
+    /// The transpose, as a left factor.
+    #[inline(always)]
+    pub fn transposed(&self) -> LeftView<'_> {
+        self.all().transposed()
+    }
+}
+
+impl<'a> RightView<'a> {
+    /// The transpose, as a left factor.
+    #[inline(always)]
+    pub fn transposed(self) -> LeftView<'a> {
+        LeftView(self.0)
+    }
+}
+
+#[inline(always)]
+fn pack_left<F: Format>(format: F, matrix: View, words: &mut [f32], row_words: usize) {
+    for (row, packed) in (0..matrix.height()).zip(words.chunks_exact_mut(row_words)) {
+        let row = matrix.row(row);
+        for (vector, packed) in packed.as_chunks_mut().0.iter_mut().enumerate() {
+            format.words_along(row, vector * LANES).store(packed);
+        }
+    }
+}
+
+#[inline(always)]
+fn pack_right<F: Format>(format: F, matrix: View, words: &mut [f32], shape: Shape) {
+    for column in (0..shape.outer).step_by(2 * LANES) {
+        let strip = &mut words[shape.start_of(column)..];
+        for word in 0..shape.words(shape.depth) {
+            let [low, high] = format.words_across(&matrix, word, column);
+            let packed = &mut strip[word * PANEL..][..2 * LANES];
+            low.write(packed, 0);
+            high.write(packed, LANES);
+        }
+    }
+}
+
+#[inline(always)]
+fn pack_right_transposed<F: Format>(format: F, matrix: View, words: &mut [f32], shape: Shape) {
+    for first_row in (0..shape.outer).step_by(LANES) {
+        for word in (0..shape.words(shape.depth)).step_by(LANES) {
+            let mut square = [F::V::splat(0.0); LANES];
+            for (row, vector) in square.iter_mut().enumerate() {
+                *vector = format.words_along(row_or_empty(&matrix, first_row + row), word);
+            }
+            // Four perfect shuffles transpose a square of sixteen.
+            let square = shuffle(shuffle(shuffle(shuffle(square))));
+            let packed =
+                &mut words[shape.start_of(first_row) + word * PANEL..][..(LANES - 1) * PANEL + LANES];
+            for (row, vector) in square.into_iter().enumerate() {
+                vector.write(packed, row * PANEL);
+            }
+        }
+    }
+}
+
+#[inline(always)]
+fn shuffle<V: Vector>(square: [V; LANES]) -> [V; LANES] {
+    let mut shuffled = square;
+    for row in 0..LANES / 2 {
+        [shuffled[2 * row], shuffled[2 * row + 1]] = square[row].zip(square[row + LANES / 2]);
+    }
+    shuffled
+}

@@ -1,0 +1,170 @@
+//! [`Vector`] in two AVX2 registers.
+//!
+//! Safety of every block here: only [`crate::dispatch!`] names this type, after it has found AVX2 and FMA.
+//! Loads and stores touch the array that they are given or, masked, the slice's own length.
+#![allow(unsafe_code, clippy::undocumented_unsafe_blocks)]
+
+use std::arch::x86_64::*;
+use std::ops::{Add, Div, Mul, Sub};
+
+use super::{LANES, LEAST_FACTOR_BITS, Vector};
+
+#[doc(hidden)]
+#[derive(Clone, Copy)]
+pub struct Avx2(pub(super) __m256, pub(super) __m256);
+
+/// All ones in the first `count` lanes.
+#[inline(always)]
+fn first(count: usize) -> [__m256i; 2] {
+    unsafe {
+        let count = _mm256_set1_epi32(count.min(LANES) as i32);
+        [
+            _mm256_cmpgt_epi32(count, _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7)),
+            _mm256_cmpgt_epi32(count, _mm256_setr_epi32(8, 9, 10, 11, 12, 13, 14, 15)),
+        ]
+    }
+}
+
+#[inline(always)]
+fn low_bits_as_exponent(half: __m256) -> __m256 {
+    unsafe { _mm256_castsi256_ps(_mm256_slli_epi32::<23>(_mm256_castps_si256(half))) }
+}
+
+#[inline(always)]
+fn round_factor(half: __m256) -> __m256 {
+    unsafe {
+        let bits = _mm256_castps_si256(half);
+        let odd = _mm256_and_si256(_mm256_srli_epi32::<16>(bits), _mm256_set1_epi32(1));
+        let raised = _mm256_add_epi32(_mm256_add_epi32(bits, _mm256_set1_epi32(0x7fff)), odd);
+        let size = _mm256_and_si256(raised, _mm256_set1_epi32(i32::MAX));
+        let tiny = _mm256_cmpgt_epi32(_mm256_set1_epi32(LEAST_FACTOR_BITS as i32), size);
+        _mm256_castsi256_ps(_mm256_andnot_si256(tiny, _mm256_and_si256(raised, _mm256_set1_epi32(!0xffff))))
+    }
+}
+
+#[inline(always)]
+fn zip(a: __m256, b: __m256) -> Avx2 {
+    unsafe {
+        let (low, high) = (_mm256_unpacklo_ps(a, b), _mm256_unpackhi_ps(a, b));
+        Avx2(_mm256_permute2f128_ps::<0x20>(low, high), _mm256_permute2f128_ps::<0x31>(low, high))
+    }
+}
+
+macro_rules! reduce {
+    ($vector:expr, $join_eight:ident, $join_four:ident) => {
+        unsafe {
+            let eight = $join_eight($vector.0, $vector.1);
+            let four = $join_four(_mm256_castps256_ps128(eight), _mm256_extractf128_ps::<1>(eight));
+            let two = $join_four(four, _mm_movehl_ps(four, four));
+            _mm_cvtss_f32($join_four(two, _mm_movehdup_ps(two)))
+        }
+    };
+}
+
+macro_rules! operator {
+    ($name:ident, $method:ident, $intrinsic:ident) => {
+        impl $name for Avx2 {
+            type Output = Self;
+            #[inline(always)]
+            fn $method(self, other: Self) -> Self {
+                unsafe { Self($intrinsic(self.0, other.0), $intrinsic(self.1, other.1)) }
+            }
+        }
+    };
+}
+operator!(Add, add, _mm256_add_ps);
+operator!(Sub, sub, _mm256_sub_ps);
+operator!(Mul, mul, _mm256_mul_ps);
+operator!(Div, div, _mm256_div_ps);
+
+impl Vector for Avx2 {
+    const MANY_REGISTERS: bool = false;
+
+    #[inline(always)]
+    fn splat(value: f32) -> Self {
+        unsafe { Self(_mm256_set1_ps(value), _mm256_set1_ps(value)) }
+    }
+
+    #[inline(always)]
+    fn load(values: &[f32; LANES]) -> Self {
+        unsafe { Self(_mm256_loadu_ps(values.as_ptr()), _mm256_loadu_ps(values[8..].as_ptr())) }
+    }
+
+    #[inline(always)]
+    fn store(self, values: &mut [f32; LANES]) {
+        unsafe {
+            _mm256_storeu_ps(values.as_mut_ptr(), self.0);
+            _mm256_storeu_ps(values[8..].as_mut_ptr(), self.1);
+        }
+    }
+
+    #[inline(always)]
+    fn load_partial(values: &[f32]) -> Self {
+        unsafe {
+            let ([low, high], start) = (first(values.len()), values.as_ptr());
+            Self(_mm256_maskload_ps(start, low), _mm256_maskload_ps(start.wrapping_add(8), high))
+        }
+    }
+
+    #[inline(always)]
+    fn store_partial(self, values: &mut [f32]) {
+        unsafe {
+            let ([low, high], start) = (first(values.len()), values.as_mut_ptr());
+            _mm256_maskstore_ps(start, low, self.0);
+            _mm256_maskstore_ps(start.wrapping_add(8), high, self.1);
+        }
+    }
+
+    #[inline(always)]
+    fn mul_add(self, factor: Self, addend: Self) -> Self {
+        unsafe {
+            Self(_mm256_fmadd_ps(self.0, factor.0, addend.0), _mm256_fmadd_ps(self.1, factor.1, addend.1))
+        }
+    }
+
+    #[inline(always)]
+    fn max(self, other: Self) -> Self {
+        unsafe { Self(_mm256_max_ps(self.0, other.0), _mm256_max_ps(self.1, other.1)) }
+    }
+
+    #[inline(always)]
+    fn min(self, other: Self) -> Self {
+        unsafe { Self(_mm256_min_ps(self.0, other.0), _mm256_min_ps(self.1, other.1)) }
+    }
+
+    #[inline(always)]
+    fn first_or(self, count: usize, other: Self) -> Self {
+        unsafe {
+            let [low, high] = first(count);
+            Self(
+                _mm256_blendv_ps(other.0, self.0, _mm256_castsi256_ps(low)),
+                _mm256_blendv_ps(other.1, self.1, _mm256_castsi256_ps(high)),
+            )
+        }
+    }
+
+    #[inline(always)]
+    fn sum(self) -> f32 {
+        reduce!(self, _mm256_add_ps, _mm_add_ps)
+    }
+
+    #[inline(always)]
+    fn largest(self) -> f32 {
+        reduce!(self, _mm256_max_ps, _mm_max_ps)
+    }
+
+    #[inline(always)]
+    fn low_bits_as_exponent(self) -> Self {
+        Self(low_bits_as_exponent(self.0), low_bits_as_exponent(self.1))
+    }
+
+    #[inline(always)]
+    fn round_factor(self) -> Self {
+        Self(round_factor(self.0), round_factor(self.1))
+    }
+
+    #[inline(always)]
+    fn zip(self, other: Self) -> [Self; 2] {
+        [zip(self.0, other.0), zip(self.1, other.1)]
+    }
+}

@@ -1,0 +1,132 @@
+//! [`Vector`] in one AVX-512 register.
+//!
+//! Safety of every block here: only [`crate::dispatch!`] names this type, after it has found AVX-512.
+//! Loads and stores touch the array that they are given or, masked, the slice's own length.
+#![allow(unsafe_code, clippy::undocumented_unsafe_blocks)]
+
+use std::arch::x86_64::*;
+use std::ops::{Add, Div, Mul, Sub};
+
+use super::avx2::Avx2;
+use super::{LANES, LEAST_FACTOR_BITS, Vector};
+
+#[doc(hidden)]
+#[derive(Clone, Copy)]
+pub struct Avx512(pub(crate) __m512);
+
+impl Avx512 {
+    #[inline(always)]
+    fn halves(self) -> Avx2 {
+        unsafe { Avx2(_mm512_castps512_ps256(self.0), _mm512_extractf32x8_ps::<1>(self.0)) }
+    }
+}
+
+#[inline(always)]
+fn first(count: usize) -> __mmask16 {
+    ((1u32 << count.min(LANES)) - 1) as __mmask16
+}
+
+macro_rules! operator {
+    ($name:ident, $method:ident, $intrinsic:ident) => {
+        impl $name for Avx512 {
+            type Output = Self;
+            #[inline(always)]
+            fn $method(self, other: Self) -> Self {
+                unsafe { Self($intrinsic(self.0, other.0)) }
+            }
+        }
+    };
+}
+operator!(Add, add, _mm512_add_ps);
+operator!(Sub, sub, _mm512_sub_ps);
+operator!(Mul, mul, _mm512_mul_ps);
+operator!(Div, div, _mm512_div_ps);
+
+impl Vector for Avx512 {
+    const MANY_REGISTERS: bool = true;
+
+    #[inline(always)]
+    fn splat(value: f32) -> Self {
+        unsafe { Self(_mm512_set1_ps(value)) }
+    }
+
+    #[inline(always)]
+    fn load(values: &[f32; LANES]) -> Self {
+        unsafe { Self(_mm512_loadu_ps(values.as_ptr())) }
+    }
+
+    #[inline(always)]
+    fn store(self, values: &mut [f32; LANES]) {
+        unsafe { _mm512_storeu_ps(values.as_mut_ptr(), self.0) }
+    }
+
+    #[inline(always)]
+    fn load_partial(values: &[f32]) -> Self {
+        unsafe { Self(_mm512_maskz_loadu_ps(first(values.len()), values.as_ptr())) }
+    }
+
+    #[inline(always)]
+    fn store_partial(self, values: &mut [f32]) {
+        unsafe { _mm512_mask_storeu_ps(values.as_mut_ptr(), first(values.len()), self.0) }
+    }
+
+    #[inline(always)]
+    fn mul_add(self, factor: Self, addend: Self) -> Self {
+        unsafe { Self(_mm512_fmadd_ps(self.0, factor.0, addend.0)) }
+    }
+
+    #[inline(always)]
+    fn max(self, other: Self) -> Self {
+        unsafe { Self(_mm512_max_ps(self.0, other.0)) }
+    }
+
+    #[inline(always)]
+    fn min(self, other: Self) -> Self {
+        unsafe { Self(_mm512_min_ps(self.0, other.0)) }
+    }
+
+    #[inline(always)]
+    fn first_or(self, count: usize, other: Self) -> Self {
+        unsafe { Self(_mm512_mask_blend_ps(first(count), other.0, self.0)) }
+    }
+
+    #[inline(always)]
+    fn sum(self) -> f32 {
+        self.halves().sum()
+    }
+
+    #[inline(always)]
+    fn largest(self) -> f32 {
+        self.halves().largest()
+    }
+
+    #[inline(always)]
+    fn low_bits_as_exponent(self) -> Self {
+        unsafe { Self(_mm512_castsi512_ps(_mm512_slli_epi32::<23>(_mm512_castps_si512(self.0)))) }
+    }
+
+    #[inline(always)]
+    fn round_factor(self) -> Self {
+        unsafe {
+            let bits = _mm512_castps_si512(self.0);
+            let odd = _mm512_test_epi32_mask(bits, _mm512_set1_epi32(1 << 16));
+            let below_half = _mm512_add_epi32(bits, _mm512_set1_epi32(0x7fff));
+            let raised = _mm512_mask_add_epi32(below_half, odd, bits, _mm512_set1_epi32(0x8000));
+            let size = _mm512_and_si512(raised, _mm512_set1_epi32(i32::MAX));
+            let kept = _mm512_cmpge_epi32_mask(size, _mm512_set1_epi32(LEAST_FACTOR_BITS as i32));
+            Self(_mm512_castsi512_ps(_mm512_maskz_and_epi32(kept, raised, _mm512_set1_epi32(!0xffff))))
+        }
+    }
+
+    #[inline(always)]
+    fn zip(self, other: Self) -> [Self; 2] {
+        unsafe {
+            let low = _mm512_setr_epi32(0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23);
+            let high = _mm512_add_epi32(low, _mm512_set1_epi32(8));
+            [
+                Self(_mm512_permutex2var_ps(self.0, low, other.0)),
+                Self(_mm512_permutex2var_ps(self.0, high, other.0)),
+            ]
+        }
+    }
+}

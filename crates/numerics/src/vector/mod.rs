@@ -1,0 +1,174 @@
+//! Sixteen `f32` lanes, whatever the processor's registers hold.
+//!
+//! Every operation is defined lane by lane in IEEE 754 terms, and reductions use one tree, so code written
+//! against [`Vector`] gives the same bits on every [`crate::Path`]. (The payload of a NaN may differ; a NaN
+//! fails the step before anything is saved.)
+//!
+//! A kernel is an `#[inline(always)]` function generic over `V: Vector`, entered through
+//! [`crate::dispatch!`]. It must not use `V` inside a closure, which would be compiled without the path's
+//! instructions and run many times slower.
+
+#[cfg(target_arch = "x86_64")]
+pub(crate) mod avx2;
+#[cfg(target_arch = "x86_64")]
+pub(crate) mod avx512;
+pub(crate) mod portable;
+
+use std::ops::{Add, Div, Mul, Sub};
+
+/// Lanes in a [`Vector`].
+pub const LANES: usize = 16;
+
+/// Factors of a product below 2^-56 are rounded to zero. Every product of two bfloat16 values, and so every
+/// sum of them, is then a multiple of 2^-126. No subnormal arises, and those are the only values on which
+/// `vdpbf16ps` differs from two fused multiply-adds.
+pub(crate) const LEAST_FACTOR_BITS: u32 = (127 - 56) << 23;
+
+/// The start of each vector in a row of `len` values.
+#[inline(always)]
+pub fn lanes(len: usize) -> impl Iterator<Item = usize> {
+    (0..len.div_ceil(LANES)).map(|vector| vector * LANES)
+}
+
+/// Sixteen `f32` lanes.
+pub trait Vector:
+    Copy + Add<Output = Self> + Sub<Output = Self> + Mul<Output = Self> + Div<Output = Self>
+{
+    /// Whether the registers hold 32 such vectors, rather than about 8.
+    const MANY_REGISTERS: bool;
+
+    /// `value` in every lane.
+    fn splat(value: f32) -> Self;
+    /// Reads all lanes.
+    fn load(values: &[f32; LANES]) -> Self;
+    /// Writes all lanes.
+    fn store(self, values: &mut [f32; LANES]);
+    /// Reads up to sixteen values; the other lanes are zero.
+    fn load_partial(values: &[f32]) -> Self;
+    /// Writes as many lanes as fit.
+    fn store_partial(self, values: &mut [f32]);
+    /// `self * factor + addend`, rounded once.
+    fn mul_add(self, factor: Self, addend: Self) -> Self;
+    /// `if self > other { self } else { other }`, so a NaN in `other` is kept.
+    fn max(self, other: Self) -> Self;
+    /// `if self < other { self } else { other }`, so a NaN in `other` is kept.
+    fn min(self, other: Self) -> Self;
+    /// The first `count` lanes of `self`, and the rest of `other`.
+    fn first_or(self, count: usize, other: Self) -> Self;
+    /// Adds lanes 8 apart, then 4, 2 and 1.
+    fn sum(self) -> f32;
+    /// The largest lane, by the tree of [`Self::sum`].
+    fn largest(self) -> f32;
+    /// Shifts each lane's bits left by 23, which turns its low bits into an exponent.
+    fn low_bits_as_exponent(self) -> Self;
+    /// Rounds to bfloat16, ties to even, and then to zero if below 2^-56.
+    fn round_factor(self) -> Self;
+    /// Interleaves lanes: `self[0], other[0], self[1], other[1]` and so on.
+    fn zip(self, other: Self) -> [Self; 2];
+
+    /// Reads `row[at..]`, with zeros past its end.
+    #[inline(always)]
+    fn read(row: &[f32], at: usize) -> Self {
+        let rest = row.get(at..).unwrap_or_default();
+        match rest.first_chunk() {
+            Some(values) => Self::load(values),
+            None => Self::load_partial(rest),
+        }
+    }
+
+    /// Writes `row[at..]`, as far as it goes.
+    #[inline(always)]
+    fn write(self, row: &mut [f32], at: usize) {
+        let rest = &mut row[at..];
+        match rest.first_chunk_mut() {
+            Some(values) => self.store(values),
+            None => self.store_partial(rest),
+        }
+    }
+
+    /// 2 to the power of `self`, within 3e-7. The power is clamped to ±64, which keeps subnormals, and the
+    /// time that they cost, out of softmax and sigmoid.
+    #[inline(always)]
+    fn exp2(self) -> Self {
+        let (fraction, whole) = exp2_factors(self);
+        fraction * whole
+    }
+
+    /// `1 / (1 + e^-self)`.
+    #[inline(always)]
+    fn sigmoid(self) -> Self {
+        let (fraction, whole) = exp2_factors(self * Self::splat(-std::f32::consts::LOG2_E));
+        Self::splat(1.0) / fraction.mul_add(whole, Self::splat(1.0))
+    }
+}
+
+/// 2 to the fractional and to the whole part of `power`.
+#[inline(always)]
+fn exp2_factors<V: Vector>(power: V) -> (V, V) {
+    /// Adding it rounds to an integer, and leaves that plus the exponent's bias in the low bits.
+    const SHIFTER: f32 = 12_582_912.0 + 127.0;
+    /// Minimax for 2^x on [-1/2, 1/2], highest degree first.
+    #[allow(clippy::approx_constant)]
+    const POLYNOMIAL: [f32; 6] = [1.326_472_7e-3, 9.671_513e-3, 5.550_733_6e-2, 0.240_222_42, 0.693_147, 1.0];
+    let power = V::splat(64.0).min(V::splat(-64.0).max(power));
+    let shifted = power + V::splat(SHIFTER);
+    let rest = power - (shifted - V::splat(SHIFTER));
+    let mut fraction = V::splat(POLYNOMIAL[0]);
+    for coefficient in &POLYNOMIAL[1..] {
+        fraction = fraction.mul_add(rest, V::splat(*coefficient));
+    }
+    (fraction, shifted.low_bits_as_exponent())
+}
+
+/// The sum of `a[i] * b[i]`: fused along each lane, then by the tree of [`Vector::sum`].
+#[inline(always)]
+pub fn dot<V: Vector>(a: &[f32], b: &[f32]) -> f32 {
+    let (mut sum, b) = (V::splat(0.0), &b[..a.len()]);
+    for at in lanes(a.len()) {
+        sum = V::read(a, at).mul_add(V::read(b, at), sum);
+    }
+    sum.sum()
+}
+
+/// `sum[i] += factor * row[i]`, fused.
+#[inline(always)]
+pub fn add_scaled<V: Vector>(sum: &mut [f32], factor: f32, row: &[f32]) {
+    let row = &row[..sum.len()];
+    for at in lanes(sum.len()) {
+        V::read(row, at).mul_add(V::splat(factor), V::read(sum, at)).write(sum, at);
+    }
+}
+
+/// `scaled[i] = row[i] * factor`.
+#[inline(always)]
+pub fn scale<V: Vector>(row: &[f32], factor: f32, scaled: &mut [f32]) {
+    let scaled = &mut scaled[..row.len()];
+    for at in lanes(row.len()) {
+        (V::read(row, at) * V::splat(factor)).write(scaled, at);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Path, dispatch};
+
+    #[inline(always)]
+    fn exp2_and_sigmoid<V: Vector>(value: f32) -> [f32; 2] {
+        [V::splat(value).exp2().largest(), V::splat(value).sigmoid().largest()]
+    }
+
+    #[test]
+    fn exp2_and_sigmoid_are_accurate_and_keep_nan() {
+        for path in Path::available() {
+            for value in (-40_000..40_000).map(|step| step as f32 / 997.0) {
+                let [exp2, sigmoid] = dispatch!(path, exp2_and_sigmoid(value)).map(f64::from);
+                let value = f64::from(value);
+                assert!((exp2 / value.exp2() - 1.0).abs() < 3e-7, "{path} {value}");
+                assert!((sigmoid * (1.0 + (-value).exp()) - 1.0).abs() < 3e-6, "{path} {value}");
+            }
+            assert!(dispatch!(path, exp2_and_sigmoid(f32::NAN)).iter().all(|value| value.is_nan()));
+            assert_eq!(dispatch!(path, exp2_and_sigmoid(f32::INFINITY))[1], 1.0);
+        }
+    }
+}
