@@ -35,6 +35,8 @@ pub struct StepRecord {
     pub host_speed: BTreeMap<String, f32>,
     /// Where the step's time went: the mean over its hosts.
     pub seconds: Breakdown,
+    /// Bytes that the step's hosts sent each other, saving aside.
+    pub bytes_sent: u64,
 }
 
 impl StepRecord {
@@ -132,31 +134,24 @@ impl Breakdown {
         ]
     }
 
+    /// The same kinds in the same order as [`Self::parts`].
+    pub(super) fn parts_mut(&mut self) -> [&mut f64; 8] {
+        let Self { dense, routing, steering, experts, exchange, waiting, saving, evaluation } = self;
+        [dense, routing, steering, experts, exchange, waiting, saving, evaluation]
+    }
+
+    /// The mean over hosts, to the microsecond.
+    pub(super) fn mean<'a>(hosts: impl ExactSizeIterator<Item = &'a Self> + Clone) -> Self {
+        let mut mean = Self::default();
+        for (index, part) in mean.parts_mut().into_iter().enumerate() {
+            let sum: f64 = hosts.clone().map(|host| host.parts()[index].1).sum();
+            *part = (sum / hosts.len() as f64 * 1e6).round() / 1e6;
+        }
+        mean
+    }
+
     /// The whole step.
     pub fn total(&self) -> f64 {
         self.parts().iter().map(|(_, seconds)| seconds).sum()
     }
-}
-
-/// One dropped assignment, as `drops --json` prints it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct DropRecord {
-    /// The step it was dropped in.
-    pub step: u64,
-    /// Counts from 0.
-    pub layer: u32,
-    /// The token's index in the step's batch.
-    pub token: u64,
-    /// The expert that it chose.
-    pub expert: u32,
-    /// Why it was dropped.
-    pub reason: DropReason,
-}
-
-/// Why an assignment was dropped. A lost host is never a reason: its step is computed again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum DropReason {
-    /// The expert's queue was full.
-    Capacity,
 }

@@ -1,0 +1,71 @@
+//! Held-out loss, as an exported model would score: the saved bias, no steering and no drops.
+//!
+//! It changes no state. The sample goes through in rounds no larger than a training batch, give or take a
+//! small floor, so it needs no more memory than training does.
+
+use parking_lot::Mutex;
+use trimtab_job::Geometry;
+
+use super::dense::read_packs;
+use super::packs::{Division, Pack};
+use super::step::Limits;
+use super::trainer::Kernels;
+use super::worker::{Site, Worker};
+use super::{TrainError, Trainer};
+
+/// Jobs with smaller batches still evaluate this many tokens at once.
+const ROUND_TOKENS_MIN: usize = 16_384;
+/// Losses are summed as high and low halves, because a sample may be far larger than the batch that the
+/// fixed point was chosen for.
+const HALF_BITS: u32 = 32;
+/// Spill is always on, or one popular expert could fill its host's memory.
+const NO_DROPS: Limits = Limits { capacity: u64::MAX, spill: true };
+
+impl Trainer {
+    /// The mean held-out loss of each source under the current state.
+    pub(super) async fn evaluate(&mut self) -> Result<Vec<f64>, TrainError> {
+        let Geometry { sequences, seq_len, .. } = self.geometry;
+        let (sample, round) = (self.heldout.sequences(), sequences.max(ROUND_TOKENS_MIN / seq_len));
+        let halves = Mutex::new(vec![[0i64; 2]; self.source_names.len()]);
+        for first in (0..sample).step_by(round) {
+            let geometry = Geometry { sequences: round.min(sample - first), slices: 1, ..self.geometry };
+            let division = Division::new(geometry, self.pace.shares());
+            let read = |sequence, tokens: &mut [u32]| self.heldout.read(first + sequence, tokens);
+            read_packs(&mut self.packs, &self.kernels, &division, self.peers.rank(), read)?;
+            for layer in 0..self.job.spec.model.layers {
+                self.attend(layer).await;
+                self.route_with_saved_bias(layer).await;
+                self.visit_experts(layer, &division, NO_DROPS).await?;
+            }
+            self.add_losses(&halves).await;
+        }
+
+        let mut words = halves.into_inner().into_flattened();
+        words.extend(self.my_fault());
+        self.peers.all_reduce(&mut words).await?;
+        let (halves, faults) = words.split_at(2 * self.source_names.len());
+        self.check_faults(self.state.step, faults)?;
+        let value = |sum| self.kernels.model.value_of(sum);
+        let mean = |(source, &[high, low]): (usize, &[i64; 2])| {
+            let tokens = self.heldout.sequences_of(source) * seq_len;
+            (value(high) * (1u64 << HALF_BITS) as f64 + value(low)) / tokens as f64
+        };
+        Ok(halves.as_chunks().0.iter().enumerate().map(mean).collect())
+    }
+
+    async fn add_losses(&mut self, halves: &Mutex<Vec<[i64; 2]>>) {
+        let Kernels { model, dense, .. } = &self.kernels;
+        let score = |worker: &mut Worker, pack: &Pack| {
+            let mut losses = vec![0; pack.sequences.len()];
+            let outcome =
+                model.head_losses(dense, &pack.stream, &pack.targets, &mut losses, &mut worker.scratch);
+            worker.note(Site::Head, outcome);
+            let mut halves = halves.lock();
+            for (&source, loss) in pack.sources.iter().zip(losses) {
+                halves[source][0] += loss >> HALF_BITS;
+                halves[source][1] += loss & ((1 << HALF_BITS) - 1);
+            }
+        };
+        self.crew.each(self.packs.iter().collect(), score).await;
+    }
+}

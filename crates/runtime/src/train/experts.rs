@@ -1,0 +1,197 @@
+//! Running the experts on the rows that this host received, a block at a time.
+//!
+//! The ledger's tallies are taken here, from the tags of the rows that really went through an expert.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use trimtab_balance::Tally;
+use trimtab_model::{AdamW, hugging_face};
+use trimtab_store::sabotage::{Bug, planted};
+
+use super::dispatch::{Inbound, Schedule};
+use super::pieces::Piece;
+use super::rows::{cut_trailer, tag};
+use super::state::Parameters;
+use super::stopwatch::Phase;
+use super::trainer::Kernels;
+use super::worker::{Site, Worker, add_words, drain_words, words};
+use super::{TrainError, Trainer};
+
+/// Rows in a task, about. Each task arranges its expert's weights once.
+const TASK_ROWS: usize = 2048;
+
+/// The summed gradients of a host's own experts, by piece number.
+pub(super) type ExpertGradients = BTreeMap<u32, Vec<i64>>;
+
+/// Whole blocks of one portion, and the rows that answer them.
+struct Task<'a, 'parcel> {
+    portion: usize,
+    expert: u32,
+    weights: &'a [f32],
+    slots: Range<usize>,
+    replies: &'a mut [&'parcel mut [u8]],
+}
+
+impl Trainer {
+    /// Returns the parcels of outputs, and the tally of the rows processed.
+    pub(super) async fn experts_forward(
+        &mut self,
+        layer: usize,
+        inbound: &Inbound,
+    ) -> Result<(Vec<Vec<u8>>, Tally), TrainError> {
+        let mut inputs = inbound.seating.rows(&inbound.parcels)?;
+        if planted(Bug::RepeatedRow) && inputs.len() > 1 {
+            inputs[1] = inputs[0];
+        }
+        let mut parcels = inbound.seating.blank_parcels(|_| 0);
+        let mut replies = inbound.seating.rows_mut(&mut parcels);
+        self.peers.watch.lap(Phase::Exchange);
+        let (kernels, block_rows) = (&self.kernels, self.geometry.block_rows);
+        let own = |expert| &self.state.experts[&self.pieces.of_expert(layer, expert)].weights[..];
+        let forward = |worker: &mut Worker, task: Task| {
+            let Kernels { model, format, .. } = kernels;
+            model.load_expert(task.weights, &mut worker.expert);
+            for (inputs, replies) in
+                inputs[task.slots].chunks(block_rows).zip(task.replies.chunks_mut(block_rows))
+            {
+                format.read(inputs, &mut worker.values);
+                worker.results.resize(worker.values.len(), 0.0);
+                model.expert_forward(
+                    &worker.expert,
+                    &worker.values,
+                    &mut worker.results,
+                    &mut worker.scratch,
+                );
+                reply(kernels, worker, task.expert, inputs, replies);
+            }
+        };
+        self.crew.each(tasks(inbound, block_rows, own, &mut replies), forward).await;
+        self.peers.watch.lap(Phase::Experts);
+        Ok((parcels, self.take_processed()))
+    }
+
+    /// Returns the parcels of the inputs' gradients, with borrowed experts' gradients as their trailers, and the
+    /// tally of the rows processed. Its own experts' gradients are added to `gradients`.
+    pub(super) async fn experts_backward(
+        &mut self,
+        schedule: &Schedule,
+        inbound: Inbound,
+        d_outputs: Vec<Bytes>,
+        gradients: &mut ExpertGradients,
+    ) -> Result<(Vec<Vec<u8>>, Tally), TrainError> {
+        let (layer, parameters) = (schedule.layer, self.kernels.model.expert_layout().parameters());
+        let home = |expert: u32| schedule.homes[expert as usize] as usize;
+        let (inputs, d_outputs) =
+            (inbound.seating.rows(&inbound.parcels)?, inbound.seating.rows(&d_outputs)?);
+        let borrowed_from =
+            |peer| inbound.portions.iter().filter(move |it| it.borrowed.is_some() && home(it.expert) == peer);
+        let mut parcels =
+            inbound.seating.blank_parcels(|peer| borrowed_from(peer).count() * parameters * size_of::<i64>());
+        let mut replies = inbound.seating.rows_mut(&mut parcels);
+        self.peers.watch.lap(Phase::Exchange);
+
+        let sums: Vec<_> = inbound.portions.iter().map(|_| Mutex::new(vec![0; parameters])).collect();
+        let (kernels, block_rows) = (&self.kernels, self.geometry.block_rows);
+        let own = |expert| &self.state.experts[&self.pieces.of_expert(layer, expert)].weights[..];
+        let backward = |worker: &mut Worker, task: Task| {
+            let Kernels { model, format, .. } = kernels;
+            model.load_expert(task.weights, &mut worker.expert);
+            worker.expert_gradient.resize(parameters, 0);
+            let blocks =
+                inputs[task.slots.clone()].chunks(block_rows).zip(d_outputs[task.slots].chunks(block_rows));
+            for ((inputs, d_outputs), replies) in blocks.zip(task.replies.chunks_mut(block_rows)) {
+                let Worker { expert, values, results, expert_gradient, scratch, .. } = worker;
+                format.read(inputs, values);
+                format.read(d_outputs, results);
+                let outcome = model.expert_backward(expert, values, results, expert_gradient, scratch);
+                worker.note(Site::Expert { layer, expert: task.expert }, outcome);
+                reply(kernels, worker, task.expert, d_outputs, replies);
+            }
+            drain_words(&mut sums[task.portion].lock(), &mut worker.expert_gradient);
+        };
+        self.crew.each(tasks(&inbound, block_rows, own, &mut replies), backward).await;
+
+        for (portion, sum) in inbound.portions.iter().zip(sums.into_iter().map(Mutex::into_inner)) {
+            if portion.borrowed.is_some() {
+                parcels[home(portion.expert)].extend_from_slice(bytemuck::cast_slice(&sum));
+            } else {
+                gradients.insert(self.pieces.of_expert(layer, portion.expert), sum);
+            }
+        }
+        self.peers.watch.lap(Phase::Experts);
+        Ok((parcels, self.take_processed()))
+    }
+
+    /// Cuts the gradients of the experts that this host lent off `parcels`, and adds them to its own.
+    pub(super) fn collect_lent_gradients(
+        &self,
+        schedule: &Schedule,
+        parcels: &mut [Bytes],
+        gradients: &mut ExpertGradients,
+    ) -> Result<(), TrainError> {
+        let parameters = self.kernels.model.expert_layout().parameters();
+        for portion in schedule.lent_by(self.peers.rank()).into_iter().rev() {
+            let theirs = cut_trailer(parcels, portion.host as usize, parameters * size_of::<i64>())?;
+            let piece = self.pieces.of_expert(schedule.layer, portion.expert);
+            add_words(gradients.entry(piece).or_insert_with(|| vec![0; parameters]), words(&theirs));
+        }
+        Ok(())
+    }
+
+    /// Updates this host's experts, and returns the first tensor that is no longer finite, with its piece.
+    pub(super) async fn update_experts(
+        &mut self,
+        optimizer: &AdamW,
+        gradients: &ExpertGradients,
+    ) -> Option<(u32, String)> {
+        let layout = self.kernels.model.expert_layout();
+        let (idle, failures) = (vec![0; layout.parameters()], Mutex::new(Vec::new()));
+        let update = |_: &mut Worker, (&piece, expert): (&u32, &mut Parameters)| {
+            if let Err(offset) = expert.update(optimizer, gradients.get(&piece).unwrap_or(&idle)) {
+                failures.lock().push((piece, offset));
+            }
+        };
+        self.crew.each(self.state.experts.iter_mut().collect(), update).await;
+        self.peers.watch.lap(Phase::Experts);
+        let (piece, offset) = failures.into_inner().into_iter().min()?;
+        let Piece::Expert { layer, expert } = self.pieces.get(piece)? else { return None };
+        Some((piece, hugging_face::expert_prefix(layer, expert) + &layout.tensor_at(offset).name))
+    }
+
+    fn take_processed(&mut self) -> Tally {
+        let mut processed = Tally::default();
+        self.crew.scratches().for_each(|worker| processed.merge(std::mem::take(&mut worker.processed)));
+        processed
+    }
+}
+
+/// Cuts a host's portions into tasks. `own` gives the weights of an expert that lives here.
+fn tasks<'a, 'parcel>(
+    inbound: &'a Inbound,
+    block_rows: usize,
+    own: impl Fn(u32) -> &'a [f32],
+    mut replies: &'a mut [&'parcel mut [u8]],
+) -> Vec<Task<'a, 'parcel>> {
+    let task_rows = TASK_ROWS.next_multiple_of(block_rows);
+    let mut tasks = Vec::new();
+    for (index, portion) in inbound.portions.iter().enumerate() {
+        let weights = portion.borrowed.as_deref().unwrap_or_else(|| own(portion.expert));
+        for start in portion.slots.clone().step_by(task_rows) {
+            let slots = start..portion.slots.end.min(start + task_rows);
+            let replies = replies.split_off_mut(..slots.len()).expect("a reply for each slot");
+            tasks.push(Task { portion: index, expert: portion.expert, weights, slots, replies });
+        }
+    }
+    tasks
+}
+
+/// Answers a block of `requests` with `worker.results`, under the requests' own tags, and tallies them.
+fn reply(kernels: &Kernels, worker: &mut Worker, expert: u32, requests: &[&[u8]], replies: &mut [&mut [u8]]) {
+    let top_k = kernels.model.config().top_k as u32;
+    let tags = requests.iter().filter_map(|row| tag(row));
+    let tags = tags.inspect(|assignment| worker.processed.add(u64::from(assignment / top_k), expert));
+    kernels.format.write(tags, worker.results.chunks_exact(kernels.format.hidden), replies);
+}

@@ -1,0 +1,130 @@
+//! A host's part of the batch: a contiguous run of packs, which may be empty.
+//!
+//! Ranks hold runs in the order of the batch, so a scan over ranks follows canonical order. An *assignment*
+//! is one choice of one token, numbered `token * top_k + choice` over the whole batch.
+
+use std::ops::{Range, RangeInclusive};
+
+use trimtab_data::DataError;
+use trimtab_job::Geometry;
+use trimtab_model::{ModelConfig, Tape};
+
+/// Which host holds which packs of one batch.
+pub(super) struct Division {
+    pub geometry: Geometry,
+    /// Each host's share of the work, by rank.
+    pub shares: Vec<u32>,
+    /// Rank `r` holds the packs `starts[r]..starts[r + 1]`.
+    starts: Vec<usize>,
+}
+
+impl Division {
+    pub fn new(geometry: Geometry, shares: Vec<u32>) -> Self {
+        let total: usize = shares.iter().map(|&share| share as usize).sum();
+        let ends = shares.iter().scan(0, |so_far, &share| {
+            *so_far += share as usize;
+            Some((*so_far * geometry.packs() + total / 2) / total)
+        });
+        Self { geometry, starts: std::iter::once(0).chain(ends).collect(), shares }
+    }
+
+    pub fn packs_of(&self, rank: usize) -> Range<usize> {
+        self.starts[rank]..self.starts[rank + 1]
+    }
+
+    pub fn sequences_of(&self, rank: usize) -> Range<usize> {
+        self.geometry.pack(self.starts[rank]).start..self.geometry.pack(self.starts[rank + 1]).start
+    }
+
+    /// The ranks that hold any of `sequences`, which must not be empty.
+    pub fn holders(&self, sequences: Range<usize>) -> impl Iterator<Item = usize> {
+        let holder = |sequence: usize| {
+            self.starts.partition_point(|&start| start <= sequence / self.geometry.pack_sequences) - 1
+        };
+        RangeInclusive::new(holder(sequences.start), holder(sequences.end - 1))
+            .filter(|&rank| !self.packs_of(rank).is_empty())
+    }
+}
+
+/// One pack's tokens and activations. Its memory is reused from step to step.
+#[derive(Default)]
+pub(super) struct Pack {
+    pub sequences: Range<usize>,
+    pub first_assignment: u32,
+    /// The data source of each sequence.
+    pub sources: Vec<usize>,
+    pub inputs: Vec<u32>,
+    pub targets: Vec<u32>,
+    /// `[tokens, hidden]`: the residual stream on the way up, and its gradient on the way down.
+    pub stream: Vec<f32>,
+    /// By assignment: the gradient of the scores, in the layer on the way down.
+    pub d_scores: Vec<f32>,
+    pub layers: Vec<PackLayer>,
+}
+
+/// What one layer remembers of one pack.
+#[derive(Default)]
+pub(super) struct PackLayer {
+    pub tape: Tape,
+    /// By assignment: the chosen expert.
+    pub experts: Vec<u32>,
+    /// By assignment: that expert's raw score.
+    pub scores: Vec<f32>,
+}
+
+impl Pack {
+    /// Makes this the pack of `sequences`. `read` fills in a sequence's tokens and returns their source.
+    pub fn fill(
+        &mut self,
+        config: &ModelConfig,
+        sequences: Range<usize>,
+        read: impl Fn(usize, &mut [u32]) -> Result<usize, DataError>,
+    ) -> Result<(), DataError> {
+        let mut window = vec![0; config.seq_len + 1];
+        self.sources.clear();
+        self.inputs.clear();
+        self.targets.clear();
+        for sequence in sequences.clone() {
+            self.sources.push(read(sequence, &mut window)?);
+            self.inputs.extend(&window[..config.seq_len]);
+            self.targets.extend(&window[1..]);
+        }
+        self.first_assignment = (sequences.start * config.seq_len * config.top_k) as u32;
+        self.sequences = sequences;
+        let assignments = self.inputs.len() * config.top_k;
+        self.stream.resize(self.inputs.len() * config.hidden, 0.0);
+        self.d_scores.resize(assignments, 0.0);
+        self.layers.resize_with(config.layers, PackLayer::default);
+        for layer in &mut self.layers {
+            layer.experts.resize(assignments, 0);
+            layer.scores.resize(assignments, 0.0);
+        }
+        Ok(())
+    }
+
+    pub fn assignments(&self) -> usize {
+        self.d_scores.len()
+    }
+
+    /// This pack's sequences in one slice, each with its index in the pack.
+    pub fn in_slice(
+        &self,
+        geometry: &Geometry,
+        slice: usize,
+    ) -> impl Iterator<Item = (usize, usize)> + use<> {
+        let skipped = (slice + geometry.slices - geometry.slice_of(self.sequences.start)) % geometry.slices;
+        self.sequences.clone().enumerate().skip(skipped).step_by(geometry.slices)
+    }
+}
+
+/// Pairs each pack with its run of `by_assignment`, which covers all of `packs` in order.
+pub(super) fn with_assignments<'a, Row>(
+    packs: &'a mut [Pack],
+    mut by_assignment: &'a mut [Row],
+) -> Vec<(&'a mut Pack, &'a mut [Row])> {
+    let pair = |pack: &'a mut Pack| {
+        let rows = by_assignment.split_off_mut(..pack.assignments()).expect("a row for each assignment");
+        (pack, rows)
+    };
+    packs.iter_mut().map(pair).collect()
+}

@@ -1,0 +1,102 @@
+//! The result depends on the job and its data alone.
+
+use super::*;
+
+/// The state after the last step of [`JOB`]. If this must change, raise [`NUMERICS_VERSION`] with it.
+const GOLDEN: (u32, &str) = (1, "");
+
+#[tokio::test]
+async fn golden_digest() {
+    let fixture = Fixture::new(&[]);
+    let mut cluster = fixture.start(3, 1, None).await;
+    for _ in 1..fixture.job.spec.steps {
+        cluster.step().await.unwrap();
+    }
+    assert_eq!((NUMERICS_VERSION, &*cluster.step().await.unwrap().state_digest()), GOLDEN);
+}
+
+#[tokio::test]
+async fn on_any_number_of_hosts() {
+    let jobs: [&[&str]; 4] = [
+        &[],
+        &["exchange.precision='f32'", "model.top_k=1", "balance.capacity_factor=inf"],
+        &["model.experts=37", "model.top_k=8", "model.shared_experts=0", "steps=2"],
+        // Fewer packs than hosts.
+        &["tokens_per_step=60"],
+    ];
+    for overrides in jobs {
+        let fixture = Fixture::new(overrides);
+        let oracle = fixture.digests(1).await;
+        for hosts in [3, 8, 13] {
+            assert_eq!(fixture.digests(hosts).await, oracle, "{overrides:?} on {hosts} hosts");
+        }
+    }
+}
+
+#[tokio::test]
+async fn with_every_controller_and_lag_across_restarts_on_other_hosts() {
+    let steer: [&[&str]; 3] = [
+        &["balance.count_lag=2", "balance.group_tokens=400"],
+        &["balance.count_lag=1", "balance.group_tokens=100", "balance.steer.nudge='counts'"],
+        &["balance.group_tokens=900", "balance.slices=3"],
+    ];
+    let rivals =
+        ["pid", "sign", "quantile", "aux", "none"].map(|name| format!("balance.controller='{name}'"));
+    let rivals = rivals.iter().map(|controller| vec![controller.as_str(), "balance.count_lag=[2, 0, 1]"]);
+    let mut last_digests = Vec::new();
+    for overrides in steer.map(<[_]>::to_vec).into_iter().chain(rivals) {
+        let fixture = Fixture::new(&overrides);
+        let oracle = fixture.digests(1).await;
+        let mut saved = None;
+        for (hosts, expected) in [4, 13, 1, 5].into_iter().zip(&oracle) {
+            let step = fixture.start(hosts, 1, saved.as_ref()).await.step().await.unwrap();
+            assert_eq!(&step.digest(), expected, "{overrides:?} on {hosts} hosts");
+            saved = Some(step);
+        }
+        last_digests.push(saved.unwrap().state_digest());
+    }
+    last_digests.sort();
+    assert!(last_digests.windows(2).all(|pair| pair[0] != pair[1]), "two controllers did the same");
+}
+
+#[tokio::test]
+async fn without_spill_and_with_threads() {
+    let (spilling, staying) = (Fixture::new(&[]), Fixture::new(&["balance.spill=false"]));
+    for (fixture, spills) in [(&spilling, true), (&staying, false)] {
+        let record = fixture.start(5, 1, None).await.step().await.unwrap().record;
+        assert_eq!(record.layers[0].spilled > 0, spills);
+    }
+    let oracle = spilling.digests(1).await;
+    assert_eq!(staying.digests(5).await, oracle);
+    for (hosts, threads) in [(1, 4), (3, 2)] {
+        assert_eq!(spilling.start(hosts, threads, None).await.finish().await, oracle);
+    }
+}
+
+#[tokio::test]
+async fn when_a_slow_host_is_given_less() {
+    let fixture = Fixture::new(&["balance.count_lag=1", "balance.group_tokens=400"]);
+    let oracle = fixture.digests(1).await;
+    let mut cluster = fixture.start(8, 1, None).await;
+    for trainer in &mut cluster.trainers {
+        (0..20).for_each(|_| trainer.pace.observe(&[10, 10, 5, 10, 10, 10, 10, 10]));
+    }
+    let first = cluster.step().await.unwrap();
+    assert!(3 * cluster.trainers[2].packs.len() < 2 * cluster.trainers[0].packs.len());
+    let loads = &first.record.layers[0].host_load;
+    assert!(3 * loads["h2"] < 2 * loads["h0"] && first.record.busiest_host() <= 1.25, "{loads:?}");
+    assert_eq!([vec![first.digest()], cluster.finish().await].concat(), oracle);
+}
+
+#[tokio::test]
+async fn whether_or_not_it_evaluates() {
+    let mut states = Vec::new();
+    // The second sample takes two rounds.
+    for eval in [["eval.every=100", "eval.tokens=600"], ["eval.every=1", "eval.tokens=100000"]] {
+        let fixture = Fixture::new(&eval);
+        let mut cluster = fixture.start(2, 1, None).await;
+        cluster.step().await.unwrap();
+        states.push(cluster.step().await.unwrap().state_digest());
+    }
+    assert_eq!(states[0], states[1]);
+}

@@ -1,0 +1,120 @@
+//! One host's part in training a job, and how it starts: from the seed, or from saved pieces.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use trimtab_data::{Batches, Dataset, Heldout};
+use trimtab_exchange::Lane;
+use trimtab_job::{Geometry, Job};
+use trimtab_model::{DenseWeights, Model};
+
+use super::TrainError;
+use super::crew::Crew;
+use super::pace::Pace;
+use super::packs::Pack;
+use super::peers::Peers;
+use super::pieces::{Piece, Pieces};
+use super::rows::RowFormat;
+use super::state::{State, missing};
+use super::stopwatch::Phase;
+use super::worker::Worker;
+
+/// One rank of a job's training. All ranks of a mesh start together and take each step together.
+///
+/// Its futures compute inline, on whatever thread polls them. They yield between packs, so dropping one
+/// cancels it promptly; the trainer is then spent, as it is after an error.
+pub struct Trainer {
+    pub(super) job: Arc<Job>,
+    pub(super) geometry: Geometry,
+    pub(super) pieces: Pieces,
+    pub(super) batches: Batches,
+    pub(super) heldout: Heldout,
+    pub(super) source_names: Vec<String>,
+
+    pub(super) state: State,
+    pub(super) kernels: Kernels,
+    pub(super) packs: Vec<Pack>,
+    pub(super) crew: Crew<Worker>,
+    pub(super) peers: Peers,
+    pub(super) pace: Pace,
+}
+
+/// What every compute thread reads.
+pub(super) struct Kernels {
+    pub model: Model,
+    /// The state's dense weights, arranged for the model.
+    pub dense: DenseWeights,
+    pub format: RowFormat,
+}
+
+impl Trainer {
+    /// `saved` is the step to go on from, with the pieces whose home is this rank; `None` starts from the seed.
+    pub async fn start(
+        job: Arc<Job>,
+        data: Arc<Dataset>,
+        mut lane: Lane,
+        threads: usize,
+        saved: Option<(u64, Vec<(u32, Bytes)>)>,
+    ) -> Result<Self, TrainError> {
+        let (spec, precision) = (&job.spec, job.spec.exchange.precision);
+        let batches = job.batches(data.clone())?;
+        let model = Model::new(&spec.model, job.vocab, spec.tokens_per_step as u64, precision);
+        let state = match saved {
+            None => State::initial(&job, &model, lane.rank(), lane.size()),
+            Some((step, mine)) => State::decode(&job, step, &share_replicated(&job, &mut lane, mine).await?)?,
+        };
+        let mut dense = DenseWeights::default();
+        model.load_dense(&state.dense.weights, &mut dense);
+        Ok(Self {
+            geometry: job.geometry(),
+            pieces: Pieces::of(&job),
+            batches,
+            source_names: data.source_names().into_iter().map(str::to_owned).collect(),
+            heldout: job.heldout(data),
+            state,
+            kernels: Kernels { model, dense, format: RowFormat { precision, hidden: spec.model.hidden } },
+            packs: Vec::new(),
+            crew: Crew::new(threads, Worker::default)?,
+            pace: Pace::new(lane.size()),
+            peers: Peers::new(lane),
+            job,
+        })
+    }
+
+    /// The last step taken, or the one that it started from.
+    pub fn last_step(&self) -> u64 {
+        self.state.step
+    }
+
+    /// Counts time that the host spent waiting for the saver into the next step's breakdown.
+    pub fn note_save_wait(&mut self, waited: Duration) {
+        self.peers.watch.charge(Phase::Saving, waited);
+    }
+}
+
+/// Trades the dense and controller pieces among all ranks. Returns them all, with this rank's experts.
+async fn share_replicated(
+    job: &Job,
+    lane: &mut Lane,
+    mine: Vec<(u32, Bytes)>,
+) -> Result<BTreeMap<u32, Bytes>, TrainError> {
+    let pieces = Pieces::of(job);
+    let mut mine: BTreeMap<u32, Bytes> = mine.into_iter().collect();
+    let (mut saved, mut replicated) = (BTreeMap::new(), Vec::new());
+    for (number, piece) in pieces.at(lane.rank(), lane.size()) {
+        let bytes = mine.remove(&number).ok_or_else(|| missing(&pieces, number))?;
+        match piece {
+            Piece::Expert { .. } => saved.extend([(number, bytes)]),
+            Piece::Dense(_) | Piece::Controller { .. } => replicated.push((number, bytes)),
+        }
+    }
+    let replicated = postcard::to_stdvec(&replicated).expect("bytes always encode");
+    for (rank, theirs) in lane.all_gather(replicated.into()).await?.iter().enumerate() {
+        let unreadable = |_| TrainError::Refused(format!("rank {rank} sent pieces that cannot be read"));
+        let parts: Vec<(u32, &[u8])> = postcard::from_bytes(theirs).map_err(unreadable)?;
+        saved.extend(parts.into_iter().map(|(number, bytes)| (number, theirs.slice_ref(bytes))));
+    }
+    Ok(saved)
+}
