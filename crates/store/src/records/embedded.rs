@@ -157,7 +157,7 @@ fn connect(folder: &Path) -> Result<Connection, Fault> {
     let connection = Connection::open(folder.join(DATABASE))?;
     connection.execute_batch(
         "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
-         PRAGMA fullfsync = ON; PRAGMA wal_autocheckpoint = 128; PRAGMA user_version = 1;
+         PRAGMA fullfsync = ON; PRAGMA wal_autocheckpoint = 128;
          CREATE TABLE IF NOT EXISTS records
              (key TEXT PRIMARY KEY, value BLOB NOT NULL, checksum BLOB NOT NULL) WITHOUT ROWID;",
     )?;
@@ -166,6 +166,8 @@ fn connect(folder: &Path) -> Result<Connection, Fault> {
         return Err(Fault::Damaged(verdict));
     }
     scan(&connection, "")?;
+    // A write, last, since a damaged header may forbid it.
+    connection.execute_batch("PRAGMA user_version = 1")?;
     // The file's name, and the folder's own, must be as durable as the rows.
     for folder in folder.canonicalize()?.ancestors().take(2) {
         File::open(folder)?.sync_all()?;
