@@ -1,0 +1,132 @@
+//! What a file is called.
+//!
+//! Invariant: the bytes of a [`File`] always match its id.
+
+use std::fmt;
+
+use blake3::Hash;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::JobId;
+
+/// What a file holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Kind {
+    /// Pieces of one step's state, end to end.
+    Shard,
+    /// The list of everything that makes up a saved step.
+    Manifest,
+    /// The records of a run of steps.
+    Records,
+    /// The drop ledgers of a run of steps.
+    Ledgers,
+    /// What was submitted and what its owner wants of it; its `step` is the card's version.
+    Card,
+}
+
+const KIND_NAMES: [(Kind, &str); 5] = [
+    (Kind::Shard, "shard"),
+    (Kind::Manifest, "manifest"),
+    (Kind::Records, "records"),
+    (Kind::Ledgers, "ledgers"),
+    (Kind::Card, "card"),
+];
+
+/// The full name of a file. Ids of one job sort by step, then by epoch.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FileId {
+    /// The job that it belongs to.
+    pub job: JobId,
+    /// The step whose saving wrote it.
+    pub step: u64,
+    /// The epoch that wrote it.
+    pub epoch: u64,
+    /// What it holds.
+    pub kind: Kind,
+    /// Its length.
+    pub bytes: u64,
+    hash: [u8; 32],
+}
+
+impl FileId {
+    /// Reads a name written by `Display`. Anything else on a disk gives `None`.
+    pub fn parse(name: &str) -> Option<Self> {
+        let [job, step, epoch, bytes, hash, kind] = name.split('.').collect::<Vec<_>>()[..] else {
+            return None;
+        };
+        let id = Self {
+            job: job.parse().ok()?,
+            step: step.parse().ok()?,
+            epoch: epoch.parse().ok()?,
+            kind: KIND_NAMES.iter().find(|(_, known)| *known == kind)?.0,
+            bytes: bytes.parse().ok()?,
+            hash: Hash::from_hex(hash).ok()?.into(),
+        };
+        (id.to_string() == name).then_some(id)
+    }
+
+    /// The hash of the content.
+    pub fn hash(&self) -> Hash {
+        self.hash.into()
+    }
+}
+
+impl fmt::Display for FileId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { job, step, epoch, bytes, .. } = self;
+        write!(
+            formatter,
+            "{job}.{step:09}.{epoch}.{bytes}.{}.{}",
+            self.hash(),
+            KIND_NAMES[self.kind as usize].1
+        )
+    }
+}
+
+/// A file in memory.
+#[derive(Clone, Debug)]
+pub struct File {
+    id: FileId,
+    bytes: Bytes,
+}
+
+impl File {
+    /// Names new content.
+    pub fn new(job: JobId, step: u64, epoch: u64, kind: Kind, bytes: Bytes) -> Self {
+        let hash = blake3::hash(&bytes).into();
+        Self { id: FileId { job, step, epoch, kind, bytes: bytes.len() as u64, hash }, bytes }
+    }
+
+    /// Accepts `bytes` only if they are what `id` names.
+    pub fn checked(id: &FileId, bytes: Bytes) -> Option<Self> {
+        let file = Self::new(id.job.clone(), id.step, id.epoch, id.kind, bytes);
+        (file.id == *id).then_some(file)
+    }
+
+    /// Its name.
+    pub fn id(&self) -> &FileId {
+        &self.id
+    }
+
+    /// Its content.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_round_trip_and_strays_are_ignored() {
+        for (kind, _) in KIND_NAMES {
+            let file = File::new("j".parse().unwrap(), 7, 2, kind, Bytes::from_static(b"abc"));
+            let name = file.id().to_string();
+            assert_eq!(FileId::parse(&name).as_ref(), Some(file.id()));
+            assert_eq!(FileId::parse(&format!("{name}.0.partial")), None);
+            assert!(File::checked(file.id(), Bytes::from_static(b"abd")).is_none());
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! The files of one host.
+//!
+//! Invariants:
+//! - `put` returns only once the file would survive a power loss under its final name.
+//! - A file gets its final name only after its content is durable, so a crash leaves no torn file
+//!   under a name that anyone would ask for.
+//! - The inventory is read from the disk each time, never from memory: a disk that was wiped or
+//!   swapped under a running host does not answer for what it lacks.
+//! - A damaged file is marked and kept. Its other pieces may be the last good ones.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    ops::Range,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use super::{Disk, File, FileId};
+use crate::{
+    HostId, JobId,
+    sabotage::{Bug, planted},
+};
+
+/// A disk that takes longer than this, plus a second for each megabyte, is taken to have hung.
+const DISK_PATIENCE: Duration = Duration::from_secs(20);
+const SCRUB_PAUSE: Duration = Duration::from_secs(10);
+/// About a hundredth of a core, and a day for a terabyte.
+const SCRUB_BYTES_PER_S: f64 = 12e6;
+const PARTIAL_SUFFIX: &str = ".partial";
+
+/// Why a shelf could not do what was asked.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum ShelfError {
+    /// The file is not here.
+    #[error("the file is not on this disk")]
+    Absent,
+    /// The file is not what its name says.
+    #[error("the file is damaged")]
+    Damaged,
+    /// The disk is full, failing or hung.
+    #[error("the disk failed ({0}); free space on it, or replace it")]
+    Disk(String),
+}
+
+/// One file of an inventory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Held {
+    /// Its name.
+    pub id: FileId,
+    /// Whether it is known not to match its name.
+    pub damaged: bool,
+}
+
+/// What a disk holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inventory {
+    /// Its files, sorted.
+    pub files: Vec<Held>,
+    /// The space left.
+    pub free_bytes: u64,
+}
+
+/// A host's files. Cheap to clone.
+#[derive(Clone)]
+pub struct Shelf(Arc<Inner>);
+
+struct Inner {
+    host: HostId,
+    disk: Arc<dyn Disk>,
+    damaged: Mutex<BTreeSet<FileId>>,
+    writing: Mutex<BTreeMap<String, Weak<()>>>,
+    puts: AtomicU64,
+}
+
+impl Shelf {
+    /// The shelf of `host`, on `disk`.
+    pub fn new(host: HostId, disk: Arc<dyn Disk>) -> Self {
+        Self(Arc::new(Inner {
+            host,
+            disk,
+            damaged: Mutex::default(),
+            writing: Mutex::default(),
+            puts: AtomicU64::new(0),
+        }))
+    }
+
+    /// Whose shelf this is.
+    pub fn host(&self) -> &HostId {
+        &self.0.host
+    }
+
+    /// Stores a file durably, replacing a damaged one of the same name.
+    pub async fn put(&self, file: &File) -> Result<(), ShelfError> {
+        let disk = &self.0.disk;
+        let name = file.id().to_string();
+        let partial = format!("{name}.{}{PARTIAL_SUFFIX}", self.0.puts.fetch_add(1, Ordering::Relaxed));
+        let _claim = self.claim(&partial);
+        let written = patiently(file.id().bytes, async {
+            disk.write(&partial, file.bytes().clone()).await?;
+            if !planted(Bug::NoFsync) {
+                disk.sync(&partial).await?;
+            }
+            disk.rename(&partial, &name).await?;
+            disk.sync_folder().await
+        });
+        if let Err(error) = written.await {
+            // On a full disk the fragment holds the very space that is needed.
+            let _ = patiently(0, disk.remove(&partial)).await;
+            return Err(match error {
+                ShelfError::Absent => ShelfError::Disk("its folder vanished".into()),
+                other => other,
+            });
+        }
+        self.0.damaged.lock().remove(file.id());
+        Ok(())
+    }
+
+    /// Reads part of a file, unchecked: the reader knows the part's hash.
+    pub async fn read(&self, id: &FileId, range: Range<u64>) -> Result<Bytes, ShelfError> {
+        patiently(range.end.saturating_sub(range.start), self.0.disk.read(&id.to_string(), range)).await
+    }
+
+    /// Reads a whole file back from the disk, and marks it if it is damaged.
+    pub async fn check(&self, id: &FileId) -> Result<(), ShelfError> {
+        let verdict = match self.read(id, 0..id.bytes).await {
+            Ok(bytes) => File::checked(id, bytes).map(drop).ok_or(ShelfError::Damaged),
+            Err(ShelfError::Absent) => Err(ShelfError::Absent),
+            Err(_) => Err(ShelfError::Damaged),
+        };
+        let mut damaged = self.0.damaged.lock();
+        if verdict != Err(ShelfError::Damaged) {
+            damaged.remove(id);
+        } else if damaged.insert(id.clone()) {
+            tracing::warn!(host = %self.0.host, file = %id, "damaged file; it will be repaired from a copy");
+        }
+        verdict
+    }
+
+    /// Removes a file, if it is here.
+    pub async fn remove(&self, id: &FileId) -> Result<(), ShelfError> {
+        self.0.damaged.lock().remove(id);
+        match patiently(id.bytes, self.0.disk.remove(&id.to_string())).await {
+            Err(ShelfError::Absent) => Ok(()),
+            other => other,
+        }
+    }
+
+    /// Lists the files of one job, or of all.
+    pub async fn inventory(&self, job: Option<&JobId>) -> Result<Inventory, ShelfError> {
+        let free_bytes = patiently(0, self.0.disk.free_bytes()).await?;
+        let names = patiently(0, self.0.disk.list()).await?;
+        let damaged = self.0.damaged.lock();
+        let mut files: Vec<Held> = names
+            .into_iter()
+            .filter(|(name, _)| job.is_none_or(|job| name.split('.').next() == Some(job.as_str())))
+            .filter_map(|(name, length)| Some((FileId::parse(&name)?, length)))
+            .map(|(id, length)| Held { damaged: length != id.bytes || damaged.contains(&id), id })
+            .collect();
+        files.sort_by(|left, right| left.id.cmp(&right.id));
+        Ok(Inventory { files, free_bytes })
+    }
+
+    /// For ever: rereads old files to find rot, and clears away writes that were cut short.
+    pub async fn scrub(&self) {
+        let mut seen_before = BTreeSet::new();
+        loop {
+            let listing = patiently(0, self.0.disk.list()).await.unwrap_or_default();
+            let seen: BTreeSet<String> = listing.into_iter().map(|(name, _)| name).collect();
+            // Most files are collected within two steps; only those that outlast a pause are read.
+            for name in seen.intersection(&seen_before) {
+                if let Some(id) = FileId::parse(name) {
+                    let _ = self.check(&id).await;
+                    sleep(Duration::from_secs_f64(id.bytes.min(1 << 32) as f64 / SCRUB_BYTES_PER_S)).await;
+                } else if name.ends_with(PARTIAL_SUFFIX) && !self.is_being_written(name) {
+                    let _ = patiently(0, self.0.disk.remove(name)).await;
+                }
+            }
+            seen_before = seen;
+            sleep(SCRUB_PAUSE).await;
+        }
+    }
+
+    fn is_being_written(&self, partial: &str) -> bool {
+        self.0.writing.lock().get(partial).is_some_and(|claim| claim.strong_count() > 0)
+    }
+
+    /// Shields `partial` from the scrubber while the returned claim lives.
+    fn claim(&self, partial: &str) -> Arc<()> {
+        let claim = Arc::new(());
+        let mut writing = self.0.writing.lock();
+        writing.retain(|_, claim| claim.strong_count() > 0);
+        writing.insert(partial.to_owned(), Arc::downgrade(&claim));
+        claim
+    }
+}
+
+async fn patiently<T>(bytes: u64, work: impl Future<Output = io::Result<T>>) -> Result<T, ShelfError> {
+    match timeout(DISK_PATIENCE + Duration::from_micros(bytes), work).await {
+        Ok(Ok(value)) => Ok(value),
+        Ok(Err(error)) if error.kind() == io::ErrorKind::NotFound => Err(ShelfError::Absent),
+        Ok(Err(error)) => Err(ShelfError::Disk(error.to_string())),
+        Err(_) => Err(ShelfError::Disk("it does not answer".into())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::files::{Kind, LocalDisk};
+
+    #[tokio::test]
+    async fn rot_and_wiping_show_in_the_inventory() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("files");
+        let shelf = Shelf::new("h0".parse().unwrap(), Arc::new(LocalDisk::new(path.clone())));
+        let file = File::new("j".parse().unwrap(), 1, 1, Kind::Shard, Bytes::from_static(b"weights"));
+        let damage = async || {
+            shelf.inventory(None).await.unwrap().files.iter().map(|held| held.damaged).collect::<Vec<_>>()
+        };
+
+        shelf.put(&file).await.unwrap();
+        assert_eq!(damage().await, [false]);
+        std::fs::write(path.join(file.id().to_string()), b"weightz").unwrap();
+        assert_eq!(shelf.check(file.id()).await, Err(ShelfError::Damaged));
+        assert_eq!(damage().await, [true]);
+        shelf.put(&file).await.unwrap();
+        assert_eq!(damage().await, [false]);
+        std::fs::remove_dir_all(&path).unwrap();
+        assert!(damage().await.is_empty());
+    }
+}

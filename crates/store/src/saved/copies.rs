@@ -1,0 +1,114 @@
+//! Where copies go.
+//!
+//! Invariants:
+//! - The copies of a file are on different hosts, and in as many failure domains as there are.
+//! - Hosts form few sets of partners. Data is lost only if a whole set is, so few sets means that few
+//!   combinations of failures lose any (Cidon et al., "Copysets", 2013).
+
+use std::collections::BTreeSet;
+
+/// A host that could take a copy.
+#[derive(Clone, Copy, Debug)]
+pub struct Site<'a> {
+    /// Its machine or rack.
+    pub domain: &'a str,
+}
+
+/// For each of the first `members` sites, the sites that hold its files, itself first.
+///
+/// The other sites take a copy only where no member could add a domain, or a host. A set is shorter
+/// than `copies` only if there are too few sites.
+pub fn copysets(sites: &[Site<'_>], members: usize, copies: usize) -> Vec<Vec<usize>> {
+    let mut sets: Vec<Vec<usize>> = vec![Vec::new(); members];
+    let mut load = vec![0_usize; sites.len()];
+    for founder in 0..members {
+        if !sets[founder].is_empty() {
+            continue;
+        }
+        let mut set = vec![founder];
+        while set.len() < copies {
+            let preference = |&site: &usize| {
+                let repeats_domain = set.iter().any(|&taken| sites[taken].domain == sites[site].domain);
+                (repeats_domain, site >= members, load[site], site)
+            };
+            let Some(best) = (0..sites.len()).filter(|site| !set.contains(site)).min_by_key(preference)
+            else {
+                break;
+            };
+            set.push(best);
+        }
+        for (place, &site) in set.iter().enumerate() {
+            if site < members && sets[site].is_empty() {
+                sets[site] = [&set[place..], &set[..place]].concat();
+                set.iter().for_each(|&holder| load[holder] += 1);
+            }
+        }
+    }
+    sets
+}
+
+/// The sites that should get a file which `holders` have, for it to be safe again.
+///
+/// `writable` says which sites can take it. Sites are tried in turn from the first holder on, so
+/// that files which shared their hosts before a loss share them after it.
+pub fn repair_targets(
+    sites: &[Site<'_>],
+    holders: &[usize],
+    writable: impl Fn(usize) -> bool,
+    copies: usize,
+) -> Vec<usize> {
+    let start = holders.first().copied().unwrap_or(0);
+    let candidates =
+        || (start..sites.len()).chain(0..start).filter(|site| writable(*site) && !holders.contains(site));
+    let mut domains: BTreeSet<&str> = holders.iter().map(|&site| sites[site].domain).collect();
+    let missing_domains = copies.saturating_sub(domains.len());
+    let mut targets: Vec<usize> =
+        candidates().filter(|&site| domains.insert(sites[site].domain)).take(missing_domains).collect();
+    let missing_hosts = copies.saturating_sub(holders.len() + targets.len());
+    let more: Vec<usize> = candidates().filter(|site| !targets.contains(site)).take(missing_hosts).collect();
+    targets.extend(more);
+    targets
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn sites(domains: &[String]) -> Vec<Site<'_>> {
+        domains.iter().map(|domain| Site { domain }).collect()
+    }
+
+    fn assert_safe(domains: &[String], set: &[usize], copies: usize) {
+        let distinct = |sites: &mut dyn Iterator<Item = usize>| {
+            sites.map(|site| &domains[site]).collect::<BTreeSet<_>>().len()
+        };
+        assert_eq!(set.iter().collect::<BTreeSet<_>>().len(), set.len());
+        assert!(set.len() >= copies.min(domains.len()));
+        assert!(distinct(&mut set.iter().copied()) >= copies.min(distinct(&mut (0..domains.len()))));
+    }
+
+    #[test]
+    fn an_even_count_of_machines_forms_fixed_pairs() {
+        let domains: Vec<String> = (0..128).map(|machine| machine.to_string()).collect();
+        let sets = copysets(&sites(&domains), 128, 2);
+        assert!(sets.iter().enumerate().all(|(host, set)| *set == [host, host ^ 1]));
+    }
+
+    proptest! {
+        #[test]
+        fn copies_span_hosts_and_domains(
+            domains in prop::collection::vec("[a-d]", 1..20), members in 1..20_usize, copies in 1..5_usize,
+        ) {
+            let sets = copysets(&sites(&domains), members.min(domains.len()), copies);
+            for (member, set) in sets.iter().enumerate() {
+                prop_assert_eq!(set[0], member);
+                assert_safe(&domains, set, copies);
+                prop_assert!(repair_targets(&sites(&domains), set, |_| true, copies).is_empty());
+                let repaired = [&set[..1], &repair_targets(&sites(&domains), &set[..1], |_| true, copies)].concat();
+                assert_safe(&domains, &repaired, copies);
+            }
+        }
+    }
+}

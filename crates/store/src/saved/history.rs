@@ -1,0 +1,110 @@
+//! A job's history as a list of immutable segments.
+//!
+//! Each step writes one segment: its own entry, with some of the newest segments in front. They merge
+//! as the digits of a binary counter carry, so there are about log2(steps) small files, plus one for
+//! every `SEGMENT_BYTES_MAX` or so, and history is copied, scrubbed and repaired like any other file.
+//!
+//! Invariant: a list of segments covers steps 1 to n in order, each exactly once.
+
+use blake3::Hash;
+use bytes::{Buf, BufMut, Bytes};
+use serde::{Deserialize, Serialize};
+
+use crate::files::FileId;
+
+/// Merging stops here, which bounds the work that any one step spends on it.
+pub const SEGMENT_BYTES_MAX: u64 = 8 << 20;
+/// The hash chain before step 1.
+pub const CHAIN_START: Hash = Hash::from_bytes([0; 32]);
+
+/// The entries of steps `first_step..=file.step`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment {
+    /// The step of its first entry.
+    pub first_step: u64,
+    /// The file.
+    pub file: FileId,
+}
+
+impl Segment {
+    /// How many entries it has.
+    pub fn steps(&self) -> u64 {
+        (self.file.step + 1).saturating_sub(self.first_step)
+    }
+}
+
+/// The segment that holds `step`.
+pub fn find(segments: &[Segment], step: u64) -> Option<&Segment> {
+    segments
+        .get(segments.partition_point(|segment| segment.file.step < step))
+        .filter(|found| found.first_step <= step)
+}
+
+/// How many of the newest segments the next entry absorbs.
+pub fn to_merge(segments: &[Segment], entry_bytes: usize) -> usize {
+    let (mut steps, mut bytes) = (1, entry_bytes as u64);
+    let absorbs = |segment: &&Segment| {
+        let fits = segment.steps() <= steps && bytes + segment.file.bytes <= SEGMENT_BYTES_MAX;
+        (steps, bytes) = (steps + segment.steps(), bytes + segment.file.bytes);
+        fits
+    };
+    segments.iter().rev().take_while(absorbs).count()
+}
+
+/// The newest segments that some later step might still absorb.
+pub fn still_open(segments: &[Segment]) -> &[Segment] {
+    let mut bytes = 0;
+    let open = segments.iter().rev().take_while(|segment| {
+        bytes += segment.file.bytes;
+        bytes <= SEGMENT_BYTES_MAX
+    });
+    &segments[segments.len() - open.count()..]
+}
+
+/// The content of a segment that has `absorbed` segments' entries and then `entry`.
+pub fn join(absorbed: &[Bytes], entry: &[u8]) -> Bytes {
+    let mut content = absorbed.concat();
+    content.put_u64_le(entry.len() as u64);
+    content.put_slice(entry);
+    content.into()
+}
+
+/// The entries in a segment's content, up to the first that is cut short.
+pub fn entries(mut content: Bytes) -> impl Iterator<Item = Bytes> {
+    std::iter::from_fn(move || {
+        let length = usize::try_from(content.try_get_u64_le().ok()?).ok()?;
+        (length <= content.len()).then(|| content.split_to(length))
+    })
+}
+
+/// The hash chain, one step on.
+pub fn extend_chain(chain: Hash, record: &[u8], ledger: &[u8]) -> Hash {
+    let parts = [chain, blake3::hash(record), blake3::hash(ledger)];
+    blake3::hash(parts.map(<[u8; 32]>::from).as_flattened())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::files::{File, Kind};
+
+    #[test]
+    fn a_long_history_stays_whole_in_few_files() {
+        let (mut segments, mut contents) = (Vec::new(), Vec::<Bytes>::new());
+        let entry = |step: u64| step.to_le_bytes().repeat(1 + step as usize % 900);
+        for step in 1..=5000 {
+            let kept = segments.len() - to_merge(&segments, entry(step).len());
+            assert!(segments.len() - kept <= still_open(&segments).len());
+            let first_step = segments.get(kept).map_or(step, |segment: &Segment| segment.first_step);
+            let content = join(&contents.split_off(kept), &entry(step));
+            let file = File::new("j".parse().unwrap(), step, 1, Kind::Records, content.clone());
+            segments.truncate(kept);
+            segments.push(Segment { first_step, file: file.id().clone() });
+            contents.push(content);
+            assert!(segments.len() <= 14);
+        }
+        assert!(contents.into_iter().flat_map(entries).eq((1..=5000).map(entry)));
+        assert_eq!(find(&segments, 2049).map(|segment| segment.first_step), Some(2049));
+        assert_eq!(find(&segments, 5001), None);
+    }
+}

@@ -1,0 +1,13 @@
+//! What a saved step consists of, where its copies belong, and what the disks prove about it.
+//!
+//! Everything here is pure: the runtime does the reading and writing.
+
+mod copies;
+mod evidence;
+pub mod history;
+mod manifest;
+
+pub use copies::{Site, copysets, repair_targets};
+pub use evidence::{adoptable, proven_step};
+pub use history::Segment;
+pub use manifest::{Manifest, ManifestError, Piece, Shard, cut_shards, state_digest};
