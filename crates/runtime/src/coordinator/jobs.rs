@@ -1,0 +1,208 @@
+//! A job's record in the store, and what the leader remembers beside it.
+//!
+//! Invariants:
+//! - `epoch` and the saved step never go down.
+//! - Every change is one compare-and-swap, and carries the writer's term, so that no two leaders ever
+//!   write the same value.
+//! - A change of wish raises the epoch: no step is committed after a pause or a cancel has returned.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::{Arc, Weak},
+};
+
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use trimtab_job::Job;
+use trimtab_store::{
+    HostId, JobId,
+    files::{File, FileId, Kind},
+    records::{Records, RecordsError},
+};
+
+use super::{
+    Copies, Recovery,
+    election::swap_surely,
+    term::{Deposed, Term},
+};
+use crate::train::StepRecord;
+
+const KEY_PREFIX: &str = "jobs/";
+
+/// What should become of a job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wish {
+    /// Train it to its last step.
+    Run,
+    /// Keep it, and give it no hosts.
+    Pause,
+    /// Keep its saved steps, and never train it again.
+    Cancel,
+    /// It cannot go on, for this reason.
+    Fail(String),
+    /// Free its space. Only the card stays, so that an old disk cannot bring the job back.
+    Delete,
+}
+
+/// What was submitted. A copy lives on the hosts' disks too, from which a lost store is rebuilt.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Card {
+    /// Who owns the job.
+    pub user: String,
+    /// The job file, bound to its data.
+    pub job: Arc<Job>,
+    /// Unix time in seconds.
+    pub submitted_at: f64,
+    /// What should become of it.
+    pub wish: Wish,
+    /// Counts the changes of wish.
+    pub version: u64,
+}
+
+impl Card {
+    pub(super) fn to_file(&self, id: &JobId) -> File {
+        let bytes = serde_json::to_vec(self).expect("plain data always encodes");
+        File::new(id.clone(), self.version, 0, Kind::Card, bytes.into())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Saved {
+    pub manifest: FileId,
+    pub digest: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct JobRecord {
+    pub card: Card,
+    pub epoch: u64,
+    pub saved: Option<Saved>,
+    term_id: u128,
+}
+
+impl JobRecord {
+    pub fn new(card: Card) -> Self {
+        Self { card, epoch: 0, saved: None, term_id: 0 }
+    }
+
+    pub fn saved_step(&self) -> u64 {
+        self.saved.as_ref().map_or(0, |saved| saved.manifest.step)
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.saved_step() >= self.card.job.spec.steps
+    }
+
+    pub fn wants_hosts(&self) -> bool {
+        self.card.wish == Wish::Run && !self.is_done()
+    }
+
+    pub fn with_wish(&self, wish: Wish) -> Self {
+        let card = Card { wish, version: self.card.version + 1, ..self.card.clone() };
+        Self { card, epoch: self.epoch + 1, ..self.clone() }
+    }
+}
+
+/// A job as the leader knows it.
+pub(super) struct JobEntry {
+    pub record: JobRecord,
+    /// The record exactly as the store has it.
+    stored: Vec<u8>,
+    pub live: Live,
+}
+
+/// What is known of a job but not stored.
+#[derive(Default)]
+pub(super) struct Live {
+    /// Held while the job's saved state is being compared with the disks, and while an epoch runs.
+    pub turn: Arc<tokio::sync::Mutex<()>>,
+    /// The hosts that it should be running on, sorted, and since when.
+    pub grant: Vec<HostId>,
+    pub granted_at: Option<Instant>,
+    /// The scheduler's reason for giving it less than it wants.
+    pub note: Option<String>,
+    /// Whether a task is forming epochs for it.
+    pub driven: bool,
+    /// Every host that the running epoch computes on or writes to.
+    pub involved: Vec<HostId>,
+    /// Hosts that must not run it for now, and why.
+    pub avoid: BTreeMap<HostId, (Instant, String)>,
+    /// Why its saved step cannot be loaded. It gets no hosts until that changes.
+    pub blocked: Option<String>,
+    /// Why its epochs keep ending before they save a step.
+    pub trouble: Option<String>,
+    /// The newest step that the disks have proved to be committed.
+    pub proven_step: u64,
+    pub copies: Option<Copies>,
+    /// The newest records, in order and with no gaps.
+    pub recent: VecDeque<Arc<StepRecord>>,
+    pub recoveries: VecDeque<Recovery>,
+    pins: Vec<(u64, Weak<()>)>,
+}
+
+/// Keeps every file of one saved step on the disks while it lives.
+pub(super) struct Pin(#[expect(dead_code, reason = "only its lifetime matters")] Arc<()>);
+
+impl JobEntry {
+    /// Pins the saved step.
+    pub fn pin(&mut self) -> Pin {
+        let pin = Arc::new(());
+        self.live.pins.retain(|(_, pin)| pin.strong_count() > 0);
+        self.live.pins.push((self.record.saved_step(), Arc::downgrade(&pin)));
+        Pin(pin)
+    }
+
+    pub fn pinned_steps(&self) -> impl Iterator<Item = u64> {
+        self.live.pins.iter().filter(|(_, pin)| pin.strong_count() > 0).map(|(step, _)| *step)
+    }
+}
+
+pub(super) async fn load(records: &dyn Records) -> Result<BTreeMap<JobId, JobEntry>, RecordsError> {
+    let mut jobs = BTreeMap::new();
+    for (key, stored) in records.list(KEY_PREFIX).await? {
+        match (key[KEY_PREFIX.len()..].parse(), serde_json::from_slice(&stored)) {
+            (Ok(id), Ok(record)) => drop(jobs.insert(id, JobEntry { record, stored, live: Live::default() })),
+            _ => {
+                // Its card and manifests are on the disks, and it is rebuilt from those like any lost record.
+                tracing::error!("the record {key} cannot be read; setting it aside");
+                records.swap(&format!("unreadable/{key}"), None, Some(&stored)).await?;
+                records.swap(&key, Some(&stored), None).await?;
+            }
+        }
+    }
+    Ok(jobs)
+}
+
+/// Swaps a job's record for what `change` makes of it, unless that is `None`. Says whether it did.
+pub(super) async fn update(
+    term: &Arc<Term>,
+    id: &JobId,
+    change: impl FnOnce(Option<&JobRecord>) -> Option<JobRecord>,
+) -> Result<bool, Deposed> {
+    let gate = usize::from(blake3::hash(id.as_str().as_bytes()).as_bytes()[0]) % term.gates.len();
+    let gate = term.gates[gate].clone().lock_owned().await;
+    if term.over.is_cancelled() {
+        return Err(Deposed);
+    }
+    let old = term.state.lock().jobs.get(id).map(|entry| (entry.record.clone(), entry.stored.clone()));
+    let (old, expected) = old.unzip();
+    let Some(changed) = change(old.as_ref()) else { return Ok(false) };
+    let record = JobRecord { term_id: term.id, ..changed };
+    let stored = serde_json::to_vec(&record).expect("plain data always encodes");
+
+    // In a task of its own: a caller that is dropped mid-swap must not leave the mirror behind the store.
+    let (term, id) = (term.clone(), id.clone());
+    let swap = tokio::spawn(async move {
+        let (_gate, key) = (gate, format!("{KEY_PREFIX}{id}"));
+        if swap_surely(&*term.config.records, &key, expected.as_deref(), &stored, Instant::now()).await
+            != Ok(true)
+        {
+            return Err(term.depose());
+        }
+        let mut state = term.state.lock();
+        let live = state.jobs.remove(&id).map(|entry| entry.live).unwrap_or_default();
+        state.jobs.insert(id, JobEntry { record, stored, live });
+        Ok(true)
+    });
+    swap.await.unwrap_or(Err(Deposed))
+}

@@ -1,0 +1,206 @@
+//! The handle through which the API reaches the leading server.
+//!
+//! A change returns only once it is in the store and this server is seen still to lead. Views come
+//! from memory: call [`Leader::confirm`] *after* taking one and before showing it, and a deposed
+//! leader can never show a client the past.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
+use trimtab_job::Job;
+use trimtab_store::{HostId, JobId};
+
+use super::{
+    Card, HostView, JobView, Wish, election,
+    jobs::{self, JobRecord},
+    roster, schedule,
+    survey::Survey,
+    term::{Deposed, Term},
+    view,
+};
+
+/// How long a client waits for a card to reach the disks. The keeper finishes what this leaves.
+const CARD_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Why a request was not carried out.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LeaderError {
+    /// The request may or may not have taken effect, and is safe to repeat.
+    #[error("this server no longer leads; try again")]
+    Deposed,
+    /// It names something that does not exist.
+    #[error("{0}")]
+    NotFound(String),
+    /// It makes no sense for the job as it is.
+    #[error("{0}")]
+    Conflict(String),
+    /// The files that it needs are on hosts that are away.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl From<Deposed> for LeaderError {
+    fn from(_: Deposed) -> Self {
+        Self::Deposed
+    }
+}
+
+pub(super) fn no_such_job(id: &JobId) -> LeaderError {
+    LeaderError::NotFound(format!("there is no job {id}; `trimtab queue` lists them"))
+}
+
+/// The leading server, for one term. Cheap to clone.
+#[derive(Clone)]
+pub struct Leader {
+    pub(super) term: Arc<Term>,
+}
+
+impl Leader {
+    pub(super) fn new(term: Arc<Term>) -> Self {
+        Self { term }
+    }
+
+    /// Succeeds only if no other server had taken over before this call.
+    pub async fn confirm(&self) -> Result<(), LeaderError> {
+        let held = election::is_held(&*self.term.config.records, self.term.id).await;
+        if held == Ok(true) && !self.term.over.is_cancelled() { Ok(()) } else { Err(LeaderError::Deposed) }
+    }
+
+    /// Fires whenever a view may have changed.
+    pub fn changes(&self) -> watch::Receiver<()> {
+        self.term.progress.subscribe()
+    }
+
+    /// Returns when the term is over.
+    pub async fn deposed(&self) {
+        self.term.over.cancelled().await;
+    }
+
+    /// Every job that is not deleted, by id.
+    pub fn jobs(&self) -> Vec<JobView> {
+        let state = self.term.state.lock();
+        let trainers = view::trainers(&state);
+        state.jobs.iter().filter_map(|(id, entry)| view::job(id, entry, &trainers)).collect()
+    }
+
+    /// One job.
+    pub fn job(&self, id: &JobId) -> Result<JobView, LeaderError> {
+        let state = self.term.state.lock();
+        state
+            .jobs
+            .get(id)
+            .and_then(|entry| view::job(id, entry, &view::trainers(&state)))
+            .ok_or_else(|| no_such_job(id))
+    }
+
+    /// Every known host, by id.
+    pub fn hosts(&self) -> Vec<HostView> {
+        let now = Instant::now();
+        self.term.state.lock().hosts.iter().map(|(id, host)| view::host(id, host, now)).collect()
+    }
+
+    /// Adds a job. Repeating the call changes nothing, except that it takes up a new size, priority or
+    /// other setting that does not affect the result.
+    pub async fn submit(&self, id: &JobId, user: &str, job: Job) -> Result<JobView, LeaderError> {
+        let job = Arc::new(job);
+        self.change(id, |record| {
+            let Some(record) = record else {
+                let submitted_at = (self.term.config.platform.unix_time_s)();
+                let card = Card { user: user.to_owned(), job, submitted_at, wish: Wish::Run, version: 1 };
+                return Ok(Some(JobRecord::new(card)));
+            };
+            let card = &record.card;
+            if card.user != user || card.wish == Wish::Delete || card.job.fingerprint() != job.fingerprint() {
+                return Err(LeaderError::Conflict(format!(
+                    "the id {id} belongs to another job; submit under a new id"
+                )));
+            }
+            Ok((card.job != job).then(|| {
+                let mut next = record.with_wish(card.wish.clone());
+                next.card.job = job;
+                next
+            }))
+        })
+        .await?;
+        self.job(id)
+    }
+
+    /// Pauses, resumes, cancels or deletes a job. No step is committed after a stop has returned.
+    pub async fn wish(&self, id: &JobId, wish: Wish) -> Result<(), LeaderError> {
+        self.change(id, |record| {
+            let record = record.ok_or_else(|| no_such_job(id))?;
+            let refuse =
+                |state| Err(LeaderError::Conflict(format!("job {id} is {state}; it can only be deleted")));
+            match (&record.card.wish, &wish) {
+                (old, new) if old == new => Ok(None),
+                (Wish::Delete, _) => Err(no_such_job(id)),
+                (_, Wish::Delete) => Ok(Some(record.with_wish(wish))),
+                _ if record.is_done() => refuse("done"),
+                (Wish::Cancel, _) => refuse("cancelled"),
+                _ => Ok(Some(record.with_wish(wish))),
+            }
+        })
+        .await
+    }
+
+    /// Starts or stops moving all work and copies off a host. `hosts` shows when it is drained.
+    pub async fn drain(&self, id: &HostId, draining: bool) -> Result<(), LeaderError> {
+        {
+            let mut state = self.term.state.lock();
+            let host = state.hosts.get_mut(id).ok_or_else(|| no_such_host(id))?;
+            (host.draining, host.drained) = (draining, draining && host.drained);
+        }
+        self.publish_roster().await
+    }
+
+    /// Forgets a host that is gone for good, so that no new leader waits for it.
+    pub async fn forget(&self, id: &HostId) -> Result<(), LeaderError> {
+        {
+            let mut state = self.term.state.lock();
+            if state.hosts.get(id).ok_or_else(|| no_such_host(id))?.session.is_some() {
+                return Err(LeaderError::Conflict(format!(
+                    "host {id} is still running; drain it and stop it first"
+                )));
+            }
+            state.hosts.remove(id);
+        }
+        self.publish_roster().await
+    }
+
+    async fn publish_roster(&self) -> Result<(), LeaderError> {
+        self.term.announce();
+        self.term.repair.notify_one();
+        roster::store(&self.term).await?;
+        self.confirm().await
+    }
+
+    async fn change(
+        &self,
+        id: &JobId,
+        decide: impl FnOnce(Option<&JobRecord>) -> Result<Option<JobRecord>, LeaderError>,
+    ) -> Result<(), LeaderError> {
+        let mut refusal = None;
+        let change =
+            |record: Option<&JobRecord>| decide(record).map_err(|error| refusal = Some(error)).ok()?;
+        if jobs::update(&self.term, id, change).await? {
+            // So that the change outlives even the loss of the store.
+            let card = self.term.with_job(id, |entry| entry.record.card.clone());
+            let (file, hosts) = (card.to_file(id), Survey::of_hosts(&self.term));
+            self.term.announce();
+            let _ =
+                timeout(CARD_PATIENCE, hosts.replicate(file.id(), Some(&file), card.job.spec.save.copies))
+                    .await;
+            schedule::reschedule(&self.term);
+            self.term.repair.notify_one();
+        }
+        self.confirm().await?;
+        refusal.map_or(Ok(()), Err)
+    }
+}
+
+fn no_such_host(id: &HostId) -> LeaderError {
+    LeaderError::NotFound(format!("there is no host {id}; `trimtab hosts` lists them"))
+}

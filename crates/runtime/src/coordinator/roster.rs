@@ -1,0 +1,197 @@
+//! The hosts of the pool, and the connection to each.
+//!
+//! Invariants:
+//! - A host is present exactly while its session lives. A new connection under the same id ends the
+//!   old session, so a restart is never mistaken for continuity.
+//! - The store remembers only which hosts exist and which are draining.
+
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep, timeout_at},
+};
+use tokio_util::sync::CancellationToken;
+use trimtab_exchange::{Connection, Receiver};
+use trimtab_store::{
+    HostId,
+    records::{Records, RecordsError},
+};
+
+use super::{
+    election::swap_surely,
+    standing::Standing,
+    term::{Deposed, Term},
+};
+use crate::{
+    HostInfo,
+    protocol::{
+        EpochId, Greeting, Hello, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Report, SILENCE, send_with_beats,
+    },
+    train::NUMERICS_VERSION,
+};
+
+const KEY: &str = "hosts";
+/// A new leader stops waiting for hosts once none has come for this long.
+const ARRIVAL_PATIENCE: Duration = Duration::from_secs(3);
+const ARRIVAL_WAIT_MAX: Duration = Duration::from_secs(60);
+const REMEMBER_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct HostEntry {
+    pub session: Option<Session>,
+    pub standing: Standing,
+    pub draining: bool,
+    /// Whether the keeper has found that no file depends on this host any more.
+    pub drained: bool,
+    /// From the last survey.
+    pub free_bytes: Option<u64>,
+    pub stored_bytes: u64,
+}
+
+pub(super) struct Session {
+    pub number: u64,
+    pub info: HostInfo,
+    pub gone: CancellationToken,
+    /// The epoch that it was last told to start, and where that epoch's reports go.
+    pub epoch: Option<(EpochId, mpsc::Sender<(HostId, Report)>)>,
+    orders: mpsc::Sender<Order>,
+}
+
+impl Session {
+    /// Sends an order, or ends the session: an order is never silently lost.
+    pub fn order(&self, order: Order) {
+        if self.orders.try_send(order).is_err() {
+            self.gone.cancel();
+        }
+    }
+}
+
+/// Serves one host's connection until it ends.
+pub(super) async fn attend(term: Arc<Term>, connection: Connection) {
+    let (mut sender, mut receiver) = connection.split();
+    sender.set_patience(Some(SILENCE));
+    receiver.set_patience(Some(SILENCE));
+    let Ok((Hello { numerics, info }, _)) = receiver.receive(MESSAGE_BYTES_MAX).await else { return };
+    let greeting: Greeting = match numerics {
+        NUMERICS_VERSION => Ok(()),
+        other => Err(format!(
+            "it computes with arithmetic version {other} and the server with {NUMERICS_VERSION}, so their bits \
+             would differ; run the same version of trimtab on both"
+        )),
+    };
+    if sender.send(&greeting, Bytes::new()).await.is_err() || greeting.is_err() {
+        return;
+    }
+
+    let (id, gone) = (info.peer.id.clone(), CancellationToken::new());
+    let (orders, outbox) = mpsc::channel(OUTBOX_MESSAGES);
+    let number = {
+        let mut state = term.state.lock();
+        state.sessions += 1;
+        let number = state.sessions;
+        let host = state.hosts.entry(id.clone()).or_default();
+        if let Some(old) =
+            host.session.replace(Session { number, info, gone: gone.clone(), epoch: None, orders })
+        {
+            old.gone.cancel();
+        }
+        host.standing.arrived(Instant::now());
+        number
+    };
+    tracing::debug!(host = %id, "joined");
+    term.announce();
+    term.repair.notify_one();
+
+    tokio::select! {
+        biased;
+        () = gone.cancelled() => {}
+        () = send_with_beats(sender, outbox) => {}
+        () = relay_reports(&term, &id, receiver) => {}
+    }
+    gone.cancel();
+    if let Some(host) = term.state.lock().hosts.get_mut(&id) {
+        host.session.take_if(|session| session.number == number);
+    }
+    tracing::info!(host = %id, "lost");
+    term.announce();
+    term.repair.notify_one();
+}
+
+async fn relay_reports(term: &Term, id: &HostId, mut receiver: Receiver) {
+    while let Ok((message, _)) = receiver.receive::<Option<(EpochId, Report)>>(MESSAGE_BYTES_MAX).await {
+        let Some((epoch, report)) = message else { continue };
+        let state = term.state.lock();
+        let current = state.hosts.get(id).and_then(|host| host.session.as_ref()?.epoch.as_ref());
+        if let Some((_, inbox)) = current.filter(|(current, _)| *current == epoch) {
+            // The inbox has room for all that an epoch's hosts can say. It is closed once the epoch ends.
+            let _ = inbox.try_send((id.clone(), report));
+        }
+    }
+}
+
+/// Waits until every known and expected host is here, or they have stopped coming.
+pub(super) async fn await_hosts(term: &Term) {
+    let mut changes = term.control.subscribe();
+    let (mut most_present, mut last_arrival) = (0, Instant::now());
+    loop {
+        let (present, known) = {
+            let state = term.state.lock();
+            (state.hosts.values().filter(|host| host.session.is_some()).count(), state.hosts.len())
+        };
+        // A store that knew no hosts may have been lost, and then only the launcher knows how many there are.
+        let count_is_known = term.config.expected_hosts > 0 || term.stored_roster.lock().await.is_some();
+        if count_is_known && present >= known.max(term.config.expected_hosts) {
+            return;
+        }
+        if present > most_present {
+            (most_present, last_arrival) = (present, Instant::now());
+        }
+        let deadline = (last_arrival + ARRIVAL_PATIENCE).min(term.began + ARRIVAL_WAIT_MAX);
+        if timeout_at(deadline, changes.changed()).await.is_err() {
+            return;
+        }
+    }
+}
+
+/// The known hosts, and the record that listed them.
+pub(super) async fn load(
+    records: &dyn Records,
+) -> Result<(BTreeMap<HostId, HostEntry>, Option<Vec<u8>>), RecordsError> {
+    let stored = records.get(KEY).await?;
+    let draining: BTreeMap<HostId, bool> =
+        stored.as_ref().and_then(|bytes| serde_json::from_slice(bytes).ok()).unwrap_or_default();
+    let hosts =
+        draining.into_iter().map(|(id, draining)| (id, HostEntry { draining, ..HostEntry::default() }));
+    Ok((hosts.collect(), stored))
+}
+
+/// Keeps the store's list of hosts current.
+pub(super) async fn remember(term: &Arc<Term>) -> Result<Infallible, Deposed> {
+    loop {
+        store(term).await?;
+        sleep(REMEMBER_EVERY).await;
+    }
+}
+
+/// Writes the list of hosts to the store, if it has changed.
+pub(super) async fn store(term: &Arc<Term>) -> Result<(), Deposed> {
+    let term = term.clone();
+    // In a task of its own, for the same reason as a job's swap.
+    let write = tokio::spawn(async move {
+        let mut stored = term.stored_roster.lock().await;
+        let draining: BTreeMap<HostId, bool> =
+            term.state.lock().hosts.iter().map(|(id, host)| (id.clone(), host.draining)).collect();
+        let new = serde_json::to_vec(&draining).expect("plain data always encodes");
+        if stored.as_ref() == Some(&new) || stored.is_none() && draining.is_empty() {
+            return Ok(());
+        }
+        match swap_surely(&*term.config.records, KEY, stored.as_deref(), &new, Instant::now()).await {
+            Ok(true) => *stored = Some(new),
+            _ => return Err(term.depose()),
+        }
+        Ok(())
+    });
+    write.await.unwrap_or(Err(Deposed))
+}

@@ -1,0 +1,89 @@
+//! How far a host is trusted with work.
+//!
+//! A host that has cost a job an epoch is left out for a while, twice as long each time, until it has
+//! earned its record back by saving steps. So the share of time that a flapping host, a bad link or a
+//! full disk can take from a job falls toward zero, and a single crash costs its host nothing.
+//! Doubt is only ever about speed: a doubted host still serves files, and trains if nobody else can.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+const FLAP_PENALTY: Duration = Duration::from_secs(1);
+const PENALTY_MAX: Duration = Duration::from_secs(600);
+/// A host that is saving steps this long after its last trouble starts with a clean record.
+const FORGIVEN_AFTER: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Standing {
+    losses: u32,
+    offences: u32,
+    trusted_from: Option<Instant>,
+    why: String,
+}
+
+impl Standing {
+    /// It vanished from an epoch.
+    pub fn lost(&mut self) {
+        self.losses += 1;
+    }
+
+    /// It has connected. After repeated losses it must first show that it can stay.
+    pub fn arrived(&mut self, now: Instant) {
+        let until =
+            now + if self.losses > 1 { doubled(FLAP_PENALTY, self.losses - 1) } else { Duration::ZERO };
+        if self.trusted_from.is_none_or(|from| from < until) {
+            (self.trusted_from, self.why) =
+                (Some(until), format!("it was lost {} times in a row", self.losses));
+        }
+    }
+
+    /// It is present, and ended an epoch all the same.
+    pub fn set_aside(&mut self, now: Instant, penalty: Duration, why: String) {
+        (self.trusted_from, self.why) = (Some(now + doubled(penalty, self.offences)), why);
+        self.offences += 1;
+    }
+
+    /// A step that it took part in was saved.
+    pub fn served(&mut self, now: Instant) {
+        if self.trusted_from.is_none_or(|from| now >= from + FORGIVEN_AFTER) {
+            (self.losses, self.offences) = (0, 0);
+        }
+    }
+
+    /// Until when it is doubted and why, if it is.
+    pub fn doubt(&self, now: Instant) -> Option<(Instant, &str)> {
+        self.trusted_from.filter(|from| now < *from).map(|from| (from, self.why.as_str()))
+    }
+
+    pub fn offences(&self) -> u32 {
+        self.offences
+    }
+}
+
+fn doubled(penalty: Duration, times: u32) -> Duration {
+    penalty.saturating_mul(1 << times.min(20)).min(PENALTY_MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_crash_is_free_and_flapping_is_not() {
+        let (mut standing, now) = (Standing::default(), Instant::now());
+        let wait_after_a_crash = |standing: &mut Standing, now| {
+            standing.lost();
+            standing.arrived(now);
+            standing.doubt(now).map_or(0, |(until, _)| (until - now).as_secs())
+        };
+        let waits: Vec<u64> = (0..4).map(|_| wait_after_a_crash(&mut standing, now)).collect();
+        assert_eq!(waits, [0, 2, 4, 8]);
+
+        standing.served(now + Duration::from_secs(10));
+        assert_eq!(wait_after_a_crash(&mut standing, now), 16);
+        let later = now + Duration::from_secs(60);
+        standing.served(later);
+        assert_eq!(wait_after_a_crash(&mut standing, later), 0);
+    }
+}

@@ -1,0 +1,137 @@
+//! One spell of leading, and all that the leader knows during it.
+//!
+//! Invariants:
+//! - `State::jobs` mirrors the store: a record changes here only after its swap has succeeded.
+//! - A term that finds the store other than it left it ends. It never merges or guesses; the next term
+//!   reads everything again.
+//! - The lock on the state is never held across an await.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use parking_lot::Mutex;
+use tokio::{sync::watch, task::JoinSet, time::Instant};
+use tokio_util::sync::CancellationToken;
+use trimtab_exchange::{Acceptor, Purpose};
+use trimtab_store::{HostId, JobId, files::FileClient};
+
+use super::{
+    CoordinatorConfig, Leader, Policy, Role,
+    jobs::{self, JobEntry},
+    keeper::Keeper,
+    reading::SegmentCache,
+    roster::{self, HostEntry},
+    schedule,
+};
+
+/// The term is over: the store is out of reach, or somebody else has written to it.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("the record store is out of reach, or was changed by another server")]
+pub(super) struct Deposed;
+
+pub(super) struct State {
+    pub hosts: BTreeMap<HostId, HostEntry>,
+    pub jobs: BTreeMap<JobId, JobEntry>,
+    pub policy: Box<dyn Policy>,
+    /// Counts the hosts' connections, to tell a host that has come back from one that never left.
+    pub sessions: u64,
+}
+
+impl State {
+    /// Jobs are never removed during a term, so an id that came from the state is good.
+    pub fn job(&mut self, id: &JobId) -> &mut JobEntry {
+        self.jobs.get_mut(id).expect("jobs are never removed during a term")
+    }
+}
+
+pub(super) struct Term {
+    pub id: u128,
+    pub config: Arc<CoordinatorConfig>,
+    pub began: Instant,
+    pub files: FileClient,
+    pub state: Mutex<State>,
+    /// Fires when hosts come or go, or wishes or grants change.
+    pub control: watch::Sender<()>,
+    /// Fires when anything that a client could see changes.
+    pub progress: watch::Sender<()>,
+    /// Asks the keeper to look soon.
+    pub repair: tokio::sync::Notify,
+    pub over: CancellationToken,
+    /// Writes to one job's record take turns. Jobs share these few gates by hash.
+    pub gates: [Arc<tokio::sync::Mutex<()>>; 64],
+    /// The roster as last written to the store.
+    pub stored_roster: tokio::sync::Mutex<Option<Vec<u8>>>,
+    pub segments: SegmentCache,
+    /// One recomputation at a time, since each may take all the memory allowed.
+    pub recomputing: tokio::sync::Mutex<()>,
+}
+
+impl Term {
+    /// Wakes everything that acts on the state, and everyone who watches it.
+    pub fn announce(&self) {
+        self.control.send_replace(());
+        self.progress.send_replace(());
+    }
+
+    /// Reads or changes the soft state of a job.
+    pub fn with_job<T>(&self, id: &JobId, visit: impl FnOnce(&mut JobEntry) -> T) -> T {
+        visit(self.state.lock().job(id))
+    }
+
+    pub fn depose(&self) -> Deposed {
+        self.over.cancel();
+        Deposed
+    }
+}
+
+/// Leads until the store disagrees, or the future is dropped.
+pub(super) async fn lead(
+    config: &Arc<CoordinatorConfig>,
+    id: u128,
+    acceptor: &mut Acceptor,
+    role: &watch::Sender<Role>,
+) -> Deposed {
+    let loaded = futures::try_join!(jobs::load(&*config.records), roster::load(&*config.records));
+    let Ok((jobs, (hosts, stored_roster))) = loaded else { return Deposed };
+    let term = Arc::new(Term {
+        id,
+        config: config.clone(),
+        began: Instant::now(),
+        files: FileClient::new(config.endpoint.clone(), None),
+        state: Mutex::new(State { hosts, jobs, policy: (config.policy)(), sessions: 0 }),
+        control: watch::Sender::default(),
+        progress: watch::Sender::default(),
+        repair: tokio::sync::Notify::new(),
+        over: CancellationToken::new(),
+        gates: std::array::from_fn(|_| Arc::default()),
+        stored_roster: stored_roster.into(),
+        segments: SegmentCache::default(),
+        recomputing: tokio::sync::Mutex::default(),
+    });
+    let _ends_with_this_future = term.over.clone().drop_guard();
+
+    let work = async {
+        // A store that has gone back looks healthy until it is compared with the disks.
+        roster::await_hosts(&term).await;
+        let mut keeper = Keeper::new(term.clone());
+        keeper.reconcile().await?;
+        role.send_replace(Role::Leading(Leader::new(term.clone())));
+        futures::try_join!(schedule::run(&term), keeper.run(), roster::remember(&term))
+    };
+    tokio::select! {
+        biased;
+        () = term.over.cancelled() => {}
+        () = admit(&term, acceptor) => {}
+        _ = work => {}
+    }
+    Deposed
+}
+
+async fn admit(term: &Arc<Term>, acceptor: &mut Acceptor) {
+    let mut sessions = JoinSet::new();
+    loop {
+        if let (Purpose::Control, connection) = acceptor.next().await {
+            while sessions.try_join_next().is_some() {}
+            sessions.spawn(roster::attend(term.clone(), connection));
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! The last things that differ between a real process and a simulated one, after the network, the
+//! disk and the record store: where arithmetic runs, and the date.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use tokio::{runtime::Handle, sync::oneshot};
+
+/// How this process computes and tells the date.
+#[derive(Clone, Copy, Debug)]
+pub struct Platform {
+    /// Whether arithmetic gets a thread of its own, so that heartbeats go on while it runs.
+    pub compute_thread: bool,
+    /// Seconds since 1970. Shown to people, never used in a decision.
+    pub unix_time_s: fn() -> f64,
+}
+
+/// The work panicked, or no thread could be started for it.
+#[derive(Debug, thiserror::Error)]
+#[error("the computation crashed; see the process's log")]
+pub(crate) struct Crashed;
+
+impl Platform {
+    /// A real process.
+    pub const REAL: Self = Self {
+        compute_thread: true,
+        unix_time_s: || SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64(),
+    };
+
+    /// Runs `work`, which may compute for long between awaits. Dropping this ends it at its next one.
+    pub(crate) async fn compute<T: Send + 'static>(
+        self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> Result<T, Crashed> {
+        if !self.compute_thread {
+            return Ok(work.await);
+        }
+        let (mut sender, receiver) = oneshot::channel();
+        let runtime = Handle::current();
+        let run = move || {
+            runtime.block_on(async move {
+                tokio::select! {
+                    biased;
+                    () = sender.closed() => {}
+                    value = work => drop(sender.send(value)),
+                }
+            });
+        };
+        std::thread::Builder::new().name("compute".into()).spawn(run).map_err(|_| Crashed)?;
+        receiver.await.map_err(|_| Crashed)
+    }
+}

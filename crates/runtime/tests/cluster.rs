@@ -1,0 +1,190 @@
+//! A whole cluster in one process, on real sockets and real folders, through the leader's handle.
+
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
+
+use tempfile::TempDir;
+use tokio::{sync::watch, time::sleep};
+use tokio_util::task::AbortOnDropHandle;
+use trimtab_exchange::{Endpoint, Secret, Tcp};
+use trimtab_job::{Job, JobSpec};
+use trimtab_runtime::{
+    HostInfo, Platform,
+    coordinator::{
+        self, Claim, CoordinatorConfig, Grant, HostState, JobState, JobView, Leader, Offer, Policy, Role,
+        Wish,
+    },
+    host::{self, HostConfig},
+};
+use trimtab_store::{
+    JobId,
+    files::{LocalDisk, Peer},
+    records::Embedded,
+};
+
+const STEPS: u64 = 12;
+/// Only so that a hang fails.
+const PATIENCE: Duration = Duration::from_secs(300);
+
+struct EveryHost;
+
+impl Policy for EveryHost {
+    fn decide(&mut self, _: Duration, claims: &[Claim], offers: &[Offer]) -> BTreeMap<JobId, Grant> {
+        let hosts = offers.iter().map(|offer| offer.id.clone()).collect();
+        claims.first().map(|claim| (claim.id.clone(), Grant { hosts, reason: None })).into_iter().collect()
+    }
+}
+
+struct Cluster {
+    folder: TempDir,
+    endpoint: Endpoint,
+    processes: Vec<AbortOnDropHandle<()>>,
+    starts: u64,
+}
+
+impl Cluster {
+    fn new() -> Self {
+        let endpoint = Endpoint::new(Arc::new(Tcp), Secret::generate(), false);
+        Self { folder: tempfile::tempdir().unwrap(), endpoint, processes: Vec::new(), starts: 0 }
+    }
+
+    fn disk(&self, host: usize) -> PathBuf {
+        self.folder.path().join(format!("h{host}"))
+    }
+
+    /// Stops everything, and starts these hosts under a server whose store is empty.
+    async fn start_without_store(&mut self, hosts: &[usize]) -> Leader {
+        self.processes.clear();
+        self.starts += 1;
+        let acceptor = self.endpoint.listen("127.0.0.1:0").await.unwrap();
+        let servers = vec![acceptor.address().to_owned()];
+        let store = self.folder.path().join(format!("store{}", self.starts));
+        let config = CoordinatorConfig {
+            server_id: "s0".into(),
+            api_url: String::new(),
+            nonce: self.starts,
+            expected_hosts: hosts.len(),
+            trains: true,
+            memory_bytes: u64::MAX,
+            records: Arc::new(Embedded::open(&store).unwrap()),
+            endpoint: self.endpoint.clone(),
+            policy: Box::new(|| Box::new(EveryHost)),
+            platform: Platform::REAL,
+        };
+        let (role, mut roles) = watch::channel(Role::Electing);
+        self.processes.push(AbortOnDropHandle::new(tokio::spawn(coordinator::serve(config, acceptor, role))));
+        for &index in hosts {
+            let acceptor = self.endpoint.listen("127.0.0.1:0").await.unwrap();
+            let peer = Peer { id: format!("h{index}").parse().unwrap(), address: acceptor.address().into() };
+            let config = HostConfig {
+                info: HostInfo {
+                    peer,
+                    domain: format!("rack{}", index % 2),
+                    memory_bytes: u64::MAX,
+                    threads: 1,
+                },
+                servers: servers.clone(),
+                endpoint: self.endpoint.clone(),
+                disk: Arc::new(LocalDisk::new(self.disk(index))),
+                platform: Platform::REAL,
+            };
+            self.processes.push(AbortOnDropHandle::new(tokio::spawn(host::serve(config, acceptor))));
+        }
+        match &*roles.wait_for(|role| matches!(role, Role::Leading(_))).await.unwrap() {
+            Role::Leading(leader) => leader.clone(),
+            _ => unreachable!(),
+        }
+    }
+
+    async fn train(&mut self) -> (Leader, JobView) {
+        let path = self.folder.path().join("data");
+        let data = trimtab_data::write_synthetic(&path, 256, &[("text", 40_000)]).unwrap();
+        let toml = format!(
+            "steps = {STEPS}\ntokens_per_step = 512\nsave.keep_every = 5\nbalance.capacity_factor = 1.0\n\
+             model = {{ hidden = 16, heads = 2, seq_len = 16, experts = 5, expert_width = 16 }}\ndata.path = {path:?}"
+        );
+        let job = Job::bind(JobSpec::parse(&toml, &[]).unwrap(), &data).unwrap();
+        let leader = self.start_without_store(&[0, 1, 2, 3]).await;
+        let submitting = leader.clone();
+        tokio::spawn(async move { submitting.submit(&id(), "ada", job).await }).await.unwrap().unwrap();
+        let view = job_when(&leader, |view| view.state == JobState::Done).await;
+        (leader, view)
+    }
+
+    fn files(&self, host: usize) -> Vec<PathBuf> {
+        std::fs::read_dir(self.disk(host)).into_iter().flatten().map(|entry| entry.unwrap().path()).collect()
+    }
+}
+
+fn id() -> JobId {
+    "job".parse().unwrap()
+}
+
+async fn until(mut condition: impl AsyncFnMut() -> bool) {
+    let wait = async {
+        while !condition().await {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, wait).await.expect("it never happened");
+}
+
+async fn job_when(leader: &Leader, condition: impl Fn(&JobView) -> bool) -> JobView {
+    until(async || leader.job(&id()).is_ok_and(|view| condition(&view))).await;
+    leader.job(&id()).unwrap()
+}
+
+async fn problems(leader: &Leader) -> Vec<String> {
+    let leader = leader.clone();
+    let found = tokio::spawn(async move { leader.verify(&id()).await }).await.unwrap().unwrap();
+    assert!(found.recomputed && found.drops > 0, "{found:?}");
+    found.problems
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_store_is_rebuilt_and_a_lost_disk_repaired() {
+    let mut cluster = Cluster::new();
+    let (leader, before) = cluster.train().await;
+    let records = leader.steps(&id(), 1, 100).await.unwrap();
+    assert_eq!(records.len() as u64, STEPS);
+    assert_eq!(problems(&leader).await, [""; 0]);
+
+    let leader = cluster.start_without_store(&[1, 2, 3]).await;
+    assert_eq!(leader.job(&id()).unwrap().digest, before.digest);
+    assert_eq!(leader.steps(&id(), 1, 100).await.unwrap(), records);
+    until(async || problems(&leader).await.is_empty()).await;
+    assert_eq!(leader.open(&id(), Some(5)).await.unwrap().manifest().digest().to_string(), records[4].digest);
+    assert!(leader.open(&id(), Some(6)).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_copies_damaged_in_different_places_make_one_good_one() {
+    let mut cluster = Cluster::new();
+    let (leader, _) = cluster.train().await;
+    let saved = leader.open(&id(), None).await.unwrap();
+    let name = saved.manifest().shards[0].file.to_string();
+    for (host, last) in [(0, false), (1, true)] {
+        let path = cluster.disk(host).join(&name);
+        let mut bytes = std::fs::read(&path).unwrap();
+        *if last { bytes.last_mut() } else { bytes.first_mut() }.unwrap() ^= 1;
+        std::fs::write(path, bytes).unwrap();
+    }
+    until(async || problems(&leader).await.is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drained_host_can_leave_and_a_deleted_job_frees_its_space() {
+    let mut cluster = Cluster::new();
+    let (leader, _) = cluster.train().await;
+    for host in ["h0", "h1"] {
+        leader.drain(&host.parse().unwrap(), true).await.unwrap();
+    }
+    until(async || leader.hosts().iter().filter(|host| host.state == HostState::Drained).count() == 2).await;
+
+    let leader = cluster.start_without_store(&[2, 3]).await;
+    assert_eq!(problems(&leader).await, [""; 0]);
+    leader.wish(&id(), Wish::Delete).await.unwrap();
+    until(async || cluster.files(2).len() == 1 && cluster.files(3).len() == 1).await;
+
+    // The old disks still hold the whole job, and must not bring it back.
+    assert!(cluster.start_without_store(&[0, 1, 2, 3]).await.jobs().is_empty());
+}
