@@ -96,7 +96,8 @@ impl Plan {
 /// as the ceiling allows. They add up to at least `rows`.
 fn targets(rows: u64, block_rows: u64, speeds: &[u32]) -> Vec<u64> {
     let hosts = speeds.len() as u64;
-    let median = u64::from(*speeds.to_vec().select_nth_unstable(speeds.len() / 2).1).max(1);
+    let speeds: Vec<u32> = speeds.iter().map(|&speed| speed.max(1)).collect();
+    let median = u64::from(*speeds.clone().select_nth_unstable(speeds.len() / 2).1);
     let shortfall = |&speed: &u32| match u64::from(speed) {
         speed if speed * 100 < median * SLOW_PERCENT => u128::from(median - speed),
         _ => 0,
