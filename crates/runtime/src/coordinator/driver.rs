@@ -51,6 +51,8 @@ const RECOVERIES_KEPT: usize = 100;
 enum Ending {
     /// The job is done, or its wish or grant has changed.
     Dismissed,
+    /// It could not be started, for this reason.
+    Unformed(String),
     Lost(Vec<HostId>),
     Faults(Vec<(HostId, Fault)>),
 }
@@ -116,9 +118,7 @@ impl Driver {
         let card_holders = survey.replicate(card.id(), Some(&card), copies).await;
         if card_holders.len() < copies {
             let why = format!("only {} of {copies} hosts could write to their disks", card_holders.len());
-            term.with_job(job, |entry| entry.live.trouble = Some(why));
-            sleep(RETRY_MAX / 4).await;
-            return Ok(Err(Ending::Dismissed));
+            return Ok(Err(Ending::Unformed(why)));
         }
 
         // Past every epoch on the disks too, in case the store has forgotten some.
@@ -161,7 +161,10 @@ impl Driver {
         let spares = offers(state, now).into_iter().filter(|offer| members.binary_search(&offer.id).is_err());
         hosts.extend(spares.filter_map(|offer| restored.survey.host(&offer.id)));
         if !complete || hosts.len() < restored.record.card.job.spec.save.copies {
-            return Err(Ending::Dismissed);
+            return Err(match restored.survey.unanswered.first() {
+                Some(host) => Ending::Unformed(format!("host {host} does not say what its disk holds")),
+                None => Ending::Dismissed,
+            });
         }
 
         let name = blake3::hash(format!("{} {} {}", self.term.id, id.job, id.number).as_bytes());
@@ -304,6 +307,7 @@ impl Driver {
     async fn conclude(&mut self, ending: Ending) -> Result<(), Deposed> {
         let (cause, fatal) = match ending {
             Ending::Dismissed => return Ok(()),
+            Ending::Unformed(why) => (why, false),
             Ending::Lost(hosts) => (self.count_losses(&hosts), false),
             Ending::Faults(faults) => self.judge(&faults),
         };

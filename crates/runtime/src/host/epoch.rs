@@ -63,7 +63,7 @@ pub(super) async fn run(host: Arc<Host>, assignment: Assignment, mut line: Line)
         tracing::info!(job = %assignment.epoch.job, epoch = assignment.epoch.number, "giving up the epoch: {fault}");
         line.report(Report::Failed(fault)).await;
     }
-    // The links stay open: closing them would have every peer report an echo of the real cause.
+    // The mesh stays until the order to stop: peers may still be reading the last receipt from it.
     std::future::pending().await
 }
 
