@@ -3,6 +3,7 @@
 pub mod api;
 mod client;
 pub mod schedule;
+pub mod tensorboard;
 mod token;
 
 pub use client::{Client, ClientConfig, ClientError};

@@ -9,6 +9,7 @@ mod status;
 mod steps;
 mod submit;
 mod table;
+mod tensorboard;
 mod user;
 
 use std::path::PathBuf;
@@ -34,6 +35,8 @@ pub enum Command {
     Steps(steps::Args),
     /// List the assignments that were dropped
     Drops(drops::Args),
+    /// Write a job's saved steps as a TensorBoard event file
+    Tensorboard(tensorboard::Args),
     /// Hold a job at its saved step, and free its hosts
     Pause(Target),
     /// Queue a paused job again
@@ -58,6 +61,7 @@ impl Command {
             Self::Status(target) => status::run(target, output).await,
             Self::Steps(args) => steps::run(args, output).await,
             Self::Drops(args) => drops::run(args, output).await,
+            Self::Tensorboard(args) => tensorboard::run(args, output).await,
             Self::Pause(target) => control::run(target, Change::Pause, output).await,
             Self::Resume(target) => control::run(target, Change::Resume, output).await,
             Self::Cancel(target) => control::run(target, Change::Cancel, output).await,
