@@ -1,0 +1,147 @@
+"""One timed run of trimtab or of a peer, on given cores, reduced to the same few figures.
+
+Goodput is tokens x (1 - share dropped) per second. `goodput` leaves out the first two steps, so that the
+peers' start-up and compilation do not count against them; `goodput_from_launch` leaves out nothing.
+"""
+
+import json
+import os
+import signal
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+
+from workspace import BENCH, WORK
+
+WARMUP_STEPS = 2
+TOKENS_PER_HOST = 32_768
+EXPERTS_PER_HOST = 4
+
+
+@dataclass(frozen=True)
+class Job:
+    """tide.toml with `--set` overrides."""
+
+    overrides: tuple[str, ...]
+    file: Path = BENCH / "tide.toml"
+
+    @classmethod
+    def tide(cls, hosts, data, *overrides):
+        sizes = f"model.experts={EXPERTS_PER_HOST * hosts}", f"tokens_per_step={TOKENS_PER_HOST * hosts}"
+        return cls((*sizes, f"data.path={json.dumps(str(data.resolve()))}", *overrides))
+
+    def keys(self):
+        keys = tomllib.loads(self.file.read_text())
+        for override in self.overrides:
+            path, value = override.split("=", 1)
+            *sections, key = path.split(".")
+            table = keys
+            for section in sections:
+                table = table.setdefault(section, {})
+            table[key] = tomllib.loads(f"value = {value}")["value"]
+        return keys
+
+    def flops_per_token(self, vocab):
+        """Forward and backward, with attention counted in full and nothing recomputed."""
+        model = self.keys()["model"]
+        experts = 3 * (model["top_k"] + model.get("shared_experts", 0)) * model["expert_width"]
+        layer = 4 * model["hidden"] + 2 * model["seq_len"] + model["experts"] + experts
+        return 6 * model["hidden"] * (model["layers"] * layer + vocab)
+
+
+@dataclass
+class Run:
+    launched_at: float
+    records: list[dict]
+    peak_memory_bytes: int
+
+    def digests(self):
+        return [record["digest"] for record in self.records]
+
+    def figures(self):
+        timed, last = self.records[WARMUP_STEPS:], self.records[-1]
+        loads = [list(layer["host_load"].values()) for record in self.records for layer in record["layers"]]
+        seconds = {part: statistics.mean(record["seconds"][part] for record in timed) for part in last["seconds"]}
+        return {
+            "goodput": round(useful_tokens(timed) / (last["saved_at"] - self.records[WARMUP_STEPS - 1]["saved_at"])),
+            "goodput_from_launch": round(useful_tokens(self.records) / (last["saved_at"] - self.launched_at)),
+            "dropped_share": round(statistics.mean(map(dropped_share, self.records)), 5),
+            "busiest_host": round(max(max(load) / statistics.mean(load) for load in loads), 3),
+            "peak_memory_mb": round(self.peak_memory_bytes / 1e6),
+            "first_step_s": round(self.records[0]["saved_at"] - self.launched_at, 2),
+            "loss": round(last["loss"], 4),
+            "step_ms": {part: round(1e3 * value, 1) for part, value in seconds.items()},
+            "digest": last["digest"][:12],
+        }
+
+
+def dropped_share(record):
+    layers = record["layers"]
+    return sum(layer["dropped"] for layer in layers) / sum(sum(layer["demand"]) for layer in layers)
+
+
+def useful_tokens(records):
+    return sum(record["tokens"] * (1 - dropped_share(record)) for record in records)
+
+
+def peak_memory_bytes(folder):
+    """The largest resident size that any host of a running cluster has reached."""
+    peaks = [0]
+    for process in json.loads((folder / "cluster.json").read_text())["processes"]:
+        if process["role"] == "host":
+            status = Path(f"/proc/{process['pid']}/status").read_text()
+            peaks.append(1024 * int(status.partition("VmHWM:")[2].split()[0]))
+    return max(peaks)
+
+
+def run_trimtab(program, job, cores, hosts, threads=1, stop_after=None):
+    steps, records, memory = job.keys()["steps"], [], 0
+    with tempfile.TemporaryDirectory(dir=WORK) as folder, tempfile.TemporaryFile() as log:
+        command = [program, "run", job.file, "--json", "--dir", folder, "--hosts", hosts, "--threads", threads]
+        command += [word for override in job.overrides for word in ("--set", override)]
+        launched_at = time.time()
+        with subprocess.Popen(on_cores(cores, command), stdout=subprocess.PIPE, stderr=log) as process:
+            for line in process.stdout:
+                records.append(json.loads(line))
+                if len(records) in (1, steps // 2, steps - 1):
+                    try:
+                        memory = max(memory, peak_memory_bytes(Path(folder)))
+                    except (OSError, IndexError):
+                        pass  # The job has finished already, and its hosts have gone.
+                if len(records) == stop_after:
+                    process.send_signal(signal.SIGINT)
+        if len(records) < (stop_after or steps):
+            log.seek(0)
+            sys.exit(f"trimtab saved {len(records)} of {steps} steps:\n{log.read().decode()}")
+    return Run(launched_at, records, memory)
+
+
+def run_peer(python, script, job, vocab, batches, hosts, cores):
+    """`script` is a file of peers/ with its flags. The peers save nothing, which is in their favour."""
+    launcher = ["-m", "torch.distributed.run", "--master-addr", "127.0.0.1", "--nproc-per-node", hosts]
+    command = [python, *launcher, *script.split(), "--data", batches, "--warmup", WARMUP_STEPS]
+    return peer_output(command, cores, PEER_JOB=json.dumps({**job.keys(), "vocab": vocab}))
+
+
+def run_ceiling(python, job, vocab, cores):
+    rate = peer_output([python, "limits.py"], cores[:1])
+    return {"goodput": round(len(cores) * rate["gflops_per_core"] * 1e9 / job.flops_per_token(vocab)), **rate}
+
+
+def peer_output(command, cores, **variables):
+    path = f"{Path(command[0]).parent}{os.pathsep}{os.environ['PATH']}"  # DeepSpeed looks for ninja there.
+    environment = {**os.environ, "PATH": path, "GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1", **variables}
+    done = subprocess.run(on_cores(cores, command), cwd=BENCH / "peers", env=environment, capture_output=True, text=True)
+    results = [line for line in done.stdout.splitlines() if line.startswith('{"')]
+    if not results:
+        sys.exit(f"{' '.join(map(str, command))} failed:\n{done.stderr[-4000:]}")
+    return json.loads(results[-1])
+
+
+def on_cores(cores, command):
+    return ["taskset", "--cpu-list", ",".join(map(str, cores)), *map(str, command)]

@@ -1,0 +1,57 @@
+"""What the benchmarks need, each made once and kept: programs, the reference data, the peers' Python."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+BENCH = Path(__file__).resolve().parent
+ROOT = BENCH.parent
+WORK = ROOT / "target" / "bench"
+SOURCES = ["code", "docs", "dictionary", "german", "japanese", "russian"]
+VOCAB = 1024
+
+
+def call(*command, **options):
+    """Runs a set-up command, with its output kept off stdout."""
+    subprocess.run([str(word) for word in command], check=True, **{"stdout": sys.stderr, "cwd": ROOT, **options})
+
+
+def trimtab():
+    call("cargo", "build", "--release", "--quiet", "-p", "trimtab-cli")
+    return ROOT / "target" / "release" / "trimtab"
+
+
+def trimtab_without_saving():
+    """A build whose hosts neither write nor copy a step's state. It is good for timing alone."""
+    folder = WORK / "no-save"
+    call("cargo", "build", "--release", "--quiet", "-p", "trimtab-cli", "--features", "no-save", "--target-dir", folder)
+    return folder / "release" / "trimtab"
+
+
+def reference_data(program):
+    data, corpus = ROOT / "data" / "reference", WORK / "corpus"
+    if not (data / "dataset.json").exists():
+        call(sys.executable, BENCH / "make_corpus.py", corpus)
+        sources = [word for name in SOURCES for word in ("--source", f"{name}={corpus / name}")]
+        call(program, "data", "prepare", data, "--vocab", VOCAB, *sources)
+    return data
+
+
+def peers_python():
+    """`PEERS_PYTHON`, or else an environment made from peers/requirements.txt."""
+    if given := os.environ.get("PEERS_PYTHON"):
+        return Path(given)
+    folder = WORK / "venv"
+    if not (folder / "complete").exists():
+        call(sys.executable, "-m", "venv", folder)
+        call(folder / "bin" / "pip", "install", "--quiet", "-r", BENCH / "peers" / "requirements.txt")
+        (folder / "complete").touch()
+    return folder / "bin" / "python"
+
+
+def write_batches(job, path):
+    """The job's own batches, for the peers to train on."""
+    with open(path, "wb") as out:
+        example = ["cargo", "run", "--release", "--quiet", "-p", "trimtab-job", "--example", "batches"]
+        call(*example, "--", job.file, *job.overrides, stdout=out)
