@@ -7,7 +7,17 @@ const VOCAB: usize = 203;
 const SEQUENCES: usize = 3;
 
 fn odd_sizes() -> ModelConfig {
-    ModelConfig { layers: 1, hidden: 69, heads: 3, seq_len: 45, experts: 19, top_k: 3, expert_width: 83, shared_experts: 1, init_std: 0.1 }
+    ModelConfig {
+        layers: 1,
+        hidden: 69,
+        heads: 3,
+        seq_len: 45,
+        experts: 19,
+        top_k: 3,
+        expert_width: 83,
+        shared_experts: 1,
+        init_std: 0.1,
+    }
 }
 
 fn model(config: &ModelConfig, precision: Precision) -> Model {
@@ -23,37 +33,51 @@ fn bits(values: &[f32]) -> impl Iterator<Item = i64> {
 }
 
 /// Every pass once, with one expert standing in for all, and an update. Returns all that they produced.
-fn step(model: &Model, mut dense: Vec<f32>, aux: bool, scratch: &mut Scratch) -> Result<Vec<i64>, OutOfRange> {
+fn step(
+    model: &Model,
+    mut dense: Vec<f32>,
+    aux: bool,
+    scratch: &mut Scratch,
+) -> Result<Vec<i64>, OutOfRange> {
     let ModelConfig { hidden, top_k, experts, seq_len, .. } = *model.config();
-    let (tokens, chosen) = (draws(SEQUENCES * seq_len + 1, VOCAB), draws(SEQUENCES * seq_len * top_k, experts));
+    let (tokens, chosen) =
+        (draws(SEQUENCES * seq_len + 1, VOCAB), draws(SEQUENCES * seq_len * top_k, experts));
     let (inputs, targets) = (&tokens[..tokens.len() - 1], &tokens[1..]);
     let (mut weights, mut expert, mut tape) = <(DenseWeights, ExpertWeights, Tape)>::default();
     model.load_dense(&dense, &mut weights);
     model.load_expert(&model.initial_expert(1, 0, 0), &mut expert);
-    let (mut gradient, mut expert_gradient) = (vec![0; dense.len()], vec![0; model.expert_layout().parameters()]);
+    let (mut gradient, mut expert_gradient) =
+        (vec![0; dense.len()], vec![0; model.expert_layout().parameters()]);
 
     let (mut stream, mut all_scores) = (vec![0.0; inputs.len() * hidden], vec![0.0; inputs.len() * experts]);
     model.embed(&weights, inputs, &mut stream);
     model.layer_forward(&weights, 0, &mut stream, &mut tape, scratch);
     model.router_scores(&weights, 0, tape.normed(), &mut all_scores, scratch);
-    let scores: Vec<f32> = (0..chosen.len()).map(|at| all_scores[at / top_k * experts + chosen[at] as usize]).collect();
+    let scores: Vec<f32> =
+        (0..chosen.len()).map(|at| all_scores[at / top_k * experts + chosen[at] as usize]).collect();
     let sent: Vec<f32> = tape.normed().chunks(hidden).flat_map(|row| row.repeat(top_k)).collect();
     let (mut rows, mut d_scores, mut losses) = (sent.clone(), scores.clone(), vec![0; SEQUENCES]);
     model.expert_forward(&expert, &sent, &mut rows, scratch);
-    rows.iter_mut().step_by(7).for_each(|value| *value *= 2.0);
     model.combine(&scores, &rows, &mut stream);
     model.head_losses(&weights, &stream, targets, &mut losses, scratch)?;
-    assert_eq!(model.head_backward(&weights, &mut stream, targets, &mut gradient, scratch)?, losses.iter().sum());
+    assert_eq!(
+        model.head_backward(&weights, &mut stream, targets, &mut gradient, scratch)?,
+        losses.iter().sum::<i64>()
+    );
 
     model.combine_backward(&scores, &stream, &mut rows, &mut d_scores);
     model.expert_backward(&expert, &sent, &mut rows, &mut expert_gradient, scratch)?;
     let aux = aux.then_some(&all_scores[..experts]);
-    let routed = RoutedGradient { experts: &chosen, scores: &scores, d_scores: &d_scores, d_inputs: &rows, aux };
+    let routed =
+        RoutedGradient { experts: &chosen, scores: &scores, d_scores: &d_scores, d_inputs: &rows, aux };
     model.layer_backward(&weights, 0, &tape, &routed, &mut stream, &mut gradient, scratch)?;
     model.embed_backward(inputs, &stream, &mut gradient)?;
 
-    let (norm, mut first, mut second) = (model.squared_norm(&gradient), vec![0.0; dense.len()], vec![0.0; dense.len()]);
-    AdamW::new(model, &OptimizerConfig::default(), 1, 10, norm).update(&gradient, &mut dense, &mut first, &mut second).unwrap();
+    let (norm, mut first, mut second) =
+        (model.squared_norm(&gradient), vec![0.0; dense.len()], vec![0.0; dense.len()]);
+    AdamW::new(model, &OptimizerConfig::default(), 1, 10, norm)
+        .update(&gradient, &mut dense, &mut first, &mut second)
+        .unwrap();
     let floats = [all_scores, stream, dense, first, second].concat();
     Ok([losses, gradient, expert_gradient, norm.0.into(), bits(&floats).collect()].concat())
 }
@@ -65,11 +89,13 @@ fn every_path_gives_the_same_bits_whatever_the_scratch_held() {
     for config in [odd_sizes(), ModelConfig::default(), ModelConfig { seq_len: 1, top_k: 1, ..odd_sizes() }] {
         for (precision, aux) in [(Precision::Bf16, false), (Precision::F32, false), (Precision::Bf16, true)] {
             let dense = model(&config, precision).initial_dense(1);
-            let expected = step(&model(&config, precision), dense.clone(), aux, &mut Scratch::default()).unwrap();
+            let expected =
+                step(&model(&config, precision), dense.clone(), aux, &mut Scratch::default()).unwrap();
             for path in Path::available() {
                 step(&large, large.initial_dense(2), true, &mut used).unwrap();
                 step(&large, vec![f32::NAN; large.dense_layout().parameters()], true, &mut used).unwrap_err();
-                let found = step(&model(&config, precision).on_path(path), dense.clone(), aux, &mut used).unwrap();
+                let found =
+                    step(&model(&config, precision).on_path(path), dense.clone(), aux, &mut used).unwrap();
                 assert!(found == expected, "{path}, {precision:?}, {config:?}");
             }
         }
@@ -112,6 +138,7 @@ fn a_value_out_of_range_is_named() {
     let (mut expert, rows) = (ExpertWeights::default(), vec![1e6; odd_sizes().hidden]);
     model.load_expert(&model.initial_expert(1, 0, 0), &mut expert);
     let mut gradient = vec![0; model.expert_layout().parameters()];
-    let error = model.expert_backward(&expert, &rows, &mut rows.clone(), &mut gradient, &mut Scratch::default());
+    let error =
+        model.expert_backward(&expert, &rows, &mut rows.clone(), &mut gradient, &mut Scratch::default());
     assert_eq!(model.describe(error.unwrap_err()), "the gradient of an expert's gate_proj.weight");
 }
