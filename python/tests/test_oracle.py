@@ -1,0 +1,169 @@
+"""The real trainer against transformers' stock Glm4MoeForCausalLM and torch.optim.AdamW.
+
+crates/runtime/examples/oracle.rs takes the steps on three hosts. A step's gradient is read back from AdamW's
+first moment, so what is checked is what the optimizer really received. Errors are relative to each tensor's norm.
+"""
+
+import json
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+import torch
+from safetensors.torch import load_file
+from transformers import Glm4MoeForCausalLM
+
+ROOT = Path(__file__).parents[2]
+TOLERANCE = 1e-4
+HOSTS, STEPS, SEQUENCES = 3, 3, 5
+LR, BETAS, WEIGHT_DECAY, AUX_WEIGHT = 0.01, (0.9, 0.95), 0.1, 0.5
+
+TIDE = dict(layers=2, hidden=64, heads=2, seq_len=128, experts=32, top_k=2, expert_width=256)
+# Larger weights than a real run starts from, so that attention and gates are far from uniform.
+ODD = dict(layers=3, hidden=42, heads=3, seq_len=37, experts=7, top_k=3, expert_width=75, init_std=0.15)
+MODELS = {
+    "tide": TIDE,
+    "odd-sizes": ODD,
+    "odd-head-width": ODD | dict(hidden=75, seq_len=70, layers=1),
+    "top-1": ODD | dict(top_k=1),
+    "top-8": ODD | dict(top_k=8, experts=19, expert_width=9),
+    "shared-experts": ODD | dict(shared_experts=2),
+    "wide": ODD | dict(hidden=160, heads=2, seq_len=150, layers=1, init_std=0.07),
+    "one-position": ODD | dict(seq_len=1),
+}
+
+
+@pytest.fixture(scope="module")
+def oracle():
+    """The path of the built program."""
+    command = "cargo build -p trimtab-runtime --example oracle --message-format json".split()
+    messages = subprocess.run(command, cwd=ROOT, check=True, stdout=subprocess.PIPE, text=True).stdout
+    return next(filter(None, (json.loads(line).get("executable") for line in messages.splitlines())))
+
+
+class Saved:
+    """One step's folder."""
+
+    def __init__(self, folder):
+        self.folder = folder
+        figures = json.loads((folder / "step.json").read_text())
+        self.record, self.batch = figures["record"], torch.tensor(figures["batch"])
+        self.weights, self.exp_avg, self.exp_avg_sq, self.next_logits = (
+            load_file(folder / f"{name}.safetensors") for name in ("model", "exp_avg", "exp_avg_sq", "next_logits")
+        )
+        self.trained = [name for name, weight in self.weights.items() if weight.numel() and "bias" not in name]
+
+
+def train(oracle, folder, model, clip_norm="inf", precision="f32", balance='controller = "none"'):
+    """Pairs of saved steps: the one that a step started from, and its own."""
+    job = folder / "job.toml"
+    job.write_text(f"""
+        steps = {STEPS}
+        tokens_per_step = {SEQUENCES * model["seq_len"]}
+        data.path = "made by the program"
+        eval.tokens = {model["seq_len"]}
+        exchange.precision = "{precision}"
+        model = {{ {", ".join(f"{key} = {value}" for key, value in model.items())} }}
+        balance = {{ capacity_factor = inf, {balance} }}
+        [optimizer]
+        lr = {LR}
+        warmup_steps = {STEPS}
+        betas = {list(BETAS)}
+        weight_decay = {WEIGHT_DECAY}
+        clip_norm = {clip_norm}
+    """)
+    subprocess.run([oracle, job, str(HOSTS), folder], check=True)
+    steps = [Saved(folder / str(step)) for step in range(1, STEPS + 1)]
+    return list(zip(steps, steps[1:]))
+
+
+def our_gradient(before, after, name):
+    """After clipping."""
+    return (after.exp_avg[name].double() - BETAS[0] * before.exp_avg[name].double()) / (1 - BETAS[0])
+
+
+def their_gradient(model, name):
+    """In memory, transformers stacks a layer's experts and joins their gate and up projections."""
+    if not (match := re.fullmatch(r"(.*\.experts)\.(\d+)\.(gate|up|down)_proj\.weight", name)):
+        return model.get_parameter(name).grad
+    experts, expert = model.get_submodule(match[1]), int(match[2])
+    if match[3] == "down":
+        return experts.down_proj.grad[expert]
+    return experts.gate_up_proj.grad[expert].chunk(2)[match[3] == "up"]
+
+
+def assert_close(what, ours, theirs, tolerance=TOLERANCE, noise=0.0):
+    ours, theirs = torch.as_tensor(ours).double(), torch.as_tensor(theirs).detach().double()
+    error, size = (ours - theirs).norm().item(), theirs.norm().item()
+    assert error <= tolerance * size + noise, f"{what}: off by {error:.3g} in {size:.3g}"
+
+
+def balance_term(logits, demand):
+    """The `aux` rival's loss for one layer: experts times the sum of each one's share of demand and of score."""
+    scores, demand = logits.sigmoid(), torch.tensor(demand)
+    return AUX_WEIGHT * len(demand) * (demand / demand.sum() * (scores / scores.sum(-1, True)).mean(0)).sum()
+
+
+def check_step(before, after, tolerance=TOLERANCE, aux=False):
+    model, loading = Glm4MoeForCausalLM.from_pretrained(before.folder, output_loading_info=True)
+    assert not any(loading.values()), loading
+    routed = []
+    for layer in model.model.layers:
+        assert layer.mlp.gate.e_score_correction_bias.abs().min() > 0
+        layer.mlp.gate.register_forward_hook(lambda _module, _inputs, outputs: routed.append(outputs[0]))
+    logits = model(after.batch[:, :-1]).logits
+    loss = torch.nn.functional.cross_entropy(logits.flatten(0, 1), after.batch[:, 1:].flatten())
+    demands = [layer["demand"] for layer in after.record["layers"]]
+    (loss + sum(map(balance_term, routed, demands)) if aux else loss).backward()
+
+    assert_close("logits", before.next_logits["logits"], logits, tolerance)
+    assert_close("loss", after.record["loss"], loss, tolerance)
+    gradients = {name: their_gradient(model, name) for name in before.trained}
+    norm = torch.cat([gradient.flatten() for gradient in gradients.values()]).double().norm()
+    assert_close("gradient norm", after.record["gradient_norm"], norm, tolerance)
+    for name, gradient in gradients.items():
+        # Where the true gradient is zero, reading ours from f32 moments leaves their rounding.
+        noise = 2e-6 * before.exp_avg[name].norm().item()
+        assert_close(name, our_gradient(before, after, name), gradient, tolerance, noise)
+
+
+@pytest.mark.parametrize("model", MODELS)
+def test_logits_loss_and_every_gradient_match_transformers(oracle, tmp_path, model):
+    for before, after in train(oracle, tmp_path, MODELS[model]):
+        check_step(before, after)
+
+
+def test_the_aux_rivals_gradients_match(oracle, tmp_path):
+    balance = f'controller = "aux", aux.weight = {AUX_WEIGHT}'
+    for before, after in train(oracle, tmp_path, ODD, balance=balance):
+        check_step(before, after, aux=True)
+
+
+def test_bf16_stays_near_transformers(oracle, tmp_path):
+    """Every expert is chosen, because rounding could otherwise swap two that are nearly tied."""
+    for before, after in train(oracle, tmp_path, TIDE | dict(experts=4, top_k=4), precision="bf16"):
+        check_step(before, after, tolerance=0.03)
+
+
+@pytest.mark.parametrize("clip_norm", [0.05, 1000.0])
+def test_updates_match_torch_adamw(oracle, tmp_path, clip_norm):
+    for before, after in train(oracle, tmp_path, ODD | dict(shared_experts=1), clip_norm):
+        step, norm = after.record["step"], after.record["gradient_norm"]
+        assert (norm > clip_norm) == (clip_norm < 1)
+        weights = {name: before.weights[name].clone() for name in before.trained}
+        optimizer = torch.optim.AdamW(weights.values(), LR * step / STEPS, BETAS, weight_decay=WEIGHT_DECAY)
+        model = Glm4MoeForCausalLM.from_pretrained(before.folder)
+        logits = model(after.batch[:, :-1]).logits
+        torch.nn.functional.cross_entropy(logits.flatten(0, 1), after.batch[:, 1:].flatten()).backward()
+        for name, weight in weights.items():
+            weight.grad = their_gradient(model, name).clone()
+            moments = dict(exp_avg=before.exp_avg[name].clone(), exp_avg_sq=before.exp_avg_sq[name].clone())
+            optimizer.state[weight] = moments | dict(step=torch.tensor(step - 1.0))
+        torch.nn.utils.clip_grad_norm_(weights.values(), clip_norm)
+        optimizer.step()
+        for name, weight in weights.items():
+            start = before.weights[name]
+            assert_close(f"update of {name}", after.weights[name] - start, weight - start)
+            assert_close(f"exp_avg of {name}", after.exp_avg[name], optimizer.state[weight]["exp_avg"])
+            assert_close(f"exp_avg_sq of {name}", after.exp_avg_sq[name], optimizer.state[weight]["exp_avg_sq"])
