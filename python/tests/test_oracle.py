@@ -14,6 +14,8 @@ import torch
 from safetensors.torch import load_file
 from transformers import Glm4MoeForCausalLM
 
+pytestmark = pytest.mark.filterwarnings("ignore:Initializing zero-element tensors")
+
 ROOT = Path(__file__).parents[2]
 TOLERANCE = 1e-4
 HOSTS, STEPS, SEQUENCES = 3, 3, 5
@@ -30,7 +32,7 @@ MODELS = {
     "top-8": ODD | dict(top_k=8, experts=19, expert_width=9),
     "shared-experts": ODD | dict(shared_experts=2),
     "wide": ODD | dict(hidden=160, heads=2, seq_len=150, layers=1, init_std=0.07),
-    "one-position": ODD | dict(seq_len=1),
+    "two-positions": ODD | dict(seq_len=2),
 }
 
 
@@ -53,6 +55,14 @@ class Saved:
             load_file(folder / f"{name}.safetensors") for name in ("model", "exp_avg", "exp_avg_sq", "next_logits")
         )
         self.trained = [name for name, weight in self.weights.items() if weight.numel() and "bias" not in name]
+
+    def load(self):
+        """transformers' default, grouped, experts refuse widths that are not multiples of 4."""
+        model, loading = Glm4MoeForCausalLM.from_pretrained(
+            self.folder, experts_implementation="eager", output_loading_info=True
+        )
+        assert not any(loading.values()), loading
+        return model
 
 
 def train(oracle, folder, model, clip_norm="inf", precision="f32", balance='controller = "none"'):
@@ -106,8 +116,7 @@ def balance_term(logits, demand):
 
 
 def check_step(before, after, tolerance=TOLERANCE, aux=False):
-    model, loading = Glm4MoeForCausalLM.from_pretrained(before.folder, output_loading_info=True)
-    assert not any(loading.values()), loading
+    model = before.load()
     routed = []
     for layer in model.model.layers:
         assert layer.mlp.gate.e_score_correction_bias.abs().min() > 0
@@ -153,7 +162,7 @@ def test_updates_match_torch_adamw(oracle, tmp_path, clip_norm):
         assert (norm > clip_norm) == (clip_norm < 1)
         weights = {name: before.weights[name].clone() for name in before.trained}
         optimizer = torch.optim.AdamW(weights.values(), LR * step / STEPS, BETAS, weight_decay=WEIGHT_DECAY)
-        model = Glm4MoeForCausalLM.from_pretrained(before.folder)
+        model = before.load()
         logits = model(after.batch[:, :-1]).logits
         torch.nn.functional.cross_entropy(logits.flatten(0, 1), after.batch[:, 1:].flatten()).backward()
         for name, weight in weights.items():
