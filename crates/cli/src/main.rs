@@ -2,8 +2,10 @@
 
 mod cluster;
 mod commands;
+mod etcd;
 mod failure;
 mod output;
+mod process;
 
 use std::process::ExitCode;
 
@@ -25,6 +27,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    process::tether::accept();
     let cli = Cli::parse();
     output::log_to_stderr();
     match cli.command.run(Output::new(cli.json)) {

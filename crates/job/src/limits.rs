@@ -31,7 +31,9 @@ impl JobSpec {
         self.data.validate()?;
         self.check_name()?;
         within("steps", self.steps, 1..=STEPS_MAX)?;
-        within("save.copies", self.save.copies as u64, 2..=COPIES_MAX)?;
+        // `trimtab run --hosts 1` has nowhere to put a second copy.
+        let copies_min = if self.hosts == Some(1) { 1 } else { 2 };
+        within("save.copies", self.save.copies as u64, copies_min..=COPIES_MAX)?;
         within("eval.tokens", self.eval.tokens as u64, 1..=EVAL_TOKENS_MAX)?;
         for (key, hosts) in [("hosts", self.hosts), ("min_hosts", self.min_hosts)] {
             within(key, hosts.unwrap_or(1) as u64, 1..=HOSTS_MAX)?;

@@ -1,18 +1,25 @@
-//! Finding the pool that a command is for.
+//! A cluster that lives in one folder, and is started and stopped as a whole.
+//!
+//! A command takes the folder's door, writes a [`layout`] and starts a [`supervisor`], which is a process
+//! of its own. The supervisor has an [`engine`] start the rest, restarts what dies, and keeps
+//! `cluster.json` current. Every process is stopped with SIGKILL: none has anything to finish, because each
+//! must survive a power cut anyway.
 
-use std::path::Path;
+mod certificates;
+mod control;
+mod engine;
+mod folder;
+mod layout;
+mod listing;
+mod ports;
+mod processes;
+mod readiness;
+mod session;
+mod settings;
+pub mod supervisor;
 
-use trimtab_pool::Client;
-
-use crate::failure::{BadInput, Outcome};
-
-/// A way to a pool, for the length of one command.
-pub struct Session {
-    pub client: Client,
-    /// Whether the cluster was started only for this command, and trains nothing.
-    pub stopped: bool,
-}
-
-pub async fn connect(_dir: Option<&Path>) -> Outcome<Session> {
-    Ok(Session { client: Client::from_env().bad_input()?, stopped: false })
-}
+pub use control::{Door, Running};
+pub use folder::{Folder, write_private};
+pub use layout::{Layout, Lifetime};
+pub use session::{Session, connect};
+pub use settings::{ApiTlsArgs, EtcdTlsArgs, LocalSettings, Settings, Store};

@@ -1,8 +1,14 @@
 //! One file for each command. Each has its `Args`, and a `run` that does the work.
 
 mod client;
+mod cluster;
 mod completions;
+mod daemon;
 mod data;
+mod etcd;
+mod exec;
+mod host;
+mod run;
 
 use clap::Subcommand;
 
@@ -11,7 +17,8 @@ use crate::output::Output;
 
 #[derive(Subcommand)]
 pub enum Command {
-    // Training on one machine.
+    /// Train one job on a local cluster; run it again to resume
+    Run(run::Args),
 
     // Data and weights.
     /// Prepare or check training data
@@ -23,6 +30,15 @@ pub enum Command {
     Client(client::Command),
 
     // Processes.
+    /// Start or stop a pool of hosts that many jobs can share
+    #[command(subcommand)]
+    Cluster(cluster::Command),
+    /// Run one host: it trains, and keeps shards on its own disk
+    Host(host::Args),
+    /// Run one etcd member, which never votes with an empty or old disk
+    Etcd(etcd::Args),
+    #[command(hide = true)]
+    Exec(exec::Args),
     /// Print a shell's completion script
     Completions(completions::Args),
 }
@@ -30,7 +46,7 @@ pub enum Command {
 impl Command {
     pub fn run(self, output: Output) -> Outcome {
         match self {
-            // Training on one machine.
+            Self::Run(args) => block_on(run::run(args, output)),
 
             // Data and weights.
             Self::Data(command) => data::run(command, output),
@@ -39,6 +55,10 @@ impl Command {
             Self::Client(command) => block_on(command.run(output)),
 
             // Processes.
+            Self::Cluster(command) => block_on(command.run(output)),
+            Self::Host(args) => host::run(args),
+            Self::Etcd(args) => block_on(etcd::run(args)),
+            Self::Exec(args) => exec::run(args),
             Self::Completions(args) => completions::run(args, output),
         }
     }

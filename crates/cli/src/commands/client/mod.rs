@@ -18,7 +18,8 @@ use clap::Subcommand;
 use trimtab_pool::ClientError;
 
 use self::control::Change;
-pub use self::submit::{JobFile, train};
+pub use self::follow::until_done;
+pub use self::submit::JobFile;
 use crate::cluster::{self, Session};
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;

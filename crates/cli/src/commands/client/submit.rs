@@ -1,19 +1,15 @@
-//! `trimtab submit`, and the same for `trimtab run`.
+//! `trimtab submit`, and the job file arguments that `trimtab run` shares.
 
 use std::path::PathBuf;
 
 use indicatif::{HumanBytes, HumanCount};
-use trimtab_job::{Job, JobSpec};
-use trimtab_pool::Client;
-use trimtab_pool::api::{Estimate, HostNeeds, JobState, Submission};
+use trimtab_job::JobSpec;
+use trimtab_pool::api::{Estimate, HostNeeds, Submission};
 
 use super::follow::until_done;
 use super::{Answered, Pool};
 use crate::failure::{BadInput, Failure, Outcome};
 use crate::output::Output;
-
-/// Starts the id of the one job that `trimtab run` keeps in a folder.
-const RUN_ID_PREFIX: &str = "run-";
 
 /// A job file, and changes to it.
 #[derive(clap::Args)]
@@ -84,43 +80,6 @@ pub async fn run(args: Args, output: Output) -> Outcome {
         job.name, job.id
     ));
     until_done(&session.client, &job, output).await
-}
-
-/// Trains `job` to its end as the one job of a local cluster, going on from its saved step if it has one.
-pub async fn train(client: &Client, job: &Job, output: Output) -> Outcome {
-    let id = format!("{RUN_ID_PREFIX}{:.10}", job.fingerprint().to_hex());
-    let queue = client.queue().await.answered()?;
-    if let Some(other) = queue.iter().find(|other| other.id.starts_with(RUN_ID_PREFIX) && other.id != id) {
-        let saved = client.report(&other.id).await.answered()?.job_file;
-        return Err(Failure::bad_input(format!(
-            "this --dir holds a different job, {} with {} steps saved: {}. Use another --dir, or undo the change",
-            other.name,
-            other.saved_step,
-            first_difference(&JobSpec::parse(&saved, &[])?, &job.spec)
-        )));
-    }
-    let mut status =
-        client.submit(Submission { id: Some(id), job_file: job.spec.to_toml() }).await.answered()?;
-    if status.state == JobState::Paused {
-        status = client.resume(&status.id).await.answered()?;
-    }
-    if status.saved_step > 0 && !status.state.has_ended() {
-        output.note(format_args!("resuming {} after step {}", status.name, status.saved_step));
-    }
-    until_done(client, &status, output).await
-}
-
-fn first_difference(saved: &JobSpec, given: &JobSpec) -> String {
-    fn differ(key: &str, saved: Option<&toml::Value>, given: Option<&toml::Value>) -> Option<String> {
-        if let (Some(toml::Value::Table(saved)), Some(toml::Value::Table(given))) = (saved, given) {
-            let mut names = saved.keys().chain(given.keys());
-            return names.find_map(|name| differ(&format!("{key}.{name}"), saved.get(name), given.get(name)));
-        }
-        let show = |value: Option<&toml::Value>| value.map_or("unset".into(), toml::Value::to_string);
-        (saved != given).then(|| format!("`{}` was {} and is now {}", &key[1..], show(saved), show(given)))
-    }
-    let [saved, given] = [saved, given].map(|spec| toml::Value::try_from(spec.result_keys()).ok());
-    differ("", saved.as_ref(), given.as_ref()).unwrap_or("the data at `data.path` has changed".into())
 }
 
 fn describe(estimate: &Estimate) -> String {

@@ -1,0 +1,55 @@
+"""Runs trimtab hosts as Ray tasks, for ray.rs.
+
+Reads one request a line: {"id", "argv", "log", "cpus", "machine"}. Writes [id, exit status] when a host ends.
+"""
+
+import json
+import os
+import subprocess
+import sys
+
+import ray
+from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+
+
+@ray.remote(max_retries=0)  # Whether to restart is the supervisor's decision.
+def host(argv, log):
+    with open(log, "ab") as output:
+        tied = {**os.environ, "TRIMTAB_DIE_WITH": str(os.getpid())}
+        return subprocess.call(argv, env=tied, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+
+
+def report(host_id, status):
+    os.write(sys.stdout.fileno(), json.dumps([host_id, status]).encode() + b"\n")
+
+
+def placement(machine):
+    """Any machine, spread out so that copies have somewhere to go; or the named one; or None if that is down."""
+    if machine is None:
+        return "SPREAD"
+    for node in ray.nodes():
+        if node["Alive"] and node["NodeManagerHostname"] == machine:
+            return NodeAffinitySchedulingStrategy(node["NodeID"], soft=False)
+    return None
+
+
+def submit(request):
+    strategy = placement(request["machine"])
+    if strategy is None:
+        print(f"{request['id']} has its disk on {request['machine']}, which is down", file=sys.stderr)
+        report(request["id"], 1)
+        return
+    options = host.options(name=f"trimtab-{request['id']}", num_cpus=request["cpus"], scheduling_strategy=strategy)
+    outcome = options.remote(request["argv"], request["log"]).future()
+
+    def ended(_):
+        if outcome.exception():
+            print(request["id"], outcome.exception(), file=sys.stderr)
+        report(request["id"], 1 if outcome.exception() else outcome.result())
+
+    outcome.add_done_callback(ended)
+
+
+ray.init(address=os.environ.get("RAY_ADDRESS", "auto"), log_to_driver=False)
+for line in sys.stdin:
+    submit(json.loads(line))

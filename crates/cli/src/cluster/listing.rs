@@ -1,0 +1,30 @@
+//! `cluster.json`: what a script needs to reach a local cluster, and to kill or restart its processes.
+
+use std::{fs, io};
+
+use serde::{Deserialize, Serialize};
+
+use super::folder::{Folder, write_private};
+use super::processes::Process;
+
+/// Appears once every process has started, and is replaced whole whenever one changes.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Listing {
+    /// A server that is alive, if any is.
+    pub url: String,
+    /// Every server.
+    pub urls: Vec<String>,
+    /// The administrator's.
+    pub token: String,
+    pub processes: Vec<Process>,
+}
+
+impl Listing {
+    pub fn read(folder: &Folder) -> Option<Self> {
+        serde_json::from_slice(&fs::read(folder.listing()).ok()?).ok()
+    }
+
+    pub fn write(&self, folder: &Folder) -> io::Result<()> {
+        write_private(&folder.listing(), serde_json::to_string_pretty(self)? + "\n")
+    }
+}

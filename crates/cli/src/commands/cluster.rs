@@ -1,0 +1,88 @@
+//! `trimtab cluster up` and `down`: a pool that lives in one folder.
+
+use std::path::PathBuf;
+
+use serde_json::json;
+
+use crate::cluster::{Door, Folder, Layout, Lifetime, Settings, supervisor};
+use crate::failure::{Failure, Outcome};
+use crate::output::Output;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start a pool, and return once it is ready
+    ///
+    /// If it is running already, this starts what is missing: more hosts, or processes that are dead. Any
+    /// other change of flags restarts the pool, which costs its jobs a few seconds.
+    Up {
+        #[command(flatten)]
+        place: Place,
+        #[command(flatten)]
+        settings: Box<Settings>,
+    },
+    /// Stop every process of a pool. Its queue and saved steps remain
+    Down(Place),
+    #[command(hide = true)]
+    Supervise(Place),
+}
+
+#[derive(clap::Args)]
+pub struct Place {
+    /// The pool's folder
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+impl Command {
+    pub async fn run(self, output: Output) -> Outcome {
+        match self {
+            Self::Up { place, settings } => up(Folder::at(&place.dir)?, *settings, output).await,
+            Self::Down(place) => down(&Folder::existing(&place.dir)?, output),
+            Self::Supervise(place) => supervisor::supervise(Folder::existing(&place.dir)?).await,
+        }
+    }
+}
+
+async fn up(folder: Folder, settings: Settings, output: Output) -> Outcome {
+    let check = || Layout::read(&folder)?.next(settings.clone(), Lifetime::UntilDown);
+    // Once before the folder is made, and again when no other command can change it.
+    check()?;
+    let door = Door::open(&folder)?;
+    let layout = check()?;
+    let dir = folder.path().display();
+    let running = door.running()?;
+    if running.as_ref().is_some_and(|running| running.layout.lifetime == Lifetime::Run) {
+        return Err(Failure::bad_input(format!(
+            "{dir} is in use by `trimtab run`; stop that, or give another --dir"
+        )));
+    }
+    let is_new = running.is_none() || !door.grow(&layout)?;
+    let mut cluster = match running {
+        Some(running) if !is_new => running,
+        _ => door.start(layout)?,
+    };
+    // Hosts may wait long in an engine's queue, and `cluster down` should not have to.
+    drop(door);
+    let trouble =
+        cluster.ready().await.and_then(|missing| missing.map_or(Ok(()), |text| Err(Failure::other(text))));
+    if trouble.is_err() {
+        if is_new {
+            cluster.stop(&Door::open(&folder)?)?;
+        }
+        return trouble;
+    }
+    let summary =
+        json!({ "url": cluster.layout.api_urls()[0], "dir": folder.path(), "hosts": settings.hosts });
+    output.result(&summary, format_args!("{} hosts are ready", settings.hosts))?;
+    output.note(format_args!(
+        "dashboard:   {}\nqueue a job: trimtab submit JOB.toml --dir {dir}\n\
+         add a user:  trimtab user add NAME --dir {dir}\nstop:        trimtab cluster down --dir {dir}",
+        cluster.dashboard_hint()
+    ));
+    Ok(())
+}
+
+fn down(folder: &Folder, output: Output) -> Outcome {
+    Door::open(folder)?.stop()?;
+    output.result(&json!({ "dir": folder.path(), "state": "stopped" }), "stopped")
+}

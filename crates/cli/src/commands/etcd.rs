@@ -1,0 +1,41 @@
+//! `trimtab etcd`: one etcd member, started safely whatever has become of its disk.
+
+use std::collections::BTreeSet;
+
+use super::daemon::Daemon;
+use crate::cluster::EtcdTlsArgs;
+use crate::etcd::{self, Config, Member};
+use crate::failure::{Failure, Outcome};
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Give every member the same --members. The first start waits until all of them are there."
+)]
+pub struct Args {
+    #[command(flatten)]
+    daemon: Daemon,
+    /// Every member, this one included. Each uses PORT for clients, and the next two for its peers
+    #[arg(long, required = true, value_name = "ID=HOST:PORT,...", value_delimiter = ',')]
+    members: Vec<Member>,
+    #[command(flatten)]
+    tls: EtcdTlsArgs,
+    /// More flags for etcd itself, as in -- --election-timeout=5000
+    #[arg(last = true, value_name = "ETCD_FLAG")]
+    flags: Vec<String>,
+}
+
+pub async fn run(args: Args) -> Outcome {
+    let (id, mut others) = (args.daemon.id()?, args.members);
+    let is_unique = others.iter().map(|member| &member.id).collect::<BTreeSet<_>>().len() == others.len();
+    let Some(position) = others.iter().position(|member| member.id == id.as_str()).filter(|_| is_unique)
+    else {
+        return Err(Failure::bad_input(format!(
+            "--members must name each member once, and among them --id {id}"
+        )));
+    };
+    let me = others.remove(position);
+    let endpoint = args.daemon.endpoint(false)?;
+    let claim = args.daemon.sign_in(&me.client_address())?;
+    let (dir, tls, flags) = (args.daemon.dir, args.tls.files(), args.flags);
+    etcd::run(Config { me, others, dir, tls, endpoint, flags, claim }).await
+}

@@ -1,0 +1,18 @@
+//! `trimtab exec`, for internal use: becomes another program, which inherits this process's tether.
+
+use std::ffi::OsString;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use crate::failure::{Failure, Outcome};
+
+#[derive(clap::Args)]
+pub struct Args {
+    program: OsString,
+    arguments: Vec<OsString>,
+}
+
+pub fn run(args: Args) -> Outcome {
+    let error = Command::new(&args.program).args(args.arguments).exec();
+    Err(Failure::other(format!("cannot run {}: {error}", args.program.display())))
+}

@@ -1,0 +1,109 @@
+//! `trimtab host`: one host, on real sockets and a real disk.
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+use anyhow::Context;
+use rustix::thread::{CpuSet, sched_setaffinity};
+use trimtab_runtime::host::{self, HostConfig};
+use trimtab_runtime::{HostInfo, Platform};
+use trimtab_store::files::{LocalDisk, Peer};
+
+use super::block_on;
+use super::daemon::{Daemon, check_reachable, host_and_port, listen};
+use crate::failure::{BadInput, Failure, Outcome};
+use crate::process::{machine_name, memory};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    daemon: Daemon,
+    /// Every server's --listen address
+    #[arg(long, required = true, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = host_and_port)]
+    servers: Vec<String>,
+    /// Where to listen for other hosts [default: any port, on the interface that leads to the servers]
+    #[arg(long, value_name = "HOST:PORT", value_parser = host_and_port)]
+    listen: Option<String>,
+    /// Where other hosts reach this one, if not at --listen
+    #[arg(long, value_name = "HOST:PORT", value_parser = host_and_port)]
+    advertise: Option<String>,
+    /// Hosts that may fail together. Copies of a shard go to different ones [default: the machine's name]
+    #[arg(long, value_name = "NAME")]
+    rack: Option<String>,
+    /// Threads to train on [default: one for each core]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+    /// Run on these cores alone
+    #[arg(long, value_name = "N,...", value_delimiter = ',')]
+    cores: Vec<usize>,
+    /// The memory that a job may use here [default: the machine's, or its container's]
+    #[arg(long, value_name = "N")]
+    memory_mib: Option<u64>,
+    /// Serve and repair the files on this disk, but train nothing
+    #[arg(long)]
+    storage_only: bool,
+    /// Encrypt every connection to and from this host
+    #[arg(long)]
+    encrypt: bool,
+}
+
+pub fn run(args: Args) -> Outcome {
+    // First, so that every later thread inherits it.
+    pin(&args.cores)?;
+    block_on(serve(args))
+}
+
+async fn serve(args: Args) -> Outcome {
+    let address = match &args.listen {
+        Some(address) => address.clone(),
+        None => interface_towards(&args.servers)?.to_string(),
+    };
+    check_reachable(args.advertise.as_ref().unwrap_or(&address), "--advertise")?;
+    let endpoint = args.daemon.endpoint(args.encrypt)?;
+    let claim = args.daemon.sign_in(&address)?;
+    let acceptor = listen(&endpoint, &address).await?;
+    let address = args.advertise.as_deref().unwrap_or(acceptor.address());
+    if let Some(claim) = &claim {
+        claim.announce(std::process::id(), address)?;
+    }
+    let threads = args.threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
+    let info = HostInfo {
+        peer: Peer { id: args.daemon.id()?, address: address.into() },
+        domain: args.rack.unwrap_or_else(machine_name),
+        memory_bytes: args.memory_mib.map_or_else(memory::limit_bytes, |mib| mib.saturating_mul(1 << 20)),
+        threads: if args.storage_only { 0 } else { threads },
+    };
+    tracing::info!(threads = info.threads, "host {} listens on {address}", info.peer.id);
+    let disk = Arc::new(LocalDisk::new(args.daemon.dir));
+    host::serve(
+        HostConfig { info, servers: args.servers, endpoint, disk, platform: Platform::REAL },
+        acceptor,
+    )
+    .await;
+    Ok(())
+}
+
+fn pin(cores: &[usize]) -> Outcome {
+    if cores.is_empty() {
+        return Ok(());
+    }
+    let mut set = CpuSet::new();
+    cores.iter().filter(|&&core| core < CpuSet::MAX_CPU).for_each(|&core| set.set(core));
+    sched_setaffinity(None, &set).context("--cores names no core that this process may use").bad_input()
+}
+
+/// This machine's address as the first server that it has a route to would see it, with port 0.
+fn interface_towards(servers: &[String]) -> Outcome<SocketAddr> {
+    // Connecting a UDP socket sends nothing; it only looks up the route.
+    let route = |server: SocketAddr| {
+        let any = if server.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        let socket = UdpSocket::bind(SocketAddr::new(any, 0)).ok()?;
+        socket.connect(server).ok()?;
+        Some(SocketAddr::new(socket.local_addr().ok()?.ip(), 0))
+    };
+    let mut addresses = servers.iter().filter_map(|server| server.to_socket_addrs().ok()).flatten();
+    addresses
+        .find_map(route)
+        .ok_or_else(|| Failure::other("there is no route to any of --servers; check their names"))
+}

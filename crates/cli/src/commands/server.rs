@@ -1,0 +1,112 @@
+//! `trimtab server`: the API and a candidate for leader, on real sockets and a real record store.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Context;
+use tokio::sync::watch;
+use trimtab_pool::{ApiConfig, FairShare, TlsFiles, Token};
+use trimtab_runtime::Platform;
+use trimtab_runtime::coordinator::{self, CoordinatorConfig, Role};
+use trimtab_store::records::{Embedded, Etcd, EtcdMember, Records};
+
+use super::daemon::{Daemon, check_reachable, host_and_port, listen};
+use crate::cluster::{ApiTlsArgs, EtcdTlsArgs, Store};
+use crate::failure::{BadInput, Failure, Outcome};
+use crate::process::memory;
+
+/// A server moves no rows. A few threads keep a large answer from delaying a commit.
+const THREADS_MAX: usize = 4;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    daemon: Daemon,
+    /// Where to listen for hosts
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7401", value_parser = host_and_port)]
+    listen: String,
+    /// Where to serve the API and the dashboard. Anything but loopback needs TLS
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7400", value_parser = host_and_port)]
+    api: String,
+    /// Where other servers reach this one's API, if not at --api
+    #[arg(long, value_name = "HOST:PORT", value_parser = host_and_port)]
+    advertise_api: Option<String>,
+    /// A file with the administrator's token, the same on every server; make one with `openssl rand -hex 32`
+    #[arg(long, value_name = "FILE", env = "TRIMTAB_TOKEN_FILE")]
+    token_file: PathBuf,
+    /// `embedded`, in --dir, for a pool with one server; or etcd's client URLs
+    #[arg(long, value_name = "embedded|URL,...", default_value = "embedded")]
+    store: Store,
+    /// The prefix of this pool's keys in etcd
+    #[arg(long, value_name = "NAME", default_value = "trimtab")]
+    pool: String,
+    /// Jobs may read only under these folders, which have the same paths on every machine
+    #[arg(long = "data-root", value_name = "FOLDER")]
+    data_roots: Vec<PathBuf>,
+    /// How many hosts the pool has. A new leader then knows when it has heard from them all
+    #[arg(long, value_name = "N", default_value_t = 0, hide_default_value = true)]
+    expect_hosts: usize,
+    /// Answer and repair, but give no job any hosts
+    #[arg(long)]
+    no_training: bool,
+    /// Encrypt every connection with a host
+    #[arg(long)]
+    encrypt: bool,
+    #[command(flatten)]
+    tls: ApiTlsArgs,
+    #[command(flatten)]
+    etcd_tls: EtcdTlsArgs,
+}
+
+pub fn run(args: Args) -> Outcome {
+    let threads = std::thread::available_parallelism()?.get().clamp(2, THREADS_MAX);
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    let outcome = runtime.block_on(serve(args));
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn serve(args: Args) -> Outcome {
+    let advertised = args.advertise_api.as_ref().unwrap_or(&args.api);
+    check_reachable(advertised, "--advertise-api")?;
+    let token = Token::read(&args.token_file).with_context(|| format!("--token-file {}", args.token_file.display()));
+    let admin_token = token.bad_input()?;
+    let ApiTlsArgs { tls_certificate, tls_key, tls_ca: authority } = args.tls.clone();
+    let tls = tls_certificate.zip(tls_key).map(|(certificate, key)| TlsFiles { certificate, key, authority });
+    let endpoint = args.daemon.endpoint(args.encrypt)?;
+    let _claim = args.daemon.sign_in(advertised)?;
+    let records = open_store(&args)?;
+    let acceptor = listen(&endpoint, &args.listen).await?;
+    let coordinator = CoordinatorConfig {
+        server_id: args.daemon.id()?.to_string(),
+        api_url: format!("{}://{advertised}", if tls.is_some() { "https" } else { "http" }),
+        nonce: getrandom::u64()?,
+        expected_hosts: args.expect_hosts,
+        trains: !args.no_training,
+        // The rest is for the server's own work, and for any hosts beside it.
+        memory_bytes: memory::limit_bytes() / 2,
+        records: Arc::clone(&records),
+        endpoint,
+        policy: Box::new(|| Box::new(FairShare::default())),
+        platform: Platform::REAL,
+    };
+    tracing::info!("server {} serves {}, and hosts on {}", coordinator.server_id, coordinator.api_url, args.listen);
+    let (role, roles) = watch::channel(Role::default());
+    let api = ApiConfig { listen: args.api, tls, admin_token, data_roots: args.data_roots };
+    tokio::select! {
+        outcome = trimtab_pool::serve(api, records, roles) => Ok(outcome?),
+        outcome = tokio::spawn(coordinator::serve(coordinator, acceptor, role)) => Ok(outcome?),
+    }
+}
+
+fn open_store(args: &Args) -> Outcome<Arc<dyn Records>> {
+    match &args.store {
+        Store::Embedded => Ok(Arc::new(Embedded::open(&args.daemon.dir)?)),
+        Store::Etcd => Err(Failure::bad_input("--store needs etcd's URLs here; `trimtab etcd` runs a member")),
+        Store::Urls(urls) => {
+            let tls = args.etcd_tls.files();
+            let members = urls.iter().map(|url| EtcdMember::new(url, tls.as_ref())).collect::<Result<_, _>>();
+            Ok(Arc::new(Etcd::new(members.bad_input()?, &args.pool)))
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Who plays a part right now: a file for each part, locked by its player.
+//!
+//! - The kernel drops the lock when its holder dies, so a pid read here is never a stale one.
+//! - Two processes cannot play one part, whoever started them. That is what lets a person restart a
+//!   process by hand while a supervisor tries the same.
+//! - These are POSIX locks, which can be tested without being taken and which work over NFS. Closing *any*
+//!   handle of the file releases one, so a process never looks at a part that it plays itself.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::process::{FlockType, fcntl_getlk};
+use serde::{Deserialize, Serialize};
+
+use super::machine_name;
+
+/// Long enough for a process that was just killed to finish dying.
+const HANDOVER: Duration = Duration::from_secs(2);
+
+/// What a player says of itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Presence {
+    /// The process that does the work.
+    pub pid: u32,
+    /// The process that holds the lock: the same one, or its parent.
+    pub holder_pid: u32,
+    pub machine: String,
+    /// Where it listens, if it does.
+    pub address: String,
+}
+
+impl Presence {
+    /// The live player of the part. One that has only just begun may not show yet.
+    pub fn of(file: &Path) -> Option<Self> {
+        let mut text = String::new();
+        open_if_held(file)?.read_to_string(&mut text).ok()?;
+        parse(&text)
+    }
+
+    /// The last player of the part, alive or not.
+    pub fn last(file: &Path) -> Option<Self> {
+        parse(&fs::read_to_string(file).ok()?)
+    }
+
+    pub fn is_here(&self) -> bool {
+        self.machine == machine_name()
+    }
+}
+
+/// Whether some other process plays the part.
+pub fn is_taken(file: &Path) -> bool {
+    open_if_held(file).is_some()
+}
+
+fn open_if_held(file: &Path) -> Option<File> {
+    let file = File::open(file).ok()?;
+    fcntl_getlk(&file, &FlockType::WriteLock.into()).ok()?.map(|_| file)
+}
+
+/// The first line alone: an announcement overwrites the one before, which may have been longer.
+fn parse(text: &str) -> Option<Presence> {
+    serde_json::from_str(text.lines().next()?).ok()
+}
+
+/// This process's hold on a part, until it is dropped.
+pub struct Claim(File);
+
+impl Claim {
+    /// Takes the part, or fails if another process keeps it.
+    pub fn take(path: &Path, address: &str) -> io::Result<Self> {
+        let named = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
+        let file = File::options().create(true).write(true).truncate(false).open(path).map_err(named)?;
+        let deadline = Instant::now() + HANDOVER;
+        while let Err(error) = fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive) {
+            if Instant::now() > deadline {
+                let running = |other: Presence| {
+                    io::Error::other(format!(
+                        "this is already running, as pid {} on {}",
+                        other.pid, other.machine
+                    ))
+                };
+                return Err(named(Presence::of(path).map_or(error.into(), running)));
+            }
+            sleep(Duration::from_millis(10));
+        }
+        let claim = Self(file);
+        claim.announce(std::process::id(), address).map_err(named)?;
+        Ok(claim)
+    }
+
+    /// Says which process does the work, and where it listens.
+    pub fn announce(&self, pid: u32, address: &str) -> io::Result<()> {
+        let presence = Presence {
+            pid,
+            holder_pid: std::process::id(),
+            machine: machine_name(),
+            address: address.to_owned(),
+        };
+        self.0.write_all_at(format!("{}\n", serde_json::to_string(&presence)?).as_bytes(), 0)
+    }
+}
