@@ -1,9 +1,13 @@
 //! The result depends on the job and its data alone.
 
+use std::process::Command;
+
+use trimtab_numerics::Path;
+
 use super::*;
 
 /// The state after the last step of [`JOB`]. If this must change, raise [`NUMERICS_VERSION`] with it.
-const GOLDEN: (u32, &str) = (1, "");
+const GOLDEN: (u32, &str) = (1, "c5ca6734e91d5295");
 
 #[tokio::test]
 async fn golden_digest() {
@@ -13,6 +17,18 @@ async fn golden_digest() {
         cluster.step().await.unwrap();
     }
     assert_eq!((NUMERICS_VERSION, &*cluster.step().await.unwrap().state_digest()), GOLDEN);
+}
+
+/// A process chooses its path once, so each gets a process of its own.
+#[test]
+fn on_every_vector_path_of_this_processor() {
+    for path in Path::available() {
+        let mut test = Command::new(std::env::current_exe().unwrap());
+        let output =
+            test.arg("same_result::golden_digest").env("TRIMTAB_SIMD", path.to_string()).output().unwrap();
+        let report = String::from_utf8_lossy(&output.stdout);
+        assert!(output.status.success() && report.contains(" 1 passed"), "on {path}: {report}");
+    }
 }
 
 #[tokio::test]
