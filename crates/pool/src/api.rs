@@ -1,44 +1,11 @@
 //! What travels over the HTTP API. Field names are part of the public interface: add, never rename.
 
 use std::collections::BTreeMap;
-use std::fmt;
 
 use serde::{Deserialize, Serialize};
+pub use trimtab_runtime::coordinator::{Copies, HostState, JobState, Recovery, Verification};
 pub use trimtab_runtime::train::{DropRecord, StepRecord};
 use utoipa::{IntoParams, ToSchema};
-
-/// Where a job is in its life.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum JobState {
-    /// Waiting for hosts.
-    Queued,
-    /// Training.
-    Running,
-    /// It cannot save steps for now, and goes on by itself when it can.
-    Stalled,
-    /// Held until it is resumed.
-    Paused,
-    /// Its last step is saved.
-    Done,
-    /// It cannot go on. Its saved steps remain.
-    Failed,
-    /// Stopped for good. Its saved steps remain.
-    Cancelled,
-}
-
-impl JobState {
-    /// Whether the job will save no more steps.
-    pub fn has_ended(self) -> bool {
-        matches!(self, Self::Done | Self::Failed | Self::Cancelled)
-    }
-}
-
-impl fmt::Display for JobState {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(&format!("{self:?}").to_lowercase())
-    }
-}
 
 /// One line of the queue. Every user of the pool may see it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -67,8 +34,6 @@ pub struct JobStatus {
     pub hosts: Vec<String>,
     /// Unix time in seconds.
     pub submitted_at: f64,
-    /// Equal for jobs that compute the same result.
-    pub fingerprint: String,
 }
 
 /// What the owner of a job may see beyond its line in the queue.
@@ -78,8 +43,10 @@ pub struct JobReport {
     pub job_file: String,
     /// Figures over the last saved steps.
     pub recent: Option<Recent>,
-    /// How safely its saved state is kept.
-    pub copies: Copies,
+    /// How safe its files were at the last look.
+    pub copies: Option<Copies>,
+    /// The interruptions that the leading server has seen, oldest first.
+    pub recoveries: Vec<Recovery>,
     /// What deserves the owner's attention, each with what to change.
     pub warnings: Vec<String>,
 }
@@ -107,27 +74,6 @@ pub struct Recent {
     pub dropped_share_by_layer: Vec<f64>,
     /// That share among the tokens of each data source.
     pub dropped_share_by_source: BTreeMap<String, f64>,
-}
-
-/// How safely a job's saved state is kept.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct Copies {
-    /// `save.copies`.
-    pub wanted: usize,
-    /// Failure domains among the pool's live hosts.
-    pub failure_domains: usize,
-}
-
-impl fmt::Display for Copies {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match (self.wanted, self.failure_domains) {
-            (1, _) => write!(formatter, "one only, because the pool has one host"),
-            (wanted, 1) => write!(formatter, "{wanted}, on different hosts, but all in one failure domain"),
-            (wanted, domains) => {
-                write!(formatter, "{wanted}, across {} failure domains", domains.min(wanted))
-            }
-        }
-    }
 }
 
 /// A job to queue.
@@ -183,7 +129,6 @@ pub struct StepsPage {
     /// The job when the page was read. There is more to fetch while its `saved_step` is past the page's end.
     pub job: JobStatus,
     /// In order, with no gap.
-    #[schema(value_type = Vec<Object>)]
     pub steps: Vec<StepRecord>,
 }
 
@@ -204,35 +149,11 @@ pub struct DropsQuery {
 /// Dropped assignments.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct DropsPage {
-    /// In the order of their steps.
+    /// Each has `step`, `layer`, `token`, `expert` and `reason`. They are in the order of their steps.
     #[schema(value_type = Vec<Object>)]
     pub drops: Vec<DropRecord>,
     /// The query for the next page, if there is one.
     pub next: Option<DropsQuery>,
-}
-
-/// Whether a host takes work.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum HostState {
-    /// Ready for a job.
-    Idle,
-    /// In a job.
-    Busy,
-    /// Connected, but kept out of jobs for now.
-    Resting,
-    /// Its copies are being moved away.
-    Draining,
-    /// Nothing depends on it; it may be stopped.
-    Drained,
-    /// Not connected.
-    Lost,
-}
-
-impl fmt::Display for HostState {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(&format!("{self:?}").to_lowercase())
-    }
 }
 
 /// One host of the pool.
@@ -247,13 +168,15 @@ pub struct HostStatus {
     /// The job that it trains.
     pub job: Option<String>,
     /// Where other hosts reach it.
-    pub address: String,
+    pub address: Option<String>,
     /// Its machine or rack.
-    pub failure_domain: String,
+    pub failure_domain: Option<String>,
     /// Memory that a job may use.
-    pub memory_bytes: u64,
+    pub memory_bytes: Option<u64>,
     /// Free space on its disk.
-    pub disk_free_bytes: u64,
+    pub disk_free_bytes: Option<u64>,
+    /// The size of the files that it keeps.
+    pub stored_bytes: u64,
 }
 
 /// What a user may do.
@@ -298,6 +221,24 @@ pub struct Credentials {
     pub user: String,
     /// For `TRIMTAB_TOKEN`, or an `Authorization: Bearer` header.
     pub token: String,
+}
+
+/// Names a long task, so that repeating the request asks after it rather than starting another.
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Ticket {
+    /// Any text that this user has not used for the task lately.
+    #[param(max_length = 64)]
+    pub ticket: String,
+}
+
+/// How one server is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Health {
+    /// `leading`, `following` or `electing`.
+    pub role: String,
+    /// Its version of trimtab.
+    pub version: String,
 }
 
 /// The body of every answer that is not a success.

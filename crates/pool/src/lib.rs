@@ -2,9 +2,13 @@
 
 pub mod api;
 mod client;
-pub mod schedule;
 pub mod tensorboard;
+mod policy;
+mod schedule;
+mod server;
 mod token;
 
 pub use client::{Client, ClientConfig, ClientError};
+pub use policy::FairShare;
+pub use server::{ApiConfig, ServeError, TlsFiles, openapi, serve};
 pub use token::Token;

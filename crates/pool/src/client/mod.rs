@@ -3,6 +3,7 @@
 pub(crate) mod transport;
 
 use std::env;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,7 +15,7 @@ pub use transport::{ClientConfig, ClientError};
 use self::transport::{Call, Transport};
 use crate::api::{
     Credentials, DropsPage, DropsQuery, Estimate, HostStatus, JobReport, JobStatus, NewUser, Role, StepsPage,
-    StepsQuery, Submission, User,
+    StepsQuery, Submission, Ticket, User, Verification,
 };
 use crate::token::{Token, random_hex};
 
@@ -25,6 +26,7 @@ const QUICK: Duration = Duration::from_secs(5);
 /// For requests that read the hosts' disks.
 const SLOW: Duration = Duration::from_secs(30);
 const JOB_ID_BYTES: usize = 5;
+const TICKET_BYTES: usize = 8;
 
 type Answer<T> = Result<T, ClientError>;
 
@@ -114,10 +116,14 @@ impl Client {
         self.ask(Method::POST, &["jobs", job, "cancel"], QUICK).await
     }
 
-    /// Forgets a job that has ended, and frees its space.
-    pub async fn delete(&self, job: &str) -> Answer<()> {
-        let id = self.status(job).await?.id;
-        self.remove(&["jobs", &id]).await
+    /// Forgets a job that has ended, and frees its space. Give the id: on a second try a name may be another's.
+    pub async fn delete(&self, id: &str) -> Answer<()> {
+        self.remove(&["jobs", id]).await
+    }
+
+    /// Checks a job from the disks up. It takes as long as it takes.
+    pub async fn verify(&self, job: &str) -> Answer<Verification> {
+        self.long_task(&["jobs", job, "verify"], &()).await
     }
 
     /// Every host that the pool knows.
@@ -128,6 +134,11 @@ impl Client {
     /// Starts moving work and copies off a host, or with `false` takes the host back in.
     pub async fn drain(&self, host: &str, drain: bool) -> Answer<HostStatus> {
         self.ask(if drain { Method::PUT } else { Method::DELETE }, &["hosts", host, "drain"], QUICK).await
+    }
+
+    /// Forgets a host that is gone for good.
+    pub async fn forget_host(&self, host: &str) -> Answer<()> {
+        self.remove(&["hosts", host]).await
     }
 
     /// Every user.
@@ -142,10 +153,6 @@ impl Client {
 
     /// Revokes a user's token. The user's jobs go on.
     pub async fn revoke_user(&self, user: &str) -> Answer<()> {
-        if !self.users().await?.iter().any(|known| known.user == user) {
-            let message = format!("there is no user `{user}`; see `trimtab user list`");
-            return Err(ClientError::Refused { status: 404, message });
-        }
         self.remove(&["users", user]).await
     }
 
@@ -169,15 +176,28 @@ impl Client {
         Ok(serde_json::from_slice(&self.transport.send(call, |request| request.json(body)).await?)?)
     }
 
-    /// Deletes what was there a moment ago. If it is gone, a try whose answer was lost took effect.
+    /// Repeats a request until its answer has a body.
+    async fn long_task<T: DeserializeOwned>(&self, path: &[&str], query: &impl Serialize) -> Answer<T> {
+        let ticket = Ticket { ticket: random_hex(TICKET_BYTES) };
+        loop {
+            let call = Call { method: Method::POST, path, timeout: SLOW };
+            let body = self.transport.send(call, |request| request.query(&ticket).query(query)).await?;
+            if !body.is_empty() {
+                return Ok(serde_json::from_slice(&body)?);
+            }
+        }
+    }
+
+    /// If a later try finds the thing gone, an earlier one whose answer was lost took effect.
     async fn remove(&self, path: &[&str]) -> Answer<()> {
-        match self
-            .transport
-            .send(Call { method: Method::DELETE, path, timeout: SLOW }, |request| request)
-            .await
-        {
-            Ok(_) | Err(ClientError::Refused { status: 404, .. }) => Ok(()),
-            Err(error) => Err(error),
+        let tries = AtomicU32::new(0);
+        let count = |request| {
+            tries.fetch_add(1, Ordering::Relaxed);
+            request
+        };
+        match self.transport.send(Call { method: Method::DELETE, path, timeout: SLOW }, count).await {
+            Err(ClientError::Refused { status: 404, .. }) if tries.into_inner() > 1 => Ok(()),
+            answer => answer.map(drop),
         }
     }
 }

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use reqwest::{Certificate, Method, RequestBuilder, StatusCode, Url};
+use rustls::crypto::CryptoProvider;
 use tokio::time::{Instant, sleep};
 
 use crate::Token;
@@ -181,11 +182,17 @@ pub(crate) fn root_cause(mut error: &dyn std::error::Error) -> String {
     error.to_string()
 }
 
+/// The process's provider of TLS's cryptography, which this installs if there is none.
+#[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with a C compiler alone")]
+pub(crate) fn cryptography() -> Arc<CryptoProvider> {
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    CryptoProvider::get_default().expect("one was just installed").clone()
+}
+
 /// An HTTP client that uses no proxy and follows no redirect.
 pub(crate) fn http_client(authority: Option<&Path>, needs_tls: bool) -> Result<reqwest::Client, ClientError> {
-    // This fails only if a provider is installed already.
-    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with a C compiler alone")]
-    let _ = rustls::crypto::ring::default_provider().install_default();
+    // reqwest uses the process's provider.
+    cryptography();
     let builder = reqwest::Client::builder()
         .no_proxy()
         .redirect(reqwest::redirect::Policy::none())

@@ -24,8 +24,6 @@ pub use self::reason::Reason;
 /// A host that can take work.
 #[derive(Clone, Debug)]
 pub struct Host {
-    /// Its process id.
-    pub id: String,
     /// Its machine or rack.
     pub failure_domain: String,
     /// What it can give a job.
@@ -87,13 +85,13 @@ pub struct Grant {
     pub reason: Option<Reason>,
 }
 
-/// Fair share between users, with priorities, backfill and preemption.
+/// Makes the decisions, one round after another.
 #[derive(Clone, Debug, Default)]
-pub struct FairShare {
+pub struct Scheduler {
     history: History,
 }
 
-impl FairShare {
+impl Scheduler {
     /// One grant for each claim. `claims` are oldest first, and `now` never goes back.
     pub fn decide(&mut self, now: Duration, claims: &[Claim], hosts: &[Host]) -> Vec<Grant> {
         self.history.observe(now, claims);

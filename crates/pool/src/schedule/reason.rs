@@ -5,7 +5,6 @@ use super::shares::Shares;
 
 /// Why a job has fewer hosts than it wants.
 #[derive(Clone, Debug, PartialEq, Eq, derive_more::Display)]
-#[allow(missing_docs, reason = "each message says what its variant and fields mean")]
 pub enum Reason {
     #[display(
         "needs at least {needed} hosts, and the pool has {usable} usable; add hosts or lower `min_hosts`"

@@ -21,7 +21,7 @@ const CHECKS_AT_ONCE: usize = 16;
 const PROBLEMS_MAX: usize = 100;
 
 /// What `verify` found. The job is sound if there are no problems.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Verification {
     /// The saved step that was checked, with all history up to it.
     pub step: u64,

@@ -10,8 +10,9 @@ use super::{Card, Wish, jobs::JobEntry, roster::HostEntry, term::State};
 use crate::{HostInfo, train::StepRecord};
 
 /// Where a job stands.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema, strum::Display)]
 #[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "snake_case")]
 pub enum JobState {
     /// It waits for its turn.
     Queued,
@@ -29,8 +30,15 @@ pub enum JobState {
     Cancelled,
 }
 
+impl JobState {
+    /// Whether the job will save no more steps by itself.
+    pub fn has_ended(self) -> bool {
+        matches!(self, Self::Done | Self::Failed | Self::Cancelled)
+    }
+}
+
 /// How safe a job's files were at the last look.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Copies {
     /// The copies that each file should have.
     pub wanted: usize,
@@ -45,7 +53,7 @@ pub struct Copies {
 }
 
 /// One interruption of a job.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Recovery {
     /// The first step saved after it.
     pub step: u64,
@@ -87,8 +95,9 @@ pub struct JobView {
 }
 
 /// Where a host stands.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema, strum::Display)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum HostState {
     /// Free for a job.
     Idle,

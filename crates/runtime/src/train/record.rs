@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 /// One saved step, as `run --json` and `steps --json` print it.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct StepRecord {
     /// Counts from 1.
     pub step: u64,
@@ -73,7 +73,7 @@ fn peak_over_mean<'a>(loads: impl ExactSizeIterator<Item = &'a u64>) -> f64 {
 }
 
 /// One layer of a step: `sum(demand) = tokens * top_k = sum(host_load) + dropped`.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct LayerRecord {
     /// Each expert's assignments before capacity.
     pub demand: Vec<u64>,
@@ -90,7 +90,7 @@ pub struct LayerRecord {
 }
 
 /// One data source's part in a step.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct SourceRecord {
     /// Tokens of the batch that came from this source.
     pub tokens: u64,
@@ -99,7 +99,7 @@ pub struct SourceRecord {
 }
 
 /// Wall-clock seconds by kind of work. Every moment of a step falls under exactly one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Breakdown {
     /// Reading the batch, attention, combine, head and optimizer, with their backward passes.
     pub dense: f64,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use indicatif::HumanBytes;
+use serde_json::json;
 use trimtab_pool::api::{HostState, HostStatus};
 
 use super::table::columns;
@@ -17,19 +18,22 @@ pub async fn list(pool: Pool, output: Output) -> Outcome {
     if output.json {
         return hosts.iter().try_for_each(|host| output.result(host, ""));
     }
-    let heading = ["ID", "STATE", "JOB", "ADDRESS", "DOMAIN", "MEMORY", "DISK FREE", "REASON"];
+    let heading = ["ID", "STATE", "JOB", "ADDRESS", "DOMAIN", "MEMORY", "STORED", "DISK FREE", "REASON"];
     output.text(columns(heading, hosts.into_iter().map(row)))
 }
 
-fn row(host: HostStatus) -> [String; 8] {
+fn row(host: HostStatus) -> [String; 9] {
+    let dash = || "-".to_owned();
+    let size = |bytes: Option<u64>| bytes.map_or_else(dash, |bytes| HumanBytes(bytes).to_string());
     [
         host.id,
         host.state.to_string(),
-        host.job.unwrap_or("-".into()),
-        host.address,
-        host.failure_domain,
-        HumanBytes(host.memory_bytes).to_string(),
-        HumanBytes(host.disk_free_bytes).to_string(),
+        host.job.unwrap_or_else(dash),
+        host.address.unwrap_or_else(dash),
+        host.failure_domain.unwrap_or_else(dash),
+        size(host.memory_bytes),
+        size(Some(host.stored_bytes)),
+        size(host.disk_free_bytes),
         host.reason.unwrap_or_default(),
     ]
 }
@@ -46,22 +50,38 @@ pub struct DrainArgs {
     /// Take the host back into the pool
     #[arg(long)]
     undo: bool,
+    /// The host is gone for good: stop listing it and waiting for it
+    #[arg(long, conflicts_with = "undo")]
+    forget: bool,
 }
 
 pub async fn drain(args: DrainArgs, output: Output) -> Outcome {
     let session = args.pool.connect().await?;
+    if args.forget {
+        session.client.forget_host(&args.host).await.answered()?;
+        return output.result(
+            &json!({ "id": args.host, "forgotten": true }),
+            format_args!("{} is forgotten", args.host),
+        );
+    }
     let mut host = session.client.drain(&args.host, !args.undo).await.answered()?;
-    let mut said = None;
-    while !args.undo && !args.no_wait && host.state != HostState::Drained {
-        if let Some(reason) = host.reason.as_ref().filter(|_| host.reason != said) {
-            output.note(format_args!("{} is {}: {reason}", host.id, host.state));
-            said = host.reason;
+    if !args.undo && !args.no_wait {
+        output.note(format_args!(
+            "moving work and copies off {}; that needs enough other hosts to take them",
+            host.id
+        ));
+        while host.state == HostState::Draining {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            let found =
+                session.client.hosts().await.answered()?.into_iter().find(|host| host.id == args.host);
+            host = found
+                .ok_or_else(|| Failure::other(format!("the pool no longer knows host {}", args.host)))?;
         }
-        tokio::time::sleep(POLL_INTERVAL).await;
-        let found = session.client.hosts().await.answered()?.into_iter().find(|host| host.id == args.host);
-        host = found.ok_or_else(|| Failure::other(format!("the pool no longer knows host {}", args.host)))?;
-        if !matches!(host.state, HostState::Draining | HostState::Drained) {
-            return Err(Failure::other(format!("the drain of {} was undone", host.id)));
+        if host.state != HostState::Drained {
+            return Err(Failure::other(format!(
+                "{} is {}, so its copies cannot be moved; keep its disk",
+                host.id, host.state
+            )));
         }
     }
     let advice = if host.state == HostState::Drained { "; it may be stopped" } else { "" };

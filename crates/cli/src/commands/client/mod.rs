@@ -11,6 +11,7 @@ mod submit;
 mod table;
 mod tensorboard;
 mod user;
+mod verify;
 
 use std::path::PathBuf;
 
@@ -38,6 +39,8 @@ pub enum Command {
     Drops(drops::Args),
     /// Write a job's saved steps as a TensorBoard event file
     Tensorboard(tensorboard::Args),
+    /// Check a job's copies, history and ledger, and recompute its newest step
+    Verify(Target),
     /// Hold a job at its saved step, and free its hosts
     Pause(Target),
     /// Queue a paused job again
@@ -63,6 +66,7 @@ impl Command {
             Self::Steps(args) => steps::run(args, output).await,
             Self::Drops(args) => drops::run(args, output).await,
             Self::Tensorboard(args) => tensorboard::run(args, output).await,
+            Self::Verify(target) => verify::run(target, output).await,
             Self::Pause(target) => control::run(target, Change::Pause, output).await,
             Self::Resume(target) => control::run(target, Change::Resume, output).await,
             Self::Cancel(target) => control::run(target, Change::Cancel, output).await,

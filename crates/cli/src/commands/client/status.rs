@@ -5,7 +5,7 @@ use std::time::Duration;
 use indicatif::HumanCount;
 use serde::Serialize;
 use trimtab_pool::ClientError;
-use trimtab_pool::api::{JobReport, JobStatus, Recent};
+use trimtab_pool::api::{Copies, JobReport, JobStatus, Recent};
 
 use super::table::percent;
 use super::{Answered, Target};
@@ -51,10 +51,35 @@ fn lines(Status { job, report }: &Status) -> Vec<(&'static str, String)> {
     }
     if let Some(report) = report {
         lines.extend(report.recent.iter().flat_map(recent_lines));
-        lines.push(("copies", report.copies.to_string()));
+        lines.extend(report.copies.iter().map(|copies| ("copies", describe_copies(copies))));
+        lines.extend(report.recoveries.last().map(|last| {
+            let count = report.recoveries.len();
+            (
+                "faults",
+                format!(
+                    "{count} lately; the last cost {:.1} s before step {}: {}",
+                    last.seconds, last.step, last.cause
+                ),
+            )
+        }));
         lines.extend(report.warnings.iter().map(|warning| ("warning", warning.clone())));
     }
     lines
+}
+
+fn describe_copies(copies: &Copies) -> String {
+    let Copies { wanted, fewest, fewest_domains, files_short, .. } = *copies;
+    match (&copies.lost, wanted, fewest_domains) {
+        (Some(lost), ..) => lost.clone(),
+        _ if files_short > 0 => format!(
+            "{files_short} files have fewer than {wanted} (the worst has {fewest}); repair runs as hosts allow"
+        ),
+        (_, 1, _) => "one only: a lost disk loses the job".into(),
+        (_, _, 1) => format!(
+            "{wanted}, on different hosts, but in one failure domain: a lost machine or rack can take all"
+        ),
+        _ => format!("{wanted}, in {} failure domains", fewest_domains.min(wanted)),
+    }
 }
 
 fn recent_lines(recent: &Recent) -> Vec<(&'static str, String)> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::schedule::{Claim, FairShare, Grant, Host, Room};
+use crate::schedule::{Claim, Grant, Host, Room, Scheduler};
 
 pub const TICK: Duration = Duration::from_millis(250);
 /// Forming an epoch and loading the saved step.
@@ -10,7 +10,7 @@ const RESTART_SECONDS: f64 = 0.3;
 
 pub fn hosts(count: usize) -> Vec<Host> {
     let room = Room { memory_bytes: 4 << 30, disk_bytes: 100 << 30 };
-    (0..count).map(|index| Host { id: format!("h{index}"), failure_domain: "rack".into(), room }).collect()
+    (0..count).map(|_| Host { failure_domain: "rack".into(), room }).collect()
 }
 
 pub struct Job {
@@ -34,7 +34,7 @@ pub struct Pool {
     /// Over the ticks in which a job waited: host-seconds in all, and those that went into saved steps.
     pub offered_host_seconds: f64,
     pub useful_host_seconds: f64,
-    scheduler: FairShare,
+    scheduler: Scheduler,
 }
 
 impl Pool {
@@ -45,7 +45,7 @@ impl Pool {
             jobs: Vec::new(),
             offered_host_seconds: 0.0,
             useful_host_seconds: 0.0,
-            scheduler: FairShare::default(),
+            scheduler: Scheduler::default(),
         }
     }
 

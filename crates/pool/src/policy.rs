@@ -1,0 +1,101 @@
+//! The scheduler as the coordinator's policy: ids become indices, and a job's size becomes its needs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use trimtab_job::Job;
+use trimtab_runtime::coordinator::{Claim, Grant, Offer, Policy};
+use trimtab_runtime::train::footprint;
+use trimtab_store::{HostId, JobId};
+
+use crate::schedule::{self, Room, Scheduler};
+
+/// Fair share between users, with priorities, backfill and preemption.
+#[derive(Default)]
+pub struct FairShare {
+    scheduler: Scheduler,
+    /// The hosts' memories, largest first, for which `sizes` were worked out.
+    memories: Vec<u64>,
+    sizes: BTreeMap<JobId, Size>,
+}
+
+struct Size {
+    job: Arc<Job>,
+    min_hosts: usize,
+    need: Room,
+}
+
+pub(crate) fn hosts_wanted(job: &Job) -> usize {
+    job.spec.hosts.unwrap_or(job.min_hosts())
+}
+
+impl Size {
+    /// A job may not shrink so far that its share no longer fits in a host's memory.
+    fn of(job: &Arc<Job>, memories: &[u64]) -> Self {
+        let most = hosts_wanted(job).min(memories.len()).max(job.min_hosts());
+        let fits = |&hosts: &usize| {
+            memories.get(hosts - 1).is_some_and(|&memory| footprint(job, hosts).memory_bytes <= memory)
+        };
+        let min_hosts = (job.min_hosts()..=most).find(fits).unwrap_or(most);
+        let need = Room {
+            memory_bytes: footprint(job, min_hosts).memory_bytes,
+            disk_bytes: footprint(job, most).disk_bytes,
+        };
+        Self { job: job.clone(), min_hosts, need }
+    }
+}
+
+impl Policy for FairShare {
+    fn decide(&mut self, now: Duration, claims: &[Claim], offers: &[Offer]) -> BTreeMap<JobId, Grant> {
+        self.size_up(claims, offers);
+        let mut claims: Vec<&Claim> = claims.iter().collect();
+        claims.sort_by(|one, other| one.submitted_at.total_cmp(&other.submitted_at));
+        let indices: BTreeMap<&HostId, usize> = offers.iter().map(|offer| &offer.id).zip(0..).collect();
+        let indexed: Vec<_> =
+            claims.iter().map(|claim| index(claim, &self.sizes[&claim.id], &indices)).collect();
+        let hosts: Vec<_> = offers.iter().map(host).collect();
+
+        let grants = self.scheduler.decide(now, &indexed, &hosts).into_iter().map(|grant| Grant {
+            hosts: grant.hosts.iter().map(|&host| offers[host].id.clone()).collect(),
+            reason: grant.reason.map(|reason| reason.to_string()),
+        });
+        claims.iter().map(|claim| claim.id.clone()).zip(grants).collect()
+    }
+}
+
+impl FairShare {
+    fn size_up(&mut self, claims: &[Claim], offers: &[Offer]) {
+        let mut memories: Vec<u64> = offers.iter().map(|offer| offer.memory_bytes).collect();
+        memories.sort_unstable_by(|one, other| other.cmp(one));
+        let mut known = std::mem::take(&mut self.sizes);
+        for claim in claims {
+            let size = known.remove(&claim.id).filter(|size| Arc::ptr_eq(&size.job, &claim.job));
+            let size =
+                size.filter(|_| memories == self.memories).unwrap_or_else(|| Size::of(&claim.job, &memories));
+            self.sizes.insert(claim.id.clone(), size);
+        }
+        self.memories = memories;
+    }
+}
+
+fn index(claim: &Claim, size: &Size, indices: &BTreeMap<&HostId, usize>) -> schedule::Claim {
+    let indexed = |hosts: &[HostId]| hosts.iter().filter_map(|host| indices.get(host).copied()).collect();
+    schedule::Claim {
+        id: claim.id.to_string(),
+        user: claim.user.clone(),
+        priority: claim.job.spec.priority.into(),
+        hosts_wanted: hosts_wanted(&claim.job),
+        min_hosts: size.min_hosts,
+        // Once a job has begun, its own files are part of what fills the disks.
+        need: Room { disk_bytes: if claim.saved_step == 0 { size.need.disk_bytes } else { 0 }, ..size.need },
+        held: indexed(&claim.held),
+        avoid: indexed(&claim.avoid),
+        saved_step: claim.saved_step,
+    }
+}
+
+fn host(offer: &Offer) -> schedule::Host {
+    let room = Room { memory_bytes: offer.memory_bytes, disk_bytes: offer.free_bytes.unwrap_or(u64::MAX) };
+    schedule::Host { failure_domain: offer.domain.clone(), room }
+}

@@ -1,0 +1,82 @@
+//! What a job must pass before it is queued.
+
+use bytesize::ByteSize;
+use trimtab_data::Dataset;
+use trimtab_job::{Job, JobSpec};
+use trimtab_runtime::coordinator::{HostView, Leader};
+use trimtab_runtime::train::footprint;
+
+use super::Server;
+use super::error::ApiError;
+use crate::api::{Estimate, HostNeeds, Role, User};
+
+/// A job that does not say how many hosts it wants gets the pool, up to this many.
+const DEFAULT_HOSTS_MAX: usize = 8;
+
+/// Parses a job file, binds it to its data, and refuses it if it could never run here.
+pub(super) async fn admit(
+    server: &Server,
+    leader: &Leader,
+    caller: &User,
+    job_file: String,
+) -> Result<(Job, Estimate), ApiError> {
+    if server.data_roots.is_empty() && !server.is_on_loopback && caller.role != Role::Admin {
+        return Err(ApiError::forbidden(
+            "this pool has no --data-root, so only administrators may submit; ask one to set it",
+        ));
+    }
+    let hosts: Vec<HostView> = leader
+        .hosts()
+        .into_iter()
+        .filter(|host| host.info.as_ref().is_some_and(|info| info.threads > 0))
+        .collect();
+    let (roots, host_count) = (server.data_roots.clone(), hosts.len());
+    let permit = server.heavy_reads.clone().acquire_owned().await.map_err(ApiError::internal)?;
+    let bind = move || {
+        let _until_the_disk_answers = permit;
+        let mut spec = JobSpec::parse(&job_file, &[]).map_err(ApiError::invalid)?;
+        spec.hosts.get_or_insert(host_count.min(DEFAULT_HOSTS_MAX).max(spec.min_hosts()));
+        let data = Dataset::open(roots.resolve(&spec.data.path)?).map_err(ApiError::invalid)?;
+        Job::bind(spec, &data).map_err(ApiError::invalid)
+    };
+    let job = tokio::task::spawn_blocking(bind).await.map_err(ApiError::internal)??;
+    if job.spec.save.copies < 2 && leader.hosts().len() > 1 {
+        return Err(ApiError::invalid(
+            "`save.copies` is 1: set it to 2 or more, since this pool has the hosts",
+        ));
+    }
+    let estimate = estimate(&job);
+    check_room(estimate.wanted, &hosts)?;
+    Ok((job, estimate))
+}
+
+fn estimate(job: &Job) -> Estimate {
+    let needs = |hosts| {
+        let footprint = footprint(job, hosts);
+        HostNeeds { hosts, memory_bytes: footprint.memory_bytes, disk_bytes: footprint.disk_bytes }
+    };
+    let wanted = needs(crate::policy::hosts_wanted(job));
+    Estimate { parameters: footprint(job, 1).parameters, wanted, fewest: needs(job.min_hosts()) }
+}
+
+/// Too few hosts is no reason to refuse, since more may come. Too small ones is.
+fn check_room(needs: HostNeeds, hosts: &[HostView]) -> Result<(), ApiError> {
+    let memory = hosts.iter().filter_map(|host| Some(host.info.as_ref()?.memory_bytes)).max();
+    let disk = hosts.iter().filter_map(|host| host.free_bytes).max();
+    let limits = [
+        ("memory", needs.memory_bytes, memory, "lower `tokens_per_step`"),
+        ("disk", needs.disk_bytes, disk, "raise `save.keep_every`"),
+    ];
+    for (what, needed, most, remedy) in limits {
+        if let Some(most) = most.filter(|&most| most < needed) {
+            return Err(ApiError::invalid(format!(
+                "the job does not fit: with `hosts` = {}, each needs {} of {what}, and no host has more than {}; \
+                 raise `hosts`, {remedy} or make the model smaller",
+                needs.hosts,
+                ByteSize(needed),
+                ByteSize(most)
+            )));
+        }
+    }
+    Ok(())
+}

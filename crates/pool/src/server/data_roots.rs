@@ -1,0 +1,111 @@
+//! Where jobs may read.
+//!
+//! Invariants:
+//! - With roots, a job's folder and every file in it lie under one of them once all links are followed.
+//! - A refusal does not tell whether a path outside the roots exists.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use super::ServeError;
+use super::error::ApiError;
+
+/// A data set has two files for each source, and a few more.
+const ENTRIES_MAX: usize = 1 << 16;
+
+/// The folders that jobs may read under, as absolute paths without links.
+pub(super) struct DataRoots(Vec<PathBuf>);
+
+impl DataRoots {
+    pub(super) fn new(roots: &[PathBuf]) -> Result<Self, ServeError> {
+        let resolve = |root: &PathBuf| {
+            fs::canonicalize(root)
+                .map_err(|error| ServeError::Settings(format!("--data-root {}: {error}", root.display())))
+        };
+        roots.iter().map(resolve).collect::<Result<_, _>>().map(Self)
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The folder that `data.path` names. A relative path is looked up under each root in turn.
+    pub(super) fn resolve(&self, named: &Path) -> Result<PathBuf, ApiError> {
+        if self.is_empty() {
+            return Ok(named.to_owned());
+        }
+        let folder = self.0.iter().find_map(|root| self.inside(&root.join(named))).ok_or_else(|| {
+            let roots: Vec<_> = self.0.iter().map(|root| root.display().to_string()).collect();
+            ApiError::invalid(format!(
+                "`data.path` ({}) is not a folder under this pool's --data-root ({}); put the data there",
+                named.display(),
+                roots.join(", ")
+            ))
+        })?;
+        self.check_entries(&folder)?;
+        Ok(folder)
+    }
+
+    fn inside(&self, path: &Path) -> Option<PathBuf> {
+        fs::canonicalize(path).ok().filter(|real| self.0.iter().any(|root| real.starts_with(root)))
+    }
+
+    fn check_entries(&self, folder: &Path) -> Result<(), ApiError> {
+        let refuse = |path: &Path, problem: &dyn std::fmt::Display| {
+            ApiError::invalid(format!("`data.path`: {} {problem}", path.display()))
+        };
+        let unreadable = |error| refuse(folder, &format_args!("cannot be read: {error}"));
+        for (count, entry) in fs::read_dir(folder).map_err(unreadable)?.enumerate() {
+            let path = entry.map_err(unreadable)?.path();
+            if count >= ENTRIES_MAX {
+                return Err(refuse(folder, &"has too many files to be a prepared data set"));
+            }
+            let Some(real) = self.inside(&path) else {
+                return Err(refuse(
+                    &path,
+                    &"is a link that leads out of this pool's --data-root; copy the file instead",
+                ));
+            };
+            // Opening a pipe would wait for ever.
+            if !real.is_file() && !real.is_dir() {
+                return Err(refuse(&path, &"is not a plain file; remove it"));
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    #[test]
+    fn nothing_leads_out_of_the_roots() {
+        let top = tempfile::tempdir().unwrap();
+        let at = |path: &str| top.path().canonicalize().unwrap().join(path);
+        for folder in ["root/good", "root/leaky", "root-of-another", "secret"] {
+            fs::create_dir_all(at(folder)).unwrap();
+        }
+        fs::write(at("secret/key"), "").unwrap();
+        symlink(at("secret"), at("root/door")).unwrap();
+        symlink(at("secret/key"), at("root/leaky/code.tokens")).unwrap();
+        symlink(at("root/good"), at("shortcut")).unwrap();
+
+        let roots = DataRoots::new(&[at("root")]).unwrap();
+        for named in ["good".into(), at("root/good"), at("shortcut")] {
+            assert_eq!(roots.resolve(&named).unwrap(), at("root/good"));
+        }
+        for named in [
+            "../secret".into(),
+            "door".into(),
+            "leaky".into(),
+            at("secret"),
+            at("root-of-another"),
+            at("none"),
+        ] {
+            assert!(roots.resolve(&named).is_err(), "{named:?}");
+        }
+    }
+}

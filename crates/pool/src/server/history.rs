@@ -1,0 +1,153 @@
+//! The routes that read a job's saved steps. Only its owner and administrators may.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use tokio::time::timeout;
+use trimtab_balance::drop_warning;
+use trimtab_runtime::coordinator::{JobView, Leader};
+
+use super::Server;
+use super::error::{ApiError, Path, Query, Reply};
+use super::jobs::find_own;
+use super::recent::summarize;
+use crate::api::{DropsPage, DropsQuery, JobReport, StepRecord, StepsPage, StepsQuery, User};
+
+const WAIT_MS_MAX: u32 = 10_000;
+const STEPS_PER_PAGE_MAX: usize = 1000;
+/// A record has a few figures for each expert and each host in each layer, and a page about this many.
+const FIGURES_PER_PAGE: usize = 1 << 18;
+const DROPS_PER_PAGE: usize = 200_000;
+/// The window of the promise on balance.
+const RECENT_STEPS: usize = 100;
+/// A report is wanted most when hosts are away, and then it goes without the figures.
+const RECENT_PATIENCE: Duration = Duration::from_secs(1);
+
+fn steps_per_page(view: &JobView) -> usize {
+    let (job, model) = (&view.card.job, &view.card.job.spec.model);
+    (FIGURES_PER_PAGE / (model.layers * (model.experts + crate::policy::hosts_wanted(job))))
+        .clamp(1, STEPS_PER_PAGE_MAX)
+}
+
+async fn read_steps(
+    leader: &Leader,
+    view: &JobView,
+    first: u64,
+    limit: usize,
+) -> Result<Vec<StepRecord>, ApiError> {
+    let limit = limit.min((view.saved_step + 1).saturating_sub(first) as usize);
+    if limit == 0 {
+        return Ok(Vec::new());
+    }
+    Ok(leader.steps(&view.id, first, limit).await?.into_iter().map(Arc::unwrap_or_clone).collect())
+}
+
+/// Show a job's recent drops and balance, its copies, and warnings
+#[utoipa::path(get, path = "/v1/jobs/{job}/report", params(("job" = String, Path)), responses((status = OK, body = JobReport)))]
+pub(super) async fn report(
+    State(server): State<Server>,
+    caller: User,
+    Path(job): Path<String>,
+) -> Reply<JobReport> {
+    let leader = server.leader()?;
+    let view = find_own(&leader, &caller, &job)?;
+    let count = RECENT_STEPS.min(steps_per_page(&view));
+    let first = view.saved_step.saturating_sub(count as u64) + 1;
+    let records = timeout(RECENT_PATIENCE, read_steps(&leader, &view, first, count)).await;
+
+    let (spec, mut warnings) = (&view.card.job.spec, Vec::new());
+    let recent = match records.unwrap_or_else(|_| Err(ApiError::unavailable("the hosts are slow to answer")))
+    {
+        Ok(records) => summarize(&records),
+        Err(error) => {
+            warnings.push(format!("no figures for the last steps: {error}"));
+            None
+        }
+    };
+    warnings.extend(recent.as_ref().and_then(|recent| drop_warning(&spec.balance, recent.dropped_share)));
+    Ok(Json(JobReport {
+        job_file: spec.to_toml(),
+        recent,
+        copies: view.copies,
+        recoveries: view.recoveries,
+        warnings,
+    }))
+}
+
+/// Fetch the records of saved steps
+#[utoipa::path(
+    get, path = "/v1/jobs/{job}/steps", params(("job" = String, Path), StepsQuery),
+    responses((status = OK, body = StepsPage)),
+)]
+pub(super) async fn steps(
+    State(server): State<Server>,
+    caller: User,
+    Path(job): Path<String>,
+    Query(query): Query<StepsQuery>,
+) -> Reply<StepsPage> {
+    let leader = server.leader()?;
+    let asked = find_own(&leader, &caller, &job)?;
+    let after = query.after.unwrap_or(0);
+    let wait = Duration::from_millis(query.wait_ms.unwrap_or(0).min(WAIT_MS_MAX).into());
+    let _ = timeout(wait, news(&leader, &asked, after)).await;
+
+    let view = leader.job(&asked.id)?;
+    let limit = steps_per_page(&view).min(query.limit.map_or(usize::MAX, |limit| limit as usize));
+    // Followers are served from memory, and must not queue behind readers of old history.
+    let is_heavy = view.saved_step.saturating_sub(after) > RECENT_STEPS as u64;
+    let _turn = if is_heavy { server.heavy_reads.acquire().await.ok() } else { None };
+    let steps = read_steps(&leader, &view, after.saturating_add(1), limit).await?;
+    Ok(Json(StepsPage { job: (&view).into(), steps }))
+}
+
+/// Returns once there is a step past `after`, or the job's state has changed or never will.
+async fn news(leader: &Leader, asked: &JobView, after: u64) {
+    let mut changes = leader.changes();
+    let is_unchanged =
+        |view: JobView| view.saved_step <= after && view.state == asked.state && !view.state.has_ended();
+    while leader.job(&asked.id).is_ok_and(is_unchanged) {
+        tokio::select! {
+            _ = changes.changed() => {}
+            () = leader.deposed() => return,
+        }
+    }
+}
+
+/// Fetch the dropped assignments of saved steps
+#[utoipa::path(
+    get, path = "/v1/jobs/{job}/drops", params(("job" = String, Path), DropsQuery),
+    responses((status = OK, body = DropsPage)),
+)]
+pub(super) async fn drops(
+    State(server): State<Server>,
+    caller: User,
+    Path(job): Path<String>,
+    Query(DropsQuery { from_step, to_step, skip }): Query<DropsQuery>,
+) -> Reply<DropsPage> {
+    let leader = server.leader()?;
+    let JobView { id, saved_step, .. } = find_own(&leader, &caller, &job)?;
+    if from_step == 0 || from_step > to_step {
+        return Err(ApiError::invalid("`from_step` must be from 1 to `to_step`"));
+    }
+    if to_step > saved_step {
+        return Err(ApiError::not_found(format!(
+            "step {to_step} is not saved; job {id} has saved {saved_step} steps"
+        )));
+    }
+    let _turn = server.heavy_reads.acquire().await;
+    let (mut drops, covered) = leader.drops(&id, (from_step, to_step), DROPS_PER_PAGE).await?;
+    // One step can hold more than a page, so a page may begin and end inside one.
+    let in_first_step = drops.partition_point(|drop| drop.step == from_step);
+    let start = in_first_step.min(skip.unwrap_or(0).try_into().unwrap_or(usize::MAX));
+    let end = drops.len().min(start + DROPS_PER_PAGE);
+    let next = match drops.get(end) {
+        Some(cut) => {
+            Some((cut.step, Some((end - drops.partition_point(|drop| drop.step < cut.step)) as u64)))
+        }
+        None => (covered < to_step).then_some((covered + 1, None)),
+    };
+    let next = next.map(|(from_step, skip)| DropsQuery { from_step, to_step, skip });
+    Ok(Json(DropsPage { drops: drops.drain(start..end).collect(), next }))
+}

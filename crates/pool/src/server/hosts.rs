@@ -1,0 +1,78 @@
+//! The routes for hosts.
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use trimtab_runtime::coordinator::HostView;
+use trimtab_store::HostId;
+
+use super::Server;
+use super::error::{ApiError, Path, Reply};
+use crate::api::{HostStatus, User};
+
+impl From<HostView> for HostStatus {
+    fn from(view: HostView) -> Self {
+        Self {
+            id: view.id.to_string(),
+            state: view.state,
+            reason: view.reason,
+            job: view.job.map(|job| job.to_string()),
+            address: view.info.as_ref().map(|info| info.peer.address.to_string()),
+            failure_domain: view.info.as_ref().map(|info| info.domain.clone()),
+            memory_bytes: view.info.map(|info| info.memory_bytes),
+            disk_free_bytes: view.free_bytes,
+            stored_bytes: view.stored_bytes,
+        }
+    }
+}
+
+/// List every host that the pool knows
+#[utoipa::path(get, path = "/v1/hosts", operation_id = "list_hosts", responses((status = OK, body = Vec<HostStatus>)))]
+pub(super) async fn list(State(server): State<Server>, _: User) -> Reply<Vec<HostStatus>> {
+    Ok(Json(server.leader()?.hosts().into_iter().map(HostStatus::from).collect()))
+}
+
+/// Start moving work and copies off a host (administrators only)
+#[utoipa::path(put, path = "/v1/hosts/{host}/drain", params(("host" = String, Path)), responses((status = OK, body = HostStatus)))]
+pub(super) async fn drain(
+    State(server): State<Server>,
+    caller: User,
+    Path(host): Path<String>,
+) -> Reply<HostStatus> {
+    set_draining(&server, &caller, &host, true).await
+}
+
+/// Take a drained host back in (administrators only)
+#[utoipa::path(delete, path = "/v1/hosts/{host}/drain", params(("host" = String, Path)), responses((status = OK, body = HostStatus)))]
+pub(super) async fn undrain(
+    State(server): State<Server>,
+    caller: User,
+    Path(host): Path<String>,
+) -> Reply<HostStatus> {
+    set_draining(&server, &caller, &host, false).await
+}
+
+async fn set_draining(server: &Server, caller: &User, host: &str, draining: bool) -> Reply<HostStatus> {
+    caller.must_be_admin()?;
+    let (leader, id) = (server.leader()?, host.parse::<HostId>().map_err(ApiError::not_found)?);
+    leader.drain(&id, draining).await?;
+    tracing::info!(by = caller.user, host, draining, "changed");
+    let view = leader.hosts().into_iter().find(|view| view.id == id);
+    Ok(Json(view.ok_or_else(|| ApiError::not_found(format!("host {id} was forgotten meanwhile")))?.into()))
+}
+
+/// Forget a host that is gone for good (administrators only)
+#[utoipa::path(
+    delete, path = "/v1/hosts/{host}", operation_id = "forget_host", params(("host" = String, Path)),
+    responses((status = NO_CONTENT, description = "Forgotten")),
+)]
+pub(super) async fn forget(
+    State(server): State<Server>,
+    caller: User,
+    Path(host): Path<String>,
+) -> Result<StatusCode, ApiError> {
+    caller.must_be_admin()?;
+    server.leader()?.forget(&host.parse().map_err(ApiError::not_found)?).await?;
+    tracing::info!(by = caller.user, host, "forgotten");
+    Ok(StatusCode::NO_CONTENT)
+}

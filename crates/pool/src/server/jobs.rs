@@ -1,0 +1,179 @@
+//! The routes that queue and control jobs.
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use trimtab_runtime::coordinator::{JobView, Leader, Wish};
+use trimtab_store::JobId;
+
+use super::Server;
+use super::admission::admit;
+use super::error::{ApiError, Body, Path, Reply};
+use crate::api::{Estimate, JobState, JobStatus, Submission, User};
+use crate::client::fresh_job_id;
+
+/// Bounds the store, and the work of a round of scheduling, against a script that has run away.
+const LIVE_JOBS_PER_USER_MAX: usize = 2000;
+const NAMESAKES_LISTED_MAX: usize = 8;
+
+impl From<&JobView> for JobStatus {
+    fn from(view: &JobView) -> Self {
+        let job = &view.card.job;
+        Self {
+            id: view.id.to_string(),
+            name: job.spec.name.clone(),
+            user: view.card.user.clone(),
+            state: view.state,
+            reason: view.reason.clone(),
+            saved_step: view.saved_step,
+            digest: view.digest.clone(),
+            steps: job.spec.steps,
+            priority: job.spec.priority.into(),
+            hosts_wanted: crate::policy::hosts_wanted(job),
+            hosts: view.hosts.iter().map(ToString::to_string).collect(),
+            submitted_at: view.card.submitted_at,
+        }
+    }
+}
+
+/// The job with this id, or else the only one with this name; the caller's own come before others'.
+pub(crate) fn find(leader: &Leader, caller: &User, job: &str) -> Result<JobView, ApiError> {
+    if let Some(view) = job.parse().ok().and_then(|id| leader.job(&id).ok()) {
+        return Ok(view);
+    }
+    let mut named: Vec<JobView> =
+        leader.jobs().into_iter().filter(|view| view.card.job.spec.name == job).collect();
+    if named.iter().any(|view| view.card.user == caller.user) {
+        named.retain(|view| view.card.user == caller.user);
+    }
+    if named.len() > 1 {
+        let ids: Vec<&str> = named.iter().take(NAMESAKES_LISTED_MAX).map(|view| view.id.as_str()).collect();
+        return Err(ApiError::conflict(format!(
+            "{} jobs are named `{job}`; give an id, such as {}",
+            named.len(),
+            ids.join(", ")
+        )));
+    }
+    named.pop().ok_or_else(|| {
+        ApiError::not_found(format!("there is no job `{job:.80}`; `trimtab queue` lists them"))
+    })
+}
+
+/// [`find`], for a job that the caller must be allowed to read and control.
+pub(crate) fn find_own(leader: &Leader, caller: &User, job: &str) -> Result<JobView, ApiError> {
+    let view = find(leader, caller, job)?;
+    caller.must_own(&view.card.user)?;
+    Ok(view)
+}
+
+/// List every job, oldest first
+#[utoipa::path(get, path = "/v1/jobs", operation_id = "queue", responses((status = OK, body = Vec<JobStatus>)))]
+pub(super) async fn list(State(server): State<Server>, _: User) -> Reply<Vec<JobStatus>> {
+    let mut jobs: Vec<JobStatus> = server.leader()?.jobs().iter().map(JobStatus::from).collect();
+    jobs.sort_by(|one, other| one.submitted_at.total_cmp(&other.submitted_at));
+    Ok(Json(jobs))
+}
+
+/// Queue a job
+#[utoipa::path(post, path = "/v1/jobs", request_body = Submission, responses((status = OK, body = JobStatus)))]
+pub(super) async fn submit(
+    State(server): State<Server>,
+    caller: User,
+    Body(submission): Body<Submission>,
+) -> Reply<JobStatus> {
+    let leader = server.leader()?;
+    let id: JobId = submission.id.unwrap_or_else(fresh_job_id).try_into().map_err(ApiError::invalid)?;
+    let (job, _) = admit(&server, &leader, &caller, submission.job_file).await?;
+    let is_another =
+        |view: &&JobView| view.card.user == caller.user && !view.state.has_ended() && view.id != id;
+    if leader.jobs().iter().filter(is_another).count() >= LIVE_JOBS_PER_USER_MAX {
+        return Err(ApiError::conflict(format!(
+            "a user may have {LIVE_JOBS_PER_USER_MAX} unfinished jobs; wait, or cancel some"
+        )));
+    }
+    let view = leader.submit(&id, &caller.user, job).await?;
+    tracing::info!(by = caller.user, job = %id, "submitted");
+    Ok(Json((&view).into()))
+}
+
+/// Check a job and say what it needs, without queueing it
+#[utoipa::path(post, path = "/v1/estimates", request_body = Submission, responses((status = OK, body = Estimate)))]
+pub(super) async fn estimate(
+    State(server): State<Server>,
+    caller: User,
+    Body(submission): Body<Submission>,
+) -> Reply<Estimate> {
+    submission.id.map(JobId::try_from).transpose().map_err(ApiError::invalid)?;
+    Ok(Json(admit(&server, &server.leader()?, &caller, submission.job_file).await?.1))
+}
+
+/// Show one job, by id or by name
+#[utoipa::path(get, path = "/v1/jobs/{job}", params(("job" = String, Path)), responses((status = OK, body = JobStatus)))]
+pub(super) async fn status(
+    State(server): State<Server>,
+    caller: User,
+    Path(job): Path<String>,
+) -> Reply<JobStatus> {
+    Ok(Json((&find(&server.leader()?, &caller, &job)?).into()))
+}
+
+/// Hold a job at its saved step, and free its hosts
+#[utoipa::path(post, path = "/v1/jobs/{job}/pause", params(("job" = String, Path)), responses((status = OK, body = JobStatus)))]
+pub(super) async fn pause(
+    State(server): State<Server>,
+    caller: User,
+    Path(job): Path<String>,
+) -> Reply<JobStatus> {
+    change(&server, &caller, &job, Wish::Pause).await
+}
+
+/// Queue a paused or failed job again
+#[utoipa::path(post, path = "/v1/jobs/{job}/resume", params(("job" = String, Path)), responses((status = OK, body = JobStatus)))]
+pub(super) async fn resume(
+    State(server): State<Server>,
+    caller: User,
+    Path(job): Path<String>,
+) -> Reply<JobStatus> {
+    change(&server, &caller, &job, Wish::Run).await
+}
+
+/// Stop a job for good; no step is saved after this has answered
+#[utoipa::path(post, path = "/v1/jobs/{job}/cancel", params(("job" = String, Path)), responses((status = OK, body = JobStatus)))]
+pub(super) async fn cancel(
+    State(server): State<Server>,
+    caller: User,
+    Path(job): Path<String>,
+) -> Reply<JobStatus> {
+    change(&server, &caller, &job, Wish::Cancel).await
+}
+
+async fn change(server: &Server, caller: &User, job: &str, wish: Wish) -> Reply<JobStatus> {
+    let leader = server.leader()?;
+    let JobView { id, state, .. } = find_own(&leader, caller, job)?;
+    if state == JobState::Failed && wish != Wish::Run {
+        return Err(ApiError::conflict(format!("job {id} has failed; it can only be resumed or deleted")));
+    }
+    leader.wish(&id, wish.clone()).await?;
+    tracing::info!(by = caller.user, job = %id, ?wish, "changed");
+    Ok(Json((&leader.job(&id)?).into()))
+}
+
+/// Forget a job that has ended, and free its space
+#[utoipa::path(
+    delete, path = "/v1/jobs/{job}", params(("job" = String, Path)),
+    responses((status = NO_CONTENT, description = "Deleted")),
+)]
+pub(super) async fn delete(
+    State(server): State<Server>,
+    caller: User,
+    Path(job): Path<String>,
+) -> Result<StatusCode, ApiError> {
+    let leader = server.leader()?;
+    let JobView { id, state, .. } = find_own(&leader, &caller, &job)?;
+    if !state.has_ended() {
+        return Err(ApiError::conflict(format!("job {id} is {state}; run `trimtab cancel {id}` first")));
+    }
+    leader.wish(&id, Wish::Delete).await?;
+    tracing::info!(by = caller.user, job = %id, "deleted");
+    Ok(StatusCode::NO_CONTENT)
+}

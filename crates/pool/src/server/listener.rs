@@ -1,0 +1,98 @@
+//! Accepting connections.
+//!
+//! Invariants:
+//! - Plain HTTP is served on loopback only.
+//! - Connections are bounded in number, and one that does not get on with its handshake or its headers is closed.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use super::ServeError;
+use crate::client::transport::cryptography;
+
+const CONNECTIONS_MAX: usize = 2048;
+/// For the TLS handshake, for a request's headers, and for an idle connection.
+const OPENING_TIMEOUT: Duration = Duration::from_secs(10);
+const HEADER_BYTES_MAX: usize = 32 << 10;
+/// A client that never reads its answer gives up its place in the end.
+const CONNECTION_AGE_MAX: Duration = Duration::from_secs(3600);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The PEM files of a server's TLS.
+#[derive(Clone, Debug)]
+pub struct TlsFiles {
+    /// The server's certificate, then any intermediate ones.
+    pub certificate: PathBuf,
+    /// Its private key.
+    pub key: PathBuf,
+    /// The private authority that signed the pool's certificates, if any. Servers forward to each other.
+    pub authority: Option<PathBuf>,
+}
+
+impl TlsFiles {
+    pub(super) fn acceptor(&self) -> Result<TlsAcceptor, ServeError> {
+        let unusable = |path: &PathBuf, error: &dyn std::error::Error| {
+            ServeError::Settings(format!("{} cannot be used for TLS: {error}", path.display()))
+        };
+        let chain: Vec<CertificateDer> = CertificateDer::pem_file_iter(&self.certificate)
+            .and_then(Iterator::collect)
+            .map_err(|error| unusable(&self.certificate, &error))?;
+        let key = PrivateKeyDer::from_pem_file(&self.key).map_err(|error| unusable(&self.key, &error))?;
+        let config = rustls::ServerConfig::builder_with_provider(cryptography())
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key));
+        Ok(Arc::new(config.map_err(|error| unusable(&self.certificate, &error))?).into())
+    }
+}
+
+/// Serves `router` until dropped.
+pub(super) async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, router: Router) -> ! {
+    let mut connections = JoinSet::new();
+    loop {
+        while connections.try_join_next().is_some() {}
+        if connections.len() >= CONNECTIONS_MAX {
+            connections.join_next().await;
+        }
+        match listener.accept().await {
+            Ok((stream, _)) => {
+                _ = connections.spawn(timeout(CONNECTION_AGE_MAX, open(stream, tls.clone(), router.clone())))
+            }
+            Err(error) => {
+                tracing::warn!("cannot accept a connection to the API: {error}");
+                sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+async fn open(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router) {
+    let _ = stream.set_nodelay(true);
+    let Some(tls) = tls else { return converse(stream, router).await };
+    if let Ok(Ok(stream)) = timeout(OPENING_TIMEOUT, tls.accept(stream)).await {
+        converse(stream, router).await;
+    }
+}
+
+async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, router: Router) {
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(OPENING_TIMEOUT)
+        .max_buf_size(HEADER_BYTES_MAX)
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
+    if let Err(error) = connection.await {
+        tracing::debug!("an API connection ended: {error}");
+    }
+}

@@ -1,0 +1,119 @@
+//! The HTTP API.
+//!
+//! Invariants:
+//! - Only the leading server answers about jobs and hosts. The others forward to it.
+//! - It answers only after the store has confirmed that it still led once the answer was made, so a
+//!   deposed leader never shows a client the past.
+//! - Every request may be repeated, and is bounded in size and time.
+
+mod admission;
+mod data_roots;
+pub(crate) mod error;
+mod forward;
+mod history;
+mod hosts;
+mod jobs;
+mod listener;
+mod long_tasks;
+mod recent;
+mod routes;
+mod users;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+pub use listener::TlsFiles;
+pub use routes::openapi;
+use tokio::net::TcpListener;
+use tokio::sync::{Semaphore, watch};
+use trimtab_runtime::coordinator::{Leader, Role};
+use trimtab_store::records::Records;
+
+use self::data_roots::DataRoots;
+use self::error::ApiError;
+use self::long_tasks::LongTasks;
+use crate::Token;
+use crate::client::transport::http_client;
+
+/// Pages of history take tens of megabytes each to build.
+const HEAVY_READS_MAX: usize = 8;
+
+/// How a server's API is set up.
+pub struct ApiConfig {
+    /// Where to listen. Anything but loopback needs `tls`.
+    pub listen: SocketAddr,
+    /// The server's certificate.
+    pub tls: Option<TlsFiles>,
+    /// The token of the user `admin`; the same on every server of a pool.
+    pub admin_token: Token,
+    /// The folders that jobs may read under. With none, a server on loopback lets every user name any
+    /// folder, and any other server lets only administrators submit.
+    pub data_roots: Vec<PathBuf>,
+}
+
+/// Why a server could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum ServeError {
+    /// Its settings are wrong.
+    #[error("{0}")]
+    Settings(String),
+    /// Its address is not to be had.
+    #[error("cannot listen on {0}: {1}")]
+    Listen(SocketAddr, std::io::Error),
+}
+
+/// What every request can reach. Cheap to clone.
+#[derive(Clone)]
+pub(crate) struct Server {
+    pub(crate) role: watch::Receiver<Role>,
+    records: Arc<dyn Records>,
+    admin_token_hash: blake3::Hash,
+    data_roots: Arc<DataRoots>,
+    is_on_loopback: bool,
+    /// For forwarding to the leader.
+    http: reqwest::Client,
+    heavy_reads: Arc<Semaphore>,
+    long_tasks: Arc<LongTasks>,
+}
+
+impl Server {
+    pub(crate) fn leader(&self) -> Result<Leader, ApiError> {
+        match &*self.role.borrow() {
+            Role::Leading(leader) => Ok(leader.clone()),
+            _ => Err(ApiError::unavailable("no server leads yet, or the record store is out of reach")),
+        }
+    }
+}
+
+/// Serves the API until the future is dropped. It returns only if it cannot start.
+pub async fn serve(
+    config: ApiConfig,
+    records: Arc<dyn Records>,
+    role: watch::Receiver<Role>,
+) -> Result<(), ServeError> {
+    let is_on_loopback = config.listen.ip().is_loopback();
+    if !is_on_loopback && config.tls.is_none() {
+        let address = config.listen;
+        return Err(ServeError::Settings(format!(
+            "the API on {address} needs TLS; give it a certificate, or listen on 127.0.0.1"
+        )));
+    }
+    let authority = config.tls.as_ref().and_then(|tls| tls.authority.as_deref());
+    let http = http_client(authority, config.tls.is_some())
+        .map_err(|error| ServeError::Settings(error.to_string()))?;
+    let tls = config.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
+    let server = Server {
+        role,
+        records,
+        admin_token_hash: config.admin_token.hash(),
+        data_roots: Arc::new(DataRoots::new(&config.data_roots)?),
+        is_on_loopback,
+        http,
+        heavy_reads: Arc::new(Semaphore::new(HEAVY_READS_MAX)),
+        long_tasks: Arc::default(),
+    };
+    let listener =
+        TcpListener::bind(config.listen).await.map_err(|error| ServeError::Listen(config.listen, error))?;
+    listener::accept(listener, tls, routes::router(server)).await
+}

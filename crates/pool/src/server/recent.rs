@@ -1,0 +1,101 @@
+//! Figures over a run of step records.
+
+use std::collections::BTreeMap;
+
+use crate::api::{Recent, StepRecord};
+
+/// `None` if there are no records.
+pub(super) fn summarize(records: &[StepRecord]) -> Option<Recent> {
+    let (first, last) = (records.first()?, records.last()?);
+    let dropped = records.iter().map(StepRecord::dropped).sum();
+    let assignments: u64 = records.iter().map(StepRecord::assignments).sum();
+    let layers = 0..last.layers.len();
+    let layer_assignments = assignments / layers.len().max(1) as u64;
+    let of_layer = |layer: usize| records.iter().filter_map(move |record| record.layers.get(layer));
+    let assignments_per_token = last.assignments() / last.tokens.max(1);
+
+    let mut sources: BTreeMap<&String, (u64, u64)> = BTreeMap::new();
+    for (name, source) in records.iter().flat_map(|record| &record.sources) {
+        let (dropped, assignments) = sources.entry(name).or_default();
+        *dropped += source.dropped;
+        *assignments += source.tokens * assignments_per_token;
+    }
+    Some(Recent {
+        from_step: first.step,
+        to_step: last.step,
+        loss: last.loss,
+        heldout_loss: records.iter().rev().find_map(|record| record.heldout_loss),
+        tokens_per_second: median_step_seconds(records).map(|seconds| last.tokens as f64 / seconds),
+        busiest_host: layers
+            .clone()
+            .map(|layer| busiest_host(of_layer(layer).map(|layer| &layer.host_load)))
+            .fold(1.0, f64::max),
+        dropped,
+        dropped_share: share(dropped, assignments),
+        dropped_share_by_layer: layers
+            .map(|layer| share(of_layer(layer).map(|layer| layer.dropped).sum(), layer_assignments))
+            .collect(),
+        dropped_share_by_source: sources
+            .into_iter()
+            .map(|(name, (part, whole))| (name.clone(), share(part, whole)))
+            .collect(),
+    })
+}
+
+fn share(part: u64, whole: u64) -> f64 {
+    part as f64 / whole.max(1) as f64
+}
+
+/// The median leaves out pauses and recoveries.
+fn median_step_seconds(records: &[StepRecord]) -> Option<f64> {
+    let mut gaps: Vec<f64> = records.windows(2).map(|pair| pair[1].saved_at - pair[0].saved_at).collect();
+    gaps.sort_by(f64::total_cmp);
+    gaps.get(gaps.len() / 2).copied().filter(|&seconds| seconds > 0.0)
+}
+
+/// The most that any host's summed load is above the summed means of the steps that it took part in.
+fn busiest_host<'a>(steps: impl Iterator<Item = &'a BTreeMap<String, u64>>) -> f64 {
+    let mut sums: BTreeMap<&String, (f64, f64)> = BTreeMap::new();
+    for loads in steps {
+        let mean = share(loads.values().sum(), loads.len() as u64);
+        for (host, &load) in loads {
+            let (summed_load, summed_mean) = sums.entry(host).or_default();
+            *summed_load += load as f64;
+            *summed_mean += mean;
+        }
+    }
+    sums.values().map(|(load, mean)| load / mean).fold(1.0, f64::max)
+}
+
+#[cfg(test)]
+mod tests {
+    use trimtab_runtime::train::{LayerRecord, SourceRecord};
+
+    use super::*;
+
+    fn record(step: u64, dropped: u64, loads: &[(&str, u64)]) -> StepRecord {
+        let host_load = loads.iter().map(|&(host, load)| (host.into(), load)).collect();
+        let layer = LayerRecord { demand: vec![120, 80], dropped, host_load, ..LayerRecord::default() };
+        let sources = [("code", 75, 0), ("prose", 25, dropped)];
+        StepRecord {
+            step,
+            saved_at: step as f64 * 2.0,
+            tokens: 100,
+            layers: vec![layer],
+            sources: sources
+                .map(|(name, tokens, dropped)| (name.into(), SourceRecord { tokens, dropped }))
+                .into(),
+            ..StepRecord::default()
+        }
+    }
+
+    #[test]
+    fn a_host_is_measured_against_the_steps_that_it_took_part_in() {
+        let records =
+            [record(1, 0, &[("a", 100), ("b", 100)]), record(2, 20, &[("a", 45), ("b", 45), ("c", 90)])];
+        let recent = summarize(&records).unwrap();
+        assert_eq!((recent.busiest_host, recent.tokens_per_second), (1.5, Some(50.0)));
+        assert_eq!(recent.dropped_share_by_layer, [0.05]);
+        assert_eq!(Vec::from_iter(recent.dropped_share_by_source.into_values()), [0.0, 0.2]);
+    }
+}

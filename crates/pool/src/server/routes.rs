@@ -1,0 +1,116 @@
+//! The table of routes. The OpenAPI description is made from it, so the two cannot drift apart.
+
+use std::time::Duration;
+
+use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::http::StatusCode;
+use axum::middleware::{Next, from_fn, from_fn_with_state};
+use axum::response::Response;
+use axum::routing::get;
+use axum::{Json, Router};
+use trimtab_runtime::coordinator::Role;
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::{Content, Ref, ResponseBuilder};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::error::ApiError;
+use super::{Server, forward, history, hosts, jobs, long_tasks, users};
+use crate::api::{Health, Problem};
+
+pub(super) const BODY_BYTES_MAX: usize = 512 << 10;
+/// From a request's headers to its answer's, the body's arrival included.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+const PROBLEMS: [(&str, &str); 8] = [
+    ("400", "The request cannot be parsed"),
+    ("401", "The token is missing, wrong or revoked"),
+    ("403", "The user may not do that"),
+    ("404", "There is no such thing"),
+    ("409", "That makes no sense for things as they are"),
+    ("413", "The request is too large"),
+    ("422", "A value cannot be used; the message names it"),
+    ("503", "No answer for now. The request may have taken effect, and is safe to send again"),
+];
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "trimtab", description = "Queue, watch and control training jobs on a shared pool of hosts."),
+    components(schemas(Problem)),
+    security(("token" = [])),
+)]
+struct Description;
+
+/// The routes that the leader answers.
+fn led() -> OpenApiRouter<Server> {
+    OpenApiRouter::new()
+        .routes(routes!(jobs::list, jobs::submit))
+        .routes(routes!(jobs::estimate))
+        .routes(routes!(jobs::status, jobs::delete))
+        .routes(routes!(jobs::pause))
+        .routes(routes!(jobs::resume))
+        .routes(routes!(jobs::cancel))
+        .routes(routes!(history::report))
+        .routes(routes!(history::steps))
+        .routes(routes!(history::drops))
+        .routes(routes!(long_tasks::verify))
+        .routes(routes!(hosts::list))
+        .routes(routes!(hosts::forget))
+        .routes(routes!(hosts::drain, hosts::undrain))
+}
+
+/// The routes that any server answers.
+fn own() -> OpenApiRouter<Server> {
+    OpenApiRouter::with_openapi(Description::openapi())
+        .routes(routes!(health))
+        .routes(routes!(users::list, users::add))
+        .routes(routes!(users::revoke))
+}
+
+pub(super) fn router(server: Server) -> Router {
+    let led = Router::from(led()).route_layer(from_fn_with_state(server.clone(), forward::to_the_leader));
+    Router::from(own())
+        .merge(led)
+        .route("/v1/openapi.json", get(async || Json(openapi())))
+        .fallback(async || ApiError::not_found("there is no such route; /v1/openapi.json lists them"))
+        .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
+        .layer(from_fn(limit_time))
+        .with_state(server)
+}
+
+/// The API's OpenAPI description.
+pub fn openapi() -> utoipa::openapi::OpenApi {
+    let mut description = own().merge(led()).into_openapi();
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    description.components.get_or_insert_default().add_security_scheme("token", bearer);
+    for item in description.paths.paths.values_mut() {
+        for operation in
+            [&mut item.get, &mut item.post, &mut item.put, &mut item.delete].into_iter().flatten()
+        {
+            for (status, meaning) in PROBLEMS {
+                let problem = Content::new(Some(Ref::from_schema_name("Problem")));
+                let response =
+                    ResponseBuilder::new().description(meaning).content("application/json", problem);
+                operation.responses.responses.insert(status.into(), response.into());
+            }
+        }
+    }
+    description
+}
+
+async fn limit_time(request: Request, next: Next) -> Result<Response, ApiError> {
+    let late = |_| ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "the request took too long");
+    tokio::time::timeout(REQUEST_TIMEOUT, next.run(request)).await.map_err(late)
+}
+
+/// Say whether this server leads (needs no token)
+#[utoipa::path(get, path = "/v1/health", security(()), responses((status = OK, body = Health)))]
+async fn health(State(server): State<Server>) -> Json<Health> {
+    let role = match &*server.role.borrow() {
+        Role::Electing => "electing",
+        Role::Following { .. } => "following",
+        Role::Leading(_) => "leading",
+    };
+    Json(Health { role: role.into(), version: env!("CARGO_PKG_VERSION").into() })
+}

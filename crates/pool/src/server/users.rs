@@ -1,0 +1,155 @@
+//! Who is asking, and the routes that manage users.
+//!
+//! Invariants:
+//! - The store holds a hash of each token, never the token.
+//! - Every request is checked against the store, so a revoked token fails at once on every server.
+//! - `admin` is the one user who is not in the store, so that a pool whose store is lost can be entered.
+
+use axum::Json;
+use axum::extract::{FromRequestParts, State};
+use axum::http::request::Parts;
+use axum::http::{StatusCode, header};
+use serde::{Deserialize, Serialize};
+
+use super::Server;
+use super::error::{ApiError, Body, Path, Reply};
+use crate::Token;
+use crate::api::{Credentials, NewUser, Role, User};
+
+const FIRST_ADMIN: &str = "admin";
+const KEY_PREFIX: &str = "users/";
+const NAME_BYTES_MAX: usize = 64;
+
+#[derive(Serialize, Deserialize)]
+struct Account {
+    role: Role,
+    token_hash: blake3::Hash,
+}
+
+fn key(name: &str) -> Option<String> {
+    let is_valid = name.len() <= NAME_BYTES_MAX
+        && name.starts_with(|first: char| first.is_ascii_alphanumeric())
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
+    is_valid.then(|| format!("{KEY_PREFIX}{name}"))
+}
+
+impl FromRequestParts<Server> for User {
+    type Rejection = axum::response::Response;
+
+    async fn from_request_parts(parts: &mut Parts, server: &Server) -> Result<Self, Self::Rejection> {
+        authenticate(parts, server).await.map_err(axum::response::IntoResponse::into_response)
+    }
+}
+
+async fn authenticate(parts: &Parts, server: &Server) -> Result<User, ApiError> {
+    let stranger = || {
+        let message =
+            "the token is missing, wrong or revoked; an administrator makes one with `trimtab user add`";
+        ApiError::new(StatusCode::UNAUTHORIZED, message)
+    };
+    let bearer = parts
+        .headers
+        .get(header::AUTHORIZATION)
+        .and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
+    let token = Token::from(bearer.ok_or_else(stranger)?.to_owned());
+    if token.hash() == server.admin_token_hash {
+        return Ok(User { user: FIRST_ADMIN.into(), role: Role::Admin });
+    }
+    let name = token.claimed_user().ok_or_else(stranger)?;
+    let entry = server.records.get(&key(name).ok_or_else(stranger)?).await?;
+    let account = entry.and_then(|entry| serde_json::from_slice::<Account>(&entry).ok());
+    let account = account.filter(|account| account.token_hash == token.hash()).ok_or_else(stranger)?;
+    Ok(User { user: name.into(), role: account.role })
+}
+
+impl User {
+    pub(super) fn must_be_admin(&self) -> Result<(), ApiError> {
+        match self.role {
+            Role::Admin => Ok(()),
+            Role::Owner => Err(ApiError::forbidden(format!(
+                "only an administrator may do that, and {} is none",
+                self.user
+            ))),
+        }
+    }
+
+    pub(super) fn must_own(&self, owner: &str) -> Result<(), ApiError> {
+        if self.role == Role::Admin || self.user == owner {
+            return Ok(());
+        }
+        Err(ApiError::forbidden(format!("that job is {owner}'s; only they or an administrator may do that")))
+    }
+}
+
+/// List the users (administrators only)
+#[utoipa::path(get, path = "/v1/users", operation_id = "list_users", responses((status = OK, body = Vec<User>)))]
+pub(super) async fn list(State(server): State<Server>, caller: User) -> Reply<Vec<User>> {
+    caller.must_be_admin()?;
+    let stored = server.records.list(KEY_PREFIX).await?.into_iter().filter_map(|(key, entry)| {
+        let account: Account = serde_json::from_slice(&entry).ok()?;
+        Some(User { user: key[KEY_PREFIX.len()..].into(), role: account.role })
+    });
+    Ok(Json([User { user: FIRST_ADMIN.into(), role: Role::Admin }].into_iter().chain(stored).collect()))
+}
+
+/// Add a user (administrators only)
+#[utoipa::path(
+    post, path = "/v1/users", operation_id = "add_user", request_body = NewUser,
+    responses((status = OK, body = Credentials)),
+)]
+pub(super) async fn add(
+    State(server): State<Server>,
+    caller: User,
+    Body(new): Body<NewUser>,
+) -> Reply<Credentials> {
+    caller.must_be_admin()?;
+    let key = key(&new.user).ok_or_else(|| {
+        ApiError::invalid(format!(
+            "a user's name starts with a letter or digit, and has at most {NAME_BYTES_MAX} of those and . _ -"
+        ))
+    })?;
+    let secret = new.secret.unwrap_or_else(Token::fresh_secret);
+    if !Token::is_secret(&secret) {
+        return Err(ApiError::invalid("`secret` must be 64 random hexadecimal digits, or left out"));
+    }
+    let token = Token::of_user(&new.user, &secret);
+    let entry = serde_json::to_vec(&Account { role: new.role, token_hash: token.hash() })
+        .map_err(ApiError::internal)?;
+    let is_stored = new.user != FIRST_ADMIN
+        && (server.records.swap(&key, None, Some(&entry)).await?
+            || server.records.get(&key).await? == Some(entry));
+    if !is_stored {
+        let name = new.user;
+        return Err(ApiError::conflict(format!(
+            "{name} exists; for a new token, first run `trimtab user revoke {name}`"
+        )));
+    }
+    tracing::info!(by = caller.user, user = new.user, role = ?new.role, "added a user");
+    Ok(Json(Credentials { user: new.user, token: token.expose().into() }))
+}
+
+/// Revoke a user's token (administrators only)
+#[utoipa::path(
+    delete, path = "/v1/users/{user}", operation_id = "revoke_user", params(("user" = String, Path)),
+    responses((status = NO_CONTENT, description = "Revoked")),
+)]
+pub(super) async fn revoke(
+    State(server): State<Server>,
+    caller: User,
+    Path(name): Path<String>,
+) -> Result<StatusCode, ApiError> {
+    caller.must_be_admin()?;
+    if name == FIRST_ADMIN {
+        return Err(ApiError::conflict(
+            "admin's token is in a file; replace the file and restart the servers",
+        ));
+    }
+    let unknown = || ApiError::not_found("there is no such user; see `trimtab user list`");
+    let key = key(&name).ok_or_else(unknown)?;
+    let entry = server.records.get(&key).await?.ok_or_else(unknown)?;
+    if !server.records.swap(&key, Some(&entry), None).await? {
+        return Err(ApiError::unavailable("the user changed meanwhile"));
+    }
+    tracing::info!(by = caller.user, user = name, "revoked a user");
+    Ok(StatusCode::NO_CONTENT)
+}
