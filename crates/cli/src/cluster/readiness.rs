@@ -99,7 +99,7 @@ impl Running {
                 return Some(
                     hosts
                         .into_iter()
-                        .filter(|host| host.state != HostState::Lost)
+                        .filter(|host| host.state != HostState::Down)
                         .map(|host| host.id)
                         .collect(),
                 );

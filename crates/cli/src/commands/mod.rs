@@ -9,6 +9,7 @@ mod etcd;
 mod exec;
 mod host;
 mod run;
+mod server;
 
 use clap::Subcommand;
 
@@ -33,6 +34,8 @@ pub enum Command {
     /// Start or stop a pool of hosts that many jobs can share
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Run one server: the API, the queue and the dashboard; several may run
+    Server(server::Args),
     /// Run one host: it trains, and keeps shards on its own disk
     Host(host::Args),
     /// Run one etcd member, which never votes with an empty or old disk
@@ -56,6 +59,7 @@ impl Command {
 
             // Processes.
             Self::Cluster(command) => block_on(command.run(output)),
+            Self::Server(args) => server::run(args),
             Self::Host(args) => host::run(args),
             Self::Etcd(args) => block_on(etcd::run(args)),
             Self::Exec(args) => exec::run(args),

@@ -1,11 +1,12 @@
 //! `trimtab server`: the API and a candidate for leader, on real sockets and a real record store.
 
+use std::net::ToSocketAddrs;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
 use tokio::sync::watch;
-use trimtab_pool::{ApiConfig, FairShare, TlsFiles, Token};
+use trimtab_pool::{ApiConfig, FairShare, ServeError, TlsFiles, Token};
 use trimtab_runtime::Platform;
 use trimtab_runtime::coordinator::{self, CoordinatorConfig, Role};
 use trimtab_store::records::{Embedded, Etcd, EtcdMember, Records};
@@ -69,7 +70,8 @@ pub fn run(args: Args) -> Outcome {
 async fn serve(args: Args) -> Outcome {
     let advertised = args.advertise_api.as_ref().unwrap_or(&args.api);
     check_reachable(advertised, "--advertise-api")?;
-    let token = Token::read(&args.token_file).with_context(|| format!("--token-file {}", args.token_file.display()));
+    let token =
+        Token::read(&args.token_file).with_context(|| format!("--token-file {}", args.token_file.display()));
     let admin_token = token.bad_input()?;
     let ApiTlsArgs { tls_certificate, tls_key, tls_ca: authority } = args.tls.clone();
     let tls = tls_certificate.zip(tls_key).map(|(certificate, key)| TlsFiles { certificate, key, authority });
@@ -90,11 +92,21 @@ async fn serve(args: Args) -> Outcome {
         policy: Box::new(|| Box::new(FairShare::default())),
         platform: Platform::REAL,
     };
-    tracing::info!("server {} serves {}, and hosts on {}", coordinator.server_id, coordinator.api_url, args.listen);
+    tracing::info!(
+        "server {} serves {}, and hosts on {}",
+        coordinator.server_id,
+        coordinator.api_url,
+        args.listen
+    );
     let (role, roles) = watch::channel(Role::default());
-    let api = ApiConfig { listen: args.api, tls, admin_token, data_roots: args.data_roots };
+    let listen = args.api.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
+    let listen = listen.ok_or_else(|| Failure::bad_input(format!("--api {} names no address", args.api)))?;
+    let api = ApiConfig { listen, tls, admin_token, data_roots: args.data_roots };
     tokio::select! {
-        outcome = trimtab_pool::serve(api, records, roles) => Ok(outcome?),
+        outcome = trimtab_pool::serve(api, records, roles) => match outcome {
+            Err(ServeError::Settings(message)) => Err(Failure::bad_input(message)),
+            other => Ok(other?),
+        },
         outcome = tokio::spawn(coordinator::serve(coordinator, acceptor, role)) => Ok(outcome?),
     }
 }
@@ -102,7 +114,9 @@ async fn serve(args: Args) -> Outcome {
 fn open_store(args: &Args) -> Outcome<Arc<dyn Records>> {
     match &args.store {
         Store::Embedded => Ok(Arc::new(Embedded::open(&args.daemon.dir)?)),
-        Store::Etcd => Err(Failure::bad_input("--store needs etcd's URLs here; `trimtab etcd` runs a member")),
+        Store::Etcd => {
+            Err(Failure::bad_input("--store needs etcd's URLs here; `trimtab etcd` runs a member"))
+        }
         Store::Urls(urls) => {
             let tls = args.etcd_tls.files();
             let members = urls.iter().map(|url| EtcdMember::new(url, tls.as_ref())).collect::<Result<_, _>>();
