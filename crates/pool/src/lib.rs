@@ -2,10 +2,10 @@
 
 pub mod api;
 mod client;
-pub mod tensorboard;
 mod policy;
 mod schedule;
 mod server;
+pub mod tensorboard;
 mod token;
 
 pub use client::{Client, ClientConfig, ClientError};

@@ -25,13 +25,13 @@ const RECENT_STEPS: usize = 100;
 /// A report is wanted most when hosts are away, and then it goes without the figures.
 const RECENT_PATIENCE: Duration = Duration::from_secs(1);
 
-fn steps_per_page(view: &JobView) -> usize {
+pub(super) fn steps_per_page(view: &JobView) -> usize {
     let (job, model) = (&view.card.job, &view.card.job.spec.model);
     (FIGURES_PER_PAGE / (model.layers * (model.experts + crate::policy::hosts_wanted(job))))
         .clamp(1, STEPS_PER_PAGE_MAX)
 }
 
-async fn read_steps(
+pub(super) async fn read_steps(
     leader: &Leader,
     view: &JobView,
     first: u64,

@@ -7,6 +7,7 @@
 //! - Every request may be repeated, and is bounded in size and time.
 
 mod admission;
+mod dashboard;
 mod data_roots;
 pub(crate) mod error;
 mod forward;
@@ -15,6 +16,7 @@ mod hosts;
 mod jobs;
 mod listener;
 mod long_tasks;
+mod metrics;
 mod recent;
 mod routes;
 mod users;
@@ -75,6 +77,7 @@ pub(crate) struct Server {
     http: reqwest::Client,
     heavy_reads: Arc<Semaphore>,
     long_tasks: Arc<LongTasks>,
+    summaries: Arc<dashboard::Summaries>,
 }
 
 impl Server {
@@ -112,6 +115,7 @@ pub async fn serve(
         http,
         heavy_reads: Arc::new(Semaphore::new(HEAVY_READS_MAX)),
         long_tasks: Arc::default(),
+        summaries: Arc::default(),
     };
     let listener =
         TcpListener::bind(config.listen).await.map_err(|error| ServeError::Listen(config.listen, error))?;

@@ -16,7 +16,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::error::ApiError;
-use super::{Server, forward, history, hosts, jobs, long_tasks, users};
+use super::{Server, dashboard, forward, history, hosts, jobs, long_tasks, metrics, users};
 use crate::api::{Health, Problem};
 
 pub(super) const BODY_BYTES_MAX: usize = 512 << 10;
@@ -54,6 +54,8 @@ fn led() -> OpenApiRouter<Server> {
         .routes(routes!(history::report))
         .routes(routes!(history::steps))
         .routes(routes!(history::drops))
+        .routes(routes!(dashboard::timeline))
+        .routes(routes!(metrics::metrics))
         .routes(routes!(long_tasks::verify))
         .routes(routes!(hosts::list))
         .routes(routes!(hosts::forget))
@@ -72,6 +74,7 @@ pub(super) fn router(server: Server) -> Router {
     let led = Router::from(led()).route_layer(from_fn_with_state(server.clone(), forward::to_the_leader));
     Router::from(own())
         .merge(led)
+        .merge(dashboard::router())
         .route("/v1/openapi.json", get(async || Json(openapi())))
         .fallback(async || ApiError::not_found("there is no such route; /v1/openapi.json lists them"))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))

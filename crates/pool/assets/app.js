@@ -1,0 +1,104 @@
+// Picks the page that the address names, and keeps it fresh while the tab is visible.
+//
+// A page is a function of (main, wake) that returns { title, refresh, close? }. `refresh` resolves to true to be
+// called again at once, and `wake` asks for a refresh now.
+
+import { Refusal, token } from "./api.js";
+import { element, notice } from "./dom.js";
+import { jobPage } from "./job.js";
+import { hostsPage, queuePage } from "./pool.js";
+
+const REFRESH_MS = 1500;
+
+const main = document.querySelector("main");
+const connection = document.querySelector("#connection");
+const signOut = document.querySelector("#sign-out");
+let current = null;
+let wake = () => {};
+
+function open(problem) {
+  // A link may carry a token after the #, which browsers never send. It is taken out of the history at once.
+  const [address, given] = location.hash.slice(1).split(/&?token=/);
+  if (given) {
+    token.set(given);
+    history.replaceState(null, "", `#${address || "/"}`);
+  }
+  const [, section, job] = address.split("/");
+  for (const link of document.querySelectorAll("nav a")) {
+    link.ariaCurrent = (link.hash === "#/hosts") === (section === "hosts") ? "page" : null;
+  }
+  current?.close?.();
+  current = null;
+  wake();
+  main.replaceChildren();
+  connection.textContent = "";
+  signOut.hidden = !token.get();
+  if (!token.get()) return main.append(signInForm(problem));
+  if (section === "jobs" && job) current = jobPage(main, () => wake(), decodeURIComponent(job));
+  else current = section === "hosts" ? hostsPage(main) : queuePage(main);
+  keepFresh(current);
+}
+
+async function keepFresh(page) {
+  while (page === current) {
+    const woken = new Promise((resolve) => (wake = resolve));
+    const hasMore = !document.hidden && (await refresh(page));
+    if (!hasMore) await Promise.race([woken, new Promise((resolve) => setTimeout(resolve, REFRESH_MS))]);
+  }
+}
+
+async function refresh(page) {
+  try {
+    const hasMore = await page.refresh();
+    if (page !== current) return false;
+    document.title = `${page.title} · trimtab`;
+    Object.assign(connection, { className: "good", textContent: "● live" });
+    return hasMore;
+  } catch (error) {
+    if (page === current) explain(error);
+    return false;
+  }
+}
+
+function explain(error) {
+  const status = error instanceof Refusal ? error.status : null;
+  if (status === 401) {
+    token.forget();
+    open(error.message);
+  } else if (status >= 400 && status < 500 && status !== 429) {
+    current.close?.();
+    current = null;
+    main.replaceChildren(notice("bad", error.message));
+  } else {
+    if (!status) console.warn(error);
+    const why = status ? error.message : "the server does not answer";
+    Object.assign(connection, { className: "warn", textContent: `● retrying: ${why}` });
+  }
+}
+
+function signInForm(problem) {
+  const field = element("input", { type: "password", required: true, autofocus: true, ariaLabel: "Token" });
+  const onsubmit = (event) => {
+    event.preventDefault();
+    token.set(field.value);
+    open();
+  };
+  return element(
+    "form.card.sign-in",
+    { onsubmit },
+    element("h1", "Sign in"),
+    element("div.muted", "Paste your token. A local cluster has one in ", element("code", "DIR/cluster.json"), "."),
+    problem ? notice("bad", problem) : null,
+    field,
+    element("button", "Sign in"),
+  );
+}
+
+signOut.onclick = () => {
+  token.forget();
+  open();
+};
+addEventListener("hashchange", () => open());
+document.addEventListener("visibilitychange", () => wake());
+matchMedia("(prefers-color-scheme: dark)").onchange = () => open();
+open();

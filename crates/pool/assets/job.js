@@ -1,0 +1,186 @@
+// One job: its figures, plots and recoveries. Everything shown comes from saved steps.
+
+import { get } from "./api.js";
+import { badge, element, notice, show, table, tile } from "./dom.js";
+import * as format from "./format.js";
+import { heatPlot, linePlot } from "./plots.js";
+
+const BALANCE_PROMISE = 1.3;
+const KINDS_OF_WORK = ["dense", "routing", "steering", "experts", "exchange", "waiting", "saving", "evaluation"];
+const NAMES_SHOWN = 6;
+
+const LINE_PLOTS = [
+  {
+    title: "Loss",
+    unit: (value) => String(Number(value.toFixed(3))),
+    series: [
+      { label: "training", value: (point) => point.loss },
+      { label: "held-out", value: (point) => point.heldout_loss, dots: true },
+    ],
+  },
+  {
+    title: "Goodput",
+    unit: format.compact,
+    floor: 0,
+    ceiling: 1,
+    series: [{ label: "tokens a second, saved and not dropped", value: (point) => point.goodput }],
+  },
+  {
+    title: "Dropped assignments",
+    unit: format.percent,
+    floor: 0,
+    ceiling: 0.001,
+    series: [
+      { label: "share", value: (point) => point.dropped_share },
+      { label: "worst step", value: (point) => point.dropped_share_peak, faint: true, tint: 5 },
+    ],
+  },
+  {
+    title: "Busiest host over the mean",
+    unit: format.times,
+    floor: 1,
+    limit: { value: BALANCE_PROMISE, label: "promised: 1.3×" },
+    series: [{ label: "worst step and layer", value: (point) => point.busiest_host, tint: 3 }],
+  },
+  {
+    title: "Hottest expert over its share",
+    unit: format.times,
+    floor: 1,
+    ceiling: 1.25,
+    series: [{ label: "worst step and layer", value: (point) => point.hottest_expert, tint: 2 }],
+  },
+  {
+    title: "Where a step's time goes",
+    unit: format.duration,
+    floor: 0,
+    stacked: true,
+    series: KINDS_OF_WORK.map((kind) => ({ label: kind, value: (point) => point.seconds[kind] })),
+  },
+];
+
+const HEAT_PLOTS = [
+  {
+    title: "Demand for each expert, over its share",
+    scale: ({ demand_percent }) => {
+      // From half to double, or narrower if all is more even than that, so that there is something to see.
+      const reach = Math.min(2, Math.max(1.25, largest(demand_percent) / 100));
+      return {
+        cells: demand_percent,
+        shade: (cell) => Math.log(cell / 100) / Math.log(reach),
+        text: (cell) => format.times(cell / 100),
+        ends: [1 / reach, reach].map(format.times),
+      };
+    },
+  },
+  {
+    title: "Bias of each expert",
+    scale: ({ bias_e4 }) => {
+      const [reach, text] = [Math.max(1, largest(bias_e4)), (cell) => format.short(cell / 1e4)];
+      return { cells: bias_e4, shade: (cell) => cell / reach, text, ends: [-reach, reach].map(text) };
+    },
+  },
+];
+
+const RECOVERY_COLUMNS = {
+  "Next saved step": (recovery) => format.count(recovery.step),
+  Saved: (recovery) => format.clock(recovery.saved_at),
+  "Time without a save": (recovery) => format.duration(recovery.gap_seconds),
+  Hosts: (recovery) => recovery.hosts,
+  Change: ({ left, joined }) =>
+    [names(left, "left"), names(joined, "joined")].filter(Boolean).join("; ") || "the same hosts",
+  Cause: (recovery) => recovery.cause,
+};
+
+const largestSeen = new WeakMap();
+
+function largest(columns) {
+  if (!largestSeen.has(columns)) {
+    largestSeen.set(columns, Math.max(...columns.map((column) => Math.max(0, ...column.map(Math.abs)))));
+  }
+  return largestSeen.get(columns);
+}
+
+function names(hosts, verb) {
+  if (hosts.length === 0) return null;
+  return `${hosts.length > NAMES_SHOWN ? format.plural(hosts.length, "host") : hosts.join(", ")} ${verb}`;
+}
+
+export function jobPage(main, wake, id) {
+  const view = { layer: 0, range: null };
+  const change = (update) => {
+    Object.assign(view, update);
+    wake();
+  };
+  const zoom = (range) => change({ range });
+  const plots = [...LINE_PLOTS.map((plot) => linePlot(plot, zoom)), ...HEAT_PLOTS.map((plot) => heatPlot(plot, zoom))];
+  const [heading, notices, tiles] = [element("div.row"), element("div.stack"), element("div.tiles")];
+  const [span, recoveries, jobFile] = [element("span.muted"), element("div.card"), element("pre")];
+  const showAll = element("button", { hidden: true, onclick: () => zoom(null) }, "Show all steps");
+  const layers = element("select.push", { ariaLabel: "Layer", onchange: () => change({ layer: layers.selectedIndex }) });
+  const grid = element("div.plots", plots.map((plot) => plot.card));
+  const history = element("div.stack", { hidden: true }, element("div.row", span, showAll, layers), grid);
+  main.append(heading, notices, tiles, history, recoveries, element("details.card", element("summary", "Job file"), jobFile));
+
+  let drawn = null;
+  async function drawHistory(job) {
+    const query = { layer: view.layer, ...view.range };
+    const lastStep = Math.min(job.saved_step, query.to_step ?? Infinity);
+    const wanted = JSON.stringify([query, lastStep]);
+    if (wanted === drawn) return false;
+    const timeline = await get(["jobs", job.id, "timeline"], query);
+    const hasMore = timeline.to_step < lastStep;
+    drawn = hasMore ? null : wanted;
+    const whenNone = "None: no host was lost or added, and saving never paused.";
+    show(recoveries, element("h2", "Recoveries and resizes"), table(RECOVERY_COLUMNS, timeline.recoveries.toReversed(), whenNone));
+    if (timeline.points.length === 0) return hasMore;
+    history.hidden = false;
+    showAll.hidden = !view.range;
+    show(span, describeSpan(timeline, hasMore));
+    while (layers.length < timeline.layers) layers.add(new Option(`Heat maps of layer ${layers.length}`));
+    plots.forEach((plot) => plot.draw(timeline));
+    return hasMore;
+  }
+
+  const page = { title: id, close: () => plots.forEach((plot) => plot.close()) };
+  page.refresh = async () => {
+    const job = await get(["jobs", id]);
+    page.title = job.name;
+    const origin = `${job.id} · ${job.user} · submitted ${format.clock(job.submitted_at)}`;
+    const digest = job.digest && element("code.muted.push", { title: job.digest }, `digest ${job.digest.slice(0, 16)}`);
+    show(heading, element("h1", job.name), badge(job.state), element("span.muted", origin), digest);
+    // The reason must show even when the history cannot be read, which may be the very trouble.
+    const reason = job.reason && notice(job.state === "failed" ? "bad" : "warn", job.reason);
+    const report = await get(["jobs", job.id, "report"]).catch((error) => {
+      show(notices, reason);
+      throw error;
+    });
+    show(notices, reason, report.warnings.map((warning) => notice("warn", warning)));
+    show(tiles, figures(job, report));
+    show(jobFile, report.job_file);
+    return drawHistory(job);
+  };
+  return page;
+}
+
+function describeSpan({ from_step, to_step, steps_per_point }, hasMore) {
+  const each = steps_per_point > 1 ? `, ${format.count(steps_per_point)} to a point` : "";
+  const next = hasMore ? "Reading the rest…" : "Drag across a plot to zoom.";
+  return `Saved steps ${format.count(from_step)}–${format.count(to_step)}${each}. ${next}`;
+}
+
+function figures(job, { recent, copies }) {
+  const progress = tile("Saved step", format.count(job.saved_step), `of ${format.count(job.steps)}`);
+  const kept = copies ? `${copies.fewest} of ${copies.wanted} copies, ${format.plural(copies.fewest_domains, "failure domain")}` : "";
+  const hosts = tile("Hosts", `${job.hosts.length} / ${job.hosts_wanted}`, kept, copies?.files_short > 0 && "warn");
+  if (!recent) return [progress, hosts];
+  const span = `over the last ${format.plural(recent.to_step - recent.from_step + 1, "step")}`;
+  const goodput = recent.tokens_per_second && recent.tokens_per_second * (1 - recent.dropped_share);
+  return [
+    progress,
+    tile("Loss", format.loss(recent.loss), recent.heldout_loss == null ? "nats" : `held-out ${format.loss(recent.heldout_loss)}`),
+    tile("Goodput", goodput ? format.compact(goodput) : "–", "tokens a second"),
+    tile("Dropped", format.percent(recent.dropped_share), span, recent.dropped_share > 0.01 && "warn"),
+    tile("Busiest host", format.times(recent.busiest_host), span, recent.busiest_host > BALANCE_PROMISE ? "bad" : "good"),
+    hosts,
+  ];
+}

@@ -1,0 +1,175 @@
+// Plots of a timeline, on uPlot. They share the step axis, the cursor and the zoom.
+//
+// Each is { card, draw(timeline), close() }.
+
+import { element, show } from "./dom.js";
+import * as format from "./format.js";
+
+const HEIGHT_PX = { lines: 170, heat: 256 + 40 };
+const WHOLE_STEPS = [1, 2, 5].flatMap((first) => [0, 1, 2, 3, 4, 5, 6, 7].map((power) => first * 10 ** power)).sort((a, b) => a - b);
+const HEADROOM = 1.12;
+
+const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
+const channels = (name) => [1, 3, 5].map((at) => parseInt(colour(name).slice(at, at + 2), 16));
+
+/**
+ * Lines, or with `stacked` areas. Each of `series` is { label, value(point), faint?, dots? }.
+ * `floor` pins the bottom of the axis, `ceiling` is the least that its top may be, and `limit` draws a line.
+ */
+export function linePlot({ title, series, unit, floor, ceiling = 0, limit, stacked }, zoom) {
+  const tint = (index) => colour(`series-${series[index].tint ?? index}`);
+  const range = (_, low, high) =>
+    floor == null
+      ? uPlot.rangeNum(low, high, 0.1, true)
+      : [floor, floor + HEADROOM * (Math.max(high ?? 0, limit?.value ?? 0, ceiling) - floor)];
+  const lines = series.map(({ faint, dots }, index) => ({
+    stroke: tint(index) + (faint ? "66" : ""),
+    fill: stacked ? tint(index) : undefined,
+    width: stacked ? 0 : faint ? 1 : 1.6,
+    spanGaps: true,
+    points: dots ? { show: true, size: 5, fill: tint(index) } : { show: (plot) => plot.data[0].length === 1 },
+  }));
+  const legend = (timeline, index) =>
+    series.map(({ label, value }, order) => {
+      const point = index == null ? timeline.points.findLast((point) => value(point) != null) : timeline.points[index];
+      const swatch = element("i");
+      swatch.style.background = tint(order);
+      return element("span", swatch, `${label} `, element("b", point && value(point) != null ? unit(value(point)) : "–"));
+    });
+  const columns = ({ points }) => {
+    if (!stacked) return series.map(({ value }) => points.map(value));
+    const upTo = (point, last) => series.slice(0, last + 1).reduce((sum, { value }) => sum + value(point), 0);
+    return series.map((_, last) => points.map((point) => upTo(point, last))).reverse();
+  };
+  const overlay = (plot) => limit && drawLimit(plot, limit);
+  return frame({ title, height: HEIGHT_PX.lines, unit, range, lines: stacked ? lines.reverse() : lines, columns, legend, overlay }, zoom);
+}
+
+/** Experts by steps. `scale(timeline)` gives { cells, shade(cell) from -1 to 1, text(cell), ends }. */
+export function heatPlot({ title, scale }, zoom) {
+  const rowCount = ({ experts, experts_per_row }) => Math.ceil(experts / experts_per_row);
+  const legend = (timeline, index, expert) => {
+    const { cells, text, ends } = scale(timeline);
+    const key = element("span", ends[0], element("i.ramp"), ends[1]);
+    const perRow = timeline.experts_per_row;
+    const row = Math.floor(expert / perRow);
+    const cell = cells[index]?.[row];
+    if (cell == null) return [key, perRow > 1 ? `a row shows the most extreme of ${perRow} experts` : null];
+    const who = perRow > 1 ? `experts ${row * perRow}–${Math.min(timeline.experts, (row + 1) * perRow) - 1}` : `expert ${row}`;
+    return [key, element("span", `${who} `, element("b", text(cell)))];
+  };
+  const overlay = (plot, timeline) => {
+    const image = paint(scale(timeline), rowCount(timeline));
+    const edge = (point) => plot.valToPos(timeline.from_step - 0.5 + point * timeline.steps_per_point, "x", true);
+    const top = plot.valToPos(rowCount(timeline) * timeline.experts_per_row, "y", true);
+    plot.ctx.imageSmoothingEnabled = false;
+    plot.ctx.drawImage(image, edge(0), top, edge(image.width) - edge(0), plot.valToPos(0, "y", true) - top);
+  };
+  const columns = ({ points, experts }) => [points.map(() => experts)];
+  const lines = [{ paths: () => null, points: { show: false } }];
+  const range = (_, __, experts) => [0, experts ?? 1];
+  return frame({ title, isHeat: true, height: HEIGHT_PX.heat, unit: format.count, range, lines, columns, legend, overlay }, zoom);
+}
+
+/** One pixel for each cell, expert 0 at the bottom. */
+function paint({ cells, shade }, rows) {
+  const [cold, even, hot] = ["cold", "even", "hot"].map(channels);
+  const pixels = new ImageData(cells.length, rows);
+  cells.forEach((column, x) =>
+    column.forEach((cell, row) => {
+      const strength = Math.max(-1, Math.min(1, shade(cell)));
+      const [far, at] = [strength < 0 ? cold : hot, 4 * ((rows - 1 - row) * cells.length + x)];
+      for (let c = 0; c < 3; c++) pixels.data[at + c] = even[c] + Math.abs(strength) * (far[c] - even[c]);
+      pixels.data[at + 3] = 255;
+    }),
+  );
+  const canvas = element("canvas", { width: cells.length, height: rows });
+  canvas.getContext("2d").putImageData(pixels, 0, 0);
+  return canvas;
+}
+
+function frame({ title, isHeat, height, unit, range, lines, columns, legend, overlay }, zoom) {
+  const [where, key, canvas] = [element("span.muted.push"), element("div.legend"), element("div.canvas")];
+  const card = element(isHeat ? "section.card.plot.wide" : "section.card.plot", element("div.row", element("h2", title), where), key, canvas);
+  let timeline = null;
+  const describe = (plot) => {
+    if (!timeline) return;
+    const point = timeline.points[plot.cursor.idx];
+    const steps = point && (point.first_step === point.last_step ? [point.last_step] : [point.first_step, point.last_step]);
+    where.textContent = steps ? `step ${steps.map(format.count).join("–")}` : "";
+    show(key, legend(timeline, point ? plot.cursor.idx : null, plot.posToVal(plot.cursor.top, "y")));
+  };
+  const options = {
+    width: 300,
+    height,
+    padding: [10, 12, 0, 0],
+    legend: { show: false },
+    cursor: { y: false, points: { show: false }, sync: { key: "steps" }, drag: { setScale: false }, bind: { dblclick: () => () => zoom(null) } },
+    scales: { x: { time: false, range: () => (timeline ? [timeline.from_step - 0.5, timeline.to_step + 0.5] : [0, 1]) }, y: { range } },
+    axes: [axis(format.count, { size: 30, space: 70, incrs: WHOLE_STEPS }), axis(unit, { size: 54, ...(isHeat && { incrs: WHOLE_STEPS }) })],
+    series: [{}, ...lines],
+    hooks: {
+      setCursor: [describe],
+      setSelect: [(plot) => zoomToSelection(plot, zoom)],
+      draw: [(plot) => timeline && drawOverlays(plot, timeline, overlay)],
+    },
+  };
+  const plot = new uPlot(options, [[], ...lines.map(() => [])], canvas);
+  const resizer = new ResizeObserver(() => canvas.clientWidth && plot.setSize({ width: canvas.clientWidth, height }));
+  resizer.observe(canvas);
+  return {
+    card,
+    draw(next) {
+      timeline = next;
+      plot.setData([timeline.points.map((point) => (point.first_step + point.last_step) / 2), ...columns(timeline)]);
+      describe(plot);
+    },
+    close() {
+      resizer.disconnect();
+      plot.destroy();
+    },
+  };
+}
+
+function axis(unit, more) {
+  const grid = { stroke: colour("line"), width: 1 };
+  const font = `11px ${getComputedStyle(document.body).fontFamily}`;
+  return { stroke: colour("muted"), font, grid, ticks: { show: false }, values: (_, ticks) => ticks.map(unit), ...more };
+}
+
+function zoomToSelection(plot, zoom) {
+  const { left, width } = plot.select;
+  plot.setSelect({ width: 0, height: 0 }, false);
+  const [from_step, to_step] = [left, left + width].map((x) => Math.max(1, Math.round(plot.posToVal(x, "x"))));
+  if (to_step > from_step) zoom({ from_step, to_step });
+}
+
+function drawOverlays(plot, timeline, overlay) {
+  const { left, top, width, height } = plot.bbox;
+  plot.ctx.save();
+  plot.ctx.beginPath();
+  plot.ctx.rect(left, top, width, height);
+  plot.ctx.clip();
+  overlay(plot, timeline);
+  for (const { step } of timeline.recoveries) {
+    const x = plot.valToPos(step - 0.5, "x", true);
+    dashedLine(plot.ctx, colour("warn"), [x, top], [x, top + height]);
+  }
+  plot.ctx.restore();
+}
+
+function drawLimit(plot, { value, label }) {
+  const [y, { left, width }] = [plot.valToPos(value, "y", true), plot.bbox];
+  dashedLine(plot.ctx, colour("bad"), [left, y], [left + width, y]);
+  Object.assign(plot.ctx, { fillStyle: colour("bad"), textAlign: "right", textBaseline: "bottom" });
+  plot.ctx.fillText(label, left + width, y - 2 * devicePixelRatio);
+}
+
+function dashedLine(context, strokeStyle, from, to) {
+  Object.assign(context, { strokeStyle, lineWidth: devicePixelRatio });
+  context.setLineDash([4 * devicePixelRatio, 4 * devicePixelRatio]);
+  context.beginPath();
+  context.moveTo(...from);
+  context.lineTo(...to);
+  context.stroke();
+}

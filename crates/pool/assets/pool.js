@@ -1,0 +1,85 @@
+// The two pages that every user may see: the queue and the hosts.
+
+import { get } from "./api.js";
+import { badge, element, jobLink, show, table, tile } from "./dom.js";
+import * as format from "./format.js";
+
+const ENDED_SHOWN = 100;
+const STATE_ORDER = ["stalled", "running", "queued", "paused"];
+
+const inState = (items, ...states) => items.filter((item) => states.includes(item.state));
+
+const JOB_COLUMNS = {
+  Job: (job) => [jobLink(job.id, job.name), " ", element("code.muted", job.id)],
+  User: (job) => job.user,
+  State: (job) => badge(job.state),
+  "Saved steps": (job) =>
+    element(
+      "div.row",
+      element("progress", { max: job.steps, value: job.saved_step }),
+      `${format.count(job.saved_step)} / ${format.count(job.steps)}`,
+    ),
+  Hosts: (job) => `${job.hosts.length} / ${job.hosts_wanted}`,
+  Priority: (job) => job.priority,
+  Submitted: (job) => format.clock(job.submitted_at),
+  Reason: (job) => job.reason,
+};
+
+const HOST_COLUMNS = {
+  Host: (host) => host.id,
+  State: (host) => badge(host.state),
+  Job: (host) => host.job && jobLink(host.job),
+  Address: (host) => element("code", host.address),
+  "Failure domain": (host) => host.failure_domain,
+  Memory: (host) => format.bytes(host.memory_bytes),
+  Stored: (host) => format.bytes(host.stored_bytes),
+  "Free disk": (host) => format.bytes(host.disk_free_bytes),
+  Reason: (host) => host.reason,
+};
+
+export function queuePage(main) {
+  const [tiles, active, ended] = [element("div.tiles"), element("div.card"), element("div.card")];
+  main.append(element("h1", "Queue"), tiles, active, ended);
+  async function refresh() {
+    const [jobs, hosts] = await Promise.all([get(["jobs"]), get(["hosts"])]);
+    const [running, stalled] = [inState(jobs, "running"), inState(jobs, "stalled")];
+    const users = new Set(running.map((job) => job.user));
+    const live = hosts.length - inState(hosts, "down").length;
+    show(
+      tiles,
+      tile("Running", running.length, `for ${format.plural(users.size, "user")}`),
+      tile("Waiting", inState(jobs, "queued").length, `and ${inState(jobs, "paused").length} paused`),
+      tile("Stalled", stalled.length, "they go on by themselves", stalled.length > 0 && "warn"),
+      tile("Hosts in use", inState(hosts, "busy").length, `of ${format.count(live)} connected`),
+    );
+    const open = STATE_ORDER.flatMap((state) => inState(jobs, state));
+    const hint = ["Nothing is queued. ", element("code", "trimtab submit JOB.toml"), " adds a job."];
+    show(active, element("h2", "Active"), table(JOB_COLUMNS, open, hint));
+    const past = inState(jobs, "done", "failed", "cancelled").reverse();
+    const heading = past.length > ENDED_SHOWN ? `Ended: the newest ${ENDED_SHOWN} of ${past.length}` : "Ended";
+    show(ended, element("h2", heading), table(JOB_COLUMNS, past.slice(0, ENDED_SHOWN), "No job has ended yet."));
+  }
+  return { title: "Queue", refresh };
+}
+
+export function hostsPage(main) {
+  const [tiles, fleet, list] = [element("div.tiles"), element("div.card.fleet"), element("div.card")];
+  main.append(element("h1", "Hosts"), tiles, fleet, list);
+  async function refresh() {
+    const hosts = await get(["hosts"]);
+    hosts.sort((a, b) => a.id.localeCompare(b.id, "en", { numeric: true }));
+    const [down, away] = [inState(hosts, "down"), inState(hosts, "set_aside", "storage", "draining", "drained")];
+    const domains = new Set(hosts.map((host) => host.failure_domain).filter(Boolean));
+    show(
+      tiles,
+      tile("Hosts", hosts.length, `in ${format.plural(domains.size, "failure domain")}`),
+      tile("Busy", inState(hosts, "busy").length, `and ${inState(hosts, "idle").length} idle`),
+      tile("Set aside", away.length, "resting, draining or storage only"),
+      tile("Down", down.length, "not connected", down.length > 0 && "bad"),
+    );
+    show(fleet, hosts.map((host) => element(`span.${host.state}`, { title: `${host.id}: ${host.state}` })));
+    const troubledFirst = [...down, ...away, ...inState(hosts, "busy", "idle")];
+    show(list, table(HOST_COLUMNS, troubledFirst, "No host has connected yet."));
+  }
+  return { title: "Hosts", refresh };
+}

@@ -1,0 +1,369 @@
+//! Folds any number of step records into a few hundred points.
+//!
+//! Every step counts: nothing is sampled, so one bad step in 100,000 still shows as a peak. When the points
+//! run out, neighbours merge in pairs, so memory does not grow with the job.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use crate::api::{Recovery, StepRecord};
+
+/// Even, and about a plot's width in pixels.
+const POINTS_MAX: usize = 400;
+const HEAT_ROWS_MAX: usize = 256;
+const RECOVERIES_MAX: usize = 100;
+/// A wait between two saves is a recovery if it is longer than twice the work of either step, plus this.
+const RECOVERY_SLACK_SECONDS: f64 = 1.5;
+
+/// A run of saved steps, summarised for plotting.
+#[derive(Clone, Serialize, ToSchema)]
+pub struct Timeline {
+    /// The first step.
+    pub from_step: u64,
+    /// The last step summarised so far. If it is short of what was asked for, ask again.
+    pub to_step: u64,
+    /// Steps in each point; the last point may have fewer.
+    pub steps_per_point: u64,
+    /// In order.
+    pub points: Vec<Point>,
+    /// Layers in the model.
+    pub layers: usize,
+    /// Experts in a layer.
+    pub experts: usize,
+    /// A row of a heat map shows the most extreme of this many consecutive experts.
+    pub experts_per_row: usize,
+    /// For each point and row of the chosen layer: mean demand, in percent of an even share.
+    pub demand_percent: Vec<Vec<i32>>,
+    /// For each point and row of the chosen layer: the bias at the point's last step, in ten-thousandths.
+    pub bias_e4: Vec<Vec<i32>>,
+    /// The newest hundred, oldest first.
+    pub recoveries: Vec<Interruption>,
+}
+
+/// Consecutive steps.
+#[derive(Clone, Serialize, ToSchema)]
+pub struct Point {
+    /// The first of them.
+    pub first_step: u64,
+    /// The last of them.
+    pub last_step: u64,
+    /// Mean training loss.
+    pub loss: f32,
+    /// The newest held-out loss among them.
+    pub heldout_loss: Option<f32>,
+    /// Tokens, less the share dropped, for each second between saves; recoveries count.
+    pub goodput: Option<f32>,
+    /// The mean share of assignments dropped.
+    pub dropped_share: f32,
+    /// That share in the worst step.
+    pub dropped_share_peak: f32,
+    /// The busiest host's load over the mean, in the worst step and layer.
+    pub busiest_host: f32,
+    /// The hottest expert's demand over its share, in the worst step and layer.
+    pub hottest_expert: f32,
+    /// Mean seconds of a step, by kind of work.
+    pub seconds: BTreeMap<String, f32>,
+}
+
+/// A change of hosts or a pause in saving, as the step records show it.
+#[derive(Clone, Serialize, ToSchema)]
+pub struct Interruption {
+    /// The first step saved afterwards.
+    pub step: u64,
+    /// When, in Unix seconds.
+    pub saved_at: f64,
+    /// Since the save before.
+    pub gap_seconds: f64,
+    /// How many hosts computed that step.
+    pub hosts: usize,
+    /// Hosts of the step before that are not among them.
+    pub left: Vec<String>,
+    /// Hosts among them that are new.
+    pub joined: Vec<String>,
+    /// What went wrong, if the server that leads now saw it happen.
+    pub cause: Option<String>,
+}
+
+impl Timeline {
+    /// Adds what the leader saw. It knows causes, and recoveries too quick to leave a mark in the records.
+    pub fn add_causes(&mut self, seen: &[Recovery]) {
+        for seen in seen.iter().filter(|seen| (self.from_step..=self.to_step).contains(&seen.step)) {
+            let (step, cause) = (seen.step, Some(seen.cause.clone()));
+            match self.recoveries.binary_search_by_key(&step, |found| found.step) {
+                Ok(index) => self.recoveries[index].cause = cause,
+                Err(index) => {
+                    let (saved_at, gap_seconds, hosts) = (seen.at, seen.seconds, seen.hosts);
+                    let unmarked = Interruption {
+                        step,
+                        saved_at,
+                        gap_seconds,
+                        hosts,
+                        left: vec![],
+                        joined: vec![],
+                        cause,
+                    };
+                    self.recoveries.insert(index, unmarked);
+                }
+            }
+        }
+    }
+}
+
+pub(super) struct Summary {
+    from_step: u64,
+    steps_per_point: u64,
+    buckets: Vec<Bucket>,
+    recoveries: VecDeque<Interruption>,
+    previous: Option<StepRecord>,
+}
+
+#[derive(Default)]
+struct Bucket {
+    steps: u64,
+    loss_sum: f64,
+    heldout_loss: Option<f64>,
+    /// Of the steps whose predecessor's time of saving is known.
+    timed_tokens: f64,
+    timed_seconds: f64,
+    dropped_share_sum: f64,
+    dropped_share_peak: f64,
+    busiest_host: f64,
+    hottest_expert: f64,
+    seconds_sums: Vec<(&'static str, f64)>,
+    layers: Vec<BucketLayer>,
+}
+
+struct BucketLayer {
+    demand_sums: Vec<f32>,
+    bias_e4: Vec<i32>,
+}
+
+impl Summary {
+    pub fn starting_at(from_step: u64) -> Self {
+        Self {
+            from_step,
+            steps_per_point: 1,
+            buckets: Vec::new(),
+            recoveries: VecDeque::new(),
+            previous: None,
+        }
+    }
+
+    pub fn next_step(&self) -> u64 {
+        self.previous.as_ref().map_or(self.from_step, |record| record.step + 1)
+    }
+
+    /// Adds the record of [`Summary::next_step`].
+    pub fn push(&mut self, record: StepRecord) {
+        assert_eq!(record.step, self.next_step(), "steps are summarised in order");
+        let gap_seconds =
+            self.previous.as_ref().map(|previous| (record.saved_at - previous.saved_at).max(0.0));
+        let bucket = Bucket::of(&record, gap_seconds);
+        match self.buckets.last_mut() {
+            Some(last) if last.steps < self.steps_per_point => last.absorb(bucket),
+            _ => self.buckets.push(bucket),
+        }
+        if self.buckets.len() > POINTS_MAX {
+            self.halve();
+        }
+        if let Some(recovery) =
+            self.previous.as_ref().and_then(|previous| recovery_between(previous, &record))
+        {
+            if self.recoveries.len() == RECOVERIES_MAX {
+                self.recoveries.pop_front();
+            }
+            self.recoveries.push_back(recovery);
+        }
+        self.previous = Some(record);
+    }
+
+    /// With the heat maps of `layer`, which are empty if there is no such layer.
+    pub fn timeline(&self, layer: usize) -> Timeline {
+        let layers = self.previous.as_ref().map_or(&[][..], |record| &record.layers);
+        let experts = layers.first().map_or(0, |layer| layer.demand.len());
+        let experts_per_row = experts.div_ceil(HEAT_ROWS_MAX).max(1);
+        let first_steps = (self.from_step..).step_by(self.steps_per_point as usize);
+        let heat = || self.buckets.iter().filter_map(|bucket| bucket.layers.get(layer));
+        Timeline {
+            from_step: self.from_step,
+            to_step: self.next_step() - 1,
+            steps_per_point: self.steps_per_point,
+            points: self.buckets.iter().zip(first_steps).map(|(bucket, step)| bucket.point(step)).collect(),
+            layers: layers.len(),
+            experts,
+            experts_per_row,
+            demand_percent: heat()
+                .map(|layer| extremes(&layer.demand_percent(), experts_per_row, 100))
+                .collect(),
+            bias_e4: heat().map(|layer| extremes(&layer.bias_e4, experts_per_row, 0)).collect(),
+            recoveries: self.recoveries.iter().cloned().collect(),
+        }
+    }
+
+    fn halve(&mut self) {
+        let mut narrow = std::mem::take(&mut self.buckets).into_iter();
+        while let Some(mut wide) = narrow.next() {
+            narrow.next().into_iter().for_each(|second| wide.absorb(second));
+            self.buckets.push(wide);
+        }
+        self.steps_per_point *= 2;
+    }
+}
+
+impl Bucket {
+    fn of(record: &StepRecord, gap_seconds: Option<f64>) -> Self {
+        let dropped_share = record.dropped_share();
+        let layers = record.layers.iter().map(|layer| BucketLayer {
+            demand_sums: layer.demand.iter().map(|&demand| demand as f32).collect(),
+            bias_e4: layer.bias_e4.clone(),
+        });
+        Self {
+            steps: 1,
+            loss_sum: record.loss,
+            heldout_loss: record.heldout_loss,
+            timed_tokens: gap_seconds.map_or(0.0, |_| record.tokens as f64 * (1.0 - dropped_share)),
+            timed_seconds: gap_seconds.unwrap_or(0.0),
+            dropped_share_sum: dropped_share,
+            dropped_share_peak: dropped_share,
+            busiest_host: record.busiest_host(),
+            hottest_expert: record.hottest_expert(),
+            seconds_sums: record.seconds.parts().into(),
+            layers: layers.collect(),
+        }
+    }
+
+    fn absorb(&mut self, later: Self) {
+        self.steps += later.steps;
+        self.loss_sum += later.loss_sum;
+        self.heldout_loss = later.heldout_loss.or(self.heldout_loss);
+        self.timed_tokens += later.timed_tokens;
+        self.timed_seconds += later.timed_seconds;
+        self.dropped_share_sum += later.dropped_share_sum;
+        self.dropped_share_peak = self.dropped_share_peak.max(later.dropped_share_peak);
+        self.busiest_host = self.busiest_host.max(later.busiest_host);
+        self.hottest_expert = self.hottest_expert.max(later.hottest_expert);
+        self.seconds_sums.iter_mut().zip(later.seconds_sums).for_each(|(sum, part)| sum.1 += part.1);
+        for (layer, later) in self.layers.iter_mut().zip(later.layers) {
+            layer.demand_sums.iter_mut().zip(later.demand_sums).for_each(|(sum, demand)| *sum += demand);
+            layer.bias_e4 = later.bias_e4;
+        }
+    }
+
+    fn point(&self, first_step: u64) -> Point {
+        let mean = |sum: f64| (sum / self.steps as f64) as f32;
+        Point {
+            first_step,
+            last_step: first_step + self.steps - 1,
+            loss: mean(self.loss_sum),
+            heldout_loss: self.heldout_loss.map(|loss| loss as f32),
+            goodput: (self.timed_seconds > 0.0).then(|| (self.timed_tokens / self.timed_seconds) as f32),
+            dropped_share: mean(self.dropped_share_sum),
+            dropped_share_peak: self.dropped_share_peak as f32,
+            busiest_host: self.busiest_host as f32,
+            hottest_expert: self.hottest_expert as f32,
+            seconds: self.seconds_sums.iter().map(|&(kind, sum)| (kind.to_owned(), mean(sum))).collect(),
+        }
+    }
+}
+
+impl BucketLayer {
+    fn demand_percent(&self) -> Vec<i32> {
+        let share = self.demand_sums.iter().sum::<f32>() / self.demand_sums.len() as f32;
+        self.demand_sums.iter().map(|demand| (100.0 * demand / share).round() as i32).collect()
+    }
+}
+
+/// Of each `per_row` values, the one furthest from `neutral`.
+fn extremes(values: &[i32], per_row: usize, neutral: i32) -> Vec<i32> {
+    values
+        .chunks(per_row)
+        .filter_map(|row| row.iter().copied().max_by_key(|value| value.abs_diff(neutral)))
+        .collect()
+}
+
+fn recovery_between(before: &StepRecord, after: &StepRecord) -> Option<Interruption> {
+    let (old, new) = (&before.layers.first()?.host_load, &after.layers.first()?.host_load);
+    let gap_seconds = after.saved_at - before.saved_at;
+    let work_seconds = before.seconds.total().max(after.seconds.total());
+    let only_in = |these: &BTreeMap<String, u64>, those: &BTreeMap<String, u64>| {
+        these.keys().filter(|host| !those.contains_key(*host)).cloned().collect()
+    };
+    (old.keys().ne(new.keys()) || gap_seconds > 2.0 * work_seconds + RECOVERY_SLACK_SECONDS).then(|| {
+        Interruption {
+            step: after.step,
+            saved_at: after.saved_at,
+            gap_seconds,
+            hosts: new.len(),
+            left: only_in(old, new),
+            joined: only_in(new, old),
+            cause: None,
+        }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use trimtab_runtime::train::{Breakdown, LayerRecord};
+
+    use super::*;
+
+    fn record(step: u64, experts: usize) -> StepRecord {
+        let host_load = [("a".into(), 50), ("b".into(), 50)].into();
+        let layer = LayerRecord {
+            demand: vec![10; experts],
+            bias_e4: vec![0; experts],
+            host_load,
+            ..Default::default()
+        };
+        let seconds = Breakdown { dense: 2.0, ..Breakdown::default() };
+        StepRecord {
+            step,
+            saved_at: 2.0 * step as f64,
+            tokens: 100,
+            layers: vec![layer],
+            seconds,
+            ..Default::default()
+        }
+    }
+
+    #[test]
+    fn one_bad_step_and_one_hot_expert_show_in_a_long_job() {
+        let mut summary = Summary::starting_at(1);
+        for step in 1..=100_000 {
+            let mut record = record(step, 512);
+            record.layers[0].demand[301] = 30;
+            if step == 77_777 {
+                record.layers[0].host_load.insert("a".into(), 150);
+            }
+            summary.push(record);
+        }
+        let Timeline { points, demand_percent, recoveries, .. } = summary.timeline(0);
+        assert!(points.len() <= POINTS_MAX && recoveries.is_empty());
+        assert!(points.windows(2).all(|pair| pair[1].first_step == pair[0].last_step + 1));
+        assert_eq!((points[0].first_step, points.last().unwrap().last_step), (1, 100_000));
+        for (point, column) in points.iter().zip(demand_percent) {
+            let is_bad = (point.first_step..=point.last_step).contains(&77_777);
+            assert_eq!((point.busiest_host, point.goodput), (if is_bad { 1.5 } else { 1.0 }, Some(50.0)));
+            assert_eq!((column.len(), column[149], column[150]), (256, 100, 299));
+        }
+    }
+
+    #[test]
+    fn pauses_and_changes_of_hosts_are_recoveries_but_a_long_step_is_not() {
+        let mut records: Vec<StepRecord> = (5..=9).map(|step| record(step, 4)).collect();
+        records[1..].iter_mut().for_each(|record| record.saved_at += 20.0);
+        records[1].seconds.evaluation = 20.0;
+        records[3..].iter_mut().for_each(|record| record.saved_at += 9.0);
+        records[4].layers[0].host_load.remove("b");
+        let mut summary = Summary::starting_at(5);
+        records.into_iter().for_each(|record| summary.push(record));
+        let found = summary
+            .timeline(0)
+            .recoveries
+            .into_iter()
+            .map(|found| (found.step, found.gap_seconds, found.left));
+        assert_eq!(Vec::from_iter(found), [(8, 11.0, vec![]), (9, 2.0, vec!["b".to_owned()])]);
+    }
+}

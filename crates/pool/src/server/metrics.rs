@@ -1,0 +1,162 @@
+//! `/metrics`, in Prometheus's text format.
+//!
+//! Each scrape is made afresh from the leader's view, so it shows saved steps only, and nothing is left over
+//! from a job that has gone. No series is per expert or per host, and a job has series only while it has hosts
+//! or is in trouble, so their number stays small however large the pool and the queue.
+
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use prometheus::{GaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
+use trimtab_runtime::coordinator::{HostView, JobView};
+
+use super::Server;
+use super::error::ApiError;
+use crate::api::{HostState, JobState, StepRecord, User};
+
+const JOB_LABELS: [&str; 3] = ["id", "name", "user"];
+const JOB_STATES: [JobState; 7] = {
+    use JobState::*;
+    [Queued, Running, Stalled, Paused, Done, Failed, Cancelled]
+};
+const HOST_STATES: [HostState; 7] = {
+    use HostState::*;
+    [Idle, Busy, Storage, SetAside, Draining, Drained, Down]
+};
+
+/// A name, its help text, and how to read it.
+type Figure<Of> = (&'static str, &'static str, fn(&Of) -> Option<f64>);
+
+const OF_A_JOB: [Figure<JobView>; 7] = [
+    ("job_saved_step", "The newest saved step.", |job| Some(job.saved_step as f64)),
+    ("job_last_step", "The step at which the job is done.", |job| Some(job.card.job.spec.steps as f64)),
+    ("job_hosts", "Hosts that the job has.", |job| Some(job.hosts.len() as f64)),
+    ("job_epoch", "Rises with every start, recovery and resize.", |job| Some(job.epoch as f64)),
+    ("job_copies_wanted", "Copies that each saved file should have.", |job| {
+        Some(job.copies.as_ref()?.wanted as f64)
+    }),
+    ("job_copies_fewest", "Copies of the worst-off saved file.", |job| {
+        Some(job.copies.as_ref()?.fewest as f64)
+    }),
+    ("job_files_short_of_copies", "Saved files with too few copies.", |job| {
+        Some(job.copies.as_ref()?.files_short as f64)
+    }),
+];
+
+const OF_THE_NEWEST_STEP: [Figure<StepRecord>; 7] = [
+    ("job_saved_timestamp_seconds", "When the newest step was saved.", |step| Some(step.saved_at)),
+    ("job_step_tokens", "Tokens in a step.", |step| Some(step.tokens as f64)),
+    ("job_loss", "Training loss of the newest saved step, in nats.", |step| Some(step.loss)),
+    ("job_gradient_norm", "Its gradient's norm, before clipping.", |step| Some(step.gradient_norm)),
+    ("job_dropped_ratio", "The share of its assignments that were dropped.", |step| {
+        Some(step.dropped_share())
+    }),
+    ("job_busiest_host_ratio", "Its busiest host's load over the mean.", |step| Some(step.busiest_host())),
+    ("job_hottest_expert_ratio", "Its hottest expert's demand over its share.", |step| {
+        Some(step.hottest_expert())
+    }),
+];
+
+/// Give Prometheus the pool's figures, and those of the jobs that the caller may read
+#[utoipa::path(get, path = "/metrics", responses((status = OK, body = String, content_type = "text/plain")))]
+pub(super) async fn metrics(
+    State(server): State<Server>,
+    caller: User,
+) -> Result<impl IntoResponse, ApiError> {
+    let leader = server.leader()?;
+    let (jobs, scrape) = (leader.jobs(), Scrape::default());
+    let is_shown = |job: &&JobView| {
+        let is_active = matches!(job.state, JobState::Running | JobState::Stalled);
+        let lacks_copies = job.copies.as_ref().is_some_and(|copies| copies.files_short > 0);
+        (is_active || lacks_copies) && caller.must_own(&job.card.user).is_ok()
+    };
+    let text = scrape
+        .add_pool(&jobs, &leader.hosts())
+        .and_then(|()| scrape.add_jobs(&Vec::from_iter(jobs.iter().filter(is_shown))))
+        .and_then(|()| TextEncoder.encode_to_string(&scrape.0.gather()))
+        .map_err(ApiError::internal)?;
+    Ok(([(header::CONTENT_TYPE, TEXT_FORMAT)], text))
+}
+
+#[derive(Default)]
+struct Scrape(Registry);
+
+impl Scrape {
+    fn add_pool(&self, jobs: &[JobView], hosts: &[HostView]) -> prometheus::Result<()> {
+        let count = self.gauge("jobs", "Jobs in each state.", &["state"])?;
+        for state in JOB_STATES {
+            count
+                .with_label_values(&[label(state)])
+                .set(jobs.iter().filter(|job| job.state == state).count() as f64);
+        }
+        let count = self.gauge("hosts", "Hosts in each state.", &["state"])?;
+        for state in HOST_STATES {
+            count
+                .with_label_values(&[label(state)])
+                .set(hosts.iter().filter(|host| host.state == state).count() as f64);
+        }
+        let stored_bytes: u64 = hosts.iter().map(|host| host.stored_bytes).sum();
+        self.single("stored_bytes", "Saved files on all hosts, copies included.", stored_bytes as f64)?;
+        hosts.iter().filter_map(|host| host.free_bytes).min().map_or(Ok(()), |free_bytes| {
+            self.single(
+                "fullest_disk_free_bytes",
+                "Free space on the host that has least.",
+                free_bytes as f64,
+            )
+        })
+    }
+
+    fn add_jobs(&self, jobs: &[&JobView]) -> prometheus::Result<()> {
+        for (name, help, read) in OF_A_JOB {
+            self.per_job(name, help, jobs, read)?;
+        }
+        for (name, help, read) in OF_THE_NEWEST_STEP {
+            self.per_job(name, help, jobs, |job| read(job.latest.as_ref()?))?;
+        }
+        let labels_and = |extra| [&JOB_LABELS[..], &[extra]].concat();
+        let state = self.gauge("job_state", "1 for the state that the job is in.", &labels_and("state"))?;
+        let work =
+            self.gauge("job_step_seconds", "Where the newest step's time went.", &labels_and("work"))?;
+        for job in jobs {
+            let [id, name, user] = labels_of(job);
+            state.with_label_values(&[id, name, user, &label(job.state)]).set(1.0);
+            for (kind, seconds) in job.latest.iter().flat_map(|step| step.seconds.parts()) {
+                work.with_label_values(&[id, name, user, kind]).set(seconds);
+            }
+        }
+        Ok(())
+    }
+
+    fn per_job(
+        &self,
+        name: &str,
+        help: &str,
+        jobs: &[&JobView],
+        read: impl Fn(&JobView) -> Option<f64>,
+    ) -> prometheus::Result<()> {
+        let gauge = self.gauge(name, help, &JOB_LABELS)?;
+        for (job, value) in jobs.iter().filter_map(|job| Some((job, read(job)?))) {
+            gauge.with_label_values(&labels_of(job)).set(value);
+        }
+        Ok(())
+    }
+
+    fn single(&self, name: &str, help: &str, value: f64) -> prometheus::Result<()> {
+        self.gauge(name, help, &[]).map(|gauge| gauge.with_label_values::<&str>(&[]).set(value))
+    }
+
+    fn gauge(&self, name: &str, help: &str, labels: &[&str]) -> prometheus::Result<GaugeVec> {
+        let gauge = GaugeVec::new(Opts::new(name, help).namespace("trimtab"), labels)?;
+        self.0.register(Box::new(gauge.clone()))?;
+        Ok(gauge)
+    }
+}
+
+fn labels_of(job: &JobView) -> [&str; 3] {
+    [job.id.as_str(), &job.card.job.spec.name, &job.card.user]
+}
+
+/// A state's name as the API spells it.
+fn label(state: impl serde::Serialize) -> String {
+    serde_json::json!(state).as_str().unwrap_or_default().to_owned()
+}

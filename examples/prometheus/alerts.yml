@@ -1,0 +1,50 @@
+groups:
+  - name: trimtab
+    rules:
+      - alert: TrimtabDropsHigh
+        expr: avg_over_time(trimtab_job_dropped_ratio[10m]) > 0.01
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Job {{ $labels.id }} drops {{ $value | humanizePercentage }} of its assignments"
+          remedy: "`trimtab status {{ $labels.id }}` says which layers and sources, and what to change."
+
+      - alert: TrimtabHostsUneven
+        expr: avg_over_time(trimtab_job_busiest_host_ratio[10m]) > 1.3
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The busiest host of job {{ $labels.id }} has over 1.3 times the mean load"
+          remedy: "Check that balance.spill is on and balance.controller is steer."
+
+      - alert: TrimtabJobStalled
+        expr: trimtab_job_state{state="stalled"} == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Job {{ $labels.id }} cannot save steps"
+          remedy: "`trimtab status {{ $labels.id }}` says why."
+
+      - alert: TrimtabNoProgress
+        expr: changes(trimtab_job_saved_step[10m]) == 0 and on (id) trimtab_job_state{state="running"}
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "Job {{ $labels.id }} has hosts but saves no step"
+          remedy: "Look at the logs of the hosts that `trimtab status {{ $labels.id }}` lists."
+
+      - alert: TrimtabCopiesMissing
+        expr: trimtab_job_files_short_of_copies > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "Saved files of job {{ $labels.id }} have too few copies"
+          remedy: "Repair needs live hosts with free disk: see `trimtab hosts`."
+
+      - alert: TrimtabPoolDown
+        expr: max(up{job="trimtab"}) == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "No server of the pool answers"
+          remedy: "Check the servers and the record store's quorum. Saved steps are safe meanwhile."
