@@ -9,6 +9,7 @@ use trimtab_model::{
 };
 use trimtab_numerics::{Path, Random};
 
+const TOKENS: f64 = 65_536.0;
 const PACK_TOKENS: usize = 1024;
 const BLOCK_ROWS: usize = 512;
 
@@ -29,16 +30,19 @@ fn main() {
     println!("{total:8.0} ns a token, {:.0} tokens/s", 1e9 / total);
 }
 
-/// Prints and returns the nanoseconds a token of the best of many runs of `pass`.
+/// Prints and returns the nanoseconds a token of the fastest call. All passes see the same tokens, so a profile of this
+/// program has a real step's proportions.
 fn time(name: &str, calls_per_token: f64, mut pass: impl FnMut()) -> f64 {
-    let (start, mut best) = (Instant::now(), f64::INFINITY);
-    while start.elapsed().as_millis() < 400 {
-        let call = Instant::now();
+    let timed = |_| {
+        let start = Instant::now();
         pass();
-        best = best.min(call.elapsed().as_secs_f64() * 1e9 * calls_per_token);
-    }
-    println!("{best:8.0} {name}");
-    best
+        start.elapsed()
+    };
+    let mut times: Vec<_> = (0..(TOKENS * calls_per_token) as usize).map(timed).collect();
+    times.sort();
+    let nanoseconds = times[0].as_secs_f64() * 1e9 * calls_per_token;
+    println!("{nanoseconds:8.0} {name}");
+    nanoseconds
 }
 
 fn passes(model: &Model, vocab: usize) -> f64 {

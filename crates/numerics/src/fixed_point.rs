@@ -5,6 +5,7 @@
 //! at that limit stay within 2^62. So no order or grouping of the additions can overflow, and whether a step
 //! is in range depends on its units alone.
 
+use crate::path::inlined;
 use crate::{LANES, Path, View};
 
 const TOKEN_LIMIT_BITS: u32 = 14;
@@ -62,23 +63,27 @@ impl FixedPoint {
     pub fn add_row(self, unit: &[f32], tokens: usize, sums: &mut [i64]) -> Result<(), Overflow> {
         let limit = (((tokens as u64) << TOKEN_LIMIT_BITS) as f64).min(UNIT_MAX / self.scale) as f32;
         // Sizes compare as their bits do, and those of a NaN are the largest.
-        let mut largest_bits = 0;
+        let mut beyond = [0; LANES];
+        let mut add = inlined(
+            #[inline(always)]
+            |lane: usize, value: f32, sum: &mut i64| {
+                beyond[lane] |= limit.to_bits().wrapping_sub(value.abs().to_bits());
+                *sum = sum.wrapping_add(self.round(value));
+            },
+        );
         let (whole, rest) = unit.as_chunks::<LANES>();
         let (whole_sums, rest_sums) = sums[..unit.len()].as_chunks_mut::<LANES>();
-        for value in unit {
-            largest_bits = largest_bits.max(value.abs().to_bits());
-        }
         for (&values, sums) in whole.iter().zip(whole_sums) {
             for lane in 0..LANES {
-                sums[lane] = sums[lane].wrapping_add(self.round(values[lane]));
+                add(lane, values[lane], &mut sums[lane]);
             }
             // Keeps the compiler from vectorising across chunks instead, with gathers.
             std::hint::black_box(());
         }
         for (value, sum) in rest.iter().zip(rest_sums) {
-            *sum = sum.wrapping_add(self.round(*value));
+            add(0, *value, sum);
         }
-        if largest_bits <= limit.to_bits() { Ok(()) } else { Err(Overflow) }
+        if beyond.iter().fold(0, |any, lane| any | lane) >> 31 == 0 { Ok(()) } else { Err(Overflow) }
     }
 
     #[inline(always)]

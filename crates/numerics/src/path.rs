@@ -150,14 +150,14 @@ macro_rules! dispatch {
             #[cfg(target_arch = "x86_64")]
             #[allow(unsafe_code)]
             Instructions::Avx512 | Instructions::Avx512Bf16 => {
-                let kernel = $crate::path::closure(#[inline(always)] || $($kernel)::+::<path::x86::Avx512>($($argument),*));
+                let kernel = $crate::path::inlined_once(#[inline(always)] || $($kernel)::+::<path::x86::Avx512>($($argument),*));
                 // SAFETY: a `Path` exists only for instructions that this processor has.
                 unsafe { path::x86::with_avx512(kernel) }
             }
             #[cfg(target_arch = "x86_64")]
             #[allow(unsafe_code)]
             Instructions::Avx2 => {
-                let kernel = $crate::path::closure(#[inline(always)] || $($kernel)::+::<path::x86::Avx2>($($argument),*));
+                let kernel = $crate::path::inlined_once(#[inline(always)] || $($kernel)::+::<path::x86::Avx2>($($argument),*));
                 // SAFETY: as above.
                 unsafe { path::x86::with_avx2(kernel) }
             }
@@ -170,9 +170,15 @@ macro_rules! dispatch {
 pub use crate::vector::portable::Portable;
 
 /// Stable Rust allows an attribute on a closure only where it is an argument.
+#[inline(always)]
+pub(crate) fn inlined<F>(kernel: F) -> F {
+    kernel
+}
+
+/// A closure not declared `FnOnce` would be called through a shim that lacks the path's instructions.
 #[doc(hidden)]
 #[inline(always)]
-pub fn closure<R, F: FnOnce() -> R>(kernel: F) -> F {
+pub fn inlined_once<R, F: FnOnce() -> R>(kernel: F) -> F {
     kernel
 }
 

@@ -6,9 +6,7 @@
 use std::f32::consts::LOG2_E;
 use std::ops::Range;
 
-use trimtab_numerics::{
-    LANES, Matrix, Right, Vector, View, ViewMut, add_scaled, dispatch, dot, lanes, tiles,
-};
+use trimtab_numerics::{LANES, Matrix, Right, Vector, View, ViewMut, add_scaled, dispatch, lanes, tiles};
 
 use super::{Factors, norm, rope, softmax};
 use crate::gradient::Sums;
@@ -50,6 +48,7 @@ struct HeadScratch {
     keys: Right,
     keys_transposed: Right,
     values: Right,
+    d_results: Right,
     scores: Matrix,
     d_scores: Matrix,
 }
@@ -203,48 +202,42 @@ impl Model {
         scratch: &mut HeadScratch,
     ) {
         let (products, [query, key, value, attended]) = (self.products, self.columns_of(head));
-        let Factors { left, inputs, d_outputs } = &mut scratch.factors;
-        scratch.keys.pack(products, heads.columns(key.clone()));
-        scratch.keys_transposed.pack_transposed(products, heads.columns(key.clone()));
-        scratch.values.pack_transposed(products, heads.columns(value.clone()));
+        let HeadScratch { factors, keys, keys_transposed, values, d_results, .. } = scratch;
+        let Factors { left, inputs: queries, d_outputs: by_key } = factors;
+        keys.pack(products, heads.columns(key.clone()));
+        keys_transposed.pack_transposed(products, heads.columns(key.clone()));
+        values.pack_transposed(products, heads.columns(value.clone()));
         // The last tile sees every key, so it can start all of their sums.
         for tile in tiles(heads.height(), TILE_QUERIES).rev() {
             let (seen, resume) = (0..tile.end, tile.end < heads.height());
             let (mut scores, mut d_scores) =
                 (scratch.scores.shaped(tile.len(), tile.end), scratch.d_scores.shaped(tile.len(), tile.end));
-            let queries = heads.part(tile.clone(), query.clone());
-            let results =
-                [heads.part(tile.clone(), attended.clone()), d_heads.part(tile.clone(), attended.clone())];
-            products.multiply(
-                left.pack(products, queries),
-                scratch.keys_transposed.columns(seen.clone()),
-                scores.view_mut(),
-            );
-            products.multiply(
-                left.pack(products, results[1]),
-                scratch.values.columns(seen.clone()),
-                d_scores.view_mut(),
-            );
-            let softmaxes = &softmaxes[tile.clone()];
+            let tile_queries = left.pack_both(products, heads.part(tile.clone(), query.clone()), queries);
+            products.multiply(tile_queries, keys_transposed.columns(seen.clone()), scores.view_mut());
+            let tile_d_results =
+                left.pack_both(products, d_heads.part(tile.clone(), attended.clone()), d_results);
+            products.multiply(tile_d_results, values.columns(seen.clone()), d_scores.view_mut());
+            let (softmaxes, scale) = (&softmaxes[tile.clone()], self.score_scale());
             dispatch!(
                 self.path(),
-                causal_softmax_backward(
-                    scores.view_mut(),
-                    d_scores.view_mut(),
-                    self.score_scale(),
-                    softmaxes,
-                    results
-                )
+                causal_softmax_backward(scores.view_mut(), d_scores.view_mut(), scale, softmaxes)
             );
 
-            let (weights, d_results) =
-                (d_outputs.pack(products, scores.view()).transposed(), inputs.pack(products, results[1]));
-            products.accumulate(weights, d_results, d_heads.part_mut(seen.clone(), value.clone()), resume);
-            let (by_key, queries) =
-                (d_outputs.pack(products, d_scores.view()).transposed(), inputs.pack(products, queries));
-            products.accumulate(by_key, queries, d_heads.part_mut(seen.clone(), key.clone()), resume);
-            let by_query = left.pack(products, d_scores.view());
-            products.multiply(by_query, scratch.keys.rows(seen), d_heads.part_mut(tile, query.clone()));
+            let d_values = d_heads.part_mut(seen.clone(), value.clone());
+            products.accumulate(
+                by_key.pack(products, scores.view()).transposed(),
+                d_results.all(),
+                d_values,
+                resume,
+            );
+            let by_query = left.pack_both(products, d_scores.view(), by_key);
+            products.multiply(by_query, keys.rows(seen.clone()), d_heads.part_mut(tile, query.clone()));
+            products.accumulate(
+                by_key.transposed(),
+                queries.all(),
+                d_heads.part_mut(seen, key.clone()),
+                resume,
+            );
         }
     }
 }
@@ -277,19 +270,22 @@ fn causal_softmax_backward<V: Vector>(
     mut d_scores: ViewMut,
     scale: f32,
     softmaxes: &[Softmax],
-    [results, d_results]: [View; 2],
 ) {
     let (first_seen, zero) = (scores.width() - scores.height() + 1, V::splat(0.0));
     for (row, softmax) in softmaxes.iter().enumerate() {
-        // The mean of the probabilities' gradient under themselves, by a shorter sum than over the keys.
-        let mean = V::splat(dot::<V>(results.row(row), d_results.row(row)));
-        let mut seen = first_seen + row;
-        for (line, d_line) in scores.row_lines_mut(row).iter_mut().zip(d_scores.row_lines_mut(row)) {
+        let (lines, d_lines) = (scores.row_lines_mut(row), d_scores.row_lines_mut(row));
+        let (mut seen, mut mean) = (first_seen + row, zero);
+        for (line, d_line) in lines.iter_mut().zip(&*d_lines) {
             let weight = ((V::load(line) - V::splat(softmax.largest)) * V::splat(scale * LOG2_E)).exp2();
             let probability = (weight * V::splat(softmax.per_total)).first_or(seen, zero);
+            mean = probability.mul_add(V::load(d_line).first_or(seen, zero), mean);
             probability.store(line);
-            (probability * (V::load(d_line) - mean) * V::splat(scale)).store(d_line);
             seen = seen.saturating_sub(LANES);
+        }
+        // FlashAttention takes this mean from the rounded result, and its rows then fail to add up to zero.
+        let mean = V::splat(mean.sum());
+        for (line, d_line) in lines.iter().zip(d_lines) {
+            (V::load(line) * (V::load(d_line) - mean) * V::splat(scale)).store(d_line);
         }
     }
 }

@@ -98,10 +98,8 @@ impl Model {
         let (products, hidden, tensor_len) =
             (self.products, self.config.hidden, weights.width * self.config.hidden);
         let (inputs, d_outputs) = (View::new(inputs, hidden), View::new(d_rows, hidden));
-        scratch.inputs.pack(products, inputs);
-        scratch.input_columns.pack(products, inputs);
-        scratch.d_outputs.pack(products, d_outputs);
-        scratch.d_output_columns.pack(products, d_outputs);
+        scratch.inputs.pack_both(products, inputs, &mut scratch.input_columns);
+        scratch.d_outputs.pack_both(products, d_outputs, &mut scratch.d_output_columns);
         for chunk in tiles(weights.width, CHUNK_WIDTH) {
             self.chunk_backward(weights, &chunk, inputs.height(), scratch);
             let [d_gate, d_up, inner] = &scratch.chunk_columns;
@@ -139,20 +137,19 @@ impl Model {
                 inner.view_mut(),
             );
             dispatch!(self.path(), activate_backward(gate.lines_mut(), up.lines_mut(), inner.lines_mut()));
-            for (columns, tile) in scratch.chunk_columns.iter_mut().zip([&gate, &up, &inner]) {
-                columns.pack_rows(products, rows.start, tile.view());
-            }
-            for (d_tile, linear, resume) in
-                [(&gate, &weights.gate, chunk.start > 0), (&up, &weights.up, true)]
-            {
-                let d_tile = scratch.tile.pack(products, d_tile.view());
-                products.accumulate(
-                    d_tile,
-                    linear.backward.rows(chunk.clone()),
-                    d_inputs.rows_mut(rows.clone()),
-                    resume,
-                );
-            }
+            let ([gate_columns, up_columns, inner_columns], tile) =
+                (&mut scratch.chunk_columns, &mut scratch.tile);
+            inner_columns.pack_rows(products, rows.start, inner.view());
+            let mut d_inputs = d_inputs.rows_mut(rows.clone());
+            let d_gate = tile.pack_beside(products, gate.view(), gate_columns, rows.start);
+            products.accumulate(
+                d_gate,
+                weights.gate.backward.rows(chunk.clone()),
+                d_inputs.view_mut(),
+                chunk.start > 0,
+            );
+            let d_up = tile.pack_beside(products, up.view(), up_columns, rows.start);
+            products.multiply_add(d_up, weights.up.backward.rows(chunk.clone()), d_inputs);
         }
     }
 

@@ -48,16 +48,20 @@ impl Model {
             let (inputs, mut d_normed) =
                 (factors.inputs.pack(products, normed.view()), d_normed.shaped(targets.len(), hidden));
             for words in tiles(self.vocab, CHUNK_WORDS) {
-                let (d_logits, head) =
-                    (logits.columns(words.clone()), weights.head.backward.rows(words.clone()));
+                let d_logits =
+                    factors.left.pack_both(products, logits.columns(words.clone()), &mut factors.d_outputs);
                 products.accumulate(
-                    factors.left.pack(products, d_logits),
-                    head,
+                    d_logits,
+                    weights.head.backward.rows(words.clone()),
                     d_normed.view_mut(),
                     words.start > 0,
                 );
-                let d_logits = factors.d_outputs.pack(products, d_logits).transposed();
-                products.accumulate(d_logits, inputs, d_weight.rows_mut(words), tile > 0);
+                products.accumulate(
+                    factors.d_outputs.transposed(),
+                    inputs,
+                    d_weight.rows_mut(words),
+                    tile > 0,
+                );
             }
             let (norm_weight, d_rows) =
                 (weights.row_at(self.offsets.head_norm), scratch.d_normed.flat(rows.len()));

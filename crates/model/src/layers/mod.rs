@@ -126,8 +126,12 @@ impl Linear {
         d_weight: ViewMut,
         factors: &mut Factors,
     ) {
-        products.multiply(factors.left.pack(products, d_outputs), self.backward.all(), d_inputs);
-        let d_outputs = factors.d_outputs.pack(products, d_outputs).transposed();
-        products.multiply_add(d_outputs, factors.inputs.pack(products, inputs), d_weight);
+        let d_outputs = factors.left.pack_both(products, d_outputs, &mut factors.d_outputs);
+        products.multiply(d_outputs, self.backward.all(), d_inputs);
+        products.multiply_add(
+            factors.d_outputs.transposed(),
+            factors.inputs.pack(products, inputs),
+            d_weight,
+        );
     }
 }

@@ -7,13 +7,14 @@
 use std::ops::Range;
 
 use super::Products;
-use super::format::{Format, row_or_empty, with_format};
+use super::format::RUN;
+use super::packing::{self, Place};
 use crate::matrix::Aligned;
-use crate::{LANES, Vector, View};
+use crate::{LANES, View};
 
 /// Columns of a [`Right`] that lie together.
 pub(super) const PANEL: usize = 4 * LANES;
-pub(super) const OUTER_PADDING: usize = 2 * LANES;
+const OUTER_PADDING: usize = 2 * LANES;
 
 /// Word `w` of outer index `i` is at `start_of(i) + w * word_step`.
 #[derive(Clone, Copy, Default)]
@@ -85,21 +86,40 @@ pub struct Left {
 
 impl Left {
     /// Replaces the contents.
+    #[inline]
     pub fn pack(&mut self, products: Products, matrix: View) -> LeftView<'_> {
-        let (outer, depth) = (matrix.height(), matrix.width());
-        let mut shape = Shape {
-            outer,
-            depth,
-            values_per_word: products.values_per_word(),
-            word_step: 1,
-            ..Shape::default()
-        };
-        shape.outer_step = shape.words(depth).next_multiple_of(LANES);
-        shape.panel_step = PANEL * shape.outer_step;
-        self.shape = shape;
-        self.words.grow_to((outer + OUTER_PADDING) * shape.outer_step);
-        with_format!(products, pack_left(matrix, &mut self.words, shape.outer_step));
+        packing::left(products, matrix, self.reshape(products, matrix));
         self.all()
+    }
+
+    /// Replaces the contents, and from the same rounding fills the rows of `right` from `first` on.
+    #[inline]
+    pub fn pack_beside(
+        &mut self,
+        products: Products,
+        matrix: View,
+        right: &mut Right,
+        first: usize,
+    ) -> LeftView<'_> {
+        packing::both(products, matrix, self.reshape(products, matrix), right.place(products, first, matrix));
+        self.all()
+    }
+
+    /// Replaces the contents of both this and `right`.
+    #[inline]
+    pub fn pack_both(&mut self, products: Products, matrix: View, right: &mut Right) -> LeftView<'_> {
+        right.reshape(products, matrix.height(), matrix.width());
+        self.pack_beside(products, matrix, right, 0)
+    }
+
+    #[inline(always)]
+    fn reshape(&mut self, products: Products, matrix: View) -> Place<'_> {
+        let (outer, depth, values_per_word) = (matrix.height(), matrix.width(), products.values_per_word());
+        let outer_step = depth.next_multiple_of(RUN) >> (values_per_word / 2);
+        self.shape =
+            Shape { outer, depth, values_per_word, outer_step, word_step: 1, panel_step: PANEL * outer_step };
+        self.words.grow_to((outer + OUTER_PADDING) * outer_step);
+        Place { words: &mut self.words, shape: self.shape }
     }
 
     /// The whole matrix.
@@ -124,6 +144,7 @@ pub struct Right {
 
 impl Right {
     /// Replaces the contents.
+    #[inline]
     pub fn pack(&mut self, products: Products, matrix: View) -> RightView<'_> {
         self.reshape(products, matrix.height(), matrix.width());
         self.pack_rows(products, 0, matrix);
@@ -133,10 +154,11 @@ impl Right {
     /// Replaces the contents by the transpose of `matrix`.
     pub fn pack_transposed(&mut self, products: Products, matrix: View) {
         self.reshape(products, matrix.width(), matrix.height());
-        with_format!(products, pack_right_transposed(matrix, &mut self.words, self.shape));
+        packing::transposed(products, matrix, Place { words: &mut self.words, shape: self.shape });
     }
 
     /// Sets the shape, for [`Self::pack_rows`] to fill.
+    #[inline]
     pub fn reshape(&mut self, products: Products, height: usize, width: usize) {
         let values_per_word = products.values_per_word();
         self.shape = Shape {
@@ -147,16 +169,21 @@ impl Right {
             word_step: PANEL,
             panel_step: 0,
         };
-        self.shape.panel_step = self.shape.words(height).next_multiple_of(LANES) * PANEL;
+        self.shape.panel_step = self.shape.words(height.next_multiple_of(RUN)) * PANEL;
         self.words.grow_to(width.div_ceil(PANEL) * self.shape.panel_step);
     }
 
     /// Fills the rows from `first` on, which is even.
+    #[inline]
     pub fn pack_rows(&mut self, products: Products, first: usize, rows: View) {
+        packing::right(products, rows, self.place(products, first, rows));
+    }
+
+    #[inline(always)]
+    fn place(&mut self, products: Products, first: usize, rows: View) -> Place<'_> {
         assert!(rows.width() == self.shape.outer && products.values_per_word() == self.shape.values_per_word);
         let shape = self.rows(first..first + rows.height()).0.shape;
-        let words = &mut self.words[shape.words(first) * PANEL..];
-        with_format!(products, pack_right(rows, words, shape));
+        Place { words: &mut self.words[shape.words(first) * PANEL..], shape }
     }
 
     /// The whole matrix.
@@ -190,55 +217,4 @@ impl<'a> RightView<'a> {
     pub fn transposed(self) -> LeftView<'a> {
         LeftView(self.0)
     }
-}
-
-#[inline(always)]
-fn pack_left<F: Format>(format: F, matrix: View, words: &mut [f32], row_words: usize) {
-    for (row, packed) in (0..matrix.height()).zip(words.chunks_exact_mut(row_words)) {
-        let row = matrix.row(row);
-        for (vector, packed) in packed.as_chunks_mut().0.iter_mut().enumerate() {
-            format.words_along(row, vector * LANES).store(packed);
-        }
-    }
-}
-
-#[inline(always)]
-fn pack_right<F: Format>(format: F, matrix: View, words: &mut [f32], shape: Shape) {
-    for column in (0..shape.outer).step_by(2 * LANES) {
-        let strip = &mut words[shape.start_of(column)..];
-        for word in 0..shape.words(shape.depth) {
-            let [low, high] = format.words_across(&matrix, word, column);
-            let packed = &mut strip[word * PANEL..][..2 * LANES];
-            low.write(packed, 0);
-            high.write(packed, LANES);
-        }
-    }
-}
-
-#[inline(always)]
-fn pack_right_transposed<F: Format>(format: F, matrix: View, words: &mut [f32], shape: Shape) {
-    for first_row in (0..shape.outer).step_by(LANES) {
-        for word in (0..shape.words(shape.depth)).step_by(LANES) {
-            let mut square = [F::V::splat(0.0); LANES];
-            for (row, vector) in square.iter_mut().enumerate() {
-                *vector = format.words_along(row_or_empty(&matrix, first_row + row), word);
-            }
-            // Four perfect shuffles transpose a square of sixteen.
-            let square = shuffle(shuffle(shuffle(shuffle(square))));
-            let packed =
-                &mut words[shape.start_of(first_row) + word * PANEL..][..(LANES - 1) * PANEL + LANES];
-            for (row, vector) in square.into_iter().enumerate() {
-                vector.write(packed, row * PANEL);
-            }
-        }
-    }
-}
-
-#[inline(always)]
-fn shuffle<V: Vector>(square: [V; LANES]) -> [V; LANES] {
-    let mut shuffled = square;
-    for row in 0..LANES / 2 {
-        [shuffled[2 * row], shuffled[2 * row + 1]] = square[row].zip(square[row + LANES / 2]);
-    }
-    shuffled
 }

@@ -4,24 +4,31 @@
 
 use std::marker::PhantomData;
 
-use crate::{LANES, Precision, Vector, View};
+use crate::{LANES, Precision, Vector};
+
+/// Neighbouring values of a row that are packed together.
+pub(super) const RUN: usize = 2 * LANES;
 
 pub(super) trait Format: Copy {
     type V: Vector;
+    /// A run as words, with k along it.
+    type Words: Copy + AsRef<[Self::V]>;
     const VALUES_PER_WORD: usize;
 
-    /// Sixteen words from `word` on, where k runs along `row`.
-    fn words_along(self, row: &[f32], word: usize) -> Self::V;
-    /// One word for each of 32 columns, where k runs down `matrix`.
-    fn words_across(self, matrix: &View, word: usize, column: usize) -> [Self::V; 2];
+    fn round(self, values: [Self::V; 2]) -> Self::Words;
+    /// Two rows as words with k from one to the other: one row of 32 words, or two.
+    fn across(rows: [Self::Words; 2]) -> impl AsRef<[[Self::V; 2]]>;
     /// Adds to each lane the product, or the two products, of its words.
     fn add_products(sum: Self::V, a: Self::V, b: Self::V) -> Self::V;
-}
 
-/// Rows past the end read as zeros.
-#[inline(always)]
-pub(super) fn row_or_empty<'a>(matrix: &'a View, row: usize) -> &'a [f32] {
-    if row < matrix.height() { matrix.row(row) } else { &[] }
+    /// The run from `at` on, with zeros past the row's end.
+    #[inline(always)]
+    fn read(self, row: &[f32], at: usize) -> Self::Words {
+        self.round(match row.get(at..at + RUN) {
+            Some(run) => [Self::V::read(run, 0), Self::V::read(run, LANES)],
+            None => [Self::V::read(row, at), Self::V::read(row, at + LANES)],
+        })
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -34,20 +41,20 @@ pub(super) fn single<V: Vector>(precision: Precision, kernel: impl FnOnce(Single
 
 impl<V: Vector> Format for Single<V> {
     type V = V;
+    type Words = [V; 2];
     const VALUES_PER_WORD: usize = 1;
 
     #[inline(always)]
-    fn words_along(self, row: &[f32], word: usize) -> V {
+    fn round(self, [low, high]: [V; 2]) -> [V; 2] {
         match self.0 {
-            Precision::Bf16 => V::read(row, word).round_factor(),
-            Precision::F32 => V::read(row, word),
+            Precision::Bf16 => [low.round_factor(), high.round_factor()],
+            Precision::F32 => [low, high],
         }
     }
 
     #[inline(always)]
-    fn words_across(self, matrix: &View, word: usize, column: usize) -> [V; 2] {
-        let row = row_or_empty(matrix, word);
-        [self.words_along(row, column), self.words_along(row, column + LANES)]
+    fn across(rows: [[V; 2]; 2]) -> impl AsRef<[[V; 2]]> {
+        rows
     }
 
     #[inline(always)]
@@ -64,43 +71,33 @@ pub(super) mod paired {
     use std::arch::x86_64::*;
     use std::mem::transmute;
 
-    use super::{Format, row_or_empty};
+    use super::Format;
     use crate::vector::LEAST_FACTOR_BITS;
     use crate::vector::avx512::Avx512;
-    use crate::{LANES, Vector, View};
 
     #[derive(Clone, Copy)]
     pub struct Paired;
 
-    /// [`Vector::round_factor`] of the 32 values from `at` on.
-    #[inline(always)]
-    fn round(row: &[f32], at: usize) -> __m512i {
-        let (low, high) = match row.get(at..at + 2 * LANES) {
-            Some(whole) => (Avx512::read(whole, 0), Avx512::read(whole, LANES)),
-            None => (Avx512::read(row, at), Avx512::read(row, at + LANES)),
-        };
-        unsafe {
-            let rounded = transmute::<__m512bh, __m512i>(_mm512_cvtne2ps_pbh(high.0, low.0));
-            let size = _mm512_and_si512(rounded, _mm512_set1_epi16(i16::MAX));
-            let kept = _mm512_cmpge_epi16_mask(size, _mm512_set1_epi16((LEAST_FACTOR_BITS >> 16) as i16));
-            _mm512_maskz_mov_epi16(kept, rounded)
-        }
-    }
-
     impl Format for Paired {
         type V = Avx512;
+        type Words = [Avx512; 1];
         const VALUES_PER_WORD: usize = 2;
 
+        /// As [`crate::Vector::round_factor`] does it.
         #[inline(always)]
-        fn words_along(self, row: &[f32], word: usize) -> Avx512 {
-            Avx512(unsafe { _mm512_castsi512_ps(round(row, 2 * word)) })
+        fn round(self, [low, high]: [Avx512; 2]) -> [Avx512; 1] {
+            unsafe {
+                let rounded = transmute::<__m512bh, __m512i>(_mm512_cvtne2ps_pbh(high.0, low.0));
+                let size = _mm512_and_si512(rounded, _mm512_set1_epi16(i16::MAX));
+                let kept = _mm512_cmpge_epi16_mask(size, _mm512_set1_epi16((LEAST_FACTOR_BITS >> 16) as i16));
+                [Avx512(_mm512_castsi512_ps(_mm512_maskz_mov_epi16(kept, rounded)))]
+            }
         }
 
         #[inline(always)]
-        fn words_across(self, matrix: &View, word: usize, column: usize) -> [Avx512; 2] {
-            let even = round(row_or_empty(matrix, 2 * word), column);
-            let odd = round(row_or_empty(matrix, 2 * word + 1), column);
+        fn across([[even], [odd]]: [[Avx512; 1]; 2]) -> impl AsRef<[[Avx512; 2]]> {
             unsafe {
+                let (even, odd) = (_mm512_castps_si512(even.0), _mm512_castps_si512(odd.0));
                 // Word i takes value i of `even` and value i of `odd`, which is number 32 + i of the two.
                 let lane = _mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
                 let low = _mm512_add_epi32(
@@ -108,10 +105,10 @@ pub(super) mod paired {
                     _mm512_set1_epi32(32 << 16),
                 );
                 let high = _mm512_add_epi16(low, _mm512_set1_epi16(16));
-                [
+                [[
                     Avx512(_mm512_castsi512_ps(_mm512_permutex2var_epi16(even, low, odd))),
                     Avx512(_mm512_castsi512_ps(_mm512_permutex2var_epi16(even, high, odd))),
-                ]
+                ]]
             }
         }
 

@@ -9,6 +9,7 @@
 mod factors;
 mod format;
 mod kernel;
+mod packing;
 pub(crate) mod trial;
 
 pub use factors::{Left, LeftView, Right, RightView};
@@ -82,34 +83,34 @@ mod tests {
     }
 
     proptest! {
-        #![proptest_config(ProptestConfig::with_cases(48))]
+            #![proptest_config(ProptestConfig::with_cases(48))]
 
-        /// Sizes down to 2^-80 reach past where bfloat16 factors are flushed and where products are subnormal.
-        #[test]
-        fn every_path_and_packing_follows_the_definition(
-            m in 1..80usize, k in 1..300usize, n in 1..150usize, exponent in -80..10, seed: u64,
-        ) {
-            let draw = |purpose, len: usize| -> Vec<f32> {
-                let random = Random::new(seed, purpose);
-                (0..len as u64).map(|index| (random.normal(index) * 2f64.powi(exponent)) as f32).collect()
-            };
-            let (a, b) = (draw("a", m * k), draw("b", k * n));
-            let (a, b) = (View::new(&a, k), View::new(&b, n));
-            let (mut left, mut right, mut a_t, mut b_t) = <(Left, Right, Right, Right)>::default();
-            for precision in [Precision::Bf16, Precision::F32] {
-                let expected = defined_product(precision, a, b);
-                for products in Path::available().into_iter().map(|path| Products { path, precision }) {
-                    left.pack(products, a);
-                    right.pack(products, b);
-                    a_t.pack(products, View::new(&transposed(a), m));
-                    b_t.pack_transposed(products, View::new(&transposed(b), k));
-                    for (left, right) in [(left.all(), right.all()), (a_t.transposed(), b_t.all())] {
-                        let mut out = vec![f32::NAN; m * n];
-                        products.multiply(left, right, ViewMut::new(&mut out, n));
-                        prop_assert!(out.iter().map(|value| value.to_bits()).eq(expected.iter().copied()), "{products:?}");
+            /// Sizes down to 2^-80 reach past where bfloat16 factors are flushed and where products are subnormal.
+            #[test]
+            fn every_path_and_packing_follows_the_definition(
+                m in 1..80usize, k in 1..300usize, n in 1..150usize, exponent in -80..10, seed: u64,
+            ) {
+                let draw = |purpose, len: usize| -> Vec<f32> {
+                    let random = Random::new(seed, purpose);
+                    (0..len as u64).map(|index| (random.normal(index) * 2f64.powi(exponent)) as f32).collect()
+                };
+                let (a, b) = (draw("a", m * k), draw("b", k * n));
+                let (a, b) = (View::new(&a, k), View::new(&b, n));
+                let (mut left, mut right, mut a_t, mut b_t) = <(Left, Right, Right, Right)>::default();
+                for precision in [Precision::Bf16, Precision::F32] {
+                    let expected = defined_product(precision, a, b);
+                    for products in Path::available().into_iter().map(|path| Products { path, precision }) {
+                        left.pack_both(products, b, &mut right);
+    left.pack(products, a);
+                        a_t.pack(products, View::new(&transposed(a), m));
+                        b_t.pack_transposed(products, View::new(&transposed(b), k));
+                        for (left, right) in [(left.all(), right.all()), (a_t.transposed(), b_t.all())] {
+                            let mut out = vec![f32::NAN; m * n];
+                            products.multiply(left, right, ViewMut::new(&mut out, n));
+                            prop_assert!(out.iter().map(|value| value.to_bits()).eq(expected.iter().copied()), "{products:?}");
+                        }
                     }
                 }
             }
         }
-    }
 }
