@@ -1,6 +1,6 @@
 //! Where a unit's `f32` gradient joins the step's exact sums, and what happens when it cannot.
 
-use trimtab_numerics::View;
+use trimtab_numerics::{Vector, View};
 
 use crate::{Layout, Model};
 
@@ -37,10 +37,18 @@ impl Sums<'_> {
         added.map_err(|_| self.error_at(offset))
     }
 
-    /// Adds one token's own gradient of one row, from inside a kernel.
+    /// Adds one token's own gradient of one row, `row * factor`, from inside a kernel.
     #[inline(always)]
-    pub fn add_token(&mut self, offset: usize, row: &[f32]) -> Result<(), OutOfRange> {
-        self.model.point.add_row(row, 1, &mut self.gradient[offset..]).map_err(|_| self.error_at(offset))
+    pub fn add_token<V: Vector>(
+        &mut self,
+        offset: usize,
+        row: &[f32],
+        factor: f32,
+    ) -> Result<(), OutOfRange> {
+        self.model
+            .point
+            .add_row::<V>(row, factor, 1, &mut self.gradient[offset..])
+            .map_err(|_| self.error_at(offset))
     }
 
     fn error_at(&self, offset: usize) -> OutOfRange {

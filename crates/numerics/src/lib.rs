@@ -21,4 +21,4 @@ pub use path::{Path, UnknownPath};
 pub use precision::Precision;
 pub use product::{Left, LeftView, Products, Right, RightView};
 pub use random::Random;
-pub use vector::{LANES, Vector, add_scaled, dot, lanes, scale};
+pub use vector::{LANES, Vector, add_scaled, dot, scale};

@@ -6,7 +6,7 @@
 use std::f32::consts::LOG2_E;
 use std::ops::Range;
 
-use trimtab_numerics::{LANES, Matrix, Right, Vector, View, ViewMut, add_scaled, dispatch, lanes, tiles};
+use trimtab_numerics::{LANES, Matrix, Right, Vector, View, ViewMut, add_scaled, dispatch, for_lanes, tiles};
 
 use super::{Factors, norm, rope, softmax};
 use crate::gradient::Sums;
@@ -257,9 +257,9 @@ fn causal_softmax<V: Vector>(mut scores: ViewMut, scale: f32, softmaxes: &mut [S
 fn normalise<V: Vector>(mut results: ViewMut, softmaxes: &[Softmax]) {
     for (row, softmax) in softmaxes.iter().enumerate() {
         let result = results.row_mut(row);
-        for at in lanes(result.len()) {
+        for_lanes!(result.len(), |at| {
             (V::read(result, at) * V::splat(softmax.per_total)).write(result, at);
-        }
+        });
     }
 }
 

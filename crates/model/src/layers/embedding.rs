@@ -1,5 +1,7 @@
 //! The token embedding. Each token is a unit of its own, so a pack never touches rows that it does not use.
 
+use trimtab_numerics::{Vector, dispatch};
+
 use crate::{DenseWeights, Model, OutOfRange};
 
 impl Model {
@@ -18,16 +20,21 @@ impl Model {
         d_stream: &[f32],
         gradient: &mut [i64],
     ) -> Result<(), OutOfRange> {
+        dispatch!(self.path(), Self::add_to_embeddings(self, tokens, d_stream, gradient))
+    }
+
+    #[inline(always)]
+    fn add_to_embeddings<V: Vector>(
+        &self,
+        tokens: &[u32],
+        d_stream: &[f32],
+        gradient: &mut [i64],
+    ) -> Result<(), OutOfRange> {
         let mut sums = self.dense_sums(gradient, tokens.len());
-        self.path().run(
-            #[inline(always)]
-            || {
-                for (token, d_row) in tokens.iter().zip(d_stream.chunks_exact(self.config.hidden)) {
-                    sums.add_token(self.embedding_of(*token), d_row)?;
-                }
-                Ok(())
-            },
-        )
+        for (token, d_row) in tokens.iter().zip(d_stream.chunks_exact(self.config.hidden)) {
+            sums.add_token::<V>(self.embedding_of(*token), d_row, 1.0)?;
+        }
+        Ok(())
     }
 
     fn embedding_of(&self, token: u32) -> usize {

@@ -4,7 +4,7 @@
 
 use std::f32::consts::LOG2_E;
 
-use trimtab_numerics::{LANES, Matrix, Vector, ViewMut, dispatch, math, tiles};
+use trimtab_numerics::{LANES, Matrix, Vector, View, ViewMut, dispatch, math, tiles};
 
 use super::{Factors, norm, softmax};
 use crate::{DenseWeights, Model, OutOfRange};
@@ -137,15 +137,15 @@ impl Model {
 
     /// Turns `logits` into their gradient, and returns the sum of losses. Each token is a unit of its own.
     fn cross_entropy(&self, mut logits: ViewMut, targets: &[u32]) -> Result<i64, OutOfRange> {
-        let mut sum = [0];
-        for (row, target) in targets.iter().enumerate() {
-            let loss = dispatch!(
+        let (mut losses, mut sums) = ([0.0; TILE_ROWS], [0; TILE_ROWS]);
+        for (row, (target, loss)) in targets.iter().zip(&mut losses).enumerate() {
+            *loss = dispatch!(
                 self.path(),
                 cross_entropy(logits.row_lines_mut(row), self.vocab, *target as usize)
             );
-            self.point.add_row(&[loss], 1, &mut sum).map_err(|_| OutOfRange::LOSS)?;
         }
-        Ok(sum[0])
+        let added = self.point.add(self.path(), View::new(&losses, TILE_ROWS), 1, &mut sums, TILE_ROWS);
+        added.map(|()| sums.iter().sum()).map_err(|_| OutOfRange::LOSS)
     }
 }
 

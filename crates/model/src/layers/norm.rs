@@ -1,6 +1,6 @@
 //! RMSNorm. The backward pass recomputes the scale from the input.
 
-use trimtab_numerics::{Vector, View, ViewMut, dot, lanes};
+use trimtab_numerics::{Vector, View, ViewMut, dot, for_lanes};
 
 use crate::NORM_EPSILON;
 
@@ -15,9 +15,9 @@ fn inverse_rms<V: Vector>(row: &[f32]) -> f32 {
 pub fn forward<V: Vector>(weight: &[f32], inputs: &[f32], mut outputs: ViewMut) {
     for (row, input) in inputs.chunks_exact(weight.len()).enumerate() {
         let (scale, output) = (V::splat(inverse_rms::<V>(input)), &mut outputs.row_mut(row)[..weight.len()]);
-        for at in lanes(weight.len()) {
+        for_lanes!(weight.len(), |at| {
             (V::read(input, at) * scale * V::read(weight, at)).write(output, at);
-        }
+        });
     }
 }
 
@@ -36,16 +36,16 @@ pub fn backward<V: Vector>(
     {
         let (scale, d_output) = (inverse_rms::<V>(input), &d_outputs.row(row)[..width]);
         let mut along_input = V::splat(0.0);
-        for at in lanes(width) {
+        for_lanes!(width, |at| {
             along_input =
                 (V::read(d_output, at) * V::read(weight, at)).mul_add(V::read(input, at), along_input);
-        }
+        });
         let (shrink, scale) = (V::splat(-along_input.sum() * scale / width as f32), V::splat(scale));
-        for at in lanes(width) {
+        for_lanes!(width, |at| {
             let (unit, d_output) = (V::read(input, at) * scale, V::read(d_output, at));
             d_output.mul_add(unit, V::read(d_weight, at)).write(d_weight, at);
             let d_unit = unit.mul_add(shrink, d_output * V::read(weight, at));
             d_unit.mul_add(scale, V::read(d_input, at)).write(d_input, at);
-        }
+        });
     }
 }

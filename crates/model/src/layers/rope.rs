@@ -1,6 +1,6 @@
 //! Rotary position embedding, in transformers' rotate-half form.
 
-use trimtab_numerics::{Vector, ViewMut, lanes, math};
+use trimtab_numerics::{Vector, ViewMut, for_lanes, math};
 
 use crate::{ModelConfig, ROPE_THETA};
 
@@ -30,7 +30,7 @@ impl Rope {
 pub fn turn<V: Vector>(rope: &Rope, mut rows: ViewMut, direction: f32) {
     let pairs = rope.pairs;
     for (position, (cos, sin)) in rope.cos.chunks_exact(pairs).zip(rope.sin.chunks_exact(pairs)).enumerate() {
-        for at in lanes(pairs) {
+        for_lanes!(pairs, |at| {
             let (cos, sin) = (V::read(cos, at), V::read(sin, at) * V::splat(direction));
             for head in rows.row_mut(position).chunks_mut(rope.head_dim) {
                 let (first, rest) = head.split_at_mut(pairs);
@@ -39,6 +39,6 @@ pub fn turn<V: Vector>(rope: &Rope, mut rows: ViewMut, direction: f32) {
                 (a * cos - b * sin).write(first, at);
                 (b * cos + a * sin).write(second, at);
             }
-        }
+        });
     }
 }

@@ -3,7 +3,7 @@
 //! Only chosen scores reach the loss, so the backward pass costs `top_k` rows a token however many experts there
 //! are. The exception is the `aux` rival's balance term, which touches every score.
 
-use trimtab_numerics::{Matrix, Vector, View, ViewMut, add_scaled, dispatch, dot, lanes, scale, tiles};
+use trimtab_numerics::{Matrix, Vector, View, ViewMut, add_scaled, dispatch, dot, for_lanes, tiles};
 
 use super::Factors;
 use crate::gradient::Sums;
@@ -77,11 +77,7 @@ impl Model {
         );
         let (normed, mut d_normed) = (View::new(normed, hidden), ViewMut::new(d_normed, hidden));
         let Some(aux) = routed.aux else {
-            let d_row = scratch.d_weight.flat(hidden);
-            return dispatch!(
-                self.path(),
-                sparse_backward(weights, offset, normed, routed, d_normed, sums, d_row)
-            );
+            return dispatch!(self.path(), sparse_backward(weights, offset, normed, routed, d_normed, sums));
         };
         let router = &weights.layers[layer].router;
         let mut d_weight = scratch.d_weight.zeroed(self.config.experts, hidden);
@@ -121,9 +117,9 @@ impl RoutedGradient<'_> {
 fn sigmoid<V: Vector>(logits: View, mut scores: ViewMut) {
     for row in 0..logits.height() {
         let (logits, scores) = (logits.row(row), &mut scores.row_mut(row)[..logits.width()]);
-        for at in lanes(logits.len()) {
+        for_lanes!(logits.len(), |at| {
             V::read(logits, at).sigmoid().write(scores, at);
-        }
+        });
     }
 }
 
@@ -136,21 +132,19 @@ fn sparse_backward<V: Vector>(
     routed: &RoutedGradient,
     mut d_normed: ViewMut,
     sums: &mut Sums,
-    d_row: &mut [f32],
 ) -> Result<(), OutOfRange> {
     let (hidden, top_k) = (normed.width(), routed.experts.len() / normed.height().max(1));
     for token in 0..normed.height() {
         let d_normed = d_normed.row_mut(token);
-        for at in lanes(hidden) {
+        for_lanes!(hidden, |at| {
             V::splat(0.0).write(d_normed, at);
-        }
+        });
         for choice in token * top_k..(token + 1) * top_k {
             let (d_logit, row_offset) =
                 (routed.d_logit(choice), offset + routed.experts[choice] as usize * hidden);
             add_scaled::<V>(d_normed, d_logit, weights.row_at(row_offset));
             add_scaled::<V>(d_normed, 1.0, &routed.d_inputs[choice * hidden..]);
-            scale::<V>(normed.row(token), d_logit, d_row);
-            sums.add_token(row_offset, d_row)?;
+            sums.add_token::<V>(row_offset, normed.row(token), d_logit)?;
         }
     }
     Ok(())
@@ -161,17 +155,17 @@ fn sparse_backward<V: Vector>(
 fn aux_backward<V: Vector>(coefficients: &[f32], mut logits: ViewMut) {
     for row in 0..logits.height() {
         let (scores, mut total) = (logits.row_mut(row), V::splat(0.0));
-        for at in lanes(scores.len()) {
+        for_lanes!(scores.len(), |at| {
             let score = V::read(scores, at).sigmoid();
             total = total + score.first_or(scores.len() - at, V::splat(0.0));
             score.write(scores, at);
-        }
+        });
         let per_score = 1.0 / total.sum();
         let term = V::splat(dot::<V>(scores, coefficients) * per_score);
-        for at in lanes(scores.len()) {
+        for_lanes!(scores.len(), |at| {
             let (score, d_score) =
                 (V::read(scores, at), (V::read(coefficients, at) - term) * V::splat(per_score));
             (d_score * score * (V::splat(1.0) - score)).write(scores, at);
-        }
+        });
     }
 }

@@ -136,7 +136,7 @@ impl Strip<'_> {
 /// Copies as much of a tile's row as both sides hold.
 #[inline(always)]
 fn copy<V: Vector, const VECTORS: usize>(from: &[f32], to: &mut [f32]) {
-    for at in crate::lanes(to.len().min(VECTORS * LANES)) {
+    crate::for_lanes!(to.len().min(VECTORS * LANES), |at| {
         V::read(from, at).write(to, at);
-    }
+    });
 }

@@ -24,10 +24,24 @@ pub const LANES: usize = 16;
 /// `vdpbf16ps` differs from two fused multiply-adds.
 pub(crate) const LEAST_FACTOR_BITS: u32 = (127 - 56) << 23;
 
-/// The start of each vector in a row of `len` values.
-#[inline(always)]
-pub fn lanes(len: usize) -> impl Iterator<Item = usize> {
-    (0..len.div_ceil(LANES)).map(|vector| vector * LANES)
+/// Adding 1.5 * 2^52 to a double below 2^51 leaves the nearest integer in its low bits, on processors that cannot
+/// convert vectors to `i64`.
+const INTEGER_SHIFTER: f64 = (3u64 << 51) as f64;
+
+/// `for_lanes!(len, |at| body)` runs `body` at the start of each vector in a row of `len` values. A last, partial
+/// vector gets its own copy of the body, which lets the compiler drop the checks from the main loop.
+#[macro_export]
+macro_rules! for_lanes {
+    ($len:expr, |$at:ident| $body:expr) => {{
+        let (len, mut $at): (usize, usize) = ($len, 0);
+        while $at + $crate::LANES <= len {
+            $body;
+            $at += $crate::LANES;
+        }
+        if $at < len {
+            $body;
+        }
+    }};
 }
 
 /// Sixteen `f32` lanes.
@@ -63,26 +77,30 @@ pub trait Vector:
     fn low_bits_as_exponent(self) -> Self;
     /// Rounds to bfloat16, ties to even, and then to zero if below 2^-56.
     fn round_factor(self) -> Self;
+    /// Adds each lane times `scale`, rounded to nearest even, to its sum. Beyond 2^51 the paths may differ.
+    fn add_as_integers(self, scale: f32, sums: &mut [i64; LANES]);
+    /// Whether any lane is NaN or further from zero than `limit`.
+    fn exceeds(self, limit: f32) -> bool;
     /// Interleaves lanes: `self[0], other[0], self[1], other[1]` and so on.
     fn zip(self, other: Self) -> [Self; 2];
 
     /// Reads `row[at..]`, with zeros past its end.
     #[inline(always)]
     fn read(row: &[f32], at: usize) -> Self {
-        let rest = row.get(at..).unwrap_or_default();
-        match rest.first_chunk() {
-            Some(values) => Self::load(values),
-            None => Self::load_partial(rest),
+        if at + LANES <= row.len() {
+            Self::load(&row[at..at + LANES].as_chunks().0[0])
+        } else {
+            Self::load_partial(row.get(at..).unwrap_or_default())
         }
     }
 
     /// Writes `row[at..]`, as far as it goes.
     #[inline(always)]
     fn write(self, row: &mut [f32], at: usize) {
-        let rest = &mut row[at..];
-        match rest.first_chunk_mut() {
-            Some(values) => self.store(values),
-            None => self.store_partial(rest),
+        if at + LANES <= row.len() {
+            self.store(&mut row[at..at + LANES].as_chunks_mut().0[0]);
+        } else {
+            self.store_partial(&mut row[at..]);
         }
     }
 
@@ -124,9 +142,9 @@ fn exp2_factors<V: Vector>(power: V) -> (V, V) {
 #[inline(always)]
 pub fn dot<V: Vector>(a: &[f32], b: &[f32]) -> f32 {
     let (mut sum, b) = (V::splat(0.0), &b[..a.len()]);
-    for at in lanes(a.len()) {
+    for_lanes!(a.len(), |at| {
         sum = V::read(a, at).mul_add(V::read(b, at), sum);
-    }
+    });
     sum.sum()
 }
 
@@ -134,18 +152,18 @@ pub fn dot<V: Vector>(a: &[f32], b: &[f32]) -> f32 {
 #[inline(always)]
 pub fn add_scaled<V: Vector>(sum: &mut [f32], factor: f32, row: &[f32]) {
     let row = &row[..sum.len()];
-    for at in lanes(sum.len()) {
+    for_lanes!(sum.len(), |at| {
         V::read(row, at).mul_add(V::splat(factor), V::read(sum, at)).write(sum, at);
-    }
+    });
 }
 
 /// `scaled[i] = row[i] * factor`.
 #[inline(always)]
 pub fn scale<V: Vector>(row: &[f32], factor: f32, scaled: &mut [f32]) {
     let scaled = &mut scaled[..row.len()];
-    for at in lanes(row.len()) {
+    for_lanes!(row.len(), |at| {
         (V::read(row, at) * V::splat(factor)).write(scaled, at);
-    }
+    });
 }
 
 #[cfg(test)]
