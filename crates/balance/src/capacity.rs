@@ -7,7 +7,7 @@
 use crate::{BalanceConfig, ControllerKind};
 
 /// The share of assignments dropped above which users are warned.
-const DROP_SHARE_WARNED: f64 = 0.01;
+pub const DROP_SHARE_WARNED: f64 = 0.01;
 
 /// The most assignments that one expert takes in a step. An infinite factor gives `u64::MAX`.
 pub fn capacity(factor: f64, tokens: u64, top_k: usize, experts: usize) -> u64 {

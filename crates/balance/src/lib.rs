@@ -19,7 +19,7 @@ mod margins;
 mod plan;
 mod select;
 
-pub use capacity::{Queues, capacity, drop_warning};
+pub use capacity::{DROP_SHARE_WARNED, Queues, capacity, drop_warning};
 pub use config::*;
 pub use control::{Controller, Shape, StateError, Steering};
 pub use ledger::{Books, DropReason, DropRecord, LedgerError, Tally, decode_drops, encode_drops};

@@ -232,6 +232,28 @@ pub struct Ticket {
     pub ticket: String,
 }
 
+/// What the archive holds of a job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Archived {
+    /// The job's id, by which it is restored.
+    pub id: String,
+    /// Its newest archived step.
+    pub step: u64,
+    /// The files that it consists of.
+    pub files: usize,
+    /// How much of them had to be copied this time.
+    pub copied_bytes: u64,
+}
+
+/// How to restore a job.
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct RestoreQuery {
+    /// The job's id in this pool, if not the one that it had.
+    #[param(pattern = "^[A-Za-z0-9_-]{1,64}$")]
+    pub id: Option<String>,
+}
+
 /// How one server is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Health {

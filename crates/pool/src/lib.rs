@@ -1,6 +1,7 @@
 //! The shared pool: who may do what, which job runs where, and the HTTP API with its client.
 
 pub mod api;
+mod archive;
 mod client;
 mod policy;
 mod schedule;

@@ -187,6 +187,9 @@ impl Layout {
                     .etcd_tls(self.settings.local.etcd_tls.files());
             }
         }
+        if let Some(place) = &self.settings.archive {
+            argv.value("--archive", place);
+        }
         for root in &self.settings.data_roots {
             argv.path("--data-root", root);
         }

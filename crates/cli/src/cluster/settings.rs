@@ -54,6 +54,10 @@ pub struct Settings {
     #[arg(long = "data-root", value_name = "FOLDER")]
     pub data_roots: Vec<PathBuf>,
 
+    /// Copy each job here after every kept step and when it ends. S3 takes the usual AWS_* variables
+    #[arg(long, value_name = "FOLDER|s3://BUCKET/PREFIX", value_parser = url_or_absolute)]
+    pub archive: Option<String>,
+
     #[command(flatten)]
     pub local: LocalSettings,
 
@@ -76,6 +80,11 @@ pub struct Settings {
 
     #[command(flatten)]
     pub tls: ApiTlsArgs,
+}
+
+/// The servers run in another working directory.
+fn url_or_absolute(place: &str) -> std::io::Result<String> {
+    Ok(if place.contains("://") { place.into() } else { std::path::absolute(place)?.display().to_string() })
 }
 
 /// What places processes on machines.

@@ -44,6 +44,9 @@ pub struct Args {
     /// Jobs may read only under these folders, which have the same paths on every machine
     #[arg(long = "data-root", value_name = "FOLDER")]
     data_roots: Vec<PathBuf>,
+    /// Copy each job here after every kept step and when it ends. S3 takes the usual AWS_* variables
+    #[arg(long, value_name = "FOLDER|s3://BUCKET/PREFIX")]
+    archive: Option<String>,
     /// How many hosts the pool has. A new leader then knows when it has heard from them all
     #[arg(long, value_name = "N", default_value_t = 0, hide_default_value = true)]
     expect_hosts: usize,
@@ -101,7 +104,7 @@ async fn serve(args: Args) -> Outcome {
     let (role, roles) = watch::channel(Role::default());
     let listen = args.api.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
     let listen = listen.ok_or_else(|| Failure::bad_input(format!("--api {} names no address", args.api)))?;
-    let api = ApiConfig { listen, tls, admin_token, data_roots: args.data_roots };
+    let api = ApiConfig { listen, tls, admin_token, data_roots: args.data_roots, archive: args.archive };
     tokio::select! {
         outcome = trimtab_pool::serve(api, records, roles) => match outcome {
             Err(ServeError::Settings(message)) => Err(Failure::bad_input(message)),

@@ -14,8 +14,8 @@ pub use transport::{ClientConfig, ClientError};
 
 use self::transport::{Call, Transport};
 use crate::api::{
-    Credentials, DropsPage, DropsQuery, Estimate, HostStatus, JobReport, JobStatus, NewUser, Role, StepsPage,
-    StepsQuery, Submission, Ticket, User, Verification,
+    Archived, Credentials, DropsPage, DropsQuery, Estimate, HostStatus, JobReport, JobStatus, NewUser,
+    RestoreQuery, Role, StepsPage, StepsQuery, Submission, Ticket, User, Verification,
 };
 use crate::token::{Token, random_hex};
 
@@ -124,6 +124,16 @@ impl Client {
     /// Checks a job from the disks up. It takes as long as it takes.
     pub async fn verify(&self, job: &str) -> Answer<Verification> {
         self.long_task(&["jobs", job, "verify"], &()).await
+    }
+
+    /// Copies a job to the pool's archive now.
+    pub async fn archive(&self, job: &str) -> Answer<Archived> {
+        self.long_task(&["jobs", job, "archive"], &()).await
+    }
+
+    /// Brings a job from the archive into the pool, under its own id or a new one.
+    pub async fn restore(&self, archived: &str, id: Option<String>) -> Answer<JobStatus> {
+        self.long_task(&["archive", archived, "restore"], &RestoreQuery { id }).await
     }
 
     /// Every host that the pool knows.

@@ -52,7 +52,9 @@ pub(super) async fn report(
     Path(job): Path<String>,
 ) -> Reply<JobReport> {
     let leader = server.leader()?;
-    let view = find_own(&leader, &caller, &job)?;
+    let id = find_own(&leader, &caller, &job)?.id;
+    let _ = timeout(RECENT_PATIENCE, first_look_at_the_disks(&leader)).await;
+    let view = leader.job(&id)?;
     let count = RECENT_STEPS.min(steps_per_page(&view));
     let first = view.saved_step.saturating_sub(count as u64) + 1;
     let records = timeout(RECENT_PATIENCE, read_steps(&leader, &view, first, count)).await;
@@ -74,6 +76,14 @@ pub(super) async fn report(
         recoveries: view.recoveries,
         warnings,
     }))
+}
+
+/// A server that has just begun to lead knows nothing yet of any job's copies.
+async fn first_look_at_the_disks(leader: &Leader) {
+    let mut changes = leader.changes();
+    while leader.jobs().iter().all(|job| job.copies.is_none() && job.epoch > 0)
+        && changes.changed().await.is_ok()
+    {}
 }
 
 /// Fetch the records of saved steps

@@ -7,6 +7,7 @@
 //! - Every request may be repeated, and is bounded in size and time.
 
 mod admission;
+mod archive;
 mod dashboard;
 mod data_roots;
 pub(crate) mod error;
@@ -29,6 +30,7 @@ pub use listener::TlsFiles;
 pub use routes::openapi;
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};
+use tokio_util::task::AbortOnDropHandle;
 use trimtab_runtime::coordinator::{Leader, Role};
 use trimtab_store::records::Records;
 
@@ -36,6 +38,7 @@ use self::data_roots::DataRoots;
 use self::error::ApiError;
 use self::long_tasks::LongTasks;
 use crate::Token;
+use crate::archive::Archive;
 use crate::client::transport::http_client;
 
 /// Pages of history take tens of megabytes each to build.
@@ -52,6 +55,8 @@ pub struct ApiConfig {
     /// The folders that jobs may read under. With none, a server on loopback lets every user name any
     /// folder, and any other server lets only administrators submit.
     pub data_roots: Vec<PathBuf>,
+    /// Where kept and last steps are copied to: a folder, or `s3://BUCKET/PREFIX`.
+    pub archive: Option<String>,
 }
 
 /// Why a server could not start.
@@ -73,6 +78,7 @@ pub(crate) struct Server {
     admin_token_hash: blake3::Hash,
     data_roots: Arc<DataRoots>,
     is_on_loopback: bool,
+    archive: Option<Archive>,
     /// For forwarding to the leader.
     http: reqwest::Client,
     heavy_reads: Arc<Semaphore>,
@@ -106,12 +112,21 @@ pub async fn serve(
     let http = http_client(authority, config.tls.is_some())
         .map_err(|error| ServeError::Settings(error.to_string()))?;
     let tls = config.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
+    let open = |place: &str| {
+        Archive::open(place).map_err(|error| ServeError::Settings(format!("--archive {place}: {error}")))
+    };
+    let archive = config.archive.as_deref().map(open).transpose()?;
+    let _archiving = archive.clone().map(|archive| {
+        let role = role.clone();
+        AbortOnDropHandle::new(tokio::spawn(async move { archive.keep_current(role).await }))
+    });
     let server = Server {
         role,
         records,
         admin_token_hash: config.admin_token.hash(),
         data_roots: Arc::new(DataRoots::new(&config.data_roots)?),
         is_on_loopback,
+        archive,
         http,
         heavy_reads: Arc::new(Semaphore::new(HEAVY_READS_MAX)),
         long_tasks: Arc::default(),

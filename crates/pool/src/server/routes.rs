@@ -16,7 +16,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::error::ApiError;
-use super::{Server, dashboard, forward, history, hosts, jobs, long_tasks, metrics, users};
+use super::{Server, archive, dashboard, forward, history, hosts, jobs, long_tasks, metrics, users};
 use crate::api::{Health, Problem};
 
 pub(super) const BODY_BYTES_MAX: usize = 512 << 10;
@@ -57,6 +57,8 @@ fn led() -> OpenApiRouter<Server> {
         .routes(routes!(dashboard::timeline))
         .routes(routes!(metrics::metrics))
         .routes(routes!(long_tasks::verify))
+        .routes(routes!(archive::store))
+        .routes(routes!(archive::restore))
         .routes(routes!(hosts::list))
         .routes(routes!(hosts::forget))
         .routes(routes!(hosts::drain, hosts::undrain))

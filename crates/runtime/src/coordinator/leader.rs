@@ -177,7 +177,7 @@ impl Leader {
         self.confirm().await
     }
 
-    async fn change(
+    pub(super) async fn change(
         &self,
         id: &JobId,
         decide: impl FnOnce(Option<&JobRecord>) -> Result<Option<JobRecord>, LeaderError>,

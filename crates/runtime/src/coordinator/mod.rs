@@ -14,12 +14,13 @@
 //! | `jobs`, `schedule` | the job records, and the hosts granted to each |
 //! | `driver`, `assign` | a job's epochs and commits |
 //! | `survey`, `restore`, `keeper` | the files on the disks: finding, adopting, repairing, collecting |
-//! | `leader`, `view`, `reading`, `verify` | what the API sees |
+//! | `leader`, `view`, `reading`, `verify`, `import` | what the API sees |
 
 mod assign;
 mod blame;
 mod driver;
 mod election;
+mod import;
 mod jobs;
 mod keeper;
 mod leader;

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use indicatif::{HumanCount, HumanDuration, ProgressBar, ProgressStyle};
+use trimtab_balance::DROP_SHARE_WARNED;
 use trimtab_pool::Client;
 use trimtab_pool::api::{JobState, JobStatus, StepRecord, StepsPage, StepsQuery};
 
@@ -58,6 +59,7 @@ pub async fn until_done(client: &Client, job: &JobStatus, output: Output) -> Out
     let mut progress = Progress::new(job, output);
     loop {
         let page = feed.next().await?;
+        let is_dropping = page.steps.iter().any(|record| record.dropped_share() > DROP_SHARE_WARNED);
         for record in page.steps {
             if output.json {
                 output.result(&record, "")?;
@@ -65,6 +67,9 @@ pub async fn until_done(client: &Client, job: &JobStatus, output: Output) -> Out
             progress.step(record);
         }
         progress.state(&page.job);
+        if is_dropping && !progress.has_warned && !page.job.state.has_ended() {
+            progress.warn(client, &job.id).await;
+        }
         if page.job.state.has_ended() && feed.has_caught_up(&page.job) {
             progress.bar.finish_and_clear();
             return conclude(client, &page.job, output).await;
@@ -111,6 +116,7 @@ struct Progress {
     step_at_start: u64,
     printed_at: Option<Instant>,
     hold_up: Option<String>,
+    has_warned: bool,
 }
 
 impl Progress {
@@ -119,7 +125,16 @@ impl Progress {
         let bar = ProgressBar::new(job.steps).with_style(style.expect("the template is valid"));
         let bar = bar.with_position(job.saved_step).with_message("starting");
         let (steps, step_at_start) = (job.steps, job.saved_step);
-        Self { bar, output, steps, saved_at: VecDeque::new(), step_at_start, printed_at: None, hold_up: None }
+        Self {
+            bar,
+            output,
+            steps,
+            saved_at: VecDeque::new(),
+            step_at_start,
+            printed_at: None,
+            hold_up: None,
+            has_warned: false,
+        }
     }
 
     fn step(&mut self, record: StepRecord) {
@@ -150,6 +165,15 @@ impl Progress {
         }
         self.bar.set_position(record.step);
         self.bar.set_message(message);
+    }
+
+    /// Passes on the pool's warnings while there is still time to act on them.
+    async fn warn(&mut self, client: &Client, job: &str) {
+        let report = client.with_patience(Duration::ZERO).report(job).await;
+        for warning in report.map(|report| report.warnings).unwrap_or_default() {
+            self.bar.suspend(|| self.output.note(format_args!("warning: {warning}")));
+            self.has_warned = true;
+        }
     }
 
     /// Says why the job is not training, whenever that changes.

@@ -1,5 +1,6 @@
 //! The commands that are clients of a pool's API.
 
+mod archive;
 mod control;
 mod drops;
 mod follow;
@@ -49,6 +50,10 @@ pub enum Command {
     Cancel(Target),
     /// Forget a job that has ended, and free its space
     Delete(Target),
+    /// Copy a job to the pool's archive now
+    Archive(Target),
+    /// Bring a job from the archive into the pool
+    Restore(archive::RestoreArgs),
     /// List the pool's hosts
     Hosts(Pool),
     /// Move work and copies off a host, so that it can leave
@@ -71,6 +76,8 @@ impl Command {
             Self::Resume(target) => control::run(target, Change::Resume, output).await,
             Self::Cancel(target) => control::run(target, Change::Cancel, output).await,
             Self::Delete(target) => control::delete(target, output).await,
+            Self::Archive(target) => archive::store(target, output).await,
+            Self::Restore(args) => archive::restore(args, output).await,
             Self::Hosts(pool) => hosts::list(pool, output).await,
             Self::Drain(args) => hosts::drain(args, output).await,
             Self::User(args) => user::run(args, output).await,

@@ -1,0 +1,40 @@
+//! `trimtab archive` and `trimtab restore`.
+
+use indicatif::HumanBytes;
+use trimtab_pool::api::{Archived, JobState};
+
+use super::{Answered, Pool, Target};
+use crate::failure::Outcome;
+use crate::output::Output;
+
+pub async fn store(target: Target, output: Output) -> Outcome {
+    let archived = target.pool.connect().await?.client.archive(&target.job).await.answered()?;
+    let Archived { id, step, files, copied_bytes } = &archived;
+    let copied = HumanBytes(*copied_bytes);
+    output.result(
+        &archived,
+        format_args!("{id} is archived up to step {step}, in {files} files; {copied} was new"),
+    )
+}
+
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    /// The job's id in the archive, which is the name of its folder there
+    job: String,
+    #[command(flatten)]
+    pool: Pool,
+    /// Its id in this pool. A deleted job needs a new one [default: the same]
+    #[arg(long)]
+    id: Option<String>,
+}
+
+pub async fn restore(args: RestoreArgs, output: Output) -> Outcome {
+    let job = args.pool.connect().await?.client.restore(&args.job, args.id).await.answered()?;
+    if job.state == JobState::Paused {
+        output.note(format_args!("To train on: {}", args.pool.suggest(&format!("resume {}", job.id))));
+    }
+    output.result(
+        &job,
+        format_args!("{} is restored, {}, at step {} of {}", job.id, job.state, job.saved_step, job.steps),
+    )
+}

@@ -1,0 +1,156 @@
+//! Copies of jobs outside the pool, in a folder or an S3-compatible store.
+//!
+//! ```text
+//! JOB/files/NAME    shards, manifests and history, under the names that they have on the hosts
+//! JOB/STEP.json     an index: the job's card, and the manifest of that step
+//! ```
+//!
+//! Invariants:
+//! - An index is written after every file that it leads to, so the newest index can always be restored.
+//! - Only what a newer index has left behind is removed, so a slow writer cannot harm a faster one.
+//! - Nothing read back is believed unless it matches the hash in its name.
+
+mod restore;
+mod watch;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, ObjectStoreExt};
+use serde::{Deserialize, Serialize};
+use trimtab_runtime::coordinator::{Card, Leader, LeaderError, SavedStep};
+use trimtab_store::JobId;
+use trimtab_store::files::FileId;
+use trimtab_store::saved::{Manifest, ManifestError};
+
+use crate::api::Archived;
+
+const FILES_AT_ONCE: usize = 4;
+
+/// Why a job could not be archived or restored.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum ArchiveError {
+    #[error("the archive cannot be used: {0}")]
+    Store(#[from] object_store::Error),
+    #[error("the archive's copy of {0} is damaged")]
+    Damaged(String),
+    #[error(transparent)]
+    Format(#[from] ManifestError),
+    #[error(transparent)]
+    Pool(#[from] LeaderError),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Index {
+    card: Card,
+    manifest: String,
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub(crate) struct Archive(Arc<dyn ObjectStore>);
+
+impl Archive {
+    /// Opens `s3://BUCKET/PREFIX`, with the usual `AWS_*` variables, or a folder.
+    pub(crate) fn open(place: &str) -> Result<Self, Box<dyn std::error::Error>> {
+        if let Some(rest) = place.strip_prefix("s3://") {
+            let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+            let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).build()?;
+            return Ok(Self(Arc::new(PrefixStore::new(bucket, Path::parse(prefix)?))));
+        }
+        if place.contains("://") {
+            return Err("give a folder, or s3://BUCKET/PREFIX".into());
+        }
+        std::fs::create_dir_all(place)?;
+        Ok(Self(Arc::new(LocalFileSystem::new_with_prefix(place)?.with_fsync(true))))
+    }
+
+    /// Brings the archive up to the job's newest saved step, with its kept steps and all its history.
+    pub(crate) async fn store(&self, leader: &Leader, id: &JobId) -> Result<Archived, ArchiveError> {
+        let (card, saved) = (leader.job(id)?.card, leader.open(id, None).await?);
+        if self.newest_index(id).await?.is_some_and(|index| !is_same_job(&index.card, &card)) {
+            return Err(
+                LeaderError::Conflict(format!("the archive holds a different job with the id {id}")).into()
+            );
+        }
+        let (named, present) = (files_of(&saved).await?, self.files(id).await?);
+        let missing: Vec<FileId> = named.difference(&present).cloned().collect();
+        let (step, copied_bytes) = (saved.manifest().step, missing.iter().map(|file| file.bytes).sum());
+        let copies: Vec<_> = missing.iter().map(|file| self.copy_out(&saved, file)).collect();
+        stream::iter(copies).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
+
+        let index = Index { card, manifest: saved.manifest_id().to_string() };
+        let index = serde_json::to_vec_pretty(&index).expect("plain data always encodes");
+        self.0.put(&index_path(id, step), index.into()).await?;
+
+        let old_indices =
+            self.steps(id).await?.into_iter().filter(|&old| old < step).map(|old| index_path(id, old));
+        let old_files = present.difference(&named).filter(|file| file.step < step).map(file_path);
+        for path in old_indices.chain(old_files).collect::<Vec<_>>() {
+            match self.0.delete(&path).await {
+                Err(object_store::Error::NotFound { .. }) => {}
+                outcome => outcome?,
+            }
+        }
+        Ok(Archived { id: id.to_string(), step, files: named.len(), copied_bytes })
+    }
+
+    async fn copy_out(&self, saved: &SavedStep, file: &FileId) -> Result<(), ArchiveError> {
+        self.0.put(&file_path(file), saved.file(file).await?.bytes().clone().into()).await?;
+        Ok(())
+    }
+
+    async fn files(&self, id: &JobId) -> Result<BTreeSet<FileId>, ArchiveError> {
+        let listed: Vec<_> = self.0.list(Some(&Path::from(format!("{id}/files")))).try_collect().await?;
+        let whole = |object: &object_store::ObjectMeta| {
+            FileId::parse(object.location.filename()?)
+                .filter(|file| file.bytes == object.size && file.job == *id)
+        };
+        Ok(listed.iter().filter_map(whole).collect())
+    }
+
+    /// The steps that have an index.
+    async fn steps(&self, id: &JobId) -> Result<BTreeSet<u64>, ArchiveError> {
+        let listed = self.0.list_with_delimiter(Some(&Path::from(id.as_str()))).await?.objects;
+        Ok(listed
+            .iter()
+            .filter_map(|object| object.location.filename()?.strip_suffix(".json")?.parse().ok())
+            .collect())
+    }
+
+    async fn newest_index(&self, id: &JobId) -> Result<Option<Index>, ArchiveError> {
+        let Some(path) = self.steps(id).await?.last().map(|&step| index_path(id, step)) else {
+            return Ok(None);
+        };
+        let bytes = self.0.get(&path).await?.bytes().await?;
+        serde_json::from_slice(&bytes).map_err(|error| ArchiveError::Damaged(format!("{path} ({error})")))
+    }
+}
+
+fn is_same_job(one: &Card, other: &Card) -> bool {
+    one.user == other.user && one.job.fingerprint() == other.job.fingerprint()
+}
+
+async fn files_of(saved: &SavedStep) -> Result<BTreeSet<FileId>, ArchiveError> {
+    let newest = saved.manifest();
+    let mut files: BTreeSet<FileId> = newest.shard_files().chain(newest.history_files()).cloned().collect();
+    files.insert(saved.manifest_id().clone());
+    for earlier in newest.earlier().cloned().collect::<Vec<_>>() {
+        files.extend(Manifest::from_file(&saved.file(&earlier).await?)?.shard_files().cloned());
+        files.insert(earlier);
+    }
+    Ok(files)
+}
+
+fn file_path(file: &FileId) -> Path {
+    Path::from(format!("{}/files/{file}", file.job))
+}
+
+fn index_path(id: &JobId, step: u64) -> Path {
+    Path::from(format!("{id}/{step:09}.json"))
+}

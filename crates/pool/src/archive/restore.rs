@@ -1,0 +1,107 @@
+//! From the archive into a pool, under the job's old id or a new one.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectStoreExt;
+use trimtab_runtime::coordinator::{Card, JobView, Leader, LeaderError, Wish};
+use trimtab_store::JobId;
+use trimtab_store::files::{File, FileId};
+use trimtab_store::saved::Manifest;
+
+use super::{Archive, ArchiveError, FILES_AT_ONCE, file_path, is_same_job};
+
+impl Archive {
+    /// Adds the archived job to the pool as `id`. If it is unfinished it is paused, since its data may
+    /// be elsewhere here.
+    pub(crate) async fn restore(
+        &self,
+        leader: &Leader,
+        archived: &JobId,
+        id: &JobId,
+    ) -> Result<JobView, ArchiveError> {
+        let index = self.newest_index(archived).await?;
+        let index = index
+            .ok_or_else(|| LeaderError::NotFound(format!("the archive has no job with the id {archived}")))?;
+        let name = FileId::parse(&index.manifest).ok_or(ArchiveError::Damaged(index.manifest))?;
+        if !leader.is_unused(id) {
+            // An earlier try may have got through.
+            let done = leader
+                .job(id)
+                .ok()
+                .filter(|job| is_same_job(&job.card, &index.card) && job.saved_step >= name.step);
+            let taken =
+                format!("the id {id} has been used in this pool; restore the job under another, with --id");
+            return Ok(done.ok_or(LeaderError::Conflict(taken))?);
+        }
+
+        let mut arrival = Arrival {
+            archive: self,
+            leader,
+            id,
+            copies: index.card.job.spec.save.copies,
+            names: BTreeMap::new(),
+        };
+        let newest = Manifest::from_file(&self.read(&name).await?)?;
+        for earlier in newest.earlier().cloned().collect::<Vec<_>>() {
+            let manifest = Manifest::from_file(&self.read(&earlier).await?)?;
+            arrival.copy_in(manifest.shard_files().collect()).await?;
+            arrival.add_manifest(&earlier, manifest).await?;
+        }
+        arrival.copy_in(newest.shard_files().chain(newest.history_files()).collect()).await?;
+        let (name, manifest) = arrival.add_manifest(&name, newest).await?;
+        Ok(leader.import(Card { wish: Wish::Pause, version: 1, ..index.card }, &name, &manifest).await?)
+    }
+
+    async fn read(&self, id: &FileId) -> Result<File, ArchiveError> {
+        let object = self.0.get(&file_path(id)).await?;
+        let damaged = || ArchiveError::Damaged(id.to_string());
+        if object.meta.size != id.bytes {
+            return Err(damaged());
+        }
+        File::checked(id, object.bytes().await?).ok_or_else(damaged)
+    }
+}
+
+/// A file's name holds its job's id, so files and the manifests that list them are renamed on the way in.
+struct Arrival<'a> {
+    archive: &'a Archive,
+    leader: &'a Leader,
+    id: &'a JobId,
+    copies: usize,
+    /// The new name of each manifest so far. Renaming changes a manifest's content, and so its hash.
+    names: BTreeMap<FileId, FileId>,
+}
+
+impl Arrival<'_> {
+    async fn copy_in(&self, files: Vec<&FileId>) -> Result<(), ArchiveError> {
+        let copies: Vec<_> = files.into_iter().map(|file| self.copy_one(file)).collect();
+        stream::iter(copies).buffer_unordered(FILES_AT_ONCE).try_collect().await
+    }
+
+    async fn copy_one(&self, old: &FileId) -> Result<(), ArchiveError> {
+        let bytes = self.archive.read(old).await?.bytes().clone();
+        let file = File::new(self.id.clone(), old.step, old.epoch, old.kind, bytes);
+        Ok(self.leader.import_file(&file, self.copies).await?)
+    }
+
+    async fn add_manifest(
+        &mut self,
+        old: &FileId,
+        mut manifest: Manifest,
+    ) -> Result<(FileId, Manifest), ArchiveError> {
+        let Manifest { shards, records, ledgers, previous, kept, .. } = &mut manifest;
+        let history = records.iter_mut().chain(ledgers).map(|segment| &mut segment.file);
+        for file in shards.iter_mut().map(|shard| &mut shard.file).chain(history).chain(previous).chain(kept)
+        {
+            match self.names.get(file) {
+                Some(renamed) => file.clone_from(renamed),
+                None => file.job = self.id.clone(),
+            }
+        }
+        let file = manifest.to_file(self.id.clone(), old.epoch);
+        self.leader.import_file(&file, self.copies).await?;
+        self.names.insert(old.clone(), file.id().clone());
+        Ok((file.id().clone(), manifest))
+    }
+}
