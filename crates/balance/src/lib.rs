@@ -14,10 +14,12 @@
 mod capacity;
 mod config;
 mod control;
+mod dither;
 mod ledger;
 mod margins;
 mod plan;
 mod select;
+mod tile;
 
 pub use capacity::{DROP_SHARE_WARNED, Queues, capacity, drop_warning};
 pub use config::*;

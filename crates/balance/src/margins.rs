@@ -1,48 +1,35 @@
 //! Counts binned by margin: how far each biased score lay above or below its token's cutoff.
 //!
 //! From them follows the shift of bias that would have given an expert any wanted load, whatever
-//! the scale of the scores, because bins are spaced by powers of two. Counts are 32 bits wide and
-//! travel two to an `i64`, laid out `[bin][expert]`; no count can carry into its neighbour, since a
-//! step has fewer than 2^32 tokens.
+//! the scale of the scores, because bins are spaced by powers of two. A histogram is laid out
+//! `[expert][bin]`. Most of its counts are zero or small, and cost little on the wire.
 
 use trimtab_numerics::math::ln;
 
+use crate::tile::{Column, TILE_ROWS};
+
 /// Bins on each side of the cutoff. The first holds all margins below 2^-15, the last all above 1/2.
 const BINS_A_SIDE: usize = 16;
-const BINS: usize = 2 * BINS_A_SIDE;
+pub(crate) const BINS: usize = 2 * BINS_A_SIDE;
 /// The exponent field of a float in the first bin's upper half.
 const FIRST_EXPONENT: u32 = 127 - BINS_A_SIDE as u32;
 
-/// The `i64`s that hold a histogram.
-pub(crate) fn words(experts: usize) -> usize {
-    experts * BINS / 2
-}
-
-/// A histogram being filled.
-pub(crate) struct Histogram<'a> {
-    counts: &'a mut [u32],
-    slots: Vec<u32>,
-}
-
-impl<'a> Histogram<'a> {
-    pub fn over(words: &'a mut [i64]) -> Self {
-        let counts: &mut [u32] = bytemuck::cast_slice_mut(words);
-        Self { slots: vec![0; counts.len() / BINS], counts }
+/// Adds one expert's margins over the first `rows` tokens of a tile to its `counts`.
+#[inline(always)]
+pub(crate) fn count(biased: &Column<f32>, cutoffs: &Column<f32>, rows: usize, counts: &mut [i64; BINS]) {
+    let mut bins = [0u8; TILE_ROWS];
+    for row in 0..TILE_ROWS {
+        bins[row] = bin_of(biased[row] - cutoffs[row]) as u8;
     }
-
-    /// Adds one token. Its cutoff lies midway between its last choice and the runner-up, so that
-    /// two experts that trade it each move half the way.
-    #[inline(always)]
-    pub fn add_row(&mut self, biased: &[f32], last_choice: f32, runner_up: f32) {
-        let cutoff = 0.5 * (last_choice + runner_up);
-        let experts = biased.len() as u32;
-        for ((slot, value), expert) in self.slots.iter_mut().zip(biased).zip(0..) {
-            *slot = bin_of(value - cutoff).wrapping_mul(experts).wrapping_add(expert);
-        }
-        for &slot in &self.slots {
-            let count = &mut self.counts[slot as usize];
-            *count = count.wrapping_add(1);
-        }
+    bins[rows..].fill(u8::MAX);
+    // A few comparisons of all the bytes at once beat an increment for each token.
+    let mut bin = bins.iter().copied().fold(u8::MAX, u8::min);
+    let mut uncounted = rows as u8;
+    while uncounted > 0 {
+        let found = bins.iter().fold(0u8, |found, &other| found.wrapping_add(u8::from(other == bin)));
+        counts[usize::from(bin)] += i64::from(found);
+        uncounted -= found;
+        bin += 1;
     }
 }
 
@@ -64,33 +51,35 @@ fn upper_edge(bin: usize) -> f64 {
 /// One expert's column of a finished histogram.
 pub(crate) struct Margins {
     /// `above[bin]` tokens had a margin over `upper_edge(bin)`.
-    above: [u32; BINS + 1],
+    above: [f64; BINS + 1],
 }
 
 impl Margins {
-    pub fn of_expert(words: &[i64], expert: usize) -> Self {
-        let counts: &[u32] = bytemuck::cast_slice(words);
-        let mut above = [0u32; BINS + 1];
-        for bin in 0..BINS {
-            above[bin + 1] = above[bin].wrapping_add(counts[bin * (counts.len() / BINS) + expert]);
-        }
-        Self { above }
+    /// Each expert's margins.
+    pub fn of_experts(histogram: &[i64]) -> impl Iterator<Item = Self> {
+        histogram.as_chunks::<BINS>().0.iter().map(|counts| {
+            let mut above = [0.0; BINS + 1];
+            for bin in 0..BINS {
+                above[bin + 1] = above[bin] + counts[bin] as f64;
+            }
+            Self { above }
+        })
     }
 
     /// The tokens counted.
     pub fn tokens(&self) -> f64 {
-        f64::from(self.above[BINS])
+        self.above[BINS]
     }
 
     /// The tokens that chose the expert.
     pub fn load(&self) -> f64 {
-        f64::from(self.above[BINS_A_SIDE])
+        self.above[BINS_A_SIDE]
     }
 
     /// The shift of the expert's bias that would have put `load` tokens above their cutoffs.
     pub fn shift_for(&self, load: f64) -> f64 {
-        let bin = self.above[1..BINS].partition_point(|&above| f64::from(above) < load);
-        let (fewer, more) = (f64::from(self.above[bin]), f64::from(self.above[bin + 1]));
+        let bin = self.above[1..BINS].partition_point(|&above| above < load);
+        let (fewer, more) = (self.above[bin], self.above[bin + 1]);
         // Counts grow about exponentially across a bin; the half keeps the log of none finite.
         let log_growth = |to: f64| ln((to + 0.5) / (fewer + 0.5));
         let depth = if more > fewer { (log_growth(load) / log_growth(more)).clamp(0.0, 1.0) } else { 0.5 };

@@ -168,13 +168,12 @@ impl Draft {
     }
 
     /// Where to cut a queue that ends at `end`, for a lender `excess` rows over its target and a
-    /// borrower `room` rows under its own. Returns `end` if no move would help.
+    /// borrower `room` rows under its own. Returns `end` if the excess is less than a block.
     fn cut(&self, end: u64, excess: u64, room: u64, room_to_limit: u64) -> u64 {
-        let covering = |rows: u64| end.saturating_sub(rows) / self.block_rows * self.block_rows;
-        let within_limit = end.saturating_sub(room_to_limit).next_multiple_of(self.block_rows);
-        let start = covering(excess).max(within_limit.min(covering(room)));
-        // A tail of `excess + room` rows would only swap the two hosts' places.
-        if end - start < excess + room { start } else { end.min(start + self.block_rows) }
+        let at_most = |rows: u64| end.saturating_sub(rows).next_multiple_of(self.block_rows).min(end);
+        let fills_room = end.saturating_sub(room) / self.block_rows * self.block_rows;
+        // A lender never falls below its target, so while any host is over there is one under.
+        at_most(excess).max(at_most(room_to_limit).min(fills_room))
     }
 
     fn lend(&mut self, lender: usize, portion: Portion) {

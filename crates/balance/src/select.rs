@@ -3,144 +3,239 @@
 //! A row's choices depend on that row alone. They come best first, the lower expert wins a tie,
 //! and they are distinct experts whatever the scores hold, NaN included.
 
-use trimtab_numerics::Random;
+use std::cell::RefCell;
 
-/// Keys are compared in runs of this many, which compilers turn into vectors.
-const LANES: usize = 16;
-/// Keys in a tile: few enough to stay in the first-level cache through all passes.
-const TILE_KEYS: usize = 2048;
-/// The key of padding and of an expert already chosen. No score maps to it.
-const TAKEN: i32 = i32::MIN;
+use trimtab_numerics::{Path, Vector, dispatch};
+
+use crate::dither::Dither;
+use crate::margins::{self, BINS};
+use crate::tile::{Column, TILE_ROWS, transpose};
+
+thread_local! {
+    /// A tile is a megabyte at 4,000 experts: too much to allocate for every sequence.
+    static COLUMNS: RefCell<Vec<Column<f32>>> = const { RefCell::new(Vec::new()) };
+}
 
 /// Chooses each row's `top_k` experts by `score + bias`, as evaluation and exported models do.
 ///
 /// `scores` is `[rows][experts]` and `chosen` is `[rows][top_k]`.
 pub fn top_k(scores: &[f32], bias: &[f32], top_k: usize, chosen: &mut [u32]) {
-    Selector { bias, top_k, dither: None }.select(scores, 0, chosen, None);
-}
-
-/// Noise that is a pure function of (token, expert), added to scores so that equal ones differ.
-#[derive(Clone, Debug)]
-pub(crate) struct Dither {
-    /// The noise is uniform between plus and minus this.
-    pub amplitude: f32,
-    tokens: Random,
-    expert_salts: Vec<u32>,
-}
-
-impl Dither {
-    pub fn new(random: Random, experts: usize, amplitude: f32) -> Self {
-        let salts = random.fork(0);
-        let expert_salts = (0..experts as u64).map(|expert| salts.bits(expert) as u32).collect();
-        Self { amplitude, tokens: random.fork(1), expert_salts }
-    }
-
-    #[inline(always)]
-    fn add_to(&self, token: u64, biased: &mut [f32]) {
-        let token_salt = self.tokens.bits(token) as u32;
-        let scale = self.amplitude / (1u32 << 31) as f32;
-        for (value, expert_salt) in biased.iter_mut().zip(&self.expert_salts) {
-            let noise = (token_salt ^ expert_salt).wrapping_mul(0x9e37_79b1) as i32;
-            *value += noise as f32 * scale;
-        }
-    }
+    Selector { path: Path::chosen(), bias, top_k, dither: None }.select(scores, 0, chosen, &mut []);
 }
 
 /// One way of choosing experts.
 pub(crate) struct Selector<'a> {
+    pub path: Path,
     pub bias: &'a [f32],
     pub top_k: usize,
     pub dither: Option<&'a Dither>,
 }
 
 impl Selector<'_> {
-    /// Fills `chosen` for consecutive tokens, adds their margins to `histogram`, and returns how
-    /// many of the choices the raw scores would not have made.
-    pub fn select(
-        &self,
-        scores: &[f32],
-        first_token: u64,
-        chosen: &mut [u32],
-        mut histogram: Option<crate::margins::Histogram<'_>>,
-    ) -> u64 {
+    /// Fills `chosen` for consecutive tokens, adds their margins to `histogram` unless it is empty,
+    /// and returns how many of the choices the raw scores would not have made.
+    pub fn select(&self, scores: &[f32], first_token: u64, chosen: &mut [u32], histogram: &mut [i64]) -> u64 {
         let (experts, top_k) = (self.bias.len(), self.top_k);
         assert!(top_k <= experts && scores.len() * top_k == chosen.len() * experts);
-        let stride = experts.next_multiple_of(LANES);
-        let tile_rows = (TILE_KEYS / stride).max(1);
-        let mut biased = vec![0.0; tile_rows * experts];
-        let mut keys = vec![TAKEN; tile_rows * stride];
-        let mut last_keys = vec![0; tile_rows];
+        let mut podium =
+            Podium { places: vec![Place::VACANT; top_k + 1], raw: vec![Place::VACANT.value; top_k] };
+        COLUMNS.with_borrow_mut(|columns| {
+            columns.resize(experts, [0.0; TILE_ROWS]);
+            let tiles = scores.chunks(TILE_ROWS * experts).zip(chosen.chunks_mut(TILE_ROWS * top_k));
+            let mut overridden = 0;
+            for ((scores, chosen), first_token) in tiles.zip((first_token..).step_by(TILE_ROWS)) {
+                dispatch!(self.path, rank_tile(self, scores, first_token, columns, &mut podium, histogram));
+                overridden += podium.write_choices(scores, experts, chosen);
+            }
+            overridden
+        })
+    }
+}
+
+/// Puts each token's best experts on the podium, and counts the margins.
+#[inline(always)]
+fn rank_tile<V: Vector>(
+    selector: &Selector,
+    scores: &[f32],
+    first_token: u64,
+    columns: &mut [Column<f32>],
+    podium: &mut Podium,
+    histogram: &mut [i64],
+) {
+    transpose::<V>(scores, columns);
+    podium.places.fill(Place::VACANT);
+    podium.raw.fill(Place::VACANT.value);
+    let token_salts = match selector.dither {
+        Some(dither) => dither.token_salts(first_token),
+        None => [0; TILE_ROWS],
+    };
+    for (expert, (column, &bias)) in columns.iter_mut().zip(selector.bias).enumerate() {
+        let mut values = *column;
+        podium.offer_raw(values);
+        for value in &mut values {
+            // This also turns NaN into a value that beats a vacant place.
+            *value = larger(*value + bias, f32::MIN);
+        }
+        if let Some(dither) = selector.dither {
+            dither.add_to(&mut values, &token_salts, expert);
+        }
+        podium.offer(values, expert as u32);
+        *column = values;
+    }
+    let cutoffs = podium.cutoffs();
+    for (column, counts) in columns.iter().zip(histogram.as_chunks_mut::<BINS>().0) {
+        margins::count(column, &cutoffs, scores.len() / columns.len(), counts);
+    }
+}
+
+/// For each token of a tile, the best experts seen so far, best first.
+struct Podium {
+    /// The choices and the runner-up, by biased score.
+    places: Vec<Place>,
+    /// The `top_k` best raw scores.
+    raw: Vec<Column<f32>>,
+}
+
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+struct Place {
+    value: Column<f32>,
+    expert: Column<u32>,
+}
+
+impl Place {
+    const VACANT: Self = Self { value: [f32::NEG_INFINITY; TILE_ROWS], expert: [0; TILE_ROWS] };
+}
+
+impl Podium {
+    /// Inserts an expert: it takes the first place that it beats, and the rest move down.
+    #[inline(always)]
+    fn offer(&mut self, offered: Column<f32>, expert: u32) {
+        let mut moving = Place { value: offered, expert: [expert; TILE_ROWS] };
+        for place in &mut self.places {
+            let held = *place;
+            let mut stays = held;
+            for (row, &offered) in offered.iter().enumerate() {
+                let beaten = offered > held.value[row];
+                stays.value[row] = larger(moving.value[row], held.value[row]);
+                moving.value[row] = smaller(held.value[row], moving.value[row]);
+                let swap = (moving.expert[row] ^ held.expert[row]) & u32::from(beaten).wrapping_neg();
+                stays.expert[row] ^= swap;
+                moving.expert[row] ^= swap;
+            }
+            *place = stays;
+        }
+    }
+
+    #[inline(always)]
+    fn offer_raw(&mut self, mut moving: Column<f32>) {
+        for place in &mut self.raw {
+            let mut held = *place;
+            for (held, moving) in held.iter_mut().zip(&mut moving) {
+                (*held, *moving) = (larger(*moving, *held), smaller(*held, *moving));
+            }
+            *place = held;
+        }
+    }
+
+    /// Midway between each token's last choice and its runner-up, so that two experts that trade
+    /// a token each move half the way.
+    #[inline(always)]
+    fn cutoffs(&self) -> Column<f32> {
+        let mut cutoffs = self.places[self.raw.len()].value;
+        for (cutoff, last_choice) in cutoffs.iter_mut().zip(&self.places[self.raw.len() - 1].value) {
+            *cutoff = 0.5 * (*cutoff + last_choice);
+        }
+        cutoffs
+    }
+
+    /// Returns how many choices score below the router's own last choice.
+    fn write_choices(&self, scores: &[f32], experts: usize, chosen: &mut [u32]) -> u64 {
+        let top_k = self.raw.len();
         let mut overridden = 0;
-        let tiles = scores.chunks(tile_rows * experts).zip(chosen.chunks_mut(tile_rows * top_k));
-        for ((scores, chosen), first_token) in tiles.zip((first_token..).step_by(tile_rows)) {
-            let rows = scores.len() / experts;
-            for row in 0..rows {
-                let biased = &mut biased[row * experts..][..experts];
-                self.bias_row(&scores[row * experts..][..experts], first_token + row as u64, biased);
-                for (key, &value) in keys[row * stride..].iter_mut().zip(&*biased) {
-                    *key = flip_negative(value.to_bits() as i32).max(TAKEN + 1);
-                }
-            }
-            // Rows are the inner loop so that the processor can overlap their chains of reductions.
-            for choice in 0..top_k {
-                for (row, keys) in keys.chunks_exact_mut(stride).take(rows).enumerate() {
-                    last_keys[row] = greatest(keys);
-                    let expert = position(keys, last_keys[row]);
-                    keys[expert as usize] = TAKEN;
-                    chosen[row * top_k + choice] = expert;
-                }
-            }
-            if let Some(histogram) = &mut histogram {
-                for (row, keys) in keys.chunks_exact(stride).take(rows).enumerate() {
-                    let (last_choice, runner_up) = (value_of(last_keys[row]), value_of(greatest(keys)));
-                    histogram.add_row(&biased[row * experts..][..experts], last_choice, runner_up);
-                }
-            }
-            for (scores, chosen) in scores.chunks_exact(experts).zip(chosen.chunks_exact(top_k)) {
-                for &expert in chosen {
-                    overridden += u64::from(count_above(scores, scores[expert as usize]) >= top_k as u32);
-                }
+        for (choice, place) in self.places[..top_k].iter().enumerate() {
+            let rows = scores.chunks_exact(experts).zip(chosen.chunks_exact_mut(top_k));
+            for ((scores, chosen), (&expert, &bar)) in rows.zip(place.expert.iter().zip(&self.raw[top_k - 1]))
+            {
+                chosen[choice] = expert;
+                overridden += u64::from(scores[expert as usize] < bar);
             }
         }
         overridden
     }
+}
 
-    #[inline(always)]
-    fn bias_row(&self, scores: &[f32], token: u64, biased: &mut [f32]) {
-        for ((biased, score), bias) in biased.iter_mut().zip(scores).zip(self.bias) {
-            *biased = score + bias;
+/// One instruction, which `f32::max` is not. Gives `b` if `a` is NaN.
+#[inline(always)]
+fn larger(a: f32, b: f32) -> f32 {
+    if a > b { a } else { b }
+}
+
+#[inline(always)]
+fn smaller(a: f32, b: f32) -> f32 {
+    if a < b { a } else { b }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use trimtab_numerics::Random;
+
+    use super::*;
+
+    /// Scores on a coarse grid, so that ties are common.
+    fn grid(purpose: &str, seed: u64, len: usize) -> Vec<f32> {
+        (0..len as u64).map(|index| Random::new(seed, purpose).below(index, 16) as f32 / 16.0).collect()
+    }
+
+    proptest! {
+        #[test]
+        fn every_path_matches_a_stable_sort(experts in 1..70usize, k in 1..9usize, rows in 1..150usize, seed: u64) {
+            let top_k = k.min(experts);
+            let (scores, bias) = (grid("scores", seed, rows * experts), grid("bias", seed, experts));
+            let (mut expected, mut overridden) = (Vec::new(), 0);
+            for row in scores.chunks(experts) {
+                let mut order: Vec<usize> = (0..experts).collect();
+                order.sort_by(|&a, &b| (row[b] + bias[b]).total_cmp(&(row[a] + bias[a])));
+                for &expert in &order[..top_k] {
+                    expected.push(expert as u32);
+                    overridden += u64::from(row.iter().filter(|&&score| score > row[expert]).count() >= top_k);
+                }
+            }
+            for path in Path::available() {
+                let mut chosen = vec![0; rows * top_k];
+                let selector = Selector { path, bias: &bias, top_k, dither: None };
+                prop_assert_eq!(selector.select(&scores, 0, &mut chosen, &mut []), overridden);
+                prop_assert_eq!(&chosen, &expected);
+            }
         }
-        if let Some(dither) = self.dither {
-            dither.add_to(token, biased);
+
+        #[test]
+        fn neither_path_nor_cut_changes_choices_or_margins(experts in 3..70usize, cut in 0..150usize, seed: u64) {
+            let (scores, bias) = (grid("scores", seed, 150 * experts), grid("bias", seed, experts));
+            let dither = Dither::new(Random::new(seed, "dither"), experts, 0.01);
+            let route = |path, cut: usize| {
+                let (mut chosen, mut histogram) = (vec![0; 150 * 2], vec![0; experts * BINS]);
+                let selector = Selector { path, bias: &bias, top_k: 2, dither: Some(&dither) };
+                selector.select(&scores[..cut * experts], 0, &mut chosen[..cut * 2], &mut histogram);
+                selector.select(&scores[cut * experts..], cut as u64, &mut chosen[cut * 2..], &mut histogram);
+                (chosen, histogram)
+            };
+            let whole = route(Path::available()[0], 0);
+            prop_assert_eq!(whole.1.iter().sum::<i64>(), 150 * experts as i64);
+            for path in Path::available() {
+                prop_assert_eq!(&route(path, cut), &whole);
+            }
         }
     }
-}
 
-/// Maps a float's bits to an integer that sorts as the float does. It is its own inverse.
-#[inline(always)]
-fn flip_negative(bits: i32) -> i32 {
-    bits ^ ((bits >> 31) & i32::MAX)
-}
-
-#[inline(always)]
-fn value_of(key: i32) -> f32 {
-    f32::from_bits(flip_negative(key) as u32)
-}
-
-#[inline(always)]
-fn greatest(keys: &[i32]) -> i32 {
-    keys.iter().copied().fold(TAKEN, i32::max)
-}
-
-#[inline(always)]
-fn position(keys: &[i32], wanted: i32) -> u32 {
-    keys.iter()
-        .zip(0..)
-        .map(|(&key, index)| if key == wanted { index } else { u32::MAX })
-        .fold(u32::MAX, u32::min)
-}
-
-#[inline(always)]
-fn count_above(scores: &[f32], bar: f32) -> u32 {
-    scores.iter().fold(0, |count, &score| count.wrapping_add(u32::from(score > bar)))
+    #[test]
+    fn scores_that_are_not_finite_still_choose_distinct_experts() {
+        for bad in [f32::NAN, f32::INFINITY, f32::NEG_INFINITY] {
+            let mut chosen = [9; 3];
+            let selector = Selector { path: Path::chosen(), bias: &[0.0; 4], top_k: 3, dither: None };
+            selector.select(&[bad; 4], 0, &mut chosen, &mut [0; 4 * BINS]);
+            assert_eq!(chosen, [0, 1, 2]);
+        }
+    }
 }

@@ -107,7 +107,7 @@ impl Controller {
     /// The length of a slice's statistics; 0 for a controller that acts once a step.
     pub fn slice_words(&self) -> usize {
         match (self.config.controller, self.config.steer.nudge) {
-            (ControllerKind::Steer, Nudge::Margins) => margins::words(self.shape.experts),
+            (ControllerKind::Steer, Nudge::Margins) => self.shape.experts * margins::BINS,
             (ControllerKind::Steer, Nudge::Counts) => self.shape.experts,
             _ => 0,
         }
@@ -117,7 +117,7 @@ impl Controller {
     pub fn step_words(&self) -> usize {
         1 + match self.config.controller {
             ControllerKind::Steer => steering::report_words(self.shape.experts),
-            ControllerKind::Quantile => margins::words(self.shape.experts),
+            ControllerKind::Quantile => self.shape.experts * margins::BINS,
             _ => 0,
         }
     }

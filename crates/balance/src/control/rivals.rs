@@ -28,7 +28,7 @@ pub(super) fn pid_step(bias: &mut [f32], past_errors: &mut [Vec<f32>; 2], errors
 /// Quantile balancing: the bias at which each expert would have drawn its share of the step.
 pub(super) fn quantile_targets(bias: &[f32], histogram: &[i64], top_k: usize) -> Vec<f32> {
     let experts = bias.len();
-    let margins = (0..experts).map(|expert| Margins::of_expert(histogram, expert));
+    let margins = Margins::of_experts(histogram);
     let mut targets = bias.to_vec();
     shift(&mut targets, margins.map(|m| m.shift_for(m.tokens() * top_k as f64 / experts as f64)));
     targets

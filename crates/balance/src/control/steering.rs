@@ -3,12 +3,13 @@
 //! The bias that routes a slice comes from earlier slices alone, and only from integer sums over
 //! the whole group. So routing is causal, and any host may route any of a slice's rows.
 
-use trimtab_numerics::Random;
 use trimtab_numerics::math::ln;
+use trimtab_numerics::{Path, Random};
 
 use super::{Shape, rivals, shift};
-use crate::margins::{Histogram, Margins};
-use crate::select::{Dither, Selector};
+use crate::dither::Dither;
+use crate::margins::Margins;
+use crate::select::Selector;
 use crate::{BalanceConfig, ControllerKind, Nudge, PidGains, SteerConfig};
 
 /// Biases are summed over groups in these units.
@@ -75,11 +76,16 @@ impl Steering {
         step_stats: &mut [i64],
     ) {
         let histogram = match (self.kind, self.config.nudge) {
-            (ControllerKind::Steer, Nudge::Margins) => Some(Histogram::over(slice_stats)),
-            (ControllerKind::Quantile, _) => Some(Histogram::over(&mut step_stats[1..])),
-            _ => None,
+            (ControllerKind::Steer, Nudge::Margins) => &mut *slice_stats,
+            (ControllerKind::Quantile, _) => &mut step_stats[1..],
+            _ => &mut [],
         };
-        let selector = Selector { bias: &self.bias, top_k: self.top_k, dither: self.dither.as_ref() };
+        let selector = Selector {
+            path: Path::chosen(),
+            bias: &self.bias,
+            top_k: self.top_k,
+            dither: self.dither.as_ref(),
+        };
         let overridden = selector.select(scores, first_token, chosen, histogram);
         step_stats[0] += overridden as i64;
         if (self.kind, self.config.nudge) == (ControllerKind::Steer, Nudge::Counts) {
@@ -109,8 +115,7 @@ impl Steering {
     }
 
     fn nudge_by_margins(&mut self, histogram: &[i64]) {
-        let margins: Vec<_> =
-            (0..self.bias.len()).map(|expert| Margins::of_expert(histogram, expert)).collect();
+        let margins: Vec<_> = Margins::of_experts(histogram).collect();
         if let Some((share, wanted)) = self.account(margins.iter().map(Margins::load), margins[0].tokens()) {
             shift(&mut self.bias, margins.iter().zip(wanted).map(|(m, wanted)| m.shift_for(wanted * share)));
         }

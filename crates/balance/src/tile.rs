@@ -1,0 +1,42 @@
+//! Scores of a few tokens, turned so that each expert's lie side by side.
+//!
+//! With tokens in a vector's lanes, routing needs no branch and no operation across lanes, and is
+//! as fast for 4 experts as for 4,000.
+
+use trimtab_numerics::{LANES, Vector, lanes};
+
+/// Tokens in a tile: as many as one 512-bit register has bytes.
+pub(crate) const TILE_ROWS: usize = 64;
+
+/// One value for each token of a tile.
+pub(crate) type Column<T> = [T; TILE_ROWS];
+
+/// Turns `[rows][experts]` into a column for each expert. Rows past the last are zeros.
+#[inline(always)]
+pub(crate) fn transpose<V: Vector>(scores: &[f32], columns: &mut [Column<f32>]) {
+    let experts = columns.len();
+    for first_row in lanes(TILE_ROWS) {
+        let rows = scores.get(first_row * experts..).unwrap_or_default();
+        for first_expert in lanes(experts) {
+            // Lanes past a row's end hold the next row's scores, and are never stored.
+            let mut square = [V::splat(0.0); LANES];
+            for (row, vector) in square.iter_mut().enumerate() {
+                *vector = V::read(rows, row * experts + first_expert);
+            }
+            let square = shuffle(shuffle(shuffle(shuffle(square))));
+            for (column, vector) in columns[first_expert..].iter_mut().zip(square) {
+                vector.write(column, first_row);
+            }
+        }
+    }
+}
+
+/// A perfect shuffle of all 256 values. Four of them swap a value's row with its lane.
+#[inline(always)]
+fn shuffle<V: Vector>(square: [V; LANES]) -> [V; LANES] {
+    let mut shuffled = square;
+    for pair in 0..LANES / 2 {
+        [shuffled[2 * pair], shuffled[2 * pair + 1]] = square[pair].zip(square[pair + LANES / 2]);
+    }
+    shuffled
+}
