@@ -19,17 +19,25 @@ const FIRST_EXPONENT: u32 = 127 - BINS_A_SIDE as u32;
 pub(crate) fn count(biased: &Column<f32>, cutoffs: &Column<f32>, rows: usize, counts: &mut [i64; BINS]) {
     let mut bins = [0u8; TILE_ROWS];
     for row in 0..TILE_ROWS {
-        bins[row] = bin_of(biased[row] - cutoffs[row]) as u8;
+        let past_end = u8::from(row as u8 >= rows as u8).wrapping_neg();
+        bins[row] = bin_of(biased[row] - cutoffs[row]) as u8 | past_end;
     }
-    bins[rows..].fill(u8::MAX);
     // A few comparisons of all the bytes at once beat an increment for each token.
-    let mut bin = bins.iter().copied().fold(u8::MAX, u8::min);
+    let first = bins.iter().copied().fold(u8::MAX, u8::min);
+    let mut bins_to_go = bins;
+    bins_to_go.iter_mut().for_each(|bin| *bin = bin.wrapping_sub(first));
     let mut uncounted = rows as u8;
-    while uncounted > 0 {
-        let found = bins.iter().fold(0u8, |found, &other| found.wrapping_add(u8::from(other == bin)));
-        counts[usize::from(bin)] += i64::from(found);
+    for count in &mut counts[usize::from(first)..] {
+        let mut found = 0u8;
+        for to_go in &mut bins_to_go {
+            found = found.wrapping_add(u8::from(*to_go == 0));
+            *to_go = to_go.wrapping_sub(1);
+        }
+        *count += i64::from(found);
         uncounted -= found;
-        bin += 1;
+        if uncounted == 0 {
+            break;
+        }
     }
 }
 
