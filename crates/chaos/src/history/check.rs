@@ -5,6 +5,8 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use trimtab_job::JobSpec;
+
 use super::{Dropped, Observation, Seen, Step, books, load, order};
 
 /// What the system promises its clients.
@@ -14,7 +16,7 @@ pub enum Promise {
     NeverGoesBack,
     /// A step that was shown stays as it was shown. One that was shown while unsaved does not.
     NeverChanges,
-    /// Every file of an announced step is in `save.copies` failure domains.
+    /// Every file of an announced step is on `save.copies` disks, and lost copies are made again.
     EnoughCopies,
     /// Every assignment is processed once or dropped, and exactly those past capacity are dropped.
     BooksBalance,
@@ -24,6 +26,8 @@ pub enum Promise {
     SameAsCleanRun,
     /// In no window does a host process more than 1.3 times the mean.
     HostsLevel,
+    /// Steps are saved again within 30 seconds of a fault, and hosts that return are taken back in.
+    Recovers,
     /// Once the faults end, the job reaches its last step.
     Finishes,
 }
@@ -60,10 +64,24 @@ pub struct Expected {
     pub capacity_factor: f64,
     /// `save.copies`.
     pub copies: usize,
-    /// The clean run's records, from step 1 to `last_step` at least.
-    pub clean_steps: Vec<Step>,
+    /// The clean run's records, from step 1 to the newest in the history; `None` skips the comparison.
+    pub clean_steps: Option<Vec<Step>>,
     /// The clean run's ledger, if it was fetched.
     pub clean_drops: Option<Vec<Dropped>>,
+}
+
+impl Expected {
+    /// What follows from the job file alone.
+    pub fn of(spec: &JobSpec) -> Self {
+        Self {
+            last_step: spec.steps,
+            top_k: spec.model.top_k as u64,
+            capacity_factor: spec.balance.capacity_factor,
+            copies: spec.save.copies,
+            clean_steps: None,
+            clean_drops: None,
+        }
+    }
 }
 
 /// Returns the first violation of each check. An empty list is a pass.
@@ -89,17 +107,9 @@ pub fn check(history: &[Observation], expected: &Expected) -> Vec<Violation> {
 /// Each step as it was first shown to anyone.
 pub(super) type Sightings<'a> = BTreeMap<u64, &'a Step>;
 
-pub(super) fn records(observation: &Observation) -> &[Step] {
-    match &observation.seen {
-        Seen::Steps(steps) => steps,
-        Seen::Followed(step) => std::slice::from_ref(step),
-        _ => &[],
-    }
-}
-
 fn first_sightings(history: &[Observation]) -> Sightings<'_> {
     let mut steps = BTreeMap::new();
-    for record in history.iter().flat_map(records) {
+    for record in history.iter().flat_map(|observation| observation.seen.records()) {
         steps.entry(record.step).or_insert(record);
     }
     steps
@@ -107,11 +117,11 @@ fn first_sightings(history: &[Observation]) -> Sightings<'_> {
 
 fn enough_copies(history: &[Observation], copies: usize) -> Result<(), Violation> {
     for observation in history {
-        if let Seen::Copies { step, scarcest_file, domains } = &observation.seen
-            && *domains < copies
+        if let Seen::Copies { step, scarcest_file, disks } = &observation.seen
+            && *disks < copies
         {
             return Err(Promise::EnoughCopies.broken(format!(
-                "step {step} was announced with {scarcest_file} in {domains} failure domains, not {copies}"
+                "step {step} was announced with {scarcest_file} on {disks} disks, not {copies}"
             )));
         }
     }
@@ -125,7 +135,8 @@ fn outcome(step: &Step) -> impl PartialEq + fmt::Debug {
 }
 
 fn same_as_clean_run(steps: &Sightings, expected: &Expected) -> Result<(), Violation> {
-    let clean: Sightings = expected.clean_steps.iter().map(|step| (step.step, step)).collect();
+    let Some(clean) = &expected.clean_steps else { return Ok(()) };
+    let clean: Sightings = clean.iter().map(|step| (step.step, step)).collect();
     for (number, step) in steps {
         let detail = match clean.get(number) {
             Some(clean) if outcome(clean) == outcome(step) => continue,
@@ -156,10 +167,7 @@ fn same_drops_as_clean_run(history: &[Observation], expected: &Expected) -> Resu
 }
 
 fn finishes(history: &[Observation], steps: &Sightings, last_step: u64) -> Result<(), Violation> {
-    let mut statuses = history.iter().filter_map(|observation| match &observation.seen {
-        Seen::Status(status) => Some(status),
-        _ => None,
-    });
+    let mut statuses = history.iter().filter_map(|observation| observation.seen.status());
     if let Some(failed) = statuses.clone().find(|status| status.state == "failed") {
         return Err(Promise::Finishes.broken(format!("the job failed: {failed:?}")));
     }

@@ -105,11 +105,30 @@ pub enum Seen {
     Copies {
         /// The announced step.
         step: u64,
-        /// The file that the fewest failure domains hold.
+        /// The file that the fewest disks hold.
         scarcest_file: String,
         /// How many hold it.
-        domains: usize,
+        disks: usize,
     },
+}
+
+impl Seen {
+    /// The step records in it.
+    pub fn records(&self) -> &[Step] {
+        match self {
+            Self::Steps(steps) => steps,
+            Self::Followed(step) => std::slice::from_ref(step),
+            _ => &[],
+        }
+    }
+
+    /// The status in it.
+    pub fn status(&self) -> Option<&Status> {
+        match self {
+            Self::Status(status) => Some(status),
+            _ => None,
+        }
+    }
 }
 
 /// A question and its answer. Questions that failed promise nothing, and are not kept.

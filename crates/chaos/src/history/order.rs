@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::check::{Promise, Sightings, Violation, records};
+use super::check::{Promise, Sightings, Violation};
 use super::{Observation, Seen};
 
 /// Listings run from step 1 without a gap, and so does each client's stream.
@@ -18,7 +18,7 @@ pub(super) fn listings_are_whole(history: &[Observation]) -> Result<(), Violatio
             Seen::Followed(_) => followed.entry(client).or_default(),
             _ => &mut listed,
         };
-        for record in records(observation) {
+        for record in observation.seen.records() {
             if record.step != *last + 1 {
                 let detail = format!("{client} was given step {} after step {last}", record.step);
                 return Err(Promise::NeverGoesBack.broken(detail));
@@ -73,7 +73,8 @@ pub(super) fn never_goes_back(history: &[Observation]) -> Result<(), Violation> 
 pub(super) fn never_changes(history: &[Observation], steps: &Sightings) -> Result<(), Violation> {
     for observation in history {
         let Observation { client, answered_at, .. } = observation;
-        if let Some(record) = records(observation).iter().find(|record| steps[&record.step] != *record) {
+        if let Some(record) = observation.seen.records().iter().find(|record| steps[&record.step] != *record)
+        {
             let first = steps[&record.step];
             return Err(Promise::NeverChanges.broken(format!(
                 "step {} was first shown as {} saved at {:.3}; at {answered_at:.3} {client} saw another record, \

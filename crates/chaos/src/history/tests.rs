@@ -46,7 +46,7 @@ fn broken(spoil: impl FnOnce(&mut Run)) -> Vec<Promise> {
         top_k: 2,
         capacity_factor: 1.25,
         copies: 2,
-        clean_steps: run.steps.clone(),
+        clean_steps: Some(run.steps.clone()),
         clean_drops: Some(ledger()),
     };
     spoil(&mut run);
@@ -68,7 +68,7 @@ fn set_loads(steps: &mut [Step], loads: &[(&str, u64)]) {
 
 #[test]
 fn a_sound_history_passes() {
-    let copies = Seen::Copies { step: 1, scarcest_file: "f".into(), domains: 2 };
+    let copies = Seen::Copies { step: 1, scarcest_file: "f".into(), disks: 2 };
     assert_eq!(broken_by([at(0.0, 1.0, Seen::Followed(step(1))), at(1.0, 2.0, copies)]), []);
 }
 
@@ -103,7 +103,7 @@ fn a_status_must_match_a_record() {
 
 #[test]
 fn one_copy_is_too_few() {
-    let copies = Seen::Copies { step: 1, scarcest_file: "f".into(), domains: 1 };
+    let copies = Seen::Copies { step: 1, scarcest_file: "f".into(), disks: 1 };
     assert_eq!(broken_by([at(1.0, 2.0, copies)]), [Promise::EnoughCopies]);
 }
 

@@ -1,0 +1,50 @@
+//! `trimtab-chaos sim`.
+
+use std::time::Instant;
+
+use anyhow::ensure;
+use rayon::prelude::*;
+use tracing_subscriber::filter::Targets;
+use trimtab_chaos::sim::{Outcome, Simulator};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The first seed
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// How many seeds
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// How many to run at once [default: one for each core]
+    #[arg(long, default_value_t = 0, hide_default_value = true)]
+    threads: usize,
+    /// Print what happens, as in `info` or `debug,phase=off,disk=trace`
+    #[arg(long, default_value = "off")]
+    log: Targets,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let (simulator, began) = (Simulator::new()?, Instant::now());
+    let play = |seed| {
+        let outcome = simulator.run(seed, &args.log);
+        outcome.violations.iter().for_each(|violation| println!("seed {seed}: {violation}"));
+        outcome
+    };
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(args.threads).build()?;
+    let outcomes: Vec<Outcome> =
+        pool.install(|| (args.seed..args.seed + args.count).into_par_iter().map(play).collect());
+
+    if args.count > 1 {
+        crate::tally::print(outcomes.iter().flat_map(|outcome| &outcome.landed));
+    }
+    let failed = outcomes.iter().filter(|outcome| !outcome.violations.is_empty()).count();
+    let simulated_s: f64 = outcomes.iter().map(|outcome| outcome.simulated_s).sum();
+    let trace_hash = outcomes.iter().fold(0, |hash, outcome| hash ^ outcome.trace_hash);
+    println!(
+        "{} seeds, {failed} failed; {simulated_s:.0} s simulated in {:.0?}; trace {trace_hash:016x}",
+        args.count,
+        began.elapsed()
+    );
+    ensure!(failed == 0, "replay a seed with `--seed N --log info`");
+    Ok(())
+}

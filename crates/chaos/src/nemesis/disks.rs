@@ -1,0 +1,108 @@
+//! Faults of the hosts' disks.
+//!
+//! Invariant: of a file that has lost a copy to the nemesis, the last intact copy is spared. A file that has only
+//! one copy through no fault of the nemesis is fair game: it is unfinished, garbage, or a bug.
+
+use bytes::Bytes;
+use trimtab_store::files::{FileId, Kind};
+
+use super::copies::intact;
+use super::testbed::{Blow, Files, Node, Testbed};
+use super::{Nemesis, Remedy};
+use crate::dice::Dice;
+
+/// Flips a bit in, or cuts short, some or all of the files.
+pub(super) fn corrupt(mut files: Files, dice: &mut Dice) -> Files {
+    let odds = dice.pick(&[1, 2, 5]);
+    for bytes in files.values_mut().filter(|bytes| !bytes.is_empty()) {
+        if dice.one_in(odds) {
+            let (mut spoiled, place) = (bytes.to_vec(), dice.index(bytes.len()));
+            if dice.one_in(4) {
+                spoiled.truncate(place);
+            } else {
+                spoiled[place] ^= 1 << dice.index(8);
+            }
+            *bytes = Bytes::from(spoiled);
+        }
+    }
+    files
+}
+
+impl<T: Testbed> Nemesis<'_, T> {
+    /// Changes the disks of `hosts`, under the running processes or across a restart.
+    pub(super) fn spoil_disks(
+        &mut self,
+        hosts: &[Node],
+        spoil: impl Fn(Files, &mut Dice) -> Files,
+    ) -> Option<Remedy> {
+        let blow = self.dice.pick(&[Blow::Freeze, Blow::Kill]);
+        self.strike(hosts, blow);
+        let spoiled = self.replace_sparing_last_copies(hosts, spoil);
+        hosts.iter().for_each(|&host| self.bed.revive(host));
+        spoiled.then(Remedy::default)
+    }
+
+    /// Destroys the first of `hosts` and as many others as the job's copies should outlast.
+    pub(super) fn destroy_disks(&mut self, hosts: &[Node]) -> Option<Remedy> {
+        let layout = self.bed.layout();
+        let rack = hosts.iter().copied().filter(|&host| layout.rack(host) == layout.rack(hosts[0]));
+        let victims: Vec<Node> = if layout.copies == 2 && layout.racks > 1 && self.calm {
+            rack.collect()
+        } else {
+            hosts[..layout.copies - 1].to_vec()
+        };
+        if layout.host_count - victims.len() < layout.copies {
+            return None;
+        }
+        let remedy = self.strike(&victims, Blow::CutPower);
+        let destroyed = self.replace_sparing_last_copies(&victims, |_, _| Files::new());
+        Some(Remedy { missed: !destroyed, ..remedy })
+    }
+
+    /// Restarts every host without one shard of each recent step.
+    pub(super) fn take_all_copies_away(&mut self) -> Option<Remedy> {
+        // Files that are away could not be told from files that are lost.
+        let step = self.bed.witness().newest().filter(|_| self.calm)?.step;
+        let hosts: Vec<Node> = self.bed.layout().hosts().collect();
+        self.strike(&hosts, Blow::Kill);
+        let is_recent_shard =
+            |name: &String| FileId::parse(name).is_some_and(|id| id.kind == Kind::Shard && id.step >= step);
+        let wanted: Vec<String> =
+            self.bed.files(self.dice.pick(&hosts)).into_keys().filter(is_recent_shard).collect();
+        let mut away = Vec::new();
+        for &host in &hosts {
+            let (taken, left): (Files, Files) =
+                self.bed.files(host).into_iter().partition(|(name, _)| wanted.contains(name));
+            self.bed.witness().excuse(taken.keys().cloned());
+            self.bed.replace_files(host, left);
+            away.push((host, taken));
+        }
+        hosts.iter().for_each(|&host| self.bed.revive(host));
+        Some(Remedy { away, missed: wanted.is_empty(), ..Remedy::default() })
+    }
+
+    fn replace_sparing_last_copies(
+        &mut self,
+        hosts: &[Node],
+        spoil: impl Fn(Files, &mut Dice) -> Files,
+    ) -> bool {
+        let before: Vec<Files> = self.bed.layout().hosts().map(|host| self.bed.files(host)).collect();
+        let mut after = before.clone();
+        let mut lost = Vec::new();
+        for &host in hosts {
+            after[host] = spoil(before[host].clone(), &mut self.dice);
+            let kept = intact(&after[host]);
+            lost.extend(intact(&before[host]).into_iter().filter(|name| !kept.contains(name)));
+        }
+        let left: Vec<_> = after.iter().map(intact).collect();
+        let is_last = |name: &String| {
+            self.bed.witness().is_excused(name) && !left.iter().any(|disk| disk.contains(name))
+        };
+        if lost.iter().any(is_last) {
+            return false;
+        }
+        self.bed.witness().excuse(lost);
+        hosts.iter().for_each(|&host| self.bed.replace_files(host, after[host].clone()));
+        true
+    }
+}

@@ -1,0 +1,279 @@
+//! The catalogue of faults: what each one does, and how it is undone.
+//!
+//! No fault destroys the last copy of anything that was once safe, since no system could survive that.
+
+use serde::{Deserialize, Serialize};
+
+use super::testbed::{Ambush, Blow, Files, Node, Phase, Testbed};
+use super::{Nemesis, Remedy};
+
+/// Longer than any recovery, so a phase that does not come by then means that the job is not running.
+const AMBUSH_LIMIT_MS: u64 = 30_000;
+const FLAPS: usize = 6;
+
+/// Something that goes wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Fault {
+    /// `kill -9` of a process as it enters a phase. In a commit the victim is rank 0 or the coordinator; for a
+    /// recovery, another host is killed first.
+    KillIn(Phase),
+    /// `kill -9` of the leading server at any moment.
+    KillLeader,
+    /// `kill -9` of every process.
+    KillAll,
+    /// A host goes dark while it writes.
+    HostLosesPower,
+    /// Every machine goes dark.
+    AllLosePower,
+    /// A host is killed and restarted again and again.
+    HostFlaps,
+    /// A host is frozen in the middle of an exchange.
+    HostFrozen,
+    /// The coordinator is frozen as it commits, and wakes late.
+    CoordinatorFrozen,
+    /// A host is cut off, both ways.
+    HostIsolated,
+    /// A host sends but hears nothing, or the reverse.
+    HostIsolatedOneWay,
+    /// The leading server is cut off, both ways.
+    LeaderIsolated,
+    /// All the machines are split into two sides.
+    Split,
+    /// One healthy host cannot send to another.
+    LinkCutOneWay,
+    /// One member of the store is killed.
+    StoreMemberKilled,
+    /// One member of the store comes back with an empty disk.
+    StoreMemberWiped,
+    /// One member of the store comes back with an old disk.
+    StoreMemberOld,
+    /// Most members of the store are stopped.
+    QuorumLost,
+    /// A commit takes effect, and its answer never comes.
+    CommitUnanswered,
+    /// The whole store comes back empty.
+    StoreLost,
+    /// The whole store comes back as it was some steps ago.
+    StoreRolledBack,
+    /// A host's disk is emptied.
+    DiskWiped,
+    /// A host's disk goes back to what it held some steps ago.
+    DiskOld,
+    /// Files on a host's disk are flipped or cut short.
+    DiskCorrupt,
+    /// A host's disk fills up.
+    DiskFull,
+    /// As many disks as `save.copies` allows are destroyed at once, or else a whole rack's.
+    DisksDestroyed,
+    /// Every copy of a shard is taken away, and later given back.
+    AllCopiesAway,
+}
+
+impl Fault {
+    /// Every fault.
+    pub const ALL: [Self; 32] = [
+        Self::KillIn(Phase::Counts),
+        Self::KillIn(Phase::Dispatch),
+        Self::KillIn(Phase::Combine),
+        Self::KillIn(Phase::Backward),
+        Self::KillIn(Phase::Write),
+        Self::KillIn(Phase::Commit),
+        Self::KillIn(Phase::Recover),
+        Self::KillLeader,
+        Self::KillAll,
+        Self::HostLosesPower,
+        Self::AllLosePower,
+        Self::HostFlaps,
+        Self::HostFrozen,
+        Self::CoordinatorFrozen,
+        Self::HostIsolated,
+        Self::HostIsolatedOneWay,
+        Self::LeaderIsolated,
+        Self::Split,
+        Self::LinkCutOneWay,
+        Self::StoreMemberKilled,
+        Self::StoreMemberWiped,
+        Self::StoreMemberOld,
+        Self::QuorumLost,
+        Self::CommitUnanswered,
+        Self::StoreLost,
+        Self::StoreRolledBack,
+        Self::DiskWiped,
+        Self::DiskOld,
+        Self::DiskCorrupt,
+        Self::DiskFull,
+        Self::DisksDestroyed,
+        Self::AllCopiesAway,
+    ];
+
+    /// Whether a cluster with this one fault must go on saving steps before it is undone.
+    pub fn is_survivable(self) -> bool {
+        use Fault::*;
+        !matches!(self, KillIn(Phase::Recover) | KillAll | AllLosePower | Split | QuorumLost | AllCopiesAway)
+    }
+
+    /// Whether it destroys the store's memory, so that only the hosts' disks know the saved step.
+    pub fn erases_store(self) -> bool {
+        matches!(self, Self::StoreLost | Self::StoreRolledBack)
+    }
+}
+
+fn one_way(from: &[Node], to: &[Node]) -> Vec<(Node, Node)> {
+    from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))).collect()
+}
+
+fn both_ways(side: &[Node], other: &[Node]) -> Vec<(Node, Node)> {
+    [one_way(side, other), one_way(other, side)].concat()
+}
+
+impl<T: Testbed> Nemesis<'_, T> {
+    /// Returns what undoes the fault, or `None` if it found no victim.
+    pub(super) fn inflict(&mut self, fault: Fault) -> Option<Remedy> {
+        let layout = self.bed.layout();
+        let all: Vec<Node> = layout.all().collect();
+        let all_but = |node: Node| layout.all().filter(|&other| other != node).collect::<Vec<_>>();
+        let hosts = self.dice.shuffled(layout.hosts());
+        let (host, leader) = (hosts[0], self.bed.leader());
+        tracing::info!("{fault:?}, with {} and {} to hand", layout.name(host), layout.name(leader));
+        match fault {
+            Fault::KillIn(Phase::Recover) => Some(self.kill_during_recovery(host)),
+            Fault::KillIn(Phase::Commit) if self.dice.one_in(2) => {
+                self.ambush(Phase::Commit, Blow::Kill, Some(leader))
+            }
+            Fault::KillIn(phase) => self.ambush(phase, Blow::Kill, None),
+            Fault::KillLeader => Some(self.strike(&[leader], Blow::Kill)),
+            Fault::KillAll => Some(self.strike(&all, Blow::Kill)),
+            Fault::HostLosesPower => self.ambush(Phase::Write, Blow::CutPower, None),
+            Fault::AllLosePower => Some(self.strike(&all, Blow::CutPower)),
+            Fault::HostFlaps => Some(self.flap(host)),
+            Fault::HostFrozen => self.ambush(Phase::Dispatch, Blow::Freeze, None),
+            Fault::CoordinatorFrozen => self.ambush(Phase::Commit, Blow::Freeze, Some(leader)),
+            Fault::HostIsolated => Some(self.cut(both_ways(&[host], &all_but(host)))),
+            Fault::HostIsolatedOneWay => {
+                let pairs =
+                    self.dice.pick(&[one_way(&[host], &all_but(host)), one_way(&all_but(host), &[host])]);
+                Some(self.cut(pairs))
+            }
+            Fault::LeaderIsolated => Some(self.cut(both_ways(&[leader], &all_but(leader)))),
+            Fault::Split => {
+                let nodes = self.dice.shuffled(layout.all());
+                let (side, other) = nodes.split_at(1 + self.dice.index(nodes.len() - 1));
+                Some(self.cut(both_ways(side, other)))
+            }
+            Fault::LinkCutOneWay => Some(self.cut(vec![(host, hosts[1])])),
+            Fault::StoreMemberKilled => self.spare_member().map(|member| self.strike(&[member], Blow::Kill)),
+            Fault::StoreMemberWiped | Fault::StoreMemberOld => {
+                let member = self.spare_member()?;
+                Some(self.rewind_store(&[member], fault == Fault::StoreMemberOld))
+            }
+            Fault::QuorumLost => {
+                let (members, blow) =
+                    (self.dice.shuffled(layout.store()), self.dice.pick(&[Blow::Kill, Blow::Freeze]));
+                Some(self.strike(&members[..layout.store_count / 2 + 1], blow))
+            }
+            Fault::CommitUnanswered => self.silence_a_commit(leader),
+            Fault::StoreLost | Fault::StoreRolledBack => self.erase_store(fault == Fault::StoreRolledBack),
+            Fault::DiskWiped => self.spoil_disks(&[host], |_, _| Files::new()),
+            Fault::DiskOld => {
+                let old = self.bed.files(host);
+                self.let_steps_pass();
+                self.spoil_disks(&[host], |_, _| old.clone())
+            }
+            Fault::DiskCorrupt => self.spoil_disks(&[host], super::disks::corrupt),
+            Fault::DiskFull => {
+                self.bed.set_full(host, true);
+                Some(Remedy { full: Some(host), ..Remedy::default() })
+            }
+            Fault::DisksDestroyed => self.destroy_disks(&hosts),
+            Fault::AllCopiesAway => self.take_all_copies_away(),
+        }
+    }
+
+    pub(super) fn strike(&mut self, nodes: &[Node], blow: Blow) -> Remedy {
+        self.bed.strike(nodes, blow);
+        Remedy::reviving(nodes)
+    }
+
+    fn cut(&mut self, pairs: Vec<(Node, Node)>) -> Remedy {
+        self.bed.cut(&pairs);
+        Remedy { cuts: pairs, ..Remedy::default() }
+    }
+
+    fn ambush(&mut self, phase: Phase, blow: Blow, victim: Option<Node>) -> Option<Remedy> {
+        if self.bed.witness().has_seen_the_end() {
+            return None;
+        }
+        let skip = self.dice.index(if matches!(phase, Phase::Commit | Phase::Recover) { 2 } else { 8 });
+        let victim = self.bed.ambush(Ambush { phase, skip, blow, victim }, AMBUSH_LIMIT_MS)?;
+        Some(Remedy::reviving(&[victim]))
+    }
+
+    fn kill_during_recovery(&mut self, first: Node) -> Remedy {
+        self.bed.strike(&[first], Blow::Kill);
+        let mut remedy = self
+            .ambush(Phase::Recover, Blow::Kill, None)
+            .unwrap_or(Remedy { missed: true, ..Remedy::default() });
+        remedy.stopped.push(first);
+        remedy
+    }
+
+    fn flap(&mut self, host: Node) -> Remedy {
+        for _ in 0..FLAPS {
+            self.bed.strike(&[host], Blow::Kill);
+            self.bed.wait(self.dice.any_scale(500));
+            self.bed.revive(host);
+            self.bed.wait(self.dice.within(100..=2000));
+        }
+        Remedy::default()
+    }
+
+    /// A member whose loss leaves a quorum.
+    fn spare_member(&mut self) -> Option<Node> {
+        let layout = self.bed.layout();
+        (layout.store_count >= 3).then(|| self.dice.shuffled(layout.store())[0])
+    }
+
+    /// Cuts the store's answers to the leader, and looks in the store for a commit that got through.
+    fn silence_a_commit(&mut self, leader: Node) -> Option<Remedy> {
+        let members: Vec<Node> = self.bed.layout().store().collect();
+        let writer = self.ambush(Phase::Write, Blow::Freeze, None)?;
+        self.bed.wait(100);
+        let before = self.bed.committed_step();
+        let remedy = self.cut(one_way(&members, &[leader]));
+        self.undo(writer);
+        let took_effect = self.within(2000, |bed| before.is_some() && bed.committed_step() > before);
+        Some(Remedy { missed: !took_effect, ..remedy })
+    }
+
+    /// Stops `members`, and starts them again with old or empty disks.
+    fn rewind_store(&mut self, members: &[Node], to_old: bool) -> Remedy {
+        let mut disks = vec![Files::new(); members.len()];
+        if to_old {
+            self.strike(members, Blow::Freeze);
+            disks = members.iter().map(|&member| self.bed.files(member)).collect();
+            members.iter().for_each(|&member| self.bed.revive(member));
+            self.let_steps_pass();
+        }
+        self.strike(members, Blow::Kill);
+        for (&member, files) in members.iter().zip(disks) {
+            self.bed.replace_files(member, files);
+        }
+        members.iter().for_each(|&member| self.bed.revive(member));
+        Remedy::default()
+    }
+
+    /// Sometimes the servers, or all the processes, forget too.
+    fn erase_store(&mut self, to_old: bool) -> Option<Remedy> {
+        let layout = self.bed.layout();
+        // Until then the disks need know nothing of the job.
+        self.bed.witness().newest()?;
+        let remedy = self.rewind_store(&layout.store().collect::<Vec<_>>(), to_old);
+        let forgetful = self.dice.pick(&[0..0, layout.servers(), 0..layout.servers().end]);
+        self.strike(&forgetful.clone().collect::<Vec<_>>(), Blow::Kill);
+        for node in self.dice.shuffled(forgetful) {
+            self.bed.revive(node);
+            self.bed.wait(self.dice.any_scale(300));
+        }
+        Some(remedy)
+    }
+}

@@ -1,0 +1,235 @@
+//! The nemesis: it inflicts faults on a [`Testbed`], undoes them, and demands that the job recovers.
+//!
+//! The same code attacks the simulator and real processes. It judges only progress; whether the answers were
+//! right is for [`crate::history::check`] to say afterwards.
+
+mod copies;
+mod disks;
+mod fault;
+mod testbed;
+mod witness;
+
+use serde::{Deserialize, Serialize};
+use trimtab_store::files::{File, FileId};
+
+pub use fault::Fault;
+pub use testbed::{Ambush, Blow, Files, JOB_PREFIX, Layout, Node, Phase, Position, Testbed};
+pub use witness::Witness;
+
+use crate::dice::Dice;
+use crate::history::{Promise, Violation};
+
+/// The brief's promise: experts lost with a host are served again within 30 seconds.
+const RECOVERY_LIMIT_MS: u64 = 30_000;
+/// For a host to be taken back in, or for copies to be made whole. A host that kept failing is made to wait.
+const HEALING_LIMIT_MS: u64 = 300_000;
+const POLL_MS: u64 = 50;
+
+/// What undoes a fault.
+#[derive(Default)]
+struct Remedy {
+    stopped: Vec<Node>,
+    cuts: Vec<(Node, Node)>,
+    full: Option<Node>,
+    away: Vec<(Node, Files)>,
+    /// Harm was done, but not the harm that the fault names, so it is not counted.
+    missed: bool,
+}
+
+impl Remedy {
+    fn reviving(nodes: &[Node]) -> Self {
+        Self { stopped: nodes.to_vec(), ..Self::default() }
+    }
+}
+
+/// A fault that landed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Landed {
+    /// Which.
+    pub fault: Fault,
+    /// From the fault to the second step saved after it, where the job had to go on despite it.
+    pub recovery_s: Option<f64>,
+}
+
+/// One attack on one cluster.
+pub struct Nemesis<'a, T> {
+    bed: &'a mut T,
+    dice: Dice,
+    /// No other fault is in force, and the last has been healed.
+    calm: bool,
+    /// The faults so far.
+    pub landed: Vec<Landed>,
+}
+
+impl<'a, T: Testbed> Nemesis<'a, T> {
+    /// `seed` chooses the victims and the timing.
+    pub fn new(bed: &'a mut T, seed: u64) -> Self {
+        Self { bed, dice: Dice::new(seed, "nemesis"), calm: false, landed: Vec::new() }
+    }
+
+    /// Inflicts each fault on a whole cluster. The job must go on within 30 s despite every survivable one, and
+    /// after each is undone it must get back all its hosts and copies.
+    pub fn one_at_a_time(&mut self, faults: &[Fault]) -> Result<(), Violation> {
+        self.demand_health()?;
+        for &fault in faults {
+            self.bed.wait(self.dice.any_scale(1000));
+            let Some(remedy) = self.inflict(fault) else { continue };
+            let mut recovery_s = None;
+            if fault.is_survivable() {
+                recovery_s = self.demand_progress(&format!("despite {fault:?}"))?;
+                self.bed.wait(self.dice.any_scale(2000));
+            } else {
+                self.bed.wait(self.dice.within(500..=12_000));
+            }
+            self.note(fault, &remedy, recovery_s);
+            self.undo(remedy);
+            self.demand_progress(&format!("after {fault:?}"))?;
+            self.demand_health()?;
+        }
+        Ok(())
+    }
+
+    /// Inflicts faults on top of each other, each for a random time, and then undoes them all.
+    pub fn storm(&mut self, faults: &[Fault]) -> Result<(), Violation> {
+        let mut in_force: Vec<(f64, Remedy)> = Vec::new();
+        self.calm = false;
+        for &fault in faults {
+            let next_s = self.bed.now_s() + self.dice.any_scale(12_000) as f64 / 1e3;
+            self.undo_until(&mut in_force, next_s);
+            // Hosts that were away may come back to a store with no memory while all who know better are away.
+            // Nothing can tell that from a job that never got further, so the two faults are kept apart.
+            if fault.erases_store() {
+                in_force.drain(..).for_each(|(_, remedy)| self.undo(remedy));
+            }
+            let Some(remedy) = self.inflict(fault) else { continue };
+            self.note(fault, &remedy, None);
+            in_force.push((self.bed.now_s() + self.dice.within(0..=20_000) as f64 / 1e3, remedy));
+            if fault.erases_store() {
+                self.demand_answers()?;
+            }
+        }
+        let last_s = in_force.iter().map(|(due_s, _)| *due_s).fold(0.0, f64::max);
+        self.undo_until(&mut in_force, last_s);
+        Ok(())
+    }
+
+    /// Waits for the job's last step, and for all its copies.
+    pub fn demand_the_end(&mut self) -> Result<(), Violation> {
+        if !self.within(HEALING_LIMIT_MS, |bed| bed.witness().has_seen_the_end()) {
+            return Err(Promise::Finishes.broken(self.stuck("after all was healed")));
+        }
+        self.demand_health()
+    }
+
+    fn note(&mut self, fault: Fault, remedy: &Remedy, recovery_s: Option<f64>) {
+        if !remedy.missed {
+            self.landed.push(Landed { fault, recovery_s });
+        }
+    }
+
+    fn undo_until(&mut self, in_force: &mut Vec<(f64, Remedy)>, until_s: f64) {
+        let wait_until = |bed: &mut T, instant_s: f64| bed.wait(((instant_s - bed.now_s()) * 1e3) as u64);
+        in_force.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let due = in_force.partition_point(|(due_s, _)| *due_s <= until_s);
+        for (due_s, remedy) in in_force.drain(..due) {
+            wait_until(self.bed, due_s);
+            self.undo(remedy);
+        }
+        wait_until(self.bed, until_s);
+    }
+
+    fn undo(&mut self, remedy: Remedy) {
+        tracing::info!(stopped = ?remedy.stopped, cuts = remedy.cuts.len(), full = ?remedy.full, "undoing a fault");
+        self.bed.mend(&remedy.cuts);
+        if let Some(host) = remedy.full {
+            self.bed.set_full(host, false);
+        }
+        for (host, mut files) in remedy.away {
+            self.bed.strike(&[host], Blow::Freeze);
+            files.extend(self.bed.files(host));
+            self.bed.replace_files(host, files);
+            self.bed.revive(host);
+        }
+        self.dice.shuffled(remedy.stopped).into_iter().for_each(|node| self.bed.revive(node));
+    }
+
+    fn within(&mut self, limit_ms: u64, done: impl Fn(&T) -> bool) -> bool {
+        let deadline_s = self.bed.now_s() + limit_ms as f64 / 1e3;
+        let mut pause_ms = POLL_MS;
+        while !done(self.bed) {
+            if self.bed.now_s() > deadline_s {
+                return false;
+            }
+            self.bed.wait(pause_ms);
+            pause_ms = (pause_ms + POLL_MS).min(10 * POLL_MS);
+        }
+        true
+    }
+
+    /// One step may have been on its way already, so it takes two to show that the job goes on.
+    fn two_steps_within(&mut self, limit_ms: u64) -> bool {
+        let from_s = self.bed.now_s();
+        self.within(limit_ms, |bed| {
+            bed.witness().saved_after(from_s).len() >= 2 || bed.witness().has_seen_the_end()
+        })
+    }
+
+    fn let_steps_pass(&mut self) {
+        self.two_steps_within(RECOVERY_LIMIT_MS);
+    }
+
+    fn demand_progress(&mut self, when: &str) -> Result<Option<f64>, Violation> {
+        let from_s = self.bed.now_s();
+        if !self.two_steps_within(RECOVERY_LIMIT_MS) {
+            return Err(Promise::Recovers.broken(self.stuck(&format!("for 30 s {when}"))));
+        }
+        Ok(self.bed.witness().saved_after(from_s).get(1).map(|step| step.saved_at - from_s))
+    }
+
+    fn demand_answers(&mut self) -> Result<(), Violation> {
+        let from_s = self.bed.now_s();
+        let newest = self.bed.witness().newest().map(|step| step.step);
+        if self.within(HEALING_LIMIT_MS, |bed| {
+            bed.committed_step() >= newest && bed.witness().is_confirmed_after(from_s)
+        }) {
+            return Ok(());
+        }
+        Err(Promise::Recovers.broken(self.stuck("since the store was erased")))
+    }
+
+    fn demand_health(&mut self) -> Result<(), Violation> {
+        let (layout, from_s) = (self.bed.layout(), self.bed.now_s());
+        let all_hosts_work = |bed: &T| {
+            let newest = bed.witness().newest().filter(|step| step.saved_at > from_s);
+            bed.witness().has_seen_the_end()
+                || newest.is_some_and(|step| step.layers[0].host_load.len() == layout.host_count)
+        };
+        if !self.within(HEALING_LIMIT_MS, all_hosts_work) {
+            return Err(Promise::Recovers.broken(self.stuck("with all the hosts")));
+        }
+        if !self.within(HEALING_LIMIT_MS, |bed| scarcest_now(bed).1 >= layout.copies) {
+            let (file, copies) = scarcest_now(self.bed);
+            return Err(Promise::EnoughCopies.broken(format!("{file} was left with {copies} copies")));
+        }
+        self.calm = true;
+        Ok(())
+    }
+
+    fn stuck(&self, when: &str) -> String {
+        let history = self.bed.witness().history();
+        let status = history
+            .iter()
+            .rev()
+            .find_map(|observation| Some((observation.answered_at, observation.seen.status()?)));
+        format!("at {:.3}, no progress {when}; the last status was {status:?}", self.bed.now_s())
+    }
+}
+
+/// The scarcest file of the newest step, with no allowance for what the nemesis destroyed.
+fn scarcest_now(bed: &impl Testbed) -> (String, usize) {
+    let step = bed.witness().newest().map_or(0, |step| step.step);
+    let disks: Vec<Files> = bed.layout().hosts().map(|host| bed.files(host)).collect();
+    let read =
+        |id: &FileId| disks.iter().find_map(|disk| File::checked(id, disk.get(&id.to_string())?.clone()));
+    copies::scarcest_file(step, &disks.iter().map(copies::intact).collect::<Vec<_>>(), read, |_| 0)
+}

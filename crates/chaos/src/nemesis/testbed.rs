@@ -1,0 +1,214 @@
+//! What the nemesis can do to a cluster, simulated or real.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use super::Witness;
+
+/// A machine with one process and one disk. Hosts come first, then servers, then the store's members.
+pub type Node = usize;
+
+/// A disk's files, by path.
+pub type Files = BTreeMap<String, Bytes>;
+
+/// The shape of a cluster.
+#[derive(Clone, Copy, Debug)]
+pub struct Layout {
+    /// How many hosts.
+    pub host_count: usize,
+    /// How many servers.
+    pub server_count: usize,
+    /// How many members the record store has.
+    pub store_count: usize,
+    /// How many failure domains the hosts are dealt into.
+    pub racks: usize,
+    /// The job's `save.copies`.
+    pub copies: usize,
+}
+
+impl Layout {
+    /// The hosts.
+    pub fn hosts(&self) -> Range<Node> {
+        0..self.host_count
+    }
+
+    /// The servers.
+    pub fn servers(&self) -> Range<Node> {
+        self.host_count..self.host_count + self.server_count
+    }
+
+    /// The members of the record store.
+    pub fn store(&self) -> Range<Node> {
+        self.servers().end..self.servers().end + self.store_count
+    }
+
+    /// Every node.
+    pub fn all(&self) -> Range<Node> {
+        0..self.store().end
+    }
+
+    /// A host's failure domain.
+    pub fn rack(&self, host: Node) -> String {
+        format!("rack{}", host % self.racks)
+    }
+
+    /// The process ids of some nodes.
+    pub fn names(&self, nodes: &[Node]) -> Vec<String> {
+        nodes.iter().map(|&node| self.name(node)).collect()
+    }
+
+    /// A node's process id.
+    pub fn name(&self, node: Node) -> String {
+        match node {
+            _ if node < self.servers().start => format!("h{node}"),
+            _ if node < self.store().start => format!("s{}", node - self.servers().start),
+            _ => format!("e{}", node - self.store().start),
+        }
+    }
+}
+
+/// A way to stop a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Blow {
+    /// `kill -9`.
+    Kill,
+    /// The machine goes dark without closing its connections.
+    CutPower,
+    /// `SIGSTOP`.
+    Freeze,
+}
+
+/// A part of a step. The runtime marks its start with a `tracing` event whose target is `phase`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Phase {
+    /// Summing each expert's demand.
+    Counts,
+    /// Sending rows to their experts.
+    Dispatch,
+    /// Sending the experts' outputs back.
+    Combine,
+    /// The backward pass.
+    Backward,
+    /// Writing shards.
+    Write,
+    /// Rank 0 asks the coordinator for the swap.
+    Commit,
+    /// Loading the saved step in a new epoch.
+    Recover,
+}
+
+impl Phase {
+    /// Reads a marker's `phase` field.
+    pub fn parse(name: &str) -> Option<Self> {
+        Some(match name {
+            "counts" => Self::Counts,
+            "dispatch" => Self::Dispatch,
+            "combine" => Self::Combine,
+            "backward" => Self::Backward,
+            "write" => Self::Write,
+            "commit" => Self::Commit,
+            "recover" => Self::Recover,
+            _ => return None,
+        })
+    }
+}
+
+/// A blow that waits for a phase.
+#[derive(Clone, Copy, Debug)]
+pub struct Ambush {
+    /// The phase.
+    pub phase: Phase,
+    /// How many entries into it, by any process, to let pass.
+    pub skip: usize,
+    /// What to do.
+    pub blow: Blow,
+    /// To whom, if not to the process that enters the phase.
+    pub victim: Option<Node>,
+}
+
+impl Ambush {
+    /// Notes that `node` has entered `phase`, and returns the victim and the blow if that is due.
+    pub fn springs(slot: &mut Option<Self>, node: Node, phase: Phase) -> Option<(Node, Blow)> {
+        let ambush = slot.as_mut().filter(|ambush| ambush.phase == phase)?;
+        if ambush.skip > 0 {
+            ambush.skip -= 1;
+            return None;
+        }
+        slot.take().map(|ambush| (ambush.victim.unwrap_or(node), ambush.blow))
+    }
+}
+
+/// A cluster that runs one job while clients watch it.
+pub trait Testbed {
+    /// Its shape.
+    fn layout(&self) -> Layout;
+    /// What the clients have seen.
+    fn witness(&self) -> &Witness;
+    /// The time, on the clock of the records' `saved_at`.
+    fn now_s(&self) -> f64;
+    /// Lets time pass.
+    fn wait(&mut self, ms: u64);
+
+    /// Stops processes all at once, except those that are dead already.
+    fn strike(&mut self, nodes: &[Node], blow: Blow);
+    /// Waits at most `limit_ms` for the ambush to spring, and returns its victim.
+    fn ambush(&mut self, ambush: Ambush, limit_ms: u64) -> Option<Node>;
+    /// Starts a dead process or wakes a frozen one.
+    fn revive(&mut self, node: Node);
+    /// The first value in the record store whose key has this prefix, if the store answers.
+    fn record(&self, prefix: &str) -> Option<Vec<u8>>;
+
+    /// Silently drops all that each first node sends to each second.
+    fn cut(&mut self, pairs: &[(Node, Node)]);
+    /// Undoes one such call.
+    fn mend(&mut self, pairs: &[(Node, Node)]);
+
+    /// Copies a disk.
+    fn files(&self, node: Node) -> Files;
+    /// Makes a disk hold `files` and nothing else.
+    fn replace_files(&mut self, node: Node, files: Files);
+    /// Fills a host's disk, or makes room again.
+    fn set_full(&mut self, host: Node, full: bool);
+
+    /// The server that holds the lease, or else the first.
+    fn leader(&self) -> Node {
+        let lease: Option<Value> =
+            self.record("leader").and_then(|bytes| serde_json::from_slice(&bytes).ok());
+        let layout = self.layout();
+        let holds_it =
+            |&server: &Node| lease.as_ref().is_some_and(|lease| lease["server_id"] == layout.name(server));
+        layout.servers().find(holds_it).unwrap_or(layout.servers().start)
+    }
+
+    /// The job's saved step according to the record store itself.
+    fn committed_step(&self) -> Option<u64> {
+        Some(Position::of(&self.record(JOB_PREFIX)?)?.step)
+    }
+}
+
+/// The keys of the jobs' records start with this.
+pub const JOB_PREFIX: &str = "jobs/";
+
+/// What a job's record in the store says.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Position {
+    /// The newest epoch.
+    pub epoch: u64,
+    /// The saved step.
+    pub step: u64,
+}
+
+impl Position {
+    /// Reads a job's record.
+    pub fn of(record: &[u8]) -> Option<Self> {
+        let record: Value = serde_json::from_slice(record).ok()?;
+        Some(Self {
+            epoch: record["epoch"].as_u64()?,
+            step: record["saved"]["manifest"]["step"].as_u64().unwrap_or(0),
+        })
+    }
+}

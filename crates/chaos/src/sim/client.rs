@@ -1,0 +1,152 @@
+//! A researcher at each server: submits the job, then keeps asking about it and writes down the answers.
+//!
+//! It calls the leader as the HTTP API does: take a view, confirm that this server still leads, then show it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use trimtab_job::Job;
+use trimtab_runtime::coordinator::{Leader, LeaderError, Role};
+use trimtab_store::JobId;
+
+use super::world::Life;
+use crate::history::{Dropped, Seen, Status, Step};
+use crate::nemesis::Witness;
+
+const POLL: Duration = Duration::from_secs(1);
+/// One poll in this many reads all the records and the whole ledger.
+const AUDIT_ODDS: usize = 30;
+
+/// What the clients of one job share.
+pub struct Errand {
+    /// The job.
+    pub job: Job,
+    /// Where answers are written down.
+    pub witness: Witness,
+    /// A leader has confirmed the submission, so it is never repeated.
+    pub submitted: AtomicBool,
+    /// Set to ask for a last reading of everything; cleared once that is done.
+    pub audit_wanted: AtomicBool,
+}
+
+/// The client at one server.
+pub struct Client {
+    life: Life,
+    errand: Arc<Errand>,
+    id: JobId,
+    name: String,
+    followed_step: u64,
+}
+
+/// As the JSON that a command prints.
+fn printed<T: DeserializeOwned>(value: &impl Serialize) -> T {
+    serde_json::to_value(value).and_then(serde_json::from_value).expect("the interface's fields are there")
+}
+
+impl Client {
+    /// A client that has seen nothing yet.
+    pub fn new(life: Life, errand: Arc<Errand>) -> Self {
+        let name = format!("client of node {} since {}", life.node, life.world.now_ms());
+        Self { life, errand, id: "job".parse().expect("a valid id"), name, followed_step: 0 }
+    }
+
+    /// Asks whenever this server leads.
+    pub async fn run(mut self, mut roles: watch::Receiver<Role>) {
+        loop {
+            let role = roles.borrow_and_update().clone();
+            let Role::Leading(leader) = role else {
+                let _ = roles.changed().await;
+                continue;
+            };
+            let mut changes = leader.changes();
+            match self.ask(&leader).await {
+                Ok(()) => drop(timeout(POLL, changes.changed()).await),
+                Err(error) => {
+                    tracing::debug!("the client got no answer: {error}");
+                    sleep(POLL).await;
+                }
+            }
+        }
+    }
+
+    async fn ask(&mut self, leader: &Leader) -> Result<(), LeaderError> {
+        if !self.errand.submitted.load(Relaxed) {
+            leader.submit(&self.id, "ada", self.errand.job.clone()).await?;
+            self.errand.submitted.store(true, Relaxed);
+        }
+        let asked_at = self.life.world.now_s();
+        let view = leader.job(&self.id)?;
+        leader.confirm().await?;
+        let state = printed(&view.state);
+        self.record(
+            asked_at,
+            Seen::Status(Status {
+                state,
+                reason: view.reason,
+                saved_step: view.saved_step,
+                digest: view.digest,
+            }),
+        );
+
+        if view.saved_step > self.followed_step {
+            for step in self.steps(leader, self.followed_step + 1).await? {
+                self.followed_step = step.step;
+                self.record(asked_at, Seen::Followed(step));
+            }
+        }
+        if self.errand.audit_wanted.load(Relaxed) {
+            self.audit(leader).await?;
+            self.verify(leader).await?;
+            self.errand.audit_wanted.store(false, Relaxed);
+        } else if self.life.world.roll(|dice| dice.one_in(AUDIT_ODDS)) {
+            self.audit(leader).await?;
+        }
+        Ok(())
+    }
+
+    /// The records from `first` to the newest, page by page.
+    async fn steps(&self, leader: &Leader, first: u64) -> Result<Vec<Step>, LeaderError> {
+        let mut steps = Vec::new();
+        loop {
+            let page = leader.steps(&self.id, first + steps.len() as u64, 7).await?;
+            if page.is_empty() {
+                return leader.confirm().await.map(|()| steps);
+            }
+            steps.extend(page.iter().map(printed::<Step>));
+        }
+    }
+
+    async fn audit(&self, leader: &Leader) -> Result<(), LeaderError> {
+        let asked_at = self.life.world.now_s();
+        let steps = self.steps(leader, 1).await?;
+        let through_step = steps.last().map_or(0, |step| step.step);
+        self.record(asked_at, Seen::Steps(steps));
+        let (mut dropped, mut covered) = (Vec::new(), 0);
+        while covered < through_step {
+            let (page, last) = leader.drops(&self.id, (covered + 1, through_step), 100).await?;
+            dropped.extend(page.iter().map(printed::<Dropped>));
+            covered = last;
+        }
+        self.record(asked_at, Seen::Drops { through_step, dropped });
+        Ok(())
+    }
+
+    async fn verify(&self, leader: &Leader) -> Result<(), LeaderError> {
+        let verification = leader.verify(&self.id).await?;
+        match verification.problems.first() {
+            Some(problem) => Err(LeaderError::Unavailable(problem.clone())),
+            None => Ok(()),
+        }
+    }
+
+    fn record(&self, asked_at: f64, seen: Seen) {
+        if self.life.death().is_none() {
+            self.errand.witness.record(&self.name, (asked_at, self.life.world.now_s()), seen);
+        }
+    }
+}

@@ -1,0 +1,264 @@
+//! A simulated cluster: the loop that gives processes their turns, and the nemesis's handles on it.
+//!
+//! It also sees what no client can. At the very instant of each swap, it checks that the job's record moves
+//! forward, and that the step is on enough disks in a form that would outlast a loss of power.
+
+use std::collections::BTreeSet;
+use std::mem;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use trimtab_store::files::{File, FileId};
+
+use super::client::{Client, Errand};
+use super::disk::{Drive, SimDisk};
+use super::markers::Aim;
+use super::network::{Links, SimNetwork};
+use super::process::Process;
+use super::programs;
+use super::records::{SimRecords, Store};
+use super::scenario::Weather;
+use super::world::{Life, World};
+use crate::history::{Promise, Violation};
+use crate::nemesis::{Ambush, Blow, Files, Layout, Node, Testbed, Witness};
+
+const SQUALL_EVERY_MS: u64 = 4000;
+
+/// Hosts, servers and a record store, on one thread.
+pub struct Cluster {
+    /// The background of small troubles, which may be changed at any time.
+    pub weather: Weather,
+    /// What the checks at each swap have found.
+    pub violations: Vec<Violation>,
+    world: World,
+    layout: Layout,
+    links: Links,
+    store: Arc<Mutex<Store>>,
+    drives: Vec<Arc<Mutex<Drive>>>,
+    processes: Vec<Option<Process>>,
+    errand: Arc<Errand>,
+    aim: Arc<Mutex<Aim>>,
+    next_squall_ms: u64,
+}
+
+impl Cluster {
+    /// Starts every process.
+    pub fn start(
+        world: &World,
+        layout: Layout,
+        weather: Weather,
+        errand: Arc<Errand>,
+        aim: Arc<Mutex<Aim>>,
+    ) -> Self {
+        let drive =
+            |_| Arc::new(Mutex::new(Drive::new(world.roll(|dice| dice.any_scale(weather.disk_ms_max)))));
+        let mut cluster = Self {
+            weather,
+            violations: Vec::new(),
+            world: world.clone(),
+            layout,
+            links: Links::new(world, weather.network_ms_max, weather.window_bytes),
+            store: Arc::default(),
+            drives: layout.hosts().map(drive).collect(),
+            processes: (0..layout.servers().end).map(|_| None).collect(),
+            errand,
+            aim,
+            next_squall_ms: SQUALL_EVERY_MS,
+        };
+        world.roll(|dice| dice.shuffled(layout.all())).into_iter().for_each(|node| cluster.revive(node));
+        cluster
+    }
+
+    fn boot(&self, node: Node) -> Process {
+        let life = Life::new(&self.world, node);
+        let network = SimNetwork { life: life.clone(), links: self.links.clone() };
+        if let Some(drive) = self.drives.get(node) {
+            let disk = SimDisk { life: life.clone(), drive: drive.clone() };
+            return Process::start(life, programs::host(self.layout, network, disk));
+        }
+        let (store, store_node, links) = (self.store.clone(), self.layout.store().start, self.links.clone());
+        let records = SimRecords { life: life.clone(), store, store_node, links };
+        let client = Client::new(life.clone(), self.errand.clone());
+        Process::start(life, programs::server(self.layout, network, records, client))
+    }
+
+    fn stop(&mut self, node: Node, blow: Blow) {
+        let Some(slot) = self.processes.get_mut(node) else {
+            self.store.lock().down = true;
+            return;
+        };
+        if blow == Blow::Freeze {
+            slot.iter_mut().for_each(|process| process.frozen = true);
+            return;
+        }
+        if let Some(process) = slot.take() {
+            process.life.end(blow.into());
+        }
+        if blow == Blow::CutPower {
+            self.links.with(|wires| wires.dark.insert(node));
+            if let Some(drive) = self.drives.get(node) {
+                self.world.roll(|dice| drive.lock().lose_power(dice));
+            }
+        }
+    }
+
+    /// Runs until a time, or until an ambush springs, and returns its victim.
+    fn run_until(&mut self, until_ms: u64) -> Option<Node> {
+        while self.world.now_ms() < until_ms {
+            let next_turn_ms =
+                self.processes.iter().flatten().map(Process::next_turn_ms).fold(until_ms, u64::min);
+            let roused = self.world.advance(next_turn_ms);
+            self.check_swaps();
+            if self.world.now_ms() >= self.next_squall_ms {
+                self.squall();
+            }
+            for process in self.processes.iter_mut().flatten() {
+                process.turn(roused.contains(&process.life.node));
+                if self.aim.lock().take_entered() {
+                    let computing_ms = self.world.roll(|dice| dice.within(0..=self.weather.phase_ms_max));
+                    process.busy_until_ms = self.world.now_ms() + computing_ms;
+                }
+            }
+            let sprung = self.aim.lock().sprung.take();
+            if let Some((victim, blow)) = sprung {
+                self.strike(&[victim], blow);
+                return Some(victim);
+            }
+        }
+        None
+    }
+
+    fn check_swaps(&mut self) {
+        let moves = mem::take(&mut self.store.lock().moves);
+        for (before, after) in moves {
+            if after.epoch < before.epoch || after.step < before.step {
+                let detail =
+                    format!("at {}, the job's record went from {before:?} to {after:?}", self.now_s());
+                self.violations.push(Promise::NeverGoesBack.broken(detail));
+            } else if after.step > before.step {
+                let disks: Vec<Files> = self.drives.iter().map(|drive| drive.lock().safe_files()).collect();
+                let names: Vec<BTreeSet<String>> =
+                    disks.iter().map(|disk| disk.keys().cloned().collect()).collect();
+                let read = |id: &FileId| {
+                    disks.iter().find_map(|disk| File::checked(id, disk.get(&id.to_string())?.clone()))
+                };
+                let seen = self.witness().count_copies(after.step, &names, read);
+                self.witness().record("disks", (self.now_s(), self.now_s()), seen);
+            }
+        }
+    }
+
+    /// One small trouble that nobody undoes, because it passes.
+    fn squall(&mut self) {
+        let now_ms = self.world.now_ms();
+        self.next_squall_ms = now_ms + self.world.roll(|dice| dice.within(1..=2 * SQUALL_EVERY_MS));
+        self.store.lock().mishap_odds = 0;
+        if !self.weather.squalls {
+            return;
+        }
+        let (kind, host, length_ms) =
+            self.world.roll(|dice| (dice.index(5), dice.index(self.drives.len()), dice.any_scale(30_000)));
+        tracing::info!(
+            host,
+            length_ms,
+            "squall: {}",
+            ["resets", "hung disk", "failing disk", "flaky store", "none"][kind]
+        );
+        match kind {
+            0 => self.links.reset_some(self.world.roll(|dice| dice.pick(&[2, 10, 40]))),
+            1 => self.drives[host].lock().hung_until_ms = now_ms + length_ms,
+            2 => self.drives[host].lock().failing_until_ms = now_ms + length_ms,
+            3 => self.store.lock().mishap_odds = self.world.roll(|dice| dice.pick(&[2, 10])),
+            _ => {}
+        }
+    }
+}
+
+impl Testbed for Cluster {
+    fn layout(&self) -> Layout {
+        self.layout
+    }
+
+    fn witness(&self) -> &Witness {
+        &self.errand.witness
+    }
+
+    fn now_s(&self) -> f64 {
+        self.world.now_s()
+    }
+
+    fn wait(&mut self, ms: u64) {
+        self.run_until(self.world.now_ms() + ms);
+    }
+
+    fn strike(&mut self, nodes: &[Node], blow: Blow) {
+        tracing::info!("{blow:?} {:?}", self.layout.names(nodes));
+        nodes.iter().for_each(|&node| self.stop(node, blow));
+    }
+
+    fn ambush(&mut self, ambush: Ambush, limit_ms: u64) -> Option<Node> {
+        self.aim.lock().ambush = Some(ambush);
+        let victim = self.run_until(self.world.now_ms() + limit_ms);
+        self.aim.lock().ambush = None;
+        victim
+    }
+
+    fn revive(&mut self, node: Node) {
+        tracing::info!("revive {}", self.layout.name(node));
+        self.links.with(|wires| wires.dark.remove(&node));
+        match self.processes.get_mut(node) {
+            None => self.store.lock().down = false,
+            Some(Some(process)) => process.frozen = false,
+            Some(None) => self.processes[node] = Some(self.boot(node)),
+        }
+    }
+
+    fn record(&self, prefix: &str) -> Option<Vec<u8>> {
+        self.store
+            .lock()
+            .table
+            .iter()
+            .find(|(key, _)| key.starts_with(prefix))
+            .map(|(_, value)| value.to_vec())
+    }
+
+    fn cut(&mut self, pairs: &[(Node, Node)]) {
+        tracing::info!("cut {pairs:?}");
+        self.links.with(|wires| wires.cuts.extend(pairs));
+    }
+
+    fn mend(&mut self, pairs: &[(Node, Node)]) {
+        self.links.with(|wires| {
+            for pair in pairs {
+                let place = wires.cuts.iter().position(|cut| cut == pair).expect("only cuts are mended");
+                wires.cuts.swap_remove(place);
+            }
+        });
+    }
+
+    fn files(&self, node: Node) -> Files {
+        self.drives
+            .get(node)
+            .map_or_else(|| self.store.lock().table.clone(), |drive| drive.lock().visible_files())
+    }
+
+    fn replace_files(&mut self, node: Node, files: Files) {
+        tracing::info!("{} now has {} files", self.layout.name(node), files.len());
+        match self.drives.get(node) {
+            Some(drive) => drive.lock().replace(files),
+            None => self.store.lock().table = files,
+        }
+    }
+
+    fn set_full(&mut self, host: Node, full: bool) {
+        self.drives[host].lock().full = full;
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.processes.clear();
+        self.links.close();
+        self.world.end();
+    }
+}

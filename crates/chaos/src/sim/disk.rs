@@ -1,0 +1,215 @@
+//! A simulated disk that is as unkind as POSIX allows.
+//!
+//! When power is lost, each name changed since the last `sync_folder` keeps or loses its change, alone of all
+//! the others, and each file written since its last `sync` is torn.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use trimtab_store::files::Disk;
+
+use super::world::Life;
+use crate::dice::Dice;
+use crate::nemesis::Files;
+
+const FREE_BYTES: u64 = 1 << 40;
+
+#[derive(Clone)]
+struct Content {
+    bytes: Bytes,
+    synced: Arc<AtomicBool>,
+}
+
+impl Content {
+    fn new(bytes: Bytes, synced: bool) -> Self {
+        Self { bytes, synced: Arc::new(synced.into()) }
+    }
+
+    fn is_synced(&self) -> bool {
+        self.synced.load(Ordering::Relaxed)
+    }
+}
+
+/// What outlasts the processes of a machine.
+#[derive(Default)]
+pub struct Drive {
+    visible: BTreeMap<String, Content>,
+    durable: BTreeMap<String, Content>,
+    /// Writes fail part of the way through.
+    pub full: bool,
+    /// Every operation before this time fails.
+    pub failing_until_ms: u64,
+    latency_ms_max: u64,
+    /// Operations begun before this time wait for it.
+    pub hung_until_ms: u64,
+}
+
+impl Drive {
+    /// An empty drive, no operation of which takes longer than `latency_ms_max`.
+    pub fn new(latency_ms_max: u64) -> Self {
+        Self { latency_ms_max, ..Self::default() }
+    }
+
+    /// The files that are sure to outlast a loss of power.
+    pub fn safe_files(&self) -> Files {
+        let safe =
+            |(name, content): &(&String, &Content)| content.is_synced() && self.visible.contains_key(*name);
+        self.durable
+            .iter()
+            .filter(safe)
+            .map(|(name, content)| (name.clone(), content.bytes.clone()))
+            .collect()
+    }
+
+    /// The files that a running process sees.
+    pub fn visible_files(&self) -> Files {
+        self.visible.iter().map(|(name, content)| (name.clone(), content.bytes.clone())).collect()
+    }
+
+    /// Replaces all that is on the disk.
+    pub fn replace(&mut self, files: Files) {
+        self.visible = files.into_iter().map(|(name, bytes)| (name, Content::new(bytes, true))).collect();
+        self.durable = self.visible.clone();
+    }
+
+    /// Keeps what was durable, and some of what was not.
+    pub fn lose_power(&mut self, dice: &mut Dice) {
+        let names: BTreeSet<&String> = self.visible.keys().chain(self.durable.keys()).collect();
+        let survivors = names.into_iter().filter_map(|name| {
+            let content = dice.pick(&[&self.visible, &self.durable]).get(name)?;
+            let bytes = if content.is_synced() { content.bytes.clone() } else { torn(&content.bytes, dice) };
+            Some((name.clone(), bytes))
+        });
+        let survivors = survivors.collect();
+        self.replace(survivors);
+    }
+
+    fn content(&self, name: &str) -> io::Result<&Content> {
+        self.visible.get(name).ok_or(io::ErrorKind::NotFound.into())
+    }
+}
+
+fn torn(bytes: &Bytes, dice: &mut Dice) -> Bytes {
+    let mut kept = bytes[..dice.index(bytes.len() + 1)].to_vec();
+    if dice.one_in(2) {
+        kept.resize(bytes.len(), 0);
+    }
+    kept.into()
+}
+
+/// A drive, as one process sees it.
+pub struct SimDisk {
+    /// The process.
+    pub life: Life,
+    /// Its machine's drive.
+    pub drive: Arc<Mutex<Drive>>,
+}
+
+impl SimDisk {
+    async fn operate<T: Send + 'static>(
+        &self,
+        (verb, name): (&'static str, &str),
+        operation: impl FnOnce(&mut Drive, String) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (life, drive, name) = (self.life.clone(), self.drive.clone(), name.to_owned());
+        let latency_ms = {
+            let drive = drive.lock();
+            let hung_ms = drive.hung_until_ms.saturating_sub(life.world.now_ms());
+            hung_ms + life.world.roll(|dice| dice.any_scale(drive.latency_ms_max))
+        };
+        let effect = move || {
+            life.death().is_none().then(|| {
+                life.world.trace((life.node, verb, &name));
+                tracing::trace!(target: "disk", node = life.node, "{verb} {name}");
+                let mut drive = drive.lock();
+                if life.world.now_ms() < drive.failing_until_ms {
+                    Err(io::Error::other("input/output error"))
+                } else {
+                    operation(&mut drive, name)
+                }
+            })
+        };
+        self.life.call((latency_ms, 0), effect).await
+    }
+}
+
+#[async_trait]
+impl Disk for SimDisk {
+    async fn write(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        self.operate(("write", name), move |drive, name| {
+            let content =
+                Content::new(if drive.full { bytes.slice(..bytes.len() / 2) } else { bytes }, false);
+            // Writing over a file truncates it in place, whatever its name's durability.
+            if let (true, Some(old)) = (drive.visible.contains_key(&name), drive.durable.get_mut(&name)) {
+                *old = content.clone();
+            }
+            drive.visible.insert(name, content);
+            if drive.full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+        })
+        .await
+    }
+
+    async fn sync(&self, name: &str) -> io::Result<()> {
+        self.operate(("sync", name), |drive, name| {
+            drive.content(&name).map(|content| content.synced.store(true, Ordering::Relaxed))
+        })
+        .await
+    }
+
+    async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let to = to.to_owned();
+        self.operate(("rename", from), |drive, from| {
+            let content = drive.visible.remove(&from).ok_or(io::ErrorKind::NotFound)?;
+            drive.visible.insert(to, content);
+            Ok(())
+        })
+        .await
+    }
+
+    async fn sync_folder(&self) -> io::Result<()> {
+        self.operate(("sync folder", ""), |drive, _| {
+            drive.durable = drive.visible.clone();
+            Ok(())
+        })
+        .await
+    }
+
+    async fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        self.operate(("read", name), move |drive, name| {
+            let bytes = &drive.content(&name)?.bytes;
+            let end = bytes.len().min(range.end as usize);
+            Ok(bytes.slice(end.min(range.start as usize)..end))
+        })
+        .await
+    }
+
+    async fn remove(&self, name: &str) -> io::Result<()> {
+        self.operate(("remove", name), |drive, name| {
+            drive.visible.remove(&name).map(drop).ok_or(io::ErrorKind::NotFound.into())
+        })
+        .await
+    }
+
+    async fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        // In reverse, since no file system promises an order.
+        self.operate(("list", ""), |drive, _| {
+            Ok(drive
+                .visible
+                .iter()
+                .rev()
+                .map(|(name, content)| (name.clone(), content.bytes.len() as u64))
+                .collect())
+        })
+        .await
+    }
+
+    async fn free_bytes(&self) -> io::Result<u64> {
+        self.operate(("free bytes", ""), |drive, _| Ok(if drive.full { 0 } else { FREE_BYTES })).await
+    }
+}

@@ -1,0 +1,165 @@
+//! The deterministic simulator: a whole cluster on one thread, replayable from a seed.
+//!
+//! The hosts, the coordinator, the scheduler, the exchange, the storage and the model are the shipped code. Only
+//! the network, the disks, the record store and the clock are simulated. A seed and a commit decide everything
+//! that happens, and [`Outcome::trace_hash`] proves it.
+
+mod client;
+mod cluster;
+mod disk;
+mod markers;
+mod network;
+mod process;
+mod programs;
+mod records;
+mod scenario;
+mod world;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Context, ensure};
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use tracing::Level;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+use trimtab_data::Dataset;
+use trimtab_job::{Job, JobSpec};
+
+use self::client::Errand;
+use self::cluster::Cluster;
+use self::markers::{Aim, Markers, Printer};
+pub use self::scenario::Scenario;
+use self::scenario::{JOB, STEPS, VARIANTS};
+use self::world::World;
+use crate::history::{Expected, Observation, Promise, Seen, Violation, check};
+use crate::nemesis::{Landed, Nemesis, Testbed, Witness};
+
+const VOCAB: usize = 32;
+const AUDIT_LIMIT_S: u64 = 120;
+
+/// What came of one seed.
+#[derive(Debug)]
+pub struct Outcome {
+    /// Empty if it passed.
+    pub violations: Vec<Violation>,
+    /// The faults that found their mark.
+    pub landed: Vec<Landed>,
+    /// Covers every delivery, disk operation and call to the store, with its time.
+    pub trace_hash: u64,
+    /// How long it took in the simulated world.
+    pub simulated_s: f64,
+}
+
+/// The data and the clean runs that all seeds share.
+pub struct Simulator {
+    data: Dataset,
+    folder: TempDir,
+    clean_runs: Vec<Vec<Observation>>,
+}
+
+impl Simulator {
+    /// Writes a small data set, and runs each variant of the job on one host without faults.
+    pub fn new() -> anyhow::Result<Self> {
+        ensure!(
+            cfg!(tokio_unstable),
+            "seeds replay only with `--cfg tokio_unstable`; add it to RUSTFLAGS, or unset them"
+        );
+        // A fixed length of path keeps the messages that carry it the same size on every machine.
+        let folder = TempDir::new_in("/tmp").context("cannot make a folder for the data")?;
+        let data =
+            trimtab_data::write_synthetic(&folder.path().join("data"), VOCAB, &[("a", 8000), ("b", 8000)])?;
+        let mut simulator = Self { data, folder, clean_runs: Vec::new() };
+        for variant in 0..VARIANTS.len() {
+            let scenario = Scenario::clean(variant);
+            let (outcome, history) = play(0, &scenario, simulator.job(&scenario)?, &Targets::new());
+            ensure!(outcome.violations.is_empty(), "a run without faults failed: {:?}", outcome.violations);
+            simulator.clean_runs.push(history);
+        }
+        Ok(simulator)
+    }
+
+    /// Runs one seed, printing the events that `log` selects.
+    pub fn run(&self, seed: u64, log: &Targets) -> Outcome {
+        let scenario = Scenario::of(seed);
+        let job = self.job(&scenario).expect("the clean runs have shown that the job is valid");
+        let clean = &self.clean_runs[scenario.variant];
+        let clean_steps =
+            clean.iter().map(|observation| observation.seen.records()).max_by_key(|steps| steps.len());
+        let clean_drops = clean.iter().rev().find_map(|observation| match &observation.seen {
+            Seen::Drops { dropped, .. } => Some(dropped.clone()),
+            _ => None,
+        });
+        let expected =
+            Expected { clean_steps: clean_steps.map(<[_]>::to_vec), clean_drops, ..Expected::of(&job.spec) };
+        let (mut outcome, history) = play(seed, &scenario, job, log);
+        outcome.violations.extend(check(&history, &expected));
+        outcome
+    }
+
+    fn job(&self, scenario: &Scenario) -> anyhow::Result<Job> {
+        let mut settings = vec![
+            format!("steps={STEPS}"),
+            format!("hosts={}", scenario.hosts_wanted),
+            format!("data.path={:?}", self.folder.path().join("data")),
+        ];
+        settings.extend(VARIANTS[scenario.variant].iter().map(|setting| setting.to_string()));
+        let mut spec = JobSpec::parse(JOB, &settings)?;
+        spec.save.copies = scenario.layout.copies;
+        Ok(Job::bind(spec, &self.data)?)
+    }
+}
+
+fn play(seed: u64, scenario: &Scenario, job: Job, log: &Targets) -> (Outcome, Vec<Observation>) {
+    let (world, aim, witness) = (World::new(seed), Arc::new(Mutex::new(Aim::default())), Witness::new(STEPS));
+    let errand = Arc::new(Errand {
+        job,
+        witness: witness.clone(),
+        submitted: false.into(),
+        audit_wanted: false.into(),
+    });
+    let _listening = tracing_subscriber::registry()
+        .with(Markers(aim.clone()).with_filter(Targets::new().with_target("phase", Level::DEBUG)))
+        .with(Printer(world.clone(), scenario.layout).with_filter(log.clone()))
+        .set_default();
+    tracing::info!("{scenario:?}");
+
+    let mut cluster = Cluster::start(&world, scenario.layout, scenario.weather, errand.clone(), aim);
+    let mut landed = Vec::new();
+    let verdict =
+        catch_unwind(AssertUnwindSafe(|| attack(&mut cluster, seed, scenario, &errand, &mut landed)));
+    let verdict = verdict.unwrap_or_else(|_| Err(Promise::Recovers.broken("a process panicked".into())));
+    let mut violations = std::mem::take(&mut cluster.violations);
+    violations.extend(verdict.err());
+    (
+        Outcome { violations, landed, trace_hash: world.trace_hash(), simulated_s: world.now_s() },
+        witness.history(),
+    )
+}
+
+/// Inflicts the faults, heals them all, and demands the whole job with all its copies.
+fn attack(
+    cluster: &mut Cluster,
+    seed: u64,
+    scenario: &Scenario,
+    errand: &Errand,
+    landed: &mut Vec<Landed>,
+) -> Result<(), Violation> {
+    let mut nemesis = Nemesis::new(cluster, seed);
+    if scenario.storm { nemesis.storm(&scenario.faults) } else { nemesis.one_at_a_time(&scenario.faults) }?;
+    *landed = nemesis.landed;
+    cluster.weather.squalls = false;
+    Nemesis::new(cluster, seed).demand_the_end()?;
+
+    errand.audit_wanted.store(true, Relaxed);
+    for _ in 0..AUDIT_LIMIT_S {
+        cluster.wait(1000);
+        if !errand.audit_wanted.load(Relaxed) {
+            return Ok(());
+        }
+    }
+    Err(Promise::Finishes
+        .broken("the finished job could not be listed, or `verify` kept finding fault with it".into()))
+}

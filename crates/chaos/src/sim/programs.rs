@@ -1,0 +1,56 @@
+//! What runs in each simulated process: the real host, or the real coordinator with the pool's scheduler.
+
+use std::sync::Arc;
+
+use tokio::sync::watch;
+use trimtab_exchange::{Endpoint, Secret};
+use trimtab_runtime::coordinator::{self, CoordinatorConfig, Role};
+use trimtab_runtime::host::{self, HostConfig};
+use trimtab_runtime::{HostInfo, Platform};
+use trimtab_store::files::Peer;
+
+use super::client::Client;
+use super::disk::SimDisk;
+use super::network::{SimNetwork, address};
+use super::process::running;
+use super::records::SimRecords;
+use crate::nemesis::Layout;
+
+const MEMORY_BYTES: u64 = 1 << 34;
+const PLATFORM: Platform =
+    Platform { compute_thread: false, unix_time_s: || running().map_or(0.0, |life| life.world.now_s()) };
+
+fn endpoint(network: SimNetwork) -> Endpoint {
+    Endpoint::new(Arc::new(network), Secret::from_bytes([7; 32]), false)
+}
+
+/// `trimtab host`.
+pub async fn host(layout: Layout, network: SimNetwork, disk: SimDisk) {
+    let (node, endpoint) = (disk.life.node, endpoint(network));
+    let peer = Peer { id: layout.name(node).parse().expect("a valid id"), address: address(node).into() };
+    let acceptor = endpoint.listen(&peer.address).await.expect("the address is free");
+    let info = HostInfo { peer, domain: layout.rack(node), memory_bytes: MEMORY_BYTES, threads: 1 };
+    let servers = layout.servers().map(address).collect();
+    host::serve(HostConfig { info, servers, endpoint, disk: Arc::new(disk), platform: PLATFORM }, acceptor)
+        .await;
+}
+
+/// `trimtab server`, with a client in place of the HTTP API.
+pub async fn server(layout: Layout, network: SimNetwork, records: SimRecords, client: Client) {
+    let (life, endpoint) = (records.life.clone(), endpoint(network));
+    let acceptor = endpoint.listen(&address(life.node)).await.expect("the address is free");
+    let config = CoordinatorConfig {
+        server_id: layout.name(life.node),
+        api_url: address(life.node),
+        nonce: life.world.roll(|dice| dice.within(0..=1 << 62)),
+        expected_hosts: life.world.roll(|dice| dice.pick(&[0, layout.host_count])),
+        trains: true,
+        memory_bytes: MEMORY_BYTES,
+        records: Arc::new(records),
+        endpoint,
+        policy: Box::new(|| Box::new(trimtab_pool::FairShare::default())),
+        platform: PLATFORM,
+    };
+    let (role, roles) = watch::channel(Role::default());
+    futures::join!(coordinator::serve(config, acceptor, role), client.run(roles));
+}

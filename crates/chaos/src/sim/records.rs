@@ -1,0 +1,119 @@
+//! A simulated record store: linearizable, and otherwise as unhelpful as its contract allows.
+//!
+//! A request may be lost, take effect and lose its answer, or take effect long after its caller gave up or died.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use tokio::time::timeout;
+use trimtab_store::records::{Entry, Records, RecordsError};
+
+use super::network::Links;
+use super::world::Life;
+use crate::nemesis::{Files, JOB_PREFIX, Node, Position};
+
+const PATIENCE_MS: u64 = 3000;
+
+/// The store itself.
+#[derive(Default)]
+pub struct Store {
+    /// What it holds.
+    pub table: Files,
+    /// It has no quorum.
+    pub down: bool,
+    /// One call in this many goes wrong; none if zero.
+    pub mishap_odds: usize,
+    /// Each change of a job's record since the simulator last looked: before, and after.
+    pub moves: Vec<(Position, Position)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Mishap {
+    RequestLost,
+    AnswerLost,
+    RequestLate,
+}
+
+/// The store, as one process sees it.
+pub struct SimRecords {
+    /// The process.
+    pub life: Life,
+    /// The store.
+    pub store: Arc<Mutex<Store>>,
+    /// The store's machine.
+    pub store_node: Node,
+    /// The way there.
+    pub links: Links,
+}
+
+impl SimRecords {
+    async fn call<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut Store) -> T + Send + 'static,
+    ) -> Result<T, RecordsError> {
+        let (world, store, links) = (self.life.world.clone(), self.store.clone(), self.links.clone());
+        let (caller, store_node, odds) = (self.life.node, self.store_node, store.lock().mishap_odds);
+        let (mishap, late_ms) = world.roll(|dice| {
+            let mishap = dice.pick(&[Mishap::RequestLost, Mishap::AnswerLost, Mishap::RequestLate]);
+            ((odds > 0 && dice.one_in(odds)).then_some(mishap), PATIENCE_MS + dice.any_scale(20_000))
+        });
+        let request_ms = if mishap == Some(Mishap::RequestLate) { late_ms } else { links.latency_ms() };
+        let effect = move || {
+            let mut store = store.lock();
+            if store.down || mishap == Some(Mishap::RequestLost) || links.is_cut(caller, store_node) {
+                return None;
+            }
+            let answer = operation(&mut store);
+            let answered = mishap.is_none() && !links.is_cut(store_node, caller);
+            world.trace((caller, "store", answered));
+            answered.then_some(answer)
+        };
+        let call = self.life.call((request_ms, self.links.latency_ms()), effect);
+        timeout(Duration::from_millis(PATIENCE_MS), call).await.map_err(|_| RecordsError("timed out".into()))
+    }
+}
+
+#[async_trait]
+impl Records for SimRecords {
+    async fn get(&self, key: &str) -> Result<Option<Entry>, RecordsError> {
+        let key = key.to_owned();
+        self.call(move |store| store.table.get(&key).map(|value| value.to_vec())).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<(String, Entry)>, RecordsError> {
+        let prefix = prefix.to_owned();
+        self.call(move |store| {
+            let found = store.table.iter().filter(|(key, _)| key.starts_with(&prefix));
+            found.map(|(key, value)| (key.clone(), value.to_vec())).collect()
+        })
+        .await
+    }
+
+    async fn swap(
+        &self,
+        key: &str,
+        expected: Option<&[u8]>,
+        new: Option<&[u8]>,
+    ) -> Result<bool, RecordsError> {
+        let (key, expected, new) = (key.to_owned(), expected.map(<[u8]>::to_vec), new.map(<[u8]>::to_vec));
+        self.call(move |store| {
+            if store.table.get(&key).map(|value| &value[..]) != expected.as_deref() {
+                return false;
+            }
+            if key.starts_with(JOB_PREFIX) {
+                let position =
+                    |value: &Option<Entry>| value.as_deref().and_then(Position::of).unwrap_or_default();
+                tracing::debug!(target: "store", "swapped in {:?}", position(&new));
+                store.moves.push((position(&expected), position(&new)));
+            }
+            match new {
+                Some(new) => store.table.insert(key, new.into()),
+                None => store.table.remove(&key),
+            };
+            true
+        })
+        .await
+    }
+}

@@ -1,0 +1,110 @@
+//! From a seed to a cluster, a job and a list of faults. Pure.
+//!
+//! Each seed draws its faults from a random few kinds, not from all: a rare pair of faults then meets often
+//! (Groce et al., "Swarm Testing", 2012).
+
+use crate::dice::Dice;
+use crate::nemesis::{Fault, Layout};
+
+/// Steps in each simulated job.
+pub const STEPS: u64 = 24;
+
+/// A small real model, with a capacity tight enough to drop tokens and a change of data half way.
+pub const JOB: &str = r#"
+tokens_per_step = 128
+model = { layers = 1, hidden = 16, heads = 1, seq_len = 8, experts = 6, top_k = 2, expert_width = 8 }
+optimizer = { lr = 1e-2, warmup_steps = 2 }
+balance = { capacity_factor = 1.1, slices = 2 }
+save = { keep_every = 5 }
+eval = { every = 11, tokens = 32 }
+data.mixture = [{ from_step = 1, weights = { a = 0.9, b = 0.1 } }, { from_step = 12, weights = { a = 0.1, b = 0.9 } }]
+"#;
+
+/// Settings that change the result. Each has a clean run of its own.
+pub const VARIANTS: [&[&str]; 4] = [
+    &[],
+    &["balance.count_lag=[1, 2]", "balance.group_tokens=64"],
+    &["balance.controller=\"pid\"", "exchange.precision=\"f32\""],
+    &["model.layers=2", "model.top_k=1", "model.experts=3"],
+];
+
+/// How kind the network and the disks are between faults.
+#[derive(Clone, Copy, Debug)]
+pub struct Weather {
+    /// The slowest delivery.
+    pub network_ms_max: u64,
+    /// What a writer may be ahead of its reader.
+    pub window_bytes: usize,
+    /// The slowest operation of the slowest disk.
+    pub disk_ms_max: u64,
+    /// The longest that a process computes in one phase.
+    pub phase_ms_max: u64,
+    /// Whether connections are reset, disks hang or fail, and the store times out, every few seconds.
+    pub squalls: bool,
+}
+
+/// All that a seed decides in advance.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// The cluster.
+    pub layout: Layout,
+    /// Its surroundings.
+    pub weather: Weather,
+    /// An index into [`VARIANTS`].
+    pub variant: usize,
+    /// The hosts that the job wants.
+    pub hosts_wanted: usize,
+    /// Whether faults overlap. If not, the job must go on within 30 s of each.
+    pub storm: bool,
+    /// The faults, in order.
+    pub faults: Vec<Fault>,
+}
+
+impl Scenario {
+    /// The scenario of `seed`.
+    pub fn of(seed: u64) -> Self {
+        let dice = &mut Dice::new(seed, "scenario");
+        let (copies, storm) = (dice.pick(&[2, 2, 2, 3]), !dice.one_in(3));
+        let host_count = copies + 1 + dice.index(3);
+        let racks = dice.pick(&[1, 2, 3, host_count]);
+        let weather = Weather {
+            network_ms_max: dice.pick(&[1, 4, 30]),
+            window_bytes: dice.pick(&[1 << 11, 1 << 16, 1 << 20]),
+            disk_ms_max: dice.pick(&[1, 10, 100]),
+            phase_ms_max: dice.pick(&[20, 150, 300]),
+            squalls: storm && dice.one_in(2),
+        };
+        let mut kinds = dice.shuffled(Fault::ALL);
+        kinds.truncate(dice.pick(&[2, 4, 8, Fault::ALL.len()]));
+        Self {
+            layout: Layout { host_count, server_count: 2 + dice.index(2), store_count: 1, racks, copies },
+            weather,
+            variant: dice.index(VARIANTS.len()),
+            hosts_wanted: if storm {
+                host_count - dice.index(3).min(host_count - copies)
+            } else {
+                host_count
+            },
+            storm,
+            faults: (0..dice.within(if storm { 3..=14 } else { 1..=3 })).map(|_| dice.pick(&kinds)).collect(),
+        }
+    }
+
+    /// The same job on one host, with nothing going wrong.
+    pub fn clean(variant: usize) -> Self {
+        Self {
+            layout: Layout { host_count: 1, server_count: 1, store_count: 1, racks: 1, copies: 1 },
+            weather: Weather {
+                network_ms_max: 1,
+                window_bytes: 1 << 20,
+                disk_ms_max: 1,
+                phase_ms_max: 0,
+                squalls: false,
+            },
+            variant,
+            hosts_wanted: 1,
+            storm: false,
+            faults: Vec::new(),
+        }
+    }
+}
