@@ -87,7 +87,12 @@ function signInForm(problem) {
     "form.card.sign-in",
     { onsubmit },
     element("h1", "Sign in"),
-    element("div.muted", "Paste your token. A local cluster has one in ", element("code", "DIR/cluster.json"), "."),
+    element(
+      "div.muted",
+      "Paste your token. A local cluster has one in ",
+      element("code", "DIR/cluster.json"),
+      ".",
+    ),
     problem ? notice("bad", problem) : null,
     field,
     element("button", "Sign in"),

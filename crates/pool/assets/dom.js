@@ -28,7 +28,15 @@ export function tile(label, value, note, tone) {
 /** `columns` maps each heading to a function from a row to its cell. */
 export function table(columns, rows, whenEmpty) {
   if (rows.length === 0) return element("p.muted", whenEmpty);
-  const head = element("tr", Object.keys(columns).map((heading) => element("th", heading)));
-  const body = rows.map((row) => element("tr", Object.values(columns).map((cell) => element("td", cell(row)))));
+  const head = element(
+    "tr",
+    Object.keys(columns).map((heading) => element("th", heading)),
+  );
+  const body = rows.map((row) =>
+    element(
+      "tr",
+      Object.values(columns).map((cell) => element("td", cell(row))),
+    ),
+  );
   return element("div.scroll", element("table", element("thead", head), element("tbody", body)));
 }

@@ -6,7 +6,16 @@ import * as format from "./format.js";
 import { heatPlot, linePlot } from "./plots.js";
 
 const BALANCE_PROMISE = 1.3;
-const KINDS_OF_WORK = ["dense", "routing", "steering", "experts", "exchange", "waiting", "saving", "evaluation"];
+const KINDS_OF_WORK = [
+  "dense",
+  "routing",
+  "steering",
+  "experts",
+  "exchange",
+  "waiting",
+  "saving",
+  "evaluation",
+];
 const NAMES_SHOWN = 6;
 
 const LINE_PLOTS = [
@@ -112,14 +121,30 @@ export function jobPage(main, wake, id) {
     wake();
   };
   const zoom = (range) => change({ range });
-  const plots = [...LINE_PLOTS.map((plot) => linePlot(plot, zoom)), ...HEAT_PLOTS.map((plot) => heatPlot(plot, zoom))];
+  const plots = [
+    ...LINE_PLOTS.map((plot) => linePlot(plot, zoom)),
+    ...HEAT_PLOTS.map((plot) => heatPlot(plot, zoom)),
+  ];
   const [heading, notices, tiles] = [element("div.row"), element("div.stack"), element("div.tiles")];
   const [span, recoveries, jobFile] = [element("span.muted"), element("div.card"), element("pre")];
   const showAll = element("button", { hidden: true, onclick: () => zoom(null) }, "Show all steps");
-  const layers = element("select.push", { ariaLabel: "Layer", onchange: () => change({ layer: layers.selectedIndex }) });
-  const grid = element("div.plots", plots.map((plot) => plot.card));
+  const layers = element("select.push", {
+    ariaLabel: "Layer",
+    onchange: () => change({ layer: layers.selectedIndex }),
+  });
+  const grid = element(
+    "div.plots",
+    plots.map((plot) => plot.card),
+  );
   const history = element("div.stack", { hidden: true }, element("div.row", span, showAll, layers), grid);
-  main.append(heading, notices, tiles, history, recoveries, element("details.card", element("summary", "Job file"), jobFile));
+  main.append(
+    heading,
+    notices,
+    tiles,
+    history,
+    recoveries,
+    element("details.card", element("summary", "Job file"), jobFile),
+  );
 
   let drawn = null;
   async function drawHistory(job) {
@@ -131,7 +156,11 @@ export function jobPage(main, wake, id) {
     const hasMore = timeline.to_step < lastStep;
     drawn = hasMore ? null : wanted;
     const whenNone = "None: no host was lost or added, and saving never paused.";
-    show(recoveries, element("h2", "Recoveries and resizes"), table(RECOVERY_COLUMNS, timeline.recoveries.toReversed(), whenNone));
+    show(
+      recoveries,
+      element("h2", "Recoveries and resizes"),
+      table(RECOVERY_COLUMNS, timeline.recoveries.toReversed(), whenNone),
+    );
     if (timeline.points.length === 0) return hasMore;
     history.hidden = false;
     showAll.hidden = !view.range;
@@ -146,7 +175,8 @@ export function jobPage(main, wake, id) {
     const job = await get(["jobs", id]);
     page.title = job.name;
     const origin = `${job.id} · ${job.user} · submitted ${format.clock(job.submitted_at)}`;
-    const digest = job.digest && element("code.muted.push", { title: job.digest }, `digest ${job.digest.slice(0, 16)}`);
+    const digest =
+      job.digest && element("code.muted.push", { title: job.digest }, `digest ${job.digest.slice(0, 16)}`);
     show(heading, element("h1", job.name), badge(job.state), element("span.muted", origin), digest);
     // The reason must show even when the history cannot be read, which may be the very trouble.
     const reason = job.reason && notice(job.state === "failed" ? "bad" : "warn", job.reason);
@@ -154,7 +184,11 @@ export function jobPage(main, wake, id) {
       show(notices, reason);
       throw error;
     });
-    show(notices, reason, report.warnings.map((warning) => notice("warn", warning)));
+    show(
+      notices,
+      reason,
+      report.warnings.map((warning) => notice("warn", warning)),
+    );
     show(tiles, figures(job, report));
     show(jobFile, report.job_file);
     return drawHistory(job);
@@ -170,17 +204,29 @@ function describeSpan({ from_step, to_step, steps_per_point }, hasMore) {
 
 function figures(job, { recent, copies }) {
   const progress = tile("Saved step", format.count(job.saved_step), `of ${format.count(job.steps)}`);
-  const kept = copies ? `${copies.fewest} of ${copies.wanted} copies, ${format.plural(copies.fewest_domains, "failure domain")}` : "";
-  const hosts = tile("Hosts", `${job.hosts.length} / ${job.hosts_wanted}`, kept, copies?.files_short > 0 && "warn");
+  const kept = copies
+    ? `${copies.fewest} of ${copies.wanted} copies, ${format.plural(copies.fewest_domains, "failure domain")}`
+    : "";
+  const held = job.hosts.length > 0 ? `${job.hosts.length} / ${job.hosts_wanted}` : "none now";
+  const hosts = tile("Hosts", held, kept, copies?.files_short > 0 && "warn");
   if (!recent) return [progress, hosts];
   const span = `over the last ${format.plural(recent.to_step - recent.from_step + 1, "step")}`;
   const goodput = recent.tokens_per_second && recent.tokens_per_second * (1 - recent.dropped_share);
   return [
     progress,
-    tile("Loss", format.loss(recent.loss), recent.heldout_loss == null ? "nats" : `held-out ${format.loss(recent.heldout_loss)}`),
+    tile(
+      "Loss",
+      format.loss(recent.loss),
+      recent.heldout_loss == null ? "nats" : `held-out ${format.loss(recent.heldout_loss)}`,
+    ),
     tile("Goodput", goodput ? format.compact(goodput) : "–", "tokens a second"),
     tile("Dropped", format.percent(recent.dropped_share), span, recent.dropped_share > 0.01 && "warn"),
-    tile("Busiest host", format.times(recent.busiest_host), span, recent.busiest_host > BALANCE_PROMISE ? "bad" : "good"),
+    tile(
+      "Busiest host",
+      format.times(recent.busiest_host),
+      span,
+      recent.busiest_host > BALANCE_PROMISE ? "bad" : "good",
+    ),
     hosts,
   ];
 }

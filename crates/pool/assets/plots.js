@@ -5,8 +5,9 @@
 import { element, show } from "./dom.js";
 import * as format from "./format.js";
 
-const HEIGHT_PX = { lines: 170, heat: 256 + 40 };
-const WHOLE_STEPS = [1, 2, 5].flatMap((first) => [0, 1, 2, 3, 4, 5, 6, 7].map((power) => first * 10 ** power)).sort((a, b) => a - b);
+const WHOLE_STEPS = [0, 1, 2, 3, 4, 5, 6, 7].flatMap((power) =>
+  [1, 2, 5].map((first) => first * 10 ** power),
+);
 const HEADROOM = 1.12;
 
 const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
@@ -31,10 +32,16 @@ export function linePlot({ title, series, unit, floor, ceiling = 0, limit, stack
   }));
   const legend = (timeline, index) =>
     series.map(({ label, value }, order) => {
-      const point = index == null ? timeline.points.findLast((point) => value(point) != null) : timeline.points[index];
+      const point =
+        index == null ? timeline.points.findLast((point) => value(point) != null) : timeline.points[index];
       const swatch = element("i");
       swatch.style.background = tint(order);
-      return element("span", swatch, `${label} `, element("b", point && value(point) != null ? unit(value(point)) : "–"));
+      return element(
+        "span",
+        swatch,
+        `${label} `,
+        element("b", point && value(point) != null ? unit(value(point)) : "–"),
+      );
     });
   const columns = ({ points }) => {
     if (!stacked) return series.map(({ value }) => points.map(value));
@@ -42,7 +49,10 @@ export function linePlot({ title, series, unit, floor, ceiling = 0, limit, stack
     return series.map((_, last) => points.map((point) => upTo(point, last))).reverse();
   };
   const overlay = (plot) => limit && drawLimit(plot, limit);
-  return frame({ title, height: HEIGHT_PX.lines, unit, range, lines: stacked ? lines.reverse() : lines, columns, legend, overlay }, zoom);
+  return frame(
+    { title, unit, range, lines: stacked ? lines.reverse() : lines, columns, legend, overlay },
+    zoom,
+  );
 }
 
 /** Experts by steps. `scale(timeline)` gives { cells, shade(cell) from -1 to 1, text(cell), ends }. */
@@ -55,12 +65,16 @@ export function heatPlot({ title, scale }, zoom) {
     const row = Math.floor(expert / perRow);
     const cell = cells[index]?.[row];
     if (cell == null) return [key, perRow > 1 ? `a row shows the most extreme of ${perRow} experts` : null];
-    const who = perRow > 1 ? `experts ${row * perRow}–${Math.min(timeline.experts, (row + 1) * perRow) - 1}` : `expert ${row}`;
+    const who =
+      perRow > 1
+        ? `experts ${row * perRow}–${Math.min(timeline.experts, (row + 1) * perRow) - 1}`
+        : `expert ${row}`;
     return [key, element("span", `${who} `, element("b", text(cell)))];
   };
   const overlay = (plot, timeline) => {
     const image = paint(scale(timeline), rowCount(timeline));
-    const edge = (point) => plot.valToPos(timeline.from_step - 0.5 + point * timeline.steps_per_point, "x", true);
+    const edge = (point) =>
+      plot.valToPos(timeline.from_step - 0.5 + point * timeline.steps_per_point, "x", true);
     const top = plot.valToPos(rowCount(timeline) * timeline.experts_per_row, "y", true);
     plot.ctx.imageSmoothingEnabled = false;
     plot.ctx.drawImage(image, edge(0), top, edge(image.width) - edge(0), plot.valToPos(0, "y", true) - top);
@@ -68,7 +82,7 @@ export function heatPlot({ title, scale }, zoom) {
   const columns = ({ points, experts }) => [points.map(() => experts)];
   const lines = [{ paths: () => null, points: { show: false } }];
   const range = (_, __, experts) => [0, experts ?? 1];
-  return frame({ title, isHeat: true, height: HEIGHT_PX.heat, unit: format.count, range, lines, columns, legend, overlay }, zoom);
+  return frame({ title, isHeat: true, unit: format.count, range, lines, columns, legend, overlay }, zoom);
 }
 
 /** One pixel for each cell, expert 0 at the bottom. */
@@ -88,25 +102,47 @@ function paint({ cells, shade }, rows) {
   return canvas;
 }
 
-function frame({ title, isHeat, height, unit, range, lines, columns, legend, overlay }, zoom) {
+function frame({ title, isHeat, unit, range, lines, columns, legend, overlay }, zoom) {
   const [where, key, canvas] = [element("span.muted.push"), element("div.legend"), element("div.canvas")];
-  const card = element(isHeat ? "section.card.plot.wide" : "section.card.plot", element("div.row", element("h2", title), where), key, canvas);
+  const card = element(
+    isHeat ? "section.card.plot.wide" : "section.card.plot",
+    element("div.row", element("h2", title), where),
+    key,
+    canvas,
+  );
   let timeline = null;
   const describe = (plot) => {
     if (!timeline) return;
     const point = timeline.points[plot.cursor.idx];
-    const steps = point && (point.first_step === point.last_step ? [point.last_step] : [point.first_step, point.last_step]);
+    const steps =
+      point &&
+      (point.first_step === point.last_step ? [point.last_step] : [point.first_step, point.last_step]);
     where.textContent = steps ? `step ${steps.map(format.count).join("–")}` : "";
     show(key, legend(timeline, point ? plot.cursor.idx : null, plot.posToVal(plot.cursor.top, "y")));
   };
   const options = {
     width: 300,
-    height,
+    height: 170,
     padding: [10, 12, 0, 0],
     legend: { show: false },
-    cursor: { y: false, points: { show: false }, sync: { key: "steps" }, drag: { setScale: false }, bind: { dblclick: () => () => zoom(null) } },
-    scales: { x: { time: false, range: () => (timeline ? [timeline.from_step - 0.5, timeline.to_step + 0.5] : [0, 1]) }, y: { range } },
-    axes: [axis(format.count, { size: 30, space: 70, incrs: WHOLE_STEPS }), axis(unit, { size: 54, ...(isHeat && { incrs: WHOLE_STEPS }) })],
+    cursor: {
+      y: false,
+      points: { show: false },
+      sync: { key: "steps" },
+      drag: { setScale: false },
+      bind: { dblclick: () => () => zoom(null) },
+    },
+    scales: {
+      x: {
+        time: false,
+        range: () => (timeline ? [timeline.from_step - 0.5, timeline.to_step + 0.5] : [0, 1]),
+      },
+      y: { range },
+    },
+    axes: [
+      axis(format.count, { size: 30, space: 70, incrs: WHOLE_STEPS }),
+      axis(unit, { size: 54, ...(isHeat && { incrs: WHOLE_STEPS }) }),
+    ],
     series: [{}, ...lines],
     hooks: {
       setCursor: [describe],
@@ -115,13 +151,18 @@ function frame({ title, isHeat, height, unit, range, lines, columns, legend, ove
     },
   };
   const plot = new uPlot(options, [[], ...lines.map(() => [])], canvas);
-  const resizer = new ResizeObserver(() => canvas.clientWidth && plot.setSize({ width: canvas.clientWidth, height }));
+  const resizer = new ResizeObserver(
+    () => canvas.clientWidth && plot.setSize({ width: canvas.clientWidth, height: canvas.clientHeight }),
+  );
   resizer.observe(canvas);
   return {
     card,
     draw(next) {
       timeline = next;
-      plot.setData([timeline.points.map((point) => (point.first_step + point.last_step) / 2), ...columns(timeline)]);
+      plot.setData([
+        timeline.points.map((point) => (point.first_step + point.last_step) / 2),
+        ...columns(timeline),
+      ]);
       describe(plot);
     },
     close() {
@@ -134,13 +175,22 @@ function frame({ title, isHeat, height, unit, range, lines, columns, legend, ove
 function axis(unit, more) {
   const grid = { stroke: colour("line"), width: 1 };
   const font = `11px ${getComputedStyle(document.body).fontFamily}`;
-  return { stroke: colour("muted"), font, grid, ticks: { show: false }, values: (_, ticks) => ticks.map(unit), ...more };
+  return {
+    stroke: colour("muted"),
+    font,
+    grid,
+    ticks: { show: false },
+    values: (_, ticks) => ticks.map(unit),
+    ...more,
+  };
 }
 
 function zoomToSelection(plot, zoom) {
   const { left, width } = plot.select;
   plot.setSelect({ width: 0, height: 0 }, false);
-  const [from_step, to_step] = [left, left + width].map((x) => Math.max(1, Math.round(plot.posToVal(x, "x"))));
+  const [from_step, to_step] = [left, left + width].map((x) =>
+    Math.max(1, Math.round(plot.posToVal(x, "x"))),
+  );
   if (to_step > from_step) zoom({ from_step, to_step });
 }
 
@@ -161,8 +211,8 @@ function drawOverlays(plot, timeline, overlay) {
 function drawLimit(plot, { value, label }) {
   const [y, { left, width }] = [plot.valToPos(value, "y", true), plot.bbox];
   dashedLine(plot.ctx, colour("bad"), [left, y], [left + width, y]);
-  Object.assign(plot.ctx, { fillStyle: colour("bad"), textAlign: "right", textBaseline: "bottom" });
-  plot.ctx.fillText(label, left + width, y - 2 * devicePixelRatio);
+  Object.assign(plot.ctx, { fillStyle: colour("bad"), textAlign: "left", textBaseline: "bottom" });
+  plot.ctx.fillText(label, left + 4 * devicePixelRatio, y - 2 * devicePixelRatio);
 }
 
 function dashedLine(context, strokeStyle, from, to) {

@@ -56,8 +56,13 @@ export function queuePage(main) {
     const hint = ["Nothing is queued. ", element("code", "trimtab submit JOB.toml"), " adds a job."];
     show(active, element("h2", "Active"), table(JOB_COLUMNS, open, hint));
     const past = inState(jobs, "done", "failed", "cancelled").reverse();
-    const heading = past.length > ENDED_SHOWN ? `Ended: the newest ${ENDED_SHOWN} of ${past.length}` : "Ended";
-    show(ended, element("h2", heading), table(JOB_COLUMNS, past.slice(0, ENDED_SHOWN), "No job has ended yet."));
+    const heading =
+      past.length > ENDED_SHOWN ? `Ended: the newest ${ENDED_SHOWN} of ${past.length}` : "Ended";
+    show(
+      ended,
+      element("h2", heading),
+      table(JOB_COLUMNS, past.slice(0, ENDED_SHOWN), "No job has ended yet."),
+    );
   }
   return { title: "Queue", refresh };
 }
@@ -68,7 +73,10 @@ export function hostsPage(main) {
   async function refresh() {
     const hosts = await get(["hosts"]);
     hosts.sort((a, b) => a.id.localeCompare(b.id, "en", { numeric: true }));
-    const [down, away] = [inState(hosts, "down"), inState(hosts, "set_aside", "storage", "draining", "drained")];
+    const [down, away] = [
+      inState(hosts, "down"),
+      inState(hosts, "set_aside", "storage", "draining", "drained"),
+    ];
     const domains = new Set(hosts.map((host) => host.failure_domain).filter(Boolean));
     show(
       tiles,
@@ -77,7 +85,10 @@ export function hostsPage(main) {
       tile("Set aside", away.length, "resting, draining or storage only"),
       tile("Down", down.length, "not connected", down.length > 0 && "bad"),
     );
-    show(fleet, hosts.map((host) => element(`span.${host.state}`, { title: `${host.id}: ${host.state}` })));
+    show(
+      fleet,
+      hosts.map((host) => element(`span.${host.state}`, { title: `${host.id}: ${host.state}` })),
+    );
     const troubledFirst = [...down, ...away, ...inState(hosts, "busy", "idle")];
     show(list, table(HOST_COLUMNS, troubledFirst, "No host has connected yet."));
   }
