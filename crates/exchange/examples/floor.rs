@@ -103,7 +103,7 @@ async fn run(options: Options) -> Result<()> {
     for (id, &route) in (0..).zip(&options.routes) {
         // Members are started by hand, so some may be a long time coming.
         let long = Duration::from_secs(120);
-        let settings = MeshOptions { silence: long, join_patience: long, route };
+        let settings = MeshOptions { silence: long, join_patience: long, route, ..MeshOptions::default() };
         let mesh = Mesh::join(&endpoint, &switchboard, id, rank, addresses.clone(), settings);
         let mut lane = mesh.lane(0);
         for (name, operations) in measurements(&options) {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::Lane;
 use super::grid::Grid;
 use super::lane::Collective;
+use super::shrink::{RowShape, expand, shrink};
 use crate::MeshError;
 
 /// The largest mesh in which [`Route::Auto`] links everybody to everybody.
@@ -71,6 +72,26 @@ impl Lane {
         };
         self.end().await?;
         Ok(incoming)
+    }
+
+    /// An all-to-all of bf16 rows, which are shrunk without loss if the mesh spans machines.
+    pub async fn all_to_all_rows(
+        &mut self,
+        mut parts: Vec<Bytes>,
+        shape: RowShape,
+    ) -> Result<Vec<Bytes>, MeshError> {
+        if !self.shrinks() {
+            return self.all_to_all(parts).await;
+        }
+        let rank = self.rank();
+        for (_, part) in parts.iter_mut().enumerate().filter(|(peer, _)| *peer != rank) {
+            *part = shrink(part, shape).into();
+        }
+        let mut parts = self.all_to_all(parts).await?;
+        for (peer, part) in parts.iter_mut().enumerate().filter(|(peer, _)| *peer != rank) {
+            *part = expand(part, shape).ok_or_else(|| self.blame(peer))?.into();
+        }
+        Ok(parts)
     }
 
     async fn two_hops(&mut self, mut outgoing: Vec<Bytes>) -> Result<Vec<Bytes>, MeshError> {

@@ -109,6 +109,10 @@ impl Lane {
         self.member.options.route
     }
 
+    pub(super) fn shrinks(&self) -> bool {
+        self.member.options.shrink_rows == Some(true)
+    }
+
     pub(super) fn begin(&mut self, collective: Collective) -> Result<(), MeshError> {
         match self.running.replace(collective) {
             None => Ok(()),
@@ -200,7 +204,8 @@ impl Lane {
         outcome.map_err(|kind| self.member.fail(MeshError { peer, kind }))
     }
 
+    /// Members that disagree on the collective, or on shrinking, find out from the first message.
     fn tag(&self) -> u8 {
-        self.running.expect("rounds happen between begin and end") as u8
+        self.running.expect("rounds happen between begin and end") as u8 | u8::from(self.shrinks()) << 7
     }
 }

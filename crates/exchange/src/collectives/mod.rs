@@ -8,9 +8,11 @@ mod butterfly;
 mod grid;
 mod lane;
 mod packing;
+mod shrink;
 mod sums;
 mod tree;
 
 pub use all_to_all::Route;
 pub use lane::{Lane, LaneStats};
+pub use shrink::RowShape;
 pub use sums::Scan;

@@ -35,6 +35,9 @@ pub struct MeshOptions {
     pub join_patience: Duration,
     /// How an all-to-all travels. The default is [`Route::from_environment`].
     pub route: Route,
+    /// Whether an all-to-all shrinks bf16 rows, without loss. `None`: only if the members are on several
+    /// machines. The default is `TRIMTAB_SHRINK`, `true` or `false`, if that is set.
+    pub shrink_rows: Option<bool>,
 }
 
 impl Default for MeshOptions {
@@ -43,6 +46,7 @@ impl Default for MeshOptions {
             silence: Duration::from_secs(6),
             join_patience: Duration::from_secs(30),
             route: Route::from_environment(),
+            shrink_rows: std::env::var("TRIMTAB_SHRINK").ok().and_then(|value| value.parse().ok()),
         }
     }
 }
@@ -95,6 +99,9 @@ impl Mesh {
         options: MeshOptions,
     ) -> Self {
         assert!(rank < addresses.len(), "rank {rank} is outside a mesh of {}", addresses.len());
+        let machine = |rank: usize| addresses[rank].rsplit_once(':').map(|(machine, _port)| machine);
+        let spans_machines = (0..addresses.len()).any(|rank| machine(rank) != machine(0));
+        let options = MeshOptions { shrink_rows: options.shrink_rows.or(Some(spans_machines)), ..options };
         let member = Arc::new(Member::new(rank, addresses.len(), options));
         let caller = establish::Caller::new(endpoint.clone(), id, rank, addresses, options);
         let task = tokio::spawn(supervisor::run(member.clone(), caller, switchboard.register(id, rank)));

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use trimtab_exchange::{Lane, MeshError, Scan};
+use trimtab_exchange::{Lane, MeshError, RowShape, Scan};
 
 use super::stopwatch::Stopwatch;
 
 pub(super) struct Peers {
     lane: Lane,
+    bf16_rows: Option<RowShape>,
     pub watch: Stopwatch,
     /// How much of the lane's waiting has been charged.
     waited: Duration,
@@ -17,10 +18,11 @@ pub(super) struct Peers {
 }
 
 impl Peers {
-    pub fn new(lane: Lane) -> Self {
+    pub fn new(lane: Lane, bf16_rows: Option<RowShape>) -> Self {
         Self {
             waited: lane.stats().waited,
             lane,
+            bf16_rows,
             watch: Stopwatch::new(),
             #[cfg(test)]
             tamper: Default::default(),
@@ -43,7 +45,11 @@ impl Peers {
     pub async fn all_to_all(&mut self, parcels: Vec<Vec<u8>>) -> Result<Vec<Bytes>, MeshError> {
         #[cfg(test)]
         let parcels = self.tamper.apply(parcels);
-        let received = self.lane.all_to_all(parcels.into_iter().map(Bytes::from).collect()).await;
+        let parcels = parcels.into_iter().map(Bytes::from).collect();
+        let received = match self.bf16_rows {
+            Some(shape) => self.lane.all_to_all_rows(parcels, shape).await,
+            None => self.lane.all_to_all(parcels).await,
+        };
         self.timed(received)
     }
 

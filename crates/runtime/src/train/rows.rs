@@ -6,6 +6,7 @@
 //! parcels and read straight out of them, through tables of slices in which a dropped row is an empty slice.
 
 use bytes::Bytes;
+use trimtab_exchange::RowShape;
 use trimtab_model::Precision;
 
 use super::TrainError;
@@ -21,6 +22,12 @@ pub(super) struct RowFormat {
 impl RowFormat {
     pub fn bytes(self) -> usize {
         TAG_BYTES + self.hidden * self.precision.value_bytes()
+    }
+
+    /// The layout of a row, if it is one that the exchange can shrink.
+    pub fn bf16_shape(self) -> Option<RowShape> {
+        (self.precision == Precision::Bf16)
+            .then_some(RowShape { label_bytes: TAG_BYTES, values: self.hidden })
     }
 
     /// Writes each of `values` to its row, tagged. Dropped rows are passed over.

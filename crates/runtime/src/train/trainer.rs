@@ -65,6 +65,7 @@ impl Trainer {
             None => State::initial(&job, &model, lane.rank(), lane.size()),
             Some((step, mine)) => State::decode(&job, step, &share_replicated(&job, &mut lane, mine).await?)?,
         };
+        let format = RowFormat { precision, hidden: spec.model.hidden };
         let mut dense = DenseWeights::default();
         model.load_dense(&state.dense.weights, &mut dense);
         Ok(Self {
@@ -74,11 +75,11 @@ impl Trainer {
             source_names: data.source_names().into_iter().map(str::to_owned).collect(),
             heldout: job.heldout(data),
             state,
-            kernels: Kernels { model, dense, format: RowFormat { precision, hidden: spec.model.hidden } },
+            kernels: Kernels { model, dense, format },
             packs: Vec::new(),
             crew: Crew::new(threads, Worker::default)?,
             pace: Pace::new(lane.size()),
-            peers: Peers::new(lane),
+            peers: Peers::new(lane, format.bf16_shape()),
             job,
         })
     }
