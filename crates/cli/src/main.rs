@@ -12,6 +12,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 use crate::commands::Command;
+use crate::failure::BadInput;
 use crate::output::Output;
 
 /// Trains sparse mixture-of-experts models on many hosts, and keeps their work even.
@@ -30,7 +31,8 @@ fn main() -> ExitCode {
     process::tether::accept();
     let cli = Cli::parse();
     output::log_to_stderr();
-    match cli.command.run(Output::new(cli.json)) {
+    let forced_path = trimtab_numerics::Path::forced().bad_input();
+    match forced_path.and_then(|_| cli.command.run(Output::new(cli.json))) {
         Ok(()) => ExitCode::SUCCESS,
         Err(failure) => failure.report(),
     }
