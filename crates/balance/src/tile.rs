@@ -3,7 +3,7 @@
 //! With tokens in a vector's lanes, routing needs no branch and no operation across lanes, and is
 //! as fast for 4 experts as for 4,000.
 
-use trimtab_numerics::{LANES, Vector, lanes};
+use trimtab_numerics::{LANES, Vector};
 
 /// Tokens in a tile: as many as one 512-bit register has bytes.
 pub(crate) const TILE_ROWS: usize = 64;
@@ -15,9 +15,9 @@ pub(crate) type Column<T> = [T; TILE_ROWS];
 #[inline(always)]
 pub(crate) fn transpose<V: Vector>(scores: &[f32], columns: &mut [Column<f32>]) {
     let experts = columns.len();
-    for first_row in lanes(TILE_ROWS) {
+    for first_row in (0..TILE_ROWS).step_by(LANES) {
         let rows = scores.get(first_row * experts..).unwrap_or_default();
-        for first_expert in lanes(experts) {
+        for first_expert in (0..experts).step_by(LANES) {
             // Lanes past a row's end hold the next row's scores, and are never stored.
             let mut square = [V::splat(0.0); LANES];
             for (row, vector) in square.iter_mut().enumerate() {
