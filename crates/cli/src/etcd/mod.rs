@@ -11,6 +11,7 @@
 //!    the loss of two disks, and the loss of all three, which gives an empty store.
 
 mod disk;
+mod log;
 mod member;
 mod process;
 mod standby;
@@ -86,7 +87,7 @@ impl Wrapper<'_> {
             tracing::info!("the others have no majority without us; going on with our disk");
             return Ok(Some(Etcd::start(self.config, self.disk.data(), Start::Resume)?));
         }
-        let position = self.disk.position();
+        let position = self.disk.log().position();
         tracing::info!(
             "this disk is empty or of unknown age; waiting for a majority, or for every other member"
         );
@@ -218,17 +219,21 @@ impl Wrapper<'_> {
             "founding the cluster {}",
             if has_data { "anew from this disk, the newest" } else { "with an empty store" }
         );
-        if !has_data {
+        if has_data {
+            self.disk.log().commit_all()?;
+        } else {
             self.disk.set_aside()?;
         }
         let mut etcd =
             Etcd::start(self.config, self.disk.data(), if has_data { Start::Refound } else { Start::Found })?;
         let settle_in = async {
             // A refounded cluster remembers our old address, which may have changed.
+            let peer_url = self.config.me.peer_url(self.config);
             loop {
                 if let Ok(seats) = self.me.seats().await
                     && let Some(ours) = seats.iter().find(|seat| seat.name == self.config.me.id)
-                    && self.me.relocate(ours.id, &self.config.me.peer_url(self.config)).await.is_ok()
+                    && (ours.peer_urls.contains(&peer_url)
+                        || self.me.relocate(ours.id, &peer_url).await.is_ok())
                 {
                     break;
                 }

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use tokio_util::task::AbortOnDropHandle;
 use trimtab_exchange::Purpose;
 
-use super::disk::Position;
+use super::log::Position;
 use super::{Config, Member};
 use crate::failure::Outcome;
 

@@ -16,6 +16,8 @@ use crate::records::RecordsError;
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A member that takes longer over an empty read is as good as gone.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Raft silently drops a change of members while another is under way, so the caller must try again.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 const ANSWER_BYTES_MAX: usize = 256 << 20;
 
 /// PEM files for TLS in both directions.
@@ -91,7 +93,7 @@ impl EtcdMember {
     pub async fn add_learner(&self, peer_url: &str) -> Result<(u64, Vec<Seat>), RecordsError> {
         let request = wire::MemberAdd { peer_urls: vec![peer_url.to_owned()], is_learner: true };
         let answer: wire::MemberAddResponse =
-            self.call("/etcdserverpb.Cluster/MemberAdd", request, CALL_TIMEOUT).await?;
+            self.call("/etcdserverpb.Cluster/MemberAdd", request, CHANGE_TIMEOUT).await?;
         Ok((answer.member.id, answer.members))
     }
 
@@ -125,7 +127,7 @@ impl EtcdMember {
         peer_url: Option<&str>,
     ) -> Result<(), RecordsError> {
         let request = wire::MemberChange { id, peer_urls: peer_url.map(str::to_owned).into_iter().collect() };
-        self.call(method, request, CALL_TIMEOUT).await.map(|wire::Empty {}| ())
+        self.call(method, request, CHANGE_TIMEOUT).await.map(|wire::Empty {}| ())
     }
 
     async fn call<Answer: Message + Default + 'static>(

@@ -1,0 +1,111 @@
+//! `cluster up` and `down`, `cluster.json`, and client commands on a stopped cluster.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use rustix::process::Signal;
+
+use crate::support::{Workspace, digests, is_alive, signal, wait_until};
+
+#[test]
+fn a_pool_restarts_what_dies_and_grows_while_it_runs() {
+    let mut workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --data-root data");
+    let listing = workspace.listing("pool");
+    assert_eq!(
+        listing.processes.iter().map(|process| &process.role).collect::<Vec<_>>(),
+        ["server", "host", "host"]
+    );
+    assert_eq!(
+        fs::metadata(workspace.path("pool/cluster.json")).unwrap().permissions().mode() & 0o777,
+        0o600
+    );
+    let secret = fs::read_to_string(workspace.path("pool/control/secret")).unwrap();
+    for process in &listing.processes {
+        assert!(!process.argv.iter().any(|word| word.contains(&listing.token) || word.contains(&secret)));
+        assert!(process.address.starts_with("127.0.0.1:"));
+        process.kill();
+        assert_eq!(workspace.successor("pool", process).address, process.address);
+    }
+
+    let veteran = workspace.process("pool", "h0");
+    workspace.run("cluster up --dir pool --hosts 4 --data-root data");
+    assert!(is_alive(veteran.pid));
+    workspace.environment.extend([("TRIMTAB_URL", listing.url), ("TRIMTAB_TOKEN", listing.token)]);
+    assert_eq!(workspace.run("hosts").len(), 4);
+    assert_eq!(digests(&workspace.run("submit job.toml --hosts 4")), workspace.solo_digests(""));
+
+    workspace.run("cluster down --dir pool");
+    assert_eq!(workspace.survivors("pool"), [0; 0]);
+    workspace.run("cluster down --dir pool");
+}
+
+#[test]
+fn a_process_started_by_hand_is_adopted_and_never_doubled() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --no-restart");
+    let (host, server) = (workspace.process("pool", "h0"), workspace.process("pool", "s0"));
+    assert_eq!(host.start_by_hand(&workspace).0.wait().unwrap().code(), Some(1));
+    assert!(is_alive(host.pid));
+
+    host.kill();
+    server.kill();
+    fs::remove_dir_all(&server.dir).unwrap();
+    let by_hand = [&host, &server].map(|process| process.start_by_hand(&workspace));
+    assert_eq!(workspace.successor("pool", &host).pid, by_hand[0].0.id());
+    assert_eq!(workspace.successor("pool", &server).pid, by_hand[1].0.id());
+    assert_eq!(workspace.run("submit job.toml --dir pool --hosts 2").len(), 12);
+
+    workspace.run("cluster down --dir pool");
+    assert_eq!(workspace.survivors("pool"), [0; 0]);
+}
+
+#[test]
+fn a_pool_outlives_its_supervisor_and_can_still_be_stopped() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    let listed: Vec<_> = workspace.listing("pool").processes.iter().map(|process| process.pid).collect();
+    let supervisor = workspace.survivors("pool").into_iter().find(|pid| !listed.contains(pid)).unwrap();
+    signal(supervisor, Signal::KILL);
+    wait_until("the supervisor to die", || !is_alive(supervisor));
+
+    assert_eq!(workspace.run("submit job.toml --dir pool --hosts 2").len(), 12);
+    assert!(listed.into_iter().all(is_alive));
+    workspace.run("cluster down --dir pool");
+    assert_eq!(workspace.survivors("pool"), [0; 0]);
+}
+
+#[test]
+fn several_clients_at_once_read_a_stopped_cluster_and_train_nothing() {
+    let workspace = Workspace::new();
+    let (mut command, records) = workspace.start("run job.toml --dir run --hosts 3 --set steps=1000000");
+    let seen = digests(&records.take(5).collect::<Vec<_>>());
+    signal(command.0.id(), Signal::INT);
+    command.0.wait().unwrap();
+
+    let saved = digests(&workspace.run("steps small --dir run"));
+    assert_eq!((&saved[..5], workspace.survivors("run")), (&seen[..], vec![]));
+    std::thread::scope(|scope| {
+        for _ in 0..3 {
+            scope.spawn(|| assert_eq!(digests(&workspace.run("steps small --dir run")), saved));
+            scope.spawn(|| assert_eq!(workspace.run("status small --dir run")[0]["saved_step"], saved.len()));
+        }
+    });
+    assert_eq!(workspace.survivors("run"), [0; 0]);
+}
+
+#[test]
+fn a_store_that_is_lost_or_damaged_while_stopped_is_rebuilt() {
+    let workspace = Workspace::new();
+    let expected = digests(&workspace.run("run job.toml --dir run --hosts 3"));
+    let store = workspace.process("run", "s0").dir;
+
+    fs::remove_dir_all(&store).unwrap();
+    assert_eq!(digests(&workspace.run("steps small --dir run")), expected);
+
+    for file in fs::read_dir(&store).unwrap() {
+        fs::write(file.unwrap().path(), [0xab; 9000]).unwrap();
+    }
+    assert_eq!(digests(&workspace.run("run job.toml --dir run --hosts 2")), expected);
+    assert!(store.join("damaged/records.db").exists());
+}

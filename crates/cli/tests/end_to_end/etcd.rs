@@ -1,0 +1,163 @@
+//! `--store etcd` with real members whose disks are wiped or put back in time.
+//!
+//! Users are the witnesses here: they live in the store alone, so the hosts' disks cannot make up for one lost.
+
+use std::fs;
+use std::path::Path;
+
+use rustix::process::Signal;
+use trimtab_store::records::{EtcdMember, EtcdTls, Seat};
+
+use crate::support::{Background, Process, Workspace, digests, signal, wait_for, wait_until};
+
+const UP: &str = "cluster up --dir pool --hosts 2 --store etcd";
+
+/// The seats as `member` knows them, if it votes and has a majority.
+fn seats(workspace: &Workspace, member: &Process) -> Option<Vec<Seat>> {
+    let [authority, certificate, key] =
+        ["etcd-ca.pem", "etcd.pem", "etcd-key.pem"].map(|name| workspace.path("pool/control").join(name));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async {
+        let tls = EtcdTls { authority, certificate, key };
+        EtcdMember::new(&format!("https://{}", member.address), Some(&tls)).unwrap().seats().await.ok()
+    })
+}
+
+/// Waits until all three members vote, and gives their seats' ids.
+fn voters(workspace: &Workspace) -> [u64; 3] {
+    ["e0", "e1", "e2"].map(|id| {
+        let member = workspace.process("pool", id);
+        let seats = wait_for(&format!("{id} to vote"), || seats(workspace, &member));
+        seats.iter().find(|seat| seat.name == id && !seat.is_learner).unwrap().id
+    })
+}
+
+fn users(workspace: &Workspace) -> Vec<String> {
+    let users = workspace.run("user list --dir pool");
+    users
+        .iter()
+        .map(|user| user["user"].as_str().unwrap().to_owned())
+        .filter(|user| user != "admin")
+        .collect()
+}
+
+fn copy(from: &Path, to: &Path) {
+    let _ = fs::remove_dir_all(to);
+    assert!(std::process::Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+fn members(workspace: &Workspace) -> [Process; 3] {
+    ["e0", "e1", "e2"].map(|id| workspace.process("pool", id))
+}
+
+#[test]
+fn a_job_goes_on_while_each_server_and_member_dies() {
+    let workspace = Workspace::new();
+    let expected = workspace.solo_digests("--set steps=300");
+    workspace.run(UP);
+    let (_command, mut stream) = workspace.start("submit job.toml --dir pool --hosts 2 --set steps=300");
+    let mut records = Vec::new();
+    for id in ["e0", "s0", "e1", "s1", "e2"] {
+        records.extend(stream.by_ref().take(20));
+        let process = workspace.process("pool", id);
+        process.kill();
+        workspace.successor("pool", &process);
+        voters(&workspace);
+    }
+    records.extend(stream);
+    assert_eq!(digests(&records), expected);
+
+    for id in ["s0", "s1"] {
+        let server = workspace.process("pool", id);
+        signal(server.pid, Signal::STOP);
+        wait_until("the URL to move", || !workspace.listing("pool").url.ends_with(&server.address));
+        signal(server.pid, Signal::CONT);
+    }
+    workspace.run("cluster down --dir pool");
+    assert_eq!(workspace.survivors("pool"), [0; 0]);
+    assert_eq!(digests(&workspace.run("steps small --dir pool")), expected);
+}
+
+/// The classic way to lose a write: it reaches two members, one of them forgets, and the third is asked.
+#[test]
+fn an_old_or_empty_disk_cannot_outvote_a_confirmed_write() {
+    let workspace = Workspace::new();
+    workspace.run(&format!("{UP} --no-restart"));
+    let mut expected = Vec::new();
+    let mut by_hand: Vec<Background> = Vec::new();
+    for disk in ["empty", "old"] {
+        let before = voters(&workspace);
+        let [keeper, forgetter, laggard] = members(&workspace);
+        signal(forgetter.pid, Signal::STOP);
+        copy(&forgetter.dir, &workspace.path("backup"));
+        signal(forgetter.pid, Signal::CONT);
+        laggard.kill();
+        workspace.run(&format!("user add {disk} --dir pool"));
+        expected.push(disk);
+        keeper.kill();
+        forgetter.kill();
+        wait_until("the wrappers to end", || workspace.survivors("pool/etcd").is_empty());
+        fs::remove_dir_all(&forgetter.dir).unwrap();
+        if disk == "old" {
+            copy(&workspace.path("backup"), &forgetter.dir);
+        }
+
+        by_hand.extend([&forgetter, &laggard].map(|member| member.start_by_hand(&workspace)));
+        // Several election timeouts, in which the two would choose a leader if both could vote.
+        for _ in 0..25 {
+            assert!(seats(&workspace, &laggard).is_none() && seats(&workspace, &forgetter).is_none());
+            std::thread::sleep(std::time::Duration::from_millis(200));
+        }
+        by_hand.push(keeper.start_by_hand(&workspace));
+        assert_ne!(voters(&workspace)[1], before[1], "the {disk} disk kept its seat");
+        assert_eq!(users(&workspace), expected);
+    }
+}
+
+#[test]
+fn the_newest_disk_refounds_the_cluster_and_with_none_the_hosts_rebuild_it() {
+    let workspace = Workspace::new();
+    workspace.run(&format!("{UP} --no-restart"));
+    let expected = digests(&workspace.run("submit job.toml --dir pool --hosts 2"));
+    workspace.run("user add first --dir pool");
+    let wipe = |members: &[Process]| -> Vec<Background> {
+        members.iter().for_each(Process::kill);
+        members.iter().for_each(|member| fs::remove_dir_all(&member.dir).unwrap());
+        members.iter().map(|member| member.start_by_hand(&workspace)).collect()
+    };
+
+    // Two disks are lost while the third member runs.
+    voters(&workspace);
+    let _two = wipe(&members(&workspace)[..2]);
+    voters(&workspace);
+    assert_eq!(users(&workspace), ["first"]);
+
+    // Every disk is a copy, and the one that would win a tie is older than the others.
+    let [oldest, ..] = members(&workspace);
+    oldest.kill();
+    workspace.run("user add second --dir pool");
+    workspace.run("cluster down --dir pool");
+    copy(&workspace.path("pool/etcd"), &workspace.path("backup"));
+    copy(&workspace.path("backup"), &workspace.path("pool/etcd"));
+    workspace.run(&format!("{UP} --no-restart"));
+    assert_eq!(users(&workspace), ["first", "second"]);
+
+    let _all = wipe(&members(&workspace));
+    voters(&workspace);
+    assert_eq!(digests(&workspace.run("steps small --dir pool")), expected);
+}
+
+#[test]
+fn a_member_refuses_a_client_with_no_certificate() {
+    let workspace = Workspace::new();
+    workspace.run(UP);
+    let health = format!(
+        "--silent --fail --noproxy * --cacert pool/control/etcd-ca.pem https://{}/version",
+        members(&workspace)[0].address
+    );
+    let answers = |arguments: &str| {
+        workspace.command("curl", &format!("{health} {arguments}")).output().unwrap().status.success()
+    };
+    assert!(answers("--cert pool/control/etcd.pem --key pool/control/etcd-key.pem"));
+    assert!(!answers(""));
+}

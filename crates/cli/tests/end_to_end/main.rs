@@ -1,0 +1,8 @@
+//! The real program, with real processes, sockets and disks.
+
+mod bad_input;
+mod cluster;
+mod engines;
+mod etcd;
+mod run;
+mod support;

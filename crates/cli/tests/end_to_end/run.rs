@@ -1,0 +1,113 @@
+//! `trimtab run`: the same result on any hosts and through any end, and no process left behind.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::support::{Workspace, digests, signal, wait_until};
+
+fn sum<'a>(numbers: impl IntoIterator<Item = &'a Value>) -> u64 {
+    numbers.into_iter().map(|number| number.as_u64().unwrap()).sum()
+}
+
+#[test]
+fn every_digest_is_the_same_on_1_3_8_and_13_hosts() {
+    let workspace = Workspace::new();
+    let solo = workspace.try_run("run job.toml --dir on1 --hosts 1 --json");
+    assert!(solo.stderr.contains("one copy"), "{solo:?}");
+    let expected = digests(&solo.records());
+    assert_eq!(expected.len(), 12);
+
+    for hosts in [3, 8, 13] {
+        let records = workspace.run(&format!("run job.toml --dir on{hosts} --hosts {hosts}"));
+        assert_eq!(digests(&records), expected, "on {hosts} hosts");
+        assert_eq!(workspace.survivors(&format!("on{hosts}")), [0; 0]);
+        assert!(records[11]["loss"].as_f64() < records[0]["loss"].as_f64());
+        assert_eq!(records[0]["layers"][0]["host_load"].as_object().unwrap().len(), hosts);
+        for layer in records.iter().flat_map(|record| record["layers"].as_array().unwrap()) {
+            assert_eq!(sum(layer["demand"].as_array().unwrap()), 2048);
+            assert_eq!(
+                sum(layer["host_load"].as_object().unwrap().values()) + sum([&layer["dropped"]]),
+                2048
+            );
+        }
+    }
+}
+
+#[test]
+fn after_sigkill_of_every_process_it_resumes_to_the_clean_digests() {
+    let workspace = Workspace::new();
+    let expected = workspace.solo_digests("--set steps=400");
+    let line = "run job.toml --dir run --set steps=400 --hosts";
+    let mut saved = 0;
+    // The moments are scattered over start-up and over the phases of a step. The hosts change too.
+    for (round, hosts) in (0u64..).zip([4, 4, 2, 6, 3, 3, 5, 2]) {
+        let (mut command, mut records) = workspace.start(&format!("{line} {hosts}"));
+        let is_during_start = round % 3 == 1;
+        let mut seen: Vec<_> = records.by_ref().take(if is_during_start { 0 } else { saved + 1 }).collect();
+        sleep(Duration::from_micros(round * 7_919 % if is_during_start { 200_000 } else { 20_000 }));
+        let everyone = workspace.survivors("run");
+        command.0.kill().unwrap();
+        everyone.into_iter().for_each(|pid| signal(pid, Signal::KILL));
+        seen.extend(records);
+        assert!(is_during_start || seen.len() > saved.min(399), "round {round} made no progress");
+        assert_eq!(digests(&seen), expected[..seen.len()], "round {round}");
+        saved = saved.max(seen.len());
+    }
+    assert_eq!(digests(&workspace.run(&format!("{line} 3"))), expected);
+    assert_eq!(workspace.survivors("run"), [0; 0]);
+}
+
+#[test]
+fn each_record_is_printed_once_while_the_server_and_hosts_are_killed() {
+    let workspace = Workspace::new();
+    let expected = workspace.solo_digests("--set steps=300");
+    let (mut command, records) = workspace.start("run job.toml --dir run --hosts 3 --set steps=300");
+    let kill = |record: &Value| match record["step"].as_u64().unwrap() {
+        5 | 150 => workspace.process("run", "s0").kill(),
+        80 => workspace.process("run", "h1").kill(),
+        _ => {}
+    };
+    assert_eq!(digests(&records.inspect(kill).collect::<Vec<_>>()), expected);
+    assert!(command.0.wait().unwrap().success());
+}
+
+#[test]
+fn no_process_outlives_it() {
+    let workspace = Workspace::new();
+    for ending in [Signal::INT, Signal::TERM, Signal::KILL] {
+        let (mut command, mut records) =
+            workspace.start("run job.toml --dir pool --hosts 3 --no-restart --set steps=1000000");
+        records.next().unwrap();
+        let host = workspace.process("pool", "h1");
+        host.kill();
+        let _by_hand = host.start_by_hand(&workspace);
+        workspace.successor("pool", &host);
+        signal(workspace.process("pool", "h2").pid, Signal::STOP);
+
+        signal(command.0.id(), ending);
+        let status = command.0.wait().unwrap();
+        if ending == Signal::KILL {
+            wait_until("the cluster to stop", || workspace.survivors("pool").is_empty());
+        } else {
+            assert_eq!((status.code(), workspace.survivors("pool")), (Some(1), vec![]));
+        }
+    }
+}
+
+#[test]
+fn a_diverged_run_fails_at_its_last_saved_step() {
+    let workspace = Workspace::new();
+    let line = "run job.toml --dir run --hosts 3 --json --set optimizer.lr=1e6 --set steps=200";
+    let (first, again) = (workspace.try_run(line), workspace.try_run(line));
+    assert_eq!((first.status, again.status), (Some(1), Some(1)), "{first:?}");
+    assert!(first.stderr.contains("diverged"), "{}", first.stderr);
+    let saved = digests(&first.records());
+    assert_eq!(digests(&again.records()), saved);
+
+    let status = &workspace.run("status small --dir run")[0];
+    assert_eq!((&status["state"], &status["saved_step"]), (&"failed".into(), &saved.len().into()));
+    assert_eq!(status["digest"], *saved.last().expect("the first step is sound"));
+}
