@@ -1,0 +1,25 @@
+#!/usr/bin/env bash
+# Builds trimtab, and trains a small model on four local hosts. The text is this checkout's own.
+#
+# Arguments go to `trimtab run`. Interrupt it, or kill any of its processes, and it ends with the same digest:
+#
+#   examples/quickstart.sh --hosts 7 --dir runs/seven
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+cargo build --release --locked
+trimtab=${CARGO_TARGET_DIR:-target}/release/trimtab
+
+# Only once: a job belongs to its data, so it could not resume after the checkout had changed.
+if ! "$trimtab" data verify data/quickstart >/dev/null 2>&1; then
+    "$trimtab" data prepare data/quickstart --vocab 512 --source code=crates --source prose=docs >&2
+fi
+"$trimtab" run examples/quickstart.toml "$@"
+
+(($#)) || cat <<NEXT
+
+Next:
+  $trimtab status quickstart --dir runs/quickstart
+  $trimtab drops quickstart --dir runs/quickstart
+  $trimtab export quickstart runs/quickstart-model --dir runs/quickstart
+NEXT
