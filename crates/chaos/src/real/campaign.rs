@@ -18,11 +18,11 @@ use crate::nemesis::{Fault, Landed, Layout, Nemesis, Witness};
 
 /// Small, so that a fault costs seconds; endless, so that it is always under way; and tight, so that it drops.
 const JOB: &str = r#"
-steps = 1_000_000
+steps = 50_000
 tokens_per_step = 8192
 model = { layers = 2, hidden = 32, heads = 2, seq_len = 64, experts = 12, top_k = 2, expert_width = 64 }
 balance = { capacity_factor = 1.03 }
-save = { keep_every = 100 }
+save = { keep_every = 500 }
 eval = { every = 50, tokens = 2048 }
 "#;
 

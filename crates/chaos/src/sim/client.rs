@@ -80,7 +80,7 @@ impl Client {
             self.errand.submitted.store(true, Relaxed);
         }
         let asked_at = self.life.world.now_s();
-        let view = leader.job(&self.id)?;
+        let view = leader.status(&self.id)?;
         leader.confirm().await?;
         let state = printed(&view.state);
         self.record(

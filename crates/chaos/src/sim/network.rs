@@ -39,6 +39,7 @@ pub struct Conditions {
     window_bytes: usize,
     listeners: BTreeMap<Node, (Life, mpsc::UnboundedSender<SimStream>)>,
     pipes: Vec<Weak<Mutex<Pipe>>>,
+    burying: bool,
 }
 
 /// The wires between all machines. Cheap to clone.
@@ -73,9 +74,46 @@ impl Links {
 
     /// Resets about one connection in `odds`, as a firewall might.
     pub fn reset_some(&self, odds: usize) {
-        let pipes: Vec<_> = self.with(|wires| wires.pipes.iter().filter_map(Weak::upgrade).collect());
-        for pipe in pipes.iter().filter(|_| self.world.roll(|dice| dice.one_in(odds))) {
+        for pipe in self.pipes().iter().filter(|_| self.world.roll(|dice| dice.one_in(2 * odds))) {
             reset(pipe);
+        }
+    }
+
+    /// Drops a dead process and closes its connections, oldest first. Left to tokio, the order would depend on
+    /// the ids of its tasks, and so on whatever else this program has run.
+    pub fn bury(&self, node: Node, process: impl Sized) {
+        let pipes = self.pipes();
+        self.with(|wires| wires.burying = true);
+        drop(process);
+        self.with(|wires| wires.burying = false);
+        for pipe in &pipes {
+            let (from, to) = { let pipe = pipe.lock(); (pipe.from.node, pipe.to.node) };
+            if from == node {
+                self.send_end(pipe);
+            }
+            if to == node {
+                self.abandon(pipe);
+            }
+        }
+    }
+
+    fn pipes(&self) -> Vec<Arc<Mutex<Pipe>>> {
+        self.with(|wires| wires.pipes.iter().filter_map(Weak::upgrade).collect())
+    }
+
+    fn send_end(&self, shared: &Arc<Mutex<Pipe>>) {
+        let mut pipe = shared.lock();
+        if !std::mem::replace(&mut pipe.end_sent, true) {
+            self.transmit(shared, &mut pipe, self.latency_ms());
+        }
+    }
+
+    fn abandon(&self, shared: &Arc<Mutex<Pipe>>) {
+        let mut pipe = shared.lock();
+        pipe.abandoned = true;
+        // A writer that waits for room keeps probing, and so draws the reset.
+        if !pipe.bytes.is_empty() {
+            self.transmit(shared, &mut pipe, self.latency_ms());
         }
     }
 
@@ -91,7 +129,7 @@ impl Links {
         back.lock().opposite = Arc::downgrade(&there);
         self.with(|wires| {
             wires.pipes.retain(|pipe| pipe.strong_count() > 0);
-            wires.pipes.push(Arc::downgrade(&there));
+            wires.pipes.extend([&there, &back].map(Arc::downgrade));
         });
         let near = SimStream { links: self.clone(), outgoing: there.clone(), incoming: back.clone() };
         (near, SimStream { links: self.clone(), outgoing: back, incoming: there })
@@ -199,15 +237,6 @@ struct SimStream {
     incoming: Arc<Mutex<Pipe>>,
 }
 
-impl SimStream {
-    fn send_end(&self) {
-        let mut pipe = self.outgoing.lock();
-        if !std::mem::replace(&mut pipe.end_sent, true) {
-            self.links.transmit(&self.outgoing, &mut pipe, self.links.latency_ms());
-        }
-    }
-}
-
 impl AsyncRead for SimStream {
     fn poll_read(
         self: Pin<&mut Self>,
@@ -253,19 +282,16 @@ impl AsyncWrite for SimStream {
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.send_end();
-        Poll::Ready(Ok(()))
+        self.links.send_end(&self.outgoing);
+ Poll::Ready(Ok(()))
     }
 }
 
 impl Drop for SimStream {
     fn drop(&mut self) {
-        self.send_end();
-        let mut pipe = self.incoming.lock();
-        pipe.abandoned = true;
-        // A writer that waits for room keeps probing, and so draws the reset.
-        if !pipe.bytes.is_empty() {
-            self.links.transmit(&self.incoming, &mut pipe, self.links.latency_ms());
+        if !self.links.with(|wires| wires.burying) {
+            self.links.send_end(&self.outgoing);
+            self.links.abandon(&self.incoming);
         }
     }
 }

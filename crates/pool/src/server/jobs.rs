@@ -114,7 +114,8 @@ pub(super) async fn status(
     caller: User,
     Path(job): Path<String>,
 ) -> Reply<JobStatus> {
-    Ok(Json((&find(&server.leader()?, &caller, &job)?).into()))
+    let leader = server.leader()?;
+    Ok(Json((&leader.status(&find(&leader, &caller, &job)?.id)?).into()))
 }
 
 /// Hold a job at its saved step, and free its hosts

@@ -96,6 +96,16 @@ impl Leader {
             .ok_or_else(|| no_such_job(id))
     }
 
+    /// One job, for a client that will rely on its saved step. While the store is behind the disks, they prove
+    /// only a lower bound, and the client may have seen a later step: better no answer than that one.
+    pub fn status(&self, id: &JobId) -> Result<JobView, LeaderError> {
+        let view = self.job(id)?;
+        if view.saved_step > 0 && view.digest.is_none() {
+            return Err(LeaderError::Unavailable(view.reason.unwrap_or("the job's record is being rebuilt".into())));
+        }
+        Ok(view)
+    }
+
     /// Every known host, by id.
     pub fn hosts(&self) -> Vec<HostView> {
         let now = Instant::now();

@@ -163,7 +163,7 @@ impl Leader {
         limit: usize,
     ) -> Result<Vec<Arc<StepRecord>>, LeaderError> {
         let first = first.max(1);
-        if first > self.job(id)?.saved_step {
+        if first > self.status(id)?.saved_step {
             return Ok(Vec::new());
         }
         let mut records: Vec<Arc<StepRecord>> = self.term.with_job(id, |entry| {

@@ -47,7 +47,7 @@ pub(super) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Resto
     let loadable = match &record.saved {
         _ if record.card.wish == Wish::Delete => Ok(None),
         _ if proven > record.saved_step() => Err(format!(
-            "the record store has gone back: step {proven} was saved, and no present host has its manifest; \
+            "the record store has gone back: step {proven} or the next was saved, and the present hosts lack part of it; \
              bring back the hosts that ran the job"
         )),
         Some(saved) => loadable(term, &record.card.job, &saved.manifest, &survey).await.map(Some),
@@ -104,6 +104,12 @@ async fn adopt_step(term: &Arc<Term>, id: &JobId, survey: &Survey) -> Result<(),
         // Unless its commit is proved, this is the commit, and must keep every promise of one.
         let copies = record.card.job.spec.save.copies;
         if candidate.step > proven && !make_durable(survey, candidate, &manifest, copies).await {
+            continue;
+        }
+        // A later step was begun, and may have been shown. While this one cannot be loaded anyway, the record
+        // stays behind, where every leader can see that it is, until the missing hosts say which was the last.
+        let superseded = survey.files(id).any(|file| file.kind != Kind::Card && file.step > candidate.step);
+        if superseded && loadable(term, &record.card.job, candidate, survey).await.is_err() {
             continue;
         }
         let saved = Saved { manifest: candidate.clone(), digest: manifest.digest().to_string() };

@@ -4,6 +4,7 @@
 //! - `put` returns only once the file would survive a power loss under its final name.
 //! - A file gets its final name only after its content is durable, so a crash leaves no torn file
 //!   under a name that anyone would ask for.
+//! - Every file that an inventory calls intact would survive a power loss.
 //! - The inventory is read from the disk each time, never from memory: a disk that was wiped or
 //!   swapped under a running host does not answer for what it lacks.
 //! - A damaged file is marked and kept. Its other pieces may be the last good ones.
@@ -56,7 +57,7 @@ pub enum ShelfError {
 pub struct Held {
     /// Its name.
     pub id: FileId,
-    /// Whether it is known not to match its name.
+    /// Whether it is known not to match its name, or its disk cannot promise to keep it.
     pub damaged: bool,
 }
 
@@ -158,12 +159,15 @@ impl Shelf {
     pub async fn inventory(&self, job: Option<&JobId>) -> Result<Inventory, ShelfError> {
         let free_bytes = patiently(0, self.0.disk.free_bytes()).await?;
         let names = patiently(0, self.0.disk.list()).await?;
+        // A put that is under way, or was cut short, may have left a name that a power loss would take back.
+        // Where that cannot be ruled out, as on a disk gone read-only, a file can be read but is no copy.
+        let durable = patiently(0, self.0.disk.sync_folder()).await.is_ok();
         let damaged = self.0.damaged.lock();
         let mut files: Vec<Held> = names
             .into_iter()
             .filter(|(name, _)| job.is_none_or(|job| name.split('.').next() == Some(job.as_str())))
             .filter_map(|(name, length)| Some((FileId::parse(&name)?, length)))
-            .map(|(id, length)| Held { damaged: length != id.bytes || damaged.contains(&id), id })
+            .map(|(id, length)| Held { damaged: !durable || length != id.bytes || damaged.contains(&id), id })
             .collect();
         files.sort_by(|left, right| left.id.cmp(&right.id));
         Ok(Inventory { files, free_bytes })

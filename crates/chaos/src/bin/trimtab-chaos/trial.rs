@@ -9,7 +9,7 @@ use trimtab_job::JobSpec;
 use crate::Place;
 
 /// More than any trial needs.
-const ENDLESS: &str = "steps=1000000";
+const ENDLESS: &str = "steps=10000";
 
 #[derive(clap::Args)]
 pub struct Args {
