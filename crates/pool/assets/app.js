@@ -77,7 +77,13 @@ function explain(error) {
 }
 
 function signInForm(problem) {
-  const field = element("input", { type: "password", required: true, autofocus: true, ariaLabel: "Token" });
+  const field = element("input", {
+    type: "password",
+    autocomplete: "current-password",
+    required: true,
+    autofocus: true,
+    ariaLabel: "Token",
+  });
   const onsubmit = (event) => {
     event.preventDefault();
     token.set(field.value);
@@ -87,6 +93,7 @@ function signInForm(problem) {
     "form.card.sign-in",
     { onsubmit },
     element("h1", "Sign in"),
+    element("input", { hidden: true, autocomplete: "username", value: "trimtab" }),
     element(
       "div.muted",
       "Paste your token. A local cluster has one in ",

@@ -1,0 +1,175 @@
+"""The dashboard in a real browser, /metrics under promtool, and event files in TensorBoard's own reader."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import time
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+import pytest
+from playwright.sync_api import expect, sync_playwright
+from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
+
+ROOT = Path(__file__).parents[2]
+PROGRAM = os.environ.get("TRIMTAB_BIN", "trimtab")
+PATIENCE_S = 120
+STEPS = 24
+JOB = """
+steps = 1_000_000
+tokens_per_step = 512
+hosts = 3
+model = { layers = 2, hidden = 8, heads = 1, seq_len = 16, experts = 512, expert_width = 4 }
+eval = { every = 8, tokens = 512 }
+"""
+
+
+class Pool:
+    def __init__(self, folder):
+        self.folder = folder
+        self.run("data", "prepare", folder / "data", f"--source=code={ROOT / 'crates/pool'}", "--vocab=256")
+        (folder / "job.toml").write_text(f"{JOB}\ndata.path = '{folder / 'data'}'")
+        self.ask("cluster", "up", "--hosts=3", "--no-restart")
+        self.listing = json.loads((folder / "cluster/cluster.json").read_text())
+        self.url, self.token = self.listing["url"], self.listing["token"]
+
+    def run(self, *arguments):
+        done = subprocess.run([PROGRAM, *arguments, "--json"], capture_output=True, text=True, timeout=PATIENCE_S)
+        assert done.returncode == 0, done.stderr
+        return [json.loads(line) for line in done.stdout.splitlines()]
+
+    def ask(self, *arguments):
+        return self.run(*arguments, "--dir", self.folder / "cluster")
+
+    def submit(self, name, *flags):
+        return self.ask("submit", self.folder / "job.toml", f"--set=name='{name}'", *flags)
+
+    def get(self, path, token):
+        request = urllib.request.Request(self.url + path, headers={"Authorization": f"Bearer {token}"})
+        try:
+            return 200, urllib.request.urlopen(request, timeout=PATIENCE_S).read().decode()
+        except urllib.error.HTTPError as refusal:
+            return refusal.code, refusal.read().decode()
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory):
+    """A finished job, one that cannot start, and a user who owns neither."""
+    pool = Pool(tmp_path_factory.mktemp("monitoring"))
+    try:
+        pool.records = pool.submit("finished", f"--set=steps={STEPS}")
+        pool.submit("large", "--hosts=9", "--set=min_hosts=9", "--no-wait")
+        pool.other_token = pool.ask("user", "add", "ada")[0]["token"]
+        yield pool
+    finally:
+        pool.ask("cluster", "down")
+
+
+@pytest.fixture
+def running(pool, request):
+    """The id of a job that has saved a step and goes on."""
+    job = pool.submit(request.function.__name__, "--no-wait")[0]["id"]
+    eventually(lambda: pool.ask("status", job)[0]["saved_step"] > 0)
+    yield job
+    pool.ask("cancel", job)
+
+
+@pytest.fixture
+def page():
+    """A browser tab in which any script error or breach of the content policy fails the test."""
+    expect.set_options(timeout=PATIENCE_S * 1000)
+    with sync_playwright() as playwright:
+        page = playwright.chromium.launch(executable_path=installed("chromium")).new_page()
+        problems = []
+        page.on("pageerror", lambda error: problems.append(error))
+        page.on("console", lambda line: "Failed to load resource" in line.text or problems.append(line.text))
+        yield page
+        assert problems == []
+
+
+def eventually(condition):
+    deadline = time.monotonic() + PATIENCE_S
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+
+
+def installed(program):
+    return shutil.which(program) or pytest.skip(f"{program} is not installed")
+
+
+def test_the_dashboard_asks_for_a_token_and_respects_it(pool, page):
+    page.goto(pool.url)
+    for token in ["wrong", pool.other_token]:
+        expect(page.locator("table")).to_have_count(0)
+        page.get_by_label("Token").fill(token)
+        page.keyboard.press("Enter")
+        expect(page.locator(".notice.bad" if token == "wrong" else "table").first).to_be_visible()
+    expect(page.get_by_role("row", name="large")).to_contain_text("9 hosts")
+    page.get_by_role("link", name="finished").click()
+    expect(page.locator(".notice.bad")).to_be_visible()
+    assert pool.get("/v1/jobs/finished/timeline", pool.other_token)[0] == 403
+    assert pool.get("/v1/jobs/finished/timeline", "wrong")[0] == 401
+
+
+def test_a_job_page_plots_the_saved_steps_and_zooms(pool, page):
+    page.goto(f"{pool.url}/#/jobs/finished&token={pool.token}")
+    expect(page.get_by_text(f"Saved steps 1–{STEPS}.")).to_be_visible()
+    assert pool.token not in page.url
+    expect(page.locator(".plot canvas")).to_have_count(8)
+
+    loss = page.locator(".plot").first
+    area = loss.locator(".u-over").bounding_box()
+
+    def point_at(step):
+        page.mouse.move(area["x"] + area["width"] * (step - 0.5) / STEPS, area["y"] + 20, steps=4)
+
+    point_at(8)
+    expect(loss).to_contain_text(f"held-out {round(pool.records[7]['heldout_loss'], 3):g}")
+    page.mouse.down()
+    point_at(15)
+    page.mouse.up()
+    expect(page.get_by_text("Saved steps 8–15.")).to_be_visible()
+    page.get_by_role("button", name="Show all steps").click()
+    expect(page.get_by_text(f"Saved steps 1–{STEPS}.")).to_be_visible()
+
+    heat_map = page.locator(".plot.wide canvas").first
+    before = heat_map.evaluate("canvas => canvas.toDataURL()")
+    page.get_by_label("Layer").select_option(index=1)
+    eventually(lambda: heat_map.evaluate("canvas => canvas.toDataURL()") != before)
+
+
+def test_metrics_pass_promtool_and_show_only_what_the_caller_may_read(pool, running):
+    alerts = ROOT / "examples/prometheus/alerts.yml"
+    for name in re.findall(r"trimtab_\w+", alerts.read_text()):
+        eventually(lambda: f'{name}{{id="{running}"' in pool.get("/metrics", pool.token)[1])
+    text = pool.get("/metrics", pool.token)[1]
+    assert 'trimtab_jobs{state="done"} 1' in text
+    assert running not in pool.get("/metrics", pool.other_token)[1]
+    assert pool.get("/metrics", "wrong")[0] == 401
+    subprocess.run([installed("promtool"), "check", "metrics"], input=text, text=True, check=True)
+    subprocess.run([installed("promtool"), "test", "rules", alerts.with_suffix(".test.yml")], check=True)
+
+
+def test_tensorboard_reads_each_step_once_however_often_it_is_written(pool, tmp_path):
+    for _ in range(2):
+        path = Path(pool.ask("tensorboard", "finished", tmp_path)[0]["path"])
+    events = EventAccumulator(str(path.parent)).Reload()
+    for tag, key in [("loss/train", "loss"), ("loss/heldout", "heldout_loss")]:
+        expected = [(r["step"], r["saved_at"], pytest.approx(r[key])) for r in pool.records if r[key]]
+        assert [(event.step, event.wall_time, event.value) for event in events.Scalars(tag)] == expected
+    dropped = [record["layers"][1]["dropped"] / 1024 for record in pool.records]
+    assert [event.value for event in events.Scalars("layer1/dropped_share")] == dropped
+
+
+def test_a_lost_host_shows_without_reloading(pool, running, page):
+    page.goto(f"{pool.url}/#/jobs/{running}&token={pool.token}")
+    expect(page.get_by_text("Saved steps 1–")).to_be_visible()
+    os.kill(next(process["pid"] for process in pool.listing["processes"] if process["id"] == "h2"), signal.SIGKILL)
+    expect(page.get_by_role("cell", name="h2 left")).to_be_visible()
+    page.get_by_role("link", name="Hosts").click()
+    expect(page.get_by_role("row", name="h2")).to_contain_text("down")
