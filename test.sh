@@ -55,6 +55,7 @@ engines() {
 }
 
 python() {
+    need chromium:chromium promtool:prometheus
     need_python
     "$venv/bin/python" -m pytest python/tests
 }
