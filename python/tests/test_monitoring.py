@@ -70,9 +70,9 @@ def pool(tmp_path_factory):
 
 
 @pytest.fixture
-def running(pool, request):
+def running(pool):
     """The id of a job that has saved a step and goes on."""
-    job = pool.submit(request.function.__name__, "--no-wait")[0]["id"]
+    job = pool.submit("endless", "--no-wait")[0]["id"]
     eventually(lambda: pool.ask("status", job)[0]["saved_step"] > 0)
     yield job
     pool.ask("cancel", job)
