@@ -97,8 +97,9 @@ fn slurm_places_the_hosts() {
 fn ray_places_the_hosts() {
     let mut workspace = Workspace::new();
     let port = free_port();
-    // The second keeps Ray on loopback.
     workspace.environment.insert("RAY_ADDRESS", format!("127.0.0.1:{port}"));
+    workspace.environment.insert("RAY_AUTH_TOKEN", trimtab_exchange::Secret::generate().expose());
+    // This keeps Ray on loopback.
     workspace.environment.insert("RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER", "0".into());
     let line = format!(
         "start --head --block --node-ip-address=127.0.0.1 --port={port} --num-cpus=4 --temp-dir={} \
