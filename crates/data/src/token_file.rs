@@ -2,14 +2,15 @@
 //!
 //! - `NAME.sums` holds a short checksum of each page, keyed by the hash of the whole file and the
 //!   page's place. A page or a checksum from anywhere else fails, yet opening reads nothing.
-//! - Every read copies its pages out of the map and checks the copy, so a file that changes while
+//! - Every read copies its pages and checks the copy, so a file that changes while
 //!   a job runs gives an error, never a wrong token. See journal/checking-token-files.md.
 
 use std::fs::File;
 use std::io::{BufWriter, ErrorKind, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use memmap2::{Advice, Mmap};
+use memmap2::Mmap;
 use rayon::prelude::*;
 
 use crate::DataError;
@@ -93,7 +94,7 @@ impl TokenFile {
     /// Checks every page, and the whole against its hash.
     pub fn verify(&self) -> Result<(), DataError> {
         self.check_sizes()?;
-        // A map of its own, because the one that `read` uses has read-ahead turned off.
+        // A map of its own, because the file that `read` uses has read-ahead turned off.
         let whole = Mapped::open(self.tokens.path.clone(), self.tokens.map.len() as u64)?;
         let mut hasher = blake3::Hasher::new();
         for (run, pages) in whole.map.chunks(PAGES_AT_ONCE * PAGE_BYTES).enumerate() {
@@ -110,7 +111,8 @@ impl TokenFile {
     /// Turns read-ahead off: a shuffled job wants one page here and one there.
     pub fn expect_scattered_reads(self) -> Self {
         // Only a hint, so a refusal costs nothing but speed.
-        let _ = self.tokens.map.advise(Advice::Random);
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&self.tokens.file, 0, None, rustix::fs::Advice::Random);
         self
     }
 
@@ -121,9 +123,10 @@ impl TokenFile {
     }
 
     fn copy_page<'a>(&self, page: usize, buffer: &'a mut [u8; PAGE_BYTES]) -> Result<&'a [u8], DataError> {
-        let rest = &self.tokens.map[page * PAGE_BYTES..];
-        let copy = &mut buffer[..rest.len().min(PAGE_BYTES)];
-        copy.copy_from_slice(&rest[..copy.len()]);
+        let Mapped { path, file, map } = &self.tokens;
+        let copy = &mut buffer[..(map.len() - page * PAGE_BYTES).min(PAGE_BYTES)];
+        // Not through the map: each fault there adds up to 2 MiB of cache to the host's resident size.
+        file.read_exact_at(copy, (page * PAGE_BYTES) as u64).map_err(DataError::io(path))?;
         self.check_page(page, copy)?;
         Ok(copy)
     }
