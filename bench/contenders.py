@@ -103,6 +103,7 @@ def run_trimtab(program, job, cores, hosts, threads=1, stop_after=None):
     steps, records, memory = job.keys()["steps"], [], 0
     with tempfile.TemporaryDirectory(dir=WORK) as folder, tempfile.TemporaryFile() as log:
         command = [program, "run", job.file, "--json", "--dir", folder, "--hosts", hosts, "--threads", threads]
+        command += ["--pin"] if hosts * threads <= len(cores) else []
         command += [word for override in job.overrides for word in ("--set", override)]
         launched_at = time.time()
         with subprocess.Popen(on_cores(cores, command), stdout=subprocess.PIPE, stderr=log) as process:

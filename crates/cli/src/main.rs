@@ -6,6 +6,7 @@ mod etcd;
 mod failure;
 mod output;
 mod process;
+mod timeline;
 
 use std::process::ExitCode;
 
@@ -14,6 +15,11 @@ use clap::Parser;
 use crate::commands::Command;
 use crate::failure::BadInput;
 use crate::output::Output;
+
+/// A step frees and takes again tens of megabytes of parcels. The system's allocator hands them back to the
+/// kernel each time, and pays for every page anew.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Trains sparse mixture-of-experts models on many hosts, and keeps their work even.
 #[derive(Parser)]

@@ -1,8 +1,9 @@
 //! The last things that differ between a real process and a simulated one, after the network, the
 //! disk and the record store: where arithmetic runs, and the date.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use rustix::time::{ClockId, clock_gettime};
 use tokio::{runtime::Handle, sync::oneshot};
 
 /// How this process computes and tells the date.
@@ -12,6 +13,8 @@ pub struct Platform {
     pub compute_thread: bool,
     /// Seconds since 1970. Shown to people, never used in a decision.
     pub unix_time_s: fn() -> f64,
+    /// The processor time that this process has used. Likewise only shown.
+    pub processor_time: fn() -> Duration,
 }
 
 /// The work panicked, or no thread could be started for it.
@@ -24,6 +27,7 @@ impl Platform {
     pub const REAL: Self = Self {
         compute_thread: true,
         unix_time_s: || SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64(),
+        processor_time: || clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default(),
     };
 
     /// Runs `work`, which may compute for long between awaits. Dropping this ends it at its next one.

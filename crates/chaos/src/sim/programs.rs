@@ -17,8 +17,11 @@ use super::records::SimRecords;
 use crate::nemesis::Layout;
 
 const MEMORY_BYTES: u64 = 1 << 34;
-const PLATFORM: Platform =
-    Platform { compute_thread: false, unix_time_s: || running().map_or(0.0, |life| life.world.now_s()) };
+const PLATFORM: Platform = Platform {
+    compute_thread: false,
+    unix_time_s: || running().map_or(0.0, |life| life.world.now_s()),
+    processor_time: Default::default,
+};
 
 fn endpoint(network: SimNetwork) -> Endpoint {
     Endpoint::new(Arc::new(network), Secret::from_bytes([7; 32]), false)

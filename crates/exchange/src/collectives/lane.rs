@@ -6,10 +6,8 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Route;
@@ -37,8 +35,6 @@ pub struct LaneStats {
     pub bytes_sent: u64,
     /// Payload received.
     pub bytes_received: u64,
-    /// Time spent blocked on the network or on slower members.
-    pub waited: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -198,10 +194,7 @@ impl Lane {
         peer: usize,
         operation: impl Future<Output = Result<T, MeshErrorKind>>,
     ) -> Result<T, MeshError> {
-        let started = Instant::now();
-        let outcome = operation.await;
-        self.stats.waited += started.elapsed();
-        outcome.map_err(|kind| self.member.fail(MeshError { peer, kind }))
+        operation.await.map_err(|kind| self.member.fail(MeshError { peer, kind }))
     }
 
     /// Members that disagree on the collective, or on shrinking, find out from the first message.

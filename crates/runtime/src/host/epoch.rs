@@ -19,6 +19,7 @@ use trimtab_store::files::{FileClient, FileError, Peer};
 
 use super::{Host, saver::Saver};
 use crate::{
+    Platform,
     protocol::{Assignment, EpochId, Fault, Receipt, Report, Source},
     train::{StepOutput, TrainError, Trainer},
 };
@@ -78,7 +79,8 @@ async fn train_and_save(
 
     let (computed, mut to_save) = mpsc::channel::<Computed>(UNSAVED_STEPS_MAX);
     let threads = host.config.info.threads;
-    let training = train(assignment.clone(), mesh.lane(TRAIN_LANE), threads, pieces, computed);
+    let training =
+        train(assignment.clone(), mesh.lane(TRAIN_LANE), threads, host.config.platform, pieces, computed);
     let training = async {
         host.config.platform.compute(training).await.map_err(|crash| Fault::Refused(crash.to_string()))?
     };
@@ -111,6 +113,7 @@ async fn train(
     assignment: Arc<Assignment>,
     lane: Lane,
     threads: usize,
+    platform: Platform,
     pieces: Vec<(u32, Bytes)>,
     computed: mpsc::Sender<Computed>,
 ) -> Result<(), Fault> {
@@ -120,6 +123,7 @@ async fn train(
     let saved = (*saved_step > 0).then_some((*saved_step, pieces));
     let mut trainer =
         Trainer::start(job.clone(), Arc::new(data), lane, threads, saved).await.map_err(fault)?;
+    trainer.use_processor_clock(platform.processor_time);
 
     let unsaved = Arc::new(Semaphore::new(UNSAVED_STEPS_MAX));
     for _ in *saved_step..job.spec.steps {

@@ -1,7 +1,5 @@
 //! The other hosts of the step: a lane of the mesh, with every collective timed.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use trimtab_exchange::{Lane, MeshError, RowShape, Scan};
 
@@ -11,8 +9,6 @@ pub(super) struct Peers {
     lane: Lane,
     bf16_rows: Option<RowShape>,
     pub watch: Stopwatch,
-    /// How much of the lane's waiting has been charged.
-    waited: Duration,
     #[cfg(test)]
     pub tamper: super::tests::Tamper,
 }
@@ -20,7 +16,6 @@ pub(super) struct Peers {
 impl Peers {
     pub fn new(lane: Lane, bf16_rows: Option<RowShape>) -> Self {
         Self {
-            waited: lane.stats().waited,
             lane,
             bf16_rows,
             watch: Stopwatch::new(),
@@ -46,31 +41,21 @@ impl Peers {
         #[cfg(test)]
         let parcels = self.tamper.apply(parcels);
         let parcels = parcels.into_iter().map(Bytes::from).collect();
-        let received = match self.bf16_rows {
-            Some(shape) => self.lane.all_to_all_rows(parcels, shape).await,
-            None => self.lane.all_to_all(parcels).await,
-        };
-        self.timed(received)
+        match self.bf16_rows {
+            Some(shape) => self.watch.collective(self.lane.all_to_all_rows(parcels, shape)).await,
+            None => self.watch.collective(self.lane.all_to_all(parcels)).await,
+        }
     }
 
     pub async fn all_reduce(&mut self, words: &mut [i64]) -> Result<(), MeshError> {
-        let outcome = self.lane.all_reduce(words).await;
-        self.timed(outcome)
+        self.watch.collective(self.lane.all_reduce(words)).await
     }
 
     pub async fn scan(&mut self, counts: &[i64]) -> Result<Scan, MeshError> {
-        let scan = self.lane.scan(counts).await;
-        self.timed(scan)
+        self.watch.collective(self.lane.scan(counts)).await
     }
 
     pub async fn exchange_with(&mut self, outgoing: Vec<(usize, Bytes)>) -> Result<Vec<Bytes>, MeshError> {
-        let received = self.lane.exchange_with(outgoing).await;
-        self.timed(received)
-    }
-
-    fn timed<T>(&mut self, outcome: T) -> T {
-        let waited = self.lane.stats().waited;
-        self.watch.lap_collective(waited - std::mem::replace(&mut self.waited, waited));
-        outcome
+        self.watch.collective(self.lane.exchange_with(outgoing)).await
     }
 }

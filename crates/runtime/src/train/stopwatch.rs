@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use super::record::Breakdown;
 
-/// The `tracing` target of one event a lap, with the fields `phase` and `micros`, sent as the lap ends.
+/// The `tracing` target of one event a lap: its `phase` began `ago_micros` ago and lasted `micros`.
 pub const TIMELINE_TARGET: &str = "trimtab::timeline";
 
 /// A kind of work: a field of [`Breakdown`], in the same order.
@@ -28,11 +28,18 @@ pub(super) struct Stopwatch {
     lap_start: Instant,
     seconds: Breakdown,
     umbrella: Option<Phase>,
+    /// The processor time that the whole process has used so far.
+    pub processor_time: fn() -> Duration,
 }
 
 impl Stopwatch {
     pub fn new() -> Self {
-        Self { lap_start: Instant::now(), seconds: Breakdown::default(), umbrella: None }
+        Self {
+            lap_start: Instant::now(),
+            seconds: Breakdown::default(),
+            umbrella: None,
+            processor_time: Duration::default,
+        }
     }
 
     /// Starts a lap now, charging the time since the last one to nothing.
@@ -42,24 +49,23 @@ impl Stopwatch {
 
     /// Charges the time since the last lap to `phase`.
     pub fn lap(&mut self, phase: Phase) {
-        let elapsed = self.end_lap();
-        self.charge(phase, elapsed);
+        self.lap_until(phase, Instant::now());
     }
 
-    /// Ends a lap spent in a collective, `idle` of it with nothing to do but wait.
-    pub fn lap_collective(&mut self, idle: Duration) {
-        let elapsed = self.end_lap();
-        let idle = idle.min(elapsed);
-        self.charge(Phase::Waiting, idle);
-        self.charge(Phase::Exchange, elapsed - idle);
+    /// Runs a collective and ends the lap. Other threads move its bytes, so being blocked is not being idle:
+    /// only the time in which the whole process used no processor counts as waiting.
+    pub async fn collective<T>(&mut self, collective: impl Future<Output = T>) -> T {
+        let (start, busy_before) = (Instant::now(), (self.processor_time)());
+        let outcome = collective.await;
+        let (end, busy) = (Instant::now(), (self.processor_time)().saturating_sub(busy_before));
+        self.lap_until(Phase::Exchange, end.min(start + busy));
+        self.lap_until(Phase::Waiting, end);
+        outcome
     }
 
-    /// Charges time that was measured elsewhere.
+    /// Charges time that was measured elsewhere, and has just ended.
     pub fn charge(&mut self, phase: Phase, elapsed: Duration) {
-        let part = self.umbrella.unwrap_or(phase) as usize;
-        *self.seconds.parts_mut()[part] += elapsed.as_secs_f64();
-        let (phase, _) = self.seconds.parts()[part];
-        tracing::trace!(target: TIMELINE_TARGET, phase, micros = elapsed.as_micros() as u64);
+        self.record(phase, elapsed, elapsed);
     }
 
     /// While this is set, every lap goes to that phase, whatever it names.
@@ -76,8 +82,16 @@ impl Stopwatch {
         std::mem::take(&mut self.seconds)
     }
 
-    fn end_lap(&mut self) -> Duration {
-        let now = Instant::now();
-        now - std::mem::replace(&mut self.lap_start, now)
+    fn lap_until(&mut self, phase: Phase, end: Instant) {
+        let start = std::mem::replace(&mut self.lap_start, end);
+        self.record(phase, start.elapsed(), end - start);
+    }
+
+    fn record(&mut self, phase: Phase, began_ago: Duration, length: Duration) {
+        let part = self.umbrella.unwrap_or(phase) as usize;
+        *self.seconds.parts_mut()[part] += length.as_secs_f64();
+        let (phase, _) = self.seconds.parts()[part];
+        let [ago_micros, micros] = [began_ago, length].map(|time| time.as_micros() as u64);
+        tracing::trace!(target: TIMELINE_TARGET, phase, ago_micros, micros);
     }
 }

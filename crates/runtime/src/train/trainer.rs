@@ -89,6 +89,12 @@ impl Trainer {
         self.state.step
     }
 
+    /// Gives the breakdown a clock of the process's processor time, to tell moving bytes from waiting for them.
+    /// Without one, all time in collectives counts as waiting.
+    pub fn use_processor_clock(&mut self, processor_time: fn() -> Duration) {
+        self.peers.watch.processor_time = processor_time;
+    }
+
     /// Counts time that the host spent waiting for the saver into the next step's breakdown.
     pub fn note_save_wait(&mut self, waited: Duration) {
         self.peers.watch.charge(Phase::Saving, waited);

@@ -1,0 +1,77 @@
+//! `TRIMTAB_TRACE=trace.json`: what every host did when, in the Trace Event format that Perfetto opens.
+//!
+//! All processes append to the one file, a whole line in each write. The format lets the closing bracket be
+//! missing, so the file is complete however they end.
+
+use std::fmt::Debug;
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::Path;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use serde_json::json;
+use tracing::field::{Field, Visit};
+use tracing::{Event, Level, Subscriber};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::layer::{Context, Layer};
+use tracing_subscriber::registry::LookupSpan;
+use trimtab_runtime::train::TIMELINE_TARGET;
+
+/// The layer that writes the trace, if one is asked for.
+pub fn from_environment<S: Subscriber + for<'a> LookupSpan<'a>>() -> Option<impl Layer<S>> {
+    let path = std::env::var_os("TRIMTAB_TRACE").filter(|path| !path.is_empty())?;
+    let timeline = Timeline::open(path.as_ref())
+        .inspect_err(|error| eprintln!("warning: no trace: cannot write {}: {error}", path.display()));
+    Some(timeline.ok()?.with_filter(Targets::new().with_target(TIMELINE_TARGET, Level::TRACE)))
+}
+
+struct Timeline(File);
+
+impl Timeline {
+    fn open(path: &Path) -> io::Result<Self> {
+        let mut file = File::options().append(true).create(true).open(path)?;
+        file.lock()?;
+        if file.metadata()?.len() == 0 {
+            file.write_all(b"[\n")?;
+        }
+        file.unlock()?;
+        Ok(Self(file))
+    }
+}
+
+impl<S: Subscriber> Layer<S> for Timeline {
+    fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
+        let mut lap = Lap::default();
+        event.record(&mut lap);
+        let Lap { phase, ago_micros, micros } = lap;
+        let now_micros = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64;
+        let (start, process) = (now_micros.saturating_sub(ago_micros), std::process::id());
+        let line =
+            json!({ "name": phase, "ph": "X", "ts": start, "dur": micros, "pid": process, "tid": process });
+        // A full disk must not stop training.
+        let _ = (&self.0).write_all(format!("{line},\n").as_bytes());
+    }
+}
+
+#[derive(Default)]
+struct Lap {
+    phase: String,
+    ago_micros: u64,
+    micros: u64,
+}
+
+impl Visit for Lap {
+    fn record_u64(&mut self, field: &Field, value: u64) {
+        match field.name() {
+            "ago_micros" => self.ago_micros = value,
+            "micros" => self.micros = value,
+            _ => {}
+        }
+    }
+
+    fn record_str(&mut self, _: &Field, value: &str) {
+        value.clone_into(&mut self.phase);
+    }
+
+    fn record_debug(&mut self, _: &Field, _: &dyn Debug) {}
+}
