@@ -33,6 +33,7 @@ def arguments():
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="as for `trimtab run`")
     add("--repeats", type=int, default=1)
     add("--against", nargs="+", default=[], choices=["peers", "ceiling", "no-save", "threads"], help="who else runs")
+    add("--program", type=Path, metavar="TRIMTAB", help="time this build, in place of the checkout's")
     add("--against-program", type=Path, metavar="TRIMTAB", help="another build, such as the baseline commit's")
     add("--data", type=Path, help="a prepared data set with tide's sources, in place of data/reference")
     add("--records", type=Path, metavar="FILE", help="append each run's figures to this file, as JSON lines")
@@ -99,7 +100,7 @@ def report(results):
 def main():
     options = arguments()
     workspace.WORK.mkdir(parents=True, exist_ok=True)
-    program = workspace.trimtab()
+    program = options.program or workspace.trimtab()
     data = options.data or workspace.reference_data(program)
     job = Job.tide(options.hosts, data, f"steps={options.steps}", *(LARGE if options.large else []), *options.set)
     cores, digests = sorted(os.sched_getaffinity(0))[: options.hosts], Digests()
