@@ -45,7 +45,7 @@ pub(super) struct Limits {
 /// A layer's forward visit to the experts, which its backward pass retraces.
 pub(super) struct Visit {
     schedule: Schedule,
-    outbound: Outbound,
+    pub outbound: Outbound,
     inbound: Inbound,
     /// The experts' outputs for this host's tokens.
     outputs: Vec<Bytes>,

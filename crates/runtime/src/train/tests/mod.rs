@@ -1,5 +1,6 @@
 //! Whole steps on meshes inside this process. A run on one host is the oracle for every other.
 
+mod causality;
 mod ledger;
 mod same_result;
 
