@@ -29,12 +29,12 @@ def trimtab_without_saving():
     return folder / "release" / "trimtab"
 
 
-def reference_data(program):
-    data, corpus = ROOT / "data" / "reference", WORK / "corpus"
+def reference_data(program, name="reference", vocab=VOCAB):
+    data, corpus = ROOT / "data" / name, WORK / "corpus"
     if not (data / "dataset.json").exists():
         call(sys.executable, BENCH / "make_corpus.py", corpus)
-        sources = [word for name in SOURCES for word in ("--source", f"{name}={corpus / name}")]
-        call(program, "data", "prepare", data, "--vocab", VOCAB, *sources)
+        sources = [word for source in SOURCES for word in ("--source", f"{source}={corpus / source}")]
+        call(program, "data", "prepare", data, "--vocab", vocab, *sources)
     return data
 
 

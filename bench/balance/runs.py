@@ -1,0 +1,122 @@
+"""Every run of the study, as overrides of bench/tide.toml. Each part is a table in the report."""
+
+import json
+from dataclasses import dataclass, field, replace
+
+NO_CAP = {"balance.capacity_factor": float("inf")}
+SEEDS = (1, 2, 3)
+
+
+@dataclass(frozen=True)
+class Run:
+    label: str
+    settings: dict = field(default_factory=dict)
+    shift: int = 111
+    data: str = "reference"
+    hosts: int = 1
+
+    def but(self, label="", settings=(), **fields):
+        return replace(self, label=", ".join(filter(None, [self.label, label])), settings=self.settings | dict(settings), **fields)
+
+    def late(self, lag):
+        return self.but(f"lag {lag}", {"balance.count_lag": lag}) if lag else self
+
+    def seeded(self, seed):
+        return self.but(settings={"seed": seed}) if seed != 1 else self
+
+    def key(self):
+        settings = " ".join(f"{key}={toml(value)}" for key, value in sorted(self.settings.items()))
+        return f"{self.data} shift={self.shift} hosts={self.hosts} {settings}".strip()
+
+    def overrides(self):
+        before = "code=0.6,docs=0.15,dictionary=0.15,german=0.05,japanese=0.03,russian=0.02"
+        after = "code=0.1,docs=0.1,dictionary=0.2,german=0.1,japanese=0.35,russian=0.15"
+        mixture = f"[{{from_step=1,weights={{{before}}}}},{{from_step={self.shift},weights={{{after}}}}}]"
+        fixed = [f"data.mixture={mixture}", "eval.every=100000", "eval.tokens=524288"]
+        return fixed + [f"{key}={toml(value)}" for key, value in self.settings.items()]
+
+
+def toml(value):
+    return json.dumps(value).replace("Infinity", "inf")
+
+
+def sized(label, experts, tokens, **fields):
+    """Experts are narrow, as in every job but tide-8, so that the study fits one machine."""
+    return Run(label, {"model.experts": experts, "tokens_per_step": tokens, "model.expert_width": 64}, **fields)
+
+
+def rival(name, **gains):
+    settings = {"balance.controller": name} | {f"balance.{name}.{gain}": value for gain, value in gains.items()}
+    return " ".join([name, *(f"{gain}={value}" for gain, value in gains.items())]), settings
+
+
+TIDE = Run("tide-8")
+WIDE = sized("512 experts", 512, 131_072)
+SMALL = sized("", 64, 32_768)
+TUNING = SMALL.but(settings={"steps": 300}, shift=200)
+LONG = SMALL.but(settings={"steps": 1000}, shift=667)
+
+STEER = ("steer", {})
+COUNTS = ("steer on counts", {"balance.steer.nudge": "counts"})
+DENSE = ("dense", {"model.experts": 2})
+RIVALS = [rival(name) for name in ("quantile", "pid", "sign", "aux", "none")]
+GAINS_TRIED = [
+    *(rival("sign", rate=rate) for rate in (0.001, 0.003, 0.01, 0.03)),
+    *(rival("pid", ki=ki, kp=kp) for ki, kp in ((0.003, 0.0), (0.006, 0.0), (0.006, 0.006), (0.012, 0.0), (0.025, 0.0))),
+    *(rival("quantile", gain=gain) for gain in (0.5, 1.0, 1.3)),
+    *(rival("aux", weight=weight) for weight in (0.001, 0.01, 0.03, 0.1)),
+]
+
+
+def on_hosts(hosts, label="", settings=()):
+    return TIDE.but(f"{hosts} hosts", hosts=hosts).but(label, settings)
+
+
+PARTS = {
+    "steer": [
+        *(job.late(lag) for job in (TIDE, WIDE) for lag in (0, 1, 2, 4, [0, 2, 1])),
+        *(job.but("bytes", data="bytes").late(lag) for job in (TIDE, WIDE) for lag in (0, 2)),
+        *(job.but(*COUNTS).late(lag) for job in (TIDE, WIDE) for lag in (0, 2)),
+    ],
+    "failures": [
+        *(WIDE.but(*controller).late(2) for controller in [STEER, *RIVALS[:3]]),
+        *(WIDE.but(*controller) for controller in [STEER, *RIVALS]),
+    ],
+    "hosts": [
+        on_hosts(8),
+        *(on_hosts(hosts, "no cap", NO_CAP) for hosts in (7, 8, 13)),
+        on_hosts(8, "no cap, no spill", NO_CAP | {"balance.spill": False}),
+        on_hosts(13, "no cap, no controller", NO_CAP | rival("none")[1]),
+    ],
+    "loss": [
+        run.seeded(seed)
+        for seed in SEEDS
+        for run in [
+            LONG.but(*STEER),
+            LONG.but(*STEER).late(2),
+            *(LONG.but(*controller).but("no cap", NO_CAP) for controller in RIVALS[:4]),
+            LONG.but(*DENSE),
+        ]
+    ],
+    "tide-loss": [
+        run.seeded(seed)
+        for seed in SEEDS
+        for run in [
+            TIDE.but(*STEER),
+            *(TIDE.but(*controller).but("no cap", NO_CAP) for controller in RIVALS[:4]),
+            TIDE.but(*DENSE),
+        ]
+    ],
+    "ranges": [
+        SMALL.but("64 experts, 32,768 tokens"),
+        *(SMALL.but(f"top-{k}", {"model.top_k": k}) for k in (1, 8)),
+        *(SMALL.but(f"lr {lr}", {"optimizer.lr": lr}) for lr in (1e-3, 1e-2)),
+        SMALL.but("bytes", data="bytes"),
+        SMALL.but("bytes, top-1", {"model.top_k": 1}, data="bytes"),
+        sized("4 experts, 4,096 tokens", 4, 4096),
+        sized("32 experts, 4,096 tokens", 32, 4096),
+        sized("512 experts, 4,096 tokens", 512, 4096),
+        sized("4,000 experts of width 8, 131,072 tokens", 4000, 131_072).but(settings={"model.expert_width": 8}),
+    ],
+    "tuning": [TUNING.but(*gains).but(*cap) for gains in [STEER, *GAINS_TRIED] for cap in (("", {}), ("no cap", NO_CAP))],
+}
