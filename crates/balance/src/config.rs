@@ -174,9 +174,12 @@ impl BalanceConfig {
         }
     }
 
-    /// Slices in a step, if it has that many sequences.
-    pub fn slices_wanted(&self) -> usize {
-        self.slices.unwrap_or(8)
+    /// Slices in a step, if it has that many sequences. `share` is an expert's mean assignments in a step.
+    ///
+    /// Each slice costs a round of messages. Few are enough when each holds a large sample for every expert.
+    pub fn slices_wanted(&self, share: usize) -> usize {
+        let large_sample = share >= 8192 && self.group_tokens_wanted().is_none();
+        self.slices.unwrap_or(if large_sample { 8 } else { 16 })
     }
 
     /// Tokens that steer together, or `None` for the whole batch.

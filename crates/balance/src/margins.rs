@@ -4,8 +4,6 @@
 //! the scale of the scores, because bins are spaced by powers of two. A histogram is laid out
 //! `[expert][bin]`. Most of its counts are zero or small, and cost little on the wire.
 
-use trimtab_numerics::math::ln;
-
 use crate::tile::{Column, TILE_ROWS};
 
 /// Bins on each side of the cutoff. The first holds all margins below 2^-15, the last all above 1/2.
@@ -56,7 +54,8 @@ fn upper_edge(bin: usize) -> f64 {
     if bin < BINS_A_SIDE { size } else { -size }
 }
 
-/// One expert's column of a finished histogram.
+/// One expert's part of a finished histogram: its load as a function of its bias.
+#[derive(Clone, Debug)]
 pub(crate) struct Margins {
     /// `above[bin]` tokens had a margin over `upper_edge(bin)`.
     above: [f64; BINS + 1],
@@ -87,10 +86,29 @@ impl Margins {
     /// The shift of the expert's bias that would have put `load` tokens above their cutoffs.
     pub fn shift_for(&self, load: f64) -> f64 {
         let bin = self.above[1..BINS].partition_point(|&above| above < load);
-        let (fewer, more) = (self.above[bin], self.above[bin + 1]);
-        // Counts grow about exponentially across a bin; the half keeps the log of none finite.
-        let log_growth = |to: f64| ln((to + 0.5) / (fewer + 0.5));
-        let depth = if more > fewer { (log_growth(load) / log_growth(more)).clamp(0.0, 1.0) } else { 0.5 };
+        let (fewer, more) = (straighten(self.above[bin]), straighten(self.above[bin + 1]));
+        let depth =
+            if more > fewer { ((straighten(load) - fewer) / (more - fewer)).clamp(0.0, 1.0) } else { 0.5 };
         -(upper_edge(bin) + depth * (upper_edge(bin + 1) - upper_edge(bin)))
     }
+
+    /// Adds `weight` times the counts of `earlier`, which were taken before the bias moved by `shift`.
+    pub fn pool(&mut self, earlier: &Self, shift: f64, weight: f64) {
+        let straight = earlier.above.map(straighten);
+        for edge in 1..BINS {
+            let margin = upper_edge(edge) - shift;
+            let bin = bin_of(margin as f32) as usize;
+            let depth =
+                ((margin - upper_edge(bin)) / (upper_edge(bin + 1) - upper_edge(bin))).clamp(0.0, 1.0);
+            let root = straight[bin] + depth * (straight[bin + 1] - straight[bin]);
+            self.above[edge] += weight * (root * root) * (root * root);
+        }
+        self.above[BINS] += weight * earlier.above[BINS];
+    }
+}
+
+/// Counts grow about exponentially across a bin, so their fourth root is close to a straight line.
+/// Unlike the logarithm, it is cheap and is defined at zero.
+fn straighten(count: f64) -> f64 {
+    count.sqrt().sqrt()
 }

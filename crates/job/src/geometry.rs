@@ -44,10 +44,10 @@ impl JobSpec {
     pub fn geometry(&self) -> Geometry {
         let (tokens, seq_len) = (self.tokens_per_step, self.model.seq_len);
         let sequences = tokens / seq_len;
-        let slices = self.balance.slices_wanted().min(sequences);
+        let assignments = tokens * self.model.top_k;
+        let slices = self.balance.slices_wanted(assignments / self.model.experts).min(sequences);
         let groups =
             self.balance.group_tokens_wanted().map_or(1, |wanted| ((tokens + wanted / 2) / wanted).max(1));
-        let assignments = tokens * self.model.top_k;
         let by_expert =
             (assignments / self.model.experts / BLOCKS_PER_EXPERT_WANTED).max(BLOCK_ROWS_EFFICIENT);
         let block_rows = (assignments / BLOCKS_WANTED).min(by_expert).clamp(BLOCK_ROWS_MIN, BLOCK_ROWS_MAX);

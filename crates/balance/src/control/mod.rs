@@ -4,6 +4,7 @@
 //! host holds the same bits. What a step measured waits in a queue until `count_lag` lets it
 //! through; the queue is saved with the rest, and a resumed run sees the same late counts.
 
+mod nudge;
 mod rivals;
 mod steering;
 
@@ -15,6 +16,8 @@ use crate::{BalanceConfig, ControllerKind, Nudge, margins};
 
 /// No bias goes beyond this. Scores lie in 0..1, so more could only be wind-up.
 const BIAS_MAX: f64 = 1.0;
+/// A guess at how far off the bias is before any step has measured it.
+const DRIFT_AT_START: f32 = 0.01;
 
 /// What a controller needs to know of its layer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +50,8 @@ pub struct Controller {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct State {
     bias: Vec<f32>,
+    /// How far off the bias proved in the first slice of the newest step that `steer` knows of.
+    drift: f32,
     /// The last two errors that `pid` saw, newest first.
     errors: [Vec<f32>; 2],
     /// The step of the newest reading that has arrived.
@@ -59,6 +64,7 @@ struct State {
 struct Reading {
     step: u64,
     values: Vec<f32>,
+    drift: f32,
 }
 
 impl Controller {
@@ -71,7 +77,13 @@ impl Controller {
         }
         let remembered = if config.controller == ControllerKind::Pid { shape.experts } else { 0 };
         let errors = [vec![0.0; remembered], vec![0.0; remembered]];
-        let state = State { bias: vec![0.0; shape.experts], errors, newest_step: 0, in_transit: Vec::new() };
+        let state = State {
+            bias: vec![0.0; shape.experts],
+            drift: DRIFT_AT_START,
+            errors,
+            newest_step: 0,
+            in_transit: Vec::new(),
+        };
         Self { config, shape, state }
     }
 
@@ -124,7 +136,7 @@ impl Controller {
 
     /// Begins to route one group of `group_tokens` tokens in `step`.
     pub fn steering(&self, step: u64, group_tokens: usize) -> Steering {
-        Steering::new(&self.config, self.shape, &self.state.bias, step, group_tokens)
+        Steering::new(&self.config, self.shape, &self.state, step, group_tokens)
     }
 
     /// For `aux`, the `c` such that the layer adds `c[e] * score[e] / sum(score)` to the loss for
@@ -140,15 +152,15 @@ impl Controller {
     /// Returns how many assignments the router's raw scores would not have made.
     pub fn finish_step(&mut self, step: u64, demand: &[u64], step_stats: &[i64]) -> u64 {
         let (overridden, measured) = (step_stats[0] as u64, &step_stats[1..]);
-        let values = match self.config.controller {
+        let (values, drift) = match self.config.controller {
             ControllerKind::Steer => steering::mean_report(measured),
             ControllerKind::Quantile => {
-                rivals::quantile_targets(&self.state.bias, measured, self.shape.top_k)
+                (rivals::quantile_targets(&self.state.bias, measured, self.shape.top_k), 0.0)
             }
-            ControllerKind::Pid | ControllerKind::Sign => in_shares(demand).collect(),
+            ControllerKind::Pid | ControllerKind::Sign => (in_shares(demand).collect(), 0.0),
             ControllerKind::Aux | ControllerKind::None => return overridden,
         };
-        self.state.in_transit.push(Reading { step, values });
+        self.state.in_transit.push(Reading { step, values, drift });
         let is_due = |reading: &mut Reading| {
             reading.step + u64::from(self.config.count_lag.of_step(reading.step)) <= step
         };
@@ -159,14 +171,14 @@ impl Controller {
         overridden
     }
 
-    fn receive(&mut self, Reading { step, values }: Reading) {
+    fn receive(&mut self, Reading { step, values, drift }: Reading) {
         let State { bias, errors, newest_step, .. } = &mut self.state;
         // Under a cycled lag readings overtake each other. Errors add up in any order, but a
         // target is worthless once a newer one has come.
         let is_newest = step > *newest_step;
         *newest_step = step.max(*newest_step);
         match self.config.controller {
-            ControllerKind::Steer if is_newest => *bias = values,
+            ControllerKind::Steer if is_newest => (*bias, self.state.drift) = (values, drift),
             ControllerKind::Quantile if is_newest => {
                 rivals::approach(bias, &values, self.config.quantile.gain)
             }

@@ -11,18 +11,20 @@ pub(super) fn sign(bias: &mut [f32], loads: &[f32], rate: f64) {
 
 /// PID on `1 - load`.
 pub(super) fn pid(bias: &mut [f32], past_errors: &mut [Vec<f32>; 2], loads: &[f32], gains: PidGains) {
-    pid_step(bias, past_errors, loads.iter().map(|load| 1.0 - load).collect(), gains);
+    let errors = loads.iter().map(|load| 1.0 - load).collect();
+    shift(bias, pid_shifts(past_errors, errors, gains).into_iter());
 }
 
 /// One step of PID in velocity form. The bias is itself the integral, so its bound stops wind-up.
-pub(super) fn pid_step(bias: &mut [f32], past_errors: &mut [Vec<f32>; 2], errors: Vec<f32>, gains: PidGains) {
+pub(super) fn pid_shifts(past_errors: &mut [Vec<f32>; 2], errors: Vec<f32>, gains: PidGains) -> Vec<f64> {
     let change = |expert: usize| {
         let [now, last, before] = [&errors, &past_errors[0], &past_errors[1]].map(|e| f64::from(e[expert]));
         gains.ki * now + gains.kp * (now - last) + gains.kd * (now - 2.0 * last + before)
     };
-    shift(bias, (0..errors.len()).map(change));
+    let shifts = (0..errors.len()).map(change).collect();
     past_errors.swap(0, 1);
     past_errors[0] = errors;
+    shifts
 }
 
 /// Quantile balancing: the bias at which each expert would have drawn its share of the step.

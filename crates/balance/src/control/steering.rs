@@ -2,65 +2,86 @@
 //!
 //! The bias that routes a slice comes from earlier slices alone, and only from integer sums over
 //! the whole group. So routing is causal, and any host may route any of a slice's rows.
+//!
+//! Two biases are kept. The one that routes makes up for earlier slices, so that the step ends
+//! level. The one that is saved would give every expert its share, and owes nothing to this batch's luck.
 
-use trimtab_numerics::math::ln;
 use trimtab_numerics::{Path, Random};
 
-use super::{Shape, rivals, shift};
+use super::nudge::{Nudger, Shifts, Slice};
+use super::{BIAS_MAX, Shape, State};
 use crate::dither::Dither;
-use crate::margins::Margins;
 use crate::select::Selector;
-use crate::{BalanceConfig, ControllerKind, Nudge, PidGains, SteerConfig};
+use crate::{BalanceConfig, ControllerKind};
 
+/// The least and most that an expert is steered to draw in a slice, in shares. The least is not
+/// zero, because no finite bias is known to give that.
+const WANTED_MIN: f64 = 0.002;
+const WANTED_MAX: f64 = 3.0;
+/// The dither's scale over the bias's last error: scores closer than that cannot be told apart anyway.
+const DITHER_PER_ERROR: f64 = 0.3;
+/// The dither falls no faster than this from slice to slice, since each change of it moves the loads.
+const DITHER_DECAY: f64 = 0.7;
+const DITHER_MIN: f64 = 1e-5;
+const DITHER_MAX: f64 = 0.03;
 /// Biases are summed over groups in these units.
-const REPORT_UNITS_PER_BIAS: f64 = (1u64 << 28) as f64;
-const DITHER_AMPLITUDE: f64 = 1.0 / 4096.0;
+const REPORT_UNITS: f64 = (1u64 << 28) as f64;
 
 /// Routes one group of one layer through one step.
 #[derive(Clone, Debug)]
 pub struct Steering {
     kind: ControllerKind,
-    config: SteerConfig,
     top_k: usize,
     group_tokens: usize,
-    bias: Vec<f32>,
+    nudger: Nudger,
+    dither_per_error: f64,
     dither: Option<Dither>,
-    tokens_routed: f64,
-    /// Each expert's demand so far in this group.
+
+    /// Routes the current slice.
+    bias: Vec<f32>,
+    /// The load in shares that `bias` aims at.
+    aimed: Vec<f64>,
+    /// The latest estimate of the bias that gives every expert its share.
+    level: Vec<f64>,
+    /// The mean of those estimates, the later ones weighing more.
+    settled: Vec<f64>,
+    /// How far the first slice moved `level`.
+    drift: f64,
+    /// Each expert's assignments so far.
     demand: Vec<f64>,
-    /// The last two errors that the `counts` nudge saw, newest first.
-    errors: [Vec<f32>; 2],
+    slices_routed: usize,
 }
 
 impl Steering {
     pub(super) fn new(
         config: &BalanceConfig,
         shape: Shape,
-        bias: &[f32],
+        state: &State,
         step: u64,
         group_tokens: usize,
     ) -> Self {
         let Shape { experts, top_k, seed, layer } = shape;
-        let dither = (config.controller == ControllerKind::Steer && config.steer.dither > 0.0).then(|| {
+        let dither_per_error = config.steer.dither * DITHER_PER_ERROR;
+        let dither = (config.controller == ControllerKind::Steer && dither_per_error > 0.0).then(|| {
             let random = Random::new(seed, "dither").fork(step).fork(layer as u64);
-            Dither::new(random, experts, (config.steer.dither * DITHER_AMPLITUDE) as f32)
+            Dither::new(random, experts, dither_scale(dither_per_error * f64::from(state.drift)))
         });
+        let level: Vec<f64> = state.bias.iter().copied().map(f64::from).collect();
         Self {
             kind: config.controller,
-            config: config.steer.clone(),
             top_k,
             group_tokens,
-            bias: bias.to_vec(),
+            nudger: Nudger::new(&config.steer, experts),
+            dither_per_error,
             dither,
-            tokens_routed: 0.0,
+            bias: state.bias.clone(),
+            aimed: vec![1.0; experts],
+            settled: level.clone(),
+            level,
+            drift: 0.0,
             demand: vec![0.0; experts],
-            errors: [vec![0.0; experts], vec![0.0; experts]],
+            slices_routed: 0,
         }
-    }
-
-    /// The bias that routes the current slice.
-    pub fn bias(&self) -> &[f32] {
-        &self.bias
     }
 
     /// Chooses experts for consecutive tokens of the current slice, and adds to both statistics.
@@ -75,30 +96,50 @@ impl Steering {
         slice_stats: &mut [i64],
         step_stats: &mut [i64],
     ) {
-        let histogram = match (self.kind, self.config.nudge) {
-            (ControllerKind::Steer, Nudge::Margins) => &mut *slice_stats,
-            (ControllerKind::Quantile, _) => &mut step_stats[1..],
-            _ => &mut [],
-        };
         let selector = Selector {
             path: Path::chosen(),
             bias: &self.bias,
             top_k: self.top_k,
             dither: self.dither.as_ref(),
         };
-        let overridden = selector.select(scores, first_token, chosen, histogram);
+        let mut select = |histogram: &mut [i64]| selector.select(scores, first_token, chosen, histogram);
+        let overridden = match (self.kind, &self.nudger) {
+            (ControllerKind::Steer, Nudger::Margins { .. }) => select(slice_stats),
+            (ControllerKind::Steer, Nudger::Counts { .. }) => {
+                let overridden = select(&mut []);
+                chosen.iter().for_each(|&expert| slice_stats[expert as usize] += 1);
+                overridden
+            }
+            (ControllerKind::Quantile, _) => select(&mut step_stats[1..]),
+            _ => select(&mut []),
+        };
         step_stats[0] += overridden as i64;
-        if (self.kind, self.config.nudge) == (ControllerKind::Steer, Nudge::Counts) {
-            chosen.iter().for_each(|&expert| slice_stats[expert as usize] += 1);
-        }
     }
 
     /// Ends a slice, given its statistics summed over the group, and sets the next one's bias.
     pub fn nudge(&mut self, slice_stats: &[i64]) {
-        match (self.kind, self.config.nudge) {
-            (ControllerKind::Steer, Nudge::Margins) => self.nudge_by_margins(slice_stats),
-            (ControllerKind::Steer, Nudge::Counts) => self.nudge_by_counts(slice_stats),
-            _ => {}
+        let loads = self.nudger.loads(slice_stats);
+        let assignments: f64 = loads.iter().sum();
+        if assignments == 0.0 {
+            return;
+        }
+        self.demand.iter_mut().zip(&loads).for_each(|(demand, load)| *demand += load);
+        let (experts, wanted) = (loads.len() as f64, self.wanted());
+        let share = assignments / experts;
+        let slice = Slice { stats: slice_stats, loads: &loads, share, aimed: &self.aimed, wanted: &wanted };
+        let shifts = self.nudger.shifts(&slice, self.top_k as f64 / experts);
+        self.aimed = wanted;
+        self.slices_routed += 1;
+
+        // The error as a token met it: weighted by load.
+        let errors = self.apply(&shifts);
+        let error = errors.iter().zip(&loads).map(|(error, load)| error * load).sum::<f64>() / assignments;
+        if self.slices_routed == 1 {
+            self.drift = error;
+        }
+        if let Some(dither) = &mut self.dither {
+            dither.scale =
+                dither_scale((self.dither_per_error * error).max(DITHER_DECAY * f64::from(dither.scale)));
         }
     }
 
@@ -106,57 +147,51 @@ impl Steering {
     /// after the last slice.
     pub fn report(&self, step_stats: &mut [i64]) {
         if self.kind == ControllerKind::Steer {
-            let weight = self.group_tokens as i64;
-            step_stats[1] += weight;
-            for (sum, &bias) in step_stats[2..].iter_mut().zip(&self.bias) {
-                *sum += weight * (f64::from(bias) * REPORT_UNITS_PER_BIAS) as i64;
+            let values = [1.0, self.drift.min(BIAS_MAX)].into_iter().chain(self.settled.iter().copied());
+            for (sum, value) in step_stats[1..].iter_mut().zip(values) {
+                *sum += self.group_tokens as i64 * (value * REPORT_UNITS) as i64;
             }
         }
     }
 
-    fn nudge_by_margins(&mut self, histogram: &[i64]) {
-        let margins: Vec<_> = Margins::of_experts(histogram).collect();
-        if let Some((share, wanted)) = self.account(margins.iter().map(Margins::load), margins[0].tokens()) {
-            shift(&mut self.bias, margins.iter().zip(wanted).map(|(m, wanted)| m.shift_for(wanted * share)));
-        }
+    /// For each expert, the load in shares from now on that would end the step level.
+    fn wanted(&self) -> Vec<f64> {
+        let experts = self.demand.len() as f64;
+        let share = (self.group_tokens * self.top_k) as f64 / experts;
+        let share_left = share - self.demand.iter().sum::<f64>() / experts;
+        let wanted = |demand: &f64| ((share - demand) / share_left).clamp(WANTED_MIN, WANTED_MAX);
+        self.demand.iter().map(|demand| if share_left > 0.0 { wanted(demand) } else { 1.0 }).collect()
     }
 
-    fn nudge_by_counts(&mut self, counts: &[i64]) {
-        let loads = counts.iter().map(|&count| count as f64);
-        let tokens = loads.clone().sum::<f64>() / self.top_k as f64;
-        if let Some((share, wanted)) = self.account(loads.clone(), tokens) {
-            let errors =
-                loads.zip(wanted).map(|(load, wanted)| ln((wanted + 0.05) / (load / share + 0.05)) as f32);
-            let gains = PidGains { kp: self.config.kp, ki: self.config.ki, kd: self.config.kd };
-            rivals::pid_step(&mut self.bias, &mut self.errors, errors.collect(), gains);
-        }
-    }
-
-    /// Books a slice, unless it is empty. Returns an expert's share of it, and for each expert the
-    /// load from now on, in shares, that would end the step level.
-    fn account(&mut self, loads: impl Iterator<Item = f64>, tokens: f64) -> Option<(f64, Vec<f64>)> {
-        if tokens == 0.0 {
-            return None;
-        }
-        self.demand.iter_mut().zip(loads).for_each(|(demand, load)| *demand += load);
-        self.tokens_routed += tokens;
-        let share_per_token = self.top_k as f64 / self.bias.len() as f64;
-        let tokens_left = self.group_tokens as f64 - self.tokens_routed;
-        let wanted = |demand: &f64| match tokens_left > 0.0 {
-            true => ((self.group_tokens as f64 - demand / share_per_token) / tokens_left).clamp(0.3, 1.7),
-            false => 1.0,
+    /// Moves the biases, keeping them centred and bounded. Returns how far off each `level` was.
+    fn apply(&mut self, shifts: &[Shifts]) -> Vec<f64> {
+        let levels = self.bias.iter().zip(shifts).map(|(&bias, shifts)| f64::from(bias) + shifts.to_share);
+        let centre = levels.sum::<f64>() / shifts.len() as f64;
+        let newest_weight = (2.0 / self.slices_routed as f64).min(1.0);
+        let apply = |(expert, shifts): (usize, &Shifts)| {
+            let bias = f64::from(self.bias[expert]);
+            let moved_by = |shift: f64| (bias + shift - centre).clamp(-BIAS_MAX, BIAS_MAX);
+            let error = (bias + shifts.to_share - self.level[expert]).abs();
+            self.bias[expert] = moved_by(shifts.to_wanted) as f32;
+            self.level[expert] = moved_by(shifts.to_share);
+            self.settled[expert] += newest_weight * (self.level[expert] - self.settled[expert]);
+            error
         };
-        Some((tokens * share_per_token, self.demand.iter().map(wanted).collect()))
+        shifts.iter().enumerate().map(apply).collect()
     }
 }
 
-/// The words that [`Steering::report`] adds to.
-pub(super) fn report_words(experts: usize) -> usize {
-    1 + experts
+fn dither_scale(wanted: f64) -> f32 {
+    wanted.clamp(DITHER_MIN, DITHER_MAX) as f32
 }
 
-/// The groups' biases, averaged by their tokens.
-pub(super) fn mean_report(reports: &[i64]) -> Vec<f32> {
-    let units = reports[0].max(1) as f64 * REPORT_UNITS_PER_BIAS;
-    reports[1..].iter().map(|&sum| (sum as f64 / units) as f32).collect()
+/// The words that [`Steering::report`] adds to: a weight, the drift, and the biases.
+pub(super) fn report_words(experts: usize) -> usize {
+    2 + experts
+}
+
+/// The groups' biases and drift, averaged by their tokens.
+pub(super) fn mean_report(reports: &[i64]) -> (Vec<f32>, f32) {
+    let mean = |&sum: &i64| (sum as f64 / reports[0].max(1) as f64) as f32;
+    (reports[2..].iter().map(mean).collect(), mean(&reports[1]))
 }
