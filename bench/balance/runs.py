@@ -63,7 +63,7 @@ RIVALS = [rival(name) for name in ("quantile", "pid", "sign", "aux", "none")]
 GAINS_TRIED = [
     *(rival("sign", rate=rate) for rate in (0.001, 0.003, 0.01, 0.03)),
     *(rival("pid", ki=ki, kp=kp) for ki, kp in ((0.003, 0.0), (0.006, 0.0), (0.006, 0.006), (0.012, 0.0), (0.025, 0.0))),
-    *(rival("quantile", gain=gain) for gain in (0.5, 1.0, 1.3)),
+    *(rival("quantile", cutoff=cutoff, gain=gain) for cutoff in ("runner_up", "midway") for gain in (0.5, 1.0)),
     *(rival("aux", weight=weight) for weight in (0.001, 0.01, 0.03, 0.1)),
 ]
 

@@ -45,7 +45,7 @@ pub struct BalanceConfig {
 pub enum ControllerKind {
     /// Corrects the bias after every slice of a step.
     Steer,
-    /// PID on the load's error, once a step (arXiv 2609.39137).
+    /// PID on the load's error, once a step (after arXiv 2609.39137).
     Pid,
     /// A fixed nudge against the sign of the error, once a step (arXiv 2408.15664).
     Sign,
@@ -119,6 +119,19 @@ pub struct SignConfig {
 pub struct QuantileConfig {
     /// The share of the way that a bias moves to its target in a step.
     pub gain: f64,
+    /// What a token's margins are measured from.
+    pub cutoff: Cutoff,
+}
+
+/// The biased score that an expert must beat to be counted as chosen by a token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cutoff {
+    /// That of the best expert not chosen, as quantile balancing was published.
+    RunnerUp,
+    /// Midway from there to the last one chosen, so that two experts that trade a token each move
+    /// half the way. This is what `steer` uses.
+    Midway,
 }
 
 /// Settings of the `aux` controller.
@@ -248,7 +261,7 @@ impl Default for SignConfig {
 
 impl Default for QuantileConfig {
     fn default() -> Self {
-        Self { gain: 1.0 }
+        Self { gain: 1.0, cutoff: Cutoff::RunnerUp }
     }
 }
 

@@ -7,6 +7,7 @@ use std::cell::RefCell;
 
 use trimtab_numerics::{Path, Vector, dispatch};
 
+use crate::Cutoff;
 use crate::dither::Dither;
 use crate::margins::{self, BINS};
 use crate::tile::{Column, TILE_ROWS, transpose};
@@ -20,7 +21,7 @@ thread_local! {
 ///
 /// `scores` is `[rows][experts]` and `chosen` is `[rows][top_k]`.
 pub fn top_k(scores: &[f32], bias: &[f32], top_k: usize, chosen: &mut [u32]) {
-    Selector { path: Path::chosen(), bias, top_k, dither: None }.select(scores, 0, chosen, &mut []);
+    Selector::new(bias, top_k).select(scores, 0, chosen, &mut []);
 }
 
 /// One way of choosing experts.
@@ -29,9 +30,15 @@ pub(crate) struct Selector<'a> {
     pub bias: &'a [f32],
     pub top_k: usize,
     pub dither: Option<&'a Dither>,
+    pub cutoff: Cutoff,
 }
 
-impl Selector<'_> {
+impl<'a> Selector<'a> {
+    /// By biased score alone, on the fastest path.
+    pub fn new(bias: &'a [f32], top_k: usize) -> Self {
+        Self { path: Path::chosen(), bias, top_k, dither: None, cutoff: Cutoff::Midway }
+    }
+
     /// Fills `chosen` for consecutive tokens, adds their margins to `histogram` unless it is empty,
     /// and returns how many of the choices the raw scores would not have made.
     pub fn select(&self, scores: &[f32], first_token: u64, chosen: &mut [u32], histogram: &mut [i64]) -> u64 {
@@ -82,7 +89,7 @@ fn rank_tile<V: Vector>(
         podium.offer(values, expert as u32);
         *column = values;
     }
-    let cutoffs = podium.cutoffs();
+    let cutoffs = podium.cutoffs(selector.cutoff);
     for (column, counts) in columns.iter().zip(histogram.as_chunks_mut::<BINS>().0) {
         margins::count(column, &cutoffs, scores.len() / columns.len(), counts);
     }
@@ -138,13 +145,13 @@ impl Podium {
         }
     }
 
-    /// Midway between each token's last choice and its runner-up, so that two experts that trade
-    /// a token each move half the way.
     #[inline(always)]
-    fn cutoffs(&self) -> Column<f32> {
+    fn cutoffs(&self, kind: Cutoff) -> Column<f32> {
         let mut cutoffs = self.places[self.raw.len()].value;
-        for (cutoff, last_choice) in cutoffs.iter_mut().zip(&self.places[self.raw.len() - 1].value) {
-            *cutoff = 0.5 * (*cutoff + last_choice);
+        if kind == Cutoff::Midway {
+            for (cutoff, last_choice) in cutoffs.iter_mut().zip(&self.places[self.raw.len() - 1].value) {
+                *cutoff = 0.5 * (*cutoff + last_choice);
+            }
         }
         cutoffs
     }
@@ -204,7 +211,7 @@ mod tests {
             }
             for path in Path::available() {
                 let mut chosen = vec![0; rows * top_k];
-                let selector = Selector { path, bias: &bias, top_k, dither: None };
+                let selector = Selector { path, ..Selector::new(&bias, top_k) };
                 prop_assert_eq!(selector.select(&scores, 0, &mut chosen, &mut []), overridden);
                 prop_assert_eq!(&chosen, &expected);
             }
@@ -216,7 +223,7 @@ mod tests {
             let dither = Dither::new(Random::new(seed, "dither"), experts, 0.01);
             let route = |path, cut: usize| {
                 let (mut chosen, mut histogram) = (vec![0; 150 * 2], vec![0; experts * BINS]);
-                let selector = Selector { path, bias: &bias, top_k: 2, dither: Some(&dither) };
+                let selector = Selector { path, dither: Some(&dither), ..Selector::new(&bias, 2) };
                 selector.select(&scores[..cut * experts], 0, &mut chosen[..cut * 2], &mut histogram);
                 selector.select(&scores[cut * experts..], cut as u64, &mut chosen[cut * 2..], &mut histogram);
                 (chosen, histogram)
@@ -233,7 +240,7 @@ mod tests {
     fn scores_that_are_not_finite_still_choose_distinct_experts() {
         for bad in [f32::NAN, f32::INFINITY, f32::NEG_INFINITY] {
             let mut chosen = [9; 3];
-            let selector = Selector { path: Path::chosen(), bias: &[0.0; 4], top_k: 3, dither: None };
+            let selector = Selector::new(&[0.0; 4], 3);
             selector.select(&[bad; 4], 0, &mut chosen, &mut [0; 4 * BINS]);
             assert_eq!(chosen, [0, 1, 2]);
         }

@@ -6,13 +6,13 @@
 //! Two biases are kept. The one that routes makes up for earlier slices, so that the step ends
 //! level. The one that is saved would give every expert its share, and owes nothing to this batch's luck.
 
-use trimtab_numerics::{Path, Random};
+use trimtab_numerics::Random;
 
 use super::nudge::{Nudger, Shifts, Slice};
 use super::{BIAS_MAX, Shape, State};
 use crate::dither::Dither;
 use crate::select::Selector;
-use crate::{BalanceConfig, ControllerKind};
+use crate::{BalanceConfig, ControllerKind, Cutoff};
 
 /// The least and most that an expert is steered to draw in a slice, in shares. The least is not
 /// zero, because no finite bias is known to give that.
@@ -33,6 +33,7 @@ pub struct Steering {
     kind: ControllerKind,
     top_k: usize,
     group_tokens: usize,
+    cutoff: Cutoff,
     nudger: Nudger,
     dither_per_error: f64,
     dither: Option<Dither>,
@@ -71,6 +72,10 @@ impl Steering {
             kind: config.controller,
             top_k,
             group_tokens,
+            cutoff: match config.controller {
+                ControllerKind::Quantile => config.quantile.cutoff,
+                _ => Cutoff::Midway,
+            },
             nudger: Nudger::new(&config.steer, experts),
             dither_per_error,
             dither,
@@ -97,10 +102,9 @@ impl Steering {
         step_stats: &mut [i64],
     ) {
         let selector = Selector {
-            path: Path::chosen(),
-            bias: &self.bias,
-            top_k: self.top_k,
             dither: self.dither.as_ref(),
+            cutoff: self.cutoff,
+            ..Selector::new(&self.bias, self.top_k)
         };
         let mut select = |histogram: &mut [i64]| selector.select(scores, first_token, chosen, histogram);
         let overridden = match (self.kind, &self.nudger) {
