@@ -2,8 +2,7 @@
 //!
 //! `cargo bench -p trimtab-model -- [tide|tide-128|tide-1000|large|vocab-150k] [f32]`; `TRIMTAB_SIMD` picks the path.
 
-use std::time::Instant;
-
+use rustix::time::{ClockId, clock_gettime};
 use trimtab_model::{
     DenseWeights, ExpertWeights, Model, ModelConfig, Precision, RoutedGradient, Scratch, Tape,
 };
@@ -30,17 +29,16 @@ fn main() {
     println!("{total:8.0} ns a token, {:.0} tokens/s", 1e9 / total);
 }
 
-/// Prints and returns the nanoseconds a token of the fastest call. All passes see the same tokens, so a profile of this
+/// Prints and returns the processor's nanoseconds a token of the fastest call. All passes see the same tokens, so a profile of this
 /// program has a real step's proportions.
 fn time(name: &str, calls_per_token: f64, mut pass: impl FnMut()) -> f64 {
     let timed = |_| {
-        let start = Instant::now();
+        let start = clock_gettime(ClockId::ThreadCPUTime);
         pass();
-        start.elapsed()
+        let spent = clock_gettime(ClockId::ThreadCPUTime) - start;
+        (spent.tv_sec as f64 * 1e9 + spent.tv_nsec as f64) * calls_per_token
     };
-    let mut times: Vec<_> = (0..(TOKENS * calls_per_token) as usize).map(timed).collect();
-    times.sort();
-    let nanoseconds = times[0].as_secs_f64() * 1e9 * calls_per_token;
+    let nanoseconds = (0..(TOKENS * calls_per_token) as usize).map(timed).fold(f64::INFINITY, f64::min);
     println!("{nanoseconds:8.0} {name}");
     nanoseconds
 }

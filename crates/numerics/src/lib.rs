@@ -11,6 +11,7 @@ mod matrix;
 #[doc(hidden)]
 pub mod path;
 mod precision;
+mod prefetch;
 mod product;
 mod random;
 mod vector;
@@ -19,6 +20,7 @@ pub use fixed_point::{FixedPoint, Overflow};
 pub use matrix::{Matrix, Strided, View, ViewMut, tiles};
 pub use path::{Path, UnknownPath};
 pub use precision::Precision;
+pub use prefetch::prefetch;
 pub use product::{Left, LeftView, Products, Right, RightView};
 pub use random::Random;
 pub use vector::{LANES, Vector, add_scaled, dot, scale};

@@ -8,10 +8,13 @@
 use bytes::Bytes;
 use trimtab_exchange::RowShape;
 use trimtab_model::Precision;
+use trimtab_numerics::prefetch;
 
 use super::TrainError;
 
 const TAG_BYTES: usize = size_of::<u32>();
+/// Rows lie scattered over parcels far larger than the cache, so they are fetched this far ahead.
+const ROWS_AHEAD: usize = 32;
 
 #[derive(Clone, Copy)]
 pub(super) struct RowFormat {
@@ -37,8 +40,9 @@ impl RowFormat {
         values: impl Iterator<Item = &'a [f32]>,
         rows: &mut [&mut [u8]],
     ) {
-        for ((row, values), assignment) in rows.iter_mut().zip(values).zip(tags) {
-            if let Some((tag, body)) = row.split_first_chunk_mut() {
+        for ((index, values), assignment) in (0..rows.len()).zip(values).zip(tags) {
+            prefetch(rows.get(index + ROWS_AHEAD).map_or(&[], |row| row));
+            if let Some((tag, body)) = rows[index].split_first_chunk_mut() {
                 *tag = assignment.to_le_bytes();
                 self.precision.encode(values, body);
             }
@@ -48,7 +52,8 @@ impl RowFormat {
     /// Reads `rows` into `values`, with zeros for dropped rows.
     pub fn read(self, rows: &[&[u8]], values: &mut Vec<f32>) {
         values.resize(rows.len() * self.hidden, 0.0);
-        for (row, values) in rows.iter().zip(values.chunks_exact_mut(self.hidden)) {
+        for (index, (row, values)) in rows.iter().zip(values.chunks_exact_mut(self.hidden)).enumerate() {
+            prefetch(rows.get(index + ROWS_AHEAD).map_or(&[], |row| row));
             match row.get(TAG_BYTES..) {
                 Some(body) => self.precision.decode(body, values),
                 None => values.fill(0.0),
