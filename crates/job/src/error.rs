@@ -38,11 +38,20 @@ pub enum JobError {
     /// The data does not suit the job.
     #[error(transparent)]
     Data(#[from] DataError),
+    /// The folder of initial weights cannot be read.
+    #[error("`init.path`: {0}")]
+    Init(trimtab_weights::FolderError),
 }
 
 impl JobError {
     pub(crate) fn key(key: impl Into<String>, problem: impl Into<String>) -> Self {
         Self::Key { key: key.into(), problem: problem.into() }
+    }
+}
+
+impl From<trimtab_weights::FolderError> for JobError {
+    fn from(error: trimtab_weights::FolderError) -> Self {
+        Self::Init(error)
     }
 }
 

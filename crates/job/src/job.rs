@@ -20,7 +20,7 @@ pub struct Job {
 }
 
 impl Job {
-    /// Binds a spec to the data set at its `data.path`.
+    /// Binds a spec to the data set at its `data.path`, and to the weights of `[init]`, which it reads whole.
     pub fn bind(mut spec: JobSpec, data: &Dataset) -> Result<Self, JobError> {
         if data.path().to_str().is_none() {
             return Err(JobError::key("data.path", "leads to a folder whose path is not UTF-8; rename it"));
@@ -29,6 +29,9 @@ impl Job {
         spec.validate()?;
         spec.check_model_size(data.vocab())?;
         spec.data.check_sources(data)?;
+        if let Some(init) = &mut spec.init {
+            init.bind(&spec.model, data)?;
+        }
         Ok(Self { spec, vocab: data.vocab(), data_digest: data.digest() })
     }
 

@@ -4,6 +4,7 @@
 
 mod error;
 mod geometry;
+mod init;
 mod job;
 mod limits;
 mod parse;
@@ -11,5 +12,6 @@ mod spec;
 
 pub use error::JobError;
 pub use geometry::Geometry;
+pub use init::InitConfig;
 pub use job::Job;
 pub use spec::{EvalConfig, ExchangeConfig, JobSpec, SaveConfig};

@@ -5,7 +5,7 @@
 
 use std::ops::RangeInclusive;
 
-use crate::{JobError, JobSpec};
+use crate::{InitConfig, JobError, JobSpec};
 
 const STEPS_MAX: u64 = 1 << 31;
 const ASSIGNMENTS_PER_STEP_MAX: u64 = 1 << 31;
@@ -29,6 +29,7 @@ impl JobSpec {
         self.optimizer.validate()?;
         self.balance.validate()?;
         self.data.validate()?;
+        self.init.as_ref().map_or(Ok(()), InitConfig::validate)?;
         self.check_name()?;
         within("steps", self.steps, 1..=STEPS_MAX)?;
         // `trimtab run --hosts 1` has nowhere to put a second copy.

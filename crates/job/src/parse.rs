@@ -38,7 +38,7 @@ impl JobSpec {
         let text = File::open(path).and_then(|file| io::read_to_string(file.take(FILE_BYTES_MAX as u64 + 1)));
         let text = text.map_err(|error| JobError::Unreadable { path: path.to_owned(), error })?;
         let mut spec = Self::parse(&text, overrides)?;
-        look_beside(path, &mut spec.data.path);
+        spec.paths_mut().for_each(|(_, named)| look_beside(path, named));
         Ok(spec)
     }
 }

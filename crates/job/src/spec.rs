@@ -1,10 +1,14 @@
 //! The keys of a job file, and their defaults.
 
+use std::path::PathBuf;
+
 use serde::{Deserialize, Serialize};
 use trimtab_balance::BalanceConfig;
 use trimtab_data::DataConfig;
 use trimtab_model::{ModelConfig, OptimizerConfig};
 use trimtab_numerics::Precision;
+
+use crate::InitConfig;
 
 /// A job file. Make one with [`JobSpec::parse`], which also checks it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,6 +51,8 @@ pub struct JobSpec {
     /// When and on how much held-out loss is measured.
     #[serde(default)]
     pub eval: EvalConfig,
+    /// Weights to start from; without it, they are drawn from the seed.
+    pub init: Option<InitConfig>,
 }
 
 fn default_name() -> String {
@@ -76,8 +82,14 @@ impl JobSpec {
             ..self.clone()
         };
         spec.balance.spill = true;
-        spec.data.path.clear();
+        spec.paths_mut().for_each(|(_, path)| path.clear());
         spec
+    }
+
+    /// The folders that the job reads, each with its key.
+    pub fn paths_mut(&mut self) -> impl Iterator<Item = (&'static str, &mut PathBuf)> {
+        let init = self.init.as_mut().and_then(|init| init.path.as_mut());
+        [("data.path", &mut self.data.path)].into_iter().chain(init.map(|path| ("init.path", path)))
     }
 
     /// The job file with every default written out. Parsing it gives this spec again.

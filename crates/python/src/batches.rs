@@ -1,0 +1,81 @@
+//! The very sequences that a job trains and is scored on, as arrays.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use numpy::{PyArray1, PyArray2, PyArrayMethods};
+use pyo3::prelude::*;
+use trimtab_data::{DataError, Dataset, Heldout};
+use trimtab_job::{Job, JobSpec};
+
+use crate::value_error;
+
+/// Tokens as `[sequences, seq_len + 1]`, and each sequence's source.
+type Sequences<'py> = (Bound<'py, PyArray2<i64>>, Bound<'py, PyArray1<i64>>);
+
+#[pyclass(frozen, module = "trimtab._native")]
+pub struct Batches {
+    job: Job,
+    batches: trimtab_data::Batches,
+    heldout: Heldout,
+    #[pyo3(get)]
+    sources: Vec<String>,
+}
+
+#[pymethods]
+impl Batches {
+    #[new]
+    fn new(job_file: PathBuf, overrides: Vec<String>) -> PyResult<Self> {
+        let spec = JobSpec { init: None, ..JobSpec::read(&job_file, &overrides).map_err(value_error)? };
+        let data = Arc::new(Dataset::open(&spec.data.path).map_err(value_error)?);
+        let job = Job::bind(spec, &data).map_err(value_error)?;
+        let sources = data.source_names().into_iter().map(str::to_owned).collect();
+        let batches = job.batches(data.clone()).map_err(value_error)?;
+        Ok(Self { batches, heldout: job.heldout(data), job, sources })
+    }
+
+    #[getter]
+    fn vocab(&self) -> usize {
+        self.job.vocab
+    }
+
+    fn train<'py>(&self, py: Python<'py>, step: u64) -> PyResult<Sequences<'py>> {
+        self.check_step(step)?;
+        self.collect(py, self.job.geometry().sequences, |index, tokens| {
+            self.batches.read(step, index, tokens)
+        })
+    }
+
+    fn heldout<'py>(&self, py: Python<'py>) -> PyResult<Sequences<'py>> {
+        self.collect(py, self.heldout.sequences(), |index, tokens| self.heldout.read(index, tokens))
+    }
+
+    fn weights(&self, step: u64) -> PyResult<Vec<f64>> {
+        self.check_step(step).map(|()| self.batches.weights(step))
+    }
+}
+
+impl Batches {
+    fn check_step(&self, step: u64) -> PyResult<()> {
+        let steps = self.job.spec.steps;
+        if (1..=steps).contains(&step) {
+            return Ok(());
+        }
+        Err(value_error(format!("the job has steps 1 to {steps}, and no step {step}")))
+    }
+
+    fn collect<'py>(
+        &self,
+        py: Python<'py>,
+        sequences: usize,
+        read: impl Fn(usize, &mut [u32]) -> Result<usize, DataError> + Sync,
+    ) -> PyResult<Sequences<'py>> {
+        let width = self.job.spec.model.seq_len + 1;
+        let mut tokens = vec![0; sequences * width];
+        let sources: Result<Vec<_>, _> =
+            py.detach(|| tokens.chunks_mut(width).enumerate().map(|(index, row)| read(index, row)).collect());
+        let sources = sources.map_err(value_error)?.into_iter().map(|source| source as i64);
+        let tokens = PyArray1::from_iter(py, tokens.into_iter().map(i64::from));
+        Ok((tokens.reshape([sequences, width])?, PyArray1::from_iter(py, sources)))
+    }
+}

@@ -1,0 +1,20 @@
+//! `trimtab._native`: the runtime's own controller and data loader, for the package in python/.
+//!
+//! Only arrays and bytes cross the boundary. python/trimtab/_native.pyi gives the types.
+#![cfg(feature = "extension")]
+
+mod batches;
+mod step;
+
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+
+#[pymodule]
+fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    module.add_class::<batches::Batches>()?;
+    module.add_class::<step::Step>()
+}
+
+fn value_error(error: impl std::fmt::Display) -> PyErr {
+    PyValueError::new_err(error.to_string())
+}

@@ -1,0 +1,119 @@
+//! The files of an export.
+//!
+//! They depend on the weights, the model's sizes and the tokenizer alone: no step, time or job is
+//! written into them. A folder appears whole or not at all.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use safetensors::Dtype;
+use safetensors::tensor::{Metadata, TensorInfo};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use trimtab_model::{ModelConfig, hugging_face};
+
+use crate::FolderError;
+
+/// A file of an export.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ExportFile {
+    /// The weights and biases, in f32.
+    Weights,
+    /// The model's sizes.
+    Config,
+    /// The data set's tokenizer.
+    Tokenizer,
+    /// What `AutoTokenizer` needs beside it.
+    TokenizerConfig,
+}
+
+impl ExportFile {
+    /// Every file.
+    pub const ALL: [Self; 4] = [Self::Weights, Self::Config, Self::Tokenizer, Self::TokenizerConfig];
+
+    /// The name under which transformers looks for it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Weights => "model.safetensors",
+            Self::Config => "config.json",
+            Self::Tokenizer => "tokenizer.json",
+            Self::TokenizerConfig => "tokenizer_config.json",
+        }
+    }
+}
+
+/// The start of [`ExportFile::Weights`], and the size of the whole file. The values of
+/// [`crate::tensors`] follow it, end to end, so the file can be streamed.
+pub fn safetensors_header(config: &ModelConfig, vocab: usize) -> (Vec<u8>, u64) {
+    let mut end = 0;
+    let describe = |(name, shape): (String, Vec<usize>)| {
+        let start = end;
+        end += shape.iter().product::<usize>() * size_of::<f32>();
+        (name, TensorInfo { dtype: Dtype::F32, shape, data_offsets: (start, end) })
+    };
+    let tensors = crate::tensors(config, vocab).into_iter().map(describe).collect();
+    let metadata = Metadata::new(Some([("format".into(), "pt".into())].into()), tensors);
+    let mut json = serde_json::to_vec(&metadata.expect("the offsets are contiguous")).expect("plain data");
+    json.resize(json.len().next_multiple_of(8), b' ');
+    let header = [&(json.len() as u64).to_le_bytes(), &json[..]].concat();
+    let file_bytes = (header.len() + end) as u64;
+    (header, file_bytes)
+}
+
+/// The contents of [`ExportFile::Config`].
+pub fn config_json(config: &ModelConfig, vocab: usize) -> Vec<u8> {
+    pretty(&hugging_face::config_json(config, vocab))
+}
+
+/// The contents of [`ExportFile::TokenizerConfig`].
+pub fn tokenizer_config_json() -> Vec<u8> {
+    pretty(&json!({
+        "tokenizer_class": "PreTrainedTokenizerFast",
+        "clean_up_tokenization_spaces": false,
+        "model_input_names": ["input_ids", "attention_mask"],
+    }))
+}
+
+fn pretty(json: &Value) -> Vec<u8> {
+    format!("{json:#}\n").into_bytes()
+}
+
+/// A folder being filled. Dropped before [`StagedFolder::finish`], it leaves nothing behind.
+#[derive(Debug)]
+pub struct StagedFolder {
+    out: PathBuf,
+    staging: TempDir,
+}
+
+impl StagedFolder {
+    /// Starts a folder that will appear at `out`, which must be new or empty: an earlier export
+    /// may be the only copy of its step.
+    pub fn create(out: &Path) -> Result<Self, FolderError> {
+        if out.exists() && !fs::read_dir(out).is_ok_and(|mut entries| entries.next().is_none()) {
+            return Err(FolderError::new(out, "is not an empty folder; delete it, or choose another"));
+        }
+        let stage = || -> io::Result<Self> {
+            let out = fs::canonicalize(out).or_else(|_| std::path::absolute(out))?;
+            let parent = out.parent().unwrap_or(&out);
+            fs::create_dir_all(parent)?;
+            let staging = tempfile::Builder::new().prefix(".exporting-").tempdir_in(parent)?;
+            Ok(Self { out, staging })
+        };
+        stage().map_err(|error| FolderError::new(out, format!("cannot be written ({error}); choose another")))
+    }
+
+    /// Where to write one of the files for now.
+    pub fn path_of(&self, file: ExportFile) -> PathBuf {
+        self.staging.path().join(file.name())
+    }
+
+    /// Syncs the files, and puts the folder in place.
+    pub fn finish(self) -> io::Result<()> {
+        let sync = |path: &Path| File::open(path)?.sync_all();
+        fs::read_dir(&self.staging)?.try_for_each(|entry| sync(&entry?.path()))?;
+        sync(self.staging.path())?;
+        fs::rename(&self.staging, &self.out)?;
+        self.out.parent().map_or(Ok(()), sync)
+    }
+}

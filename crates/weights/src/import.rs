@@ -1,0 +1,149 @@
+//! Reads a model folder, tensor by tensor: an export, or what transformers' `save_pretrained` made
+//! of one, in one file or several, in f32, bf16 or f16.
+//!
+//! Nothing in the folder is trusted. Every size is checked before it is used, and no name in it
+//! leads out of it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::{self, BufReader, Read};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use half::{bf16, f16};
+use safetensors::Dtype;
+use safetensors::tensor::{Metadata, TensorInfo};
+use serde_json::Value;
+use trimtab_model::{ModelConfig, hugging_face};
+
+use crate::{ExportFile, FolderError, TensorSum};
+
+const INDEX_FILE: &str = "model.safetensors.index.json";
+/// As in the safetensors library.
+const JSON_BYTES_MAX: u64 = 100_000_000;
+
+/// A Hugging Face folder, open for reading.
+#[derive(Debug)]
+pub struct ModelFolder {
+    path: PathBuf,
+    config: ModelConfig,
+    vocab: usize,
+    shards: Vec<Shard>,
+    /// Each tensor's shard, and its place there.
+    tensors: BTreeMap<String, (usize, TensorInfo)>,
+}
+
+#[derive(Debug)]
+struct Shard {
+    path: PathBuf,
+    file: File,
+    data_offset: u64,
+}
+
+impl ModelFolder {
+    /// Reads the configuration and the files' headers, but no weights.
+    pub fn open(path: &Path) -> Result<Self, FolderError> {
+        let (config, vocab) = hugging_face::parse_config(&read_json(&path.join(ExportFile::Config.name()))?)
+            .map_err(|error| FolderError::new(path, format!("cannot be used: {error}")))?;
+        let (mut shards, mut tensors) = (Vec::new(), BTreeMap::new());
+        for name in shard_names(path)? {
+            let path = path.join(name);
+            let (file, data_offset, metadata) = read_header(&path).map_err(unreadable(&path))?;
+            tensors
+                .extend(metadata.tensors().into_iter().map(|(name, it)| (name, (shards.len(), it.clone()))));
+            shards.push(Shard { path, file, data_offset });
+        }
+        Ok(Self { path: path.to_owned(), config, vocab, shards, tensors })
+    }
+
+    /// The sizes that `config.json` gives.
+    pub fn config(&self) -> &ModelConfig {
+        &self.config
+    }
+
+    /// The vocabulary that `config.json` gives.
+    pub fn vocab(&self) -> usize {
+        self.vocab
+    }
+
+    /// Whether the folder has a tokenizer that numbers tokens differently from `tokenizer_json`.
+    pub fn has_other_tokenizer(&self, tokenizer_json: &[u8]) -> Result<bool, FolderError> {
+        let path = self.path.join(ExportFile::Tokenizer.name());
+        let theirs: Value = serde_json::from_slice(tokenizer_json).unwrap_or_default();
+        Ok(path.exists() && read_json(&path)?["model"]["vocab"] != theirs["model"]["vocab"])
+    }
+
+    /// Reads one tensor as f32, and adds it to `sum`. An empty tensor need not be in the folder.
+    pub fn read(&self, name: &str, shape: &[usize], sum: &mut TensorSum) -> Result<Vec<f32>, FolderError> {
+        if shape.contains(&0) {
+            return Ok(Vec::new());
+        }
+        let Some((shard, info)) = self.tensors.get(name).filter(|(_, info)| info.shape == shape) else {
+            let problem = format!("has no tensor {name} of shape {shape:?}; export the model again");
+            return Err(FolderError::new(&self.path, problem));
+        };
+        let (Shard { path, file, data_offset }, (start, end)) = (&self.shards[*shard], info.data_offsets);
+        let mut bytes = vec![0; end - start];
+        file.read_exact_at(&mut bytes, data_offset + start as u64).map_err(unreadable(path))?;
+        let values: Vec<f32> = match info.dtype {
+            Dtype::F32 => bytes.as_chunks().0.iter().map(|it| f32::from_le_bytes(*it)).collect(),
+            Dtype::BF16 => bytes.as_chunks().0.iter().map(|it| bf16::from_le_bytes(*it).to_f32()).collect(),
+            Dtype::F16 => bytes.as_chunks().0.iter().map(|it| f16::from_le_bytes(*it).to_f32()).collect(),
+            other => return Err(FolderError::new(path, format!("holds {name} as {other}; save it as F32"))),
+        };
+        if !values.iter().all(|value| value.is_finite()) {
+            return Err(FolderError::new(
+                path,
+                format!("has values in {name} that are not finite; use another"),
+            ));
+        }
+        sum.add(name, &values);
+        Ok(values)
+    }
+
+    /// Reads every tensor, and gives their digest. Check [`ModelFolder::config`] first.
+    pub fn digest(&self) -> Result<String, FolderError> {
+        let mut sum = TensorSum::default();
+        for (name, shape) in crate::tensors(&self.config, self.vocab) {
+            self.read(&name, &shape, &mut sum)?;
+        }
+        Ok(sum.digest())
+    }
+}
+
+fn shard_names(folder: &Path) -> Result<BTreeSet<String>, FolderError> {
+    let index = folder.join(INDEX_FILE);
+    if !index.exists() {
+        return Ok([ExportFile::Weights.name().to_owned()].into());
+    }
+    let json = read_json(&index)?;
+    let names = json["weight_map"].as_object().into_iter().flatten().map(|(_, name)| {
+        let name = name.as_str().filter(|name| !name.contains('/')).map(str::to_owned);
+        name.ok_or_else(|| FolderError::new(&index, "must name only files in its own folder"))
+    });
+    names.collect()
+}
+
+/// The file, where its data starts, and what lies there.
+fn read_header(path: &Path) -> io::Result<(File, u64, Metadata)> {
+    let (mut file, mut length) = (File::open(path)?, [0; 8]);
+    file.read_exact(&mut length)?;
+    let json_bytes = u64::from_le_bytes(length).min(JSON_BYTES_MAX);
+    let metadata: Metadata = serde_json::from_reader(BufReader::new((&file).take(json_bytes)))?;
+    let data_offset = length.len() as u64 + json_bytes;
+    if file.metadata()?.len().checked_sub(data_offset) != Some(metadata.data_len() as u64) {
+        return Err(io::Error::other("its size is not what its header says"));
+    }
+    Ok((file, data_offset, metadata))
+}
+
+fn read_json(path: &Path) -> Result<Value, FolderError> {
+    let read = || Ok(serde_json::from_reader(BufReader::new(File::open(path)?.take(JSON_BYTES_MAX)))?);
+    read().map_err(unreadable(path))
+}
+
+fn unreadable(path: &Path) -> impl Fn(io::Error) -> FolderError {
+    move |error| {
+        FolderError::new(path, format!("cannot be read ({error}); use a folder from `trimtab export`"))
+    }
+}

@@ -1,0 +1,45 @@
+//! Models as Hugging Face folders: what an export holds, and how a job's initial weights are read.
+//!
+//! Neither direction holds a whole model in memory. Exporting what was imported gives the same bytes.
+
+mod digest;
+mod export;
+mod import;
+
+use std::path::{Path, PathBuf};
+
+pub use digest::TensorSum;
+pub use export::{ExportFile, StagedFolder, config_json, safetensors_header, tokenizer_config_json};
+pub use import::ModelFolder;
+use trimtab_model::{Layout, ModelConfig, hugging_face};
+
+/// A folder that cannot be used. The message names the file and the remedy.
+#[derive(Debug, thiserror::Error)]
+#[error("{path} {problem}")]
+pub struct FolderError {
+    path: PathBuf,
+    problem: String,
+}
+
+impl FolderError {
+    fn new(path: &Path, problem: impl Into<String>) -> Self {
+        Self { path: path.to_owned(), problem: problem.into() }
+    }
+}
+
+/// The name and shape of every tensor, in the order of an export: the experts layer by layer, the
+/// dense vector, and each layer's bias. A saved step's pieces come in the same order.
+pub fn tensors(config: &ModelConfig, vocab: usize) -> Vec<(String, Vec<usize>)> {
+    let mut tensors = Vec::new();
+    let mut add = |prefix: &str, layout: &Layout| {
+        tensors.extend(layout.tensors().iter().map(|it| (format!("{prefix}{}", it.name), it.shape.clone())));
+    };
+    let expert_layout = Layout::of_expert(config);
+    for layer in 0..config.layers {
+        (0..config.experts)
+            .for_each(|expert| add(&hugging_face::expert_prefix(layer, expert), &expert_layout));
+    }
+    add("", &Layout::of_dense(config, vocab));
+    tensors.extend((0..config.layers).map(|layer| (hugging_face::bias_name(layer), vec![config.experts])));
+    tensors
+}

@@ -1,0 +1,23 @@
+"""Train sparse mixture-of-experts models on many hosts. docs/python.md is the guide.
+
+`trimtab.torch`, the steering router for PyTorch, is imported on its own, so torch stays optional.
+"""
+
+from ._program import BadInput, TrimtabError
+from .data import Batches, DataSummary, Sequences, prepare
+from .job import Job, JobFailed, Status
+from .pool import Cluster, Pool
+
+__all__ = [
+    "BadInput",
+    "Batches",
+    "Cluster",
+    "DataSummary",
+    "Job",
+    "JobFailed",
+    "Pool",
+    "Sequences",
+    "Status",
+    "TrimtabError",
+    "prepare",
+]

@@ -1,0 +1,60 @@
+"""Runs the `trimtab` program.
+
+The package talks to a pool only through the program, so retries, TLS and stopped clusters behave
+exactly as they do on the command line.
+"""
+
+import json
+import os
+import shutil
+import subprocess
+import sysconfig
+from collections.abc import Mapping
+from typing import Any
+
+Path = str | os.PathLike[str]
+
+_BAD_INPUT_STATUS = 2
+
+
+class TrimtabError(RuntimeError):
+    """A command failed. The message is the program's own."""
+
+
+class BadInput(TrimtabError, ValueError):
+    """A job file, a path or an argument is wrong. The message names it, and the remedy."""
+
+
+def find_program() -> str:
+    """`TRIMTAB_BIN`, or the program that was installed with this package, or the one on `PATH`."""
+    installed = shutil.which("trimtab", path=sysconfig.get_path("scripts"))
+    program = os.environ.get("TRIMTAB_BIN") or installed or shutil.which("trimtab")
+    if not program:
+        raise TrimtabError("cannot find the trimtab program; put it on PATH, or set TRIMTAB_BIN")
+    return program
+
+
+def run(*arguments: Path, env: Mapping[str, str] | None = None, timeout: float | None = None) -> list[Any]:
+    """Runs one command with `--json`, and returns the objects that it printed."""
+    command = [find_program(), "--json", *map(os.fspath, arguments)]
+    try:
+        done = subprocess.run(
+            command,
+            env={**os.environ, **(env or {})},
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            encoding="utf-8",
+            timeout=timeout,
+            check=False,
+        )
+    except subprocess.TimeoutExpired:
+        raise TimeoutError(f"`trimtab {arguments[0]}` did not end in {timeout} seconds") from None
+    if done.returncode != 0:
+        kind = BadInput if done.returncode == _BAD_INPUT_STATUS else TrimtabError
+        raise kind(done.stderr.strip().removeprefix("error: "))
+    return [json.loads(line) for line in done.stdout.split("\n") if line]
+
+
+def options(**values: object) -> list[str]:
+    """Turns `data_root="x"` into `--data-root=x`, leaving out what is None."""
+    return [f"--{name.replace('_', '-')}={value}" for name, value in values.items() if value is not None]

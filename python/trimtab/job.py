@@ -1,0 +1,126 @@
+"""One job in a pool. All that it shows is of saved steps."""
+
+from __future__ import annotations
+
+import contextlib
+import dataclasses
+import tempfile
+from collections.abc import Sequence
+from typing import TYPE_CHECKING, Any, Literal, Self
+
+from ._program import Path, TrimtabError, options
+
+if TYPE_CHECKING:
+    import pandas as pd
+    from transformers import PreTrainedModel, PreTrainedTokenizerBase
+
+    from .pool import Pool
+
+
+@dataclasses.dataclass(frozen=True)
+class Status:
+    """Where a job is, and why."""
+
+    id: str
+    name: str
+    user: str
+    state: Literal["queued", "running", "stalled", "paused", "done", "failed", "cancelled"]
+    reason: str | None
+    saved_step: int
+    digest: str | None
+
+
+class JobFailed(TrimtabError):
+    """A job failed or was cancelled before its last step. Its saved steps remain."""
+
+    def __init__(self, status: Status) -> None:
+        ending = f"{status.name} ({status.id}) is {status.state} after step {status.saved_step}"
+        super().__init__(f"{ending}: {status.reason}" if status.reason else ending)
+        self.status = status
+
+
+@dataclasses.dataclass(frozen=True)
+class Job:
+    """Get one from `Pool.submit` or `Pool.job`."""
+
+    pool: Pool = dataclasses.field(repr=False)
+    id: str
+
+    def status(self) -> Status:
+        """The job's line in the queue."""
+        line = self._run("status")[0]
+        return Status(**{field.name: line[field.name] for field in dataclasses.fields(Status)})
+
+    def wait(self, timeout: float | None = None) -> Self:
+        """Returns once the last step is saved. Raises `JobFailed`, or `TimeoutError` after `timeout` seconds."""
+        # Following a job that fails is an error too, but its status says more.
+        with contextlib.suppress(TrimtabError):
+            self._run("steps", "--follow", timeout=timeout)
+        status = self.status()
+        if status.state in ("failed", "cancelled"):
+            raise JobFailed(status)
+        if status.state != "done":
+            raise TrimtabError(f"{status.name} is {status.state}, but cannot be followed; is the cluster up?")
+        return self
+
+    def pause(self) -> None:
+        """Holds the job at its saved step, and frees its hosts."""
+        self._run("pause")
+
+    def resume(self) -> None:
+        """Queues a paused job again."""
+        self._run("resume")
+
+    def cancel(self) -> None:
+        """Stops the job for good. Its saved steps remain."""
+        self._run("cancel")
+
+    def steps(self) -> pd.DataFrame:
+        """The record of each saved step, indexed by step.
+
+        Beside the record's own keys it has `dropped` and `dropped_share` over all layers, and
+        `busiest_host`: the most that a host processed in any layer, over the mean.
+        """
+        records = [record | _balance(record["layers"]) for record in self._run("steps")]
+        columns = ["step", "loss", "heldout_loss", "tokens", "dropped", "dropped_share", "busiest_host"]
+        return table(records, index="step", first_columns=columns).astype({"heldout_loss": float})
+
+    def drops(self, step: int | None = None) -> pd.DataFrame:
+        """One row for each dropped assignment, of one step or of all."""
+        columns = ["step", "layer", "token", "expert", "reason"]
+        return table(self._run("drops", *options(step=step)), first_columns=columns)
+
+    def export(self, out: Path, step: int | None = None) -> None:
+        """Writes a saved step, by default the newest, as a folder that transformers loads."""
+        self._run("export", out, *options(step=step))
+
+    def load(self, step: int | None = None) -> tuple[PreTrainedModel, PreTrainedTokenizerBase]:
+        """A saved step as a transformers model in eval mode, with its tokenizer."""
+        from transformers import AutoModelForCausalLM, AutoTokenizer
+
+        with tempfile.TemporaryDirectory() as folder:
+            self.export(folder, step)
+            return AutoModelForCausalLM.from_pretrained(folder), AutoTokenizer.from_pretrained(folder)
+
+    def _run(self, command: str, *arguments: Path, timeout: float | None = None) -> list[Any]:
+        return self.pool._run(command, self.id, *arguments, timeout=timeout)
+
+
+def table(rows: list[Any], index: str | None = None, first_columns: Sequence[str] = ()) -> pd.DataFrame:
+    """A table that has its index and first columns even when it has no rows."""
+    # Imported here because it takes a second, which users of `trimtab.torch` need not pay.
+    import pandas as pd
+
+    columns = dict.fromkeys([*([index] if index else []), *first_columns, *(rows[0] if rows else [])])
+    frame = pd.DataFrame(rows, columns=list(columns))
+    return frame.set_index(index) if index else frame
+
+
+def _balance(layers: list[Any]) -> dict[str, float]:
+    dropped = sum(layer["dropped"] for layer in layers)
+    loads = [list(layer["host_load"].values()) for layer in layers]
+    return {
+        "dropped": dropped,
+        "dropped_share": dropped / sum(sum(layer["demand"]) for layer in layers),
+        "busiest_host": max(max(load) * len(load) / max(sum(load), 1) for load in loads),
+    }

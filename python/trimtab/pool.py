@@ -1,0 +1,79 @@
+"""A pool to submit jobs to, and a local cluster that lasts for a `with` block."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Mapping, Sequence
+from typing import TYPE_CHECKING, Any, Self
+
+from ._job_file import JobFile, file_and_overrides
+from ._program import Path, options, run
+from .job import Job, table
+
+if TYPE_CHECKING:
+    import pandas as pd
+
+
+class Pool:
+    """A pool, found by the `dir` of a local cluster (running or not), or by `url` and `token`.
+
+    What is left out comes from `TRIMTAB_URL`, `TRIMTAB_TOKEN` and `TRIMTAB_CA`.
+    """
+
+    def __init__(
+        self,
+        dir: Path | None = None,
+        *,
+        url: str | None = None,
+        token: str | None = None,
+        authority: Path | None = None,
+    ) -> None:
+        self.dir = None if dir is None else os.path.abspath(dir)
+        given = {"TRIMTAB_URL": url, "TRIMTAB_TOKEN": token, "TRIMTAB_CA": authority}
+        self._env = {name: os.fspath(value) for name, value in given.items() if value is not None}
+
+    def submit(
+        self,
+        job: JobFile,
+        *,
+        hosts: int | None = None,
+        set: Mapping[str, Any] | None = None,
+        id: str | None = None,
+    ) -> Job:
+        """Queues a job and returns at once. With an `id`, submitting twice queues one job."""
+        path, overrides = file_and_overrides(job, set)
+        flags = [*options(hosts=hosts, id=id), *(f"--set={override}" for override in overrides)]
+        return Job(self, self._run("submit", path, "--no-wait", *flags)[0]["id"])
+
+    def job(self, id_or_name: str) -> Job:
+        """A job that is already in the pool."""
+        return Job(self, self._run("status", id_or_name)[0]["id"])
+
+    def queue(self) -> pd.DataFrame:
+        """One row for each job, with its state and the reason for it."""
+        return table(self._run("queue"), index="id")
+
+    def hosts(self) -> pd.DataFrame:
+        """One row for each host."""
+        return table(self._run("hosts"), index="id")
+
+    def _run(self, *arguments: Path, timeout: float | None = None) -> list[Any]:
+        return run(*arguments, *options(dir=self.dir), env=self._env, timeout=timeout)
+
+
+class Cluster(Pool):
+    """A cluster on this machine, which runs inside a `with` block.
+
+    Its jobs stay in `dir`. They can be read after the block, and unfinished ones go on in the next.
+    """
+
+    def __init__(self, dir: Path, hosts: int = 4, *, data_roots: Sequence[Path] = ()) -> None:
+        super().__init__(dir)
+        self._flags = [*options(hosts=hosts), *(f"--data-root={root}" for root in data_roots)]
+
+    def __enter__(self) -> Self:
+        self._run("cluster", "up", *self._flags)
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._run("cluster", "down")
