@@ -36,7 +36,7 @@ def find_program() -> str:
 
 def run(*arguments: Path, env: Mapping[str, str] | None = None, timeout: float | None = None) -> list[Any]:
     """Runs one command with `--json`, and returns the objects that it printed."""
-    command = [find_program(), "--json", *map(os.fspath, arguments)]
+    command = [find_program(), "--json", *arguments]
     try:
         done = subprocess.run(
             command,

@@ -232,9 +232,10 @@ def _within_groups(router: Any, scores_TE: Tensor, bias_E: Tensor) -> Tensor:
     """DeepSeek's limit: a token may use only the groups of experts whose best two score highest."""
     if router.topk_group >= router.num_group:
         return scores_TE
-    merit_TG = (scores_TE + bias_E).unflatten(1, (router.num_group, -1)).topk(2).values.sum(-1)
+    group_size = len(bias_E) // router.num_group
+    merit_TG = (scores_TE + bias_E).view(-1, router.num_group, group_size).topk(2).values.sum(-1)
     penalty_TG = torch.full_like(merit_TG, _EXCLUDED).scatter(1, merit_TG.topk(router.topk_group).indices, 0)
-    return scores_TE - penalty_TG.repeat_interleave(len(bias_E) // router.num_group, dim=1)
+    return scores_TE - penalty_TG.repeat_interleave(group_size, dim=1)
 
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]

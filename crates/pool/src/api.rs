@@ -146,6 +146,17 @@ pub struct DropsQuery {
     pub skip: Option<u64>,
 }
 
+/// The header that says which step an exported file is of.
+pub const EXPORTED_STEP_HEADER: &str = "trimtab-step";
+
+/// Which step to export.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ExportQuery {
+    /// A step that `save.keep_every` kept. Default: the newest saved step.
+    pub step: Option<u64>,
+}
+
 /// Dropped assignments.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct DropsPage {

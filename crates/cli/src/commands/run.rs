@@ -37,7 +37,7 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     let folder = Folder::at(&args.dir.unwrap_or_else(|| Path::new("runs").join(&job.spec.name)))?;
     let settings = Settings {
         hosts: job.spec.hosts.unwrap_or(DEFAULT_HOSTS),
-        data_roots: vec![job.spec.data.path.clone()],
+        data_roots: job.spec.clone().paths_mut().map(|(_, path)| path.clone()).collect(),
         local: args.cluster,
         ..Settings::default()
     };

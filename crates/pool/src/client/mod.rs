@@ -3,19 +3,21 @@
 pub(crate) mod transport;
 
 use std::env;
+use std::path::Path;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
 use reqwest::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use transport::{ClientConfig, ClientError};
+use trimtab_weights::ExportFile;
 
 use self::transport::{Call, Transport};
 use crate::api::{
-    Archived, Credentials, DropsPage, DropsQuery, Estimate, HostStatus, JobReport, JobStatus, NewUser,
-    RestoreQuery, Role, StepsPage, StepsQuery, Submission, Ticket, User, Verification,
+    Archived, Credentials, DropsPage, DropsQuery, EXPORTED_STEP_HEADER, Estimate, ExportQuery, HostStatus,
+    JobReport, JobStatus, NewUser, RestoreQuery, Role, StepsPage, StepsQuery, Submission, Ticket, User,
+    Verification,
 };
 use crate::token::{Token, random_hex};
 
@@ -101,6 +103,13 @@ impl Client {
         self.page(&["jobs", job, "drops"], &query).await
     }
 
+    /// Writes one file of an export to `path`, and returns the step that it is of.
+    pub async fn export(&self, job: &str, file: ExportFile, step: Option<u64>, path: &Path) -> Answer<u64> {
+        let call = Call { method: Method::GET, path: &["jobs", job, "export", file.name()], timeout: SLOW };
+        let headers = self.transport.save(call, |request| request.query(&ExportQuery { step }), path).await?;
+        Ok(serde_json::from_slice(headers.get(EXPORTED_STEP_HEADER).map_or(&[], |step| step.as_bytes()))?)
+    }
+
     /// Holds a job at its saved step, and frees its hosts.
     pub async fn pause(&self, job: &str) -> Answer<JobStatus> {
         self.ask(Method::POST, &["jobs", job, "pause"], QUICK).await
@@ -166,13 +175,9 @@ impl Client {
         self.remove(&["users", user]).await
     }
 
-    /// The body of any `GET` under `/v1`, for routes that do not answer in JSON.
-    pub async fn download(&self, path: &[&str], query: &impl Serialize, timeout: Duration) -> Answer<Bytes> {
-        self.transport.send(Call { method: Method::GET, path, timeout }, |request| request.query(query)).await
-    }
-
     async fn page<T: DeserializeOwned>(&self, path: &[&str], query: &impl Serialize) -> Answer<T> {
-        Ok(serde_json::from_slice(&self.download(path, query, SLOW).await?)?)
+        let call = Call { method: Method::GET, path, timeout: SLOW };
+Ok(serde_json::from_slice(&self.transport.send(call, |request| request.query(query)).await?)?)
     }
 
     async fn ask<T: DeserializeOwned>(&self, method: Method, path: &[&str], timeout: Duration) -> Answer<T> {

@@ -12,9 +12,12 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use reqwest::{Certificate, Method, RequestBuilder, StatusCode, Url};
+use futures::TryFutureExt;
+use reqwest::header::HeaderMap;
+use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
 use rustls::crypto::CryptoProvider;
-use tokio::time::{Instant, sleep};
+use tokio::io::AsyncWriteExt;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Token;
 use crate::api::Problem;
@@ -58,6 +61,14 @@ pub enum ClientError {
         /// What the last try met.
         last: String,
     },
+    /// A download cannot be stored.
+    #[error("cannot write {path}: {error}")]
+    Unwritable {
+        /// The file.
+        path: PathBuf,
+        /// The system's reason.
+        error: std::io::Error,
+    },
     /// The answer is not what this version of trimtab expects.
     #[error("the pool's answer cannot be read ({0}); use the same version of trimtab as the pool")]
     Unreadable(#[from] serde_json::Error),
@@ -84,7 +95,7 @@ pub(super) struct Transport {
 pub(super) struct Call<'a> {
     pub(super) method: Method,
     pub(super) path: &'a [&'a str],
-    /// How long one server gets to answer.
+    /// How long one server gets to begin its answer, and then to go on with it.
     pub(super) timeout: Duration,
 }
 
@@ -113,6 +124,36 @@ impl Transport {
         call: Call<'_>,
         complete: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Bytes, ClientError> {
+        let limit = call.timeout;
+        self.send_and_receive(call, complete, |response| within(limit, response.bytes())).await
+    }
+
+    /// Like `send`, but streams the body into a file, however long that takes while it moves. Returns the headers.
+    pub(super) async fn save(
+        &self,
+        call: Call<'_>,
+        complete: impl Fn(RequestBuilder) -> RequestBuilder,
+        path: &Path,
+    ) -> Result<HeaderMap, ClientError> {
+        let limit = call.timeout;
+        let unwritable = |error| Miss::Final(ClientError::Unwritable { path: path.to_owned(), error });
+        let receive = |mut response: Response| async move {
+            let mut file = tokio::fs::File::create(path).await.map_err(unwritable)?;
+            while let Some(bytes) = within(limit, response.chunk()).await? {
+                file.write_all(&bytes).await.map_err(unwritable)?;
+            }
+            file.flush().await.map_err(unwritable)?;
+            Ok(response.headers().clone())
+        };
+        self.send_and_receive(call, complete, receive).await
+    }
+
+    async fn send_and_receive<T, Body: Future<Output = Result<T, Miss>>>(
+        &self,
+        call: Call<'_>,
+        complete: impl Fn(RequestBuilder) -> RequestBuilder,
+        receive: impl Fn(Response) -> Body,
+    ) -> Result<T, ClientError> {
         let started = Instant::now();
         let mut delay = RETRY_DELAY_MIN;
         let mut warned = false;
@@ -125,7 +166,7 @@ impl Transport {
                 .push("v1")
                 .extend(call.path);
             let request = self.http.request(call.method.clone(), url).bearer_auth(self.token.expose());
-            let last = match try_once(complete(request.timeout(call.timeout))).await {
+            let last = match try_once(complete(request), call.timeout).and_then(&receive).await {
                 Ok(body) => return Ok(body),
                 Err(Miss::Final(error)) => return Err(error),
                 Err(Miss::Passing(why)) => {
@@ -145,13 +186,17 @@ impl Transport {
     }
 }
 
-async fn try_once(request: RequestBuilder) -> Result<Bytes, Miss> {
-    let response = request.send().await.map_err(classify)?;
+async fn within<T>(limit: Duration, wait: impl Future<Output = reqwest::Result<T>>) -> Result<T, Miss> {
+    timeout(limit, wait).await.map_err(|_| Miss::Passing("timed out".into()))?.map_err(classify)
+}
+
+async fn try_once(request: RequestBuilder, limit: Duration) -> Result<Response, Miss> {
+    let response = within(limit, request.send()).await?;
     let status = response.status();
-    let body = response.bytes().await.map_err(classify)?;
     if status.is_success() {
-        return Ok(body);
+        return Ok(response);
     }
+    let body = within(limit, response.bytes()).await?;
     let message =
         serde_json::from_slice::<Problem>(&body).map_or(status.to_string(), |problem| problem.error);
     match status {

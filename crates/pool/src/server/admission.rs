@@ -8,6 +8,7 @@ use trimtab_runtime::train::footprint;
 
 use super::Server;
 use super::error::ApiError;
+use super::export::resolve_init;
 use crate::api::{Estimate, HostNeeds, Role, User};
 
 /// A job that does not say how many hosts it wants gets the pool, up to this many.
@@ -30,16 +31,22 @@ pub(super) async fn admit(
         .into_iter()
         .filter(|host| host.info.as_ref().is_some_and(|info| info.threads > 0))
         .collect();
-    let (roots, host_count) = (server.data_roots.clone(), hosts.len());
-    let permit = server.heavy_reads.clone().acquire_owned().await.map_err(ApiError::internal)?;
+    let mut spec = JobSpec::parse(&job_file, &[]).map_err(ApiError::invalid)?;
+    spec.hosts.get_or_insert(hosts.len().min(DEFAULT_HOSTS_MAX).max(spec.min_hosts()));
+    let (roots, path) = (server.data_roots.clone(), spec.data.path.clone());
+    let open = move || Dataset::open(roots.resolve("data.path", &path)?).map_err(ApiError::invalid);
+    let data = on_disk(server, open).await?;
+    if let Some(init) = &mut spec.init {
+        resolve_init(leader, caller, init, data.path()).await?;
+    }
+    let roots = server.data_roots.clone();
     let bind = move || {
-        let _until_the_disk_answers = permit;
-        let mut spec = JobSpec::parse(&job_file, &[]).map_err(ApiError::invalid)?;
-        spec.hosts.get_or_insert(host_count.min(DEFAULT_HOSTS_MAX).max(spec.min_hosts()));
-        let data = Dataset::open(roots.resolve(&spec.data.path)?).map_err(ApiError::invalid)?;
+        if let Some(path) = spec.init.as_mut().and_then(|init| init.path.as_mut()) {
+            *path = roots.resolve("init.path", path)?;
+        }
         Job::bind(spec, &data).map_err(ApiError::invalid)
     };
-    let job = tokio::task::spawn_blocking(bind).await.map_err(ApiError::internal)??;
+    let job = on_disk(server, bind).await?;
     if job.spec.save.copies < 2 && leader.hosts().len() > 1 {
         return Err(ApiError::invalid(
             "`save.copies` is 1: set it to 2 or more, since this pool has the hosts",
@@ -48,6 +55,18 @@ pub(super) async fn admit(
     let estimate = estimate(&job);
     check_room(estimate.wanted, &hosts)?;
     Ok((job, estimate))
+}
+
+async fn on_disk<T: Send + 'static>(
+    server: &Server,
+    work: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
+) -> Result<T, ApiError> {
+    let permit = server.heavy_reads.clone().acquire_owned().await.map_err(ApiError::internal)?;
+    let work = move || {
+        let _until_the_disk_answers = permit;
+        work()
+    };
+    tokio::task::spawn_blocking(work).await.map_err(ApiError::internal)?
 }
 
 fn estimate(job: &Job) -> Estimate {

@@ -29,20 +29,20 @@ impl DataRoots {
         self.0.is_empty()
     }
 
-    /// The folder that `data.path` names. A relative path is looked up under each root in turn.
-    pub(super) fn resolve(&self, named: &Path) -> Result<PathBuf, ApiError> {
+    /// The folder that a job file's `key` names. A relative path is looked up under each root in turn.
+    pub(super) fn resolve(&self, key: &str, named: &Path) -> Result<PathBuf, ApiError> {
         if self.is_empty() {
             return Ok(named.to_owned());
         }
         let folder = self.0.iter().find_map(|root| self.inside(&root.join(named))).ok_or_else(|| {
             let roots: Vec<_> = self.0.iter().map(|root| root.display().to_string()).collect();
             ApiError::invalid(format!(
-                "`data.path` ({}) is not a folder under this pool's --data-root ({}); put the data there",
+                "`{key}` ({}) is not a folder under this pool's --data-root ({}); put it there",
                 named.display(),
                 roots.join(", ")
             ))
         })?;
-        self.check_entries(&folder)?;
+        self.check_entries(key, &folder)?;
         Ok(folder)
     }
 
@@ -50,15 +50,15 @@ impl DataRoots {
         fs::canonicalize(path).ok().filter(|real| self.0.iter().any(|root| real.starts_with(root)))
     }
 
-    fn check_entries(&self, folder: &Path) -> Result<(), ApiError> {
+    fn check_entries(&self, key: &str, folder: &Path) -> Result<(), ApiError> {
         let refuse = |path: &Path, problem: &dyn std::fmt::Display| {
-            ApiError::invalid(format!("`data.path`: {} {problem}", path.display()))
+            ApiError::invalid(format!("`{key}`: {} {problem}", path.display()))
         };
         let unreadable = |error| refuse(folder, &format_args!("cannot be read: {error}"));
         for (count, entry) in fs::read_dir(folder).map_err(unreadable)?.enumerate() {
             let path = entry.map_err(unreadable)?.path();
             if count >= ENTRIES_MAX {
-                return Err(refuse(folder, &"has too many files to be a prepared data set"));
+                return Err(refuse(folder, &"has too many files to be a data set or a model"));
             }
             let Some(real) = self.inside(&path) else {
                 return Err(refuse(
@@ -95,7 +95,7 @@ mod tests {
 
         let roots = DataRoots::new(&[at("root")]).unwrap();
         for named in ["good".into(), at("root/good"), at("shortcut")] {
-            assert_eq!(roots.resolve(&named).unwrap(), at("root/good"));
+            assert_eq!(roots.resolve("data.path", &named).unwrap(), at("root/good"));
         }
         for named in [
             "../secret".into(),
@@ -105,7 +105,7 @@ mod tests {
             at("root-of-another"),
             at("none"),
         ] {
-            assert!(roots.resolve(&named).is_err(), "{named:?}");
+            assert!(roots.resolve("data.path", &named).is_err(), "{named:?}");
         }
     }
 }

@@ -11,6 +11,7 @@ mod archive;
 mod dashboard;
 mod data_roots;
 pub(crate) mod error;
+mod export;
 mod forward;
 mod history;
 mod hosts;
@@ -43,6 +44,8 @@ use crate::client::transport::http_client;
 
 /// Pages of history take tens of megabytes each to build.
 const HEAVY_READS_MAX: usize = 8;
+/// Each holds a few pieces in memory, and keeps a whole step on the hosts' disks.
+const EXPORTS_MAX: usize = 16;
 
 /// How a server's API is set up.
 pub struct ApiConfig {
@@ -82,6 +85,7 @@ pub(crate) struct Server {
     /// For forwarding to the leader.
     http: reqwest::Client,
     heavy_reads: Arc<Semaphore>,
+    exports: Arc<Semaphore>,
     long_tasks: Arc<LongTasks>,
     summaries: Arc<dashboard::Summaries>,
 }
@@ -129,6 +133,7 @@ pub async fn serve(
         archive,
         http,
         heavy_reads: Arc::new(Semaphore::new(HEAVY_READS_MAX)),
+        exports: Arc::new(Semaphore::new(EXPORTS_MAX)),
         long_tasks: Arc::default(),
         summaries: Arc::default(),
     };

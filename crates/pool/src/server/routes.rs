@@ -16,7 +16,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::error::ApiError;
-use super::{Server, archive, dashboard, forward, history, hosts, jobs, long_tasks, metrics, users};
+use super::{Server, archive, dashboard, export, forward, history, hosts, jobs, long_tasks, metrics, users};
 use crate::api::{Health, Problem};
 
 pub(super) const BODY_BYTES_MAX: usize = 512 << 10;
@@ -54,6 +54,7 @@ fn led() -> OpenApiRouter<Server> {
         .routes(routes!(history::report))
         .routes(routes!(history::steps))
         .routes(routes!(history::drops))
+        .routes(routes!(export::export))
         .routes(routes!(dashboard::timeline))
         .routes(routes!(metrics::metrics))
         .routes(routes!(long_tasks::verify))

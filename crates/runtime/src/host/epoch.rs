@@ -146,7 +146,7 @@ async fn train(
 pub(super) fn train_fault(members: &[Peer], error: TrainError) -> Fault {
     match error {
         TrainError::Mesh(error) => link_fault(members, &error),
-        TrainError::Data(error) => Fault::Data(error.to_string()),
+        TrainError::Data(_) | TrainError::Job(_) => Fault::Data(error.to_string()),
         TrainError::Diverged { .. } => Fault::Diverged(error.to_string()),
         other => Fault::Refused(other.to_string()),
     }

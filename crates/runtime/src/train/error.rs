@@ -13,7 +13,7 @@ pub enum TrainError {
     /// This host's copy of the data cannot be read.
     #[error(transparent)]
     Data(#[from] DataError),
-    /// This host's copy of the data is not the job's.
+    /// This host's copy of the data, or of the initial weights, is not the job's.
     #[error(transparent)]
     Job(#[from] JobError),
     /// A value left the range of exact sums. Every attempt would meet the same, so the job fails.

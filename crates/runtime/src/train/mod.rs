@@ -29,6 +29,7 @@ mod stopwatch;
 mod tests;
 mod totals;
 mod trainer;
+mod transfer;
 mod worker;
 
 pub use books::{HostReport, StepSummary, close_books, read_ledger};
@@ -40,6 +41,7 @@ pub use state::{NamedTensor, named_tensors};
 pub use step::StepOutput;
 pub use stopwatch::TIMELINE_TARGET;
 pub use trainer::Trainer;
+pub use transfer::exported_bytes;
 pub use trimtab_balance::{DropReason, DropRecord};
 
 /// Goes up whenever the same job would give other bits. State saved under another version is not resumed.

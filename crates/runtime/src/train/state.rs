@@ -9,11 +9,11 @@ use std::ops::Range;
 use bytes::Bytes;
 use trimtab_balance::{Controller, Shape};
 use trimtab_job::Job;
-use trimtab_model::{AdamW, Layout, Model, hugging_face};
+use trimtab_model::{AdamW, Layout, Model};
 use trimtab_store::sabotage::{Bug, planted};
 
-use super::TrainError;
 use super::pieces::{Piece, Pieces};
+use super::{TrainError, exported_bytes};
 
 /// A weight and its two moments.
 pub(super) const SAVED_BYTES_PER_PARAMETER: usize = 3 * size_of::<f32>();
@@ -25,7 +25,7 @@ pub(super) struct Parameters {
 }
 
 impl Parameters {
-    fn new(weights: Vec<f32>) -> Self {
+    pub fn new(weights: Vec<f32>) -> Self {
         Self { moments: [vec![0.0; weights.len()], vec![0.0; weights.len()]], weights }
     }
 
@@ -140,14 +140,15 @@ impl State {
         hasher.finalize()
     }
 
-    fn without_experts(job: &Job, dense: Parameters) -> Self {
+    /// The state before step 1, with fresh controllers.
+    pub fn without_experts(job: &Job, dense: Parameters) -> Self {
         let controller = |layer| Controller::new(&job.spec.balance, shape(job, layer));
         let controllers = (0..job.spec.model.layers).map(controller).collect();
         Self { step: 0, dense, experts: BTreeMap::new(), controllers }
     }
 }
 
-fn shape(job: &Job, layer: usize) -> Shape {
+pub(super) fn shape(job: &Job, layer: usize) -> Shape {
     Shape { experts: job.spec.model.experts, top_k: job.spec.model.top_k, seed: job.spec.seed, layer }
 }
 
@@ -168,27 +169,16 @@ pub struct NamedTensor {
 
 /// Decodes all the pieces of a saved step into the model's weights and biases.
 pub fn named_tensors(job: &Job, saved: Vec<(u32, Bytes)>) -> Result<Vec<NamedTensor>, TrainError> {
-    let (pieces, config) = (Pieces::of(job), &job.spec.model);
-    let mut state = State::decode(job, 0, &saved.into_iter().collect())?;
-    let mut tensors = Vec::new();
-    let mut cut = |prefix: &str, layout: &Layout, weights: &[f32]| {
-        tensors.extend(layout.tensors().iter().map(|tensor| NamedTensor {
-            name: format!("{prefix}{}", tensor.name),
-            shape: tensor.shape.clone(),
-            values: weights[tensor.range.clone()].to_vec(),
-        }));
-    };
-    cut("", &Layout::of_dense(config, job.vocab), &state.dense.weights);
-    for (number, piece) in pieces.at(0, 1) {
-        if let Piece::Expert { layer, expert } = piece {
-            let parameters = state.experts.remove(&number).ok_or_else(|| missing(&pieces, number))?;
-            cut(&hugging_face::expert_prefix(layer, expert), &Layout::of_expert(config), &parameters.weights);
-        }
+    let (pieces, mut saved, mut bytes) = (Pieces::of(job), BTreeMap::from_iter(saved), Vec::new());
+    for number in 0..pieces.count() {
+        let piece = saved.remove(&number).ok_or_else(|| missing(&pieces, number))?;
+        bytes.extend(exported_bytes(job, pieces, number, piece)?);
     }
-    tensors.extend(state.controllers.iter().enumerate().map(|(layer, controller)| NamedTensor {
-        name: hugging_face::bias_name(layer),
-        shape: vec![config.experts],
-        values: controller.bias().to_vec(),
-    }));
-    Ok(tensors)
+    let mut values = bytes.as_chunks().0.iter().map(|value| f32::from_le_bytes(*value));
+    let cut = |(name, shape): (String, Vec<usize>)| NamedTensor {
+        name,
+        values: values.by_ref().take(shape.iter().product()).collect(),
+        shape,
+    };
+    Ok(trimtab_weights::tensors(&job.spec.model, job.vocab).into_iter().map(cut).collect())
 }

@@ -19,6 +19,7 @@ use super::pieces::{Piece, Pieces};
 use super::rows::RowFormat;
 use super::state::{State, missing};
 use super::stopwatch::Phase;
+use super::transfer::import;
 use super::worker::Worker;
 
 /// One rank of a job's training. All ranks of a mesh start together and take each step together.
@@ -50,7 +51,8 @@ pub(super) struct Kernels {
 }
 
 impl Trainer {
-    /// `saved` is the step to go on from, with the pieces whose home is this rank; `None` starts from the seed.
+    /// `saved` is the step to go on from, with the pieces whose home is this rank; `None` starts from `[init]`
+    /// or the seed.
     pub async fn start(
         job: Arc<Job>,
         data: Arc<Dataset>,
@@ -61,9 +63,12 @@ impl Trainer {
         let (spec, precision) = (&job.spec, job.spec.exchange.precision);
         let batches = job.batches(data.clone())?;
         let model = Model::new(&spec.model, job.vocab, spec.tokens_per_step as u64, precision);
-        let state = match saved {
-            None => State::initial(&job, &model, lane.rank(), lane.size()),
-            Some((step, mine)) => State::decode(&job, step, &share_replicated(&job, &mut lane, mine).await?)?,
+        let state = match (saved, &spec.init) {
+            (None, Some(init)) => import(&job, init, &mut lane).await?,
+            (None, None) => State::initial(&job, &model, lane.rank(), lane.size()),
+            (Some((step, mine)), _) => {
+                State::decode(&job, step, &share_replicated(&job, &mut lane, mine).await?)?
+            }
         };
         let format = RowFormat { precision, hidden: spec.model.hidden };
         let mut dense = DenseWeights::default();

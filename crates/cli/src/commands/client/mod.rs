@@ -3,6 +3,7 @@
 mod archive;
 mod control;
 mod drops;
+mod export;
 mod follow;
 mod hosts;
 mod queue;
@@ -38,6 +39,8 @@ pub enum Command {
     Steps(steps::Args),
     /// List the assignments that were dropped
     Drops(drops::Args),
+    /// Write a saved step as a folder that transformers loads
+    Export(export::Args),
     /// Write a job's saved steps as a TensorBoard event file
     Tensorboard(tensorboard::Args),
     /// Check a job's copies, history and ledger, and recompute its newest step
@@ -72,6 +75,7 @@ impl Command {
             Self::Drops(args) => drops::run(args, output).await,
             Self::Tensorboard(args) => tensorboard::run(args, output).await,
             Self::Verify(target) => verify::run(target, output).await,
+            Self::Export(args) => export::run(args, output).await,
             Self::Pause(target) => control::run(target, Change::Pause, output).await,
             Self::Resume(target) => control::run(target, Change::Resume, output).await,
             Self::Cancel(target) => control::run(target, Change::Cancel, output).await,

@@ -14,7 +14,7 @@ use crate::output::Output;
 /// A job file, and changes to it.
 #[derive(clap::Args)]
 pub struct JobFile {
-    /// The job file; docs/jobs.md lists its keys
+    /// The job file; docs/job-file.md lists its keys
     #[arg(value_name = "JOB.toml")]
     pub path: PathBuf,
     /// How many hosts to train on, in place of the job's `hosts`
@@ -52,12 +52,16 @@ pub struct Args {
 
 pub async fn run(args: Args, output: Output) -> Outcome {
     let mut spec = args.job.read()?;
-    // Data that is not on this machine is left for the server to find under its data roots.
-    if spec.data.path.exists() {
-        spec.data.path = std::path::absolute(&spec.data.path)?;
-    }
-    if spec.data.path.to_str().is_none() {
-        return Err(Failure::bad_input("`data.path` leads to a folder whose path is not UTF-8; rename it"));
+    for (key, path) in spec.paths_mut() {
+        // A folder that is not on this machine is left for the server to find under its data roots.
+        if path.exists() {
+            *path = std::path::absolute(&*path)?;
+        }
+        if path.to_str().is_none() {
+            return Err(Failure::bad_input(format!(
+                "`{key}` leads to a folder whose path is not UTF-8; rename it"
+            )));
+        }
     }
     let submission = Submission { id: args.id, job_file: spec.to_toml() };
     let session = args.pool.connect().await?;

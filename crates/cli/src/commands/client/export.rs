@@ -1,0 +1,48 @@
+//! `trimtab export`: a saved step as a folder that transformers loads.
+
+use std::path::PathBuf;
+
+use serde_json::json;
+use trimtab_pool::ClientError;
+use trimtab_weights::{ExportFile, StagedFolder};
+
+use super::{Answered, Target};
+use crate::failure::{BadInput, Outcome};
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// The folder to write; new or empty
+    out: PathBuf,
+    /// A step that `save.keep_every` kept [default: the newest saved step]
+    #[arg(long, value_name = "N")]
+    step: Option<u64>,
+}
+
+pub async fn run(Args { target, out, step }: Args, output: Output) -> Outcome {
+    let staged = StagedFolder::create(&out).bad_input()?;
+    let session = target.pool.connect().await?;
+    let job = session.client.status(&target.job).await.answered()?;
+    let fetch = async |file, step| session.client.export(&job.id, file, step, &staged.path_of(file)).await;
+    let step = fetch(ExportFile::Weights, step).await.answered()?;
+    // The other files are the same at every step, and a running job may have left this one behind by now.
+    fetch(ExportFile::Config, None).await.answered()?;
+    match fetch(ExportFile::Tokenizer, None).await {
+        // Data gets moved and deleted. That must not lock the weights in.
+        Err(ClientError::Refused { status: 409, message }) => {
+            output.note(format_args!("warning: no tokenizer: {message}"))
+        }
+        fetched => _ = fetched.and(fetch(ExportFile::TokenizerConfig, None).await).answered()?,
+    }
+    staged.finish()?;
+    let path = out.display().to_string();
+    output.result(
+        &json!({"id": job.id, "step": step, "path": path}),
+        format_args!(
+            "step {step} of {} is in {path}; load it with AutoModelForCausalLM.from_pretrained({path:?})",
+            job.name
+        ),
+    )
+}
