@@ -8,6 +8,7 @@ counts the assignments that a capacity factor of 1.25 would have dropped. Prints
 
 import argparse
 import json
+import statistics
 import time
 from pathlib import Path
 
@@ -48,7 +49,7 @@ def sequence_losses(model, tokens):
 
 
 def train(model, batches, args):
-    """Returns the share of assignments over capacity, counted here and not by the package."""
+    """Assignments over capacity are counted here and not by the package."""
     routers = [layer.mlp.gate for layer in model.model.layers]
     demand = {}
     for router in routers:
@@ -57,11 +58,13 @@ def train(model, batches, args):
         )
     parallel = torch.nn.parallel.DistributedDataParallel(model)
     optimizer = torch.optim.AdamW(model.parameters(), betas=(0.9, 0.95), weight_decay=0.01)
-    over = assignments = 0
+    over, assignments, losses = 0, 0, []
     for step in range(1, args.steps + 1):
         optimizer.param_groups[0]["lr"] = 3e-3 * min(1, step / 20, (args.steps - step + 1) / (0.2 * args.steps))
         tokens = torch.from_numpy(batches.train(step).tokens).chunk(dist.get_world_size())[dist.get_rank()]
-        sequence_losses(parallel, tokens).mean().backward()
+        loss = sequence_losses(parallel, tokens).mean()
+        loss.backward()
+        losses.append(loss.item())
         torch.nn.utils.clip_grad_norm_(model.parameters(), 1.0)
         optimizer.step()
         optimizer.zero_grad()
@@ -72,7 +75,7 @@ def train(model, batches, args):
             assignments += int(counts.sum())
             if args.rule == "sign":
                 router.e_score_correction_bias += args.rate * (share - counts).sign()
-    return over / assignments
+    return {"over_capacity": over / assignments, "last_losses": statistics.mean(losses[-20:])}
 
 
 @torch.no_grad()
@@ -87,6 +90,7 @@ def main():
     parser.add_argument("data", help="the reference corpus, prepared with --vocab 1024")
     parser.add_argument("--rule", choices=["steer", "sign"], default="steer")
     parser.add_argument("--rate", type=float, default=1e-3, help="of the sign rule")
+    parser.add_argument("--steer", type=json.loads, default={}, help="arguments of steer(), as JSON")
     parser.add_argument("--experts", type=int, default=32)
     parser.add_argument("--steps", type=int, default=160)
     parser.add_argument("--tokens-per-step", type=int, default=16_384)
@@ -99,9 +103,9 @@ def main():
     torch.manual_seed(args.seed)
     model = build(batches.vocab, args.experts)
     if args.rule == "steer":
-        trimtab.torch.steer(model, seed=args.seed)
+        trimtab.torch.steer(model, seed=args.seed, **args.steer)
     started = time.perf_counter()
-    result = {"over_capacity": train(model, batches, args), "seconds": time.perf_counter() - started}
+    result = train(model, batches, args) | {"seconds": time.perf_counter() - started}
     if dist.get_rank() == 0:
         print(json.dumps(vars(args) | result | {"heldout_loss": heldout_loss(model, batches, args.steps)}))
     dist.destroy_process_group()

@@ -90,9 +90,9 @@ class Job:
         columns = ["step", "layer", "token", "expert", "reason"]
         return table(self._run("drops", *options(step=step)), first_columns=columns)
 
-    def export(self, out: Path, step: int | None = None) -> None:
-        """Writes a saved step, by default the newest, as a folder that transformers loads."""
-        self._run("export", out, *options(step=step))
+    def export(self, out: Path, step: int | None = None) -> int:
+        """Writes a saved step, by default the newest, as a folder that transformers loads. Returns the step."""
+        return int(self._run("export", out, *options(step=step))[0]["step"])
 
     def load(self, step: int | None = None) -> tuple[PreTrainedModel, PreTrainedTokenizerBase]:
         """A saved step as a transformers model in eval mode, with its tokenizer."""

@@ -97,3 +97,27 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn the_reference_has_every_key_with_its_default_and_its_examples_parse() {
+    const REFERENCE: &str = include_str!("../../../docs/job-file.md");
+    let defaults: toml::Table = parse(LEAST, &[]).unwrap().to_toml().parse().unwrap();
+    let mut keys: Vec<(String, toml::Value)> = defaults.into_iter().collect();
+    while let Some((key, value)) = keys.pop() {
+        if let toml::Value::Table(section) = value {
+            keys.extend(section.into_iter().map(|(name, value)| (format!("{key}.{name}"), value)));
+            continue;
+        }
+        let row = REFERENCE.lines().find(|line| line.starts_with(&format!("| `{key}`")));
+        let row =
+            row.unwrap_or_else(|| panic!("docs/job-file.md needs a row for `{key}`, by default {value}"));
+        let documented = row.split('|').nth(2).unwrap().trim_matches([' ', '`']);
+        assert!(
+            documented == "required" || documented.parse() == Ok(value.clone()),
+            "docs/job-file.md: `{key}` is {value}"
+        );
+    }
+    for example in REFERENCE.split("```toml\n").skip(1) {
+        parse(example.split("```").next().unwrap(), &[]).unwrap();
+    }
+}

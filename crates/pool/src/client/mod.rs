@@ -177,7 +177,7 @@ impl Client {
 
     async fn page<T: DeserializeOwned>(&self, path: &[&str], query: &impl Serialize) -> Answer<T> {
         let call = Call { method: Method::GET, path, timeout: SLOW };
-Ok(serde_json::from_slice(&self.transport.send(call, |request| request.query(query)).await?)?)
+        Ok(serde_json::from_slice(&self.transport.send(call, |request| request.query(query)).await?)?)
     }
 
     async fn ask<T: DeserializeOwned>(&self, method: Method, path: &[&str], timeout: Duration) -> Answer<T> {

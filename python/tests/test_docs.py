@@ -1,0 +1,32 @@
+"""Runs the documents' blocks as written. Only `console` blocks, which install things, are left out."""
+
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+DOCS = Path(__file__).parents[2] / "docs"
+INTERPRETERS = {"sh": ["bash", "-euo", "pipefail", "-c"], "python": [sys.executable, "-c"]}
+
+
+def blocks(page):
+    found = re.findall(r"^```(\w*)\n(.*?)^```$", (DOCS / page).read_text(), re.MULTILINE | re.DOTALL)
+    return [(language, code) for language, code in found if language != "console"]
+
+
+def run(language, code, folder, env):
+    command = [*INTERPRETERS[language], code]
+    done = subprocess.run(command, cwd=folder, env=env, capture_output=True, text=True, timeout=900, check=False)
+    assert done.returncode == 0, f"{code}\n{done.stdout}\n{done.stderr}"
+    return done.stdout
+
+
+def test_the_tutorial_goes_from_text_to_generated_text(tmp_path, shell_env):
+    printed = [(language, run(language, code, tmp_path, shell_env)) for language, code in blocks("tutorial.md")]
+    generated = dict(printed)["python"]
+    assert generated.startswith("The class") and len(generated) > 40
+
+
+def test_the_python_guide_runs_as_one_script(tmp_path, shell_env):
+    printed = run("python", "\n".join(code for _, code in blocks("python.md")), tmp_path, shell_env)
+    assert "steer: held-out loss" in printed and "def parse(" in printed and "over capacity" in printed

@@ -1,0 +1,146 @@
+"""Exports in transformers, and jobs that start from them, on a real local cluster."""
+
+import filecmp
+import shutil
+import sysconfig
+import time
+from pathlib import Path
+
+import pytest
+import safetensors.torch
+import torch
+import transformers
+
+import trimtab
+
+LIBRARY = Path(sysconfig.get_path("stdlib"))
+FILES = ["config.json", "model.safetensors", "tokenizer.json", "tokenizer_config.json"]
+MODEL = {"hidden": 48, "heads": 3, "seq_len": 50, "experts": 7, "expert_width": 40}
+FROZEN = {"steps": 1, "optimizer.lr": 0, "balance.controller": "none"}
+
+
+@pytest.fixture(scope="module")
+def root(tmp_path_factory):
+    root = tmp_path_factory.mktemp("root")
+    trimtab.prepare(root / "data", {"email": LIBRARY / "email", "json": LIBRARY / "json"}, vocab=300)
+    return root
+
+
+@pytest.fixture(scope="module")
+def cluster(root, tmp_path_factory):
+    with trimtab.Cluster(tmp_path_factory.mktemp("cluster"), hosts=3, data_roots=[root]) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def spec(root):
+    mixture = [
+        {"from_step": 1, "weights": {"email": 1}},
+        {"from_step": 20, "weights": {"email": 0.3, "json": 0.7}},
+    ]
+    data = {"path": root / "data", "mixture": mixture}
+    return {"steps": 30, "tokens_per_step": 2000, "model": MODEL, "data": data, "save.keep_every": 10}
+
+
+@pytest.fixture(scope="module")
+def trained(cluster, spec, root):
+    job = cluster.submit(spec, set={"name": "trained"}).wait(timeout=600)
+    job.export(root / "trained")
+    return job
+
+
+def same_files(first, second):
+    return filecmp.cmpfiles(first, second, FILES, shallow=False)[0] == FILES
+
+
+@pytest.mark.parametrize("sizes", [{}, {"top_k": 1, "shared_experts": 2}])
+def test_transformers_gets_the_same_heldout_loss(cluster, spec, sizes):
+    keys = {"model": sizes, "eval.every": 10}
+    job, batches = cluster.submit(spec, set=keys).wait(timeout=600), trimtab.Batches(spec, keys)
+    tokens, sources = map(torch.from_numpy, batches.heldout())
+    for step in (10, 30):
+        model, _ = job.load(step)
+        with torch.no_grad():
+            logits = model(tokens[:, :-1]).logits.transpose(1, 2)
+        losses = torch.nn.functional.cross_entropy(logits, tokens[:, 1:], reduction="none")
+        loss = sum(share * losses[sources == s].mean() for s, share in enumerate(batches.mixture(step).values()))
+        assert float(loss) == pytest.approx(job.steps().heldout_loss[step], abs=1e-3)
+
+
+def test_an_export_loads_whole_and_its_tokenizer_gives_the_prepared_tokens(trained, root):
+    _, loading = transformers.AutoModelForCausalLM.from_pretrained(root / "trained", output_loading_info=True)
+    assert not any(loading.values())
+    tokenizer = transformers.AutoTokenizer.from_pretrained(root / "trained")
+    text = (LIBRARY / "json" / "__init__.py").read_text()
+    ids = tokenizer(text).input_ids
+    assert tokenizer.decode(ids) == text
+    keys = {"steps": 1, "data": {"path": root / "data", "order": "sequential"}}
+    only_json = {"data.mixture": [{"from_step": 1, "weights": {"json": 1}}]}
+    assert trimtab.Batches(keys, only_json).train(1).tokens[0].tolist() == ids[:129]
+
+
+@pytest.mark.parametrize("resaved", [False, True])
+def test_export_import_export_is_bit_identical(cluster, spec, trained, root, tmp_path, resaved):
+    source = root / "trained"
+    if resaved:
+        model = transformers.AutoModelForCausalLM.from_pretrained(source)
+        model.save_pretrained(source := root / "resaved", max_shard_size="100KB")
+        assert (source / "model.safetensors.index.json").exists()
+    cluster.submit(spec, hosts=2, set={**FROZEN, "init.path": source}).wait(timeout=600).export(tmp_path)
+    assert same_files(root / "trained", tmp_path)
+
+
+def test_a_job_starts_from_another_jobs_kept_step_on_any_number_of_hosts(cluster, spec, trained, root):
+    trained.export(root / "step-20", step=20)
+    by_job = cluster.submit(spec, hosts=2, set={"steps": 3, "init": {"job": "trained", "step": 20}})
+    by_path = cluster.submit(spec, hosts=3, set={"steps": 3, "init.path": root / "step-20"})
+    assert by_job.wait(timeout=600).status().digest == by_path.wait(timeout=600).status().digest
+    assert by_job.steps().loss[1] < trained.steps().loss[1] - 0.3
+
+
+def test_a_running_job_exports_a_whole_step(cluster, spec, tmp_path):
+    job = cluster.submit(spec, set={"steps": 1_000_000, "save.keep_every": 1})
+    while job.status().saved_step < 2:
+        time.sleep(0.05)
+    step = job.export(tmp_path / "running")
+    job.cancel()
+    job.export(tmp_path / "stopped", step)
+    assert same_files(tmp_path / "running", tmp_path / "stopped")
+    with pytest.raises(trimtab.JobFailed, match="cancelled"):
+        job.wait()
+
+
+def test_weights_that_change_after_submission_are_never_trained_on(cluster, spec, trained, root):
+    folder = shutil.copytree(root / "trained", root / "changing")
+    blocker = cluster.submit(spec, hosts=3, set={"steps": 1_000_000, "min_hosts": 3, "priority": 1})
+    job = cluster.submit(spec, set={"steps": 1, "init.path": folder})
+    job.pause()
+    blocker.cancel()
+    tensors = safetensors.torch.load_file(root / "trained" / "model.safetensors")
+    tensors["model.layers.1.mlp.experts.5.up_proj.weight"][3, 3] += 1e-3
+    safetensors.torch.save_file(tensors, folder / "model.safetensors")
+    job.resume()
+    while "init.path" not in ((status := job.status()).reason or ""):
+        assert status.saved_step == 0
+        time.sleep(0.05)
+    job.cancel()
+
+
+def test_bad_input_names_the_key_or_file(cluster, spec, trained, root, tmp_path):
+    trimtab.prepare(root / "other", {"email": LIBRARY / "json", "json": LIBRARY / "json"}, vocab=300)
+    cut = shutil.copytree(root / "trained", root / "cut") / "model.safetensors"
+    cut.write_bytes(cut.read_bytes()[:-4])
+    for keys, complaint in [
+        ({"init.path": root / "trained", "model.experts": 8}, "set model.experts = 7"),
+        ({"init.path": root / "trained", "data.path": root / "other"}, "another tokenizer"),
+        ({"init.path": root / "cut"}, "model.safetensors cannot be read"),
+        ({"init.path": shutil.copytree(root / "trained", tmp_path / "outside")}, "--data-root"),
+        ({"init": {"job": "trained", "step": 11}}, "step 11 is not kept"),
+    ]:
+        with pytest.raises(trimtab.BadInput, match=complaint):
+            cluster.submit(spec, set=keys)
+    with pytest.raises(trimtab.BadInput, match="not an empty folder"):
+        trained.export(root / "trained")
+    with pytest.raises(trimtab.BadInput, match="not kept"):
+        trained.export(tmp_path / "none", step=11)
+    assert [path.name for path in tmp_path.iterdir()] == ["outside"]
