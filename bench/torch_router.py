@@ -45,7 +45,11 @@ def build(vocab, experts):
 
 def sequence_losses(model, tokens):
     logits = model(tokens[:, :-1]).logits
-    return F.cross_entropy(logits.flatten(0, 1), tokens[:, 1:].flatten(), reduction="none").view(len(tokens), -1).mean(1)
+    return (
+        F.cross_entropy(logits.flatten(0, 1), tokens[:, 1:].flatten(), reduction="none")
+        .view(len(tokens), -1)
+        .mean(1)
+    )
 
 
 def train(model, batches, args):
@@ -60,7 +64,9 @@ def train(model, batches, args):
     optimizer = torch.optim.AdamW(model.parameters(), betas=(0.9, 0.95), weight_decay=0.01)
     over, assignments, losses = 0, 0, []
     for step in range(1, args.steps + 1):
-        optimizer.param_groups[0]["lr"] = 3e-3 * min(1, step / 20, (args.steps - step + 1) / (0.2 * args.steps))
+        optimizer.param_groups[0]["lr"] = 3e-3 * min(
+            1, step / 20, (args.steps - step + 1) / (0.2 * args.steps)
+        )
         tokens = torch.from_numpy(batches.train(step).tokens).chunk(dist.get_world_size())[dist.get_rank()]
         loss = sequence_losses(parallel, tokens).mean()
         loss.backward()
@@ -98,7 +104,12 @@ def main():
     args = parser.parse_args()
 
     dist.init_process_group("gloo")
-    keys = {"data.path": args.data, "steps": args.steps, "tokens_per_step": args.tokens_per_step, "seed": args.seed}
+    keys = {
+        "data.path": args.data,
+        "steps": args.steps,
+        "tokens_per_step": args.tokens_per_step,
+        "seed": args.seed,
+    }
     batches = trimtab.Batches(Path(__file__).with_name("tide.toml"), keys)
     torch.manual_seed(args.seed)
     model = build(batches.vocab, args.experts)

@@ -16,13 +16,17 @@ def blocks(page):
 
 def run(language, code, folder, env):
     command = [*INTERPRETERS[language], code]
-    done = subprocess.run(command, cwd=folder, env=env, capture_output=True, text=True, timeout=900, check=False)
+    done = subprocess.run(
+        command, cwd=folder, env=env, capture_output=True, text=True, timeout=900, check=False
+    )
     assert done.returncode == 0, f"{code}\n{done.stdout}\n{done.stderr}"
     return done.stdout
 
 
 def test_the_tutorial_goes_from_text_to_generated_text(tmp_path, shell_env):
-    printed = [(language, run(language, code, tmp_path, shell_env)) for language, code in blocks("tutorial.md")]
+    printed = [
+        (language, run(language, code, tmp_path, shell_env)) for language, code in blocks("tutorial.md")
+    ]
     generated = dict(printed)["python"]
     assert generated.startswith("The class") and len(generated) > 40
 

@@ -49,6 +49,14 @@ def trained(cluster, spec, root):
     return job
 
 
+def wait_until(job, holds):
+    deadline = time.monotonic() + 120
+    while not holds(status := job.status()):
+        assert time.monotonic() < deadline, status
+        time.sleep(0.05)
+    return status
+
+
 def same_files(first, second):
     return filecmp.cmpfiles(first, second, FILES, shallow=False)[0] == FILES
 
@@ -63,7 +71,9 @@ def test_transformers_gets_the_same_heldout_loss(cluster, spec, sizes):
         with torch.no_grad():
             logits = model(tokens[:, :-1]).logits.transpose(1, 2)
         losses = torch.nn.functional.cross_entropy(logits, tokens[:, 1:], reduction="none")
-        loss = sum(share * losses[sources == s].mean() for s, share in enumerate(batches.mixture(step).values()))
+        loss = sum(
+            share * losses[sources == s].mean() for s, share in enumerate(batches.mixture(step).values())
+        )
         assert float(loss) == pytest.approx(job.steps().heldout_loss[step], abs=1e-3)
 
 
@@ -99,31 +109,28 @@ def test_a_job_starts_from_another_jobs_kept_step_on_any_number_of_hosts(cluster
 
 
 def test_a_running_job_exports_a_whole_step(cluster, spec, tmp_path):
-    job = cluster.submit(spec, set={"steps": 1_000_000, "save.keep_every": 1})
-    while job.status().saved_step < 2:
-        time.sleep(0.05)
+    job = cluster.submit(spec, set={"steps": 2000, "save.keep_every": 1})
+    wait_until(job, lambda status: status.saved_step >= 2)
     step = job.export(tmp_path / "running")
     job.cancel()
     job.export(tmp_path / "stopped", step)
     assert same_files(tmp_path / "running", tmp_path / "stopped")
+    assert step < 2000
     with pytest.raises(trimtab.JobFailed, match="cancelled"):
         job.wait()
 
 
-def test_weights_that_change_after_submission_are_never_trained_on(cluster, spec, trained, root):
+def test_weights_that_change_after_submission_are_never_trained_on(spec, trained, root, tmp_path):
     folder = shutil.copytree(root / "trained", root / "changing")
-    blocker = cluster.submit(spec, hosts=3, set={"steps": 1_000_000, "min_hosts": 3, "priority": 1})
+    with trimtab.Cluster(tmp_path, hosts=2) as cluster:
+        pass
     job = cluster.submit(spec, set={"steps": 1, "init.path": folder})
-    job.pause()
-    blocker.cancel()
     tensors = safetensors.torch.load_file(root / "trained" / "model.safetensors")
     tensors["model.layers.1.mlp.experts.5.up_proj.weight"][3, 3] += 1e-3
     safetensors.torch.save_file(tensors, folder / "model.safetensors")
-    job.resume()
-    while "init.path" not in ((status := job.status()).reason or ""):
-        assert status.saved_step == 0
-        time.sleep(0.05)
-    job.cancel()
+    with cluster:
+        status = wait_until(job, lambda status: status.saved_step or "init.path" in (status.reason or ""))
+    assert status.saved_step == 0
 
 
 def test_bad_input_names_the_key_or_file(cluster, spec, trained, root, tmp_path):

@@ -32,7 +32,13 @@ def glm():
 
 def deepseek():
     torch.manual_seed(0)
-    latent = {"kv_lora_rank": 8, "q_lora_rank": 8, "qk_rope_head_dim": 8, "qk_nope_head_dim": 8, "v_head_dim": 8}
+    latent = {
+        "kv_lora_rank": 8,
+        "q_lora_rank": 8,
+        "qk_rope_head_dim": 8,
+        "qk_nope_head_dim": 8,
+        "v_head_dim": 8,
+    }
     config = transformers.DeepseekV3Config(**SIZES, **latent, n_group=4, topk_group=2)
     return transformers.DeepseekV3ForCausalLM(config)
 
@@ -57,7 +63,9 @@ def test_steering_evens_a_skewed_load(build, sequences, micro_batches):
     over = {}
     for controller in ("none", "steer"):
         model = build()
-        steering = trimtab.torch.steer(model, micro_batches=micro_batches, balance={"controller": controller})[-1]
+        steering = trimtab.torch.steer(
+            model, micro_batches=micro_batches, balance={"controller": controller}
+        )[-1]
         routes = record_routes(model)
         for batch in range(4 * micro_batches):
             model(skewed(batch, sequences, 2048 // sequences // micro_batches))
@@ -131,7 +139,7 @@ def test_a_restored_or_copied_model_goes_on_identically(balance):
 @pytest.mark.parametrize("reentrant", [False, True])
 def test_activation_checkpointing_counts_once_and_changes_no_gradient(reentrant):
     plain, checkpointed = glm(), glm()
-    checkpointed.gradient_checkpointing_enable(gradient_checkpointing_kwargs={"use_reentrant": reentrant})
+    checkpointed.gradient_checkpointing_enable({"use_reentrant": reentrant})
     for model in (plain, checkpointed):
         steering = trimtab.torch.steer(model)[0]
         # Both forward passes come before either backward pass, as in a pipeline.
@@ -139,7 +147,9 @@ def test_activation_checkpointing_counts_once_and_changes_no_gradient(reentrant)
             loss.backward()
         assert steering.steps == 2
     assert torch.equal(biases(checkpointed), biases(plain))
-    torch.testing.assert_close([p.grad for p in checkpointed.parameters()], [p.grad for p in plain.parameters()])
+    torch.testing.assert_close(
+        [p.grad for p in checkpointed.parameters()], [p.grad for p in plain.parameters()]
+    )
 
 
 # The noise is keyed by a token's place on its rank, so it is off here.

@@ -67,10 +67,14 @@ def steer(
     if micro_batches < 1 or slices < 1:
         raise ValueError("micro_batches and slices must be at least 1")
     if (balance or {}).get("controller") == "aux":
-        raise ValueError("`aux` is a term in the loss, which steer() does not touch; choose another controller")
+        raise ValueError(
+            "`aux` is a term in the loss, which steer() does not touch; choose another controller"
+        )
     config = _Config("\n".join(settings(balance or {})), micro_batches, -(-slices // micro_batches), seed)
     # A mistake in the settings should show here, and not in the first forward pass.
-    _native.Step(balance=config.balance, state=b"", bias=[0, 0], top_k=1, seed=seed, layer=0, step=1, tokens=1)
+    _native.Step(
+        balance=config.balance, state=b"", bias=[0, 0], top_k=1, seed=seed, layer=0, step=1, tokens=1
+    )
     steerings = [Steering(config, layer, _Ranks(group)) for layer in range(len(routers))]
     for router, steering in zip(routers, steerings, strict=True):
         router.add_module("steering", steering.train(router.training))

@@ -28,6 +28,8 @@ pub fn bias_name(layer: usize) -> String {
 pub fn config_json(config: &ModelConfig, vocab: usize) -> Value {
     let mut json = mathematics(config, vocab);
     json["architectures"] = json!(["Glm4MoeForCausalLM"]);
+    // For older versions of transformers. Newer ones leave it out when they save.
+    json["partial_rotary_factor"] = json["rope_parameters"]["partial_rotary_factor"].clone();
     json["dtype"] = json!("float32");
     json["initializer_range"] = json!(config.init_std);
     json
@@ -83,7 +85,6 @@ fn mathematics(config: &ModelConfig, vocab: usize) -> Value {
         "use_qk_norm": false,
         "attention_bias": false,
         "tie_word_embeddings": false,
-        "partial_rotary_factor": rotary_factor,
         "rope_parameters": {
             "rope_type": "default",
             "rope_theta": ROPE_THETA,
