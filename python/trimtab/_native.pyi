@@ -1,9 +1,10 @@
 from os import PathLike
+from typing import TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
-_Words = NDArray[np.int64]
+_Words: TypeAlias = NDArray[np.int64]
 
 class Batches:
     def __init__(self, job_file: str | PathLike[str], overrides: list[str]) -> None: ...
