@@ -4,5 +4,7 @@ mod bad_input;
 mod cluster;
 mod engines;
 mod etcd;
+mod pool;
 mod run;
+mod security;
 mod support;

@@ -1,0 +1,87 @@
+"""A local cluster for the pool's trials, driven only through the program and its API."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+import urllib.request
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+TRIMTAB = os.environ.get("TRIMTAB", str(REPOSITORY / "target/release/trimtab"))
+
+JOB = """
+steps = {steps}
+seed = {seed}
+tokens_per_step = {tokens}
+model = {{ layers = 1, hidden = 16, heads = 1, seq_len = 16, experts = {experts}, expert_width = 16 }}
+eval = {{ every = 0, tokens = 256 }}
+data.path = "{data}"
+"""
+
+
+def trimtab(*arguments, env=None):
+    """Runs a command with --json, and returns the objects that it printed."""
+    command = [TRIMTAB, *map(str, arguments), "--json"]
+    done = subprocess.run(command, capture_output=True, text=True, env={**os.environ, **(env or {})})
+    if done.returncode:
+        raise RuntimeError(f"{' '.join(command)} exited with {done.returncode}: {done.stderr}")
+    return [json.loads(line) for line in done.stdout.splitlines()]
+
+
+def prepare_data(folder):
+    """The repository's own source, as bytes."""
+    trimtab("data", "prepare", folder, "--source", f"code={REPOSITORY / 'crates'}", "--vocab", 256)
+    return folder
+
+
+class Cluster:
+    def __init__(self, folder, *options):
+        self.folder, self.options = Path(folder), options
+
+    def __enter__(self):
+        self.up()
+        return self
+
+    def __exit__(self, *_):
+        trimtab("cluster", "down", "--dir", self.folder)
+
+    def up(self):
+        trimtab("cluster", "up", "--dir", self.folder, *self.options)
+
+    def describe(self):
+        return json.loads((self.folder / "cluster.json").read_text())
+
+    def processes(self, *roles):
+        return [process for process in self.describe()["processes"] if process["role"] in roles]
+
+    def env(self, token=None):
+        """What a user on another machine would set."""
+        urls = ",".join(f"http://{server['api']}" for server in self.processes("server") if "api" in server)
+        return {"TRIMTAB_URL": urls or self.describe()["url"], "TRIMTAB_TOKEN": token or self.describe()["token"]}
+
+    def command(self, *arguments):
+        return trimtab(*arguments, "--dir", self.folder)
+
+    def get(self, path):
+        cluster = self.describe()
+        request = urllib.request.Request(cluster["url"] + path, headers={"Authorization": f"Bearer {cluster['token']}"})
+        with urllib.request.urlopen(request, timeout=10) as response:
+            return json.load(response)
+
+
+def kill(processes):
+    for process in processes:
+        try:
+            os.kill(process["pid"], signal.SIGKILL)
+        except ProcessLookupError:
+            pass
+
+
+def wait_until(condition, interval=0.05):
+    """Returns the seconds that it took."""
+    started = time.time()
+    while not condition():
+        time.sleep(interval)
+    return time.time() - started

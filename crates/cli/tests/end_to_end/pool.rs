@@ -1,0 +1,172 @@
+//! Jobs that share a pool: preempted, resized, drained, archived, and watched through a change of leader.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::support::{Workspace, digests, signal, wait_until};
+
+const ENDLESS: &str = "--set steps=1000000";
+
+impl Workspace {
+    /// Runs a command on the cluster in `pool`, and gives the one object that it prints.
+    fn ask(&self, line: &str) -> Value {
+        self.run(&format!("{line} --dir pool")).remove(0)
+    }
+
+    fn saved_step(&self, job: &str) -> u64 {
+        self.ask(&format!("status {job}"))["saved_step"].as_u64().unwrap()
+    }
+
+    /// Waits until the job's newest step was trained on exactly so many hosts, and gives them.
+    fn saves_on(&self, job: &str, count: usize) -> Vec<String> {
+        let from = self.saved_step(job) + 1;
+        let (_follower, records) = self.start(&format!("steps {job} --from {from} --follow --dir pool"));
+        let hosts =
+            |record: Value| record["layers"][0]["host_load"].as_object().unwrap().keys().cloned().collect();
+        records.map(hosts).find(|hosts: &Vec<String>| hosts.len() == count).expect("it never did")
+    }
+
+    fn files_of(&self, job: &str) -> usize {
+        let hosts = self.listing("pool").processes.into_iter().filter(|process| process.role == "host");
+        let files = hosts.flat_map(|host| walkdir::WalkDir::new(host.dir)).flatten();
+        files.filter(|file| file.file_name().to_string_lossy().starts_with(&format!("{job}."))).count()
+    }
+}
+
+#[test]
+fn a_job_that_is_shrunk_grown_preempted_paused_and_drained_keeps_its_digests() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 5");
+    let submit = |id: &str, keys: &str| {
+        workspace.ask(&format!("submit job.toml --no-wait {ENDLESS} --id {id} {keys}"))
+    };
+    submit("long", "--hosts 5");
+    workspace.saves_on("long", 5);
+
+    submit("small", "--hosts 2 --set priority=1");
+    workspace.saves_on("long", 3);
+    submit("rigid", "--hosts 5 --set min_hosts=5 --set priority=2");
+    workspace.saves_on("rigid", 5);
+    let preempted = workspace.ask("status long");
+    assert_eq!(preempted["state"], "queued");
+    assert!(preempted["reason"].as_str().unwrap().contains("priority"), "{preempted}");
+    assert_eq!(workspace.try_run("status small --dir pool").status, Some(0));
+
+    ["small", "rigid"].map(|job| workspace.ask(&format!("cancel {job}")));
+    workspace.saves_on("long", 5);
+    assert_eq!(workspace.ask("pause long")["state"], "paused");
+    assert_eq!(workspace.ask("drain h1")["state"], "drained");
+    workspace.ask("resume long");
+    workspace.saves_on("long", 4);
+    assert_eq!(workspace.ask("drain h0")["state"], "drained");
+    assert_eq!(workspace.saves_on("long", 3), ["h2", "h3", "h4"]);
+    let steps = workspace.ask("cancel long")["saved_step"].as_u64().unwrap() as usize;
+
+    // The drained hosts were partners, and may both go with their disks.
+    let drained = ["h0", "h1"].map(|host| workspace.process("pool", host).dir);
+    workspace.run("cluster down --dir pool");
+    drained.iter().for_each(|disk| fs::remove_dir_all(disk).unwrap());
+    let pooled = digests(&workspace.run("steps long --dir pool"));
+    assert_eq!(workspace.ask("verify rigid")["recomputed"], true);
+    let (_run, solo) = workspace.start(&format!("run job.toml --dir solo --hosts 1 {ENDLESS}"));
+    assert_eq!(pooled, digests(&solo.take(steps).collect::<Vec<_>>()));
+}
+
+#[test]
+fn a_job_goes_on_in_a_new_pool_from_its_archive() {
+    let workspace = Workspace::new();
+    let job = format!("job.toml {ENDLESS} --set save.keep_every=5 --set balance.capacity_factor=1.0");
+    workspace.run("cluster up --dir old --hosts 3 --archive archive");
+    workspace.run(&format!("submit {job} --id moved --no-wait --dir old"));
+    let has_index = |entry: fs::DirEntry| entry.file_name().to_string_lossy().ends_with(".json");
+    wait_until("a kept step to be archived unasked", || {
+        fs::read_dir(workspace.path("archive/moved")).into_iter().flatten().flatten().any(has_index)
+    });
+    workspace.run("pause moved --dir old");
+    workspace.run("archive moved --dir old");
+    let before = ["steps", "drops"].map(|command| workspace.run(&format!("{command} moved --dir old")));
+    workspace.run("resume moved --dir old");
+    workspace.run("cluster down --dir old");
+
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    assert_eq!(workspace.ask("restore moved")["state"], "paused");
+    assert!(!before[1].is_empty());
+    assert_eq!(workspace.ask("verify moved")["recomputed"], true);
+    let step = workspace.saved_step("moved");
+    assert!(step >= before[0].len() as u64);
+    for (command, before) in ["steps", "drops"].into_iter().zip(before) {
+        assert!(workspace.run(&format!("{command} moved --dir pool")).starts_with(&before));
+    }
+    workspace.ask("resume moved");
+    workspace.saves_on("moved", 2);
+    workspace.ask("cancel moved");
+    workspace.ask("archive moved");
+    let ended = workspace.ask("status moved");
+
+    workspace.ask("delete moved");
+    wait_until("only its card to be left", || workspace.files_of("moved") == 2);
+    assert_eq!(workspace.try_run("restore moved --dir pool").status, Some(2));
+    assert_eq!(workspace.ask("restore moved --id again")["digest"], ended["digest"]);
+    assert_eq!(workspace.ask("verify again")["recomputed"], true);
+
+    let mut files =
+        fs::read_dir(workspace.path("archive/moved/files")).unwrap().map(|file| file.unwrap().path());
+    let shard = files.find(|file| file.extension().unwrap() == "shard").unwrap();
+    fs::write(&shard, vec![0; fs::metadata(&shard).unwrap().len() as usize]).unwrap();
+    assert!(workspace.try_run("restore moved --id broken --dir pool").stderr.contains("is damaged"));
+    assert_eq!(workspace.try_run("status broken --dir pool").status, Some(2));
+}
+
+#[test]
+fn submitting_twice_queues_once_and_what_cannot_fit_is_refused() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    let first = workspace.run("submit job.toml --id once --dir pool");
+    assert_eq!(workspace.run("submit job.toml --id once --dir pool"), first);
+    let huge = "--set model.experts=16384 --set model.hidden=4096 --set model.expert_width=4096";
+    for (line, named) in [
+        ("submit job.toml --id once --set seed=2", "another job"),
+        (&format!("submit job.toml {huge}"), "memory"),
+        ("submit job.toml --set steps=2000000000 --set save.keep_every=1", "disk"),
+        ("submit job.toml --hosts 1 --set save.copies=1", "save.copies"),
+        ("drops once --step 13", "not saved"),
+        ("cancel once", "done"),
+    ] {
+        let ended = workspace.try_run(&format!("{line} --dir pool"));
+        assert!(ended.status == Some(2) && ended.stderr.contains(named), "{line}: {ended:?}");
+    }
+    assert!(workspace.ask("submit job.toml --dry-run")["parameters"].as_u64().unwrap() > 10_000);
+    assert_eq!(workspace.run("queue --dir pool").len(), 1);
+
+    workspace.ask("submit job.toml --no-wait --id wide --hosts 9 --set min_hosts=9");
+    assert!(workspace.ask("status wide")["reason"].as_str().unwrap().contains("9 hosts"));
+    assert!(workspace.try_run("status small --dir pool").stderr.contains("2 jobs are named"));
+    assert!(workspace.try_run("delete wide --dir pool").stderr.contains("cancel"));
+}
+
+#[test]
+fn a_standby_forwards_and_a_leader_that_wakes_late_never_shows_the_past() {
+    let mut workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --store etcd");
+    workspace.ask(&format!("submit job.toml --no-wait --id long {ENDLESS}"));
+    workspace.environment.insert("TRIMTAB_TOKEN", workspace.listing("pool").token);
+    let servers = ["s0", "s1"].map(|id| workspace.process("pool", id));
+    let mut step_at = |server: usize| {
+        workspace.environment.insert("TRIMTAB_URL", format!("http://{}", servers[server].address));
+        workspace.run("status long")[0]["saved_step"].as_u64().unwrap()
+    };
+    // Each is frozen in turn, so at least one is frozen while it leads.
+    for (frozen, other) in [(0, 1), (1, 0)] {
+        let before = step_at(frozen);
+        signal(servers[frozen].pid, Signal::STOP);
+        let mut newest = 0;
+        wait_until("the other server to save steps", || {
+            newest = step_at(other);
+            newest > before + 50
+        });
+        signal(servers[frozen].pid, Signal::CONT);
+        assert!(step_at(frozen) >= newest);
+    }
+}

@@ -1,0 +1,158 @@
+//! What strangers and other users cannot do.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
+use serde_json::Value;
+
+use crate::support::{Background, PROGRAM, Workspace, wait_until};
+
+/// The status of one HTTP request.
+fn status_of(address: &str, method: &str, path: &str, token: &str, body: &str) -> u16 {
+    let mut stream = TcpStream::connect(address).unwrap();
+    let headers = format!("Host: pool\r\nAuthorization: Bearer {token}\r\nContent-Type: application/json");
+    // A server that has refused may stop reading.
+    let _ = write!(
+        stream,
+        "{method} {path} HTTP/1.1\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    let mut start = [0; "HTTP/1.1 200".len()];
+    stream.read_exact(&mut start).unwrap();
+    std::str::from_utf8(&start[9..]).unwrap().parse().unwrap()
+}
+
+/// Every operation that the API describes, with its parameters filled in, so that no new route is missed.
+fn operations(job: &str) -> Vec<(String, String)> {
+    let description = serde_json::to_value(trimtab_pool::openapi()).unwrap();
+    let mut operations = Vec::new();
+    for (path, item) in
+        description["paths"].as_object().unwrap().iter().filter(|(path, _)| *path != "/v1/health")
+    {
+        let names = [("{job}", job), ("{host}", "h0"), ("{user}", "ada"), ("{file}", "config.json")];
+        let path = names.iter().fold(path.clone(), |path, (name, value)| path.replace(name, value));
+        let methods = item.as_object().unwrap().keys();
+        operations.extend(
+            methods.map(|method| (method.to_uppercase(), format!("{path}?ticket=1&from_step=1&to_step=1"))),
+        );
+    }
+    operations
+}
+
+fn add_user(workspace: &Workspace, name: &str) -> String {
+    workspace.run(&format!("user add {name} --dir pool"))[0]["token"].as_str().unwrap().to_owned()
+}
+
+fn sign_in(workspace: &mut Workspace, token: &str) {
+    workspace
+        .environment
+        .extend([("TRIMTAB_URL", workspace.listing("pool").url), ("TRIMTAB_TOKEN", token.into())]);
+}
+
+#[test]
+fn a_stranger_can_do_nothing_and_a_user_nothing_to_anothers_job() {
+    let mut workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --data-root data");
+    let [ada, bo, revoked] = ["ada", "bo", "cy"].map(|name| add_user(&workspace, name));
+    workspace.run("user revoke cy --dir pool");
+    sign_in(&mut workspace, &ada);
+    workspace.run("submit job.toml --id adas --no-wait --set steps=1000000");
+    let address = workspace.process("pool", "s0").address;
+
+    let forged = bo.replace("_bo_", "_ada_");
+    let open_to_users =
+        ["GET /v1/jobs", "GET /v1/jobs/adas", "GET /v1/hosts", "POST /v1/jobs", "POST /v1/estimates"];
+    for (method, path) in operations("adas") {
+        let body = if path.starts_with("/v1/users") { r#"{"user": "eve"}"# } else { "" };
+        for token in ["", "tt_ada_", &forged, &revoked] {
+            assert_eq!(status_of(&address, &method, &path, token, body), 401, "{method} {path}");
+        }
+        if !open_to_users.contains(&format!("{method} {}", path.split('?').next().unwrap()).as_str()) {
+            assert_eq!(status_of(&address, &method, &path, &bo, body), 403, "{method} {path}");
+        }
+    }
+    assert_eq!(status_of(&address, "POST", "/v1/jobs", &bo, &" ".repeat(600_000)), 413);
+    sign_in(&mut workspace, &bo);
+    let takeover =
+        workspace.try_run("submit job.toml --id adas --no-wait --set steps=1000000 --set priority=-9");
+    assert_eq!(takeover.status, Some(2));
+    assert_eq!(workspace.try_run("cancel adas").status, Some(1));
+    let job = workspace.run("status adas").remove(0);
+    assert_eq!((&job["priority"], &job["job_file"]), (&Value::from(0), &Value::Null));
+    assert_ne!(job["state"], "cancelled");
+
+    let secrets = [ada, bo, workspace.listing("pool").token, read(&workspace, "pool/control/secret")];
+    assert_kept_secret(&workspace, &secrets);
+}
+
+fn read(workspace: &Workspace, path: &str) -> String {
+    String::from_utf8_lossy(&fs::read(workspace.path(path)).unwrap_or_default()).trim().to_owned()
+}
+
+/// In no log, no store and no process's arguments.
+fn assert_kept_secret(workspace: &Workspace, secrets: &[String]) {
+    let files = ["pool/logs", "pool/servers"]
+        .into_iter()
+        .flat_map(|folder| walkdir::WalkDir::new(workspace.path(folder)));
+    let files = files.map(|file| file.unwrap().path().display().to_string());
+    let arguments = workspace.survivors("pool").into_iter().map(|pid| format!("/proc/{pid}/cmdline"));
+    let everything: String = files.chain(arguments).map(|path| read(workspace, &path)).collect();
+    assert!(everything.contains("users/ada") && everything.contains("--secret-file"));
+    assert!(secrets.iter().all(|secret| !everything.contains(&secret[secret.len() - 32..])));
+}
+
+#[test]
+fn a_host_without_the_secret_cannot_join_and_a_job_cannot_read_outside_the_roots() {
+    let workspace = Workspace::new();
+    fs::create_dir(workspace.path("root")).unwrap();
+    std::os::unix::fs::symlink(workspace.path("data"), workspace.path("root/link")).unwrap();
+    workspace.run("cluster up --dir pool --hosts 2 --data-root root");
+    for path in ["data", "root/link", "root/../data", "link"] {
+        let ended = workspace.try_run(&format!("submit job.toml --set data.path={path} --dir pool"));
+        assert!(ended.status == Some(2) && ended.stderr.contains("--data-root"), "{ended:?}");
+    }
+
+    fs::write(workspace.path("guess"), "0".repeat(64)).unwrap();
+    let argv = workspace.process("pool", "h0").argv;
+    let servers = &argv[argv.iter().position(|word| word == "--servers").unwrap() + 1];
+    let line = format!("host --id eve --dir eve --secret-file guess --servers {servers}");
+    let log = fs::File::create(workspace.path("eve.log")).unwrap();
+    let _stranger = Background(workspace.command(PROGRAM, &line).stderr(log).spawn().unwrap());
+    wait_until("the stranger to be turned away", || read(&workspace, "eve.log").contains("secret"));
+    assert_eq!(workspace.run("hosts --dir pool").len(), 2);
+}
+
+#[test]
+fn beyond_loopback_there_is_only_tls() {
+    let mut workspace = Workspace::new();
+    for name in ["other", "pool"] {
+        let mut authority = CertificateParams::default();
+        authority.distinguished_name.push(rcgen::DnType::CommonName, name);
+        authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate().unwrap()).unwrap();
+        let (server, key) =
+            (CertificateParams::new(["localhost".to_owned()]).unwrap(), KeyPair::generate().unwrap());
+        fs::write(workspace.path(&format!("{name}-ca.pem")), authority.pem()).unwrap();
+        fs::write(workspace.path("server.pem"), server.signed_by(&key, &authority).unwrap().pem()).unwrap();
+        fs::write(workspace.path("key.pem"), key.serialize_pem()).unwrap();
+    }
+    fs::write(workspace.path("secret"), "1".repeat(64)).unwrap();
+    let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let server = "server --id s --dir s --secret-file secret --token-file secret --listen 127.0.0.1:0";
+    let plain = workspace.try_run(&format!("{server} --api 0.0.0.0:{port} --advertise-api localhost:{port}"));
+    assert!(plain.status == Some(2) && plain.stderr.contains("TLS"), "{plain:?}");
+
+    let _server = workspace
+        .start(&format!("{server} --api 127.0.0.1:{port} --tls-certificate server.pem --tls-key key.pem"));
+    let mut ask = |url: &str, authority: &str| {
+        let settings = [("TRIMTAB_URL", url), ("TRIMTAB_CA", authority), ("TRIMTAB_TOKEN", &"1".repeat(64))];
+        workspace.environment.extend(settings.map(|(name, value)| (name, value.to_owned())));
+        workspace.try_run("user list")
+    };
+    let url = format!("https://localhost:{port}");
+    assert!(ask(&url, "pool-ca.pem").stdout.contains("admin"));
+    assert!(ask(&url, "other-ca.pem").stderr.contains("TRIMTAB_CA"));
+    assert!(ask("http://pool.invalid", "").stderr.contains("in the clear"));
+}

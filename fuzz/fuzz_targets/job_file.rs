@@ -1,0 +1,29 @@
+//! Any text is refused, or is a job that survives its own encoding, can be sized up and, if small, trains.
+#![no_main]
+
+use trimtab_fuzz::{DATA, train};
+use trimtab_job::{Job, JobSpec};
+use trimtab_runtime::train::footprint;
+
+const TRAINED_WORK_MAX: u64 = 4 << 20;
+const TRAINED_MEMORY_BYTES_MAX: u64 = 40 << 20;
+
+libfuzzer_sys::fuzz_target!(|text: &str| {
+    // Lines that start with `!` are given as --set.
+    let (sets, lines): (Vec<&str>, Vec<&str>) = text.lines().partition(|line| line.starts_with('!'));
+    let sets: Vec<String> = sets.iter().map(|set| set[1..].to_owned()).collect();
+    let Ok(job) = JobSpec::parse(&lines.join("\n"), &sets).and_then(|spec| Job::bind(spec, &DATA)) else {
+        return;
+    };
+
+    let decoded: Job = serde_json::from_slice(&serde_json::to_vec(&job).unwrap()).unwrap();
+    assert!(decoded == job && decoded.fingerprint() == job.fingerprint());
+
+    let [alone, _] = [1, job.spec.hosts.unwrap_or(2)].map(|hosts| footprint(&job, hosts));
+    let tokens = (job.spec.tokens_per_step + job.spec.eval.tokens + job.spec.model.seq_len.pow(2)) as u64;
+    if alone.parameters.saturating_mul(tokens) <= TRAINED_WORK_MAX
+        && alone.memory_bytes <= TRAINED_MEMORY_BYTES_MAX
+    {
+        let _diverged = train(&job, None, job.spec.steps.min(3));
+    }
+});

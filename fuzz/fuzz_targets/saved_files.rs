@@ -1,0 +1,51 @@
+//! What a disk or an archive holds is refused or harmless, even if its hash had been made to match.
+#![no_main]
+
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use trimtab_fuzz::{DATA, train};
+use trimtab_job::{Job, JobSpec};
+use trimtab_runtime::train::read_ledger;
+use trimtab_store::files::{File, FileId, Kind};
+use trimtab_store::saved::{Manifest, history};
+
+/// A job for each controller, and the pieces of its first step.
+static SAVED: LazyLock<[(Job, Vec<(u32, Bytes)>); 4]> = LazyLock::new(|| {
+    ["steer", "pid", "quantile", "sign"].map(|controller| {
+        let sets = [format!("balance.controller={controller}")];
+        let spec = JobSpec::parse(include_str!("../seeds/job_file/small.toml"), &sets).unwrap();
+        let job = Job::bind(spec, &DATA).unwrap();
+        let output = train(&job, None, 1).unwrap();
+        (job, output.pieces.into_iter().map(|(index, range)| (index, output.bytes.slice(range))).collect())
+    })
+});
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| match input {
+    [0, bytes @ ..] => manifest(bytes),
+    [1, bytes @ ..] =>
+        history::entries(Bytes::copy_from_slice(bytes)).for_each(|entry| drop(read_ledger(1, &entry))),
+    [2, bytes @ ..] => drop(FileId::parse(&String::from_utf8_lossy(bytes))),
+    [3, job, piece, low, high, bytes @ ..] =>
+        shard(*job, *piece, u16::from_le_bytes([*low, *high]).into(), bytes),
+    _ => {}
+});
+
+fn manifest(bytes: &[u8]) {
+    let file = File::new("j".parse().unwrap(), 1, 1, Kind::Manifest, Bytes::copy_from_slice(bytes));
+    if let Ok(manifest) = Manifest::from_file(&file) {
+        let _ = (manifest.digest(), manifest.earlier().count(), history::find(&manifest.records, 1));
+        let _ = (history::to_merge(&manifest.records, 100), history::still_open(&manifest.ledgers));
+    }
+}
+
+/// Writes `bytes` over one piece, or with none cuts it short, and trains on.
+fn shard(job: u8, piece: u8, offset: usize, bytes: &[u8]) {
+    let (job, mut pieces) = SAVED[usize::from(job) % SAVED.len()].clone();
+    let piece = usize::from(piece) % pieces.len();
+    let old = &pieces[piece].1;
+    let offset = offset % old.len();
+    let rest = old.get(offset + bytes.len()..).filter(|_| !bytes.is_empty()).unwrap_or_default();
+    pieces[piece].1 = [&old[..offset], bytes, rest].concat().into();
+    let _refused = train(&job, Some((1, pieces)), 2);
+}
