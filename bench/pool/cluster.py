@@ -48,7 +48,7 @@ class Cluster:
         trimtab("cluster", "down", "--dir", self.folder)
 
     def up(self):
-        trimtab("cluster", "up", "--dir", self.folder, *self.options)
+        trimtab("cluster", "up", "--dir", self.folder, "--threads", 1, *self.options)
 
     def describe(self):
         return json.loads((self.folder / "cluster.json").read_text())
@@ -58,17 +58,18 @@ class Cluster:
 
     def env(self, token=None):
         """What a user on another machine would set."""
-        urls = ",".join(f"http://{server['api']}" for server in self.processes("server") if "api" in server)
-        return {"TRIMTAB_URL": urls or self.describe()["url"], "TRIMTAB_TOKEN": token or self.describe()["token"]}
+        cluster = self.describe()
+        return {"TRIMTAB_URL": ",".join(cluster["urls"]), "TRIMTAB_TOKEN": token or cluster["token"]}
 
     def command(self, *arguments):
         return trimtab(*arguments, "--dir", self.folder)
 
-    def get(self, path):
-        cluster = self.describe()
-        request = urllib.request.Request(cluster["url"] + path, headers={"Authorization": f"Bearer {cluster['token']}"})
-        with urllib.request.urlopen(request, timeout=10) as response:
-            return json.load(response)
+    def leaders(self):
+        def role(server):
+            with urllib.request.urlopen(f"http://{server['address']}/v1/health", timeout=10) as response:
+                return json.load(response)["role"]
+
+        return [server for server in self.processes("server") if role(server) == "leading"]
 
 
 def kill(processes):

@@ -135,9 +135,7 @@ class Trial:
                 kill(self.random.sample(self.cluster.processes("host"), 2))
 
     def kill_the_leader(self):
-        leader = self.cluster.get("/v1/health")["leader"]
-        servers = self.cluster.processes("server")
-        kill([server for server in servers if server["address"] in leader] or servers)
+        kill(self.cluster.leaders())
 
     def kill_the_pool(self):
         kill(self.cluster.processes("host", "server", "etcd"))
@@ -172,7 +170,7 @@ class Trial:
 
 
 def solo_digests(path):
-    return [record["digest"] for record in trimtab("run", path, "--hosts", 1, "--dir", path.with_suffix(""))]
+    return [record["digest"] for record in trimtab("run", path, "--hosts", 1, "--threads", 1, "--dir", path.with_suffix(""))]
 
 
 def wrong_endings(trial):

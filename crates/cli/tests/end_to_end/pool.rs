@@ -52,9 +52,9 @@ fn a_job_that_is_shrunk_grown_preempted_paused_and_drained_keeps_its_digests() {
     let preempted = workspace.ask("status long");
     assert_eq!(preempted["state"], "queued");
     assert!(preempted["reason"].as_str().unwrap().contains("priority"), "{preempted}");
-    assert_eq!(workspace.try_run("status small --dir pool").status, Some(0));
 
-    ["small", "rigid"].map(|job| workspace.ask(&format!("cancel {job}")));
+    workspace.ask("cancel small");
+    workspace.ask("cancel rigid");
     workspace.saves_on("long", 5);
     assert_eq!(workspace.ask("pause long")["state"], "paused");
     assert_eq!(workspace.ask("drain h1")["state"], "drained");

@@ -62,8 +62,14 @@ fn a_stranger_can_do_nothing_and_a_user_nothing_to_anothers_job() {
     let address = workspace.process("pool", "s0").address;
 
     let forged = bo.replace("_bo_", "_ada_");
-    let open_to_users =
-        ["GET /v1/jobs", "GET /v1/jobs/adas", "GET /v1/hosts", "POST /v1/jobs", "POST /v1/estimates"];
+    let open_to_users = [
+        "GET /v1/jobs",
+        "GET /v1/jobs/adas",
+        "GET /v1/hosts",
+        "GET /metrics",
+        "POST /v1/jobs",
+        "POST /v1/estimates",
+    ];
     for (method, path) in operations("adas") {
         let body = if path.starts_with("/v1/users") { r#"{"user": "eve"}"# } else { "" };
         for token in ["", "tt_ada_", &forged, &revoked] {

@@ -195,7 +195,11 @@ pub(super) async fn update(
     let (term, id) = (term.clone(), id.clone());
     let swap = tokio::spawn(async move {
         let (_gate, key) = (gate, format!("{KEY_PREFIX}{id}"));
-        let expected = if planted(Bug::NoFencing) { term.config.records.get(&key).await.unwrap_or(expected) } else { expected };
+        let expected = if planted(Bug::NoFencing) {
+            term.config.records.get(&key).await.unwrap_or(expected)
+        } else {
+            expected
+        };
         if swap_surely(&*term.config.records, &key, expected.as_deref(), &stored, Instant::now()).await
             != Ok(true)
         {

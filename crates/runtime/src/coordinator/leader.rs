@@ -101,7 +101,9 @@ impl Leader {
     pub fn status(&self, id: &JobId) -> Result<JobView, LeaderError> {
         let view = self.job(id)?;
         if view.saved_step > 0 && view.digest.is_none() {
-            return Err(LeaderError::Unavailable(view.reason.unwrap_or("the job's record is being rebuilt".into())));
+            return Err(LeaderError::Unavailable(
+                view.reason.unwrap_or("the job's record is being rebuilt".into()),
+            ));
         }
         Ok(view)
     }

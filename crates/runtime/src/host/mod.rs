@@ -21,6 +21,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
+use trimtab_exchange::ConnectionError::{NotTrimtab, Version, WrongSecret};
 use trimtab_exchange::{Acceptor, Endpoint, Purpose, Receiver, Sender, Switchboard};
 use trimtab_store::files::{self, Disk, FileClient, Shelf};
 
@@ -122,6 +123,10 @@ async fn call_until_welcome(host: &Host, server: &str) -> (Sender, Receiver) {
             Ok(Ok(Ok(connection))) => return connection,
             Ok(Ok(Err(why))) => {
                 tracing::error!("{server} refuses this host: {why}");
+                sleep(REDIAL_AFTER_REFUSAL).await;
+            }
+            Ok(Err(error @ (WrongSecret | Version { .. } | NotTrimtab))) => {
+                tracing::error!("cannot join {server}: {error}");
                 sleep(REDIAL_AFTER_REFUSAL).await;
             }
             Ok(Err(error)) => tracing::debug!("no welcome from {server}: {error}"),
