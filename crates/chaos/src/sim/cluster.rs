@@ -93,7 +93,7 @@ impl Cluster {
         }
         if let Some(process) = slot.take() {
             process.life.end(blow.into());
-self.links.bury(node, process);
+            self.links.bury(node, process);
         }
         if blow == Blow::CutPower {
             self.links.with(|wires| wires.dark.insert(node));

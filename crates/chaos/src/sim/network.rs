@@ -87,7 +87,10 @@ impl Links {
         drop(process);
         self.with(|wires| wires.burying = false);
         for pipe in &pipes {
-            let (from, to) = { let pipe = pipe.lock(); (pipe.from.node, pipe.to.node) };
+            let (from, to) = {
+                let pipe = pipe.lock();
+                (pipe.from.node, pipe.to.node)
+            };
             if from == node {
                 self.send_end(pipe);
             }
@@ -283,7 +286,7 @@ impl AsyncWrite for SimStream {
 
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
         self.links.send_end(&self.outgoing);
- Poll::Ready(Ok(()))
+        Poll::Ready(Ok(()))
     }
 }
 

@@ -48,7 +48,7 @@ pub(super) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Resto
         _ if record.card.wish == Wish::Delete => Ok(None),
         _ if proven > record.saved_step() => Err(format!(
             "the record store has gone back: step {proven} or the next was saved, and the present hosts lack part of it; \
-             bring back the hosts that ran the job"
+             bring back the hosts that ran the job, or forget those that are gone for good"
         )),
         Some(saved) => loadable(term, &record.card.job, &saved.manifest, &survey).await.map(Some),
         None => Ok(None),
@@ -97,45 +97,54 @@ pub(super) async fn adopt_card(term: &Arc<Term>, id: &JobId, survey: &Survey) ->
 
 async fn adopt_step(term: &Arc<Term>, id: &JobId, survey: &Survey) -> Result<(), Deposed> {
     let record = term.with_job(id, |entry| entry.record.clone());
-    let proven = proven_step(survey.files(id));
-    let candidates = adoptable(survey.files(id), record.saved_step(), record.epoch);
-    for candidate in candidates.into_iter().filter(|_| record.card.wish != Wish::Delete) {
-        let Ok(manifest) = read_manifest(survey, candidate).await else { continue };
-        // Unless its commit is proved, this is the commit, and must keep every promise of one.
-        let copies = record.card.job.spec.save.copies;
-        if candidate.step > proven && !make_durable(survey, candidate, &manifest, copies).await {
-            continue;
-        }
-        // A later step was begun, and may have been shown. While this one cannot be loaded anyway, the record
-        // stays behind, where every leader can see that it is, until the missing hosts say which was the last.
-        let superseded = survey.files(id).any(|file| file.kind != Kind::Card && file.step > candidate.step);
-        if superseded && loadable(term, &record.card.job, candidate, survey).await.is_err() {
-            continue;
-        }
-        let saved = Saved { manifest: candidate.clone(), digest: manifest.digest().to_string() };
-        let adopt = |now: Option<&JobRecord>| {
-            let mut next = now.filter(|now| **now == record)?.clone();
-            (next.epoch, next.saved) = (next.epoch.max(candidate.epoch), Some(saved));
-            Some(next)
-        };
-        if jobs::update(term, id, adopt).await? {
-            tracing::info!(job = %id, "moved the record from step {} to step {}, which the disks hold", record.saved_step(), candidate.step);
-            term.with_job(id, |entry| entry.live.recent.clear());
-            term.announce();
-        }
-        break;
+    let Some((file, manifest)) = newest_step(term, id, &record, survey).await else { return Ok(()) };
+    let adopt = |now: Option<&JobRecord>| {
+        let mut next = now.filter(|now| **now == record && record.card.wish != Wish::Delete)?.clone();
+        next.epoch = next.epoch.max(file.epoch);
+        next.saved = Some(Saved { manifest: file.clone(), digest: manifest.digest().to_string() });
+        Some(next)
+    };
+    if jobs::update(term, id, adopt).await? {
+        tracing::info!(job = %id, "moved the record from step {} to step {}, which the disks hold", record.saved_step(), file.step);
+        term.with_job(id, |entry| entry.live.recent.clear());
+        term.announce();
     }
     Ok(())
 }
 
-async fn make_durable(survey: &Survey, id: &FileId, manifest: &Manifest, copies: usize) -> bool {
-    let written = manifest.shard_files().chain(manifest.history_files()).filter(|file| file.step == id.step);
-    for file in written.chain([id]).collect::<Vec<_>>() {
-        if survey.replicate(file, None, copies).await.len() < copies {
-            return false;
+/// The step that `record` should move forward to, if there is one and it is sure to be the newest.
+///
+/// A step that was begun may have been committed and shown before the store forgot it. So it is passed over only
+/// if it is known to be unfinished; in doubt the record stays behind the disks, where every leader can see that.
+async fn newest_step<'a>(term: &Term, id: &JobId, record: &JobRecord, survey: &'a Survey) -> Option<(&'a FileId, Manifest)> {
+    let (proven, job) = (proven_step(survey.files(id)), &record.card.job);
+    let copies = job.spec.save.copies;
+    for candidate in adoptable(survey.files(id), record.saved_step(), record.epoch) {
+        let manifest = match read_manifest(survey, candidate).await {
+            Ok(manifest) => manifest,
+            Err(_) if survey.holders(candidate).intact.is_empty() => continue,
+            Err(_) => return None,
+        };
+        if candidate.step == proven {
+            // So few absent hosts cannot have every copy of a file, unless disks were lost too.
+            let known = term.state.lock().hosts.len().max(term.config.expected_hosts);
+            let sure = known < survey.hosts.len() + copies && loadable(term, job, candidate, survey).await.is_ok();
+            return sure.then_some((candidate, manifest));
         }
+        let named = manifest.shard_files().chain(manifest.history_files());
+        let written: Vec<&FileId> = named.filter(|file| file.step == candidate.step).chain([candidate]).collect();
+        if written.iter().any(|file| survey.sources(file).is_empty()) {
+            continue;
+        }
+        // Its commit is not proved, so this is the commit, and must keep every promise of one.
+        for file in written {
+            if survey.replicate(file, None, copies).await.len() < copies {
+                return None;
+            }
+        }
+        return Some((candidate, manifest));
     }
-    true
+    None
 }
 
 pub(super) async fn read_manifest(survey: &Survey, id: &FileId) -> Result<Manifest, String> {

@@ -1,0 +1,78 @@
+//! A fixed share of the simulator's seeds, its replay, and the proof that it can fail.
+
+use std::sync::LazyLock;
+
+use rayon::prelude::*;
+use tracing_subscriber::filter::Targets;
+use trimtab_chaos::history::Promise;
+use trimtab_chaos::sim::{Outcome, Simulator};
+use trimtab_store::sabotage::{Bug, plant};
+
+const SEEDS: u64 = 100;
+/// Seeds that once failed. `journal/fault-testing.md` tells their stories.
+const REGRESSIONS: [u64; 3] = [24, 53, 910];
+/// A planted bug must show within this many seeds.
+const SEEDS_TO_CATCH: u64 = 300;
+
+static SIMULATOR: LazyLock<Simulator> = LazyLock::new(|| Simulator::new().unwrap());
+
+fn run(seed: u64) -> Outcome {
+    SIMULATOR.run(seed, &Targets::new())
+}
+
+#[test]
+fn a_fixed_share_of_seeds_passes() {
+    LazyLock::force(&SIMULATOR);
+    let seeds = (0..SEEDS).into_par_iter().chain(REGRESSIONS);
+    let failed: Vec<_> = seeds.map(|seed| (seed, run(seed).violations)).filter(|(_, broken)| !broken.is_empty()).collect();
+    assert_eq!(failed, []);
+}
+
+#[test]
+fn a_seed_replays_exactly_with_other_data_folders_and_neighbours() {
+    let other = Simulator::new().unwrap();
+    let hashes: Vec<u64> = (0..6).map(|seed| run(seed).trace_hash).collect();
+    for seed in (0..6).rev() {
+        assert_eq!(other.run(seed, &Targets::new()).trace_hash, hashes[seed as usize]);
+    }
+    assert!(hashes.windows(2).all(|pair| pair[0] != pair[1]));
+}
+
+fn assert_caught(bug: Bug, promise: Promise) {
+    // The clean runs must be made without the bug.
+    LazyLock::force(&SIMULATOR);
+    plant(Some(bug));
+    let catch = |seed| Some((seed, run(seed).violations.into_iter().find(|violation| violation.promise == promise)?));
+    let (seed, violation) = (0..SEEDS_TO_CATCH).find_map(catch).expect("the bug went unnoticed");
+    println!("{bug:?} is caught by seed {seed}: {violation}");
+    plant(None);
+    assert_eq!(run(seed).violations, [], "the seed fails without the bug too");
+}
+
+#[test]
+fn a_commit_before_the_second_copy_is_caught() {
+    assert_caught(Bug::CommitBeforeSecondCopy, Promise::EnoughCopies);
+}
+
+#[test]
+fn a_missing_fsync_is_caught() {
+    assert_caught(Bug::NoFsync, Promise::EnoughCopies);
+    // Not only by the look at the disks: a loss of power really loses the step.
+    assert_caught(Bug::NoFsync, Promise::Recovers);
+}
+
+#[test]
+fn a_commit_without_fencing_is_caught() {
+    assert_caught(Bug::NoFencing, Promise::NeverGoesBack);
+}
+
+#[test]
+fn a_controller_that_is_not_restored_is_caught() {
+    assert_caught(Bug::ControllerNotRestored, Promise::SameAsCleanRun);
+}
+
+#[test]
+fn a_repeated_row_is_caught() {
+    // The runtime's own ledger refuses every such step, so the job fails and no client sees a wrong one.
+    assert_caught(Bug::RepeatedRow, Promise::Finishes);
+}
