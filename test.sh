@@ -40,7 +40,7 @@ lint() {
     cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
     cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
     cargo fmt --all --check
-    cargo clippy --locked --workspace --all-targets -- -D warnings
+    cargo clippy --locked --workspace --all-targets --features trimtab-python/extension -- -D warnings
 }
 
 rust() {
@@ -57,6 +57,9 @@ engines() {
 python() {
     need chromium:chromium promtool:prometheus
     need_python
+    # Installed as users install it, but in the profile that the other tests have built already.
+    SETUPTOOLS_RUST_CARGO_PROFILE=dev "$venv/bin/python" -m pip install --quiet --no-deps --force-reinstall .
+    "$venv/bin/python" -m mypy
     "$venv/bin/python" -m pytest python/tests
 }
 

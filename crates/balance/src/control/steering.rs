@@ -89,6 +89,11 @@ impl Steering {
         }
     }
 
+    /// The bias that routes the current slice. `trimtab.torch` limits DeepSeek's groups by it.
+    pub fn bias(&self) -> &[f32] {
+        &self.bias
+    }
+
     /// Chooses experts for consecutive tokens of the current slice, and adds to both statistics.
     ///
     /// `scores` is `[rows][experts]`, `chosen` is `[rows][top_k]`, and `first_token` is the first
