@@ -59,7 +59,14 @@ LONG = SMALL.but(settings={"steps": 1000}, shift=667)
 STEER = ("steer", {})
 COUNTS = ("steer on counts", {"balance.steer.nudge": "counts"})
 DENSE = ("dense", {"model.experts": 2})
-RIVALS = [rival(name) for name in ("quantile", "pid", "sign", "aux", "none")]
+# Each rival with the gains that did best in the part "tuning". The first set are the defaults.
+FEWEST_DROPS = [rival("quantile", gain=1.0), rival("pid", ki=0.012), rival("sign", rate=0.01), rival("aux", weight=0.1)]
+LOWEST_LOSS = [
+    rival("quantile", cutoff="midway", gain=0.5),
+    rival("pid", ki=0.025),
+    rival("sign", rate=0.01),
+    rival("aux", weight=0.03),
+]
 GAINS_TRIED = [
     *(rival("sign", rate=rate) for rate in (0.001, 0.003, 0.01, 0.03)),
     *(rival("pid", ki=ki, kp=kp) for ki, kp in ((0.003, 0.0), (0.006, 0.0), (0.006, 0.006), (0.012, 0.0), (0.025, 0.0))),
@@ -79,8 +86,8 @@ PARTS = {
         *(job.but(*COUNTS).late(lag) for job in (TIDE, WIDE) for lag in (0, 2)),
     ],
     "failures": [
-        *(WIDE.but(*controller).late(2) for controller in [STEER, *RIVALS[:3]]),
-        *(WIDE.but(*controller) for controller in [STEER, *RIVALS]),
+        *(WIDE.but(*controller).late(2) for controller in [STEER, *FEWEST_DROPS[:3]]),
+        *(WIDE.but(*controller) for controller in [STEER, *FEWEST_DROPS, rival("none")]),
     ],
     "hosts": [
         on_hosts(8),
@@ -94,7 +101,7 @@ PARTS = {
         for run in [
             LONG.but(*STEER),
             LONG.but(*STEER).late(2),
-            *(LONG.but(*controller).but("no cap", NO_CAP) for controller in RIVALS[:4]),
+            *(LONG.but(*controller).but("no cap", NO_CAP) for controller in LOWEST_LOSS),
             LONG.but(*DENSE),
         ]
     ],
@@ -103,7 +110,7 @@ PARTS = {
         for seed in SEEDS
         for run in [
             TIDE.but(*STEER),
-            *(TIDE.but(*controller).but("no cap", NO_CAP) for controller in RIVALS[:4]),
+            *(TIDE.but(*controller).but("no cap", NO_CAP) for controller in LOWEST_LOSS),
             TIDE.but(*DENSE),
         ]
     ],
