@@ -249,13 +249,13 @@ impl Default for SteerConfig {
 
 impl Default for PidGains {
     fn default() -> Self {
-        Self { kp: 0.0, ki: 0.006, kd: 0.0 }
+        Self { kp: 0.0, ki: 0.012, kd: 0.0 }
     }
 }
 
 impl Default for SignConfig {
     fn default() -> Self {
-        Self { rate: 0.001 }
+        Self { rate: 0.01 }
     }
 }
 
@@ -267,6 +267,6 @@ impl Default for QuantileConfig {
 
 impl Default for AuxConfig {
     fn default() -> Self {
-        Self { weight: 0.01 }
+        Self { weight: 0.1 }
     }
 }
