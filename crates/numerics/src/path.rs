@@ -144,19 +144,19 @@ pub mod x86 {
 #[macro_export]
 macro_rules! dispatch {
     ($path:expr, $($kernel:ident)::+($($argument:expr),* $(,)?)) => {{
-        use $crate::path::{self, Instructions};
+        use $crate::path;
         let chosen: $crate::Path = $path;
         match chosen.instructions() {
             #[cfg(target_arch = "x86_64")]
             #[allow(unsafe_code)]
-            Instructions::Avx512 | Instructions::Avx512Bf16 => {
+            path::Instructions::Avx512 | path::Instructions::Avx512Bf16 => {
                 let kernel = $crate::path::inlined_once(#[inline(always)] || $($kernel)::+::<path::x86::Avx512>($($argument),*));
                 // SAFETY: a `Path` exists only for instructions that this processor has.
                 unsafe { path::x86::with_avx512(kernel) }
             }
             #[cfg(target_arch = "x86_64")]
             #[allow(unsafe_code)]
-            Instructions::Avx2 => {
+            path::Instructions::Avx2 => {
                 let kernel = $crate::path::inlined_once(#[inline(always)] || $($kernel)::+::<path::x86::Avx2>($($argument),*));
                 // SAFETY: as above.
                 unsafe { path::x86::with_avx2(kernel) }

@@ -89,8 +89,11 @@ pub trait Vector:
     fn read(row: &[f32], at: usize) -> Self {
         if at + LANES <= row.len() {
             Self::load(&row[at..at + LANES].as_chunks().0[0])
+        } else if at < row.len() {
+            Self::load_partial(&row[at..])
         } else {
-            Self::load_partial(row.get(at..).unwrap_or_default())
+            // An empty slice may point nowhere, and even a fully masked load from there is slow, or faults in QEMU.
+            Self::splat(0.0)
         }
     }
 
