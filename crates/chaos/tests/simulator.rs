@@ -24,7 +24,8 @@ fn run(seed: u64) -> Outcome {
 fn a_fixed_share_of_seeds_passes() {
     LazyLock::force(&SIMULATOR);
     let seeds = (0..SEEDS).into_par_iter().chain(REGRESSIONS);
-    let failed: Vec<_> = seeds.map(|seed| (seed, run(seed).violations)).filter(|(_, broken)| !broken.is_empty()).collect();
+    let failed: Vec<_> =
+        seeds.map(|seed| (seed, run(seed).violations)).filter(|(_, broken)| !broken.is_empty()).collect();
     assert_eq!(failed, []);
 }
 
@@ -42,7 +43,8 @@ fn assert_caught(bug: Bug, promise: Promise) {
     // The clean runs must be made without the bug.
     LazyLock::force(&SIMULATOR);
     plant(Some(bug));
-    let catch = |seed| Some((seed, run(seed).violations.into_iter().find(|violation| violation.promise == promise)?));
+    let catch =
+        |seed| Some((seed, run(seed).violations.into_iter().find(|violation| violation.promise == promise)?));
     let (seed, violation) = (0..SEEDS_TO_CATCH).find_map(catch).expect("the bug went unnoticed");
     println!("{bug:?} is caught by seed {seed}: {violation}");
     plant(None);

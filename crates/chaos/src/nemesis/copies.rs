@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use trimtab_store::JobId;
 use trimtab_store::files::{File, FileId, Kind};
 use trimtab_store::saved::Manifest;
 
@@ -19,6 +20,7 @@ pub fn intact(files: &Files) -> BTreeSet<String> {
 ///
 /// `disks` lists the safe files of each; `excused` says how many copies of a file the nemesis has destroyed.
 pub fn scarcest_file(
+    job: &JobId,
     step: u64,
     disks: &[BTreeSet<String>],
     read: impl Fn(&FileId) -> Option<File>,
@@ -32,7 +34,7 @@ pub fn scarcest_file(
     let names = disks.iter().flatten().filter(|name| name.ends_with("manifest"));
     let manifests: BTreeSet<FileId> = names
         .filter_map(|name| FileId::parse(name))
-        .filter(|id| id.kind == Kind::Manifest && id.step >= step)
+        .filter(|id| id.job == *job && id.kind == Kind::Manifest && id.step >= step)
         .collect();
     let scarcest_of = |id: &FileId| {
         let manifest = Manifest::from_file(&read(id)?).ok()?;

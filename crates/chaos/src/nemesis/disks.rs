@@ -7,9 +7,10 @@ use bytes::Bytes;
 use trimtab_store::files::{FileId, Kind};
 
 use super::copies::intact;
-use super::testbed::{Blow, Files, Node, Testbed};
-use super::{Nemesis, Remedy};
+use super::testbed::{Blow, Files, Node, Order, Testbed};
+use super::{HEALING_LIMIT_MS, Nemesis, RECOVERY_LIMIT_MS, Remedy, scarcest_now};
 use crate::dice::Dice;
+use crate::history::Status;
 
 /// Flips a bit in, or cuts short, some or all of the files.
 pub(super) fn corrupt(mut files: Files, dice: &mut Dice) -> Files {
@@ -63,10 +64,12 @@ impl<T: Testbed> Nemesis<'_, T> {
     pub(super) fn take_all_copies_away(&mut self) -> Option<Remedy> {
         // Files that are away could not be told from files that are lost.
         let step = self.bed.witness().newest().filter(|_| self.calm)?.step;
-        let hosts: Vec<Node> = self.bed.layout().hosts().collect();
+        let (hosts, job): (Vec<Node>, _) =
+            (self.bed.layout().hosts().collect(), self.bed.witness().job().clone());
         self.strike(&hosts, Blow::Kill);
-        let is_recent_shard =
-            |name: &String| FileId::parse(name).is_some_and(|id| id.kind == Kind::Shard && id.step >= step);
+        let is_recent_shard = |name: &String| {
+            FileId::parse(name).is_some_and(|id| id.job == job && id.kind == Kind::Shard && id.step >= step)
+        };
         let wanted: Vec<String> =
             self.bed.files(self.dice.pick(&hosts)).into_keys().filter(is_recent_shard).collect();
         let mut away = Vec::new();
@@ -78,7 +81,30 @@ impl<T: Testbed> Nemesis<'_, T> {
             away.push((host, taken));
         }
         hosts.iter().for_each(|&host| self.bed.revive(host));
-        Some(Remedy { away, missed: wanted.is_empty(), ..Remedy::default() })
+        let says_what_is_lost = |status: Status| {
+            ["stalled", "done"].contains(&&*status.state)
+                && status.reason.is_some_and(|reason| reason.contains(" at step "))
+        };
+        let said = wanted.is_empty()
+            || self.within(RECOVERY_LIMIT_MS, |bed| {
+                bed.witness().last_status().is_some_and(|(_, status)| says_what_is_lost(status))
+            });
+        let complaint = (!said).then(|| "the status does not say which pieces are lost".into());
+        Some(Remedy { away, complaint, missed: wanted.is_empty(), ..Remedy::default() })
+    }
+
+    /// No allowance is made for this disk's copies: nothing may depend on a drained host.
+    pub(super) fn drain_and_remove(&mut self, host: Node) -> Option<Remedy> {
+        if !self.calm {
+            return None;
+        }
+        let drained = self.bed.order(Order::Drain(host), HEALING_LIMIT_MS);
+        let remedy = self.strike(&[host], Blow::CutPower);
+        self.bed.replace_files(host, Files::new());
+        let (file, copies) = scarcest_now(self.bed);
+        let complaint = (!drained || copies < self.bed.layout().copies)
+            .then(|| format!("the drain did not end, or left {file} with {copies} copies"));
+        Some(Remedy { order: Some(Order::Undrain(host)), complaint, ..remedy })
     }
 
     fn replace_sparing_last_copies(

@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::testbed::{Ambush, Blow, Files, Node, Phase, Testbed};
+use super::testbed::{Ambush, Blow, Files, Node, Order, Phase, Testbed};
 use super::{Nemesis, Remedy};
 
 /// Longer than any recovery, so a phase that does not come by then means that the job is not running.
@@ -67,11 +67,17 @@ pub enum Fault {
     DisksDestroyed,
     /// Every copy of a shard is taken away, and later given back.
     AllCopiesAway,
+    /// The store is lost or rolled back while a host is dead.
+    StoreErasedAndHostDead,
+    /// The job's owner pauses it.
+    JobPaused,
+    /// A host is drained, and then taken away with its disk.
+    HostDrained,
 }
 
 impl Fault {
     /// Every fault.
-    pub const ALL: [Self; 32] = [
+    pub const ALL: [Self; 35] = [
         Self::KillIn(Phase::Counts),
         Self::KillIn(Phase::Dispatch),
         Self::KillIn(Phase::Combine),
@@ -104,17 +110,23 @@ impl Fault {
         Self::DiskFull,
         Self::DisksDestroyed,
         Self::AllCopiesAway,
+        Self::StoreErasedAndHostDead,
+        Self::JobPaused,
+        Self::HostDrained,
     ];
 
     /// Whether a cluster with this one fault must go on saving steps before it is undone.
     pub fn is_survivable(self) -> bool {
         use Fault::*;
-        !matches!(self, KillIn(Phase::Recover) | KillAll | AllLosePower | Split | QuorumLost | AllCopiesAway)
+        !matches!(
+            self,
+            KillIn(Phase::Recover) | KillAll | AllLosePower | Split | QuorumLost | AllCopiesAway | JobPaused
+        )
     }
 
     /// Whether it destroys the store's memory, so that only the hosts' disks know the saved step.
     pub fn erases_store(self) -> bool {
-        matches!(self, Self::StoreLost | Self::StoreRolledBack)
+        matches!(self, Self::StoreLost | Self::StoreRolledBack | Self::StoreErasedAndHostDead)
     }
 }
 
@@ -172,7 +184,9 @@ impl<T: Testbed> Nemesis<'_, T> {
                 Some(self.strike(&members[..layout.store_count / 2 + 1], blow))
             }
             Fault::CommitUnanswered => self.silence_a_commit(leader),
-            Fault::StoreLost | Fault::StoreRolledBack => self.erase_store(fault == Fault::StoreRolledBack),
+            Fault::StoreLost | Fault::StoreRolledBack => {
+                self.erase_store(fault == Fault::StoreRolledBack, None)
+            }
             Fault::DiskWiped => self.spoil_disks(&[host], |_, _| Files::new()),
             Fault::DiskOld => {
                 let old = self.bed.files(host);
@@ -186,6 +200,9 @@ impl<T: Testbed> Nemesis<'_, T> {
             }
             Fault::DisksDestroyed => self.destroy_disks(&hosts),
             Fault::AllCopiesAway => self.take_all_copies_away(),
+            Fault::StoreErasedAndHostDead => self.erase_store_and_kill(host),
+            Fault::JobPaused => self.pause(),
+            Fault::HostDrained => self.drain_and_remove(host),
         }
     }
 
@@ -262,15 +279,31 @@ impl<T: Testbed> Nemesis<'_, T> {
         Remedy::default()
     }
 
+    /// Only on a whole cluster: the dead host may have the last copy of what other faults have thinned.
+    fn erase_store_and_kill(&mut self, host: Node) -> Option<Remedy> {
+        let to_old = self.dice.one_in(2);
+        self.calm.then(|| self.erase_store(to_old, Some(host)))?
+    }
+
+    fn pause(&mut self) -> Option<Remedy> {
+        self.bed.witness().newest().filter(|_| !self.bed.witness().has_seen_the_end())?;
+        let paused = self.bed.order(Order::Pause, 5000);
+        let step = self.bed.committed_step();
+        let moved = paused && step.is_some() && self.within(2000, |bed| bed.committed_step() > step);
+        let complaint = moved.then(|| "a step was saved after `pause` had returned".into());
+        Some(Remedy { order: Some(Order::Resume), complaint, ..Remedy::default() })
+    }
+
     /// Sometimes the servers, or all the processes, forget too.
-    fn erase_store(&mut self, to_old: bool) -> Option<Remedy> {
+    fn erase_store(&mut self, to_old: bool, dead: Option<Node>) -> Option<Remedy> {
         let layout = self.bed.layout();
         // Until then the disks need know nothing of the job.
         self.bed.witness().newest()?;
-        let remedy = self.rewind_store(&layout.store().collect::<Vec<_>>(), to_old);
+        self.rewind_store(&layout.store().collect::<Vec<_>>(), to_old);
+        let remedy = self.strike(dead.as_slice(), Blow::Kill);
         let forgetful = self.dice.pick(&[0..0, layout.servers(), 0..layout.servers().end]);
         self.strike(&forgetful.clone().collect::<Vec<_>>(), Blow::Kill);
-        for node in self.dice.shuffled(forgetful) {
+        for node in self.dice.shuffled(forgetful.filter(|&node| Some(node) != dead)) {
             self.bed.revive(node);
             self.bed.wait(self.dice.any_scale(300));
         }

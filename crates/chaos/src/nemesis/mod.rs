@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use trimtab_store::files::{File, FileId};
 
 pub use fault::Fault;
-pub use testbed::{Ambush, Blow, Files, JOB_PREFIX, Layout, Node, Phase, Position, Testbed};
+pub use testbed::{Ambush, Blow, Files, Layout, Node, Order, Phase, Position, Testbed};
 pub use witness::Witness;
 
 use crate::dice::Dice;
@@ -32,6 +32,9 @@ struct Remedy {
     cuts: Vec<(Node, Node)>,
     full: Option<Node>,
     away: Vec<(Node, Files)>,
+    order: Option<Order>,
+    /// What the system should have done about the fault by now, and has not.
+    complaint: Option<String>,
     /// Harm was done, but not the harm that the fault names, so it is not counted.
     missed: bool,
 }
@@ -74,6 +77,7 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
         for &fault in faults {
             self.bed.wait(self.dice.any_scale(1000));
             let Some(remedy) = self.inflict(fault) else { continue };
+            self.heed(&remedy)?;
             let mut recovery_s = None;
             if fault.is_survivable() {
                 recovery_s = self.demand_progress(&format!("despite {fault:?}"))?;
@@ -102,6 +106,7 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
                 in_force.drain(..).for_each(|(_, remedy)| self.undo(remedy));
             }
             let Some(remedy) = self.inflict(fault) else { continue };
+            self.heed(&remedy)?;
             self.note(fault, &remedy, None);
             in_force.push((self.bed.now_s() + self.dice.within(0..=20_000) as f64 / 1e3, remedy));
             if fault.erases_store() {
@@ -116,9 +121,16 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
     /// Waits for the job's last step, and for all its copies.
     pub fn demand_the_end(&mut self) -> Result<(), Violation> {
         if !self.within(HEALING_LIMIT_MS, |bed| bed.witness().has_seen_the_end()) {
-            return Err(Promise::Finishes.broken(self.stuck("after all was healed")));
+            return Err(Promise::Finishes.broken(self.stuck("the job does not end, though all is healed")));
         }
         self.demand_health()
+    }
+
+    fn heed(&self, remedy: &Remedy) -> Result<(), Violation> {
+        remedy
+            .complaint
+            .as_ref()
+            .map_or(Ok(()), |complaint| Err(Promise::Recovers.broken(self.stuck(complaint))))
     }
 
     fn note(&mut self, fault: Fault, remedy: &Remedy, recovery_s: Option<f64>) {
@@ -151,6 +163,9 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
             self.bed.revive(host);
         }
         self.dice.shuffled(remedy.stopped).into_iter().for_each(|node| self.bed.revive(node));
+        if let Some(order) = remedy.order {
+            self.bed.order(order, RECOVERY_LIMIT_MS);
+        }
     }
 
     fn within(&mut self, limit_ms: u64, done: impl Fn(&T) -> bool) -> bool {
@@ -181,7 +196,7 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
     fn demand_progress(&mut self, when: &str) -> Result<Option<f64>, Violation> {
         let from_s = self.bed.now_s();
         if !self.two_steps_within(RECOVERY_LIMIT_MS) {
-            return Err(Promise::Recovers.broken(self.stuck(&format!("for 30 s {when}"))));
+            return Err(Promise::Recovers.broken(self.stuck(&format!("no progress for 30 s {when}"))));
         }
         Ok(self.bed.witness().saved_after(from_s).get(1).map(|step| step.saved_at - from_s))
     }
@@ -194,7 +209,7 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
         }) {
             return Ok(());
         }
-        Err(Promise::Recovers.broken(self.stuck("since the store was erased")))
+        Err(Promise::Recovers.broken(self.stuck("the erased store is not rebuilt")))
     }
 
     fn demand_health(&mut self) -> Result<(), Violation> {
@@ -205,7 +220,7 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
                 || newest.is_some_and(|step| step.layers[0].host_load.len() == layout.host_count)
         };
         if !self.within(HEALING_LIMIT_MS, all_hosts_work) {
-            return Err(Promise::Recovers.broken(self.stuck("with all the hosts")));
+            return Err(Promise::Recovers.broken(self.stuck("a host is not taken back in")));
         }
         if !self.within(HEALING_LIMIT_MS, |bed| scarcest_now(bed).1 >= layout.copies) {
             let (file, copies) = scarcest_now(self.bed);
@@ -215,21 +230,28 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
         Ok(())
     }
 
-    fn stuck(&self, when: &str) -> String {
-        let history = self.bed.witness().history();
-        let status = history
-            .iter()
-            .rev()
-            .find_map(|observation| Some((observation.answered_at, observation.seen.status()?)));
-        format!("at {:.3}, no progress {when}; the last status was {status:?}", self.bed.now_s())
+    fn stuck(&self, what: &str) -> String {
+        format!(
+            "at {:.3}, {what}; the last status was {:?}",
+            self.bed.now_s(),
+            self.bed.witness().last_status()
+        )
     }
 }
 
 /// The scarcest file of the newest step, with no allowance for what the nemesis destroyed.
 fn scarcest_now(bed: &impl Testbed) -> (String, usize) {
     let step = bed.witness().newest().map_or(0, |step| step.step);
-    let disks: Vec<Files> = bed.layout().hosts().map(|host| bed.files(host)).collect();
+    // Twice, since a running job replaces its files while a real disk is being read.
+    let mut disks: Vec<Files> = bed.layout().hosts().map(|host| bed.files(host)).collect();
+    disks.iter_mut().enumerate().for_each(|(host, disk)| disk.extend(bed.files(host)));
     let read =
         |id: &FileId| disks.iter().find_map(|disk| File::checked(id, disk.get(&id.to_string())?.clone()));
-    copies::scarcest_file(step, &disks.iter().map(copies::intact).collect::<Vec<_>>(), read, |_| 0)
+    copies::scarcest_file(
+        bed.witness().job(),
+        step,
+        &disks.iter().map(copies::intact).collect::<Vec<_>>(),
+        read,
+        |_| 0,
+    )
 }

@@ -142,6 +142,19 @@ impl Ambush {
     }
 }
 
+/// Something that a user or an operator asks for.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Order {
+    /// `trimtab pause`.
+    Pause,
+    /// `trimtab resume`.
+    Resume,
+    /// `trimtab drain`, until the host may be switched off.
+    Drain(Node),
+    /// `trimtab drain --undo`.
+    Undrain(Node),
+}
+
 /// A cluster that runs one job while clients watch it.
 pub trait Testbed {
     /// Its shape.
@@ -153,14 +166,17 @@ pub trait Testbed {
     /// Lets time pass.
     fn wait(&mut self, ms: u64);
 
+    /// Gives an order, and says whether it was carried out within `limit_ms`.
+    fn order(&mut self, order: Order, limit_ms: u64) -> bool;
+
     /// Stops processes all at once, except those that are dead already.
     fn strike(&mut self, nodes: &[Node], blow: Blow);
     /// Waits at most `limit_ms` for the ambush to spring, and returns its victim.
     fn ambush(&mut self, ambush: Ambush, limit_ms: u64) -> Option<Node>;
     /// Starts a dead process or wakes a frozen one.
     fn revive(&mut self, node: Node);
-    /// The first value in the record store whose key has this prefix, if the store answers.
-    fn record(&self, prefix: &str) -> Option<Vec<u8>>;
+    /// A value in the record store, if the store answers.
+    fn record(&self, key: &str) -> Option<Vec<u8>>;
 
     /// Silently drops all that each first node sends to each second.
     fn cut(&mut self, pairs: &[(Node, Node)]);
@@ -186,12 +202,9 @@ pub trait Testbed {
 
     /// The job's saved step according to the record store itself.
     fn committed_step(&self) -> Option<u64> {
-        Some(Position::of(&self.record(JOB_PREFIX)?)?.step)
+        Some(Position::of(&self.record(&self.witness().record_key())?)?.step)
     }
 }
-
-/// The keys of the jobs' records start with this.
-pub const JOB_PREFIX: &str = "jobs/";
 
 /// What a job's record in the store says.
 #[derive(Clone, Copy, Debug, Default)]

@@ -4,14 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use trimtab_store::JobId;
 use trimtab_store::files::{File, FileId};
 
 use super::copies::scarcest_file;
-use crate::history::{Observation, Seen, Step};
+use crate::history::{Observation, Seen, Status, Step};
 
 /// Cheap to clone.
 #[derive(Clone)]
 pub struct Witness {
+    job: JobId,
     last_step: u64,
     state: Arc<Mutex<State>>,
 }
@@ -25,8 +27,18 @@ struct State {
 
 impl Witness {
     /// For a job that ends at `last_step`.
-    pub fn new(last_step: u64) -> Self {
-        Self { last_step, state: Arc::default() }
+    pub fn new(job: JobId, last_step: u64) -> Self {
+        Self { job, last_step, state: Arc::default() }
+    }
+
+    /// The job that is watched.
+    pub fn job(&self) -> &JobId {
+        &self.job
+    }
+
+    /// The key of its record in the store.
+    pub fn record_key(&self) -> String {
+        format!("jobs/{}", self.job)
     }
 
     /// Writes down an answer.
@@ -46,7 +58,7 @@ impl Witness {
         read: impl Fn(&FileId) -> Option<File>,
     ) -> Seen {
         let excused = |name: &str| self.state.lock().destroyed_copies.get(name).copied().unwrap_or(0);
-        let (scarcest_file, disks) = scarcest_file(step, disks, read, excused);
+        let (scarcest_file, disks) = scarcest_file(&self.job, step, disks, read, excused);
         Seen::Copies { step, scarcest_file, disks }
     }
 
@@ -90,6 +102,16 @@ impl Witness {
             observation.asked_at > instant_s
                 && matches!(&observation.seen, Seen::Status(status) if status.saved_step >= newest)
         })
+    }
+
+    /// The last status that any client was given, and when.
+    pub fn last_status(&self) -> Option<(f64, Status)> {
+        let state = self.state.lock();
+        state
+            .history
+            .iter()
+            .rev()
+            .find_map(|observation| Some((observation.answered_at, observation.seen.status()?.clone())))
     }
 
     /// All that was written down.

@@ -15,12 +15,13 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process_group};
+use trimtab_job::JobSpec;
 use trimtab_store::records::{Etcd, Records};
 
 use super::namespaces;
 use super::program::now_s;
 use super::site::Site;
-use crate::nemesis::{Ambush, Blow, Files, Layout, Node, Phase, Testbed, Witness};
+use crate::nemesis::{Ambush, Blow, Files, Layout, Node, Order, Phase, Testbed, Witness};
 
 const BALLAST: &str = "ballast";
 const CHORES_EVERY: Duration = Duration::from_millis(5);
@@ -65,15 +66,15 @@ impl Aim {
 }
 
 impl Bed {
-    /// Starts every process.
-    pub fn start(site: Site, witness: Witness) -> anyhow::Result<Self> {
+    /// Starts every process, and submits the job.
+    pub fn start(site: Site, spec: &JobSpec) -> anyhow::Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let store = runtime.block_on(async { site.store() })?;
         let (nodes, (sprung, victims)) = (site.layout.all(), mpsc::channel());
         let mut bed = Self {
             crashes: Vec::new(),
             site,
-            witness,
+            witness: Witness::new("unsubmitted".parse()?, spec.steps),
             children: nodes.clone().map(|_| None).collect(),
             aim: Arc::new(Mutex::new(Aim { ambush: None, groups: vec![None; nodes.len()], sprung })),
             victims,
@@ -83,6 +84,7 @@ impl Bed {
             store,
         };
         nodes.rev().try_for_each(|node| bed.boot(node))?;
+        bed.witness = Witness::new(bed.site.program().submit(spec, bed.site.folder())?, spec.steps);
         Ok(bed)
     }
 
@@ -176,6 +178,22 @@ impl Testbed for Bed {
         }
     }
 
+    fn order(&mut self, order: Order, limit_ms: u64) -> bool {
+        let (job, layout) = (self.witness.job(), self.site.layout);
+        let words = match order {
+            Order::Pause => format!("pause {job}"),
+            Order::Resume => format!("resume {job}"),
+            Order::Drain(host) => format!("drain {}", layout.name(host)),
+            Order::Undrain(host) => format!("drain {} --undo", layout.name(host)),
+        };
+        let mut command = self.site.program().command(&words.split(' ').collect::<Vec<_>>());
+        let (mut child, began) = (command.stdout(Stdio::null()).spawn().expect(OWN), Instant::now());
+        while child.try_wait().expect(OWN).is_none() && began.elapsed() < Duration::from_millis(limit_ms) {
+            self.wait(20);
+        }
+        child.kill().and_then(|()| child.wait()).expect(OWN).success()
+    }
+
     fn strike(&mut self, nodes: &[Node], blow: Blow) {
         tracing::info!("{blow:?} {:?}", self.site.layout.names(nodes));
         if blow == Blow::CutPower {
@@ -208,11 +226,10 @@ impl Testbed for Bed {
         }
     }
 
-    fn record(&self, prefix: &str) -> Option<Vec<u8>> {
-        let listing = self
-            .runtime
-            .block_on(async { tokio::time::timeout(STORE_PATIENCE, self.store.list(prefix)).await });
-        listing.ok()?.ok()?.into_iter().next().map(|(_, value)| value)
+    fn record(&self, key: &str) -> Option<Vec<u8>> {
+        let answer =
+            self.runtime.block_on(async { tokio::time::timeout(STORE_PATIENCE, self.store.get(key)).await });
+        answer.ok()?.ok()?
     }
 
     fn cut(&mut self, pairs: &[(Node, Node)]) {

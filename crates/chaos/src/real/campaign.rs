@@ -14,7 +14,7 @@ use super::program::{Program, now_s, printed_steps, signal};
 use super::site::Site;
 use crate::dice::Dice;
 use crate::history::{Expected, Observation, Step, check, read_lines, write_lines};
-use crate::nemesis::{Fault, Landed, Layout, Nemesis, Witness};
+use crate::nemesis::{Fault, Landed, Layout, Nemesis, Testbed};
 
 /// Small, so that a fault costs seconds; endless, so that it is always under way; and tight, so that it drops.
 const JOB: &str = r#"
@@ -61,11 +61,11 @@ pub fn write_data(data: &Path) -> anyhow::Result<()> {
 pub fn play(seed: u64, faults: &[Fault], trimtab: &Path, data: &Path, folder: &Path) -> anyhow::Result<()> {
     let layout = layout(seed);
     let (site, spec) = (Site::build(layout, trimtab, folder, data)?, job(data, layout)?);
-    let (program, witness) = (site.program(), Witness::new(spec.steps));
+    let program = site.program();
     let shelves = layout.hosts().map(|host| site.disk(host)).collect();
-    let mut bed = Bed::start(site, witness.clone())?;
-    let id = program.submit(&spec, folder)?;
-    let clients = Clients::start(program.clone(), id.clone(), witness.clone(), shelves);
+    let mut bed = Bed::start(site, &spec)?;
+    let (witness, id) = (bed.witness().clone(), bed.witness().job().to_string());
+    let clients = Clients::start(program.clone(), witness.clone(), shelves);
 
     let mut nemesis = Nemesis::new(&mut bed, seed);
     let verdict = nemesis.one_at_a_time(&Dice::new(seed, "order").shuffled(faults.to_vec()));

@@ -35,7 +35,8 @@ struct Shared {
 
 impl Clients {
     /// Starts a follower, a poller of status and a lister. `shelves` are the folders of the hosts' files.
-    pub fn start(program: Program, job: String, witness: Witness, shelves: Vec<PathBuf>) -> Self {
+    pub fn start(program: Program, witness: Witness, shelves: Vec<PathBuf>) -> Self {
+        let job = witness.job().to_string();
         let shared = Arc::new(Shared { program, job, witness, shelves, follower: Mutex::new(Some(0)) });
         let repeat = |pause: Duration, ask: fn(&Shared, u64) -> anyhow::Result<()>| {
             let shared = shared.clone();

@@ -87,10 +87,10 @@ impl Local {
 
     /// Submits a job, and sets clients to watch it.
     pub fn submit(&self, spec: &JobSpec) -> anyhow::Result<Watched> {
-        let (id, witness) = (self.program.submit(spec, &self.folder)?, Witness::new(spec.steps));
+        let witness = Witness::new(self.program.submit(spec, &self.folder)?, spec.steps);
         let shelves = self.hosts.iter().map(|host| host.dir.clone()).collect();
-        let clients = Clients::start(self.program.clone(), id.clone(), witness.clone(), shelves);
-        Ok(Watched { id, witness, clients, expected: Expected::of(spec) })
+        let clients = Clients::start(self.program.clone(), witness.clone(), shelves);
+        Ok(Watched { id: witness.job().to_string(), witness, clients, expected: Expected::of(spec) })
     }
 
     /// Signals a host.

@@ -10,6 +10,7 @@ use anyhow::{Context, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::de::DeserializeOwned;
 use trimtab_job::JobSpec;
+use trimtab_store::JobId;
 
 use crate::history::{Dropped, Status, Step, parse_lines};
 
@@ -73,7 +74,7 @@ impl Program {
     }
 
     /// Queues a job, writing its file in `folder`, and returns its id.
-    pub fn submit(&self, spec: &JobSpec, folder: &Path) -> anyhow::Result<String> {
+    pub fn submit(&self, spec: &JobSpec, folder: &Path) -> anyhow::Result<JobId> {
         let file = folder.join("job.toml");
         std::fs::write(&file, spec.to_toml())?;
         let answer: Vec<serde_json::Value> = self.lines(&["submit", &file.to_string_lossy(), "--no-wait"])?;
@@ -81,7 +82,7 @@ impl Program {
             .first()
             .and_then(|status| status["id"].as_str())
             .context("submit printed no id")?
-            .to_owned())
+            .parse()?)
     }
 
     /// `trimtab status`.

@@ -47,6 +47,11 @@ impl Site {
         Ok(site)
     }
 
+    /// Where all of it is.
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
     /// A node's `--dir`.
     pub fn disk(&self, node: Node) -> PathBuf {
         self.folder.join("disks").join(self.layout.name(node))

@@ -154,7 +154,7 @@ impl Trial<'_> {
         let running = local.submit(&self.spec)?;
         running.await_steps(0.0, self.hosts()?, steps as usize)?;
         let ids = [finished.id.clone(), running.id.clone()];
-        // Their clients count copies of any job, so they are of no use here.
+        // Their clients would count the wiped copies as missing.
         drop((finished, running));
         let read_both = |local: &Local, when: &str| -> anyhow::Result<Vec<Reading>> {
             ids.iter()

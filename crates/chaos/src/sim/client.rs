@@ -2,21 +2,23 @@
 //!
 //! It calls the leader as the HTTP API does: take a view, confirm that this server still leads, then show it.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use trimtab_job::Job;
-use trimtab_runtime::coordinator::{Leader, LeaderError, Role};
-use trimtab_store::JobId;
+use trimtab_runtime::coordinator::{HostState, Leader, LeaderError, Role, Wish};
+use trimtab_store::{HostId, JobId};
 
 use super::world::Life;
 use crate::history::{Dropped, Seen, Status, Step};
-use crate::nemesis::Witness;
+use crate::nemesis::{Order, Witness};
 
 const POLL: Duration = Duration::from_secs(1);
 /// One poll in this many reads all the records and the whole ledger.
@@ -26,6 +28,10 @@ const AUDIT_ODDS: usize = 30;
 pub struct Errand {
     /// The job.
     pub job: Job,
+    /// Whether another user submits the same job too, to compete for the hosts.
+    pub has_rival: bool,
+    /// Orders that are yet to be carried out.
+    pub orders: Mutex<VecDeque<Order>>,
     /// Where answers are written down.
     pub witness: Witness,
     /// A leader has confirmed the submission, so it is never repeated.
@@ -48,11 +54,15 @@ fn printed<T: DeserializeOwned>(value: &impl Serialize) -> T {
     serde_json::to_value(value).and_then(serde_json::from_value).expect("the interface's fields are there")
 }
 
+fn rival() -> JobId {
+    "rival".parse().expect("a valid id")
+}
+
 impl Client {
     /// A client that has seen nothing yet.
     pub fn new(life: Life, errand: Arc<Errand>) -> Self {
         let name = format!("client of node {} since {}", life.node, life.world.now_ms());
-        Self { life, errand, id: "job".parse().expect("a valid id"), name, followed_step: 0 }
+        Self { life, id: errand.witness.job().clone(), errand, name, followed_step: 0 }
     }
 
     /// Asks whenever this server leads.
@@ -77,8 +87,12 @@ impl Client {
     async fn ask(&mut self, leader: &Leader) -> Result<(), LeaderError> {
         if !self.errand.submitted.load(Relaxed) {
             leader.submit(&self.id, "ada", self.errand.job.clone()).await?;
+            if self.errand.has_rival {
+                leader.submit(&rival(), "bob", self.errand.job.clone()).await?;
+            }
             self.errand.submitted.store(true, Relaxed);
         }
+        self.carry_out_an_order(leader).await?;
         let asked_at = self.life.world.now_s();
         let view = leader.status(&self.id)?;
         leader.confirm().await?;
@@ -105,6 +119,31 @@ impl Client {
             self.errand.audit_wanted.store(false, Relaxed);
         } else if self.life.world.roll(|dice| dice.one_in(AUDIT_ODDS)) {
             self.audit(leader).await?;
+        }
+        Ok(())
+    }
+
+    async fn carry_out_an_order(&self, leader: &Leader) -> Result<(), LeaderError> {
+        let Some(order) = self.errand.orders.lock().front().copied() else { return Ok(()) };
+        let id = |host| format!("h{host}").parse::<HostId>().expect("a valid id");
+        let outcome = match order {
+            Order::Pause => leader.wish(&self.id, Wish::Pause).await,
+            Order::Resume => leader.wish(&self.id, Wish::Run).await,
+            Order::Drain(host) => leader.drain(&id(host), true).await,
+            Order::Undrain(host) => leader.drain(&id(host), false).await,
+        };
+        let is_drained =
+            |host| leader.hosts().iter().any(|view| view.id == id(host) && view.state == HostState::Drained);
+        match (outcome, order) {
+            (Ok(()), Order::Drain(host)) if !is_drained(host) => {}
+            // A job that has just ended can be neither paused nor resumed.
+            (Ok(()) | Err(LeaderError::Conflict(_)), _) => {
+                let mut orders = self.errand.orders.lock();
+                if orders.front() == Some(&order) {
+                    orders.pop_front();
+                }
+            }
+            (Err(error), _) => return Err(error),
         }
         Ok(())
     }
@@ -137,6 +176,9 @@ impl Client {
     }
 
     async fn verify(&self, leader: &Leader) -> Result<(), LeaderError> {
+        if self.errand.has_rival && leader.status(&rival())?.digest != leader.status(&self.id)?.digest {
+            return Err(LeaderError::Unavailable("the rival has not reached the same state".into()));
+        }
         let verification = leader.verify(&self.id).await?;
         match verification.problems.first() {
             Some(problem) => Err(LeaderError::Unavailable(problem.clone())),

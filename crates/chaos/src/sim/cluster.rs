@@ -20,7 +20,7 @@ use super::records::{SimRecords, Store};
 use super::scenario::Weather;
 use super::world::{Life, World};
 use crate::history::{Promise, Violation};
-use crate::nemesis::{Ambush, Blow, Files, Layout, Node, Testbed, Witness};
+use crate::nemesis::{Ambush, Blow, Files, Layout, Node, Order, Testbed, Witness};
 
 const SQUALL_EVERY_MS: u64 = 4000;
 
@@ -131,12 +131,12 @@ impl Cluster {
 
     fn check_swaps(&mut self) {
         let moves = mem::take(&mut self.store.lock().moves);
-        for (before, after) in moves {
+        for (key, before, after) in moves {
             if after.epoch < before.epoch || after.step < before.step {
                 let detail =
                     format!("at {}, the job's record went from {before:?} to {after:?}", self.now_s());
                 self.violations.push(Promise::NeverGoesBack.broken(detail));
-            } else if after.step > before.step {
+            } else if after.step > before.step && key == self.witness().record_key() {
                 let disks: Vec<Files> = self.drives.iter().map(|drive| drive.lock().safe_files()).collect();
                 let names: Vec<BTreeSet<String>> =
                     disks.iter().map(|disk| disk.keys().cloned().collect()).collect();
@@ -192,6 +192,17 @@ impl Testbed for Cluster {
         self.run_until(self.world.now_ms() + ms);
     }
 
+    /// An order that is late is still carried out, as by a user who keeps trying.
+    fn order(&mut self, order: Order, limit_ms: u64) -> bool {
+        tracing::info!("{order:?}");
+        self.errand.orders.lock().push_back(order);
+        let until_ms = self.world.now_ms() + limit_ms;
+        while !self.errand.orders.lock().is_empty() && self.world.now_ms() < until_ms {
+            self.wait(100);
+        }
+        self.errand.orders.lock().is_empty()
+    }
+
     fn strike(&mut self, nodes: &[Node], blow: Blow) {
         tracing::info!("{blow:?} {:?}", self.layout.names(nodes));
         nodes.iter().for_each(|&node| self.stop(node, blow));
@@ -214,13 +225,8 @@ impl Testbed for Cluster {
         }
     }
 
-    fn record(&self, prefix: &str) -> Option<Vec<u8>> {
-        self.store
-            .lock()
-            .table
-            .iter()
-            .find(|(key, _)| key.starts_with(prefix))
-            .map(|(_, value)| value.to_vec())
+    fn record(&self, key: &str) -> Option<Vec<u8>> {
+        self.store.lock().table.get(key).map(|value| value.to_vec())
     }
 
     fn cut(&mut self, pairs: &[(Node, Node)]) {

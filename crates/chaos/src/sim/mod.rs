@@ -113,9 +113,15 @@ impl Simulator {
 }
 
 fn play(seed: u64, scenario: &Scenario, job: Job, log: &Targets) -> (Outcome, Vec<Observation>) {
-    let (world, aim, witness) = (World::new(seed), Arc::new(Mutex::new(Aim::default())), Witness::new(STEPS));
+    let (world, aim, witness) = (
+        World::new(seed),
+        Arc::new(Mutex::new(Aim::default())),
+        Witness::new("job".parse().expect("a valid id"), STEPS),
+    );
     let errand = Arc::new(Errand {
         job,
+        has_rival: scenario.has_rival,
+        orders: Mutex::default(),
         witness: witness.clone(),
         submitted: false.into(),
         audit_wanted: false.into(),
@@ -161,5 +167,5 @@ fn attack(
         }
     }
     Err(Promise::Finishes
-        .broken("the finished job could not be listed, or `verify` kept finding fault with it".into()))
+        .broken("the finished job cannot be listed or verified, or its rival does not end alike".into()))
 }

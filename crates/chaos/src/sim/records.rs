@@ -12,7 +12,7 @@ use trimtab_store::records::{Entry, Records, RecordsError};
 
 use super::network::Links;
 use super::world::Life;
-use crate::nemesis::{Files, JOB_PREFIX, Node, Position};
+use crate::nemesis::{Files, Node, Position};
 
 const PATIENCE_MS: u64 = 3000;
 
@@ -25,8 +25,8 @@ pub struct Store {
     pub down: bool,
     /// One call in this many goes wrong; none if zero.
     pub mishap_odds: usize,
-    /// Each change of a job's record since the simulator last looked: before, and after.
-    pub moves: Vec<(Position, Position)>,
+    /// Each change of a job's record since the simulator last looked: the key, before, and after.
+    pub moves: Vec<(String, Position, Position)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -102,11 +102,10 @@ impl Records for SimRecords {
             if store.table.get(&key).map(|value| &value[..]) != expected.as_deref() {
                 return false;
             }
-            if key.starts_with(JOB_PREFIX) {
-                let position =
-                    |value: &Option<Entry>| value.as_deref().and_then(Position::of).unwrap_or_default();
-                tracing::debug!(target: "store", "swapped in {:?}", position(&new));
-                store.moves.push((position(&expected), position(&new)));
+            let position = |value: &Option<Entry>| value.as_deref().and_then(Position::of);
+            if let Some(after) = position(&new) {
+                tracing::debug!(target: "store", "{key} is now at {after:?}");
+                store.moves.push((key.clone(), position(&expected).unwrap_or_default(), after));
             }
             match new {
                 Some(new) => store.table.insert(key, new.into()),

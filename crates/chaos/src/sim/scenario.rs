@@ -54,6 +54,8 @@ pub struct Scenario {
     pub variant: usize,
     /// The hosts that the job wants.
     pub hosts_wanted: usize,
+    /// Whether a second job competes for the hosts.
+    pub has_rival: bool,
     /// Whether faults overlap. If not, the job must go on within 30 s of each.
     pub storm: bool,
     /// The faults, in order.
@@ -87,6 +89,7 @@ impl Scenario {
             },
             storm,
             faults: (0..dice.within(if storm { 3..=14 } else { 1..=3 })).map(|_| dice.pick(&kinds)).collect(),
+            has_rival: storm && dice.one_in(4),
         }
     }
 
@@ -103,6 +106,7 @@ impl Scenario {
             },
             variant,
             hosts_wanted: 1,
+            has_rival: false,
             storm: false,
             faults: Vec::new(),
         }

@@ -116,9 +116,15 @@ async fn adopt_step(term: &Arc<Term>, id: &JobId, survey: &Survey) -> Result<(),
 ///
 /// A step that was begun may have been committed and shown before the store forgot it. So it is passed over only
 /// if it is known to be unfinished; in doubt the record stays behind the disks, where every leader can see that.
-async fn newest_step<'a>(term: &Term, id: &JobId, record: &JobRecord, survey: &'a Survey) -> Option<(&'a FileId, Manifest)> {
+async fn newest_step<'a>(
+    term: &Term,
+    id: &JobId,
+    record: &JobRecord,
+    survey: &'a Survey,
+) -> Option<(&'a FileId, Manifest)> {
     let (proven, job) = (proven_step(survey.files(id)), &record.card.job);
     let copies = job.spec.save.copies;
+    let known_hosts = term.state.lock().hosts.len().max(term.config.expected_hosts);
     for candidate in adoptable(survey.files(id), record.saved_step(), record.epoch) {
         let manifest = match read_manifest(survey, candidate).await {
             Ok(manifest) => manifest,
@@ -126,13 +132,17 @@ async fn newest_step<'a>(term: &Term, id: &JobId, record: &JobRecord, survey: &'
             Err(_) => return None,
         };
         if candidate.step == proven {
-            // So few absent hosts cannot have every copy of a file, unless disks were lost too.
-            let known = term.state.lock().hosts.len().max(term.config.expected_hosts);
-            let sure = known < survey.hosts.len() + copies && loadable(term, job, candidate, survey).await.is_ok();
+            // Within an epoch the manifests all go to the same hosts, so the next would lie beside this one.
+            // Failing that, fewer absent hosts than copies cannot hide a whole file.
+            let mut later = survey.files(id).filter(|file| file.kind != Kind::Card && file.step > proven);
+            let unfinished = later.all(|file| file.epoch == candidate.epoch && file.kind != Kind::Manifest)
+                || known_hosts < survey.hosts.len() + copies;
+            let sure = unfinished && loadable(term, job, candidate, survey).await.is_ok();
             return sure.then_some((candidate, manifest));
         }
         let named = manifest.shard_files().chain(manifest.history_files());
-        let written: Vec<&FileId> = named.filter(|file| file.step == candidate.step).chain([candidate]).collect();
+        let written: Vec<&FileId> =
+            named.filter(|file| file.step == candidate.step).chain([candidate]).collect();
         if written.iter().any(|file| survey.sources(file).is_empty()) {
             continue;
         }
