@@ -16,7 +16,7 @@ import tomllib
 from dataclasses import dataclass
 from pathlib import Path
 
-from workspace import BENCH, WORK
+from workspace import BENCH, scratch
 
 WARMUP_STEPS = 2
 TOKENS_PER_HOST = 32_768
@@ -101,7 +101,7 @@ def peak_memory_bytes(folder):
 
 def run_trimtab(program, job, cores, hosts, threads=1, stop_after=None):
     steps, records, memory = job.keys()["steps"], [], 0
-    with tempfile.TemporaryDirectory(dir=WORK) as folder, tempfile.TemporaryFile() as log:
+    with scratch() as folder, tempfile.TemporaryFile() as log:
         command = [program, "run", job.file, "--json", "--dir", folder, "--hosts", hosts, "--threads", threads]
         command += ["--pin"] if hosts * threads <= len(cores) else []
         command += [word for override in job.overrides for word in ("--set", override)]

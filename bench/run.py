@@ -13,7 +13,6 @@ import argparse
 import json
 import os
 import sys
-import tempfile
 from pathlib import Path
 
 import workspace
@@ -99,13 +98,12 @@ def report(results):
 
 def main():
     options = arguments()
-    workspace.WORK.mkdir(parents=True, exist_ok=True)
     program = options.program or workspace.trimtab()
     data = options.data or workspace.reference_data(program)
     job = Job.tide(options.hosts, data, f"steps={options.steps}", *(LARGE if options.large else []), *options.set)
     cores, digests = sorted(os.sched_getaffinity(0))[: options.hosts], Digests()
     setting = {key: getattr(options, key) for key in ("hosts", "steps", "large", "set")} | {"cores": len(cores)}
-    with tempfile.TemporaryDirectory(dir=workspace.WORK) as scratch:
+    with workspace.scratch() as scratch:
         runs = contenders(options, program, job, data, cores, digests, Path(scratch))
         if options.prepare_only:
             return

@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 BENCH = Path(__file__).resolve().parent
@@ -15,6 +16,12 @@ VOCAB = 1024
 def call(*command, **options):
     """Runs a set-up command, with its output kept off stdout."""
     subprocess.run([str(word) for word in command], check=True, **{"stdout": sys.stderr, "cwd": ROOT, **options})
+
+
+def scratch():
+    """A temporary folder on the checkout's disk: /tmp may be in memory, where saving would cost nothing."""
+    WORK.mkdir(parents=True, exist_ok=True)
+    return tempfile.TemporaryDirectory(dir=WORK)
 
 
 def trimtab():

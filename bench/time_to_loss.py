@@ -1,0 +1,58 @@
+#!/usr/bin/env python3
+"""What balance buys: wall-clock time to one held-out loss, for `steer` and for `sign` with no spill or drops.
+
+The target is the worse of the two final losses, so both reach it. Only steps under the job's last mixture
+count, since the held-out loss is weighted by the mixture in force. Time spent evaluating is left out.
+"""
+
+import argparse
+import json
+import os
+from itertools import accumulate
+from pathlib import Path
+
+import workspace
+from contenders import Job, run_trimtab
+
+CONTENDERS = {
+    "steer": [],
+    "sign": ["balance.controller='sign'", "balance.spill=false", "balance.capacity_factor=inf"],
+}
+
+
+def curve(run, first_step):
+    """(seconds since launch, step, held-out loss) of each evaluation from `first_step` on."""
+    evaluating = accumulate(record["seconds"]["evaluation"] for record in run.records)
+    return [
+        (record["saved_at"] - run.launched_at - spent, record["step"], record["heldout_loss"])
+        for record, spent in zip(run.records, evaluating)
+        if record["heldout_loss"] is not None and record["step"] >= first_step
+    ]
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--hosts", type=int, default=8)
+    parser.add_argument("--steps", type=int, default=160)
+    parser.add_argument("--data", type=Path)
+    options = parser.parse_args()
+    program = workspace.trimtab()
+    data = options.data or workspace.reference_data(program)
+    cores = sorted(os.sched_getaffinity(0))[: options.hosts]
+    runs, curves = {}, {}
+    for name, overrides in CONTENDERS.items():
+        job = Job.tide(options.hosts, data, f"steps={options.steps}", "eval.every=5", *overrides)
+        shifts = [phase["from_step"] for phase in job.keys()["data"]["mixture"]]
+        runs[name] = run_trimtab(program, job, cores, options.hosts)
+        curves[name] = curve(runs[name], max(step for step in shifts if step <= options.steps))
+    target = max(points[-1][2] for points in curves.values())
+    for name, points in curves.items():
+        seconds, step, _ = next(point for point in points if point[2] <= target)
+        reached = {"target": round(target, 4), "seconds": round(seconds, 1), "step": step}
+        figures = {key: runs[name].figures()[key] for key in ("goodput", "dropped_share", "busiest_host")}
+        final = {"final_heldout_loss": round(points[-1][2], 4)}
+        print(json.dumps({"contender": name, "hosts": options.hosts, **reached, **final, **figures}))
+
+
+if __name__ == "__main__":
+    main()
