@@ -24,7 +24,7 @@ fuzz() {
 }
 # First with names that exist, so that requests get past "no such job"; then with any.
 for job in done long; do
-  printf '[parameters]\n"path.job" = "%s"\n"path.host" = "h2"\n' "$job" >known.toml
+  printf '[parameters]\n"path.job" = "%s"\n"path.host" = "h2"\n"path.file" = "model.safetensors"\n' "$job" >known.toml
   fuzz --config-file known.toml run --exclude-operation-id delete "$@"
 done
 fuzz run "$@"

@@ -31,7 +31,7 @@ pub fn train(
 ) -> Result<StepOutput, TrainError> {
     block_on(async {
         let mut trainer =
-            Trainer::start(Arc::new(job.clone()), DATA.clone(), Lane::alone(), 1, saved).await?;
+            Trainer::start(Arc::new(job.clone()), DATA.clone(), Lane::solo(), 1, saved).await?;
         for _ in 1..steps {
             trainer.step().await?;
         }

@@ -24,7 +24,7 @@ use super::jobs::find_own;
 use crate::api::{Ticket, User, Verification};
 
 const WAIT: Duration = Duration::from_secs(3);
-/// Work that nobody has asked about for this long is stopped and forgotten.
+/// Work that nobody has asked about for this long is stopped and forgotten, when the next request comes.
 const ABANDONED_AFTER: Duration = Duration::from_secs(30);
 const RUNNING_PER_USER_MAX: usize = 2;
 const KEPT_MAX: usize = 1024;

@@ -23,14 +23,16 @@ pub(super) const BODY_BYTES_MAX: usize = 512 << 10;
 /// From a request's headers to its answer's, the body's arrival included.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
-const PROBLEMS: [(&str, &str); 8] = [
+const PROBLEMS: [(&str, &str); 10] = [
     ("400", "The request cannot be parsed"),
     ("401", "The token is missing, wrong or revoked"),
     ("403", "The user may not do that"),
     ("404", "There is no such thing"),
     ("409", "That makes no sense for things as they are"),
     ("413", "The request is too large"),
+    ("415", "The body is not marked as JSON"),
     ("422", "A value cannot be used; the message names it"),
+    ("429", "The user has too many long tasks running; send it again later"),
     ("503", "No answer for now. The request may have taken effect, and is safe to send again"),
 ];
 
