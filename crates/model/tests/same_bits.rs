@@ -107,7 +107,7 @@ fn a_row_does_not_depend_on_the_rows_beside_it() {
     let (model, hidden) = (model(&odd_sizes(), Precision::Bf16), odd_sizes().hidden);
     let (mut expert, mut scratch) = <(ExpertWeights, Scratch)>::default();
     model.load_expert(&model.initial_expert(1, 0, 0), &mut expert);
-    let inputs: Vec<f32> = draws(100 * hidden, 1000).iter().map(|draw| *draw as f32 / 500.0 - 1.0).collect();
+    let inputs: Vec<f32> = draws(150 * hidden, 1000).iter().map(|draw| *draw as f32 / 500.0 - 1.0).collect();
     let mut in_runs_of = |rows: usize| {
         let (mut outputs, mut d_rows) = (inputs.clone(), inputs.clone());
         let mut gradient = vec![0; model.expert_layout().parameters()];
@@ -118,7 +118,7 @@ fn a_row_does_not_depend_on_the_rows_beside_it() {
         }
         bits(&[outputs, d_rows].concat()).collect::<Vec<_>>()
     };
-    assert!(in_runs_of(100) == in_runs_of(1) && in_runs_of(100) == in_runs_of(7));
+    assert!(in_runs_of(150) == in_runs_of(1) && in_runs_of(150) == in_runs_of(7));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A SwiGLU expert: `down(silu(gate(x)) * up(x))`.
 //!
-//! The inner activations are four times the size of everything else that a step keeps, so they never leave the
+//! The inner activations would outweigh everything else that a step keeps, so they never leave the
 //! cache: they exist for one tile of rows and one chunk of the width at a time, and the backward pass recomputes
 //! them.
 
@@ -13,7 +13,7 @@ use crate::{ExpertWeights, Model, OutOfRange};
 
 /// Part of the numerics: an input's gradient adds one chunk of the gate, then one of `up`, and so on.
 const CHUNK_WIDTH: usize = 64;
-const TILE_ROWS: usize = 32;
+const TILE_ROWS: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Scratch {

@@ -14,7 +14,7 @@ mod softmax;
 
 pub(crate) use rope::Rope;
 pub use router::RoutedGradient;
-use trimtab_numerics::{Left, Matrix, Products, Right, View, ViewMut, add_scaled, dispatch};
+use trimtab_numerics::{Left, Matrix, Products, Right, View, ViewMut, add_scaled, dispatch, tiles};
 
 use crate::weights::Linear;
 use crate::{DenseWeights, Model, OutOfRange};
@@ -111,9 +111,15 @@ struct Factors {
     d_outputs: Right,
 }
 
+/// Rows whose factors and results fit the second-level cache beside the weights.
+const LINEAR_TILE_ROWS: usize = 128;
+
 impl Linear {
-    fn apply(&self, products: Products, inputs: View, outputs: ViewMut, factors: &mut Factors) {
-        products.multiply(factors.left.pack(products, inputs), self.forward.all(), outputs);
+    fn apply(&self, products: Products, inputs: View, mut outputs: ViewMut, factors: &mut Factors) {
+        for rows in tiles(inputs.height(), LINEAR_TILE_ROWS) {
+            let inputs = factors.left.pack(products, inputs.rows(rows.clone()));
+            products.multiply(inputs, self.forward.all(), outputs.rows_mut(rows));
+        }
     }
 
     /// Writes `d_inputs`, and adds to `d_weight`.
@@ -122,16 +128,16 @@ impl Linear {
         products: Products,
         inputs: View,
         d_outputs: View,
-        d_inputs: ViewMut,
-        d_weight: ViewMut,
+        mut d_inputs: ViewMut,
+        mut d_weight: ViewMut,
         factors: &mut Factors,
     ) {
-        let d_outputs = factors.left.pack_both(products, d_outputs, &mut factors.d_outputs);
-        products.multiply(d_outputs, self.backward.all(), d_inputs);
-        products.multiply_add(
-            factors.d_outputs.transposed(),
-            factors.inputs.pack(products, inputs),
-            d_weight,
-        );
+        for rows in tiles(inputs.height(), LINEAR_TILE_ROWS) {
+            let d_outputs =
+                factors.left.pack_both(products, d_outputs.rows(rows.clone()), &mut factors.d_outputs);
+            products.multiply(d_outputs, self.backward.all(), d_inputs.rows_mut(rows.clone()));
+            let inputs = factors.inputs.pack(products, inputs.rows(rows));
+            products.multiply_add(factors.d_outputs.transposed(), inputs, d_weight.view_mut());
+        }
     }
 }

@@ -8,15 +8,15 @@ use super::factors::{Factor, PANEL};
 use super::format::Format;
 use crate::{LANES, Vector, ViewMut, tiles};
 
-const BLOCK_WORDS: usize = 64;
-
 #[inline(always)]
 pub(super) fn multiply<F: Format>(_: F, left: Factor, right: Factor, mut out: ViewMut, resume: bool) {
     let (a, b) = (left.shape, right.shape);
     assert!(a.depth == b.depth && a.depth > 0 && (a.outer, b.outer) == (out.height(), out.width()));
     assert!(a.values_per_word == F::VALUES_PER_WORD && b.values_per_word == F::VALUES_PER_WORD);
-    for words in tiles(a.words(a.depth), BLOCK_WORDS) {
-        for columns in tiles(b.outer, if F::V::MANY_REGISTERS { PANEL } else { LANES }) {
+    // A narrow strip uses only a quarter of the cache's sets, so less of it fits.
+    let (block_words, strip_width) = if F::V::MANY_REGISTERS { (128, PANEL) } else { (64, LANES) };
+    for words in tiles(a.words(a.depth), block_words) {
+        for columns in tiles(b.outer, strip_width) {
             let strip = Strip {
                 left: Factor { words: &left.words[words.start * a.word_step..], shape: a },
                 right: &right.words[b.start_of(columns.start) + words.start * PANEL..],
