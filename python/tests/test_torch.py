@@ -139,7 +139,7 @@ def test_a_restored_or_copied_model_goes_on_identically(balance):
 @pytest.mark.parametrize("reentrant", [False, True])
 def test_activation_checkpointing_counts_once_and_changes_no_gradient(reentrant):
     plain, checkpointed = glm(), glm()
-    checkpointed.gradient_checkpointing_enable({"use_reentrant": reentrant})
+    checkpointed.activation_checkpointing_enable({"use_reentrant": reentrant})
     for model in (plain, checkpointed):
         steering = trimtab.torch.steer(model)[0]
         # Both forward passes come before either backward pass, as in a pipeline.

@@ -5,6 +5,7 @@
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 use std::iter;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use parquet::errors::ParquetError;
 use parquet::file::reader::{FileReader, SerializedFileReader};
@@ -117,7 +118,12 @@ fn parquet<'a>(
         .build()
         .map_err(unreadable)?;
     let records = RowIter::from_file_into(Box::new(reader)).with_batch_size(PARQUET_ROWS_AT_ONCE);
-    let records = records.project(Some(projection)).map_err(unreadable)?;
+    let mut records = records.project(Some(projection)).map_err(unreadable)?;
+    // The library panics on some damaged pages, and its caller should hear which file has them.
+    let records = iter::from_fn(move || {
+        catch_unwind(AssertUnwindSafe(|| records.next()))
+            .unwrap_or_else(|_| Some(Err(ParquetError::General("a page is damaged".into()))))
+    });
     let bytes_before = move |row: u128| (u128::from(file.bytes) * row / rows) as u64;
     Ok(Box::new((0..).zip(records).map(move |(row, record)| {
         on_read(bytes_before(row + 1) - bytes_before(row));
