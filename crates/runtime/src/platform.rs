@@ -11,6 +11,8 @@ use tokio::{runtime::Handle, sync::oneshot};
 pub struct Platform {
     /// Whether arithmetic gets a thread of its own, so that heartbeats go on while it runs.
     pub compute_thread: bool,
+    /// How far that thread lowers its priority, so that heartbeats go on even on a crowded machine.
+    pub compute_nice: u8,
     /// Seconds since 1970. Shown to people, never used in a decision.
     pub unix_time_s: fn() -> f64,
     /// The processor time that this process has used. Likewise only shown.
@@ -26,6 +28,7 @@ impl Platform {
     /// A real process.
     pub const REAL: Self = Self {
         compute_thread: true,
+        compute_nice: 0,
         unix_time_s: || SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64(),
         processor_time: || clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default(),
     };
@@ -41,6 +44,10 @@ impl Platform {
         let (mut sender, receiver) = oneshot::channel();
         let runtime = Handle::current();
         let run = move || {
+            // On Linux this holds for the calling thread and those that it starts, not for the process.
+            if let Err(error) = rustix::process::nice(self.compute_nice.into()) {
+                tracing::warn!("cannot lower the priority of training: {error}");
+            }
             runtime.block_on(async move {
                 tokio::select! {
                     biased;

@@ -19,6 +19,7 @@ use crate::nemesis::Layout;
 const MEMORY_BYTES: u64 = 1 << 34;
 const PLATFORM: Platform = Platform {
     compute_thread: false,
+    compute_nice: 0,
     unix_time_s: || running().map_or(0.0, |life| life.world.now_s()),
     processor_time: Default::default,
 };

@@ -153,6 +153,11 @@ impl Layout {
         let threads = self.threads(machine);
         argv.list("--servers", (0..self.count(Role::Server)).map(|server| self.control_address(server)));
         argv.value("--threads", threads);
+        // With 30 hosts to a core, a server that gets only its fair share cannot keep up with their heartbeats.
+        let crowding = self.settings.hosts * threads / machine.cores.len().max(1);
+        if self.is_local(Role::Host) && crowding >= 4 {
+            argv.value("--nice", (4 * crowding.ilog2()).min(19));
+        }
         if self.settings.local.pin {
             argv.list("--cores", machine.cores.iter().cycle().skip(index * threads).take(threads));
         }

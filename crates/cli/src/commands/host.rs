@@ -34,6 +34,9 @@ pub struct Args {
     /// Threads to train on [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
+    /// Train at this much lower a priority than talking to the pool; for machines with many more hosts than cores
+    #[arg(long, value_name = "0..19", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..20))]
+    nice: u8,
     /// Run on these cores alone
     #[arg(long, value_name = "N,...", value_delimiter = ',')]
     cores: Vec<usize>,
@@ -76,11 +79,8 @@ async fn serve(args: Args) -> Outcome {
     };
     tracing::info!(threads = info.threads, "host {} listens on {address}", info.peer.id);
     let disk = Arc::new(LocalDisk::new(args.daemon.dir));
-    host::serve(
-        HostConfig { info, servers: args.servers, endpoint, disk, platform: Platform::REAL },
-        acceptor,
-    )
-    .await;
+    let platform = Platform { compute_nice: args.nice, ..Platform::REAL };
+    host::serve(HostConfig { info, servers: args.servers, endpoint, disk, platform }, acceptor).await;
     Ok(())
 }
 
