@@ -1,4 +1,4 @@
-//! The loops of a product: blocks of depth, strips of columns, and tiles of sums held in registers.
+//! The loops of a product: blocks of depth, panels of columns, and tiles of sums held in registers.
 //!
 //! A block of the right factor stays in the first-level cache while the left factor's rows stream past. Between
 //! blocks a sum rests in `out` as the `f32` that it is, so blocking changes no bit.
@@ -6,100 +6,104 @@
 
 use super::factors::{Factor, PANEL};
 use super::format::Format;
-use crate::{LANES, Vector, ViewMut, tiles};
+use crate::{LANES, Vector, ViewMut, for_lanes, tiles};
 
 #[inline(always)]
 pub(super) fn multiply<F: Format>(_: F, left: Factor, right: Factor, mut out: ViewMut, resume: bool) {
     let (a, b) = (left.shape, right.shape);
     assert!(a.depth == b.depth && a.depth > 0 && (a.outer, b.outer) == (out.height(), out.width()));
     assert!(a.values_per_word == F::VALUES_PER_WORD && b.values_per_word == F::VALUES_PER_WORD);
-    // A narrow strip uses only a quarter of the cache's sets, so less of it fits.
-    let (block_words, strip_width) = if F::V::MANY_REGISTERS { (128, PANEL) } else { (64, LANES) };
-    for words in tiles(a.words(a.depth), block_words) {
-        for columns in tiles(b.outer, strip_width) {
-            let strip = Strip {
-                left: Factor { words: &left.words[words.start * a.word_step..], shape: a },
-                right: &right.words[b.start_of(columns.start) + words.start * PANEL..],
-                words: words.len(),
-                resume: resume || words.start > 0,
-            };
-            let out = out.part_mut(0..a.outer, columns);
-            if !F::V::MANY_REGISTERS {
-                strip.run::<F, 1, 6, 4>(out);
-            } else if out.width() > 2 * LANES {
-                strip.run::<F, 4, 6, 4>(out);
-            } else {
-                strip.run::<F, 2, 8, 8>(out);
+    // Processors with narrow registers have smaller caches too.
+    for words in tiles(a.words(a.depth), if F::V::MANY_REGISTERS { 128 } else { 64 }) {
+        for columns in tiles(b.outer, PANEL) {
+            let left = Factor { words: &left.words[words.start * a.word_step..], shape: a };
+            let right = &right.words[b.start_of(columns.start) + words.start * PANEL..];
+            let (resume, words, out) = (resume || words.start > 0, words.len(), out.columns_mut(columns));
+            match a.word_step {
+                1 => Block::<false> { left, right, words, resume }.run::<F>(out),
+                _ => Block::<true> { left, right, words, resume }.run::<F>(out),
             }
         }
     }
 }
 
-/// One block of depth for one strip of columns.
-struct Strip<'a> {
+/// One block of depth for one panel of columns. `TRANSPOSED` says that the left factor was packed as a right one;
+/// knowing its steps when compiling saves a dozen pointer additions in the innermost loop.
+struct Block<'a, const TRANSPOSED: bool> {
     left: Factor<'a>,
     right: &'a [f32],
     words: usize,
     resume: bool,
 }
 
-impl Strip<'_> {
-    /// Cuts each 16 rows into tiles of `ROWS` and one of `LAST_ROWS`, so that none crosses a panel.
+impl<const TRANSPOSED: bool> Block<'_, TRANSPOSED> {
     #[inline(always)]
-    fn run<F: Format, const VECTORS: usize, const ROWS: usize, const LAST_ROWS: usize>(
-        &self,
-        mut out: ViewMut,
-    ) {
+    fn run<F: Format>(&self, out: ViewMut) {
+        if !F::V::MANY_REGISTERS {
+            self.rows::<F, 1, 6, 4>(out);
+        } else if out.width() > 2 * LANES {
+            self.rows::<F, 4, 6, 4>(out);
+        } else {
+            self.rows::<F, 2, 8, 8>(out);
+        }
+    }
+
+    /// Goes down by `ROWS`, and by `FEWER` where that ends exactly at the last row or at the left factor's next panel.
+    #[inline(always)]
+    fn rows<F: Format, const VECTORS: usize, const ROWS: usize, const FEWER: usize>(&self, mut out: ViewMut) {
         let mut row = 0;
         while row < out.height() {
-            if ROWS != LAST_ROWS && row % LANES + LAST_ROWS == LANES {
-                self.tile::<F, VECTORS, LAST_ROWS>(row, &mut out);
-                row += LAST_ROWS;
+            let room = (out.height() - row).min(if TRANSPOSED { PANEL - row % PANEL } else { usize::MAX });
+            if FEWER < ROWS && (room <= FEWER || room == 2 * FEWER) {
+                self.tiles::<F, VECTORS, FEWER>(row, &mut out);
+                row += FEWER;
             } else {
-                self.tile::<F, VECTORS, ROWS>(row, &mut out);
+                self.tiles::<F, VECTORS, ROWS>(row, &mut out);
                 row += ROWS;
             }
         }
     }
 
+    /// Goes across. A tile that overhangs `out` is computed in a spare one.
     #[inline(always)]
-    fn tile<F: Format, const VECTORS: usize, const ROWS: usize>(&self, first_row: usize, out: &mut ViewMut) {
-        if first_row + ROWS <= out.height() && out.width() == VECTORS * LANES {
-            return self.whole_tile::<F, VECTORS, ROWS>(
-                first_row,
-                &mut out.values[first_row * out.stride..],
-                out.stride,
-            );
-        }
-        let mut spare = [[[0.0; LANES]; VECTORS]; ROWS];
-        let spare = spare.as_flattened_mut().as_flattened_mut();
+    fn tiles<F: Format, const VECTORS: usize, const ROWS: usize>(&self, first_row: usize, out: &mut ViewMut) {
+        let (left, tile_width) = (&self.left.words[self.left.shape.start_of(first_row)..], VECTORS * LANES);
         let rows = ROWS.min(out.height() - first_row);
-        for (row, spare) in
-            spare.chunks_mut(VECTORS * LANES).enumerate().take(if self.resume { rows } else { 0 })
-        {
-            copy::<F::V, VECTORS>(out.row(first_row + row), spare);
-        }
-        self.whole_tile::<F, VECTORS, ROWS>(first_row, spare, VECTORS * LANES);
-        for (row, spare) in spare.chunks(VECTORS * LANES).enumerate().take(rows) {
-            copy::<F::V, VECTORS>(spare, out.row_mut(first_row + row));
+        for columns in tiles(out.width(), tile_width) {
+            let right = &self.right[columns.start..];
+            if rows == ROWS && columns.len() == tile_width {
+                let start = first_row * out.stride + columns.start;
+                self.tile::<F, VECTORS, ROWS>(left, right, &mut out.values[start..], out.stride);
+                continue;
+            }
+            let mut out = out.part_mut(first_row..first_row + rows, columns);
+            let mut spare = [[[0.0; LANES]; VECTORS]; ROWS];
+            let mut spare = ViewMut::new(spare.as_flattened_mut().as_flattened_mut(), tile_width);
+            for row in 0..if self.resume { rows } else { 0 } {
+                for_lanes!(out.width(), |at| F::V::read(out.row(row), at).write(spare.row_mut(row), at));
+            }
+            self.tile::<F, VECTORS, ROWS>(left, right, spare.values, tile_width);
+            for row in 0..rows {
+                for_lanes!(out.width(), |at| F::V::read(spare.row(row), at).write(out.row_mut(row), at));
+            }
         }
     }
 
     #[inline(always)]
     #[allow(clippy::needless_range_loop)]
-    fn whole_tile<F: Format, const VECTORS: usize, const ROWS: usize>(
+    fn tile<F: Format, const VECTORS: usize, const ROWS: usize>(
         &self,
-        first_row: usize,
+        left: &[f32],
+        right: &[f32],
         out: &mut [f32],
         stride: usize,
     ) {
-        let (row_step, word_step) = (self.left.shape.outer_step, self.left.shape.word_step);
+        let (row_step, word_step) = if TRANSPOSED { (1, PANEL) } else { (self.left.shape.outer_step, 1) };
         let words_per_pair = 2 / F::VALUES_PER_WORD;
-        let left = &self.left.words[self.left.shape.start_of(first_row)..];
         assert!((ROWS - 1) * row_step + (self.words - 1) * word_step < left.len());
-        assert!((self.words - 1) * PANEL + VECTORS * LANES <= self.right.len());
+        assert!((self.words - 1) * PANEL + VECTORS * LANES <= right.len());
         assert!((ROWS - 1) * stride + VECTORS * LANES <= out.len());
-        let (mut left, mut right, out) = (left.as_ptr(), self.right.as_ptr(), out.as_mut_ptr());
+        let (left, right, out) = (left.as_ptr(), right.as_ptr(), out.as_mut_ptr());
         let mut sums = [[F::V::splat(0.0); VECTORS]; ROWS];
         // SAFETY: the three assertions above cover the furthest access to each slice.
         unsafe {
@@ -108,7 +112,9 @@ impl Strip<'_> {
                     sums[row][vector] = F::V::load(&*out.add(row * stride + vector * LANES).cast());
                 }
             }
-            for _ in 0..self.words / words_per_pair {
+            for pair in 0..self.words / words_per_pair {
+                let left = left.add(pair * words_per_pair * word_step);
+                let right = right.add(pair * words_per_pair * PANEL);
                 for word in (0..words_per_pair).rev() {
                     let mut b = [F::V::splat(0.0); VECTORS];
                     for vector in 0..VECTORS {
@@ -121,8 +127,6 @@ impl Strip<'_> {
                         }
                     }
                 }
-                left = left.wrapping_add(words_per_pair * word_step);
-                right = right.wrapping_add(words_per_pair * PANEL);
             }
             for row in 0..ROWS {
                 for vector in 0..VECTORS {
@@ -131,12 +135,4 @@ impl Strip<'_> {
             }
         }
     }
-}
-
-/// Copies as much of a tile's row as both sides hold.
-#[inline(always)]
-fn copy<V: Vector, const VECTORS: usize>(from: &[f32], to: &mut [f32]) {
-    crate::for_lanes!(to.len().min(VECTORS * LANES), |at| {
-        V::read(from, at).write(to, at);
-    });
 }
