@@ -61,6 +61,7 @@ python() {
     SETUPTOOLS_RUST_CARGO_PROFILE=dev "$venv/bin/python" -m pip install --quiet --no-deps --force-reinstall .
     "$venv/bin/python" -m mypy
     "$venv/bin/python" -m pytest python/tests
+    TRIMTAB=$venv/bin/trimtab fuzz/api.sh --max-examples 10
 }
 
 export PATH=$venv/bin:$PATH:/usr/sbin

@@ -23,6 +23,8 @@ use crate::Token;
 use crate::api::Problem;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A frozen server is replaced in about this long, so with another to ask there is no point in waiting longer.
+const FIRST_TRY_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(20);
 const RETRY_DELAY_MAX: Duration = Duration::from_millis(500);
 /// An outage shorter than this is not worth a word.
@@ -157,6 +159,7 @@ impl Transport {
         let started = Instant::now();
         let mut delay = RETRY_DELAY_MIN;
         let mut warned = false;
+        let mut limit = if self.urls.len() > 1 { call.timeout.min(FIRST_TRY_TIMEOUT) } else { call.timeout };
         loop {
             let server = self.preferred.load(Ordering::Relaxed);
             let mut url = self.urls[server].clone();
@@ -166,7 +169,7 @@ impl Transport {
                 .push("v1")
                 .extend(call.path);
             let request = self.http.request(call.method.clone(), url).bearer_auth(self.token.expose());
-            let last = match try_once(complete(request), call.timeout).and_then(&receive).await {
+            let last = match try_once(complete(request), limit).and_then(&receive).await {
                 Ok(body) => return Ok(body),
                 Err(Miss::Final(error)) => return Err(error),
                 Err(Miss::Passing(why)) => {
@@ -181,6 +184,7 @@ impl Transport {
                 tracing::warn!("waiting for the pool ({last})");
             }
             sleep(delay).await;
+            limit = call.timeout;
             delay = (delay * 2).min(RETRY_DELAY_MAX);
         }
     }

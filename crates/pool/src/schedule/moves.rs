@@ -7,9 +7,6 @@ use super::history::History;
 use super::shares::Shares;
 use super::{Claim, Grant, Host, Reason};
 
-/// A running job takes hosts from others only to grow by at least one part in this many.
-const WORTHWHILE_GROWTH: usize = 4;
-
 pub(super) fn toward(shares: &Shares, claims: &[Claim], hosts: &[Host], history: &History) -> Vec<Grant> {
     let mut round = Round::new(shares, claims, hosts, history);
     let order = round.order.clone();
@@ -93,11 +90,7 @@ impl<'a> Round<'a> {
         if held < self.claims[job].min_hosts || short == 0 || !self.may_change[job] {
             return;
         }
-        let mut offer = self.offer(job, short);
-        if offer.len() * WORTHWHILE_GROWTH < held {
-            offer.retain(|(_, giver)| giver.is_none());
-        }
-        self.accept(job, &offer);
+        self.accept(job, &self.offer(job, short));
     }
 
     /// Gives a job idle hosts beyond what it deserves.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use trimtab_balance::drop_warning;
 use trimtab_runtime::coordinator::{JobView, Leader};
 
@@ -16,6 +16,8 @@ use super::recent::summarize;
 use crate::api::{DropsPage, DropsQuery, JobReport, StepRecord, StepsPage, StepsQuery, User};
 
 const WAIT_MS_MAX: u32 = 10_000;
+/// Every job's commits wake every follower, so each looks only this often.
+const NEWS_INTERVAL: Duration = Duration::from_millis(10);
 const STEPS_PER_PAGE_MAX: usize = 1000;
 /// A record has a few figures for each expert and each host in each layer, and a page about this many.
 const FIGURES_PER_PAGE: usize = 1 << 18;
@@ -52,8 +54,10 @@ pub(super) async fn report(
     Path(job): Path<String>,
 ) -> Reply<JobReport> {
     let leader = server.leader()?;
-    let id = find_own(&leader, &caller, &job)?.id;
-    let _ = timeout(RECENT_PATIENCE, first_look_at_the_disks(&leader)).await;
+    let JobView { id, copies, .. } = find_own(&leader, &caller, &job)?;
+    if copies.is_none() {
+        let _ = timeout(RECENT_PATIENCE, first_look_at_the_disks(&leader)).await;
+    }
     let view = leader.job(&id)?;
     let count = RECENT_STEPS.min(steps_per_page(&view));
     let first = view.saved_step.saturating_sub(count as u64) + 1;
@@ -118,6 +122,7 @@ async fn news(leader: &Leader, asked: &JobView, after: u64) {
     let is_unchanged =
         |view: JobView| view.saved_step <= after && view.state == asked.state && !view.state.has_ended();
     while leader.job(&asked.id).is_ok_and(is_unchanged) {
+        sleep(NEWS_INTERVAL).await;
         tokio::select! {
             _ = changes.changed() => {}
             () = leader.deposed() => return,

@@ -35,6 +35,8 @@ const PASS_EVERY_WHILE_UNSAFE: Duration = Duration::from_secs(1);
 const PAUSE_BEFORE_PASS: Duration = Duration::from_millis(700);
 /// A running job replaces its state sooner than repair could copy it, unless its steps take this long.
 const STATE_IS_STALE_AFTER: Duration = Duration::from_secs(5);
+/// After this long without a step a job's records are read from the disks, so old jobs cost no memory.
+const RECORDS_CACHED_FOR: Duration = Duration::from_secs(3600);
 const REPAIRS_AT_ONCE: usize = 8;
 
 /// A job as it was just before the survey.
@@ -153,6 +155,9 @@ impl Keeper {
             let seen = self.seen.entry(id.clone()).or_insert((step, now));
             if seen.0 != step {
                 *seen = (step, now);
+            }
+            if now - seen.1 > RECORDS_CACHED_FOR {
+                entry.live.recent.clear();
             }
             let in_use = entry.pinned_steps().any(|pinned| pinned < step);
             let snapshot = Snapshot {
