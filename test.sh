@@ -2,7 +2,7 @@
 # Runs every check and test, after installing what they need.
 #
 #   ./test.sh                all of it
-#   ./test.sh lint rust      some of: lint, rust, engines, python
+#   ./test.sh lint rust      some of: lint, rust, faults, engines, python
 #
 # System packages come from apt, through sudo unless you are root. Python packages go into a virtual
 # environment outside the checkout, which is kept for next time; TRIMTAB_VENV says where.
@@ -48,6 +48,16 @@ rust() {
     cargo test --locked --workspace --no-fail-fast
 }
 
+# One round of every fault against real processes. The simulator's share is among the Rust tests.
+faults() {
+    need etcd:etcd-server ip:iproute2 unshare:util-linux
+    cargo build --locked --workspace
+    local folder
+    folder=$(mktemp -d)
+    "${CARGO_TARGET_DIR:-target}/debug/trimtab-chaos" faults --dir "$folder/faults"
+    rm -r "$folder"
+}
+
 engines() {
     need slurmctld:slurmctld slurmd:slurmd srun:slurm-client munged:munge
     need_python
@@ -65,11 +75,11 @@ python() {
 }
 
 export PATH=$venv/bin:$PATH:/usr/sbin
-(($#)) || set -- lint rust engines python
+(($#)) || set -- lint rust faults engines python
 for part in "$@"; do
     case $part in
-        lint | rust | engines | python) announce "$part"; "$part" ;;
-        *) echo "usage: ./test.sh [lint] [rust] [engines] [python]" >&2; exit 2 ;;
+        lint | rust | faults | engines | python) announce "$part"; "$part" ;;
+        *) echo "usage: ./test.sh [lint] [rust] [faults] [engines] [python]" >&2; exit 2 ;;
     esac
 done
 announce "all passed"

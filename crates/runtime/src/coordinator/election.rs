@@ -18,7 +18,7 @@ use super::{CoordinatorConfig, Role};
 const KEY: &str = "leader";
 pub(super) const POLL: Duration = Duration::from_millis(200);
 const RENEWAL: Duration = Duration::from_millis(500);
-const LAPSE: Duration = Duration::from_secs(4);
+pub(super) const LAPSE: Duration = Duration::from_secs(4);
 /// A leader that cannot reach the store for this long lets go of the hosts, since another server may
 /// be able to. It is longer than an election among etcd's members.
 pub(super) const STORE_PATIENCE: Duration = Duration::from_secs(8);

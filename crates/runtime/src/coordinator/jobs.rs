@@ -12,7 +12,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::{sync::OwnedMutexGuard, time::Instant};
 use trimtab_job::Job;
 use trimtab_store::{
     HostId, JobId,
@@ -23,7 +23,7 @@ use trimtab_store::{
 
 use super::{
     Copies, Recovery,
-    election::swap_surely,
+    election::{LAPSE, swap_surely},
     term::{Deposed, Term},
 };
 use crate::train::StepRecord;
@@ -139,6 +139,8 @@ pub(super) struct Live {
     pub recent: VecDeque<Arc<StepRecord>>,
     pub recoveries: VecDeque<Recovery>,
     pins: Vec<(u64, Weak<()>)>,
+    /// When this term wrote its record, until the store has been seen to keep it.
+    written_at: Option<Instant>,
 }
 
 /// Keeps every file of one saved step on the disks while it lives.
@@ -180,8 +182,7 @@ pub(super) async fn update(
     id: &JobId,
     change: impl FnOnce(Option<&JobRecord>) -> Option<JobRecord>,
 ) -> Result<bool, Deposed> {
-    let gate = usize::from(blake3::hash(id.as_str().as_bytes()).as_bytes()[0]) % term.gates.len();
-    let gate = term.gates[gate].clone().lock_owned().await;
+    let gate = gate(term, id).await;
     if term.over.is_cancelled() {
         return Err(Deposed);
     }
@@ -207,8 +208,37 @@ pub(super) async fn update(
         }
         let mut state = term.state.lock();
         let live = state.jobs.remove(&id).map(|entry| entry.live).unwrap_or_default();
-        state.jobs.insert(id, JobEntry { record, stored, live });
+        state
+            .jobs
+            .insert(id, JobEntry { record, stored, live: Live { written_at: Some(Instant::now()), ..live } });
         Ok(true)
     });
     swap.await.unwrap_or(Err(Deposed))
+}
+
+async fn gate(term: &Term, id: &JobId) -> OwnedMutexGuard<()> {
+    let gate = usize::from(blake3::hash(id.as_str().as_bytes()).as_bytes()[0]) % term.gates.len();
+    term.gates[gate].clone().lock_owned().await
+}
+
+/// Rereads the records that have come to rest, and ends the term if the store has lost their last change.
+///
+/// The lease shows a store that has gone back, unless it went back by less than one beat. A running job's next
+/// swap would show that too, but a job that has just ended or paused has no next swap.
+pub(super) async fn confirm_last_writes(term: &Term) -> Result<(), Deposed> {
+    let at_rest = |entry: &JobEntry| entry.live.written_at.is_some_and(|at| at.elapsed() > LAPSE);
+    let ids: Vec<JobId> =
+        term.state.lock().jobs.iter().filter(|(_, entry)| at_rest(entry)).map(|(id, _)| id.clone()).collect();
+    for id in ids {
+        let _gate = gate(term, &id).await;
+        let Ok(found) = term.config.records.get(&format!("{KEY_PREFIX}{id}")).await else { break };
+        let kept = term.with_job(&id, |entry| {
+            entry.live.written_at.take_if(|at| at.elapsed() > LAPSE);
+            found.as_ref() == Some(&entry.stored)
+        });
+        if !kept {
+            return Err(term.depose());
+        }
+    }
+    Ok(())
 }

@@ -23,7 +23,7 @@ use trimtab_store::{
 
 use super::{
     Copies, Wish,
-    jobs::{JobRecord, Pin},
+    jobs::{JobRecord, Pin, confirm_last_writes},
     restore::{adopt_card, describe_loss, newer_cards, read_manifest, restore, salvage},
     survey::Survey,
     term::{Deposed, Term},
@@ -119,6 +119,7 @@ impl Keeper {
 
     /// Returns whether everything is as safe as it should be.
     async fn pass(&mut self) -> Result<bool, Deposed> {
+        confirm_last_writes(&self.term).await?;
         let (snapshots, mut drained) = self.snapshot();
         let survey = Survey::take(&self.term, None).await;
         self.catch_up(&survey).await?;
