@@ -16,11 +16,6 @@ use crate::commands::Command;
 use crate::failure::BadInput;
 use crate::output::Output;
 
-/// A step frees and takes again tens of megabytes of parcels. The system's allocator hands them back to the
-/// kernel each time, and pays for every page anew.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// Trains sparse mixture-of-experts models on many hosts, and keeps their work even.
 #[derive(Parser)]
 #[command(name = "trimtab", version, propagate_version = true)]

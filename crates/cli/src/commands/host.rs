@@ -54,6 +54,7 @@ pub struct Args {
 pub fn run(args: Args) -> Outcome {
     // First, so that every later thread inherits it.
     pin(&args.cores)?;
+    memory::keep_between_steps();
     block_on(serve(args))
 }
 

@@ -1,7 +1,23 @@
-//! How much memory this process may use.
+//! How much memory this process may use, and how it gets it.
 
 use std::fs;
 use std::path::Path;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// `mi_option_purge_delay`, which the bindings do not name. Cargo.toml pins the version that numbers it so.
+const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+const PURGE_DELAY_MS: std::ffi::c_long = 60_000;
+
+/// Keeps freed memory for longer than a step takes. Every step frees and takes again tens of megabytes of
+/// parcels, and on a virtual machine faulting them back in costs more than sending them.
+#[allow(unsafe_code)]
+pub fn keep_between_steps() {
+    // SAFETY: this stores one integer in the allocator's table of options, whose bounds it checks. It is
+    // not thread safe, and is called before the process starts any thread.
+    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, PURGE_DELAY_MS) }
+}
 
 /// The machine's memory, or less if a container, Slurm or systemd has set a limit.
 pub fn limit_bytes() -> u64 {
