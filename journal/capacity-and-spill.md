@@ -45,9 +45,9 @@ target, another that has never lent is under it, and the bound follows.
 
 ## Slow hosts
 
-Only a host below 75% of the median speed is relieved, and the others share its work equally up to 1.25x the mean.
-Hosts faster than the median get no extra blocks. That gives up a little on mixed hardware, and means that
-noise in the timings of equal hosts cannot push one of them toward the ceiling.
+Targets are in proportion to the speeds given, up to 1.25x the mean. At first only hosts below 75% of the median
+were relieved, as a guard against noise; real machines turned out too varied for that, and the guard now sits with
+the measurements. See [following-speed.md](following-speed.md).
 
 ## The ledger
 

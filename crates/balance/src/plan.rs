@@ -15,8 +15,6 @@ use std::ops::Range;
 const TOLERANCE_PERCENT: u64 = 3;
 /// The most that a fast host is given, in percent of the mean.
 const CEILING_PERCENT: u64 = 125;
-/// A host counts as slow below this percentage of the median speed; anything less marked is noise.
-const SLOW_PERCENT: u64 = 75;
 
 /// A run of one expert's queue, and the host that computes it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,7 +42,7 @@ pub struct Plan {
 impl Plan {
     /// Plans `kept[e]` rows for each expert `e`, whose weights live on rank `homes[e]`.
     ///
-    /// `speeds` has one entry for each host, in any unit. Without `spill`, all work stays at home.
+    /// `speeds` has one for each host, in any unit and free of noise. Without `spill`, all work stays at home.
     pub fn new(kept: &[u64], block_rows: u64, homes: &[u32], speeds: &[u32], spill: bool) -> Self {
         assert!(kept.len() == homes.len() && block_rows > 0 && !speeds.is_empty());
         let mut draft = Draft::all_at_home(kept, block_rows, homes, speeds.len());
@@ -92,25 +90,26 @@ impl Plan {
     }
 }
 
-/// The rows that each host should compute: equal, except that slow hosts hand the others as much
-/// as the ceiling allows. They add up to at least `rows`.
+/// The rows that each host should compute: in proportion to its speed, as far as the ceiling allows.
+/// They add up to at least `rows`.
 fn targets(rows: u64, block_rows: u64, speeds: &[u32]) -> Vec<u64> {
     let hosts = speeds.len() as u64;
-    let speeds: Vec<u32> = speeds.iter().map(|&speed| speed.max(1)).collect();
-    let median = u64::from(*speeds.clone().select_nth_unstable(speeds.len() / 2).1);
-    let shortfall = |&speed: &u32| match u64::from(speed) {
-        speed if speed * 100 < median * SLOW_PERCENT => u128::from(median - speed),
-        _ => 0,
-    };
-    let shortfalls: u128 = speeds.iter().map(shortfall).sum();
-    let all_at_median = u128::from(median * hosts);
-    let in_proportion = (u128::from(rows) * u128::from(median)).div_ceil(all_at_median - shortfalls) as u64;
     let ceiling = rows * CEILING_PERCENT / (100 * hosts);
     let ceiling = ceiling.saturating_sub(block_rows).min(ceiling * 100 / (100 + TOLERANCE_PERCENT));
-    let full = in_proportion.min(ceiling).max(rows.div_ceil(hosts));
-    let spare = u128::from(full * hosts - rows);
-    let relief = |speed| (spare * shortfall(speed) / shortfalls.max(1)) as u64;
-    speeds.iter().map(|speed| full.saturating_sub(relief(speed))).collect()
+    let ceiling = ceiling.max(rows.div_ceil(hosts));
+    let speed = |host: usize| u128::from(speeds[host].max(1));
+    let mut fastest_first: Vec<usize> = (0..speeds.len()).collect();
+    fastest_first.sort_by_key(|&host| Reverse(speeds[host]));
+    let (mut rows_left, mut speed_left) = (rows, (0..speeds.len()).map(speed).sum::<u128>());
+    let mut targets = vec![0; speeds.len()];
+    for host in fastest_first {
+        targets[host] = ((u128::from(rows_left) * speed(host)).div_ceil(speed_left) as u64).min(ceiling);
+        // Only capped hosts change the proportion, so hosts of equal speed get equal targets.
+        if targets[host] == ceiling {
+            (rows_left, speed_left) = (rows_left.saturating_sub(ceiling), speed_left - speed(host));
+        }
+    }
+    targets
 }
 
 /// A plan in the making. Blocks leave from the tail of a queue, so its home keeps a prefix.

@@ -29,7 +29,7 @@ impl Trainer {
         let halves = Mutex::new(vec![[0i64; 2]; self.source_names.len()]);
         for first in (0..sample).step_by(round) {
             let geometry = Geometry { sequences: round.min(sample - first), slices: 1, ..self.geometry };
-            let division = Division::new(geometry, self.pace.shares());
+            let division = Division::new(geometry, &self.pace.pack_shares());
             let read = |sequence, tokens: &mut [u32]| self.heldout.read(first + sequence, tokens);
             read_packs(&mut self.packs, &self.kernels, &division, self.peers.rank(), read)?;
             for layer in 0..self.job.spec.model.layers {

@@ -1,22 +1,23 @@
-//! Work follows measured speed: each host's share of packs and blocks.
+//! Work follows measured speed: each host's share of the packs and of the blocks.
 //!
 //! Every host feeds the same measurements to the same arithmetic, so all agree on the shares with no further
-//! talk. Shares never change a result. They stay exactly equal until some host has been clearly slow for
-//! several steps, because timing noise must not unbalance equal hosts.
+//! talk. Shares never change a result. Packs follow speed freely. Blocks are the *load* that is promised to be
+//! even, so their shares stay exactly equal until some host has been clearly slow for several steps.
 
 /// The share of a host of median speed.
 const EVEN_SHARE: u32 = 1000;
 /// Weight of the newest measurement. A host at half speed is noticed after four steps.
 const SMOOTHING: f64 = 0.25;
-/// One measurement counts as no more than this factor off the median, so a single pause is not a slow host.
+/// One measurement counts as at most this factor off the host's usual speed: a single pause is not slowness.
 const OUTLIER: f64 = 4.0;
-/// Shares follow speed once the slowest host falls below the first, until it is back above the second.
-const UNEVEN_BELOW: f64 = 0.7;
-const EVEN_ABOVE: f64 = 0.8;
-/// Even then, a host this close to the median counts as a median host.
-const DEAD_BAND: f64 = 0.1;
+/// A host this close to the median counts as a median host.
+const DEAD_BAND: f64 = 0.06;
+/// Blocks follow speed once the slowest host falls below this much of the mean...
+const UNEVEN_BELOW: f64 = 0.72;
+/// ...until it is back above this.
+const EVEN_ABOVE: f64 = 0.82;
 /// Bounds a fast host's packs, and so its memory and traffic. The plan bounds its blocks.
-const SHARE_MAX: f64 = 1.25;
+const PACK_SPEED_MAX: f64 = 1.25;
 
 pub(super) struct Pace {
     /// Smoothed speed over the median host's, by rank.
@@ -37,22 +38,30 @@ impl Pace {
         for (speed, &rate) in self.speeds.iter_mut().zip(rates) {
             // An idle host drifts back to the median, so that it is tried again.
             let newest = if rate > 0 { rate as f64 / median as f64 } else { 1.0 };
-            *speed += SMOOTHING * (newest.clamp(1.0 / OUTLIER, OUTLIER) - *speed);
+            *speed += SMOOTHING * (newest.clamp(*speed / OUTLIER, *speed * OUTLIER) - *speed);
         }
-        let slowest = self.speeds.iter().copied().fold(1.0, f64::min);
-        self.uneven = slowest < if self.uneven { EVEN_ABOVE } else { UNEVEN_BELOW };
+        let mean = self.speeds.iter().sum::<f64>() / self.speeds.len() as f64;
+        let bar = mean * if self.uneven { EVEN_ABOVE } else { UNEVEN_BELOW };
+        self.uneven = self.speeds.iter().any(|&speed| speed < bar);
     }
 
     pub fn speeds(&self) -> &[f64] {
         &self.speeds
     }
 
-    /// Each host's share of the work, by rank; never 0.
-    pub fn shares(&self) -> Vec<u32> {
-        let follows = |speed: f64| self.uneven && (speed - 1.0).abs() > DEAD_BAND;
-        let share = |&speed: &f64| if follows(speed) { speed.min(SHARE_MAX) } else { 1.0 };
-        self.speeds.iter().map(|speed| (share(speed) * f64::from(EVEN_SHARE)) as u32).collect()
+    /// Each host's share of the packs, by rank; never 0.
+    pub fn pack_shares(&self) -> Vec<u32> {
+        self.speeds.iter().map(|speed| share(speed.min(PACK_SPEED_MAX))).collect()
     }
+
+    /// Each host's share of the blocks, by rank; never 0.
+    pub fn block_shares(&self) -> Vec<u32> {
+        self.speeds.iter().map(|&speed| if self.uneven { share(speed) } else { EVEN_SHARE }).collect()
+    }
+}
+
+fn share(speed: f64) -> u32 {
+    if (speed - 1.0).abs() < DEAD_BAND { EVEN_SHARE } else { (speed * f64::from(EVEN_SHARE)).ceil() as u32 }
 }
 
 #[cfg(test)]
@@ -60,7 +69,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn noise_and_single_pauses_leave_shares_equal() {
+    fn small_differences_and_single_pauses_leave_loads_equal() {
         let mut pace = Pace::new(4);
         for step in 0..100 {
             let mut rates = [100, 88, 112, 100];
@@ -68,17 +77,27 @@ mod tests {
                 rates[0] = 1;
             }
             pace.observe(&rates);
-            assert_eq!(pace.shares(), [EVEN_SHARE; 4], "step {step}");
+            assert_eq!(pace.block_shares(), [EVEN_SHARE; 4], "step {step}");
         }
+        assert!(pace.pack_shares()[1] < EVEN_SHARE && pace.pack_shares()[2] > EVEN_SHARE);
     }
 
     #[test]
     fn a_slow_host_sheds_work_and_takes_it_back() {
         let mut pace = Pace::new(8);
         (0..20).for_each(|_| pace.observe(&[50, 100, 100, 100, 100, 100, 100, 100]));
-        assert!(pace.shares()[0].abs_diff(EVEN_SHARE / 2) < 10, "{:?}", pace.shares());
-        assert_eq!(pace.shares()[1..], [EVEN_SHARE; 7]);
-        (0..5).for_each(|_| pace.observe(&[100; 8]));
-        assert_eq!(pace.shares(), [EVEN_SHARE; 8]);
+        for shares in [pace.pack_shares(), pace.block_shares()] {
+            assert!(shares[0].abs_diff(EVEN_SHARE / 2) < 10, "{shares:?}");
+            assert_eq!(shares[1..], [EVEN_SHARE; 7]);
+        }
+        (0..10).for_each(|_| pace.observe(&[100; 8]));
+        assert_eq!([pace.pack_shares(), pace.block_shares()], [[EVEN_SHARE; 8]; 2]);
+    }
+
+    #[test]
+    fn a_crawling_host_shows_its_true_speed() {
+        let mut pace = Pace::new(4);
+        (0..20).for_each(|_| pace.observe(&[5, 100, 100, 100]));
+        assert!(pace.speeds()[0] < 0.07);
     }
 }

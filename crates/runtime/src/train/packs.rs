@@ -12,20 +12,19 @@ use trimtab_model::{ModelConfig, Tape};
 /// Which host holds which packs of one batch.
 pub(super) struct Division {
     pub geometry: Geometry,
-    /// Each host's share of the work, by rank.
-    pub shares: Vec<u32>,
     /// Rank `r` holds the packs `starts[r]..starts[r + 1]`.
     starts: Vec<usize>,
 }
 
 impl Division {
-    pub fn new(geometry: Geometry, shares: Vec<u32>) -> Self {
+    /// `shares` is by rank.
+    pub fn new(geometry: Geometry, shares: &[u32]) -> Self {
         let total: usize = shares.iter().map(|&share| share as usize).sum();
         let ends = shares.iter().scan(0, |so_far, &share| {
             *so_far += share as usize;
             Some((*so_far * geometry.packs() + total / 2) / total)
         });
-        Self { geometry, starts: std::iter::once(0).chain(ends).collect(), shares }
+        Self { geometry, starts: std::iter::once(0).chain(ends).collect() }
     }
 
     pub fn packs_of(&self, rank: usize) -> Range<usize> {

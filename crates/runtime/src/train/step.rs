@@ -63,7 +63,7 @@ impl Trainer {
         self.peers.watch.restart();
 
         // Take this host's share of the batch.
-        let division = Division::new(self.geometry, self.pace.shares());
+        let division = Division::new(self.geometry, &self.pace.pack_shares());
         let read = |sequence, tokens: &mut [u32]| self.batches.read(step, sequence, tokens);
         read_packs(&mut self.packs, &self.kernels, &division, self.peers.rank(), read)?;
         let mut ledger = self.open_ledger();
@@ -133,8 +133,13 @@ impl Trainer {
         let scan = self.peers.scan(&count(&self.packs, layer, geometry, experts)).await?;
         let queues = Queues::new(&scan.before, &scan.total, experts, limits.capacity);
         let homes = self.pieces.homes(layer, self.peers.hosts());
-        let plan =
-            Plan::new(queues.kept(), geometry.block_rows as u64, &homes, &division.shares, limits.spill);
+        let plan = Plan::new(
+            queues.kept(),
+            geometry.block_rows as u64,
+            &homes,
+            &self.pace.block_shares(),
+            limits.spill,
+        );
         let mut schedule = Schedule { layer, queues, plan, homes };
         self.peers.watch.lap(Phase::Steering);
 
