@@ -44,7 +44,7 @@ lint() {
 }
 
 rust() {
-    need etcd:etcd-server curl:curl ip:iproute2
+    need etcd:etcd-server curl:curl openssl:openssl ip:iproute2
     cargo test --locked --workspace --no-fail-fast
 }
 

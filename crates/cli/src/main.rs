@@ -38,3 +38,19 @@ fn main() -> ExitCode {
         Err(failure) => failure.report(),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+
+    #[test]
+    fn every_command_is_well_formed_and_documented() {
+        Cli::command().debug_assert();
+        let page = include_str!("../../../docs/commands.md");
+        for command in Cli::command().get_subcommands().filter(|command| !command.is_hide_set()) {
+            assert!(page.contains(&format!("`{}", command.get_name())), "{}", command.get_name());
+        }
+    }
+}

@@ -37,8 +37,8 @@ impl Reservation {
         outcome
     }
 
-    /// `again` overlooks the closed connections that the last run left waiting on these ports.
-    fn at(first: u16, count: u16, again: bool) -> io::Result<Self> {
+    /// Holds exactly these. `again` overlooks the closed connections that the last run left waiting on these ports.
+    pub fn at(first: u16, count: u16, again: bool) -> io::Result<Self> {
         let hold = |offset| {
             let socket = TcpSocket::new_v4()?;
             socket.set_reuseaddr(again)?;

@@ -74,6 +74,10 @@ pub struct Settings {
     #[arg(long = "srun-arg", value_name = "ARG", allow_hyphen_values = true, help_heading = "Many machines")]
     pub srun_args: Vec<String>,
 
+    /// The API's port. Servers use the next three too [default: any, kept from one start to the next]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..65_532), help_heading = "Many machines")]
+    pub port: Option<u16>,
+
     /// Serve the API and the dashboard to other machines, under this name. Needs TLS [default: loopback]
     #[arg(long, value_name = "NAME", requires = "tls_certificate", help_heading = "Many machines")]
     pub api_name: Option<String>,

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use tokio::signal::unix::{SignalKind, signal};
 use trimtab_pool::Token;
 
@@ -113,7 +114,11 @@ impl Supervisor {
         for (role, index) in layout.parts() {
             let id = role.id(index);
             if layout.is_local(role) && !self.ports.contains_key(&id) {
-                let reservation = Reservation::new(role.ports(), layout.ports.get(&id).copied())?;
+                let reservation = match layout.settings.port.filter(|_| role == Role::Server) {
+                    Some(port) => Reservation::at(port + role.ports() * index as u16, role.ports(), true)
+                        .with_context(|| format!("cannot have --port {port}"))?,
+                    None => Reservation::new(role.ports(), layout.ports.get(&id).copied())?,
+                };
                 layout.ports.insert(id.clone(), reservation.first);
                 self.ports.insert(id, reservation);
             }

@@ -71,6 +71,9 @@ async fn up(folder: Folder, settings: Settings, output: Output) -> Outcome {
         }
         return trouble;
     }
+    if settings.data_roots.is_empty() {
+        output.note("warning: with no --data-root, jobs may read any prepared data that this account can");
+    }
     let summary =
         json!({ "url": cluster.layout.api_urls()[0], "dir": folder.path(), "hosts": settings.hosts });
     output.result(&summary, format_args!("{} hosts are ready", settings.hosts))?;

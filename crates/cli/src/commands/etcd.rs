@@ -1,6 +1,7 @@
 //! `trimtab etcd`: one etcd member, started safely whatever has become of its disk.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 
 use super::daemon::Daemon;
 use crate::cluster::EtcdTlsArgs;
@@ -37,5 +38,8 @@ pub async fn run(args: Args) -> Outcome {
     let endpoint = args.daemon.endpoint(false)?;
     let claim = args.daemon.sign_in(&me.client_address())?;
     let (dir, tls, flags) = (args.daemon.dir, args.tls.files(), args.flags);
+    if tls.is_none() && !me.host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback()) {
+        tracing::warn!("without --etcd-ca, anyone who can reach {} can change the pool's records", me.host);
+    }
     etcd::run(Config { me, others, dir, tls, endpoint, flags, claim }).await
 }

@@ -2,8 +2,7 @@
 //!
 //! A seal names the inode and change time of an empty file beside it, and the inode and birth time of the
 //! log's folder. No copy can have those, so a restored backup breaks the seal. A snapshot of the whole block
-//! device does not. That matters only when the others have no majority, and then the hosts, which remember
-//! the newest commit, notice that the store has gone back.
+//! device does not, but it takes a new boot or a new device to bring one back, so we note those too.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -13,6 +12,21 @@ use std::time::UNIX_EPOCH;
 
 use super::Member;
 use super::log::Log;
+
+const SEAL: &str = "seal";
+const STAMP: &str = "stamp";
+const BOOT: &str = "boot";
+
+/// Whether a disk remembers all that its member acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Age {
+    /// It does: only the process has been away.
+    Current,
+    /// It does, unless the machine was started from a snapshot.
+    CurrentUnlessSnapshot,
+    /// It is empty, a copy, or was given up.
+    Unknown,
+}
 
 pub struct Disk {
     dir: PathBuf,
@@ -31,24 +45,38 @@ impl Disk {
         self.dir.join("data")
     }
 
-    pub fn is_trusted(&self) -> bool {
-        let seal = fs::read_to_string(self.seal());
-        seal.is_ok_and(|seal| self.identity().is_ok_and(|identity| identity == seal))
-            && self.log().position().is_some()
+    pub fn age(&self) -> Age {
+        let says = |name: &str, truth: io::Result<String>| {
+            fs::read_to_string(self.dir.join(name)).is_ok_and(|text| truth.is_ok_and(|truth| truth == text))
+        };
+        let log = self.log();
+        if !says(SEAL, self.identity()) || log.position().is_none() || log.was_put_back() {
+            Age::Unknown
+        } else if says(BOOT, self.boot()) {
+            Age::Current
+        } else {
+            Age::CurrentUnlessSnapshot
+        }
+    }
+
+    /// Records that this disk votes in this boot of the machine.
+    pub fn note_boot(&self) -> io::Result<()> {
+        fs::write(self.dir.join(BOOT), self.boot()?)
     }
 
     /// Records that this very disk votes.
     pub fn trust(&self) -> io::Result<()> {
         self.distrust()?;
-        File::create(self.stamp())?.sync_all()?;
-        let mut seal = File::create(self.seal())?;
+        File::create(self.dir.join(STAMP))?.sync_all()?;
+        let mut seal = File::create(self.dir.join(SEAL))?;
         seal.write_all(self.identity()?.as_bytes())?;
         seal.sync_all()?;
+        self.note_boot()?;
         File::open(&self.dir)?.sync_all()
     }
 
     pub fn distrust(&self) -> io::Result<()> {
-        unless_missing(fs::remove_file(self.seal()))?;
+        unless_missing(fs::remove_file(self.dir.join(SEAL)))?;
         File::open(&self.dir)?.sync_all()
     }
 
@@ -75,16 +103,16 @@ impl Disk {
         self.data().join("member/wal")
     }
 
-    fn seal(&self) -> PathBuf {
-        self.dir.join("seal")
-    }
-
-    fn stamp(&self) -> PathBuf {
-        self.dir.join("stamp")
+    fn boot(&self) -> io::Result<String> {
+        Ok(format!(
+            "{} {}",
+            fs::metadata(&self.dir)?.dev(),
+            fs::read_to_string("/proc/sys/kernel/random/boot_id")?
+        ))
     }
 
     fn identity(&self) -> io::Result<String> {
-        let (stamp, log) = (fs::metadata(self.stamp())?, fs::metadata(self.log_folder())?);
+        let (stamp, log) = (fs::metadata(self.dir.join(STAMP))?, fs::metadata(self.log_folder())?);
         let born =
             log.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
         let stamp = format!("{} {}.{}", stamp.ino(), stamp.ctime(), stamp.ctime_nsec());

@@ -5,7 +5,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use prost::Message;
@@ -52,6 +52,11 @@ impl Log {
     /// `None` for a log that holds nothing.
     pub fn position(&self) -> Option<Position> {
         self.last_entry.max(self.last_snapshot).filter(|position| position.index > 0)
+    }
+
+    /// Whether the last segment came from a backup: such a file arrives well after its last write.
+    pub fn was_put_back(&self) -> bool {
+        fs::metadata(&self.tail.0).is_ok_and(|file| file.ctime() > file.mtime() + 1)
     }
 
     /// Marks every entry as committed, as a leader elected with this log would.

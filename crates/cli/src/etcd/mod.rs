@@ -3,11 +3,13 @@
 //! Raft is safe only while a member remembers every write that it acknowledged. etcd cannot tell that its
 //! disk was wiped or restored from a backup, so this wrapper decides before every start:
 //!
-//! 1. If the others have a majority without us, our disk is not needed. We give up our seat, join as a
+//! 1. If the [`disk`] is surely the one that we last voted with, we go on with it.
+//! 2. If the others have a majority without us, our disk is not needed. We give up our seat, join as a
 //!    learner with an empty disk, and get a vote once we have caught up.
-//! 2. If not, and the [`disk`] is the very one that we last voted with, we go on with it.
-//! 3. If not, we stand by. Once *every* member stands by, so that no write can be in flight, the one with
-//!    the longest log founds the cluster anew and the rest follow rule 1. That covers the first start,
+//! 3. If the only doubt is that the machine has restarted, we go on with the disk: this is a power cut.
+//!    Were it a snapshot after all, the hosts would notice that the store has gone back.
+//! 4. Otherwise we stand by. Once *every* member stands by, so that no write can be in flight, the one with
+//!    the longest log founds the cluster anew and the rest follow rule 2. That covers the first start,
 //!    the loss of two disks, and the loss of all three, which gives an empty store.
 
 mod disk;
@@ -23,9 +25,9 @@ use futures::future::select_ok;
 use tokio::time::{Instant, sleep};
 use trimtab_store::records::{EtcdMember, EtcdTls, RecordsError, Seat};
 
-use self::disk::Disk;
+use self::disk::{Age, Disk};
 pub use self::member::Member;
-use self::process::{Etcd, Start};
+use self::process::{Etcd, Start, check_surroundings};
 use self::standby::Standby;
 use crate::failure::{BadInput, Failure, Outcome};
 use crate::process::presence::Claim;
@@ -49,7 +51,7 @@ pub struct Config {
     pub claim: Option<Claim>,
 }
 
-/// Runs the member until etcd ends, which is always a failure.
+/// Runs the member until etcd is killed, or cannot start even with an empty disk.
 pub async fn run(config: Config) -> Outcome {
     let connect =
         |member: &Member| EtcdMember::new(&member.client_url(&config), config.tls.as_ref()).bad_input();
@@ -59,10 +61,18 @@ pub async fn run(config: Config) -> Outcome {
         disk: Disk::open(&config.dir, &config.me)?,
         config: &config,
     };
+    check_surroundings(&config)?;
     loop {
         let Some(mut etcd) = wrapper.start().await? else { continue };
         tokio::select! {
-            ending = etcd.ended() => return Err(wrapper.after(ending?)),
+            ending = etcd.ended() => match ending? {
+                // By itself: it has found its disk damaged, or its seat gone.
+                ending if ending.code().is_some() => {
+                    check_surroundings(&config)?;
+                    tracing::warn!("etcd failed ({ending}); giving up this disk");
+                }
+                ending => return Err(ended(ending)),
+            },
             () = wrapper.stranded() => tracing::warn!("every other member has lost its disk; standing by with them"),
         }
         wrapper.disk.distrust()?;
@@ -80,11 +90,15 @@ struct Wrapper<'a> {
 impl Wrapper<'_> {
     /// Starts etcd by the first rule that applies. `None` asks for another try.
     async fn start(&self) -> Outcome<Option<Etcd>> {
-        if let Some((helper, seats)) = self.majority_after_election().await {
+        let age = self.disk.age();
+        if age != Age::Current
+            && let Some((helper, seats)) = self.majority_after_election().await
+        {
             return self.rejoin(helper, &seats).await;
         }
-        if self.disk.is_trusted() {
-            tracing::info!("the others have no majority without us; going on with our disk");
+        if age != Age::Unknown {
+            tracing::info!("going on with the disk that we last voted with");
+            self.disk.note_boot()?;
             return Ok(Some(Etcd::start(self.config, self.disk.data(), Start::Resume)?));
         }
         let position = self.disk.log().position();
@@ -144,7 +158,7 @@ impl Wrapper<'_> {
         self.disk.set_aside()?;
         let mut etcd = Etcd::start(self.config, self.disk.data(), Start::Join { seat, seats })?;
         let is_promoted = tokio::select! {
-            ending = etcd.ended() => return Err(self.after(ending?)),
+            ending = etcd.ended() => return Err(ended(ending?)),
             is_promoted = self.win_vote(seat) => is_promoted,
         };
         if !is_promoted {
@@ -244,10 +258,11 @@ impl Wrapper<'_> {
             ending = etcd.ended() => {
                 let ending = ending?;
                 if ending.code().is_some() {
+                    check_surroundings(self.config)?;
                     // Or this disk would win every round, and fail every time.
                     self.disk.set_aside()?;
                 }
-                return Err(self.after(ending));
+                return Err(ended(ending));
             }
             () = settle_in => self.disk.trust()?,
         }
@@ -267,14 +282,8 @@ impl Wrapper<'_> {
             }
         }
     }
+}
 
-    /// An etcd that ends by itself has found its disk damaged, or its seat gone.
-    fn after(&self, ending: std::process::ExitStatus) -> Failure {
-        if ending.code().is_some()
-            && let Err(error) = self.disk.distrust()
-        {
-            return error.into();
-        }
-        Failure::other(format!("etcd ended ({ending}); start this command again"))
-    }
+fn ended(status: std::process::ExitStatus) -> Failure {
+    Failure::other(format!("etcd ended ({status}); start this command again"))
 }

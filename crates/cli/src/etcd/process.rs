@@ -8,8 +8,11 @@ use anyhow::Context;
 use trimtab_store::records::Seat;
 
 use super::Config;
-use crate::failure::Outcome;
+use crate::failure::{BadInput, Failure, Outcome};
 use crate::process::tether;
+
+/// etcd reserves its log 64 MB at a time, and one segment ahead.
+const FREE_MIB_MIN: u64 = 192;
 
 const FLAGS: &[&str] = &[
     // A job rewrites its record at every step, and nothing reads old revisions. Compacting each minute
@@ -22,6 +25,8 @@ const FLAGS: &[&str] = &[
     // The check refuses changes for seconds after any member connects. We only remove members that are
     // down and promote those that have caught up, which cannot cost a majority.
     "--strict-reconfig-check=false",
+    // etcd then refuses to start on a file whose keys differ from the other members'.
+    "--experimental-initial-corrupt-check=true",
     "--enable-grpc-gateway=false",
     "--logger=zap",
     "--log-level=error",
@@ -45,7 +50,8 @@ pub struct Etcd(tokio::process::Child);
 impl Etcd {
     pub fn start(config: &Config, data: PathBuf, start: Start) -> Outcome<Self> {
         let me = &config.me;
-        let mut command = Command::new(std::env::current_exe()?);
+        // By this name the program can be run even after an upgrade has replaced its file.
+        let mut command = Command::new("/proc/self/exe");
         tether::tie(&mut command)
             .args(["exec", "--", "etcd", "--name", &me.id])
             .args(FLAGS)
@@ -81,8 +87,33 @@ impl Etcd {
         if let Some(claim) = &config.claim {
             claim.announce(std::process::id(), &config.me.client_address())?;
         }
-        self.0.kill().await
+        if self.0.try_wait()?.is_none() {
+            self.0.kill().await?;
+        }
+        Ok(())
     }
+}
+
+/// Fails if etcd could not run on any disk, so that a sound one is never given up for such a reason.
+pub fn check_surroundings(config: &Config) -> Outcome {
+    let trial = Command::new("etcd").args(FLAGS).args(&config.flags).arg("--version").output();
+    let trial =
+        trial.context("cannot run `etcd`; install it with `apt-get install etcd-server`").bad_input()?;
+    if !trial.status.success() {
+        let complaint = String::from_utf8_lossy(&trial.stderr);
+        return Err(Failure::bad_input(format!(
+            "etcd refuses its flags: {}",
+            complaint.lines().next().unwrap_or_default()
+        )));
+    }
+    let disk = rustix::fs::statvfs(&config.dir)?;
+    if disk.f_bavail.saturating_mul(disk.f_frsize) < FREE_MIB_MIN << 20 {
+        return Err(Failure::other(format!(
+            "etcd needs {FREE_MIB_MIN} MiB free in {}",
+            config.dir.display()
+        )));
+    }
+    Ok(())
 }
 
 /// etcd listens only on numeric addresses. The port is tried first, so that an etcd which then fails can

@@ -161,3 +161,29 @@ fn a_member_refuses_a_client_with_no_certificate() {
     assert!(answers("--cert pool/control/etcd.pem --key pool/control/etcd-key.pem"));
     assert!(!answers(""));
 }
+
+#[test]
+fn a_member_keeps_its_seat_only_if_its_disk_is_beyond_doubt() {
+    let workspace = Workspace::new();
+    workspace.run(&format!("{UP} --no-restart"));
+    workspace.run("user add witness --dir pool");
+    let mut by_hand = Vec::new();
+    let mut keeps_seat_after = |meddle: &dyn Fn(&Path)| {
+        let (before, member) = (voters(&workspace)[2], workspace.process("pool", "e2"));
+        member.kill();
+        meddle(&member.dir);
+        by_hand.push(member.start_by_hand(&workspace));
+        workspace.successor("pool", &member);
+        voters(&workspace)[2] == before
+    };
+    assert!(keeps_seat_after(&|_| ()));
+    assert!(!keeps_seat_after(&|dir| fs::write(dir.join("boot"), "an earlier boot").unwrap()));
+    assert!(!keeps_seat_after(&|dir| fs::write(dir.join("data/member/snap/db"), [0xab; 40_000]).unwrap()));
+    // As rsync would put back the log alone, with its old date.
+    assert!(!keeps_seat_after(&|dir| {
+        for file in fs::read_dir(dir.join("data/member/wal")).unwrap() {
+            fs::File::open(file.unwrap().path()).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        }
+    }));
+    assert_eq!(users(&workspace), ["witness"]);
+}

@@ -4,6 +4,7 @@ mod bad_input;
 mod cluster;
 mod engines;
 mod etcd;
+mod machines;
 mod pool;
 mod run;
 mod security;
