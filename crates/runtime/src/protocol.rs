@@ -11,7 +11,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
-use trimtab_exchange::Sender;
+use trimtab_exchange::{MeshOptions, Sender};
 use trimtab_job::Job;
 use trimtab_store::{
     HostId, JobId,
@@ -19,11 +19,8 @@ use trimtab_store::{
     saved::{Manifest, Piece},
 };
 
-/// Each side sends something at least this often, from a task that never computes.
-const BEAT: Duration = Duration::from_millis(500);
-/// A side that hears nothing for this long hangs up. Shorter than the silence that links between hosts
-/// allow, so that a frozen host is seen to be gone before its peers blame their links to it.
-pub(crate) const SILENCE: Duration = Duration::from_secs(4);
+/// Each side sends something this often within a host's `silence`, from a task that never computes.
+const BEATS_PER_SILENCE: u32 = 8;
 pub(crate) const MESSAGE_BYTES_MAX: usize = 256 << 20;
 /// Messages that may wait for a connection. A peer that lets more pile up is cut off.
 pub(crate) const OUTBOX_MESSAGES: usize = 64;
@@ -39,6 +36,23 @@ pub struct HostInfo {
     pub memory_bytes: u64,
     /// The threads that it computes with. With none it only serves its files.
     pub threads: usize,
+    /// It and the leader hang up on each other after hearing nothing for this long.
+    pub silence: Duration,
+}
+
+impl HostInfo {
+    /// Suits a host that has a processor to itself.
+    pub const DEFAULT_SILENCE: Duration = Duration::from_secs(4);
+
+    /// Links between hosts allow a longer silence, so that a frozen host is seen to be gone before its
+    /// peers blame their links to it.
+    pub(crate) fn mesh_options(&self) -> MeshOptions {
+        MeshOptions {
+            silence: self.silence * 3 / 2,
+            join_patience: self.silence * 15 / 2,
+            ..MeshOptions::default()
+        }
+    }
 }
 
 /// The first message of a host.
@@ -145,9 +159,13 @@ pub(crate) enum Fault {
 }
 
 /// Sends `outbox` in order, and `None` as a heartbeat when it is idle. Ends when either end does.
-pub(crate) async fn send_with_beats<T: Serialize + Sync>(mut sender: Sender, mut outbox: mpsc::Receiver<T>) {
+pub(crate) async fn send_with_beats<T: Serialize + Sync>(
+    mut sender: Sender,
+    mut outbox: mpsc::Receiver<T>,
+    silence: Duration,
+) {
     loop {
-        let message = match tokio::time::timeout(BEAT, outbox.recv()).await {
+        let message = match tokio::time::timeout(silence / BEATS_PER_SILENCE, outbox.recv()).await {
             Ok(None) => return,
             Ok(message) => message,
             Err(_idle) => None,

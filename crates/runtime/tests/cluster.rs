@@ -77,6 +77,7 @@ impl Cluster {
             let peer = Peer { id: format!("h{index}").parse().unwrap(), address: acceptor.address().into() };
             let config = HostConfig {
                 info: HostInfo {
+                    silence: HostInfo::DEFAULT_SILENCE,
                     peer,
                     domain: format!("rack{}", index % 2),
                     memory_bytes: u64::MAX,

@@ -33,7 +33,13 @@ pub async fn host(layout: Layout, network: SimNetwork, disk: SimDisk) {
     let (node, endpoint) = (disk.life.node, endpoint(network));
     let peer = Peer { id: layout.name(node).parse().expect("a valid id"), address: address(node).into() };
     let acceptor = endpoint.listen(&peer.address).await.expect("the address is free");
-    let info = HostInfo { peer, domain: layout.rack(node), memory_bytes: MEMORY_BYTES, threads: 1 };
+    let info = HostInfo {
+        peer,
+        domain: layout.rack(node),
+        memory_bytes: MEMORY_BYTES,
+        threads: 1,
+        silence: HostInfo::DEFAULT_SILENCE,
+    };
     let servers = layout.servers().map(address).collect();
     host::serve(HostConfig { info, servers, endpoint, disk: Arc::new(disk), platform: PLATFORM }, acceptor)
         .await;

@@ -15,6 +15,10 @@ use super::folder::Folder;
 use super::layout::{Layout, Lifetime};
 use super::settings::{Engine, Store};
 
+/// From here on a process may wait seconds for a core, and must not be taken for dead (journal/crowding.md).
+const CROWDED_THREADS_PER_CORE: usize = 16;
+const CROWDED_NICE: u8 = 10;
+const CROWDED_SILENCE_MAX_S: usize = 60;
 const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -153,10 +157,9 @@ impl Layout {
         let threads = self.threads(machine);
         argv.list("--servers", (0..self.count(Role::Server)).map(|server| self.control_address(server)));
         argv.value("--threads", threads);
-        // With 30 hosts to a core, a server that gets only its fair share cannot keep up with their heartbeats.
         let crowding = self.settings.hosts * threads / machine.cores.len().max(1);
-        if self.is_local(Role::Host) && crowding >= 4 {
-            argv.value("--nice", (4 * crowding.ilog2()).min(19));
+        if self.is_local(Role::Host) && crowding >= CROWDED_THREADS_PER_CORE {
+            argv.value("--nice", CROWDED_NICE).value("--silence", (crowding / 2).min(CROWDED_SILENCE_MAX_S));
         }
         if self.settings.local.pin {
             argv.list("--cores", machine.cores.iter().cycle().skip(index * threads).take(threads));

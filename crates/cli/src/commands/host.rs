@@ -3,6 +3,7 @@
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use rustix::thread::{CpuSet, sched_setaffinity};
@@ -37,6 +38,10 @@ pub struct Args {
     /// Train at this much lower a priority than talking to the pool; for machines with many more hosts than cores
     #[arg(long, value_name = "0..19", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..20))]
     nice: u8,
+    /// Count as lost after this long without a word. Raise it on crowded machines, for all hosts alike
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=600))]
+    #[arg(default_value_t = HostInfo::DEFAULT_SILENCE.as_secs())]
+    silence: u64,
     /// Run on these cores alone
     #[arg(long, value_name = "N,...", value_delimiter = ',')]
     cores: Vec<usize>,
@@ -77,6 +82,7 @@ async fn serve(args: Args) -> Outcome {
         domain: args.rack.unwrap_or_else(machine_name),
         memory_bytes: args.memory_mib.map_or_else(memory::limit_bytes, |mib| mib.saturating_mul(1 << 20)),
         threads: if args.storage_only { 0 } else { threads },
+        silence: Duration::from_secs(args.silence),
     };
     tracing::info!(threads = info.threads, "host {} listens on {address}", info.peer.id);
     let disk = Arc::new(LocalDisk::new(args.daemon.dir));

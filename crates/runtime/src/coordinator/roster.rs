@@ -27,7 +27,7 @@ use super::{
 use crate::{
     HostInfo,
     protocol::{
-        EpochId, Greeting, Hello, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Report, SILENCE, send_with_beats,
+        EpochId, Greeting, Hello, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Report, send_with_beats,
     },
     train::NUMERICS_VERSION,
 };
@@ -71,9 +71,10 @@ impl Session {
 /// Serves one host's connection until it ends.
 pub(super) async fn attend(term: Arc<Term>, connection: Connection) {
     let (mut sender, mut receiver) = connection.split();
-    sender.set_patience(Some(SILENCE));
-    receiver.set_patience(Some(SILENCE));
     let Ok((Hello { numerics, info }, _)) = receiver.receive(MESSAGE_BYTES_MAX).await else { return };
+    let silence = info.silence;
+    sender.set_patience(Some(silence));
+    receiver.set_patience(Some(silence));
     let greeting: Greeting = match numerics {
         NUMERICS_VERSION => Ok(()),
         other => Err(format!(
@@ -107,7 +108,7 @@ pub(super) async fn attend(term: Arc<Term>, connection: Connection) {
     tokio::select! {
         biased;
         () = gone.cancelled() => {}
-        () = send_with_beats(sender, outbox) => {}
+        () = send_with_beats(sender, outbox, silence) => {}
         () = relay_reports(&term, &id, receiver) => {}
     }
     gone.cancel();

@@ -14,7 +14,7 @@ use tokio::{
     time::Instant,
 };
 use trimtab_data::Dataset;
-use trimtab_exchange::{Lane, Mesh, MeshError, MeshErrorKind, MeshOptions};
+use trimtab_exchange::{Lane, Mesh, MeshError, MeshErrorKind};
 use trimtab_store::files::{FileClient, FileError, Peer};
 
 use super::{Host, saver::Saver};
@@ -58,7 +58,7 @@ pub(super) async fn run(host: Arc<Host>, assignment: Assignment, mut line: Line)
         *mesh_id,
         *rank,
         addresses,
-        MeshOptions::default(),
+        host.config.info.mesh_options(),
     );
     if let Err(fault) = train_and_save(&host, &assignment, &mesh, &mut line).await {
         tracing::info!(job = %assignment.epoch.job, epoch = assignment.epoch.number, "giving up the epoch: {fault}");

@@ -28,8 +28,7 @@ use trimtab_store::files::{self, Disk, FileClient, Shelf};
 use crate::{
     HostInfo, Platform,
     protocol::{
-        EpochId, Greeting, Hello, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Receipt, Report, SILENCE,
-        send_with_beats,
+        EpochId, Greeting, Hello, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Receipt, Report, send_with_beats,
     },
     train::NUMERICS_VERSION,
 };
@@ -78,7 +77,7 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
             let (reports, outbox) = mpsc::channel(OUTBOX_MESSAGES);
             tokio::select! {
                 biased;
-                () = send_with_beats(sender, outbox) => {}
+                () = send_with_beats(sender, outbox, host.config.info.silence) => {}
                 () = obey(&host, receiver, reports) => {}
             }
             tracing::info!(host = %host.config.info.peer.id, "lost the leading server; looking for one");
@@ -109,17 +108,18 @@ async fn accept(host: &Host, shelf: &Shelf, mut acceptor: Acceptor) {
 /// Every server is called at once, so one that is frozen delays nothing.
 async fn call_until_welcome(host: &Host, server: &str) -> (Sender, Receiver) {
     let hello = Hello { numerics: NUMERICS_VERSION, info: host.config.info.clone() };
+    let silence = hello.info.silence;
     let call = async || {
         let (mut sender, mut receiver) = host.config.endpoint.dial(server, Purpose::Control).await?.split();
-        sender.set_patience(Some(SILENCE));
-        receiver.set_patience(Some(SILENCE));
+        sender.set_patience(Some(silence));
+        receiver.set_patience(Some(silence));
         sender.send(&hello, Bytes::new()).await?;
         let (greeting, _) = receiver.receive::<Greeting>(MESSAGE_BYTES_MAX).await?;
         Ok::<_, trimtab_exchange::ConnectionError>(greeting.map(|()| (sender, receiver)))
     };
     let mut pause = REDIAL_FIRST;
     loop {
-        match timeout(SILENCE, call()).await {
+        match timeout(silence, call()).await {
             Ok(Ok(Ok(connection))) => return connection,
             Ok(Ok(Err(why))) => {
                 tracing::error!("{server} refuses this host: {why}");
