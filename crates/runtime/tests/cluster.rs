@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 use tempfile::TempDir;
 use tokio::{sync::watch, time::sleep};
 use tokio_util::task::AbortOnDropHandle;
-use trimtab_exchange::{Endpoint, Secret, Tcp};
+use trimtab_exchange::{Endpoint, Purpose, Secret, Tcp};
 use trimtab_job::{Job, JobSpec};
 use trimtab_runtime::{
     HostInfo, Platform,
@@ -39,12 +39,19 @@ struct Cluster {
     endpoint: Endpoint,
     processes: Vec<AbortOnDropHandle<()>>,
     starts: u64,
+    server_address: String,
 }
 
 impl Cluster {
     fn new() -> Self {
         let endpoint = Endpoint::new(Arc::new(Tcp), Secret::generate(), false);
-        Self { folder: tempfile::tempdir().unwrap(), endpoint, processes: Vec::new(), starts: 0 }
+        Self {
+            folder: tempfile::tempdir().unwrap(),
+            endpoint,
+            processes: Vec::new(),
+            starts: 0,
+            server_address: String::new(),
+        }
     }
 
     fn disk(&self, host: usize) -> PathBuf {
@@ -56,7 +63,7 @@ impl Cluster {
         self.processes.clear();
         self.starts += 1;
         let acceptor = self.endpoint.listen("127.0.0.1:0").await.unwrap();
-        let servers = vec![acceptor.address().to_owned()];
+        self.server_address = acceptor.address().to_owned();
         let store = self.folder.path().join(format!("store{}", self.starts));
         let config = CoordinatorConfig {
             server_id: "s0".into(),
@@ -83,7 +90,7 @@ impl Cluster {
                     memory_bytes: u64::MAX,
                     threads: 1,
                 },
-                servers: servers.clone(),
+                servers: vec![self.server_address.clone()],
                 endpoint: self.endpoint.clone(),
                 disk: Arc::new(LocalDisk::new(self.disk(index))),
                 platform: Platform::REAL,
@@ -188,4 +195,20 @@ async fn a_drained_host_can_leave_and_a_deleted_job_frees_its_space() {
 
     // The old disks still hold the whole job, and must not bring it back.
     assert!(cluster.start_without_store(&[0, 1, 2, 3]).await.jobs().is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_that_would_compute_other_bits_is_refused() {
+    let mut cluster = Cluster::new();
+    let leader = cluster.start_without_store(&[0]).await;
+    until(async || !leader.hosts().is_empty()).await;
+    let mut info = leader.hosts().remove(0).info.unwrap();
+    info.peer.id = "newer".parse().unwrap();
+
+    let connection = cluster.endpoint.dial(&cluster.server_address, Purpose::Control).await.unwrap();
+    let (mut sender, mut receiver) = connection.split();
+    sender.send(&(trimtab_runtime::train::NUMERICS_VERSION + 1, info), Default::default()).await.unwrap();
+    let (greeting, _) = receiver.receive::<Result<(), String>>(1 << 10).await.unwrap();
+    assert!(greeting.unwrap_err().contains("bits"));
+    assert_eq!(leader.hosts().len(), 1);
 }

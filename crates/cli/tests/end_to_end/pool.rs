@@ -77,7 +77,7 @@ fn a_job_that_is_shrunk_grown_preempted_paused_and_drained_keeps_its_digests() {
 #[test]
 fn a_job_goes_on_in_a_new_pool_from_its_archive() {
     let workspace = Workspace::new();
-    let job = format!("job.toml {ENDLESS} --set save.keep_every=5 --set balance.capacity_factor=1.0");
+    let job = "job.toml --set steps=20000 --set save.keep_every=5 --set balance.capacity_factor=1.0";
     workspace.run("cluster up --dir old --hosts 3 --archive archive");
     workspace.run(&format!("submit {job} --id moved --no-wait --dir old"));
     let has_index = |entry: fs::DirEntry| entry.file_name().to_string_lossy().ends_with(".json");
