@@ -83,11 +83,11 @@ PARTS = {
     "steer": [
         *(job.late(lag) for job in (TIDE, WIDE) for lag in (0, 1, 2, 4, [0, 2, 1])),
         *(job.but("bytes", data="bytes").late(lag) for job in (TIDE, WIDE) for lag in (0, 2)),
-        *(job.but(*COUNTS).late(lag) for job in (TIDE, WIDE) for lag in (0, 2)),
+        *(WIDE.but(*COUNTS).late(lag) for lag in (0, 2)),
     ],
     "failures": [
         *(WIDE.but(*controller).late(2) for controller in [STEER, *FEWEST_DROPS[:3]]),
-        *(WIDE.but(*controller) for controller in [STEER, *FEWEST_DROPS, rival("none")]),
+        *(WIDE.but(*controller) for controller in [STEER, *FEWEST_DROPS]),
     ],
     "hosts": [
         on_hosts(8),
@@ -110,12 +110,14 @@ PARTS = {
         for seed in SEEDS
         for run in [
             TIDE.but(*STEER),
-            *(TIDE.but(*controller).but("no cap", NO_CAP) for controller in LOWEST_LOSS),
+            *(TIDE.but(*controller).but("no cap", NO_CAP) for controller in LOWEST_LOSS[:2]),
             TIDE.but(*DENSE),
         ]
     ],
     "ranges": [
         SMALL.but("64 experts, 32,768 tokens"),
+        SMALL.but(*COUNTS),
+        SMALL.but(*rival("none")),
         *(SMALL.but(f"top-{k}", {"model.top_k": k}) for k in (1, 8)),
         *(SMALL.but(f"lr {lr}", {"optimizer.lr": lr}) for lr in (1e-3, 1e-2)),
         SMALL.but("bytes", data="bytes"),
