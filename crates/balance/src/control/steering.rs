@@ -158,7 +158,9 @@ impl Steering {
         if self.kind == ControllerKind::Steer {
             let values = [1.0, self.drift.min(BIAS_MAX)].into_iter().chain(self.settled.iter().copied());
             for (sum, value) in step_stats[1..].iter_mut().zip(values) {
-                *sum += self.group_tokens as i64 * (value * REPORT_UNITS) as i64;
+                // An imported or damaged bias can be of any size. Wrapping is wrong alike on every host.
+                *sum =
+                    sum.wrapping_add(((value * REPORT_UNITS) as i64).wrapping_mul(self.group_tokens as i64));
             }
         }
     }
