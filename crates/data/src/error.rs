@@ -28,7 +28,7 @@ pub enum DataError {
         /// What is wrong, and the remedy.
         problem: String,
     },
-    /// A file or folder given to `data prepare` cannot be used.
+    /// A file or folder named on the command line cannot be used.
     #[error("{path}: {problem}")]
     BadInput {
         /// The file or folder.

@@ -16,6 +16,7 @@ mod mixture;
 pub mod prepare;
 mod shuffle;
 mod split;
+mod staging;
 mod token_file;
 mod writer;
 
@@ -25,4 +26,5 @@ pub use dataset::Dataset;
 pub use error::DataError;
 pub use heldout::Heldout;
 pub use manifest::{TOKENIZER_FILE, VOCAB_MAX};
+pub use staging::StagedFolder;
 pub use writer::{DatasetWriter, write_synthetic};

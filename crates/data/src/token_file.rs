@@ -2,8 +2,8 @@
 //!
 //! - `NAME.sums` holds a short checksum of each page, keyed by the hash of the whole file and the
 //!   page's place. A page or a checksum from anywhere else fails, yet opening reads nothing.
-//! - Every read copies its pages and checks the copy, so a file that changes while
-//!   a job runs gives an error, never a wrong token. See journal/checking-token-files.md.
+//! - Every read copies its pages and checks the copy, so a file that changes while a job runs
+//!   gives an error, never a wrong token. See journal/checking-token-files.md.
 
 use std::fs::File;
 use std::io::{BufWriter, ErrorKind, Write};
@@ -66,7 +66,7 @@ impl TokenFile {
                 .collect();
             out.write_all(sums.as_flattened()).map_err(DataError::io(&path))?;
         }
-        out.flush().and_then(|()| out.get_ref().sync_all()).map_err(DataError::io(&path))
+        out.flush().map_err(DataError::io(&path))
     }
 
     /// Fills `out` with the tokens from index `first` on, which must lie inside the file.

@@ -1,7 +1,6 @@
 //! Writes a data set from tokens.
 //!
-//! - Files are made in a staging folder, synced, and renamed into place together. An interrupted
-//!   writer leaves nothing that opens.
+//! - An interrupted writer leaves nothing that opens.
 //! - An existing data set is never replaced, because jobs may be reading it. Writing the same one
 //!   again succeeds, so set-up scripts can be rerun.
 
@@ -9,20 +8,19 @@ use std::fs::{self, File};
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
-use tempfile::TempDir;
 use trimtab_numerics::Random;
 
 use crate::manifest::{
     self, MANIFEST_FILE, Manifest, SOURCE_TOKENS_MIN, SourceEntry, TOKENIZER_FILE, VOCAB_MAX,
 };
 use crate::token_file::{TokenFile, token_bytes, tokens_path};
-use crate::{DataError, Dataset};
+use crate::{DataError, Dataset, StagedFolder};
 
 /// A data set being written, one source at a time.
 #[derive(Debug)]
 pub struct DatasetWriter {
     out: PathBuf,
-    staging: TempDir,
+    staging: StagedFolder,
     manifest: Manifest,
 }
 
@@ -32,23 +30,13 @@ impl DatasetWriter {
         if !(1..=VOCAB_MAX).contains(&vocab) {
             return Err(DataError::invalid("--vocab", format!("is {vocab}; use at most {VOCAB_MAX} tokens")));
         }
-        if out.exists() && !out.join(MANIFEST_FILE).exists() && !is_empty_folder(out) {
-            return Err(DataError::bad_input(
-                out,
-                "is in use for something else; choose a new or empty folder",
-            ));
-        }
-        let out = fs::canonicalize(out).or_else(|_| std::path::absolute(out)).map_err(DataError::io(out))?;
-        let parent = out.parent().unwrap_or(&out);
-        fs::create_dir_all(parent).map_err(DataError::io(parent))?;
-        let staging = tempfile::Builder::new()
-            .prefix(".preparing-")
-            .tempdir_in(parent)
-            .map_err(DataError::io(parent))?;
-        write_synced(&staging.path().join(TOKENIZER_FILE), tokenizer_json)?;
+        let is_prepared = out.join(MANIFEST_FILE).exists();
+        let staging =
+            if is_prepared { StagedFolder::create_beside_contents(out) } else { StagedFolder::create(out) }?;
+        write(&staging.path().join(TOKENIZER_FILE), tokenizer_json)?;
         let tokenizer_blake3 = blake3::hash(tokenizer_json);
         let manifest = Manifest { format: manifest::FORMAT, vocab, tokenizer_blake3, sources: Vec::new() };
-        Ok(Self { out, staging, manifest })
+        Ok(Self { out: out.to_owned(), staging, manifest })
     }
 
     /// Adds a source whose tokens are `runs`, end to end. One run is in memory at a time.
@@ -76,7 +64,7 @@ impl DatasetWriter {
                 format!("has {tokens} tokens; give it at least {SOURCE_TOKENS_MIN}, or leave it out");
             return Err(DataError::invalid(format!("--source {name}"), problem));
         }
-        file.flush().and_then(|()| file.get_ref().sync_all()).map_err(DataError::io(&path))?;
+        file.flush().map_err(DataError::io(&path))?;
         let source = SourceEntry { name: name.to_owned(), tokens, blake3: hasher.finalize() };
         TokenFile::write_sums(self.staging.path(), &source, vocab)?;
         self.manifest.sources.push(source);
@@ -96,10 +84,8 @@ impl DatasetWriter {
                 )
             });
         }
-        write_synced(&self.staging.path().join(MANIFEST_FILE), self.manifest.to_json().as_bytes())?;
-        sync_folder(self.staging.path())?;
-        fs::rename(self.staging.path(), &self.out).map_err(DataError::io(&self.out))?;
-        self.out.parent().map_or(Ok(()), sync_folder)?;
+        write(&self.staging.path().join(MANIFEST_FILE), self.manifest.to_json().as_bytes())?;
+        self.staging.finish(MANIFEST_FILE)?;
         Dataset::open(&self.out)
     }
 }
@@ -143,15 +129,6 @@ pub fn write_synthetic(out: &Path, vocab: usize, sources: &[(&str, usize)]) -> R
     writer.finish()
 }
 
-fn is_empty_folder(path: &Path) -> bool {
-    fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_none())
-}
-
-fn write_synced(path: &Path, bytes: &[u8]) -> Result<(), DataError> {
-    let mut file = File::create(path).map_err(DataError::io(path))?;
-    file.write_all(bytes).and_then(|()| file.sync_all()).map_err(DataError::io(path))
-}
-
-fn sync_folder(path: &Path) -> Result<(), DataError> {
-    File::open(path).and_then(|folder| folder.sync_all()).map_err(DataError::io(path))
+fn write(path: &Path, bytes: &[u8]) -> Result<(), DataError> {
+    fs::write(path, bytes).map_err(DataError::io(path))
 }

@@ -1,19 +1,12 @@
 //! The files of an export.
 //!
 //! They depend on the weights, the model's sizes and the tokenizer alone: no step, time or job is
-//! written into them. A folder appears whole or not at all.
-
-use std::fs::{self, File};
-use std::io;
-use std::path::{Path, PathBuf};
+//! written into them.
 
 use safetensors::Dtype;
 use safetensors::tensor::{Metadata, TensorInfo};
 use serde_json::{Value, json};
-use tempfile::TempDir;
 use trimtab_model::{ModelConfig, hugging_face};
-
-use crate::FolderError;
 
 /// A file of an export.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,43 +70,4 @@ pub fn tokenizer_config_json() -> Vec<u8> {
 
 fn pretty(json: &Value) -> Vec<u8> {
     format!("{json:#}\n").into_bytes()
-}
-
-/// A folder being filled. Dropped before [`StagedFolder::finish`], it leaves nothing behind.
-#[derive(Debug)]
-pub struct StagedFolder {
-    out: PathBuf,
-    staging: TempDir,
-}
-
-impl StagedFolder {
-    /// Starts a folder that will appear at `out`, which must be new or empty: an earlier export
-    /// may be the only copy of its step.
-    pub fn create(out: &Path) -> Result<Self, FolderError> {
-        if out.exists() && !fs::read_dir(out).is_ok_and(|mut entries| entries.next().is_none()) {
-            return Err(FolderError::new(out, "is not an empty folder; delete it, or choose another"));
-        }
-        let stage = || -> io::Result<Self> {
-            let out = fs::canonicalize(out).or_else(|_| std::path::absolute(out))?;
-            let parent = out.parent().unwrap_or(&out);
-            fs::create_dir_all(parent)?;
-            let staging = tempfile::Builder::new().prefix(".exporting-").tempdir_in(parent)?;
-            Ok(Self { out, staging })
-        };
-        stage().map_err(|error| FolderError::new(out, format!("cannot be written ({error}); choose another")))
-    }
-
-    /// Where to write one of the files for now.
-    pub fn path_of(&self, file: ExportFile) -> PathBuf {
-        self.staging.path().join(file.name())
-    }
-
-    /// Syncs the files, and puts the folder in place.
-    pub fn finish(self) -> io::Result<()> {
-        let sync = |path: &Path| File::open(path)?.sync_all();
-        fs::read_dir(&self.staging)?.try_for_each(|entry| sync(&entry?.path()))?;
-        sync(self.staging.path())?;
-        fs::rename(&self.staging, &self.out)?;
-        self.out.parent().map_or(Ok(()), sync)
-    }
 }

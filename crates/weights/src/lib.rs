@@ -9,7 +9,7 @@ mod import;
 use std::path::{Path, PathBuf};
 
 pub use digest::TensorSum;
-pub use export::{ExportFile, StagedFolder, config_json, safetensors_header, tokenizer_config_json};
+pub use export::{ExportFile, config_json, safetensors_header, tokenizer_config_json};
 pub use import::ModelFolder;
 use trimtab_model::{Layout, ModelConfig, hugging_face};
 

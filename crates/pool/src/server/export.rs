@@ -14,11 +14,11 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
 use tokio::io::AsyncWriteExt;
-use trimtab_data::Dataset;
+use trimtab_data::{Dataset, StagedFolder};
 use trimtab_job::{InitConfig, Job};
 use trimtab_runtime::coordinator::{Leader, SavedStep};
 use trimtab_runtime::train::{Pieces, exported_bytes};
-use trimtab_weights::{ExportFile, StagedFolder, config_json, safetensors_header, tokenizer_config_json};
+use trimtab_weights::{ExportFile, config_json, safetensors_header, tokenizer_config_json};
 
 use super::Server;
 use super::error::{ApiError, Path, Query};
@@ -153,13 +153,16 @@ async fn write_folder(saved: Arc<SavedStep>, folder: PathBuf) -> Result<(), ApiE
     let staged = StagedFolder::create(&folder).map_err(|error| unwritable(&error))?;
     for file in ExportFile::ALL {
         let (_, mut contents) = contents(&saved, file).await?;
-        let mut out =
-            tokio::fs::File::create(staged.path_of(file)).await.map_err(|error| unwritable(&error))?;
+        let mut out = tokio::fs::File::create(staged.path().join(file.name()))
+            .await
+            .map_err(|error| unwritable(&error))?;
         while let Some(bytes) = contents.try_next().await? {
             out.write_all(&bytes).await.map_err(|error| unwritable(&error))?;
         }
         out.flush().await.map_err(|error| unwritable(&error))?;
     }
-    let finished = tokio::task::spawn_blocking(|| staged.finish()).await.map_err(ApiError::internal)?;
+    let finished = tokio::task::spawn_blocking(|| staged.finish(ExportFile::Config.name()))
+        .await
+        .map_err(ApiError::internal)?;
     finished.map_err(|error| unwritable(&error))
 }

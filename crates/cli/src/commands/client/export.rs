@@ -3,8 +3,9 @@
 use std::path::PathBuf;
 
 use serde_json::json;
+use trimtab_data::StagedFolder;
 use trimtab_pool::ClientError;
-use trimtab_weights::{ExportFile, StagedFolder};
+use trimtab_weights::ExportFile;
 
 use super::{Answered, Target};
 use crate::failure::{BadInput, Outcome};
@@ -25,7 +26,9 @@ pub async fn run(Args { target, out, step }: Args, output: Output) -> Outcome {
     let staged = StagedFolder::create(&out).bad_input()?;
     let session = target.pool.connect().await?;
     let job = session.client.status(&target.job).await.answered()?;
-    let fetch = async |file, step| session.client.export(&job.id, file, step, &staged.path_of(file)).await;
+    let fetch = async |file: ExportFile, step| {
+        session.client.export(&job.id, file, step, &staged.path().join(file.name())).await
+    };
     let step = fetch(ExportFile::Weights, step).await.answered()?;
     // The other files are the same at every step, and a running job may have left this one behind by now.
     fetch(ExportFile::Config, None).await.answered()?;
@@ -36,7 +39,7 @@ pub async fn run(Args { target, out, step }: Args, output: Output) -> Outcome {
         }
         fetched => _ = fetched.and(fetch(ExportFile::TokenizerConfig, None).await).answered()?,
     }
-    staged.finish()?;
+    staged.finish(ExportFile::Config.name())?;
     let path = out.display().to_string();
     output.result(
         &json!({"id": job.id, "step": step, "path": path}),
