@@ -4,7 +4,7 @@
 
 use std::{
     fs,
-    io::{self, Read, Seek, SeekFrom},
+    io::{self, Read, Seek, SeekFrom, Write},
     ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
@@ -12,6 +12,12 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use rustix::fs::{OFlags, fcntl_setfl};
+
+/// What direct writes must be multiples of, in memory and on disk.
+const DIRECT_ALIGNMENT: usize = 4096;
+/// One direct write. Smaller files go through the cache.
+const DIRECT_BYTES: usize = 1 << 20;
 
 /// The operations that saving needs from a disk.
 #[async_trait]
@@ -69,11 +75,38 @@ fn create_durably(folder: &Path) -> io::Result<()> {
     })
 }
 
+/// Shards bypass the page cache where they can: nearly all are removed unread two steps later, and finding
+/// fresh pages for them took a twelfth of a virtual machine's processor time.
+fn write_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    if bytes.len() >= DIRECT_BYTES {
+        match write_directly(path, bytes) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {} // not on this file system
+            outcome => return outcome,
+        }
+    }
+    fs::write(path, bytes)
+}
+
+fn write_directly(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = fs::File::create(path)?;
+    let (blocks, tail) = bytes.split_at(bytes.len() - bytes.len() % DIRECT_ALIGNMENT);
+    let mut memory = vec![0u8; DIRECT_BYTES + DIRECT_ALIGNMENT];
+    let padding = memory.as_ptr().addr().wrapping_neg() % DIRECT_ALIGNMENT;
+    fcntl_setfl(&file, OFlags::DIRECT)?;
+    for chunk in blocks.chunks(DIRECT_BYTES) {
+        let aligned = &mut memory[padding..][..chunk.len()];
+        aligned.copy_from_slice(chunk);
+        file.write_all(aligned)?;
+    }
+    fcntl_setfl(&file, OFlags::empty())?;
+    file.write_all(tail)
+}
+
 #[async_trait]
 impl Disk for LocalDisk {
     async fn write(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         let name = name.to_owned();
-        self.blocking(move |folder| fs::write(folder.join(name), bytes)).await
+        self.blocking(move |folder| write_file(&folder.join(name), &bytes)).await
     }
 
     async fn sync(&self, name: &str) -> io::Result<()> {
@@ -129,5 +162,21 @@ impl Disk for LocalDisk {
             Ok(space.f_bavail.saturating_mul(space.f_frsize))
         })
         .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn files_of_any_length_read_back_as_written() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = LocalDisk::new(folder.path().to_owned());
+        for length in [2 * DIRECT_BYTES + DIRECT_ALIGNMENT + 7, DIRECT_BYTES, DIRECT_BYTES - 1, 0] {
+            let bytes: Bytes = (0..length).map(|at| (at % 251) as u8).collect();
+            disk.write("file", bytes.clone()).await.unwrap();
+            assert!(disk.read("file", 0..u64::MAX).await.unwrap() == bytes, "{length} bytes");
+        }
     }
 }
