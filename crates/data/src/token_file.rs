@@ -111,7 +111,6 @@ impl TokenFile {
     /// Turns read-ahead off: a shuffled job wants one page here and one there.
     pub fn expect_scattered_reads(self) -> Self {
         // Only a hint, so a refusal costs nothing but speed.
-        #[cfg(target_os = "linux")]
         let _ = rustix::fs::fadvise(&self.tokens.file, 0, None, rustix::fs::Advice::Random);
         self
     }

@@ -13,7 +13,7 @@ use trimtab_store::sabotage::{Bug, planted};
 
 use super::dispatch::{Inbound, Schedule};
 use super::pieces::Piece;
-use super::rows::{cut_trailer, tag};
+use super::rows::{RowFormat, cut_trailer, tag};
 use super::state::Parameters;
 use super::stopwatch::Phase;
 use super::trainer::Kernels;
@@ -58,6 +58,7 @@ impl Trainer {
                 inputs[task.slots].chunks(block_rows).zip(task.replies.chunks_mut(block_rows))
             {
                 format.read(inputs, &mut worker.values);
+                take_in(kernels, worker, task.expert, inputs);
                 worker.results.resize(worker.values.len(), 0.0);
                 model.expert_forward(
                     &worker.expert,
@@ -65,7 +66,7 @@ impl Trainer {
                     &mut worker.results,
                     &mut worker.scratch,
                 );
-                reply(kernels, worker, task.expert, inputs, replies);
+                reply(format, worker, replies);
             }
         };
         self.crew.each(tasks(inbound, block_rows, own, &mut replies), forward).await;
@@ -103,12 +104,13 @@ impl Trainer {
             let blocks =
                 inputs[task.slots.clone()].chunks(block_rows).zip(d_outputs[task.slots].chunks(block_rows));
             for ((inputs, d_outputs), replies) in blocks.zip(task.replies.chunks_mut(block_rows)) {
+                format.read(inputs, &mut worker.values);
+                format.read(d_outputs, &mut worker.results);
+                take_in(kernels, worker, task.expert, d_outputs);
                 let Worker { expert, values, results, expert_gradient, scratch, .. } = worker;
-                format.read(inputs, values);
-                format.read(d_outputs, results);
                 let outcome = model.expert_backward(expert, values, results, expert_gradient, scratch);
                 worker.note(Site::Expert { layer, expert: task.expert }, outcome);
-                reply(kernels, worker, task.expert, d_outputs, replies);
+                reply(format, worker, replies);
             }
             drain_words(&mut sums[task.portion].lock(), &mut worker.expert_gradient);
         };
@@ -188,10 +190,15 @@ fn tasks<'a, 'parcel>(
     tasks
 }
 
-/// Answers a block of `requests` with `worker.results`, under the requests' own tags, and tallies them.
-fn reply(kernels: &Kernels, worker: &mut Worker, expert: u32, requests: &[&[u8]], replies: &mut [&mut [u8]]) {
+/// Tallies a block's rows and keeps their tags for the replies, while the rows are still in the cache.
+fn take_in(kernels: &Kernels, worker: &mut Worker, expert: u32, rows: &[&[u8]]) {
     let top_k = kernels.model.config().top_k as u32;
-    let tags = requests.iter().filter_map(|row| tag(row));
-    let tags = tags.inspect(|assignment| worker.processed.add(u64::from(assignment / top_k), expert));
-    kernels.format.write(tags, worker.results.chunks_exact(kernels.format.hidden), replies);
+    worker.tags.clear();
+    worker.tags.extend(rows.iter().filter_map(|row| tag(row)));
+    worker.tags.iter().for_each(|assignment| worker.processed.add(u64::from(assignment / top_k), expert));
+}
+
+/// Answers the block that was taken in with `worker.results`.
+fn reply(format: &RowFormat, worker: &Worker, replies: &mut [&mut [u8]]) {
+    format.write(worker.tags.iter().copied(), worker.results.chunks_exact(format.hidden), replies);
 }

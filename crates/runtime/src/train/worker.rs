@@ -14,6 +14,8 @@ pub(super) struct Worker {
     pub values: Vec<f32>,
     /// Rows on their way to be encoded.
     pub results: Vec<f32>,
+    /// The assignments of the block at hand.
+    pub tags: Vec<u32>,
 
     pub dense_gradient: Vec<i64>,
     pub expert_gradient: Vec<i64>,
