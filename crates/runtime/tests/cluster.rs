@@ -170,9 +170,11 @@ async fn two_copies_damaged_in_different_places_make_one_good_one() {
     let (leader, _) = cluster.train().await;
     let saved = leader.open(&id(), None).await.unwrap();
     let name = saved.manifest().shards[0].file.to_string();
-    for (host, last) in [(0, false), (1, true)] {
-        let path = cluster.disk(host).join(&name);
-        let mut bytes = std::fs::read(&path).unwrap();
+    let copies: Vec<PathBuf> =
+        (0..4).map(|host| cluster.disk(host).join(&name)).filter(|path| path.exists()).collect();
+    assert_eq!(copies.len(), 2);
+    for (path, last) in copies.iter().zip([false, true]) {
+        let mut bytes = std::fs::read(path).unwrap();
         *if last { bytes.last_mut() } else { bytes.first_mut() }.unwrap() ^= 1;
         std::fs::write(path, bytes).unwrap();
     }

@@ -27,9 +27,11 @@ pub fn copysets(sites: &[Site<'_>], members: usize, copies: usize) -> Vec<Vec<us
         }
         let mut set = vec![founder];
         while set.len() < copies {
+            // Neighbours by name tend to share a switch or a rack, whether or not they say so.
+            let far_away = (founder + set.len() * (members / copies)) % sites.len();
             let preference = |&site: &usize| {
                 let repeats_domain = set.iter().any(|&taken| sites[taken].domain == sites[site].domain);
-                (repeats_domain, site >= members, load[site], site)
+                (repeats_domain, site >= members, load[site], (site + sites.len() - far_away) % sites.len())
             };
             let Some(best) = (0..sites.len()).filter(|site| !set.contains(site)).min_by_key(preference)
             else {
@@ -93,7 +95,7 @@ mod tests {
     fn an_even_count_of_machines_forms_fixed_pairs() {
         let domains: Vec<String> = (0..128).map(|machine| machine.to_string()).collect();
         let sets = copysets(&sites(&domains), 128, 2);
-        assert!(sets.iter().enumerate().all(|(host, set)| *set == [host, host ^ 1]));
+        assert!(sets.iter().enumerate().all(|(host, set)| *set == [host, host ^ 64]));
     }
 
     proptest! {
