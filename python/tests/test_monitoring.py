@@ -38,7 +38,9 @@ class Pool:
         self.url, self.token = self.listing["url"], self.listing["token"]
 
     def run(self, *arguments):
-        done = subprocess.run([PROGRAM, *arguments, "--json"], capture_output=True, text=True, timeout=PATIENCE_S)
+        done = subprocess.run(
+            [PROGRAM, *arguments, "--json"], check=False, capture_output=True, text=True, timeout=PATIENCE_S
+        )
         assert done.returncode == 0, done.stderr
         return [json.loads(line) for line in done.stdout.splitlines()]
 
@@ -146,7 +148,7 @@ def test_a_job_page_plots_the_saved_steps_and_zooms(pool, page):
 def test_metrics_pass_promtool_and_show_only_what_the_caller_may_read(pool, running):
     alerts = ROOT / "examples/prometheus/alerts.yml"
     for name in re.findall(r"trimtab_\w+", alerts.read_text()):
-        eventually(lambda: f'{name}{{id="{running}"' in pool.get("/metrics", pool.token)[1])
+        eventually(lambda name=name: f'{name}{{id="{running}"' in pool.get("/metrics", pool.token)[1])
     text = pool.get("/metrics", pool.token)[1]
     assert 'trimtab_jobs{state="done"} 1' in text
     assert running not in pool.get("/metrics", pool.other_token)[1]
@@ -169,7 +171,9 @@ def test_tensorboard_reads_each_step_once_however_often_it_is_written(pool, tmp_
 def test_a_lost_host_shows_without_reloading(pool, running, page):
     page.goto(f"{pool.url}/#/jobs/{running}&token={pool.token}")
     expect(page.get_by_text("Saved steps 1–")).to_be_visible()
-    os.kill(next(process["pid"] for process in pool.listing["processes"] if process["id"] == "h2"), signal.SIGKILL)
+    os.kill(
+        next(process["pid"] for process in pool.listing["processes"] if process["id"] == "h2"), signal.SIGKILL
+    )
     expect(page.get_by_role("cell", name="h2 left")).to_be_visible()
     page.get_by_role("link", name="Hosts").click()
     expect(page.get_by_role("row", name="h2")).to_contain_text("down")

@@ -23,7 +23,7 @@ const STEPS_PER_PAGE_MAX: usize = 1000;
 const FIGURES_PER_PAGE: usize = 1 << 18;
 const DROPS_PER_PAGE: usize = 200_000;
 /// The window of the promise on balance.
-const RECENT_STEPS: usize = 100;
+pub(super) const RECENT_STEPS: usize = 100;
 /// A report is wanted most when hosts are away, and then it goes without the figures.
 const RECENT_PATIENCE: Duration = Duration::from_secs(1);
 

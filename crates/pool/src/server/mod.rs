@@ -137,6 +137,7 @@ pub async fn serve(
         long_tasks: Arc::default(),
         summaries: Arc::default(),
     };
+    let _following = AbortOnDropHandle::new(tokio::spawn(dashboard::keep_current(server.clone())));
     let listener =
         TcpListener::bind(config.listen).await.map_err(|error| ServeError::Listen(config.listen, error))?;
     listener::accept(listener, tls, routes::router(server)).await

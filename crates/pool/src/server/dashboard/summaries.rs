@@ -1,0 +1,123 @@
+//! The summaries of jobs that a server keeps in memory.
+//!
+//! Saved steps never change, so a summary only ever grows at its end, and any may be thrown away. A running
+//! job's is extended as it trains, from records that the leader still has in memory. Old history is read from
+//! the hosts only when somebody asks.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use trimtab_runtime::coordinator::{JobView, Leader};
+use trimtab_store::JobId;
+
+use super::timeline::Summary;
+use crate::api::JobState;
+use crate::server::Server;
+use crate::server::error::ApiError;
+use crate::server::history::{RECENT_STEPS, read_steps, steps_per_page};
+
+/// The last step of a summary that follows its job.
+pub(super) const OPEN_ENDED: u64 = u64::MAX;
+/// A request reads history for about this long, then answers with what it has.
+const READING_TIME: Duration = Duration::from_millis(400);
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
+/// A summary takes at most 3.2 kB for each expert of each layer; together they cover this many.
+const CACHED_EXPERTS_MAX: usize = 1 << 16;
+const CACHED_SUMMARIES_MAX: usize = 64;
+
+type Shared = Arc<tokio::sync::Mutex<Summary>>;
+
+/// Those asked for last come first.
+#[derive(Default)]
+pub(in crate::server) struct Summaries(Mutex<VecDeque<Cached>>);
+
+struct Cached {
+    key: Key,
+    experts: usize,
+    summary: Shared,
+}
+
+#[derive(PartialEq)]
+struct Key {
+    job: JobId,
+    /// Tells a job from a deleted one that had its id.
+    submitted_at: f64,
+    from_step: u64,
+    to_step: u64,
+}
+
+impl Key {
+    fn new(view: &JobView, from_step: u64, to_step: u64) -> Self {
+        Self { job: view.id.clone(), submitted_at: view.card.submitted_at, from_step, to_step }
+    }
+}
+
+impl Summaries {
+    /// The summary of these steps, which is empty if it is new.
+    pub(super) fn of(&self, view: &JobView, from_step: u64, to_step: u64) -> Shared {
+        let (key, model) = (Key::new(view, from_step, to_step), &view.card.job.spec.model);
+        let mut cache = self.0.lock();
+        let found = cache.iter().position(|cached| cached.key == key).and_then(|index| cache.remove(index));
+        let wanted = found.unwrap_or_else(|| Cached {
+            key,
+            experts: model.layers * model.experts,
+            summary: Arc::new(Summary::starting_at(from_step).into()),
+        });
+        cache.truncate(CACHED_SUMMARIES_MAX - 1);
+        let mut experts = wanted.experts;
+        cache.retain(|cached| {
+            experts += cached.experts;
+            experts <= CACHED_EXPERTS_MAX
+        });
+        let summary = wanted.summary.clone();
+        cache.push_front(wanted);
+        summary
+    }
+
+    fn has_whole(&self, view: &JobView) -> bool {
+        let key = Key::new(view, 1, OPEN_ENDED);
+        self.0.lock().iter().any(|cached| cached.key == key)
+    }
+}
+
+/// Adds saved steps up to `to_step`, as many as there is time for.
+pub(super) async fn extend(
+    summary: &mut Summary,
+    leader: &Leader,
+    view: &JobView,
+    to_step: u64,
+) -> Result<(), ApiError> {
+    let started = Instant::now();
+    while let missing @ 1.. = (to_step.min(view.saved_step) + 1).saturating_sub(summary.next_step())
+        && started.elapsed() < READING_TIME
+    {
+        let limit = steps_per_page(view).min(missing as usize);
+        for record in read_steps(leader, view, summary.next_step(), limit).await? {
+            summary.push(record);
+        }
+        tokio::task::yield_now().await;
+    }
+    Ok(())
+}
+
+/// Follows the running jobs, so that a page opens at once even on a job that nobody has looked at for weeks.
+pub(in crate::server) async fn keep_current(server: Server) {
+    let is_in_memory = |view: &JobView, step: u64| view.saved_step < step + RECENT_STEPS as u64;
+    loop {
+        tokio::time::sleep(FOLLOW_INTERVAL).await;
+        let Ok(leader) = server.leader() else { continue };
+        for view in leader.jobs().iter().filter(|view| view.state == JobState::Running) {
+            if !is_in_memory(view, 1) && !server.summaries.has_whole(view) {
+                continue;
+            }
+            if let Ok(mut summary) = server.summaries.of(view, 1, OPEN_ENDED).try_lock()
+                && is_in_memory(view, summary.next_step())
+                && let Err(error) = extend(&mut summary, &leader, view, OPEN_ENDED).await
+            {
+                tracing::debug!(job = %view.id, "cannot follow the job for the dashboard: {error}");
+            }
+        }
+    }
+}
