@@ -126,6 +126,9 @@ impl<const TRANSPOSED: bool> Block<'_, TRANSPOSED> {
                             sums[row][vector] = F::add_products(sums[row][vector], a, b[vector]);
                         }
                     }
+                    // AVX2 has one register to spare. If the compiler starts the next word's loads early, sums
+                    // spill to the stack and the speed halves.
+                    std::hint::black_box(());
                 }
             }
             for row in 0..ROWS {
