@@ -148,6 +148,7 @@ pub(super) fn train_fault(members: &[Peer], error: TrainError) -> Fault {
         TrainError::Mesh(error) => link_fault(members, &error),
         TrainError::Data(_) | TrainError::Job(_) => Fault::Data(error.to_string()),
         TrainError::Diverged { .. } => Fault::Diverged(error.to_string()),
+        TrainError::Refused(why) => Fault::Refused(why),
         other => Fault::Refused(other.to_string()),
     }
 }
