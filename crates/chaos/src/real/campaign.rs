@@ -3,6 +3,8 @@
 use std::fs;
 use std::path::Path;
 use std::process::Stdio;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
@@ -14,7 +16,9 @@ use super::program::{Program, now_s, printed_steps, signal};
 use super::site::Site;
 use crate::dice::Dice;
 use crate::history::{Expected, Observation, Step, check, read_lines, write_lines};
-use crate::nemesis::{Fault, Landed, Layout, Nemesis, Testbed};
+use crate::nemesis::{Fault, Landed, Layout, Nemesis, Testbed, Witness};
+
+const MENDING_MAX: Duration = Duration::from_secs(30);
 
 /// Small, so that a fault costs seconds; endless, so that it is always under way; and tight, so that it drops.
 const JOB: &str = r#"
@@ -74,7 +78,7 @@ pub fn play(seed: u64, faults: &[Fault], trimtab: &Path, data: &Path, folder: &P
     let ending = || {
         program.lines::<serde_json::Value>(&["pause", &id])?;
         let last_step = clients.finish()?;
-        program.lines::<serde_json::Value>(&["verify", &id]).map(|_| last_step)
+        verify(&program, &witness).map(|()| last_step)
     };
     match ending() {
         Ok(last_step) => round.last_step = last_step,
@@ -82,6 +86,31 @@ pub fn play(seed: u64, faults: &[Fault], trimtab: &Path, data: &Path, folder: &P
     }
     write_lines(&folder.join("history.jsonl"), &witness.history())?;
     write_lines(&folder.join("round.json"), &[round])
+}
+
+/// `verify` must find nothing. A spare copy that the nemesis has only just corrupted may not have been scrubbed
+/// yet: `verify` may name that, and nothing else, and then it must be mended in time.
+fn verify(program: &Program, witness: &Witness) -> anyhow::Result<()> {
+    #[derive(Deserialize)]
+    struct Found {
+        problems: Vec<String>,
+    }
+    let began = Instant::now();
+    loop {
+        let output = program.command(&["verify", witness.job().as_str()]).output()?;
+        if output.status.success() {
+            return Ok(());
+        }
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        let Found { problems } =
+            serde_json::from_slice(&output.stdout).with_context(|| format!("verify: {complaint}"))?;
+        let is_our_doing = |problem: &String| {
+            problem.ends_with("the file is damaged")
+                && problem.split_once(": ").is_some_and(|(file, _)| witness.is_excused(file))
+        };
+        ensure!(problems.iter().all(is_our_doing) && began.elapsed() < MENDING_MAX, "verify: {problems:?}");
+        sleep(Duration::from_secs(1));
+    }
 }
 
 /// Reads what a round left.

@@ -28,13 +28,14 @@ pub fn signal(pid: u32, signal: Signal) {
 
 /// Runs a command to its end, and returns what it printed.
 pub fn stdout_of(command: &mut Command) -> anyhow::Result<String> {
-    let output = command.stdin(Stdio::null()).output().with_context(|| format!("cannot run {command:?}"))?;
-    ensure!(
-        output.status.success(),
-        "{command:?}: {}: {}",
-        output.status,
-        String::from_utf8_lossy(&output.stderr)
-    );
+    let output = command
+        .stdin(Stdio::null())
+        .output()
+        .with_context(|| format!("cannot run {:?}", command.get_program()))?;
+    // Without the command's environment, which holds a token.
+    let (arguments, complaint): (Vec<_>, _) =
+        (command.get_args().collect(), String::from_utf8_lossy(&output.stderr));
+    ensure!(output.status.success(), "{arguments:?}: {}: {complaint}", output.status);
     Ok(String::from_utf8(output.stdout)?)
 }
 
