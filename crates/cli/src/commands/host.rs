@@ -56,10 +56,17 @@ pub struct Args {
     encrypt: bool,
 }
 
+impl Args {
+    fn memory_bytes(&self) -> u64 {
+        self.memory_mib.map_or_else(memory::limit_bytes, |mib| mib.saturating_mul(1 << 20))
+    }
+}
+
 pub fn run(args: Args) -> Outcome {
     // First, so that every later thread inherits it.
     pin(&args.cores)?;
     memory::keep_between_steps();
+    memory::avoid_huge_pages_if_scarce(args.memory_bytes());
     block_on(serve(args))
 }
 
@@ -79,8 +86,8 @@ async fn serve(args: Args) -> Outcome {
     let threads = args.threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
     let info = HostInfo {
         peer: Peer { id: args.daemon.id()?, address: address.into() },
-        domain: args.rack.unwrap_or_else(machine_name),
-        memory_bytes: args.memory_mib.map_or_else(memory::limit_bytes, |mib| mib.saturating_mul(1 << 20)),
+        domain: args.rack.clone().unwrap_or_else(machine_name),
+        memory_bytes: args.memory_bytes(),
         threads: if args.storage_only { 0 } else { threads },
         silence: Duration::from_secs(args.silence),
     };

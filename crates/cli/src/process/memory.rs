@@ -19,6 +19,15 @@ pub fn keep_between_steps() {
     unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, PURGE_DELAY_MS) }
 }
 
+/// Huge pages add about 40 MiB to a host, which a thousand hosts on one machine cannot spare.
+pub fn avoid_huge_pages_if_scarce(memory_bytes: u64) {
+    const SCARCE_BYTES: u64 = 512 << 20;
+    if memory_bytes < SCARCE_BYTES {
+        // A kernel that refuses has no huge pages to give.
+        let _ = rustix::thread::disable_transparent_huge_pages(true);
+    }
+}
+
 /// The machine's memory, or less if a container, Slurm or systemd has set a limit.
 pub fn limit_bytes() -> u64 {
     let machine = rustix::system::sysinfo();
