@@ -99,7 +99,9 @@ impl Wrapper<'_> {
         if age != Age::Unknown {
             tracing::info!("going on with the disk that we last voted with");
             self.disk.note_boot()?;
-            return Ok(Some(Etcd::start(self.config, self.disk.data(), Start::Resume)?));
+            // Members that start together would each wait seconds for the others' answer.
+            let compare = self.majority().await.is_some();
+            return Ok(Some(Etcd::start(self.config, self.disk.data(), Start::Resume { compare })?));
         }
         let position = self.disk.log().position();
         tracing::info!(
@@ -216,7 +218,7 @@ impl Wrapper<'_> {
                 match seats.iter().find(|known| known.id == seat) {
                     None => return false,
                     Some(ours) if !ours.is_learner => return true,
-                    // A member names its seat through the log, so it has by then replayed all before.
+                    // A seat gets its name once its holder runs and follows the leader.
                     Some(ours) if !ours.name.is_empty() && helper.promote(seat).await.is_ok() => return true,
                     Some(_) => {}
                 }

@@ -25,8 +25,6 @@ const FLAGS: &[&str] = &[
     // The check refuses changes for seconds after any member connects. We only remove members that are
     // down and promote those that have caught up, which cannot cost a majority.
     "--strict-reconfig-check=false",
-    // etcd then refuses to start on a file whose keys differ from the other members'.
-    "--experimental-initial-corrupt-check=true",
     "--enable-grpc-gateway=false",
     "--logger=zap",
     "--log-level=error",
@@ -34,8 +32,8 @@ const FLAGS: &[&str] = &[
 
 /// How etcd comes by its cluster.
 pub enum Start {
-    /// From its own disk, as it was.
-    Resume,
+    /// From its own disk, as it was. With `compare`, it fails if its keys differ from the other members'.
+    Resume { compare: bool },
     /// As the learner in `seat`, with an empty disk.
     Join { seat: u64, seats: Vec<Seat> },
     /// Alone, with an empty disk.
@@ -128,7 +126,9 @@ fn cluster_flags(config: &Config, start: Start) -> Outcome<Vec<String>> {
     let existing = "--initial-cluster-state=existing".to_owned();
     Ok(match start {
         // If the log has vanished after all, "existing" fails where "new" would found a rival cluster.
-        Start::Resume => vec![alone, existing],
+        Start::Resume { compare } => {
+            vec![alone, existing, format!("--experimental-initial-corrupt-check={compare}")]
+        }
         Start::Refound => vec![alone, existing, "--force-new-cluster".to_owned()],
         // A fresh token gives a fresh cluster id, which no member of an earlier cluster will accept.
         Start::Found => vec![alone, format!("--initial-cluster-token={:x}", getrandom::u64()?)],
