@@ -38,7 +38,7 @@ def test_a_kept_step_is_exported_from_a_new_pool(tmp_path, s3_env):
     def export(name):
         return ["export", "kept", tmp_path / name, "--step=4"]
 
-    run("data", "prepare", tmp_path / "data", f"--source=docs={REPOSITORY / 'docs'}", "--vocab=256")
+    run("data", "prepare", tmp_path / "data", f"--source=code={REPOSITORY / 'crates'}", "--vocab=256")
     keys = [f"--set={key}" for key in ("steps=10", "save.keep_every=4", f"data.path={tmp_path / 'data'}")]
     submit = ["submit", REPOSITORY / "fuzz/seeds/job_file/small.toml", "--id=kept", *keys]
     trained, *_ = in_pool("old", submit, ["archive", "kept"], export("before"))
