@@ -71,7 +71,13 @@ impl Door {
             Lifetime::Run => is_supervised && presence::is_taken(&folder.owner()),
             Lifetime::Visit => is_supervised,
         };
-        Ok(is_running.then_some(Running { folder, layout, supervisor: None, _owner: None }))
+        Ok(is_running.then_some(Running {
+            folder,
+            layout,
+            supervisor: None,
+            is_untried: false,
+            _owner: None,
+        }))
     }
 
     /// Starts a cluster in place of whatever runs in the folder. It is not ready yet.
@@ -90,6 +96,7 @@ impl Door {
             create_private(&folder.join("etcd"))?;
             certificates::ensure(&certificates::files(&folder))?;
         }
+        let is_untried = !folder.layout().exists();
         layout.write(&folder)?;
         let owner =
             (layout.lifetime == Lifetime::Run).then(|| Claim::take(&folder.owner(), "")).transpose()?;
@@ -105,7 +112,7 @@ impl Door {
         while !presence::is_taken(&folder.supervisor()) && exists(supervisor.id()) {
             sleep(POLL);
         }
-        Ok(Running { folder, layout, supervisor: Some(supervisor), _owner: owner })
+        Ok(Running { folder, layout, supervisor: Some(supervisor), is_untried, _owner: owner })
     }
 
     /// Has a running cluster start the hosts that `layout` adds, and any process that is dead.
@@ -167,6 +174,8 @@ pub struct Running {
     pub layout: Layout,
     /// Ours to reap, if we started it.
     supervisor: Option<Child>,
+    /// This is the folder's first start, and no server has answered yet.
+    pub(super) is_untried: bool,
     _owner: Option<Claim>,
 }
 
@@ -197,6 +206,10 @@ impl Running {
     pub fn stop(mut self, door: &Door) -> Outcome {
         if self.check_supervisor().is_ok() || !presence::is_taken(&self.folder.supervisor()) {
             door.stop()?;
+            if self.is_untried {
+                // Flags that never worked should not bind the next start.
+                fs::remove_file(self.folder.layout())?;
+            }
         }
         let _ = self.check_supervisor();
         Ok(())

@@ -109,3 +109,17 @@ fn a_store_that_is_lost_or_damaged_while_stopped_is_rebuilt() {
     assert_eq!(digests(&workspace.run("run job.toml --dir run --hosts 2")), expected);
     assert!(store.join("damaged/records.db").exists());
 }
+
+#[test]
+fn a_start_that_fails_says_why_and_leaves_nothing_in_the_way() {
+    let workspace = Workspace::new();
+    let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = format!("--store etcd --port {}", taken.local_addr().unwrap().port());
+    for (flags, why) in [(&port[..], "--port"), ("--tls-certificate job.toml --tls-key job.toml", "job.toml")]
+    {
+        let ended = workspace.try_run(&format!("cluster up --dir pool --hosts 2 {flags}"));
+        assert!(ended.status != Some(0) && ended.stderr.contains(why), "{ended:?}");
+        assert_eq!(workspace.survivors("pool"), [0; 0]);
+    }
+    workspace.run("cluster up --dir pool --hosts 2 --store embedded");
+}
