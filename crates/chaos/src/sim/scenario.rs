@@ -9,6 +9,9 @@ use crate::nemesis::{Fault, Layout};
 /// Steps in each simulated job.
 pub const STEPS: u64 = 24;
 
+/// Seeds from here on are harsher, and take three times as long.
+pub const FIRST_GALE: u64 = 1_000_000;
+
 /// A small real model, with a capacity tight enough to drop tokens and a change of data half way.
 pub const JOB: &str = r#"
 tokens_per_step = 128
@@ -65,6 +68,21 @@ pub struct Scenario {
 impl Scenario {
     /// The scenario of `seed`.
     pub fn of(seed: u64) -> Self {
+        let scenario = Self::ordinary(seed);
+        if seed < FIRST_GALE { scenario } else { scenario.into_gale(&mut Dice::new(seed, "gale")) }
+    }
+
+    /// Three times the faults, on more hosts, against a job slow enough to be under way through them all.
+    fn into_gale(mut self, dice: &mut Dice) -> Self {
+        let more = dice.index(4);
+        (self.layout.host_count, self.hosts_wanted) =
+            (self.layout.host_count + more, self.hosts_wanted + more);
+        self.faults = dice.shuffled(self.faults.repeat(3));
+        self.weather.phase_ms_max = 450;
+        self
+    }
+
+    fn ordinary(seed: u64) -> Self {
         let dice = &mut Dice::new(seed, "scenario");
         let (copies, storm) = (dice.pick(&[2, 2, 2, 3]), !dice.one_in(3));
         let host_count = copies + 1 + dice.index(3);
