@@ -10,7 +10,7 @@ use trimtab_store::sabotage::{Bug, plant};
 
 const SEEDS: u64 = 100;
 /// Seeds that once failed. `journal/fault-testing.md` tells their stories.
-const REGRESSIONS: [u64; 4] = [24, 53, 910, 7390];
+const REGRESSIONS: [u64; 5] = [24, 53, 910, 7390, 1_000_247];
 /// A planted bug must show within this many seeds.
 const SEEDS_TO_CATCH: u64 = 300;
 

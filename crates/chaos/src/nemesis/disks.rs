@@ -119,6 +119,13 @@ impl<T: Testbed> Nemesis<'_, T> {
             after[host] = spoil(before[host].clone(), &mut self.dice);
             let kept = intact(&after[host]);
             lost.extend(intact(&before[host]).into_iter().filter(|name| !kept.contains(name)));
+            // A file that is spoiled while it is being written still gets its final name.
+            let spoiled = after[host].iter().filter(|(name, bytes)| before[host].get(*name) != Some(bytes));
+            lost.extend(
+                spoiled.filter_map(|(name, _)| {
+                    Some(name.strip_suffix(".partial")?.rsplit_once('.')?.0.to_owned())
+                }),
+            );
         }
         let left: Vec<_> = after.iter().map(intact).collect();
         let is_last = |name: &String| {

@@ -10,7 +10,7 @@ use crate::nemesis::{Fault, Layout};
 pub const STEPS: u64 = 24;
 
 /// Seeds from here on are harsher, and take three times as long.
-pub const FIRST_GALE: u64 = 1_000_000;
+const FIRST_GALE: u64 = 1_000_000;
 
 /// A small real model, with a capacity tight enough to drop tokens and a change of data half way.
 pub const JOB: &str = r#"
