@@ -128,17 +128,22 @@ impl Bed {
 
 /// Copies a process's log to its file, and springs the ambush from the marker itself, so that no time is lost.
 fn read_log(node: Node, stderr: ChildStderr, mut log: File, aim: &Mutex<Aim>) {
+    let mut killed = false;
     for line in BufReader::new(stderr).lines().map_while(Result::ok) {
         let name = line.split_once("phase=\"").and_then(|(_, rest)| rest.split('"').next());
         let Some(phase) = name.and_then(Phase::parse) else {
             let _ = writeln!(log, "{line}");
             continue;
         };
+        if killed {
+            let _ = writeln!(log, "{line} <- before the kill landed");
+        }
         let aim = &mut *aim.lock();
         if let Some((victim, blow)) = Ambush::springs(&mut aim.ambush, node, phase) {
             // A machine that is to go dark is held still until its link is silenced.
             aim.signal(victim, if blow == Blow::Kill { Signal::KILL } else { Signal::STOP });
             let _ = aim.sprung.send(victim);
+            killed = victim == node && blow == Blow::Kill;
             let _ = writeln!(log, "{line} <- the ambush springs");
         }
     }

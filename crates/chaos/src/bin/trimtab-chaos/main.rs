@@ -16,7 +16,7 @@ use clap::Parser;
 #[derive(Parser)]
 enum Command {
     /// Run seeds of the deterministic simulator
-    Sim(sim::Args),
+    Sim(Box<sim::Args>),
     /// Inflict every kind of fault on real processes and real etcd, in network namespaces
     Faults(faults::Args),
     /// One round of `faults`, inside its namespaces
@@ -58,7 +58,7 @@ fn log_to_stderr() {
 
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
-        Command::Sim(args) => sim::run(args),
+        Command::Sim(args) => sim::run(*args),
         Command::Faults(args) => faults::run(args),
         Command::Round(args) => faults::run_round(args),
         Command::Trial(args) => trial::run(args),
