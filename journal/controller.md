@@ -1,0 +1,75 @@
+# The controller
+
+## The problem
+
+A first study in PyTorch showed that every rule that acts once a step chases a router that has already moved, and
+that routing a step in slices cures most of it. Its best controller dropped 0.17% with 512 experts, and 1.0% with
+counts two steps late. It had not tried bins, bytes, top-1 or equal scores. Rebuilt with bins and tried on those,
+it dropped up to 4.5%.
+
+## Method
+
+The hidden states and router weights of small PyTorch runs were recorded, and replayed through this crate with one
+thing changed at a time. A replay is cheap and has no seed noise, but the router does not react to it. So replays
+chose the design, and every figure in [docs/balance.md](../docs/balance.md) comes from the real program. None
+of the traces is the reference job.
+
+Percent dropped at capacity factor 1.25. Columns give experts and tokens a step.
+
+| | 32, 32k | 32, 4k | 64, 16k, top-1, bytes, lr 0.01 | 128, 8k, top-8 | 512, 4k | 512, 64k, bytes |
+|---|---|---|---|---|---|---|
+| A. The first study's rule, binned (`81f1f03`) | 0.068 | 1.46 | 4.49 | 0.51 | 14.8 | 3.79 |
+| A, steering a full expert to 0.05 shares, not 0.3 | 0.030 | 0.96 | 3.23 | 0.34 | 13.5 | 2.81 |
+| A, closing a full expert outright | 0.055 | 1.22 | 19.0 | 0.42 | 17.6 | 43.0 |
+| A, moving 0.7 of the way | 0.106 | 0.98 | 5.35 | 0.40 | 12.6 | 4.30 |
+| A, averaging the slices' biases | 0.075 | 1.13 | 4.42 | 0.42 | 13.4 | 4.45 |
+| A, with dither that follows the bias's error | 0.061 | 1.37 | 3.73 | 0.48 | 12.9 | 2.52 |
+| B. A with that dither, and 0.02 shares | 0.025 | 0.85 | 2.32 | 0.29 | 11.6 | |
+| B, twice the bins | 0.019 | 0.80 | 2.23 | 0.23 | 12.1 | |
+| B, 16 slices | 0.006 | 0.80 | 1.83 | 0.28 | 15.1 | |
+| B, 32 slices | 0.007 | 1.34 | 2.43 | 0.77 | 22.3 | |
+| B, pooling slices' counts at a fixed decay of 0.7 | 0.024 | 0.36 | 2.05 | 0.12 | 7.1 | |
+| C. B, pooling, and forgetting on surprise | 0.014 | 0.38 | 1.72 | 0.12 | 6.8 | |
+| C, 16 slices | 0.002 | 0.19 | 0.93 | 0.042 | 6.4 | 0.56 |
+| C, 32 slices | 0.000 | 0.13 | 0.75 | 0.011 | 5.7 | |
+
+## What was kept, and why
+
+- **Pool the counts, not the biases.** More slices first made things *worse*, because each bias came from a smaller
+  sample. Averaging the biases barely helped. Adding up the load curves of all slices so far halved the drops, and
+  only then did more slices pay.
+- **Forget on surprise.** A fixed decay was best on noisy traces and worst after shocks. Trusting the past by how well it
+  predicted the newest slice is near the best on both, and the result is flat from 8 to 20 in its one constant.
+- **Steer a full expert to almost nothing, but not to nothing.** Closing it looked obviously right and was the worst
+  idea tried: the tokens that it sheds land together on the next expert, which closes in its turn.
+- **Dither.** No bias splits equal scores, and sharing them over time reaches only slices × top-k experts. Noise of
+  0.3 times the bias's last error is large only while the bias is wrong anyway. On the real program, with 32 experts
+  and a text of one repeated letter, drops fell from 1.85% to none. Its cost in held-out loss is below seed noise: over
+  three seeds of 300 steps, 2.855 without, 2.858 with, and 2.852 with three times as much.
+- **Save the mean of the slices' level biases.** The last slice's bias fits that slice's luck. Routing a whole batch with
+  the saved bias, as evaluation does, missed the mean load by 12.8% with the last slice's bias and by 2.9% now.
+- **8 slices for large shares, else 16.** A slice costs a round of messages in every layer. The reference job drops
+  nothing with 8, and under a lag the rounds stay within a group. 32 would be a little better still for small jobs.
+- **32 bins, a power of two apart.** Twice as many gained a tenth, for twice the message.
+- **Margins, not counts, by default.** The `counts` nudge remains, because its message is one number an expert.
+  See the results for what it costs.
+
+## Speed
+
+Nanoseconds a token and layer for top-2 with dither and margins, on a shared Zen 5 core
+(`cargo run --release -p trimtab-balance --example routing_speed`; the first row is from a replay under more load).
+
+| | 32 experts | 512 | 4,000 |
+|---|---|---|---|
+| Experts in the lanes, an increment for each score (`81f1f03`) | 200 | 1,500 | 11,000 |
+| Tokens in the lanes, bins counted by comparing bytes | 145 | 1,080 | 4,980 |
+| The same, comparing with zero and with `popcnt` enabled | 33 | 370 | 2,950 |
+
+The middle row should have been the last. The compiler had widened the bytes to 64 bits to compare them with a loop
+counter, and counted bits in software. Only the disassembly showed it.
+
+## Being fair to the rivals
+
+Their published gains are far too low for a learning rate of 0.003: `sign` drops 45% at 0.001 and 7.6% at 0.01. Each
+was tuned on a third job, once for drops, which set its defaults, and once for loss, which is what `steer` is compared with.
+Quantile balancing first shared `steer`'s midway cutoff; it now has the published one, and midway is an option.
