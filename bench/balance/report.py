@@ -25,6 +25,7 @@ HOST_COLUMNS = {
 HEADINGS = {
     "steer": "Steer: lags, vocabularies and the two nudges",
     "failures": "The rivals with 512 experts",
+    "gentler": "Lower gains do not rescue the rivals from late counts",
     "hosts": "Host load",
     "loss": "Held-out loss: 64 experts, 32,768 tokens a step, 1,000 steps",
     "tide-loss": "Held-out loss: tide-8",
@@ -109,7 +110,7 @@ def draw_swings(done):
         loads = [max(load, 0.02) for load in result["widest_swing"]]
         axis.axhspan(0.2, 3, color="0.92")
         axis.plot(range(1, len(loads) + 1), loads, color="black", linewidth=1)
-        axis.set(title=f"{name(run)}: {result['swinging_experts']} experts swing", yscale="log")
+        axis.set(title=f"{name(run)}\n{result['swinging_experts']} experts swing", yscale="log")
     axes[0].set_ylabel("the worst expert's load, in shares")
     axes[0].yaxis.set_major_formatter("{x:g}")
     figure.savefig(FOLDER / "swings.png")

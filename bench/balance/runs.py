@@ -83,11 +83,15 @@ PARTS = {
     "steer": [
         *(job.late(lag) for job in (TIDE, WIDE) for lag in (0, 1, 2, 4, [0, 2, 1])),
         *(job.but("bytes", data="bytes").late(lag) for job in (TIDE, WIDE) for lag in (0, 2)),
-        *(WIDE.but(*COUNTS).late(lag) for lag in (0, 2)),
+        *(job.but(*COUNTS).late(lag) for job in (TIDE, WIDE) for lag in (0, 2)),
     ],
     "failures": [
         *(WIDE.but(*controller).late(2) for controller in [STEER, *FEWEST_DROPS[:3]]),
         *(WIDE.but(*controller) for controller in [STEER, *FEWEST_DROPS]),
+    ],
+    "gentler": [
+        WIDE.but(*gains).late(2)
+        for gains in (rival("quantile", gain=0.5), rival("pid", ki=0.003), rival("pid", ki=0.006), rival("sign", rate=0.003))
     ],
     "hosts": [
         on_hosts(8),
@@ -110,7 +114,7 @@ PARTS = {
         for seed in SEEDS
         for run in [
             TIDE.but(*STEER),
-            *(TIDE.but(*controller).but("no cap", NO_CAP) for controller in LOWEST_LOSS[:2]),
+            *(TIDE.but(*controller).but("no cap", NO_CAP) for controller in LOWEST_LOSS),
             TIDE.but(*DENSE),
         ]
     ],
