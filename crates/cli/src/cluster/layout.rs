@@ -104,14 +104,15 @@ impl Layout {
     }
 
     /// The layout for a client command that finds the cluster stopped.
-    pub fn for_visit(&self) -> Self {
+    pub fn for_visit(&self) -> Outcome<Self> {
         let mut visit = Self { lifetime: Lifetime::Visit, ..self.clone() };
         visit.settings.local.no_restart = false;
         if visit.settings.host_disks.is_none() {
             // Every disk can be read from here, so there is no need to queue for machines.
             visit.settings.on = Engine::Local;
         }
-        visit
+        visit.check_needs()?;
+        Ok(visit)
     }
 
     /// Whether `next` is this cluster with more hosts, or with nothing changed.

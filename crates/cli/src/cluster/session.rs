@@ -31,7 +31,7 @@ pub async fn connect(dir: Option<&Path>) -> Outcome<Session> {
     let running = match door.running()? {
         Some(running) => running,
         None => {
-            let mut running = door.start(Layout::read(&folder)?.for_visit())?;
+            let mut running = door.start(Layout::read(&folder)?.for_visit()?)?;
             if let Some(missing) = running.ready().await? {
                 tracing::warn!("{missing}");
             }

@@ -22,9 +22,14 @@ struct Status {
 
 pub async fn run(target: Target, output: Output) -> Outcome {
     let session = target.pool.connect().await?;
-    let job = session.client.status(&target.job).await.answered()?;
-    // The state matters most when things are broken, so it does not depend on the report.
-    let report = match session.client.with_patience(Duration::ZERO).report(&job.id).await {
+    // The state matters most when things are broken, so it does not wait for the report.
+    let hasty = session.client.with_patience(Duration::ZERO);
+    let (job, mut report) = tokio::join!(session.client.status(&target.job), hasty.report(&target.job));
+    let job = job.answered()?;
+    if matches!(report, Err(ClientError::Unavailable { .. })) {
+        report = hasty.report(&job.id).await;
+    }
+    let report = match report {
         Ok(report) => Some(report),
         Err(ClientError::Refused { status: 403, .. }) => None,
         Err(error) => {
