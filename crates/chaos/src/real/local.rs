@@ -38,8 +38,8 @@ impl Process {
         wait_for("a killed process to end", || (!has_arguments(self.pid)).then_some(()))?;
         let log =
             fs::File::options().create(true).append(true).open(folder.join(format!("{}.log", self.id)))?;
-        // A session of its own, as the supervisor gives it, since Linux shares out cores by session.
-        let child = Command::new("setsid").args(&self.argv).stdout(Stdio::null()).stderr(log).spawn()?;
+        let child =
+            Command::new(&self.argv[0]).args(&self.argv[1..]).stdout(Stdio::null()).stderr(log).spawn()?;
         self.pid = child.id();
         Ok(child)
     }

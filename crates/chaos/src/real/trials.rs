@@ -107,14 +107,33 @@ impl Trial<'_> {
         self.judge(&local, job).map(drop)
     }
 
-    /// Runs the job twice side by side, so that both feel the same noise. In one, a host is killed every minute,
-    /// and restarted after `down`.
+    /// Runs the job twice, on a machine that should be quiet. The second time, a host is killed every minute, and
+    /// restarted after `down`.
     pub fn goodput(&self, minutes: u64, down: Duration) -> anyhow::Result<()> {
-        let ((calm, clean_job), (mut local, job)) = (self.start("clean")?, self.start("faulty")?);
+        let (clean, clean_steps) = self.timed_run("clean", minutes, None)?;
+        let (faulty, steps) = self.timed_run("faulty", minutes, Some(down))?;
+        let compared = steps.len().min(clean_steps.len());
+        let differs = steps.iter().zip(&clean_steps).find(|(step, clean)| step.digest != clean.digest);
+        ensure!(differs.is_none(), "a step differs from the clean run's: {differs:?}");
+        println!(
+            "goodput with faults is {:.1}% of the clean run's; {compared} digests are the same",
+            100.0 * faulty / clean
+        );
+        Ok(())
+    }
+
+    fn timed_run(
+        &self,
+        name: &str,
+        minutes: u64,
+        down: Option<Duration>,
+    ) -> anyhow::Result<(f64, Vec<Step>)> {
+        let (mut local, job) = self.start(name)?;
         let (from_s, victims) = (now_s(), Dice::new(self.spec.seed, "victims").shuffled(0..self.hosts()?));
         let sleep_until =
             |offset_s: u64| sleep(Duration::from_secs_f64((from_s + offset_s as f64 - now_s()).max(0.0)));
         for (minute, &victim) in (0..minutes).zip(victims.iter().cycle()) {
+            let Some(down) = down else { break };
             sleep_until(60 * minute + 20);
             local.signal(victim, Signal::KILL);
             sleep(down);
@@ -122,26 +141,17 @@ impl Trial<'_> {
         }
         sleep_until(60 * minutes);
         let until_s = now_s();
-        let last_step = job.witness.newest().map_or(0, |step| step.step);
-        let steps = job.judge(&local, |last_step| {
-            wait_for("the clean run", || clean_job.witness.newest().filter(|step| step.step >= last_step))?;
-            Ok(Some(clean_job.witness.saved_after(0.0)))
-        })?;
-        let clean_steps = clean_job.judge(&calm, |_| Ok(None))?;
-        ensure!(last_step < self.spec.steps, "the job ended too soon; give it more steps");
+        ensure!(!job.witness.has_seen_the_end(), "the job ended too soon; give it larger steps");
+        let steps = job.judge(&local, |_| Ok(None))?;
 
-        let [clean, faulty] = [("clean", clean_steps), ("with faults", steps)].map(|(name, mut steps)| {
-            let tokens_per_s = goodput(&steps, from_s, until_s);
-            steps.retain(|step| (from_s..until_s).contains(&step.saved_at));
-            let [median, slow, worst] = [0.5, 0.99, 1.0].map(|share| quantile(&step_seconds(&steps), share));
-            println!("{name}: {tokens_per_s:.0} tokens/s; steps took {median:.2} s (median), {slow:.2} s (99%), {worst:.2} s (worst)");
-            tokens_per_s
-        });
+        let tokens_per_s = goodput(&steps, from_s, until_s);
+        let timed: Vec<Step> =
+            steps.iter().filter(|step| (from_s..until_s).contains(&step.saved_at)).cloned().collect();
+        let [median, slow, worst] = [0.5, 0.99, 1.0].map(|share| quantile(&step_seconds(&timed), share));
         println!(
-            "goodput with faults is {:.1}% of the clean run's, and every step is the same",
-            100.0 * faulty / clean
+            "{name}: {tokens_per_s:.0} tokens/s; steps took {median:.2} s (median), {slow:.2} s (99%), {worst:.2} s (worst)"
         );
-        Ok(())
+        Ok((tokens_per_s, steps))
     }
 
     /// Wipes every host in turn, under a finished job and a running one. `steps`, `drops` and `export` of the
