@@ -215,7 +215,8 @@ impl Keeper {
         let Snapshot { record, .. } = snapshot;
         let (job, card) = (&record.card.job, record.card.to_file(id));
         let wanted_copies = job.spec.save.copies;
-        let wanted = wanted_files(card.id(), manifests, snapshot.fleeting);
+        let wanted =
+            wanted_files(card.id(), manifests, |step| snapshot.fleeting && !job.spec.save.keeps(step));
         let repairs: Vec<_> =
             wanted.iter().map(|wanted| self.repair(wanted, &card, wanted_copies, survey)).collect();
         let holders: Vec<Vec<usize>> = stream::iter(repairs).buffered(REPAIRS_AT_ONCE).collect().await;
@@ -264,7 +265,7 @@ impl Keeper {
 fn wanted_files<'a>(
     card: &'a FileId,
     manifests: &'a [(FileId, Option<Arc<Manifest>>)],
-    state_is_fleeting: bool,
+    state_is_fleeting: impl Fn(u64) -> bool,
 ) -> Vec<Wanted<'a>> {
     let lasting = |file| Wanted { file, shard: None, fleeting: false };
     let mut wanted = vec![lasting(card)];
@@ -272,7 +273,7 @@ fn wanted_files<'a>(
     wanted.extend(newest.into_iter().flat_map(Manifest::history_files).map(lasting));
     for (id, manifest) in manifests {
         let fleeting =
-            state_is_fleeting && newest.is_some_and(|newest| newest.kept.binary_search(id).is_err());
+            state_is_fleeting(id.step) && newest.is_some_and(|newest| newest.kept.binary_search(id).is_err());
         wanted.push(Wanted { file: id, shard: None, fleeting });
         let shards = manifest.iter().flat_map(|manifest| &manifest.shards);
         wanted.extend(shards.map(|shard| Wanted { file: &shard.file, shard: Some(shard), fleeting }));

@@ -141,8 +141,13 @@ async fn newest_step<'a>(
             return sure.then_some((candidate, manifest));
         }
         let named = manifest.shard_files().chain(manifest.history_files());
-        let written: Vec<&FileId> =
+        let mut written: Vec<&FileId> =
             named.filter(|file| file.step == candidate.step).chain([candidate]).collect();
+        // Shards are durable before their manifest is written, and giving a step up removes both. So beside a
+        // manifest with all its copies, a missing shard was lost: the job must wait for it, not go back.
+        if record.saved_step() < proven && survey.holders(candidate).intact.len() >= copies {
+            written.retain(|file| file.kind != Kind::Shard || !survey.sources(file).is_empty());
+        }
         if written.iter().any(|file| survey.sources(file).is_empty()) {
             continue;
         }
