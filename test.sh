@@ -70,7 +70,8 @@ python() {
     # Installed as users install it, but in the profile that the other tests have built already.
     SETUPTOOLS_RUST_CARGO_PROFILE=dev "$venv/bin/python" -m pip install --quiet --no-deps --force-reinstall .
     "$venv/bin/python" -m mypy
-    "$venv/bin/python" -m pytest python/tests
+    # The models are tiny, and on a busy machine torch's threads spend minutes waiting for each other.
+    OMP_NUM_THREADS=1 "$venv/bin/python" -m pytest python/tests
     TRIMTAB=$venv/bin/trimtab fuzz/api.sh --max-examples 10
 }
 
