@@ -96,7 +96,8 @@ fn a_moving_router_defeats_once_a_step_rules_and_not_steer() {
 #[test]
 fn every_rival_balances_a_router_that_stands_still() {
     for (rival, steps) in [("quantile", 8), ("pid", 25), ("sign", 80)] {
-        let mut layer = Layer::new(&format!("controller = '{rival}'"), 16, 2, 2048);
+        // Sign's step is its resolution, and the default is too coarse for scores this close together.
+        let mut layer = Layer::new(&format!("controller = '{rival}'\nsign.rate = 0.001"), 16, 2, 2048);
         assert!(layer.dropped(1, skewed) > 0.3);
         layer.dropped(steps, skewed);
         assert!(layer.dropped(5, skewed) < 0.005, "{rival}");
