@@ -66,6 +66,8 @@ pub struct Recent {
     pub tokens_per_second: Option<f64>,
     /// The busiest host's load over the mean, in the worst layer.
     pub busiest_host: f64,
+    /// The share of assignments that the router would not have made without the bias.
+    pub overridden_share: f64,
     /// Assignments dropped.
     pub dropped: u64,
     /// The share of assignments dropped, from 0 to 1.

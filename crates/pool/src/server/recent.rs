@@ -9,6 +9,7 @@ pub(super) fn summarize(records: &[StepRecord]) -> Option<Recent> {
     let (first, last) = (records.first()?, records.last()?);
     let dropped = records.iter().map(StepRecord::dropped).sum();
     let assignments: u64 = records.iter().map(StepRecord::assignments).sum();
+    let overridden = records.iter().flat_map(|record| &record.layers).map(|layer| layer.overridden).sum();
     let layers = 0..last.layers.len();
     let layer_assignments = assignments / layers.len().max(1) as u64;
     let of_layer = |layer: usize| records.iter().filter_map(move |record| record.layers.get(layer));
@@ -30,6 +31,7 @@ pub(super) fn summarize(records: &[StepRecord]) -> Option<Recent> {
             .clone()
             .map(|layer| busiest_host(of_layer(layer).map(|layer| &layer.host_load)))
             .fold(1.0, f64::max),
+        overridden_share: share(overridden, assignments),
         dropped,
         dropped_share: share(dropped, assignments),
         dropped_share_by_layer: layers
