@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Reruns the study of docs/balance.md with `trimtab run`, then writes its tables and draws its plots.
 
-    bench/balance_study.py                     everything: about an hour on 12 cores
+    bench/balance_study.py                     everything: about two hours on 12 cores
     bench/balance_study.py failures ranges     these parts alone
     bench/balance_study.py --missing           only runs that docs/balance/runs.jsonl.gz lacks
 
@@ -24,7 +24,9 @@ from balance.runs import PARTS
 
 
 def arguments():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     add = parser.add_argument
     add("parts", nargs="*", metavar="PART", help=f"any of {', '.join(PARTS)}, or `none` to redraw")
     add("--missing", action="store_true", help="keep the runs already recorded")

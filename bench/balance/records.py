@@ -23,7 +23,9 @@ def load():
 def add(key, result):
     """Records one run, and returns all of them."""
     results = {**load(), key: result}
-    lines = (json.dumps({"run": key, **results[key]}, separators=(",", ":")) + "\n" for key in sorted(results))
+    lines = (
+        json.dumps({"run": key, **results[key]}, separators=(",", ":")) + "\n" for key in sorted(results)
+    )
     FOLDER.mkdir(exist_ok=True)
     FILE.write_bytes(gzip.compress("".join(lines).encode(), mtime=0))
     return results
@@ -39,7 +41,9 @@ def condense(steps, shift):
     assignments = sum(sum(layer["demand"]) for layer in by_step[0])
     shares = [[share for layer in layers for share in over_mean(layer["demand"])] for layers in by_step]
     swings = swinging(shares, shift)
-    widest = max(range(len(shares[0])), key=lambda expert: (swings[expert], max(row[expert] for row in shares)))
+    widest = max(
+        range(len(shares[0])), key=lambda expert: (swings[expert], max(row[expert] for row in shares))
+    )
     seconds = {part: sum(step["seconds"][part] for step in steps) for part in steps[0]["seconds"]}
 
     def percent(field):
@@ -55,7 +59,9 @@ def condense(steps, shift):
         "spilled": round(sum(percent("spilled")) / len(steps), 2),
         "swinging_experts": sum(count > 0 for count in swings),
         "widest_swing": [round(row[widest], 2) for row in shares[:160]],
-        "host_step": round(max(max(over_mean(layer["host_load"].values())) for ls in by_step for layer in ls), 3),
+        "host_step": round(
+            max(max(over_mean(layer["host_load"].values())) for ls in by_step for layer in ls), 3
+        ),
         "host_window": round(max(map(busiest_over_windows, zip(*by_step))), 3),
         "steering_percent": round(100 * seconds["steering"] / sum(seconds.values()), 2),
     }

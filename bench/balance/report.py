@@ -11,7 +11,9 @@ BALANCE_COLUMNS = {
     "Dropped, %": lambda run, result: f"{mean(result['dropped']):.3f}",
     "First 50 steps": lambda run, result: f"{mean(result['dropped'][:50]):.3f}",
     "20 after shift": lambda run, result: f"{mean(result['dropped'][run.shift - 1 :][:SHIFT_STEPS]):.3f}",
-    "Hottest expert, mean / worst": lambda run, result: f"{mean(result['hottest']):.2f} / {max(result['hottest']):.1f}",
+    "Hottest expert, mean / worst": lambda run, result: (
+        f"{mean(result['hottest']):.2f} / {max(result['hottest']):.1f}"
+    ),
     "Experts that swing": lambda run, result: result["swinging_experts"],
     "Overridden, %": lambda run, result: f"{result['overridden']:.0f}",
     "Held-out": lambda run, result: f"{result['heldout']:.4f}",
@@ -29,6 +31,7 @@ HEADINGS = {
     "hosts": "Host load",
     "loss": "Held-out loss: 64 experts, 32,768 tokens a step, 1,000 steps",
     "tide-loss": "Held-out loss: tide-8",
+    "more-seeds-loss": "Held-out loss: tide-8, against the best rival of the first three seeds",
     "ranges": "Steer with its defaults on other jobs (64 experts and 32,768 tokens a step unless said)",
     "tuning": "Tuning the rivals: 64 experts, 32,768 tokens a step, 300 steps",
 }
@@ -39,22 +42,32 @@ def headline(result):
 
 
 def write(results):
-    sections = ["# Results of the balance study\n\nWritten by `bench/balance_study.py`; see [balance.md](../balance.md)."]
+    sections = [
+        "# Results of the balance study\n\nWritten by `bench/balance_study.py`; see [balance.md](../balance.md)."
+    ]
     for part, runs in PARTS.items():
         done = [(run, results[run.key()]) for run in runs if run.key() in results]
         if done:
             rows = loss_rows(done) if part.endswith("loss") else figure_rows(done, part)
             rows.insert(1, ["---"] * len(rows[0]))
-            sections += [f"## {HEADINGS[part]}", "\n".join(f"| {' | '.join(map(str, row))} |" for row in rows)]
+            sections += [
+                f"## {HEADINGS[part]}",
+                "\n".join(f"| {' | '.join(map(str, row))} |" for row in rows),
+            ]
         if done and part == "failures":
-            draw_controllers([(run, result) for run, result in done if "balance.count_lag" not in run.settings])
+            draw_controllers(
+                [(run, result) for run, result in done if "balance.count_lag" not in run.settings]
+            )
             draw_swings([(run, result) for run, result in done if "balance.count_lag" in run.settings])
     (FOLDER / "results.md").write_text("\n\n".join(sections) + "\n")
 
 
 def figure_rows(done, part):
     columns = HOST_COLUMNS if part == "hosts" else BALANCE_COLUMNS
-    return [["Run", *columns], *([run.label, *(cell(run, result) for cell in columns.values())] for run, result in done)]
+    return [
+        ["Run", *columns],
+        *([run.label, *(cell(run, result) for cell in columns.values())] for run, result in done),
+    ]
 
 
 def loss_rows(done):
@@ -66,11 +79,15 @@ def loss_rows(done):
     rows = [["Run", "Dropped, %", "Held-out by seed", "Mean", "Steer above it by seed, %", "Mean, %"]]
     for label, seeds in by_label.items():
         losses = [result["heldout"] for result in seeds.values()]
-        above = [100 * (steer[seed]["heldout"] / seeds[seed]["heldout"] - 1) for seed in seeds if seed in steer]
+        above = [
+            100 * (steer[seed]["heldout"] / seeds[seed]["heldout"] - 1) for seed in seeds if seed in steer
+        ]
         dropped = mean(mean(result["dropped"]) for result in seeds.values())
         row = [label, f"{dropped:.3f}", ", ".join(f"{loss:.4f}" for loss in losses), f"{mean(losses):.4f}"]
         paired = above and seeds is not steer
-        rows.append(row + ([", ".join(f"{gap:+.2f}" for gap in above), f"{mean(above):+.2f}"] if paired else ["", ""]))
+        rows.append(
+            row + ([", ".join(f"{gap:+.2f}" for gap in above), f"{mean(above):+.2f}"] if paired else ["", ""])
+        )
     return rows
 
 
@@ -91,10 +108,18 @@ def name(run):
 
 def draw_controllers(done):
     figure, axes = panels(3)
-    titles = {"hottest": "Hottest expert, in shares", "dropped": "Assignments dropped, %", "loss": "Training loss"}
+    titles = {
+        "hottest": "Hottest expert, in shares",
+        "dropped": "Assignments dropped, %",
+        "loss": "Training loss",
+    }
     for axis, (field, title) in zip(axes, titles.items()):
         for run, result in done:
-            style = {"color": "black", "linewidth": 1.6, "zorder": 3} if name(run) == "steer" else {"linewidth": 1}
+            style = (
+                {"color": "black", "linewidth": 1.6, "zorder": 3}
+                if name(run) == "steer"
+                else {"linewidth": 1}
+            )
             axis.plot(range(1, len(result[field]) + 1), result[field], label=name(run), **style)
             axis.axvline(run.shift, color="grey", linestyle=":", linewidth=0.8)
         axis.set_title(title)

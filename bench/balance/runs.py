@@ -16,7 +16,12 @@ class Run:
     hosts: int = 1
 
     def but(self, label="", settings=(), **fields):
-        return replace(self, label=", ".join(filter(None, [self.label, label])), settings=self.settings | dict(settings), **fields)
+        return replace(
+            self,
+            label=", ".join(filter(None, [self.label, label])),
+            settings=self.settings | dict(settings),
+            **fields,
+        )
 
     def late(self, lag):
         return self.but(f"lag {lag}", {"balance.count_lag": lag}) if lag else self
@@ -42,11 +47,15 @@ def toml(value):
 
 def sized(label, experts, tokens, **fields):
     """Experts are narrow, as in every job but tide-8, so that the study fits one machine."""
-    return Run(label, {"model.experts": experts, "tokens_per_step": tokens, "model.expert_width": 64}, **fields)
+    return Run(
+        label, {"model.experts": experts, "tokens_per_step": tokens, "model.expert_width": 64}, **fields
+    )
 
 
 def rival(name, **gains):
-    settings = {"balance.controller": name} | {f"balance.{name}.{gain}": value for gain, value in gains.items()}
+    settings = {"balance.controller": name} | {
+        f"balance.{name}.{gain}": value for gain, value in gains.items()
+    }
     return " ".join([name, *(f"{gain}={value}" for gain, value in gains.items())]), settings
 
 
@@ -60,7 +69,12 @@ STEER = ("steer", {})
 COUNTS = ("steer on counts", {"balance.steer.nudge": "counts"})
 DENSE = ("dense", {"model.experts": 2})
 # Each rival with the gains that did best in the part "tuning". The first set are the defaults.
-FEWEST_DROPS = [rival("quantile", gain=1.0), rival("pid", ki=0.012), rival("sign", rate=0.01), rival("aux", weight=0.1)]
+FEWEST_DROPS = [
+    rival("quantile", gain=1.0),
+    rival("pid", ki=0.012),
+    rival("sign", rate=0.01),
+    rival("aux", weight=0.1),
+]
 LOWEST_LOSS = [
     rival("quantile", cutoff="midway", gain=0.5),
     rival("pid", ki=0.025),
@@ -69,8 +83,15 @@ LOWEST_LOSS = [
 ]
 GAINS_TRIED = [
     *(rival("sign", rate=rate) for rate in (0.001, 0.003, 0.01, 0.03)),
-    *(rival("pid", ki=ki, kp=kp) for ki, kp in ((0.003, 0.0), (0.006, 0.0), (0.006, 0.006), (0.012, 0.0), (0.025, 0.0))),
-    *(rival("quantile", cutoff=cutoff, gain=gain) for cutoff in ("runner_up", "midway") for gain in (0.5, 1.0)),
+    *(
+        rival("pid", ki=ki, kp=kp)
+        for ki, kp in ((0.003, 0.0), (0.006, 0.0), (0.006, 0.006), (0.012, 0.0), (0.025, 0.0))
+    ),
+    *(
+        rival("quantile", cutoff=cutoff, gain=gain)
+        for cutoff in ("runner_up", "midway")
+        for gain in (0.5, 1.0)
+    ),
     *(rival("aux", weight=weight) for weight in (0.001, 0.01, 0.03, 0.1)),
 ]
 
@@ -91,7 +112,12 @@ PARTS = {
     ],
     "gentler": [
         WIDE.but(*gains).late(2)
-        for gains in (rival("quantile", gain=0.5), rival("pid", ki=0.003), rival("pid", ki=0.006), rival("sign", rate=0.003))
+        for gains in (
+            rival("quantile", gain=0.5),
+            rival("pid", ki=0.003),
+            rival("pid", ki=0.006),
+            rival("sign", rate=0.003),
+        )
     ],
     "hosts": [
         on_hosts(8),
@@ -118,6 +144,11 @@ PARTS = {
             TIDE.but(*DENSE),
         ]
     ],
+    "more-seeds-loss": [
+        run.seeded(seed)
+        for seed in range(1, 12)
+        for run in [TIDE.but(*STEER), TIDE.but(*LOWEST_LOSS[2]).but("no cap", NO_CAP)]
+    ],
     "ranges": [
         SMALL.but("64 experts, 32,768 tokens"),
         SMALL.but(*COUNTS),
@@ -129,7 +160,13 @@ PARTS = {
         sized("4 experts, 4,096 tokens", 4, 4096),
         sized("32 experts, 4,096 tokens", 32, 4096),
         sized("512 experts, 4,096 tokens", 512, 4096),
-        sized("4,000 experts of width 8, 131,072 tokens", 4000, 131_072).but(settings={"model.expert_width": 8}),
+        sized("4,000 experts of width 8, 131,072 tokens", 4000, 131_072).but(
+            settings={"model.expert_width": 8}
+        ),
     ],
-    "tuning": [TUNING.but(*gains).but(*cap) for gains in [STEER, *GAINS_TRIED] for cap in (("", {}), ("no cap", NO_CAP))],
+    "tuning": [
+        TUNING.but(*gains).but(*cap)
+        for gains in [STEER, *GAINS_TRIED]
+        for cap in (("", {}), ("no cap", NO_CAP))
+    ],
 }
