@@ -123,7 +123,7 @@ function frame({ title, isHeat, unit, range, lines, columns, legend, overlay }, 
   const options = {
     width: 300,
     height: 170,
-    padding: [10, 12, 0, 0],
+    padding: [10, 24, 0, 0],
     legend: { show: false },
     cursor: {
       y: false,
