@@ -26,8 +26,22 @@ struct Size {
     need: Room,
 }
 
+/// Hosts are levelled a block at a time, which keeps them within 1.25x only if each has this many.
+const BLOCKS_PER_HOST_MIN: usize = 4;
+
+/// The hosts that the job asks for, as far as its steps can be shared evenly among them.
 pub(crate) fn hosts_wanted(job: &Job) -> usize {
-    job.spec.hosts.unwrap_or(job.min_hosts())
+    let blocks = job.spec.tokens_per_step * job.spec.model.top_k / job.geometry().block_rows;
+    job.spec.hosts.unwrap_or(0).min(blocks / BLOCKS_PER_HOST_MIN).max(job.min_hosts())
+}
+
+fn too_small_for_its_hosts(job: &Job) -> Option<String> {
+    let usable = hosts_wanted(job);
+    (job.spec.hosts? > usable).then(|| {
+        format!(
+            "its steps can be shared evenly among {usable} hosts at most; raise `tokens_per_step` to use more"
+        )
+    })
 }
 
 impl Size {
@@ -56,11 +70,15 @@ impl Policy for FairShare {
             claims.iter().map(|claim| index(claim, &self.sizes[&claim.id], &indices)).collect();
         let hosts: Vec<_> = offers.iter().map(host).collect();
 
-        let grants = self.scheduler.decide(now, &indexed, &hosts).into_iter().map(|grant| Grant {
-            hosts: grant.hosts.iter().map(|&host| offers[host].id.clone()).collect(),
-            reason: grant.reason.map(|reason| reason.to_string()),
+        let grants = claims.iter().zip(self.scheduler.decide(now, &indexed, &hosts)).map(|(claim, grant)| {
+            let hosts = grant.hosts.iter().map(|&host| offers[host].id.clone()).collect();
+            let reason = grant.reason.map(|reason| reason.to_string());
+            (
+                claim.id.clone(),
+                Grant { hosts, reason: reason.or_else(|| too_small_for_its_hosts(&claim.job)) },
+            )
         });
-        claims.iter().map(|claim| claim.id.clone()).zip(grants).collect()
+        grants.collect()
     }
 }
 
@@ -98,4 +116,27 @@ fn index(claim: &Claim, size: &Size, indices: &BTreeMap<&HostId, usize>) -> sche
 fn host(offer: &Offer) -> schedule::Host {
     let room = Room { memory_bytes: offer.memory_bytes, disk_bytes: offer.free_bytes.unwrap_or(u64::MAX) };
     schedule::Host { failure_domain: offer.domain.clone(), room }
+}
+
+#[cfg(test)]
+mod tests {
+    use trimtab_job::JobSpec;
+
+    use super::*;
+
+    #[test]
+    fn a_job_gets_no_more_hosts_than_it_can_keep_even() {
+        let folder = tempfile::tempdir().unwrap();
+        let data =
+            trimtab_data::write_synthetic(&folder.path().join("data"), 256, &[("text", 40_000)]).unwrap();
+        let job = |tokens: usize, hosts: usize| {
+            let file =
+                format!("steps = 1\ntokens_per_step = {tokens}\nhosts = {hosts}\ndata.path = \"data\"");
+            Job::bind(JobSpec::parse(&file, &[]).unwrap(), &data).unwrap()
+        };
+        assert_eq!(hosts_wanted(&job(131_072, 300)), 128);
+        assert!(too_small_for_its_hosts(&job(131_072, 300)).is_some());
+        assert_eq!(hosts_wanted(&job(4_194_304, 1000)), 1000);
+        assert_eq!(too_small_for_its_hosts(&job(4_194_304, 1000)), None);
+    }
 }
