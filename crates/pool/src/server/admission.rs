@@ -1,5 +1,7 @@
 //! What a job must pass before it is queued.
 
+use std::path::Path;
+
 use bytesize::ByteSize;
 use trimtab_data::Dataset;
 use trimtab_job::{Job, JobSpec};
@@ -13,6 +15,8 @@ use crate::api::{Estimate, HostNeeds, Role, User};
 
 /// A job that does not say how many hosts it wants gets the pool, up to this many.
 const DEFAULT_HOSTS_MAX: usize = 8;
+/// Reading more would keep the client waiting. Hosts check every page as they read it, whatever the size.
+const CHECKED_TOKENS_MAX: u64 = 1 << 30;
 
 /// Parses a job file, binds it to its data, and refuses it if it could never run here.
 pub(super) async fn admit(
@@ -34,8 +38,7 @@ pub(super) async fn admit(
     let mut spec = JobSpec::parse(&job_file, &[]).map_err(ApiError::invalid)?;
     spec.hosts.get_or_insert(hosts.len().min(DEFAULT_HOSTS_MAX).max(spec.min_hosts()));
     let (roots, path) = (server.data_roots.clone(), spec.data.path.clone());
-    let open = move || Dataset::open(roots.resolve("data.path", &path)?).map_err(ApiError::invalid);
-    let data = on_disk(server, open).await?;
+    let data = on_disk(server, move || open_checked(&roots.resolve("data.path", &path)?)).await?;
     if let Some(init) = &mut spec.init {
         resolve_init(leader, caller, init, data.path()).await?;
     }
@@ -55,6 +58,15 @@ pub(super) async fn admit(
     let estimate = estimate(&job);
     check_room(estimate.wanted, &hosts)?;
     Ok((job, estimate))
+}
+
+fn open_checked(path: &Path) -> Result<Dataset, ApiError> {
+    let data = Dataset::open(path).map_err(ApiError::invalid)?;
+    let tokens: u64 = (0..data.source_names().len()).map(|source| data.train_tokens(source)).sum();
+    if tokens <= CHECKED_TOKENS_MAX {
+        data.verify_all().map_err(ApiError::invalid)?;
+    }
+    Ok(data)
 }
 
 async fn on_disk<T: Send + 'static>(
