@@ -9,8 +9,10 @@ use trimtab_store::HostId;
 
 use crate::{protocol::Fault, train::StepRecord};
 
-/// Finding a cut link again costs its whole silence, so the wait before trying is the longer.
-const LINK_PENALTY: Duration = Duration::from_secs(20);
+/// Finding a cut link again costs every host of the job a whole silence, and doing without one host costs only
+/// its share. So the larger the job, the longer the wait before trying.
+const LINK_PENALTY_PER_HOST: Duration = Duration::from_secs(2);
+const LINK_PENALTY_MIN: Duration = Duration::from_secs(20);
 const DISK_PENALTY: Duration = Duration::from_secs(5);
 const SLOW_PENALTY: Duration = Duration::from_secs(120);
 /// A host below this share of the median speed is kept only if the others cannot carry its work.
@@ -32,6 +34,7 @@ pub(super) enum Verdict {
 /// between the two ends of a link, so that they take turns at being left out.
 pub(super) fn judge(
     faults: &[(HostId, Fault)],
+    hosts: usize,
     repeated: bool,
     offences: impl Fn(&HostId) -> u32,
 ) -> Vec<Verdict> {
@@ -55,12 +58,17 @@ pub(super) fn judge(
     if let (true, Some((reporter, Fault::Closed(peer)))) = (repeated && only_closures, faults.first()) {
         links.push((reporter, peer));
     }
-    verdicts.extend(cover(links, offences));
+    let penalty = LINK_PENALTY_PER_HOST.saturating_mul(hosts as u32).max(LINK_PENALTY_MIN);
+    verdicts.extend(cover(links, penalty, offences));
     verdicts
 }
 
 /// A few hosts without which none of `links` is needed: greedily, whoever has the most bad ones.
-fn cover(mut links: Vec<(&HostId, &HostId)>, offences: impl Fn(&HostId) -> u32) -> Vec<Verdict> {
+fn cover(
+    mut links: Vec<(&HostId, &HostId)>,
+    penalty: Duration,
+    offences: impl Fn(&HostId) -> u32,
+) -> Vec<Verdict> {
     let mut verdicts = Vec::new();
     loop {
         let mut ends: BTreeMap<&HostId, Vec<&HostId>> = BTreeMap::new();
@@ -73,7 +81,7 @@ fn cover(mut links: Vec<(&HostId, &HostId)>, offences: impl Fn(&HostId) -> u32) 
         let Some((host, peers)) = worst else { return verdicts };
         links.retain(|(reporter, peer)| *reporter != host && *peer != host);
         let why = format!("its link with {} does not work", peers[0]);
-        verdicts.push(Verdict::SetAside { host: host.clone(), penalty: LINK_PENALTY, why });
+        verdicts.push(Verdict::SetAside { host: host.clone(), penalty, why });
     }
 }
 
@@ -105,20 +113,20 @@ mod tests {
     #[test]
     fn the_host_that_many_cannot_reach_is_the_one_left_out() {
         let faults = [("x", "a"), ("a", "x"), ("b", "x")].map(|(from, to)| (id(from), Fault::Cut(id(to))));
-        assert_eq!(set_aside(judge(&faults, false, |_| 0)), ["x"]);
+        assert_eq!(set_aside(judge(&faults, 4, false, |_| 0)), ["x"]);
     }
 
     #[test]
     fn the_ends_of_one_link_take_turns() {
         let faults = [(id("a"), Fault::Cut(id("b")))];
-        assert_eq!(set_aside(judge(&faults, false, |host| u32::from(*host == id("a")))), ["b"]);
-        assert_eq!(set_aside(judge(&faults, false, |host| u32::from(*host == id("b")))), ["a"]);
+        assert_eq!(set_aside(judge(&faults, 4, false, |host| u32::from(*host == id("a")))), ["b"]);
+        assert_eq!(set_aside(judge(&faults, 4, false, |host| u32::from(*host == id("b")))), ["a"]);
     }
 
     #[test]
     fn a_closed_link_is_blamed_only_when_it_happens_again() {
         let faults = [(id("a"), Fault::Closed(id("b")))];
-        assert_eq!(judge(&faults, false, |_| 0), []);
-        assert_eq!(judge(&faults, true, |_| 0).len(), 1);
+        assert_eq!(judge(&faults, 4, false, |_| 0), []);
+        assert_eq!(judge(&faults, 4, true, |_| 0).len(), 1);
     }
 }

@@ -181,7 +181,8 @@ impl Driver {
                 session.order(Order::Start(Box::new(assignment)));
             }
         }
-        state.job(&self.job).live.involved = sessions.keys().cloned().collect();
+        let live = &mut state.job(&self.job).live;
+        (live.involved, live.awaits_first_step) = (sessions.keys().cloned().collect(), true);
         tracing::info!(job = %id.job, epoch = id.number, hosts = members.len(), "starting after step {}", restored.record.saved_step());
         Ok(Epoch { id, members, sessions, inbox, began: now })
     }
@@ -271,7 +272,8 @@ impl Driver {
             apply(state, &self.job, verdict);
         }
         let entry = state.job(&self.job);
-        (self.failures, self.refusals, entry.live.trouble) = (0, 0, None);
+        (self.failures, self.refusals) = (0, 0);
+        (entry.live.trouble, entry.live.awaits_first_step) = (None, false);
         if let Some((cause, since)) = self.interruption.take() {
             let (at, seconds, hosts) = (record.saved_at, (now - since).as_secs_f64(), epoch.members.len());
             push_bounded(
@@ -292,7 +294,8 @@ impl Driver {
 
     fn dismiss(&self, epoch: &Epoch) {
         let state = &mut *self.term.state.lock();
-        state.job(&self.job).live.involved.clear();
+        let live = &mut state.job(&self.job).live;
+        (live.involved, live.awaits_first_step) = (Vec::new(), false);
         for member in &epoch.members {
             let session = state.hosts.get_mut(member).and_then(|host| host.session.as_mut());
             if let Some(session) = session
@@ -345,8 +348,9 @@ impl Driver {
     /// The likeliest cause, and whether it is the end of the job.
     fn judge(&mut self, faults: &[(HostId, Fault)]) -> (String, bool) {
         let state = &mut *self.term.state.lock();
+        let hosts = state.jobs[&self.job].live.grant.len();
         let offences = |id: &HostId| state.hosts.get(id).map_or(0, |host| host.standing.offences());
-        for verdict in blame::judge(faults, self.failures > 0, offences) {
+        for verdict in blame::judge(faults, hosts, self.failures > 0, offences) {
             apply(state, &self.job, verdict);
         }
         let weight = |(_, fault): &&(HostId, Fault)| match fault {

@@ -126,6 +126,8 @@ pub(super) struct Live {
     pub driven: bool,
     /// Every host that the running epoch computes on or writes to.
     pub involved: Vec<HostId>,
+    /// Whether an epoch is running that has saved nothing yet.
+    pub awaits_first_step: bool,
     /// Hosts that must not run it for now, and why.
     pub avoid: BTreeMap<HostId, (Instant, String)>,
     /// Why its saved step cannot be loaded. It gets no hosts until that changes.

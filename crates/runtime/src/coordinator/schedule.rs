@@ -118,7 +118,9 @@ pub(super) fn reschedule(term: &Term) {
             hosts.clear();
         }
         entry.live.note = reason;
-        if hosts != entry.live.grant {
+        // Hosts that keep coming back must not end each epoch before it has saved a step.
+        let only_grows = entry.live.grant.iter().all(|host| hosts.binary_search(host).is_ok());
+        if hosts != entry.live.grant && !(only_grows && entry.live.awaits_first_step) {
             (entry.live.grant, entry.live.granted_at, changed) = (hosts, Some(now), true);
         }
     }
