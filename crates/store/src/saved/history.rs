@@ -63,7 +63,10 @@ pub fn still_open(segments: &[Segment]) -> &[Segment] {
 
 /// The content of a segment that has `absorbed` segments' entries and then `entry`.
 pub fn join(absorbed: &[Bytes], entry: &[u8]) -> Bytes {
-    let mut content = absorbed.concat();
+    // Sized at once: growing by the last entry would double megabytes that are then kept for many steps.
+    let length = absorbed.iter().map(Bytes::len).sum::<usize>() + size_of::<u64>() + entry.len();
+    let mut content = Vec::with_capacity(length);
+    absorbed.iter().for_each(|segment| content.put_slice(segment));
     content.put_u64_le(entry.len() as u64);
     content.put_slice(entry);
     content.into()
