@@ -1,0 +1,49 @@
+"""Holds a record against every promise. It exits with 1 if one is broken, or had nothing to be checked on."""
+
+import argparse
+import sys
+from collections import Counter
+
+from common import LONG_JOBS, load
+from history import History
+from promises import PROMISES, busiest_hosts, stalls
+
+
+def describe(history):
+    print("answers:", dict(sorted(Counter(call["code"] for call in history.calls).items())))
+    print("actions:", dict(Counter(line["action"] for line in history.lines["action"])))
+    print(f"{len(history.jobs)} jobs, {len(history.censuses())} censuses, {len(history.outages())} outages")
+    for job in LONG_JOBS:
+        records = history.records(job)
+        teams = {frozenset(record["layers"][0]["host_load"]) for record in records}
+        ratios = [ratio for layer in range(len(records[0]["layers"])) for _, ratio in busiest_hosts(records, layer)]
+        dropped = sum(layer["dropped"] for record in records for layer in record["layers"])
+        demand = sum(sum(layer["demand"]) for record in records for layer in record["layers"])
+        gap = max(after["saved_at"] - before["saved_at"] for before, after in zip(records, records[1:]))
+        print(
+            f"{job}: {len(records)} steps on {len(teams)} sets of hosts, {dropped / demand:.3%} dropped,",
+            f"busiest host {max(ratios, default=0):.3f}x, longest stall {max(seconds for _, seconds in stalls(history, job)):.1f} s",
+            f"({gap:.1f} s with outages and queueing)",
+        )
+
+
+def judge(history):
+    kept = True
+    for promise in PROMISES:
+        instances = list(promise(history))
+        breaches = [what for held, what in instances if not held]
+        verdict = "BROKEN" if breaches else "held" if instances else "UNCHECKED"
+        print(f"{promise.__name__:30} {verdict:9} {len(breaches)} breaches in {len(instances)}")
+        for what in breaches[:5]:
+            print("    " + what)
+        kept &= verdict == "held"
+    return kept
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folders", nargs="+", help="the record, and the oracle's answers")
+    history = History(load(*parser.parse_args().folders))
+    kept = judge(history)
+    describe(history)
+    sys.exit(not kept)

@@ -1,0 +1,93 @@
+"""A client that notes every request and every answer, and judges none.
+
+`sent` is taken before a request leaves and `at` after its answer is in, so "answered before the other was sent"
+is never claimed wrongly. A step's record is noted in full once for each distinct content, and otherwise by fingerprint.
+"""
+
+import http.client
+import json
+import os
+import random
+import ssl
+import subprocess
+import time
+from collections import Counter
+
+from common import Log, fingerprint
+
+NO_ANSWER = (0, 429, 503)
+
+
+class Client:
+    def __init__(self, pool, record):
+        self.pool, self.log, self.seen = pool, Log(record, "clients"), set()
+        self.servers = json.loads((pool / "pool.json").read_text())["controls"]
+        self.trust = ssl.create_default_context(cafile=pool / "ca.pem")
+        self.tokens = {"admin": (pool / "token").read_text(), "stranger": "tt_ada_" + "0" * 64}
+
+    def call(self, user, method, path, body=None, server=None, timeout=15, **labels):
+        """One try. The code is 0 if no answer came."""
+        server, sent = server or random.choice(self.servers), time.time()
+        connection = http.client.HTTPSConnection(server, 7400, timeout=2, context=self.trust)
+        headers = {"Authorization": f"Bearer {self.tokens[user]}", "Content-Type": "application/json"}
+        try:
+            connection.connect()
+            connection.sock.settimeout(timeout)
+            connection.request(method, f"/v1/{path}", body and json.dumps(body), headers)
+            response = connection.getresponse()
+            code, answer = response.status, json.loads(response.read() or "null")
+        except (OSError, http.client.HTTPException) as error:
+            code, answer = 0, {"error": repr(error)}
+        finally:
+            connection.close()
+        request = {"user": user, "method": method, "path": path, "server": server, "sent": sent, **labels}
+        self.log.note("call", **request, code=code, **self.summary(answer))
+        return code, answer
+
+    def insist(self, *request, **labels):
+        """Repeats a request for two minutes, as the API says to."""
+        deadline = time.time() + 120
+        while (reply := self.call(*request, **labels))[0] in NO_ANSWER and time.time() < deadline:
+            time.sleep(0.3)
+        return reply
+
+    def summary(self, answer):
+        match answer:
+            case {"job": {"id": job} as status, "steps": steps}:
+                return {"statuses": [status], "steps": [self.sighting(job, step) for step in steps]}
+            case {"saved_step": _}:
+                return {"statuses": [answer]}
+            case [{"saved_step": _}, *_]:
+                return {"statuses": answer}
+            case {"drops": list(drops), "next": None}:
+                return {"ledger": ledger(drops)}
+            case {"token": _}:
+                return {}
+        return {"answer": answer}
+
+    def sighting(self, job, step):
+        mark = fingerprint(step)
+        if (job, mark) not in self.seen:
+            self.seen.add((job, mark))
+            self.log.note("step", job=job, record=step)
+        return [step["step"], mark]
+
+    def command(self, *arguments):
+        """Starts the program as the administrator, with its output on a pipe."""
+        environment = {
+            **os.environ,
+            "TRIMTAB_URL": ",".join(f"https://{server}:7400" for server in self.servers),
+            "TRIMTAB_TOKEN": self.tokens["admin"],
+            "TRIMTAB_CA": str(self.pool / "ca.pem"),
+        }
+        return subprocess.Popen([self.pool / "trimtab", *arguments, "--json"], env=environment, stdout=subprocess.PIPE)
+
+
+def ledger(drops):
+    assignments = {(drop["step"], drop["layer"], drop["token"], drop["expert"]) for drop in drops}
+    return {
+        "by_expert": Counter(f"{drop['layer']}/{drop['expert']}" for drop in drops),
+        "repeats": len(drops) - len(assignments),
+        "unexplained": sum(not drop["reason"] for drop in drops),
+        "mark": fingerprint(sorted(assignments)),
+    }

@@ -1,0 +1,47 @@
+"""The record, and the jobs that it is about.
+
+A record is a folder of `*.jsonl` files, one for each writer. Every line has a `kind` and a Unix time `at`,
+and is written whole and at once, so a writer that is killed loses nothing that it had noted.
+"""
+
+import hashlib
+import json
+import os
+import time
+import tomllib
+from pathlib import Path
+
+JOB_FILES = {path.stem: path for path in sorted((Path(__file__).parent / "jobs").glob("*.toml"))}
+SPECS = {name: tomllib.loads(path.read_text()) for name, path in JOB_FILES.items()}
+LONG_JOBS = ["wide", "lossy", "triple"]
+
+
+def shape(job):
+    """The job file that a job's id stands for: `short-3` is `short`."""
+    return job.split("-")[0]
+
+
+def fingerprint(value):
+    data = value if isinstance(value, bytes) else json.dumps(value, sort_keys=True).encode()
+    return hashlib.sha256(data).hexdigest()[:16]
+
+
+def result(step):
+    """The part of a step's record that hosts and faults must not change."""
+    layers = [[layer["demand"], layer["dropped"], layer["bias_e4"]] for layer in step["layers"]]
+    return fingerprint([step["digest"], step["loss"], step["heldout_loss"], layers])
+
+
+class Log:
+    def __init__(self, folder, writer):
+        os.makedirs(folder, exist_ok=True)
+        self.file = os.open(f"{folder}/{writer}.jsonl", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+
+    def note(self, kind, **fields):
+        os.write(self.file, json.dumps({"kind": kind, "at": time.time(), **fields}).encode() + b"\n")
+
+
+def load(*folders):
+    """Every line under the folders, oldest first."""
+    paths = [path for folder in folders for path in Path(folder).rglob("*.jsonl")]
+    return sorted((json.loads(line) for path in paths for line in path.open()), key=lambda line: line["at"])

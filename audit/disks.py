@@ -1,0 +1,34 @@
+"""Reads a host's disk without the program's help.
+
+A file is named `JOB.STEP.EPOCH.SIZE.HASH.KIND`. A manifest names a file by the same fields: the job's id after
+its length, four variable-length integers, and 32 bytes of hash. Nothing else of its format is assumed.
+"""
+
+import re
+from contextlib import suppress
+
+from common import fingerprint
+
+NAME = re.compile(r"([^.]+)\.(\d+)\.\d+\.(\d+)\.([0-9a-f]{64})\.(shard|manifest|records|ledgers|card)")
+INTEGER = rb"[\x80-\xff]*[\x00-\x7f]"
+
+
+def named_by(manifest, job):
+    """The hashes of the files that a manifest names. Its own head names the job too, but no file."""
+    label = re.escape(bytes([len(job)]) + job.encode())
+    pattern = label + INTEGER * 2 + rb"[\x00-\x04]" + INTEGER + rb"(.{32})"
+    head = re.search(label, manifest)
+    return [found.hex() for found in re.findall(pattern, manifest[head.end():], re.DOTALL)] if head else []
+
+
+def inventory(folder):
+    """Whole files only, each as [job, step, kind, hash in its name, fingerprint of its content]."""
+    files, manifests = [], {}
+    for path in folder.iterdir():
+        with suppress(FileNotFoundError):
+            if (name := NAME.fullmatch(path.name)) and len(content := path.read_bytes()) == int(name[3]):
+                job, step, _, digest, kind = name.groups()
+                files.append([job, int(step), kind, digest, fingerprint(content)])
+                if kind == "manifest":
+                    manifests[fingerprint(content)] = named_by(content, job)
+    return {"files": files, "manifests": manifests}

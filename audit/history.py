@@ -1,0 +1,44 @@
+"""A record, indexed for the checks. It draws no conclusions."""
+
+import bisect
+import itertools
+from collections import defaultdict
+
+
+class History:
+    def __init__(self, lines):
+        self.lines = defaultdict(list)
+        for line in sorted(lines, key=lambda line: line["at"]):
+            self.lines[line["kind"]].append(line)
+        self.calls = self.lines["call"]
+        self.statuses = [(call, status) for call in self.calls for status in call.get("statuses", [])]
+        self.steps = defaultdict(dict)
+        for line in self.lines["step"]:
+            self.steps[line["job"]].setdefault(line["record"]["step"], line["record"])
+
+        shown = [(call["at"], status["id"], status["saved_step"]) for call, status in self.statuses]
+        shown += [(line["at"], line["job"], line["record"]["step"]) for line in self.lines["step"]]
+        self.times, self.highest = defaultdict(list), defaultdict(list)
+        for at, job, step in sorted(shown):
+            self.times[job].append(at)
+            self.highest[job].append(max([step, *self.highest[job][-1:]]))
+        self.jobs = sorted(self.times)
+
+    def known(self, job, at=float("inf")):
+        """The newest step of a job that any client had been shown by then; -1 if none had heard of the job."""
+        answers = bisect.bisect_left(self.times[job], at)
+        return self.highest[job][answers - 1] if answers else -1
+
+    def records(self, job):
+        return [self.steps[job][step] for step in sorted(self.steps[job])]
+
+    def outages(self):
+        return [(begin["at"], end["at"]) for begin, end in zip(self.lines["outage"], self.lines["outage-over"], strict=True)]
+
+    def censuses(self):
+        """Lists of disks that were read together: a census ends where a machine comes up again."""
+        rounds = defaultdict(itertools.count)
+        censuses = defaultdict(list)
+        for disk in self.lines["disk"]:
+            censuses[next(rounds[disk["machine"]])].append(disk)
+        return list(censuses.values())

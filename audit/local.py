@@ -1,0 +1,115 @@
+"""Records a whole audit on one machine: twelve hosts, three servers and three etcd members, under a fixed timetable.
+
+It runs in namespaces of its own, so no packet, mount or process outlives it. Each "machine" has its own network
+stack and a small tmpfs. Lost hosts and cut links stay so for over 30 s, so that recovery cannot wait for the healing.
+The timetable never destroys a last copy. Where it takes away more than a pool can run without, it notes an outage.
+"""
+
+import argparse
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from common import Log
+from machine import Machine
+from prepare import prepare
+
+CONTROLS = [f"10.9.0.{10 + index}" for index in range(3)]
+HOSTS = [f"10.9.0.{100 + index}" for index in range(12)]
+
+
+def shell(commands):
+    subprocess.run(commands, shell=True, check=True)
+
+
+def build(folder, address):
+    disk, port = folder / "disks" / address, "port" + address.split(".")[-1]
+    shell(f"""set -e; mkdir -p {disk}; mount -t tmpfs -o size=600m disk {disk}; ip netns add {address}
+        ip link add {port} type veth peer name eth0 netns {address}; ip link set {port} master switch up
+        ip -n {address} addr add {address}/24 dev eth0; ip -n {address} link set eth0 up; ip -n {address} link set lo up""")
+    return Machine(folder / "pool", address, disk, folder / "record", ["ip", "netns", "exec", address])
+
+
+def timetable(controls, hosts, log):
+    """Acts, and yields the second at which to go on."""
+
+    def each(machines, *actions):
+        for action in actions:
+            for machine in machines:
+                machine.do(*action.split(":"))
+
+    def cut(senders, receivers):
+        """Packets one way go to a hardware address that nobody has, and so vanish without a word."""
+        log.note("action", action="cut", machine=[machine.address for machine in senders], role="link")
+        for sender in senders:
+            for receiver in receivers:
+                shell(f"ip -n {sender.address} neigh replace {receiver.address} lladdr 02:00:00:00:00:01 dev eth0")
+
+    def isolate(machine):
+        others = [other for other in controls + hosts if other is not machine]
+        cut([machine], others)
+        cut(others, [machine])
+
+    def heal():
+        log.note("action", action="heal", machine="all", role="link")
+        shell(";".join(f"ip -n {machine.address} neigh flush dev eth0 nud permanent" for machine in controls + hosts))
+
+    def census():
+        each(hosts, "freeze", "census", "thaw")
+
+    yield 10; census()
+    yield 14; each(hosts[1:2], "kill")
+    yield 24; each(hosts[4:5], "freeze")
+    yield 32; each(controls, "kill:leader")
+    yield 44; cut(hosts[6:7], hosts[7:] + hosts[:4])
+    yield 47; each(hosts[1:2], "start"); each(controls, "start")
+    yield 57; each(hosts[4:5], "thaw"); each(controls, "freeze:leader")
+    yield 62; each(controls[:1], "wipe:etcd", "start:etcd")
+    yield 69; each(controls, "thaw:server")
+    yield 77; heal()
+    yield 80; isolate(next((machine for machine in controls if machine.leads()), controls[0]))
+    yield 94; isolate(hosts[2]); each(hosts[3:4], "snapshot")
+    yield 126; heal(); each(controls[1:2], "snapshot:etcd")
+    yield 130; census()
+    yield 137; log.note("outage"); each(hosts + controls, "kill"); each(hosts, "census")
+    yield 140; each(hosts + controls, "start"); log.note("outage-over")
+    yield 155; each(hosts[:1], "wipe", "start")
+    yield 162; each(hosts[5:6], "fill"); each(controls[1:2], "roll_back:etcd", "start:etcd")
+    yield 174; log.note("outage"); each(controls[::2], "freeze:etcd")
+    yield 181; each(controls[::2], "thaw:etcd"); log.note("outage-over")
+    yield 195; each(hosts[5:6], "unfill"); census()
+    yield 198; each(hosts[3:4], "roll_back", "start")
+    yield 212; log.note("outage"); each(controls, "wipe:etcd", "start:etcd"); log.note("outage-over")
+    yield 235; each(hosts[7:8], "rot", "kill", "start")
+    yield 255
+
+
+def record(folder, program):
+    prepare(folder / "pool", program, CONTROLS, HOSTS)
+    shell("""set -e; mkdir -p /run/netns; mount -t tmpfs netns /run/netns; ip link set lo up
+        ip link add switch type bridge; ip addr add 10.9.0.1/24 dev switch; ip link set switch up""")
+    controls, hosts = ([build(folder, address) for address in group] for group in (CONTROLS, HOSTS))
+    for machine in controls + hosts:
+        machine.do("start")
+    while not any(machine.leads() for machine in controls):
+        time.sleep(0.5)
+    load = subprocess.Popen([sys.executable, Path(__file__).with_name("record.py"), folder / "pool", folder / "record"])
+    began = time.time()
+    for second in timetable(controls, hosts, Log(folder / "record", "timetable")):
+        time.sleep(max(0, began + second - time.time()))
+    load.terminate()
+    load.wait()
+    for machine in hosts:
+        machine.do("census")
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path, help="a new folder")
+    parser.add_argument("--program", default="target/release/trimtab")
+    options = parser.parse_args()
+    if os.getpid() != 1:
+        os.execvp("unshare", ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", sys.executable, *sys.argv])
+    record(options.folder.resolve(), options.program)

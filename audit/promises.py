@@ -1,0 +1,226 @@
+"""The promises, each a function of a history.
+
+Each yields `(held, what)` once for every instance that it looked at, so that a check which found nothing to look at
+is told from one that passed. Limits come from the documents, and are not to be tuned to a run.
+"""
+
+import itertools
+import math
+from collections import Counter, defaultdict
+
+from client import NO_ANSWER
+from common import LONG_JOBS, SPECS, fingerprint, result, shape
+
+BUSIEST_HOST, WINDOW, RECOVERY_SECONDS = 1.3, 100, 30
+
+
+def setting(job, section, key, default):
+    return SPECS[shape(job)].get(section, {}).get(key, default)
+
+
+def never_goes_back(history):
+    for call, status in history.statuses:
+        known = history.known(status["id"], call["sent"])
+        yield status["saved_step"] >= known, f"{status['id']} shown at {status['saved_step']} after {known}"
+    for call in history.calls:
+        if "steps" in call:
+            steps, first = [step for step, _ in call["steps"]], call["after"] + 1
+            whole = steps == list(range(first, first + len(steps)))
+            yield whole and bool(steps or history.known(call["job"], call["sent"]) < first), f"{call['path']} gave {steps[:9]}"
+
+
+def never_changes(history):
+    for line in history.lines["step"]:
+        record = line["record"]
+        yield record == history.steps[line["job"]][record["step"]], f"{line['job']} step {record['step']} has two records"
+    for _, status in history.statuses:
+        if step := status["saved_step"]:
+            record = history.steps[status["id"]].get(step, {})
+            yield status["digest"] == record.get("digest"), f"{status['id']} step {step} was shown with another digest"
+
+
+def nothing_confirmed_is_lost(history):
+    for call in history.calls:
+        if call["code"] == 200 and (call["method"], call["path"]) == ("GET", "jobs"):
+            listed = {status["id"] for status in call.get("statuses", [])}
+            missing = [job for job in history.jobs if job not in listed and history.known(job, call["sent"]) >= 0]
+            yield not missing, f"the queue lacked {missing} at {call['at']:.1f}"
+        elif "job" in call and history.known(call["job"], call["sent"]) >= 0:
+            yield call["code"] != 404, f"{call['path']} was not found at {call['at']:.1f}"
+    listings = {line["job"]: line["steps"] for line in history.lines["listing"]}
+    for job in history.jobs:
+        shown = [[record["step"], fingerprint(record)] for record in history.records(job)]
+        yield listings.get(job) == shown and len(shown) == history.known(job), f"the last listing of {job} is not what was shown"
+
+
+def followers_see_each_step_once(history):
+    for job in LONG_JOBS:
+        steps = [line["step"][0] for line in history.lines["followed"] if line["job"] == job]
+        yield steps == list(range(1, history.known(job) + 1)), f"`steps {job} --follow` gave {len(steps)} of {history.known(job)}"
+
+
+def same_as_one_host(history):
+    answers = {(line["job"], line["step"]): line["result"] for line in history.lines["oracle"]}
+    for line in history.lines["step"]:
+        step = line["record"]["step"]
+        yield result(line["record"]) == answers.get((shape(line["job"]), step)), f"{line['job']} step {step} differs"
+    outputs = {line["job"]: line for line in history.lines["oracle-outputs"]}
+    for line, output in itertools.product(history.lines["outputs"], ("drops", "weights")):
+        yield line[output] == outputs.get(shape(line["job"]), {}).get(output), f"the {output} of {line['job']} differ"
+
+
+def excess(job, record, layer):
+    """Each expert's demand beyond its capacity, from the job file alone."""
+    share = record["tokens"] * setting(job, "model", "top_k", 2) / len(layer["demand"])
+    factor = setting(job, "balance", "capacity_factor", 1.25)
+    return [max(0, demand - math.ceil(factor * share)) if factor < math.inf else 0 for demand in layer["demand"]]
+
+
+def books_balance(history):
+    for job in history.jobs:
+        assignments = SPECS[shape(job)]["tokens_per_step"] * setting(job, "model", "top_k", 2)
+        for record in history.records(job):
+            for layer in record["layers"]:
+                whole = sum(layer["demand"]) == assignments == sum(layer["host_load"].values()) + layer["dropped"]
+                yield whole and layer["dropped"] == sum(excess(job, record, layer)), f"{job} step {record['step']}"
+
+
+def drops_match_ledger(history):
+    marks = {}
+    for call in history.calls:
+        if ledger := call.get("ledger"):
+            job, record = call["job"], history.steps[call["job"]][call["step"]]
+            due = {
+                f"{index}/{expert}": count
+                for index, layer in enumerate(record["layers"])
+                for expert, count in enumerate(excess(job, record, layer))
+                if count
+            }
+            same = marks.setdefault(call["path"], ledger["mark"]) == ledger["mark"]
+            yield same and ledger["by_expert"] == due and ledger["repeats"] == ledger["unexplained"] == 0, call["path"]
+
+
+def busiest_hosts(records, layer):
+    """For each window, the most that a host processed, over the summed means of the steps that it took part in."""
+    loads, means = Counter(), Counter()
+    for index, record in enumerate(records):
+        for step, sign in [(record, 1)] + ([(records[index - WINDOW], -1)] if index >= WINDOW else []):
+            host_load = step["layers"][layer]["host_load"]
+            for host, load in host_load.items():
+                loads[host] += sign * load
+                means[host] += sign * sum(host_load.values()) / len(host_load)
+        if index + 1 >= WINDOW:
+            yield record["step"], max(loads[host] / means[host] for host in means if means[host] > 1)
+
+
+def hosts_level(history):
+    for job in history.jobs:
+        for layer in range(setting(job, "model", "layers", 2)):
+            for step, ratio in busiest_hosts(history.records(job), layer):
+                yield ratio <= BUSIEST_HOST, f"{job} layer {layer} up to step {step}: {ratio:.3f}x"
+
+
+def stalls(history, job):
+    """Stretches without a saved step, less outages and the time that the scheduler or the owner kept the job waiting."""
+    moments = [record["saved_at"] for record in history.records(job)]
+    moments += [call["at"] for call, status in history.statuses if status["id"] == job and status["state"] in ("queued", "paused")]
+    end = history.lines["load-ended"][0]["at"] if job in LONG_JOBS else max(moments)
+    outages = history.outages()
+    moments = sorted(moment for moment in [*moments, *itertools.chain(*outages), end] if history.times[job][0] <= moment <= end)
+    for begin, until in itertools.pairwise(moments):
+        if not any(low <= begin < high for low, high in outages):
+            yield begin, until - begin
+
+
+def recovers(history):
+    for job in history.jobs:
+        for begin, seconds in stalls(history, job):
+            yield seconds <= RECOVERY_SECONDS, f"{job} saved nothing for {seconds:.1f} s from {begin:.1f}"
+    for _, status in history.statuses:
+        if status["state"] in ("queued", "stalled"):
+            yield bool(status["reason"]), f"{status['id']} is {status['state']} for no reason"
+
+
+def enough_copies(history):
+    for census in history.censuses():
+        at, contents, named, files = census[-1]["at"], defaultdict(Counter), {}, {}
+        for disk in census:
+            named |= disk["manifests"]
+            for digest, content in {(file[3], file[4]) for file in disk["files"]}:
+                contents[digest][content] += 1
+            files |= {digest: (job, step, kind) for job, step, kind, digest, _ in disk["files"]}
+
+        def copies(digest):
+            return max(contents[digest].values(), default=0)
+
+        def fewest(job, wanted, needs):
+            """The copies of the rarest file that a manifest needs, for the best of the wanted manifests."""
+            manifests = [digest for digest, file in files.items() if file[::2] == (job, "manifest") and wanted(file[1])]
+            parts = {digest: needs(named[contents[digest].most_common(1)[0][0]]) for digest in manifests}
+            return max((min(map(copies, [digest, *parts[digest]])) for digest in manifests if parts[digest]), default=0)
+
+        def shards(parts):
+            """A manifest names its shards first. The history that follows them is merged away as the job goes on."""
+            return parts[: 1 + max((index for index, part in enumerate(parts) if part in files and files[part][2] == "shard"), default=0)]
+
+        for job in history.jobs:
+            shown, due, every = history.known(job, at), setting(job, "save", "copies", 2), setting(job, "save", "keep_every", 0)
+            if shown > 0:
+                found = fewest(job, lambda step: step >= shown, list)
+                yield found >= due, f"{job} step {shown} had {found} of {due} copies at {at:.1f}"
+            for kept in range(every, shown, every) if every else []:
+                found = fewest(job, lambda step: step == kept, shards)
+                yield found >= due, f"{job} kept step {kept} had {found} of {due} copies at {at:.1f}"
+
+
+def pause_and_cancel_hold(history):
+    """A `resume` that got no answer may yet arrive, so a pause within a request's 60 s of one proves nothing."""
+    resumes = [call for call in history.calls if call["path"].endswith("/resume")]
+    for order in history.calls:
+        if order["code"] == 200 and order["path"].endswith(("/pause", "/cancel")) and "job" in order:
+            job, until = order["job"], math.inf
+            if order["path"].endswith("/pause"):
+                if any(call["code"] in NO_ANSWER and 0 < order["at"] - call["sent"] < 60 for call in resumes):
+                    continue
+                until = min((call["sent"] for call in resumes if call["sent"] > order["at"]), default=math.inf)
+            held = order["statuses"][0]
+            later = [status for call, status in history.statuses if status["id"] == job and order["at"] < call["sent"] and call["at"] < until]
+            moved = [status for status in later if (status["saved_step"], status["state"]) != (held["saved_step"], held["state"])]
+            yield not moved, f"{order['path']} answered at {order['at']:.1f} with step {held['saved_step']}, then {moved[:1]}"
+
+
+def requests_repeat_safely(history):
+    for call in history.calls:
+        if call["method"] != "GET" and not call.get("forbidden"):
+            gone = call["method"] == "DELETE" and call["code"] == 404
+            cancelled = call["code"] == 409 and call["at"] > history.lines["load-ended"][0]["at"]
+            held = call["code"] in (200, 204, 401, *NO_ANSWER) or gone or cancelled
+            yield held, f"{call['method']} {call['path']} gave {call['code']} {call.get('answer')}"
+    submitted = {call["job"] for call in history.calls if (call["method"], call["path"]) == ("POST", "jobs")}
+    yield submitted == set(history.jobs), f"submitted {sorted(submitted)}, but the pool has {history.jobs}"
+
+
+def strangers_are_refused(history):
+    for call in history.calls:
+        if call.get("forbidden") and call["code"] not in NO_ANSWER:
+            yield call["code"] in (401, 403, 404), f"{call['user']} got {call['code']} for {call['method']} {call['path']}"
+
+
+def finishes(history):
+    yield bool(history.lines["finished"]), "the recorder did not finish"
+    last = {status["id"]: status for _, status in history.statuses}
+    verified = {line["job"]: line for line in history.lines["verify"]}
+    for job in history.jobs:
+        yield last[job]["state"] == ("cancelled" if job in LONG_JOBS else "done"), f"{job} ended {last[job]['state']}"
+        yield verified.get(job, {}).get("code") == 0, f"verify: {verified.get(job)}"
+    for call in history.calls:
+        if call["path"] == "hosts" and call["code"] == 200:
+            back = {host["id"] for host in call["answer"] if host["state"] != "lost"}
+            yield len(back) == len(history.censuses()[-1]), f"only {sorted(back)} were taken back"
+
+
+PROMISES = [
+    enough_copies, never_goes_back, never_changes, nothing_confirmed_is_lost, followers_see_each_step_once, books_balance,
+    drops_match_ledger, same_as_one_host, hosts_level, recovers, pause_and_cancel_hold, requests_repeat_safely,
+    strangers_are_refused, finishes,
+]

@@ -1,0 +1,155 @@
+"""The load: four users and their jobs, and readers at every server, until SIGTERM. Then a last look at everything.
+
+Only public commands and the HTTP API are used. Nothing here knows which faults happen, or when.
+"""
+
+import argparse
+import itertools
+import json
+import random
+import secrets
+import signal
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+from client import Client
+from common import JOB_FILES, LONG_JOBS, fingerprint, shape
+
+OWNERS = {"wide": "ada", "lossy": "bo", "triple": "cy", "short": "di"}
+
+
+class Load(Client):
+    def __init__(self, pool, record):
+        super().__init__(pool, record)
+        self.stop, self.jobs, self.newest, self.secrets = threading.Event(), [], {}, {}
+        self.ledgers_read = []
+
+    def enrol(self, user):
+        secret = self.secrets.setdefault(user, secrets.token_hex(32))
+        code, answer = self.insist("admin", "POST", "users", {"user": user, "secret": secret})
+        if code < 300:
+            self.tokens[user] = answer["token"]
+
+    def as_owner(self, job, method, path, body=None):
+        """Users are added again if the store has lost them, as the documents say to."""
+        user = OWNERS[shape(job)]
+        while (reply := self.insist(user, method, path, body, job=job))[0] == 401:
+            self.enrol(user)
+        return reply
+
+    def submit(self, job):
+        text = JOB_FILES[shape(job)].read_text().replace('"data"', f'"{self.pool}/data"')
+        for _ in range(2):
+            self.as_owner(job, "POST", "jobs", {"id": job, "job_file": text})
+        self.jobs.append(job)
+
+    def read(self, server):
+        """Rereads the last few steps each time, since they are the ones that a bad recovery would replace."""
+        while not self.stop.wait(0.2):
+            self.call("admin", "GET", "jobs", server=server)
+            for job in {*LONG_JOBS, self.jobs[-1]}:
+                after = max(0, self.newest.get(job, 0) - 4)
+                code, page = self.call("admin", "GET", f"jobs/{job}/steps?after={after}", server=server, job=job, after=after)
+                if code == 200 and page["steps"]:
+                    self.newest[job] = page["steps"][-1]["step"]
+
+    def follow(self, job):
+        process = self.command("steps", job, "--follow")
+        for step in map(json.loads, process.stdout):
+            self.log.note("followed", job=job, step=self.sighting(job, step))
+        self.log.note("follower-ended", job=job, code=process.wait())
+
+    def read_ledger(self, ask, job, step):
+        return ask("admin", "GET", f"jobs/{job}/drops?from_step={step}&to_step={step}", job=job, step=step)
+
+    def read_ledgers(self):
+        while not self.stop.wait(0.3):
+            job = random.choice([*LONG_JOBS, "lossy"])
+            if (step := self.newest.get(job)) and self.read_ledger(self.call, job, step)[0] == 200:
+                self.ledgers_read.append((job, step))
+
+    def run_short_jobs(self):
+        for number in itertools.count(1):
+            self.submit(job := f"short-{number}")
+            deadline = time.time() + 180
+            while self.as_owner(job, "GET", f"jobs/{job}")[1].get("state") != "done" and time.time() < deadline:
+                time.sleep(1)
+            if self.stop.wait(8):
+                return
+
+    def pause_and_resume(self):
+        while not self.stop.wait(17):
+            self.as_owner("lossy", "POST", "jobs/lossy/pause")
+            time.sleep(4)
+            self.as_owner("lossy", "POST", "jobs/lossy/resume")
+
+    def trespass(self):
+        for number in itertools.count():
+            self.enrol(user := f"guest{number}")
+            if user in self.tokens:
+                self.call(user, "GET", "jobs/wide/steps?limit=1", forbidden=True)
+                self.call(user, "POST", "jobs/wide/cancel", forbidden=True)
+                self.call(user, "GET", "users", forbidden=True)
+                if self.insist("admin", "DELETE", f"users/{user}")[0] < 300:
+                    for server in self.servers:
+                        self.call(user, "GET", "jobs", server=server, forbidden=True)
+            self.call("stranger", "GET", "jobs", forbidden=True)
+            if self.stop.wait(3):
+                return
+
+    def look_back(self, job, deadline):
+        """The pool has until the deadline to mend its copies. Every try is noted."""
+        while True:
+            verify = self.command("verify", job)
+            self.log.note("verify", job=job, output=verify.stdout.read().decode(), code=verify.wait())
+            if verify.returncode == 0 or time.time() > deadline:
+                break
+            time.sleep(3)
+        steps = map(json.loads, self.command("steps", job).stdout)
+        self.log.note("listing", job=job, steps=[self.sighting(job, step) for step in steps])
+        if shape(job) == "short":
+            with tempfile.TemporaryDirectory() as model:
+                exported = self.command("export", job, model).wait() == 0
+                weights = Path(model, "model.safetensors").read_bytes() if exported else b""
+            drops = self.command("drops", job).stdout.read()
+            self.log.note("outputs", job=job, drops=fingerprint(drops), weights=fingerprint(weights))
+
+    def run(self):
+        for user in OWNERS.values():
+            self.enrol(user)
+        for job in LONG_JOBS:
+            self.submit(job)
+        followers = [spawn(self.follow, job) for job in LONG_JOBS]
+        tasks = [spawn(task) for task in (self.read_ledgers, self.run_short_jobs, self.pause_and_resume, self.trespass)]
+        tasks += [spawn(self.read, server) for server in self.servers]
+        self.stop.wait()
+        self.log.note("load-ended")
+        for job in LONG_JOBS:
+            self.as_owner(job, "POST", f"jobs/{job}/cancel")
+        for task in tasks + followers:
+            task.join(90)
+        deadline = time.time() + 60
+        for job in self.jobs:
+            self.look_back(job, deadline)
+        for job, step in self.ledgers_read[::5]:
+            self.read_ledger(self.insist, job, step)
+        self.insist("admin", "GET", "hosts")
+        self.insist("admin", "GET", "jobs")
+        self.log.note("finished")
+
+
+def spawn(task, *arguments):
+    thread = threading.Thread(target=task, args=arguments, daemon=True)
+    thread.start()
+    return thread
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("pool", type=Path, help="the folder from prepare.py")
+    parser.add_argument("record", type=Path)
+    load = Load(**vars(parser.parse_args()))
+    signal.signal(signal.SIGTERM, lambda *_: load.stop.set())
+    load.run()

@@ -1,0 +1,81 @@
+"""Shows that the checker can fail: plants one lie at a time in a real record, and demands more breaches of its promise.
+
+Every promise has at least one lie.
+"""
+
+import argparse
+import pickle
+import sys
+
+import promises
+from common import load
+from history import History
+
+
+def last(lines, kind, **fields):
+    return next(line for line in reversed(lines) if line["kind"] == kind and fields.items() <= line.items())
+
+
+def record(lines):
+    return last(lines, "step", job="lossy")["record"]
+
+
+def add(mapping, key, amount):
+    mapping[key] += amount
+
+
+def lose_a_shard(lines):
+    """Leaves one copy of one shard of the newest step of `lossy`, in the last census."""
+    files = [(disk, file) for disk in History(lines).censuses()[-1] for file in disk["files"]]
+    step = record(lines)["step"]
+    digest = next(file[3] for _, file in files if file[:3] == ["lossy", step, "shard"])
+    for disk, file in [(disk, file) for disk, file in files if file[3] == digest][1:]:
+        disk["files"].remove(file)
+
+
+def overload_a_host(lines):
+    for step in History(lines).records("wide")[:100]:
+        loads = step["layers"][0]["host_load"]
+        loads[min(loads)] *= 3
+
+
+def stall(lines):
+    add(last(lines, "load-ended"), "at", 3600)
+
+
+LIES = [
+    ("enough_copies", lose_a_shard),
+    ("never_goes_back", lambda lines: add(last(lines, "call", path="jobs", code=200)["statuses"][0], "saved_step", -1)),
+    ("never_changes", lambda lines: lines.append({**last(lines, "step", job="lossy"), "record": {**record(lines), "saved_at": 0}})),
+    ("nothing_confirmed_is_lost", lambda lines: last(lines, "listing")["steps"].pop()),
+    ("nothing_confirmed_is_lost", lambda lines: last(lines, "call", path="jobs", code=200)["statuses"].pop()),
+    ("followers_see_each_step_once", lambda lines: lines.append(last(lines, "followed"))),
+    ("books_balance", lambda lines: add(record(lines)["layers"][0], "dropped", 1)),
+    ("drops_match_ledger", lambda lines: add(next(line for line in lines if "ledger" in line)["ledger"], "repeats", 1)),
+    ("same_as_one_host", lambda lines: add(record(lines), "digest", "0")),
+    ("same_as_one_host", lambda lines: add(last(lines, "outputs"), "weights", "0")),
+    ("hosts_level", overload_a_host),
+    ("recovers", stall),
+    ("pause_and_cancel_hold", lambda lines: add(last(lines, "call", path="jobs/triple/cancel", code=200)["statuses"][0], "saved_step", -1)),
+    ("requests_repeat_safely", lambda lines: last(lines, "call", method="POST", path="jobs").update(code=500)),
+    ("strangers_are_refused", lambda lines: last(lines, "call", user="stranger").update(code=200)),
+    ("finishes", lambda lines: last(lines, "verify").update(code=1)),
+]
+
+
+def breaches(name, lines):
+    return sum(not held for held, _ in getattr(promises, name)(History(lines)))
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folders", nargs="+", help="as for check.py")
+    truth = load(*parser.parse_args().folders)
+    assert {name for name, _ in LIES} == {promise.__name__ for promise in promises.PROMISES}
+    frozen, missed = pickle.dumps(truth), []
+    for name, lie in LIES:
+        lie(lines := pickle.loads(frozen))
+        if breaches(name, lines) <= breaches(name, truth):
+            missed.append(name)
+    print(f"{len(LIES) - len(missed)} of {len(LIES)} lies were caught", *missed)
+    sys.exit(bool(missed))
