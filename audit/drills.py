@@ -75,7 +75,8 @@ def brief(statuses):
 
 
 def store_is_lost(cluster):
-    for job in ("paused", "cancelled", "deleted"):
+    """A pause meets a step that is written but not yet committed only now and then, so many jobs are paused."""
+    for job in ("cancelled", "deleted", *(f"paused{number}" for number in range(16))):
         cluster.submit(job, "steps=5000")
         paused_at(cluster, job, 3)
     cluster.submit("waiting", "hosts=9", "min_hosts=9")
@@ -86,7 +87,7 @@ def store_is_lost(cluster):
     cluster.replace_disk("s0")
     cluster.start("s0")
     after = brief(cluster("queue")[1])
-    yield after == before, f"the first queue after the store is lost is the last before: {before}, {after}"
+    yield after == before, f"the first queue after the store is lost is the last before: {sorted(before.items() ^ after.items())}"
 
 
 def server_returns_first(cluster, old):
