@@ -211,7 +211,10 @@ impl Testbed for Bed {
             self.aim.lock().groups[node] = None;
             self.children[node].take().map(|mut child| child.wait()).transpose().expect(OWN);
         }
-        sleep(SIGNAL_SETTLES);
+        // A killed host has been waited for, and its peers' recovery is over in less time than this.
+        if blow == Blow::Freeze || nodes.iter().any(|node| self.site.layout.store().contains(node)) {
+            sleep(SIGNAL_SETTLES);
+        }
     }
 
     fn ambush(&mut self, ambush: Ambush, limit_ms: u64) -> Option<Node> {
