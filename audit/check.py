@@ -4,9 +4,25 @@ import argparse
 import sys
 from collections import Counter
 
-from common import LONG_JOBS, load
+from common import LONG_JOBS, SPECS, load
 from history import History
 from promises import PROMISES, busiest_hosts, stalls
+
+
+def swinging_experts(job, records):
+    """As docs/balance.md counts them: above 3 and below 0.2 times their share within 10 steps, once settled."""
+    shifts = [phase["from_step"] for phase in SPECS[job]["data"].get("mixture", [])]
+    extremes, swinging = {}, set()
+    for record in records[50:]:
+        step = record["step"]
+        for index, layer in enumerate([] if any(0 <= step - shift < 10 for shift in shifts) else record["layers"]):
+            share = sum(layer["demand"]) / len(layer["demand"])
+            for expert, demand in enumerate(layer["demand"]):
+                if not 0.2 * share <= demand <= 3 * share:
+                    extremes[index, expert, demand > share] = step
+                    if step - extremes.get((index, expert, demand < share), 0) < 10:
+                        swinging.add((index, expert))
+    return len(swinging)
 
 
 def describe(history):
@@ -22,6 +38,7 @@ def describe(history):
         gap = max(after["saved_at"] - before["saved_at"] for before, after in zip(records, records[1:]))
         print(
             f"{job}: {len(records)} steps on {len(teams)} sets of hosts, {dropped / demand:.3%} dropped,",
+            f"{swinging_experts(job, records)} experts swing,",
             f"busiest host {max(ratios, default=0):.3f}x, longest stall {max(seconds for _, seconds in stalls(history, job)):.1f} s",
             f"({gap:.1f} s with outages and queueing)",
         )

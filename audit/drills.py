@@ -160,7 +160,30 @@ def bad_input(cluster):
     yield len(cluster("steps", "job")[1]) == 2, "a stopped cluster answers"
 
 
-DRILLS = [store_is_lost, old_server_returns_first, empty_server_returns_first, every_copy_is_away, drain_and_archive, bad_input]
+def same_bits(cluster):
+    """`run` is killed in mid-job, and resumed with other hosts, threads, arithmetic and exchange."""
+
+    def run(name, *flags, **environment):
+        settings = [f"--set=data.path={cluster.pool}/data", "--set=steps=30", f"--dir={cluster.folder / name}", "--json"]
+        command = [cluster.pool / "trimtab", "run", JOB_FILES["wide"], *settings, *flags]
+        return subprocess.Popen(command, env=os.environ | environment, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+
+    clean = [json.loads(line)["digest"] for line in run("clean", "--hosts=1", "--threads=1").stdout]
+    first = run("mixed", "--hosts=3", "--threads=1", TRIMTAB_SIMD="portable", TRIMTAB_SHRINK="true")
+    shown = [json.loads(first.stdout.readline()) for _ in range(8)]
+    processes = json.loads((cluster.folder / "mixed/cluster.json").read_text())["processes"]
+    first.kill()
+    time.sleep(3)
+    yield not any(Path(f"/proc/{process['pid']}/exe").exists() for process in processes), "a killed `run` leaves no process"
+    second = run("mixed", "--hosts=5", "--threads=2", "--set=balance.spill=false", TRIMTAB_SIMD="avx2", TRIMTAB_EXCHANGE="two-hop")
+    steps = [json.loads(line) for line in second.stdout]
+    yield steps[:8] == shown, "it prints the same records again, from step 1"
+    yield [step["digest"] for step in steps] == clean and len(clean) == 30, "and ends with the digests of one host"
+
+
+DRILLS = [
+    store_is_lost, old_server_returns_first, empty_server_returns_first, every_copy_is_away, drain_and_archive, bad_input, same_bits,
+]
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
