@@ -14,11 +14,10 @@ INTEGER = rb"[\x80-\xff]*[\x00-\x7f]"
 
 
 def named_by(manifest, job):
-    """The hashes of the files that a manifest names. Its own head names the job too, but no file."""
+    """The hashes of the files that a manifest names."""
     label = re.escape(bytes([len(job)]) + job.encode())
     pattern = label + INTEGER * 2 + rb"[\x00-\x04]" + INTEGER + rb"(.{32})"
-    head = re.search(label, manifest)
-    return [found.hex() for found in re.findall(pattern, manifest[head.end():], re.DOTALL)] if head else []
+    return [found.hex() for found in re.findall(pattern, manifest, re.DOTALL)]
 
 
 def inventory(folder):

@@ -166,7 +166,9 @@ def enough_copies(history):
         for job in history.jobs:
             shown, due, every = history.known(job, at), setting(job, "save", "copies", 2), setting(job, "save", "keep_every", 0)
             if shown > 0:
-                found = fewest(job, lambda step: step >= shown, list)
+                # A step's files may go only once two later steps are saved; until then no other step stands in for it.
+                overtaken = any(file[::2] == (job, "manifest") and file[1] >= shown + 2 for file in files.values())
+                found = fewest(job, lambda step: step == shown or overtaken and step > shown, list)
                 yield found >= due, f"{job} step {shown} had {found} of {due} copies at {at:.1f}"
             for kept in range(every, shown, every) if every else []:
                 found = fewest(job, lambda step: step == kept, shards)
