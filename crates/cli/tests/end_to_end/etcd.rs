@@ -88,6 +88,10 @@ fn an_old_or_empty_disk_cannot_outvote_a_confirmed_write() {
     for disk in ["empty", "old"] {
         let before = voters(&workspace);
         let [keeper, forgetter, laggard] = members(&workspace);
+        // A member that has only just joined needs later writes before its disk says that it may vote.
+        workspace.run(&format!("user add before-{disk} --dir pool"));
+        workspace.run(&format!("user revoke before-{disk} --dir pool"));
+        voters(&workspace);
         signal(forgetter.pid, Signal::STOP);
         copy(&forgetter.dir, &workspace.path("backup"));
         signal(forgetter.pid, Signal::CONT);
