@@ -65,3 +65,5 @@ that the store has gone back, and roll the jobs forward. Changes to users in tha
   three with a 70 MB file. It now runs only when a majority is already there, and a stopped pool comes up in 2.2 s with a small file.
 - **Blaming the disk for every failure** would have let a mistyped flag, or a full disk, make each member in turn set its data aside. Those are ruled
   out first.
+- **The test of old disks was weaker than it looked.** With the seal check removed it failed only over the seat's id, and the old disk
+  never voted. It had been copied just after its member joined. The test now writes more first, and without the check the old disk does make a majority.
