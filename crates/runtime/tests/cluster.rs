@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 use tempfile::TempDir;
 use tokio::{sync::watch, time::sleep};
 use tokio_util::task::AbortOnDropHandle;
-use trimtab_exchange::{Endpoint, Purpose, Secret, Tcp};
+use trimtab_exchange::{Endpoint, Purpose, Receiver, Secret, Sender, Tcp};
 use trimtab_job::{Job, JobSpec};
 use trimtab_runtime::{
     HostInfo, Platform,
@@ -14,6 +14,7 @@ use trimtab_runtime::{
         Wish,
     },
     host::{self, HostConfig},
+    train::NUMERICS_VERSION,
 };
 use trimtab_store::{
     JobId,
@@ -80,22 +81,7 @@ impl Cluster {
         let (role, mut roles) = watch::channel(Role::Electing);
         self.processes.push(AbortOnDropHandle::new(tokio::spawn(coordinator::serve(config, acceptor, role))));
         for &index in hosts {
-            let acceptor = self.endpoint.listen("127.0.0.1:0").await.unwrap();
-            let peer = Peer { id: format!("h{index}").parse().unwrap(), address: acceptor.address().into() };
-            let config = HostConfig {
-                info: HostInfo {
-                    silence: HostInfo::DEFAULT_SILENCE,
-                    peer,
-                    domain: format!("rack{}", index % 2),
-                    memory_bytes: u64::MAX,
-                    threads: 1,
-                },
-                servers: vec![self.server_address.clone()],
-                endpoint: self.endpoint.clone(),
-                disk: Arc::new(LocalDisk::new(self.disk(index))),
-                platform: Platform::REAL,
-            };
-            self.processes.push(AbortOnDropHandle::new(tokio::spawn(host::serve(config, acceptor))));
+            self.start_host(index).await;
         }
         match &*roles.wait_for(|role| matches!(role, Role::Leading(_))).await.unwrap() {
             Role::Leading(leader) => leader.clone(),
@@ -103,14 +89,46 @@ impl Cluster {
         }
     }
 
-    async fn train(&mut self) -> (Leader, JobView) {
-        let path = self.folder.path().join("data");
+    async fn start_host(&mut self, index: usize) {
+        let acceptor = self.endpoint.listen("127.0.0.1:0").await.unwrap();
+        let peer = Peer { id: format!("h{index}").parse().unwrap(), address: acceptor.address().into() };
+        let config = HostConfig {
+            info: HostInfo {
+                silence: HostInfo::DEFAULT_SILENCE,
+                peer,
+                domain: format!("rack{}", index % 2),
+                memory_bytes: u64::MAX,
+                threads: 1,
+            },
+            servers: vec![self.server_address.clone()],
+            endpoint: self.endpoint.clone(),
+            disk: Arc::new(LocalDisk::new(self.disk(index))),
+            platform: Platform::REAL,
+        };
+        self.processes.push(AbortOnDropHandle::new(tokio::spawn(host::serve(config, acceptor))));
+    }
+
+    /// Says hello as a host would. The session lasts as long as the connection that this returns.
+    async fn join(&self, numerics: u32, info: HostInfo) -> Result<(Sender, Receiver), String> {
+        let connection = self.endpoint.dial(&self.server_address, Purpose::Control).await.unwrap();
+        let (mut sender, mut receiver) = connection.split();
+        sender.send(&(numerics, info), Default::default()).await.unwrap();
+        let (greeting, _) = receiver.receive::<Result<(), String>>(1 << 10).await.unwrap();
+        greeting.map(|()| (sender, receiver))
+    }
+
+    fn job(&self, seed: u64) -> Job {
+        let path = self.folder.path().join(format!("data{seed}"));
         let data = trimtab_data::write_synthetic(&path, 256, &[("text", 40_000)]).unwrap();
         let toml = format!(
-            "steps = {STEPS}\ntokens_per_step = 512\nsave.keep_every = 5\nbalance.capacity_factor = 1.0\n\
+            "seed = {seed}\nsteps = {STEPS}\ntokens_per_step = 512\nsave.keep_every = 5\nbalance.capacity_factor = 1.0\n\
              model = {{ hidden = 16, heads = 2, seq_len = 16, experts = 5, expert_width = 16 }}\ndata.path = {path:?}"
         );
-        let job = Job::bind(JobSpec::parse(&toml, &[]).unwrap(), &data).unwrap();
+        Job::bind(JobSpec::parse(&toml, &[]).unwrap(), &data).unwrap()
+    }
+
+    async fn train(&mut self) -> (Leader, JobView) {
+        let job = self.job(0);
         let leader = self.start_without_store(&[0, 1, 2, 3]).await;
         let submitting = leader.clone();
         tokio::spawn(async move { submitting.submit(&id(), "ada", job).await }).await.unwrap().unwrap();
@@ -207,10 +225,6 @@ async fn a_host_that_would_compute_other_bits_is_refused() {
     let mut info = leader.hosts().remove(0).info.unwrap();
     info.peer.id = "newer".parse().unwrap();
 
-    let connection = cluster.endpoint.dial(&cluster.server_address, Purpose::Control).await.unwrap();
-    let (mut sender, mut receiver) = connection.split();
-    sender.send(&(trimtab_runtime::train::NUMERICS_VERSION + 1, info), Default::default()).await.unwrap();
-    let (greeting, _) = receiver.receive::<Result<(), String>>(1 << 10).await.unwrap();
-    assert!(greeting.unwrap_err().contains("bits"));
+    assert!(cluster.join(NUMERICS_VERSION + 1, info).await.err().unwrap().contains("bits"));
     assert_eq!(leader.hosts().len(), 1);
 }
