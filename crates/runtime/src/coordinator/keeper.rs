@@ -1,8 +1,7 @@
 //! Looking after every job's files, whether it runs, waits or has finished.
 //!
 //! Invariants:
-//! - Only files that no present or future manifest can name are removed: those of steps up to the
-//!   saved one that its manifest does not name. That holds however stale this leader's view is.
+//! - Only what [`Needs`] calls garbage is removed, which is safe however stale this leader's view is.
 //! - A surplus copy is never removed, so two leaders cannot each remove a different one.
 //! - Steps are pinned before the survey, so a file that is missing from it is really missing.
 
@@ -18,12 +17,13 @@ use tokio::time::{Instant, sleep, timeout};
 use trimtab_store::{
     HostId, JobId,
     files::{File, FileId, Kind},
-    saved::{Manifest, Shard, adoptable, proven_step},
+    saved::{Manifest, adoptable, proven_step},
 };
 
 use super::{
     Copies, Wish,
     jobs::{JobRecord, Pin, confirm_last_writes},
+    needs::{Manifests, Needs, Wanted},
     restore::{adopt_card, describe_loss, newer_cards, read_manifest, restore, salvage},
     survey::Survey,
     term::{Deposed, Term},
@@ -47,13 +47,6 @@ struct Snapshot {
     /// Whether somebody is reading an older step.
     in_use: bool,
     _pin: Pin,
-}
-
-/// One file that should exist.
-struct Wanted<'a> {
-    file: &'a FileId,
-    shard: Option<&'a Shard>,
-    fleeting: bool,
 }
 
 pub(super) struct Keeper {
@@ -172,13 +165,12 @@ impl Keeper {
         (snapshots, idle)
     }
 
-    /// The saved step's manifest and then those of the earlier steps that stay; `None` where unreadable.
     async fn read_manifests(
         &mut self,
         record: &JobRecord,
         survey: &Survey,
         known: &mut BTreeMap<FileId, Arc<Manifest>>,
-    ) -> Vec<(FileId, Option<Arc<Manifest>>)> {
+    ) -> Manifests {
         let newest = record.saved.as_ref().filter(|_| record.card.wish != Wish::Delete);
         let mut manifests: Vec<_> = newest.map(|saved| (saved.manifest.clone(), None)).into_iter().collect();
         let mut next = 0;
@@ -209,21 +201,23 @@ impl Keeper {
         &self,
         id: &JobId,
         snapshot: &Snapshot,
-        manifests: &[(FileId, Option<Arc<Manifest>>)],
+        manifests: &Manifests,
         survey: &Survey,
     ) -> (Copies, Vec<FileId>) {
         let Snapshot { record, .. } = snapshot;
         let (job, card) = (&record.card.job, record.card.to_file(id));
         let wanted_copies = job.spec.save.copies;
-        let wanted =
-            wanted_files(card.id(), manifests, |step| snapshot.fleeting && !job.spec.save.keeps(step));
+        let needs = Needs::new(record, card.id(), manifests, snapshot.fleeting);
+        let wanted = &needs.wanted;
         let repairs: Vec<_> =
             wanted.iter().map(|wanted| self.repair(wanted, &card, wanted_copies, survey)).collect();
         let holders: Vec<Vec<usize>> = stream::iter(repairs).buffered(REPAIRS_AT_ONCE).collect().await;
 
         if !snapshot.in_use {
             let card_is_safe = holders[0].len() >= wanted_copies;
-            survey.remove(garbage(survey.files(id), record, manifests, &wanted, card_is_safe)).await;
+            survey
+                .remove(survey.files(id).filter(|file| needs.is_garbage(file, card_is_safe)).collect())
+                .await;
         }
 
         let domains = |holders: &Vec<usize>| {
@@ -259,49 +253,4 @@ impl Keeper {
         };
         survey.replicate(wanted.file, content.as_ref(), copies).await
     }
-}
-
-/// The card first, then everything that the manifests name.
-fn wanted_files<'a>(
-    card: &'a FileId,
-    manifests: &'a [(FileId, Option<Arc<Manifest>>)],
-    state_is_fleeting: impl Fn(u64) -> bool,
-) -> Vec<Wanted<'a>> {
-    let lasting = |file| Wanted { file, shard: None, fleeting: false };
-    let mut wanted = vec![lasting(card)];
-    let newest = manifests.first().and_then(|(_, manifest)| manifest.as_deref());
-    wanted.extend(newest.into_iter().flat_map(Manifest::history_files).map(lasting));
-    for (id, manifest) in manifests {
-        let fleeting =
-            state_is_fleeting(id.step) && newest.is_some_and(|newest| newest.kept.binary_search(id).is_err());
-        wanted.push(Wanted { file: id, shard: None, fleeting });
-        let shards = manifest.iter().flat_map(|manifest| &manifest.shards);
-        wanted.extend(shards.map(|shard| Wanted { file: &shard.file, shard: Some(shard), fleeting }));
-    }
-    wanted
-}
-
-/// The files that nothing will ever need again.
-fn garbage<'a>(
-    files: impl Iterator<Item = &'a FileId>,
-    record: &JobRecord,
-    manifests: &[(FileId, Option<Arc<Manifest>>)],
-    wanted: &[Wanted<'_>],
-    card_is_safe: bool,
-) -> Vec<&'a FileId> {
-    let named: BTreeSet<&FileId> = wanted.iter().map(|wanted| wanted.file).collect();
-    // What an unreadable manifest names is unknown: for an earlier step its shards, for the newest anything.
-    let unread: BTreeSet<u64> =
-        manifests.iter().filter(|(_, read)| read.is_none()).map(|(id, _)| id.step).collect();
-    let is_garbage = |file: &&FileId| match file.kind {
-        _ if named.contains(file) => false,
-        Kind::Card => card_is_safe && file.step <= record.card.version,
-        _ if record.card.wish == Wish::Delete => true,
-        _ => {
-            file.step <= record.saved_step()
-                && !unread.contains(&file.step)
-                && !unread.contains(&record.saved_step())
-        }
-    };
-    files.filter(is_garbage).collect()
 }

@@ -13,7 +13,7 @@
 //! | `roster`, `standing`, `blame` | the hosts, and how far each is trusted |
 //! | `jobs`, `schedule` | the job records, and the hosts granted to each |
 //! | `driver`, `assign` | a job's epochs and commits |
-//! | `survey`, `restore`, `keeper` | the files on the disks: finding, adopting, repairing, collecting |
+//! | `survey`, `restore`, `keeper`, `needs` | the files on the disks: finding, adopting, repairing, collecting |
 //! | `leader`, `view`, `reading`, `verify`, `import` | what the API sees |
 
 mod assign;
@@ -24,6 +24,7 @@ mod import;
 mod jobs;
 mod keeper;
 mod leader;
+mod needs;
 mod reading;
 mod restore;
 mod roster;
