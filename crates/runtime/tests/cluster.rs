@@ -228,3 +228,24 @@ async fn a_host_that_would_compute_other_bits_is_refused() {
     assert!(cluster.join(NUMERICS_VERSION + 1, info).await.err().unwrap().contains("bits"));
     assert_eq!(leader.hosts().len(), 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_is_not_drained_while_nobody_knows_which_of_its_files_matter() {
+    let mut cluster = Cluster::new();
+    let (leader, _) = cluster.train().await;
+    let manifest = leader.open(&id(), None).await.unwrap().manifest_id().to_string();
+    assert!([0, 3].iter().all(|&host| cluster.disk(host).join(&manifest).exists()));
+
+    // Host 2 has shards, and the manifest that names them is away. Host 5 has nothing, and shows that the
+    // keeper has looked.
+    let leader = cluster.start_without_store(&[1, 2, 4, 5]).await;
+    for host in ["h2", "h5"] {
+        leader.drain(&host.parse().unwrap(), true).await.unwrap();
+    }
+    let state = |name: &str| leader.hosts().iter().find(|host| host.id.as_str() == name).unwrap().state;
+    until(async || state("h5") == HostState::Drained).await;
+    assert_eq!(state("h2"), HostState::Draining);
+
+    cluster.start_host(0).await;
+    until(async || state("h2") == HostState::Drained).await;
+}

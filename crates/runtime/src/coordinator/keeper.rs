@@ -3,6 +3,7 @@
 //! Invariants:
 //! - Only what [`Needs`] calls garbage is removed, which is safe however stale this leader's view is.
 //! - A surplus copy is never removed, so two leaders cannot each remove a different one.
+//! - A host is drained only once all that it holds of any job is either safe elsewhere or surely unsaved.
 //! - Steps are pinned before the survey, so a file that is missing from it is really missing.
 
 use std::{
@@ -122,9 +123,9 @@ impl Keeper {
         drained.retain(|host| survey.host(host).is_some());
         for (id, snapshot) in snapshots {
             let manifests = self.read_manifests(&snapshot.record, &survey, &mut known).await;
-            let (copies, unsafe_files) = self.keep(&id, &snapshot, &manifests, &survey).await;
-            all_safe &= unsafe_files.is_empty();
-            for peer in unsafe_files.iter().flat_map(|file| survey.sources(file)) {
+            let (copies, precious) = self.keep(&id, &snapshot, &manifests, &survey).await;
+            all_safe &= copies.files_short == 0;
+            for peer in precious.iter().flat_map(|file| survey.sources(file)) {
                 drained.remove(&peer.id);
             }
             self.term.with_job(&id, |entry| entry.live.copies = Some(copies));
@@ -196,7 +197,7 @@ impl Keeper {
         manifests
     }
 
-    /// Repairs and collects one job. Returns how safe it is, and the files that have too few copies.
+    /// Repairs and collects one job. Returns how safe it is, and the files of which no copy can be spared.
     async fn keep(
         &self,
         id: &JobId,
@@ -238,7 +239,10 @@ impl Keeper {
                 None => format!("no present host has a good copy of {}", lost.file),
             }),
         };
-        (copies, short().map(|(wanted, _)| wanted.file.clone()).collect())
+        let known_step =
+            self.term.with_job(id, |entry| entry.live.proven_step.max(entry.record.saved_step()));
+        let in_doubt = survey.files(id).filter(|file| needs.is_in_doubt(file, known_step));
+        (copies, short().map(|(wanted, _)| wanted.file).chain(in_doubt).cloned().collect())
     }
 
     async fn repair(&self, wanted: &Wanted<'_>, card: &File, copies: usize, survey: &Survey) -> Vec<usize> {

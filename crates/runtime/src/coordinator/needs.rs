@@ -68,6 +68,17 @@ impl<'a> Needs<'a> {
         }
     }
 
+    /// Whether `file` may belong to a saved step although no manifest in hand names it, so that nothing repairs
+    /// it. The job is known to have saved `known_step`, which may be past the record.
+    pub fn is_in_doubt(&self, file: &FileId, known_step: u64) -> bool {
+        match self.record.saved_step() {
+            _ if self.named.contains(file) || file.kind == Kind::Card => false,
+            _ if self.record.card.wish == Wish::Delete => false,
+            saved_step if file.step > saved_step => known_step > saved_step,
+            _ => self.unread_may_name(file),
+        }
+    }
+
     /// What an unreadable manifest names is unknown: for an earlier step its shards, for the newest anything.
     fn unread_may_name(&self, file: &FileId) -> bool {
         self.unread.contains(&file.step) || self.unread.contains(&self.record.saved_step())
