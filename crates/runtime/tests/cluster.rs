@@ -249,3 +249,28 @@ async fn a_host_is_not_drained_while_nobody_knows_which_of_its_files_matter() {
     cluster.start_host(0).await;
     until(async || state("h2") == HostState::Drained).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_never_takes_up_the_steps_of_another_that_had_its_id() {
+    let mut cluster = Cluster::new();
+    let (_, before) = cluster.train().await;
+    // As after a restore from the archive that was cut short: files, but no card and no record.
+    let forget_the_job = async |cluster: &mut Cluster| {
+        cluster.start_without_store(&[]).await;
+        let files = (0..4).flat_map(|host| cluster.files(host));
+        files
+            .filter(|path| path.extension().unwrap() == "card")
+            .for_each(|path| std::fs::remove_file(path).unwrap());
+        cluster.start_without_store(&[0, 1, 2, 3]).await
+    };
+
+    let leader = forget_the_job(&mut cluster).await;
+    leader.submit(&id(), "ada", cluster.job(1)).await.unwrap();
+    let view = job_when(&leader, |view| matches!(view.state, JobState::Done | JobState::Stalled)).await;
+    assert_eq!(view.digest, None);
+    assert!(view.reason.unwrap().contains("another job"));
+
+    let leader = forget_the_job(&mut cluster).await;
+    leader.submit(&id(), "ada", (*before.card.job).clone()).await.unwrap();
+    assert_eq!(job_when(&leader, |view| view.state == JobState::Done).await.digest, before.digest);
+}

@@ -182,7 +182,12 @@ impl Keeper {
                 // Of an earlier step only the state matters, and its lists would add up quadratically.
                 None => read_manifest(survey, &id).await.ok().map(|manifest| match next {
                     0 => Arc::new(manifest),
-                    _ => Arc::new(Manifest { shards: manifest.shards, ..Manifest::before_first_step(0) }),
+                    _ => Arc::new(Manifest {
+                        records: Vec::new(),
+                        ledgers: Vec::new(),
+                        kept: Vec::new(),
+                        ..manifest
+                    }),
                 }),
             };
             if let Some(manifest) = manifest {

@@ -1,7 +1,7 @@
 //! Finding a job's saved step on the disks, and moving the store forward if it is behind them.
 //!
 //! Invariants:
-//! - The record only moves forward, and only to a manifest that `adoptable` allows.
+//! - The record only moves forward, and only to a manifest of this very job that `adoptable` allows.
 //! - If the newest committed step cannot be loaded, the job is blocked and says what is missing.
 //!   It never goes on from an older step, or from fresh weights.
 //! - The caller holds the job's turn, so no epoch of this term is running.
@@ -46,10 +46,7 @@ pub(super) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Resto
     });
     let loadable = match &record.saved {
         _ if record.card.wish == Wish::Delete => Ok(None),
-        _ if proven > record.saved_step() => Err(format!(
-            "the record store has gone back: step {proven} or the next was saved, and the present hosts lack part of it; \
-             bring back the hosts that ran the job, or forget those that are gone for good"
-        )),
+        _ if proven > record.saved_step() => Err(why_behind(id, &record.card.job, proven, &survey).await),
         Some(saved) => loadable(term, &record.card.job, &saved.manifest, &survey).await.map(Some),
         None => Ok(None),
     };
@@ -62,6 +59,21 @@ pub(super) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Resto
         term.repair.notify_one();
     }
     Ok(loadable.ok().map(|manifest| Restored { record, survey, manifest }))
+}
+
+/// Why the record cannot be moved to the step that the disks prove.
+async fn why_behind(id: &JobId, job: &Job, proven: u64, survey: &Survey) -> String {
+    if let Some(newest) = survey.files(id).rfind(|file| file.kind == Kind::Manifest)
+        && read_manifest(survey, newest).await.is_ok_and(|manifest| manifest.fingerprint != job.fingerprint())
+    {
+        return format!(
+            "the hosts' disks hold steps of another job that had the id {id}; submit under a new id"
+        );
+    }
+    format!(
+        "the record store has gone back: step {proven} or the next was saved, and the present hosts lack part of it; \
+         bring back the hosts that ran the job, or forget those that are gone for good"
+    )
 }
 
 /// The cards on the disks that are newer than `record`'s, newest first.
@@ -127,6 +139,7 @@ async fn newest_step<'a>(
     let known_hosts = term.state.lock().hosts.len().max(term.config.expected_hosts);
     for candidate in adoptable(survey.files(id), record.saved_step(), record.epoch) {
         let manifest = match read_manifest(survey, candidate).await {
+            Ok(manifest) if manifest.fingerprint != job.fingerprint() => return None,
             Ok(manifest) => manifest,
             Err(_) if survey.holders(candidate).intact.is_empty() => continue,
             Err(_) => return None,

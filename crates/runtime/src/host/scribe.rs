@@ -45,11 +45,11 @@ impl Scribe {
         let segments = head.iter().flat_map(|head| &head.open_segments);
         let fetched =
             join_all(segments.map(|(id, holders)| files.fetch(id, holders)).collect::<Vec<_>>()).await;
+        let fresh = || Manifest::before_first_step(NUMERICS_VERSION, assignment.job.fingerprint());
         Self {
             job: assignment.job.clone(),
             epoch: assignment.epoch.clone(),
-            manifest: head
-                .map_or_else(|| Manifest::before_first_step(NUMERICS_VERSION), |head| head.manifest.clone()),
+            manifest: head.map_or_else(fresh, |head| head.manifest.clone()),
             manifest_id: head.map(|head| head.id.clone()),
             open: fetched
                 .into_iter()

@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// Raised whenever the layout of any saved file changes.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 /// Small enough that hashing or repairing one shard holds nothing else up for long.
 const SHARD_BYTES_TARGET: usize = 64 << 20;
 
@@ -47,6 +47,8 @@ pub struct Shard {
 pub struct Manifest {
     /// The version of the arithmetic that computed it.
     pub numerics: u32,
+    /// The fingerprint of the job. Its id is not enough: a lost store forgets which ids were taken.
+    pub fingerprint: Hash,
     /// The step.
     pub step: u64,
     /// The state.
@@ -70,9 +72,19 @@ pub struct ManifestError(String);
 
 impl Manifest {
     /// What the manifest of step 1 continues.
-    pub fn before_first_step(numerics: u32) -> Self {
+    pub fn before_first_step(numerics: u32, fingerprint: Hash) -> Self {
         let (shards, records, ledgers, kept) = Default::default();
-        Self { numerics, step: 0, shards, records, ledgers, chain: CHAIN_START, previous: None, kept }
+        Self {
+            numerics,
+            fingerprint,
+            step: 0,
+            shards,
+            records,
+            ledgers,
+            chain: CHAIN_START,
+            previous: None,
+            kept,
+        }
     }
 
     /// The manifest as a file of `job`, written in `epoch`.
