@@ -274,3 +274,27 @@ async fn a_job_never_takes_up_the_steps_of_another_that_had_its_id() {
     leader.submit(&id(), "ada", (*before.card.job).clone()).await.unwrap();
     assert_eq!(job_when(&leader, |view| view.state == JobState::Done).await.digest, before.digest);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_hosts_under_one_id_do_not_take_turns_for_ever() {
+    let cluster = &mut Cluster::new();
+    let leader = cluster.start_without_store(&[0]).await;
+    until(async || !leader.hosts().is_empty()).await;
+    let info = leader.hosts().remove(0).info.unwrap();
+    let join_from = async |address: &str| {
+        let peer = Peer { id: "twin".parse().unwrap(), address: address.into() };
+        let info = HostInfo { peer, silence: PATIENCE, ..info.clone() };
+        cluster.join(NUMERICS_VERSION, info).await
+    };
+    let twin_is_at = async |address: &str| {
+        let addresses = || leader.hosts().into_iter().filter_map(|host| Some(host.info?.peer.address));
+        until(async || addresses().any(|found| &*found == address)).await;
+    };
+
+    let _first = join_from("127.0.0.1:1").await.unwrap();
+    twin_is_at("127.0.0.1:1").await;
+    // So far this looks like a restart.
+    let _second = join_from("127.0.0.1:2").await.unwrap();
+    twin_is_at("127.0.0.1:2").await;
+    assert!(join_from("127.0.0.1:1").await.err().unwrap().contains("--id"));
+}

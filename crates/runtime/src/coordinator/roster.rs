@@ -2,7 +2,8 @@
 //!
 //! Invariants:
 //! - A host is present exactly while its session lives. A new connection under the same id ends the
-//!   old session, so a restart is never mistaken for continuity.
+//!   old session, so a restart is never mistaken for continuity. If the old one then calls again, two
+//!   processes share the id, and it is refused.
 //! - The store remembers only which hosts exist and which are draining.
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
@@ -16,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use trimtab_exchange::{Connection, Receiver};
 use trimtab_store::{
     HostId,
+    files::Peer,
     records::{Records, RecordsError},
 };
 
@@ -57,6 +59,8 @@ pub(super) struct Session {
     /// The epoch that it was last told to start, and where that epoch's reports go.
     pub epoch: Option<(EpochId, mpsc::Sender<(HostId, Report)>)>,
     orders: mpsc::Sender<Order>,
+    /// The other address at which this id still had a session when this one began.
+    displaced: Option<Arc<str>>,
 }
 
 impl Session {
@@ -75,13 +79,7 @@ pub(super) async fn attend(term: Arc<Term>, connection: Connection) {
     let silence = info.silence;
     sender.set_patience(Some(silence));
     receiver.set_patience(Some(silence));
-    let greeting: Greeting = match numerics {
-        NUMERICS_VERSION => Ok(()),
-        other => Err(format!(
-            "it computes with arithmetic version {other} and the server with {NUMERICS_VERSION}, so their bits \
-             would differ; run the same version of trimtab on both"
-        )),
-    };
+    let greeting = greet(&term, numerics, &info.peer);
     if sender.send(&greeting, Bytes::new()).await.is_err() || greeting.is_err() {
         return;
     }
@@ -93,11 +91,9 @@ pub(super) async fn attend(term: Arc<Term>, connection: Connection) {
         state.sessions += 1;
         let number = state.sessions;
         let host = state.hosts.entry(id.clone()).or_default();
-        if let Some(old) =
-            host.session.replace(Session { number, info, gone: gone.clone(), epoch: None, orders })
-        {
-            old.gone.cancel();
-        }
+        let old = host.session.take().inspect(|old| old.gone.cancel());
+        let displaced = old.map(|old| old.info.peer.address).filter(|address| *address != info.peer.address);
+        host.session = Some(Session { number, info, gone: gone.clone(), epoch: None, orders, displaced });
         host.standing.arrived(Instant::now());
         number
     };
@@ -118,6 +114,23 @@ pub(super) async fn attend(term: Arc<Term>, connection: Connection) {
     tracing::info!(host = %id, "lost");
     term.announce();
     term.repair.notify_one();
+}
+
+fn greet(term: &Term, numerics: u32, peer: &Peer) -> Greeting {
+    if numerics != NUMERICS_VERSION {
+        return Err(format!(
+            "it computes with arithmetic version {numerics} and the server with {NUMERICS_VERSION}, so their bits \
+             would differ; run the same version of trimtab on both"
+        ));
+    }
+    // A host that restarts elsewhere leaves nothing behind that could call again.
+    match term.state.lock().hosts.get(&peer.id).and_then(|host| host.session.as_ref()) {
+        Some(twin) if twin.displaced.as_ref() == Some(&peer.address) => Err(format!(
+            "the host at {} also calls itself {}; give each host an --id of its own",
+            twin.info.peer.address, peer.id
+        )),
+        _ => Ok(()),
+    }
 }
 
 async fn relay_reports(term: &Term, id: &HostId, mut receiver: Receiver) {
