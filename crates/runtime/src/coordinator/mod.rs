@@ -12,7 +12,7 @@
 //! | `election`, `term` | which server leads, and its state while it does |
 //! | `roster`, `standing`, `blame` | the hosts, and how far each is trusted |
 //! | `jobs`, `schedule` | the job records, and the hosts granted to each |
-//! | `driver`, `assign` | a job's epochs and commits |
+//! | `driver`, `epoch`, `assign` | a job's epochs and commits |
 //! | `survey`, `restore`, `keeper`, `needs` | the files on the disks: finding, adopting, repairing, collecting |
 //! | `leader`, `view`, `reading`, `verify`, `import` | what the API sees |
 
@@ -20,6 +20,7 @@ mod assign;
 mod blame;
 mod driver;
 mod election;
+mod epoch;
 mod import;
 mod jobs;
 mod keeper;

@@ -6,7 +6,7 @@
 //!   reads everything again.
 //! - The lock on the state is never held across an await.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::{sync::watch, task::JoinSet, time::Instant};
@@ -16,12 +16,16 @@ use trimtab_store::{HostId, JobId, files::FileClient};
 
 use super::{
     CoordinatorConfig, Leader, Policy, Role,
+    blame::Verdict,
     jobs::{self, JobEntry},
     keeper::Keeper,
     reading::SegmentCache,
     roster::{self, HostEntry},
     schedule,
 };
+
+/// How long a job keeps off a host that it was told to avoid.
+const AVOID_FOR: Duration = Duration::from_secs(30);
 
 /// The term is over: the store is out of reach, or somebody else has written to it.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -40,6 +44,22 @@ impl State {
     /// Jobs are never removed during a term, so an id that came from the state is good.
     pub fn job(&mut self, id: &JobId) -> &mut JobEntry {
         self.jobs.get_mut(id).expect("jobs are never removed during a term")
+    }
+
+    /// Carries out a verdict that an epoch of `job` has led to.
+    pub fn apply(&mut self, job: &JobId, verdict: Verdict) {
+        let now = Instant::now();
+        match verdict {
+            Verdict::Avoid { host, why } => {
+                drop(self.job(job).live.avoid.insert(host, (now + AVOID_FOR, why)))
+            }
+            Verdict::SetAside { host: id, penalty, why } => {
+                if let Some(host) = self.hosts.get_mut(&id) {
+                    tracing::warn!(host = %id, "set aside: {why}");
+                    host.standing.set_aside(now, penalty, why);
+                }
+            }
+        }
     }
 }
 
