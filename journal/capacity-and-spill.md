@@ -2,7 +2,7 @@
 
 ## The problem
 
-The brief promises that no host processes more than 1.3 times the mean. A bias cannot keep that promise alone:
+trimtab promises that no host processes more than 1.3 times the mean. A bias cannot keep that promise alone:
 
 - The first study saw single steps with a host above 2x even under `steer`.
 - 512 whole experts on 127 hosts leave some host with five, which is 1.24x before any skew.

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! floor --local 128                                              processes on this machine
-//! floor --rank $RANK --size 128 --addresses 'node{rank}:7400'    one on each machine
+//! floor --rank $RANK --size 128 --addresses 'host{rank}:7400'    one on each machine
 //! ```
 //!
 //! Rank 0 prints one JSON object for each measurement. A sample is the slowest member's time from a barrier

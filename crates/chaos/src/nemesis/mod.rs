@@ -19,7 +19,7 @@ pub use witness::Witness;
 use crate::dice::Dice;
 use crate::history::{Promise, Violation};
 
-/// The brief's promise: experts lost with a host are served again within 30 seconds.
+/// The promise: experts lost with a host are served again within 30 seconds.
 const RECOVERY_LIMIT_MS: u64 = 30_000;
 /// For a host to be taken back in, or for copies to be made whole. A host that kept failing is made to wait.
 const HEALING_LIMIT_MS: u64 = 300_000;
