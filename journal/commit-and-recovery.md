@@ -67,3 +67,10 @@ the job would otherwise stall.
   ever saved. The silence that a host is allowed is now a setting, which crowded local clusters raise.
 - **"If the newest manifest cannot be made whole, take the one before."** The simulator showed that a client may
   already have seen the newer step. See [fault-testing.md](fault-testing.md).
+- **"A job's id is unique for ever."** Only while the store remembers it. With the record and the cards gone, as
+  after a restore from the archive that is cut short, a different job under the same id adopted the old one's last
+  step and reported itself done. Refusing the id at submission would miss disks that return later, and would refuse
+  the same job too. So each manifest names its job's fingerprint, and a stranger stalls and says why.
+- **"A host is drained when no wanted file is short of copies."** With a manifest's holders away its shards are not
+  known to be wanted, and a host that held them was declared free to go. Copying them blindly would blur the evidence
+  that a rebuild reads, so the host now stays draining. Files of a job whose card is away too are still not counted.
