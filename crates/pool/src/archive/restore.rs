@@ -50,7 +50,9 @@ impl Archive {
         }
         arrival.copy_in(newest.shard_files().chain(newest.history_files()).collect()).await?;
         let (name, manifest) = arrival.add_manifest(&name, newest).await?;
-        Ok(leader.import(Card { wish: Wish::Pause, version: 1, ..index.card }, &name, &manifest).await?)
+        Ok(leader
+            .import(Card { wish: Wish::Pause, version: 1, halt: None, ..index.card }, &name, &manifest)
+            .await?)
     }
 
     async fn read(&self, id: &FileId) -> Result<File, ArchiveError> {

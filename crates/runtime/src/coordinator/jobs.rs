@@ -58,6 +58,17 @@ pub struct Card {
     pub wish: Wish,
     /// Counts the changes of wish.
     pub version: u64,
+    /// Where it stood when it was stopped; `None` while it should run.
+    #[serde(default)]
+    pub halt: Option<Halt>,
+}
+
+/// The end of a stopped job's record. A step may have been durable and not yet committed when the job was
+/// stopped, and without this a rebuilt store would take it for saved.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Halt {
+    epoch: u64,
+    saved: Option<Saved>,
 }
 
 impl Card {
@@ -99,8 +110,19 @@ impl JobRecord {
     }
 
     pub fn with_wish(&self, wish: Wish) -> Self {
-        let card = Card { wish, version: self.card.version + 1, ..self.card.clone() };
-        Self { card, epoch: self.epoch + 1, ..self.clone() }
+        let epoch = self.epoch + 1;
+        let halt = (wish != Wish::Run).then(|| Halt { epoch, saved: self.saved.clone() });
+        let card = Card { wish, version: self.card.version + 1, halt, ..self.card.clone() };
+        Self { card, epoch, ..self.clone() }
+    }
+
+    /// Takes up a card from the disks, with all that it proves.
+    pub fn with_card(mut self, card: Card) -> Self {
+        if let Some(Halt { epoch, saved }) = card.halt.clone() {
+            self.epoch = self.epoch.max(epoch);
+            self.saved = saved.filter(|saved| saved.manifest.step > self.saved_step()).or(self.saved);
+        }
+        Self { card, ..self }
     }
 }
 
@@ -243,4 +265,36 @@ pub(super) async fn confirm_last_writes(term: &Term) -> Result<(), Deposed> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use trimtab_job::JobSpec;
+    use trimtab_store::saved::adoptable;
+
+    use super::*;
+
+    #[test]
+    fn a_rebuilt_record_stops_where_the_pause_did() {
+        let folder = tempfile::tempdir().unwrap();
+        let data =
+            trimtab_data::write_synthetic(&folder.path().join("data"), 256, &[("text", 40_000)]).unwrap();
+        let job = Job::bind(JobSpec::parse("steps = 99\ndata.path = 'data'", &[]).unwrap(), &data).unwrap();
+        let card = Card {
+            user: "ada".into(),
+            job: job.into(),
+            submitted_at: 0.0,
+            wish: Wish::Run,
+            version: 1,
+            halt: None,
+        };
+        let disks = [16, 17]
+            .map(|step| File::new("j".parse().unwrap(), step, 3, Kind::Manifest, "".into()).id().clone());
+        let saved = Some(Saved { manifest: disks[0].clone(), digest: "sixteen".into() });
+        let paused = JobRecord { epoch: 3, saved, ..JobRecord::new(card.clone()) }.with_wish(Wish::Pause);
+
+        let rebuilt = JobRecord::new(card).with_card(paused.card.clone());
+        assert_eq!(rebuilt, paused);
+        assert!(adoptable(disks.iter(), rebuilt.saved_step(), rebuilt.epoch).is_empty());
+    }
 }

@@ -121,7 +121,14 @@ impl Leader {
         self.change(id, |record| {
             let Some(record) = record else {
                 let submitted_at = (self.term.config.platform.unix_time_s)();
-                let card = Card { user: user.to_owned(), job, submitted_at, wish: Wish::Run, version: 1 };
+                let card = Card {
+                    user: user.to_owned(),
+                    job,
+                    submitted_at,
+                    wish: Wish::Run,
+                    version: 1,
+                    halt: None,
+                };
                 return Ok(Some(JobRecord::new(card)));
             };
             let card = &record.card;

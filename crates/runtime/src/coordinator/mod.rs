@@ -38,7 +38,7 @@ mod view;
 
 use std::sync::Arc;
 
-pub use jobs::{Card, Wish};
+pub use jobs::{Card, Halt, Wish};
 pub use leader::{Leader, LeaderError};
 pub use reading::SavedStep;
 pub use schedule::{Claim, Grant, Offer, Policy};

@@ -91,12 +91,9 @@ pub(super) async fn adopt_card(term: &Arc<Term>, id: &JobId, survey: &Survey) ->
         let Ok(file) = survey.fetch(file).await else { continue };
         let Ok(card) = serde_json::from_slice::<Card>(file.bytes()) else { continue };
         let adopt = |record: Option<&JobRecord>| match record.cloned() {
-            None => Some(JobRecord::new(card)),
+            None => Some(JobRecord::new(card.clone()).with_card(card)),
             Some(record) if record.card.version >= card.version => None,
-            Some(mut record) => {
-                record.card = card;
-                Some(record)
-            }
+            Some(record) => Some(record.with_card(card)),
         };
         if jobs::update(term, id, adopt).await? {
             tracing::warn!(job = %id, "the record store was lost or has gone back; took the job from the hosts' disks");

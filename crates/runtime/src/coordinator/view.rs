@@ -183,7 +183,7 @@ fn standing_of_a_wanting_job(entry: &JobEntry, trainers: &BTreeSet<&HostId>) -> 
     let job = &record.card.job;
     let usable = trainers.len() - live.avoid.keys().filter(|host| trainers.contains(host)).count();
     if usable >= job.min_hosts() && trainers.len() >= job.spec.save.copies {
-        return (JobState::Queued, live.note.clone());
+        return (JobState::Queued, Some(live.note.clone().unwrap_or("it is about to be scheduled".into())));
     }
     let needed = job.min_hosts().max(job.spec.save.copies);
     let too_few = format!(
