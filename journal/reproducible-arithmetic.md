@@ -62,9 +62,10 @@ paired by seed (`--set exchange.precision=`, which also switches the rows that t
 |---|---|---|---|---|
 | 160 × 65,536 | 8 | 3.1944 | 3.1903 | −0.004 ± 0.002 |
 | 1,500 × 32,768 | 3 | 2.1814 | 2.1870 | +0.006 ± 0.004 |
+| The same, five more seeds | 5 | 2.1887 | 2.1888 | +0.000 ± 0.002 |
 
-The signs differ, and both differences are well below the spread between seeds. Three long runs cannot rule out a cost of
-about 0.01.
+The signs differ, and every difference is well below the spread between seeds. The first three long runs could not rule
+out a cost of about 0.01, which is why five more were made. Over all eight it is +0.002.
 
 Weights, moments, sums, norms, softmaxes and gates stay f32, and `exchange.precision = "f32"` rounds nothing.
 
