@@ -53,10 +53,11 @@ Only the last two count as outages, until some job saves a step again; killed pr
 | 8 cores to itself, 2 | all | 91.5% | 0.34 s | 0.09 s | 32, 87 ms |
 | 8 cores to itself, 3 | all | 95.5% | 0.53 s | 0.09 s | 36, 89 ms |
 | 8 cores to itself, 4 | all | 93.2% | 0.43 s | 0.08 s | 33, 81 ms |
+| 32 cores under other work, load about 100, 1 (at `6440915`) | all | 96.1% | 0.67 s | 0.13 s | 32, 97 ms |
 | 32 cores under other work, load 200 to 600, 1 | all | 91.0% | 6.3 s | 2.8 s | 387, **2,328 ms** |
 
 `status` has little slack: 37 processes share 8 cores, and each request reads the store twice, for the token and to confirm that the server still leads.
-Skipping the second read would let a leader that was frozen show a client an older step. Since these runs the command makes its two requests side by side.
+Skipping the second read would let a leader that was frozen show a client an older step. The run at `6440915` has the command make its two requests side by side; the others came before that.
 
 ## 100,000 steps
 
@@ -75,6 +76,11 @@ Skipping the second read would let a leader that was frozen show a client an old
 The disk grows by its history alone: 720 bytes a step in each copy, and one file for every 8,192 steps. The largest host's memory levels off, but
 well above what so small a job needs, and still crept by 7 MiB over the last 70,000 steps. It rises while history segments double up to their 8 MiB limit,
 so we take it to be freed buffers that the allocator keeps; we have not proved that.
+
+We ran it again at `3d86541`, with mimalloc keeping freed memory for a minute, on a memory file system, and with a pause after step 81,683. Files, store and disk
+were as above, and the restart took 0.41, 0.33 and 0.42 s, so the rise above was probably the machine's load. The largest host went from 51 MiB to 220 MiB by
+step 70,000, had 214 at 80,000, fell to 118 in the pause, and had 170 at the end; the server stayed under 25. So memory looks bounded, but is not flat for the
+first 60,000 steps. Merging a segment allocated twice what it needed, which we fixed afterwards and have not measured.
 
 ## What fuzzing and the security tests found
 
