@@ -18,10 +18,10 @@ from common import JOB_FILES
 
 
 class Cluster:
-    def __init__(self, pool, folder):
+    def __init__(self, pool, folder, store):
         self.pool, self.folder, self.dir = pool, folder, folder / "cluster"
-        flags = ["--hosts=5", "--threads=1", "--no-restart", f"--data-root={pool}/data", f"--archive={folder}/archive"]
-        assert self("cluster", "up", *flags)[0] == 0
+        flags = ["--hosts=5", "--threads=1", "--no-restart", f"--data-root={self.pool}/data", f"--archive={self.folder}/archive"]
+        assert self("cluster", "up", *flags, f"--store={store}")[0] == 0
         self.processes = {process["id"]: process for process in json.loads((self.dir / "cluster.json").read_text())["processes"]}
 
     def __call__(self, *arguments, timeout=60):
@@ -116,6 +116,31 @@ def empty_server_returns_first(cluster):
     return server_returns_first(cluster, old=False)
 
 
+def etcd_member_forgets(cluster, old):
+    """Only e0 and e1 know of a user. Then e0 is away, e1 has forgotten, and e1 with e2 would be a majority."""
+    if old:
+        cluster.snapshot("e1")
+    cluster.kill("e2")
+    yield cluster("user", "add", "ada")[0] == 0, "two members are enough"
+    cluster.kill("e0", "e1")
+    cluster.replace_disk("e1")
+    cluster.start("e1", "e2")
+    for returning in (None, "e0"):
+        if returning:
+            cluster.start(returning)
+        code, users = cluster("user", "list", timeout=60 if returning else 25)
+        knows = any(user["user"] == "ada" for user in users)
+        yield knows or (not returning and code != 0), f"with {returning or 'nobody'} back who knows: exit {code}, {users}"
+
+
+def old_etcd_member(cluster):
+    return etcd_member_forgets(cluster, old=True)
+
+
+def empty_etcd_member(cluster):
+    return etcd_member_forgets(cluster, old=False)
+
+
 def every_copy_is_away(cluster):
     cluster.submit("job", "steps=5000", "min_hosts=2")
     cluster.until("job", lambda status: status["saved_step"] >= 3)
@@ -182,16 +207,19 @@ def same_bits(cluster):
 
 
 DRILLS = [
-    store_is_lost, old_server_returns_first, empty_server_returns_first, every_copy_is_away, drain_and_archive, bad_input, same_bits,
+    store_is_lost, old_server_returns_first, empty_server_returns_first, old_etcd_member, empty_etcd_member,
+    every_copy_is_away, drain_and_archive, bad_input, same_bits,
 ]
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("pool", type=Path, help="the folder from prepare.py")
-    pool, kept = parser.parse_args().pool.resolve(), True
-    for drill in DRILLS:
+    parser.add_argument("--only", default="", help="a part of the drills' names")
+    options = parser.parse_args()
+    pool, kept = options.pool.resolve(), True
+    for drill in [drill for drill in DRILLS if options.only in drill.__name__]:
         with tempfile.TemporaryDirectory() as folder:
-            cluster = Cluster(pool, Path(folder))
+            cluster = Cluster(pool, Path(folder), "etcd" if "etcd" in drill.__name__ else "embedded")
             try:
                 for held, what in drill(cluster):
                     print(f"{drill.__name__:27} {'held' if held else 'BROKEN':7} {what}", flush=True)
