@@ -54,6 +54,9 @@ pub(crate) fn find(leader: &Leader, caller: &User, job: &str) -> Result<JobView,
             ids.join(", ")
         )));
     }
+    if named.is_empty() {
+        leader.check_informed()?;
+    }
     named.pop().ok_or_else(|| {
         ApiError::not_found(format!("there is no job `{job:.80}`; `trimtab queue` lists them"))
     })
@@ -69,7 +72,9 @@ pub(crate) fn find_own(leader: &Leader, caller: &User, job: &str) -> Result<JobV
 /// List every job, oldest first
 #[utoipa::path(get, path = "/v1/jobs", operation_id = "queue", responses((status = OK, body = Vec<JobStatus>)))]
 pub(super) async fn list(State(server): State<Server>, _: User) -> Reply<Vec<JobStatus>> {
-    let mut jobs: Vec<JobStatus> = server.leader()?.jobs().iter().map(JobStatus::from).collect();
+    let leader = server.leader()?;
+    leader.check_informed()?;
+    let mut jobs: Vec<JobStatus> = leader.jobs().iter().map(JobStatus::from).collect();
     jobs.sort_by(|one, other| one.submitted_at.total_cmp(&other.submitted_at));
     Ok(Json(jobs))
 }

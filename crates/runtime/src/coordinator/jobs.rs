@@ -158,6 +158,8 @@ pub(super) struct Live {
     pub trouble: Option<String>,
     /// The newest step that the disks have proved to be committed.
     pub proven_step: u64,
+    /// Whether this term has compared the record with disks that would know if it had gone back.
+    pub vouched: bool,
     pub copies: Option<Copies>,
     /// The newest records, in order and with no gaps.
     pub recent: VecDeque<Arc<StepRecord>>,

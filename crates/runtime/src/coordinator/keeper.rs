@@ -25,7 +25,7 @@ use super::{
     Copies, Wish,
     jobs::{JobRecord, Pin, confirm_last_writes},
     needs::{Manifests, Needs, Wanted},
-    restore::{adopt_card, describe_loss, newer_cards, read_manifest, restore, salvage},
+    restore::{adopt_card, describe_loss, newer_cards, read_manifest, restore, salvage, vouch},
     survey::Survey,
     term::{Deposed, Term},
 };
@@ -108,6 +108,7 @@ impl Keeper {
                 Err(_driven) => adopt_card(term, &id, survey).await?,
             }
         }
+        vouch(term, survey);
         Ok(())
     }
 

@@ -99,13 +99,29 @@ impl Leader {
     /// One job, for a client that will rely on its saved step. While the store is behind the disks, they prove
     /// only a lower bound, and the client may have seen a later step: better no answer than that one.
     pub fn status(&self, id: &JobId) -> Result<JobView, LeaderError> {
-        let view = self.job(id)?;
+        let view = self.job(id).or_else(|unknown| self.check_informed().and(Err(unknown)))?;
+        if !self.term.with_job(id, |entry| entry.live.vouched) {
+            let why = view.reason.map_or_else(String::new, |reason| format!(" ({reason})"));
+            return Err(LeaderError::Unavailable(format!(
+                "this server has just taken the lead, and the hosts that could confirm the saved step of job {id} are \
+                 away{why}; bring them back, or forget those that are gone for good"
+            )));
+        }
         if view.saved_step > 0 && view.digest.is_none() {
             return Err(LeaderError::Unavailable(
                 view.reason.unwrap_or("the job's record is being rebuilt".into()),
             ));
         }
         Ok(view)
+    }
+
+    /// Fails while the pool should have hosts and none has been heard. Until then the store may be empty or old
+    /// unnoticed, so neither the list of jobs nor the lack of one may be shown.
+    pub fn check_informed(&self) -> Result<(), LeaderError> {
+        if self.term.known_hosts() == 0 || self.term.state.lock().heard_a_disk {
+            return Ok(());
+        }
+        Err(LeaderError::Unavailable("no host has reported to this server yet; start the hosts".into()))
     }
 
     /// Every known host, by id.
@@ -117,9 +133,10 @@ impl Leader {
     /// Adds a job. Repeating the call changes nothing, except that it takes up a new size, priority or
     /// other setting that does not affect the result.
     pub async fn submit(&self, id: &JobId, user: &str, job: Job) -> Result<JobView, LeaderError> {
-        let job = Arc::new(job);
+        let (job, mut is_new) = (Arc::new(job), false);
         self.change(id, |record| {
             let Some(record) = record else {
+                is_new = true;
                 let submitted_at = (self.term.config.platform.unix_time_s)();
                 let card = Card {
                     user: user.to_owned(),
@@ -144,6 +161,7 @@ impl Leader {
             }))
         })
         .await?;
+        self.term.with_job(id, |entry| entry.live.vouched |= is_new);
         self.job(id)
     }
 

@@ -121,6 +121,7 @@ pub(super) fn garbled(step: u64, error: impl std::fmt::Display) -> LeaderError {
 impl Leader {
     /// Opens the newest saved step, or an earlier one whose state is still kept.
     pub async fn open(&self, id: &JobId, step: Option<u64>) -> Result<SavedStep, LeaderError> {
+        self.status(id)?;
         let (record, pin) = {
             let mut state = self.term.state.lock();
             let entry = state.jobs.get_mut(id).filter(|entry| entry.record.card.wish != Wish::Delete);

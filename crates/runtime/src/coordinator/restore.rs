@@ -50,6 +50,7 @@ pub(super) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Resto
         Some(saved) => loadable(term, &record.card.job, &saved.manifest, &survey).await.map(Some),
         None => Ok(None),
     };
+    term.with_job(id, |entry| entry.live.vouched |= matches!(loadable, Ok(Some(_))));
     let blocked = loadable.as_ref().err().cloned();
     if term.with_job(id, |entry| std::mem::replace(&mut entry.live.blocked, blocked.clone())) != blocked {
         if let Some(why) = blocked {
@@ -104,6 +105,26 @@ pub(super) async fn adopt_card(term: &Arc<Term>, id: &JobId, survey: &Survey) ->
     Ok(())
 }
 
+/// Notes which records a survey of all jobs bears out, once they have been caught up with it.
+///
+/// An old store looks like a current one. But a disk that has a record's manifest would have the next one too, and
+/// fewer absent hosts than copies cannot hide a step.
+pub(super) fn vouch(term: &Term, survey: &Survey) {
+    let absent = term.known_hosts().saturating_sub(survey.hosts.len());
+    let state = &mut *term.state.lock();
+    state.heard_a_disk |= !survey.hosts.is_empty();
+    for (id, entry) in state.jobs.iter_mut().filter(|(_, entry)| !entry.live.vouched) {
+        let record = &entry.record;
+        let newest = record
+            .saved
+            .as_ref()
+            .map_or_else(|| record.card.to_file(id).id().clone(), |saved| saved.manifest.clone());
+        let is_last = adoptable(survey.files(id), record.saved_step(), record.epoch).is_empty();
+        entry.live.vouched =
+            absent < record.card.job.spec.save.copies || is_last && !survey.sources(&newest).is_empty();
+    }
+}
+
 async fn adopt_step(term: &Arc<Term>, id: &JobId, survey: &Survey) -> Result<(), Deposed> {
     let record = term.with_job(id, |entry| entry.record.clone());
     let Some((file, manifest)) = newest_step(term, id, &record, survey).await else { return Ok(()) };
@@ -133,7 +154,7 @@ async fn newest_step<'a>(
 ) -> Option<(&'a FileId, Manifest)> {
     let (proven, job) = (proven_step(survey.files(id)), &record.card.job);
     let copies = job.spec.save.copies;
-    let known_hosts = term.state.lock().hosts.len().max(term.config.expected_hosts);
+    let known_hosts = term.known_hosts();
     for candidate in adoptable(survey.files(id), record.saved_step(), record.epoch) {
         let manifest = match read_manifest(survey, candidate).await {
             Ok(manifest) if manifest.fingerprint != job.fingerprint() => return None,

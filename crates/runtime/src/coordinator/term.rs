@@ -38,6 +38,8 @@ pub(super) struct State {
     pub policy: Box<dyn Policy>,
     /// Counts the hosts' connections, to tell a host that has come back from one that never left.
     pub sessions: u64,
+    /// Whether any host's disk has been compared with the store.
+    pub heard_a_disk: bool,
 }
 
 impl State {
@@ -97,6 +99,11 @@ impl Term {
         visit(self.state.lock().job(id))
     }
 
+    /// How many hosts the pool should have.
+    pub fn known_hosts(&self) -> usize {
+        self.state.lock().hosts.len().max(self.config.expected_hosts)
+    }
+
     pub fn depose(&self) -> Deposed {
         self.over.cancel();
         Deposed
@@ -117,7 +124,7 @@ pub(super) async fn lead(
         config: config.clone(),
         began: Instant::now(),
         files: FileClient::new(config.endpoint.clone(), None),
-        state: Mutex::new(State { hosts, jobs, policy: (config.policy)(), sessions: 0 }),
+        state: Mutex::new(State { hosts, jobs, policy: (config.policy)(), sessions: 0, heard_a_disk: false }),
         control: watch::Sender::default(),
         progress: watch::Sender::default(),
         repair: tokio::sync::Notify::new(),
