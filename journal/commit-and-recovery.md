@@ -56,8 +56,22 @@ only by them, so they report it, and the coordinator leaves out a greedy cover o
 are about speed alone: they double each time, they are forgiven by saved steps, and a doubted host is still used if
 the job would otherwise stall.
 
+## What it costs
+
+| | |
+|---|---|
+| A killed host, to the next saved step: tide-8, tide-32 (medians of 20) | 0.9 s, 2.0 s |
+| A frozen host, tide-8 | 4.7 s |
+| A destroyed machine of 128 | 8.5 s |
+| A destroyed machine of 300 | 31 s or more; see [real-machines.md](real-machines.md) |
+| The leading server on 300 machines | 3% of a core, 94 MB |
+
 ## Wrong guesses
 
+- **"Adopting an uncommitted step is harmless."** For the bits, yes. But the audit paused a job at step 16, lost the
+  store, and found it paused at 17. A stopped job's card now says where it stopped.
+- **"A leader that has waited three seconds for hosts may answer."** With an old store and every host down, it showed
+  step 8 of a job that had reached 23. It now says nothing of a job until a disk that could know better has been heard.
 - **Neighbours as partners.** The first copysets paired h0 with h1. Cutting off four of sixteen machines then took
   both copies of a manifest, and the job stalled for the 14 s of the partition: right, but needless. Partners are now
   half the job apart, so cutting off any run of neighbours leaves a copy of everything.

@@ -18,6 +18,9 @@ processes, of 3 at 128, and one sample at 1,000.
 | Bytes that rank 0 sends in a step | 61 MB | 70 MB | 127 MB | 20 MB |
 | Links that rank 0 holds | 7 | 127 | 24 | 69 |
 
+On real machines the same program gave 1.18 s direct and 1.59 s in two hops for a step's exchanges among 128, and 0.56 s
+and 0.94 s among 32. Whole training steps did not follow that order: see [real-machines.md](real-machines.md).
+
 ## Direct or two hops
 
 Two hops send 1.87 times the bytes at 128 hosts, in 21 messages instead of 127. With the VMs' figures and 8 MiB a host
