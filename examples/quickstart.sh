@@ -7,7 +7,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-cargo build --release --locked
+cargo build --release --locked -p trimtab-cli
 trimtab=${CARGO_TARGET_DIR:-target}/release/trimtab
 
 # Only once: a job belongs to its data, so it could not resume after the checkout had changed.
