@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use rustix::process::Signal;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use trimtab_job::JobSpec;
 
 use super::campaign::clean_run;
@@ -107,11 +108,25 @@ impl Trial<'_> {
         self.judge(&local, job).map(drop)
     }
 
-    /// Runs the job twice, on a machine that should be quiet. The second time, a host is killed every minute, and
-    /// restarted after `down`.
+    /// Runs the job twice at once, each on cores of its own, so that both feel the same drift of the machine. In
+    /// one, a host is killed every minute, and restarted after `down`.
     pub fn goodput(&self, minutes: u64, down: Duration) -> anyhow::Result<()> {
-        let (clean, clean_steps) = self.timed_run("clean", minutes, None)?;
-        let (faulty, steps) = self.timed_run("faulty", minutes, Some(down))?;
+        let (allowed, hosts) = (sched_getaffinity(None)?, self.hosts()?);
+        let cores: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+        ensure!(cores.len() >= 2 * hosts, "this needs {} cores, two for each host", 2 * hosts);
+        // Every process that a thread starts inherits its cores.
+        let run = |half: usize, name, down| {
+            let mut own = CpuSet::new();
+            cores.iter().skip(half).step_by(2).take(hosts).for_each(|&core| own.set(core));
+            sched_setaffinity(None, &own)?;
+            self.timed_run(name, minutes, down)
+        };
+        let (clean, faulty) = std::thread::scope(|scope| {
+            let clean = scope.spawn(|| run(0, "clean", None));
+            let faulty = run(1, "faulty", Some(down));
+            (clean.join().expect("the clean run does not panic"), faulty)
+        });
+        let ((clean, clean_steps), (faulty, steps)) = (clean?, faulty?);
         let compared = steps.len().min(clean_steps.len());
         let differs = steps.iter().zip(&clean_steps).find(|(step, clean)| step.digest != clean.digest);
         ensure!(differs.is_none(), "a step differs from the clean run's: {differs:?}");

@@ -42,7 +42,7 @@ enum Kind {
         #[arg(long, default_value_t = 3)]
         losses: usize,
     },
-    /// Kill a host every minute, after a clean run of the same length
+    /// Kill a host every minute, beside a clean run that needs as many cores again
     Goodput {
         #[arg(long, default_value_t = 10)]
         minutes: u64,
