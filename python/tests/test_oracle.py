@@ -52,9 +52,12 @@ class Saved:
         figures = json.loads((folder / "step.json").read_text())
         self.record, self.batch = figures["record"], torch.tensor(figures["batch"])
         self.weights, self.exp_avg, self.exp_avg_sq, self.next_logits = (
-            load_file(folder / f"{name}.safetensors") for name in ("model", "exp_avg", "exp_avg_sq", "next_logits")
+            load_file(folder / f"{name}.safetensors")
+            for name in ("model", "exp_avg", "exp_avg_sq", "next_logits")
         )
-        self.trained = [name for name, weight in self.weights.items() if weight.numel() and "bias" not in name]
+        self.trained = [
+            name for name, weight in self.weights.items() if weight.numel() and "bias" not in name
+        ]
 
     def load(self):
         """transformers' default, grouped, experts refuse widths that are not multiples of 4."""
@@ -175,4 +178,6 @@ def test_updates_match_torch_adamw(oracle, tmp_path, clip_norm):
             start = before.weights[name]
             assert_close(f"update of {name}", after.weights[name] - start, weight - start)
             assert_close(f"exp_avg of {name}", after.exp_avg[name], optimizer.state[weight]["exp_avg"])
-            assert_close(f"exp_avg_sq of {name}", after.exp_avg_sq[name], optimizer.state[weight]["exp_avg_sq"])
+            assert_close(
+                f"exp_avg_sq of {name}", after.exp_avg_sq[name], optimizer.state[weight]["exp_avg_sq"]
+            )
