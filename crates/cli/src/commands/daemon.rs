@@ -1,17 +1,22 @@
 //! What `server`, `host` and `etcd` have in common: a name, a disk, and the pool's secret.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use trimtab_exchange::{Acceptor, Endpoint, Secret, Tcp};
+use trimtab_exchange::{Acceptor, Endpoint, Network, Secret, Tcp};
 use trimtab_store::HostId;
 
 use crate::failure::{BadInput, Failure, Outcome};
 use crate::process::presence::Claim;
 use crate::process::{machine_name, raise_open_file_limit};
+
+const PORT_PATIENCE: Duration = Duration::from_secs(5);
+const PORT_POLL: Duration = Duration::from_millis(10);
 
 #[derive(clap::Args)]
 pub struct Daemon {
@@ -54,7 +59,18 @@ impl Daemon {
     }
 }
 
+/// Waits a little for `address` to be free. A process that was just killed gives up its folder before its ports.
+pub async fn await_port(address: &str) {
+    let deadline = Instant::now() + PORT_PATIENCE;
+    let is_taken =
+        async || Tcp.listen(address).await.is_err_and(|error| error.kind() == ErrorKind::AddrInUse);
+    while is_taken().await && Instant::now() < deadline {
+        tokio::time::sleep(PORT_POLL).await;
+    }
+}
+
 pub async fn listen(endpoint: &Endpoint, address: &str) -> Outcome<Acceptor> {
+    await_port(address).await;
     Ok(endpoint.listen(address).await.with_context(|| format!("cannot listen on {address}"))?)
 }
 
@@ -73,4 +89,21 @@ pub fn check_reachable(address: &str, flag: &str) -> Outcome {
         )));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_port_that_its_last_owner_still_holds_is_waited_for() {
+        let endpoint = Endpoint::new(Arc::new(Tcp), Secret::generate(), false);
+        let dying = Tcp.listen("127.0.0.1:0").await.unwrap();
+        let address = dying.address();
+        let die = async {
+            tokio::time::sleep(5 * PORT_POLL).await;
+            drop(dying);
+        };
+        assert!(tokio::join!(listen(&endpoint, &address), die).0.is_ok());
+    }
 }

@@ -11,7 +11,7 @@ use trimtab_runtime::Platform;
 use trimtab_runtime::coordinator::{self, CoordinatorConfig, Role};
 use trimtab_store::records::{Embedded, Etcd, EtcdMember, Records};
 
-use super::daemon::{Daemon, check_reachable, host_and_port, listen};
+use super::daemon::{Daemon, await_port, check_reachable, host_and_port, listen};
 use crate::cluster::{ApiTlsArgs, EtcdTlsArgs, Store};
 use crate::failure::{BadInput, Failure, Outcome};
 use crate::process::memory;
@@ -81,6 +81,7 @@ async fn serve(args: Args) -> Outcome {
     let endpoint = args.daemon.endpoint(args.encrypt)?;
     let _claim = args.daemon.sign_in(advertised)?;
     let records = open_store(&args)?;
+    await_port(&args.api).await;
     let acceptor = listen(&endpoint, &args.listen).await?;
     let coordinator = CoordinatorConfig {
         server_id: args.daemon.id()?.to_string(),
