@@ -42,3 +42,8 @@ class History:
         for disk in self.lines["disk"]:
             censuses[next(rounds[disk["machine"]])].append(disk)
         return list(censuses.values())
+
+    def still_until(self, census):
+        """The end of a census, or the moment that a host whose disk had been read ran again, if that came first."""
+        wakings = [line["at"] for line in self.lines["action"] if line["role"] == "host" and line["action"] in ("start", "thaw")]
+        return min([census[-1]["at"], *(at for at in wakings if at > census[0]["at"])])

@@ -143,7 +143,7 @@ def recovers(history):
 
 def enough_copies(history):
     for census in history.censuses():
-        at, contents, named, files = census[-1]["at"], defaultdict(Counter), {}, {}
+        at, contents, named, files = history.still_until(census), defaultdict(Counter), {}, {}
         for disk in census:
             named |= disk["manifests"]
             for digest, content in {(file[3], file[4]) for file in disk["files"]}:
@@ -217,7 +217,7 @@ def finishes(history):
         yield verified.get(job, {}).get("code") == 0, f"verify: {verified.get(job)}"
     for call in history.calls:
         if call["path"] == "hosts" and call["code"] == 200:
-            back = {host["id"] for host in call["answer"] if host["state"] != "lost"}
+            back = {host["id"] for host in call["answer"] if host["state"] == "idle"}
             yield len(back) == len(history.censuses()[-1]), f"only {sorted(back)} were taken back"
 
 
