@@ -90,20 +90,24 @@ def store_is_lost(cluster):
     yield after == before, f"the first queue after the store is lost is the last before: {sorted(before.items() ^ after.items())}"
 
 
-def server_returns_first(cluster, old):
-    """The server has an old or empty disk, and the hosts that know better are back only 20 s later."""
-    cluster.submit("job", "steps=5000")
+def server_returns_first(cluster, old, bystanders=False):
+    """The server has an old or empty disk, and the hosts that know better are back only 20 s later.
+
+    Bystanders are hosts that never ran the job. They come back with the server.
+    """
+    cluster.submit("job", "steps=5000", f"hosts={2 if bystanders else 5}")
     first = paused_at(cluster, "job", 3)
     if old:
         cluster.snapshot("s0")
     cluster("resume", "job")
     before = paused_at(cluster, "job", first["saved_step"] + 10)
+    team = {host for step in cluster("steps", "job")[1] for host in step["layers"][0]["host_load"]} if bystanders else HOSTS
     cluster.kill("s0", *HOSTS)
     cluster.replace_disk("s0")
-    cluster.start("s0")
+    cluster.start("s0", *(host for host in HOSTS if host not in team))
     code, shown = cluster("status", "job", timeout=20)
     yield code in (None, 1) or brief(shown) == brief([before]), f"no answer rather than a stale one: {brief([before])}, then exit {code} {brief(shown)}"
-    cluster.start(*HOSTS)
+    cluster.start(*team)
     after = cluster.until("job", lambda status: status["saved_step"] >= before["saved_step"])
     yield after.get("digest") == before["digest"], "the saved step is back once the hosts are"
 
@@ -114,6 +118,14 @@ def old_server_returns_first(cluster):
 
 def empty_server_returns_first(cluster):
     return server_returns_first(cluster, old=False)
+
+
+def old_server_and_bystanders(cluster):
+    return server_returns_first(cluster, old=True, bystanders=True)
+
+
+def empty_server_and_bystanders(cluster):
+    return server_returns_first(cluster, old=False, bystanders=True)
 
 
 def etcd_member_forgets(cluster, old):
@@ -207,8 +219,8 @@ def same_bits(cluster):
 
 
 DRILLS = [
-    store_is_lost, old_server_returns_first, empty_server_returns_first, old_etcd_member, empty_etcd_member,
-    every_copy_is_away, drain_and_archive, bad_input, same_bits,
+    store_is_lost, old_server_returns_first, empty_server_returns_first, old_server_and_bystanders, empty_server_and_bystanders,
+    old_etcd_member, empty_etcd_member, every_copy_is_away, drain_and_archive, bad_input, same_bits,
 ]
 
 if __name__ == "__main__":
