@@ -55,7 +55,7 @@ pub(crate) fn find(leader: &Leader, caller: &User, job: &str) -> Result<JobView,
         )));
     }
     if named.is_empty() {
-        leader.check_informed()?;
+        leader.check_no_job_is_hidden()?;
     }
     named.pop().ok_or_else(|| {
         ApiError::not_found(format!("there is no job `{job:.80}`; `trimtab queue` lists them"))

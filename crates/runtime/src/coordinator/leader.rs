@@ -99,7 +99,7 @@ impl Leader {
     /// One job, for a client that will rely on its saved step. While the store is behind the disks, they prove
     /// only a lower bound, and the client may have seen a later step: better no answer than that one.
     pub fn status(&self, id: &JobId) -> Result<JobView, LeaderError> {
-        let view = self.job(id).or_else(|unknown| self.check_informed().and(Err(unknown)))?;
+        let view = self.job(id).or_else(|unknown| self.check_no_job_is_hidden().and(Err(unknown)))?;
         if !self.term.with_job(id, |entry| entry.live.vouched) {
             let why = view.reason.map_or_else(String::new, |reason| format!(" ({reason})"));
             return Err(LeaderError::Unavailable(format!(
@@ -122,6 +122,19 @@ impl Leader {
             return Ok(());
         }
         Err(LeaderError::Unavailable("no host has reported to this server yet; start the hosts".into()))
+    }
+
+    /// Fails while a job that this server does not know may yet turn up on the disk of a host that it awaits.
+    pub fn check_no_job_is_hidden(&self) -> Result<(), LeaderError> {
+        self.check_informed()?;
+        if self.term.state.lock().knows_every_job {
+            return Ok(());
+        }
+        Err(LeaderError::Unavailable(
+            "this server knows no such job, but some of the hosts that it expects have never reported and may have \
+             it; start them, or lower --expect-hosts"
+                .into(),
+        ))
     }
 
     /// Every known host, by id.

@@ -113,6 +113,7 @@ pub(super) fn vouch(term: &Term, survey: &Survey) {
     let absent = term.known_hosts().saturating_sub(survey.hosts.len());
     let state = &mut *term.state.lock();
     state.heard_a_disk |= !survey.hosts.is_empty();
+    state.knows_every_job |= term.config.expected_hosts < state.hosts.len() + 2;
     for (id, entry) in state.jobs.iter_mut().filter(|(_, entry)| !entry.live.vouched) {
         let record = &entry.record;
         let newest = record

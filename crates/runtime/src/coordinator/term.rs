@@ -40,6 +40,8 @@ pub(super) struct State {
     pub sessions: u64,
     /// Whether any host's disk has been compared with the store.
     pub heard_a_disk: bool,
+    /// Whether the hosts that this store has never known are too few to have every copy of a card.
+    pub knows_every_job: bool,
 }
 
 impl State {
@@ -124,7 +126,14 @@ pub(super) async fn lead(
         config: config.clone(),
         began: Instant::now(),
         files: FileClient::new(config.endpoint.clone(), None),
-        state: Mutex::new(State { hosts, jobs, policy: (config.policy)(), sessions: 0, heard_a_disk: false }),
+        state: Mutex::new(State {
+            hosts,
+            jobs,
+            policy: (config.policy)(),
+            sessions: 0,
+            heard_a_disk: false,
+            knows_every_job: config.expected_hosts < 2,
+        }),
         control: watch::Sender::default(),
         progress: watch::Sender::default(),
         repair: tokio::sync::Notify::new(),
