@@ -20,10 +20,9 @@ On 32 VMs a step took 1.7 to 2.1 s with the first design and 1.28 s with this on
 were others, with a narrower spread (0.64 to 1.4), and the allocator and kernels had changed too.
 
 **One machine, a busy loop on one host's core** (tide-8, 30 steps, a shared Zen 5): the host measured 0.61 and got 0.64 of
-the mean load, no host passed 1.249x, and the digests were the same. Goodput fell from 345,030 to 240,671, by 30%. Equal
-shares would lose about 40% at that speed, and perfect ones 5%. I take the difference to be the rival's time slices, which
-hold up each of a step's 27 collectives whatever the host's share, but I did not confirm it. Such a host is better set
-aside, which the coordinator does only below a quarter of the median's speed.
+the mean load, no host passed 1.249x, and the digests were the same. Goodput was 240,671, between undisturbed runs of 345,030 and
+276,234: a loss of 13 to 30%, where perfect shares would lose 5% and equal ones, by arithmetic, about 40%. I suspect the rival's
+time slices, which hold up each of a step's 27 collectives whatever the host's share, but I did not confirm it.
 
 **A mistake.** To blunt single pauses I first clamped every measurement to a quarter of the *median*. The smoothed speed
 could then never fall below the quarter at which hosts are set aside. The clamp is now around the host's own speed.
