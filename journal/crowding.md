@@ -46,3 +46,5 @@ try is a tree for the short sums when hosts share cores: it has 2·N messages ag
 
 **A limit that showed on the way.** With 131,072 tokens on 300 hosts, a host's share is 874 rows, and whole blocks could not be
 dealt evenly: the busiest host had 1.35–1.44 times the mean. At 8,400 rows a host it had 1.06.
+The scheduler now gives a job no more hosts than it has four blocks for, and says so. Smaller blocks would have slowed every
+small job, to serve a shape that nobody would choose.
