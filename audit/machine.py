@@ -5,7 +5,6 @@ Everything that it does is noted in the record.
 """
 
 import argparse
-import glob
 import json
 import os
 import shutil
@@ -19,16 +18,6 @@ from pathlib import Path
 
 from common import Log
 from disks import inventory
-
-
-def has_threads(group):
-    """A killed process keeps its ports until its last thread has gone."""
-    for path in glob.glob("/proc/[0-9]*/task/*/stat"):
-        with suppress(OSError):
-            state, _, its_group = Path(path).read_text().rpartition(")")[2].split()[:3]
-            if int(its_group) == group and state != "Z":
-                return True
-    return False
 
 
 class Machine:
@@ -93,9 +82,8 @@ class Machine:
         (self.record / f"{self.address}.{role}.pid").write_text(str(process.pid))
 
     def kill(self, role):
-        group = self.pid(role)
         self.signal(role, signal.SIGKILL)
-        while group and has_threads(group):
+        while self.pid(role):
             time.sleep(0.01)
 
     def freeze(self, role):
