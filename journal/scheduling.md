@@ -56,6 +56,7 @@ Only the last two count as outages, until some job saves a step again; killed pr
 | 8 cores to itself, 1 (at `3d86541`) | all | 95.4% | 0.59 s | 0.10 s | 34, 94 ms |
 | 32 cores under other work, load about 100, 1 (at `6440915`) | all | 96.1% | 0.67 s | 0.13 s | 32, 97 ms |
 | 32 cores under other work, load 200 to 600, 1 | all | 91.0% | 6.3 s | 2.8 s | 387, **2,328 ms** |
+| 32 cores, idle; commit 52e123e | all | 96.1% | 0.33 s | 0.21 s | **107 ms** |
 
 `status` has little slack: 37 processes share 8 cores, and each request reads the store twice, for the token and to confirm that the server still leads.
 Skipping the second read would let a leader that was frozen show a client an older step. In the two runs that name a commit, the command makes its two requests side by side. That gained nothing measurable.
