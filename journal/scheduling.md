@@ -59,7 +59,7 @@ Only the last two count as outages, until some job saves a step again; killed pr
 | 32 cores, idle; commit 52e123e | all | 96.1% | 0.33 s | 0.21 s | **107 ms** |
 
 `status` has little slack: 37 processes share 8 cores, and each request reads the store twice, for the token and to confirm that the server still leads.
-Skipping the second read would let a leader that was frozen show a client an older step. In the two runs that name a commit, the command makes its two requests side by side. That gained nothing measurable.
+Skipping the second read would let a leader that was frozen show a client an older step. In the runs that name a commit, the command makes its two requests side by side. That gained nothing measurable.
 
 ## 100,000 steps
 
