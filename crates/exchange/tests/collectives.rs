@@ -53,6 +53,22 @@ async fn all_to_all_delivers_the_same_by_either_route() {
 }
 
 #[tokio::test]
+async fn a_scan_is_right_however_short_the_last_block_and_keeps_to_the_links_opened_ahead() {
+    for size in (1..=40).chain([65, 66, 81, 127, 257, 259, 321]) {
+        join_all(meshes(size, Route::TwoHop).await.iter().map(async |mesh| {
+            mesh.open_links();
+            let (mut lane, opened) = (mesh.lane(0), mesh.links());
+            let scan = lane.scan(&vector(lane.rank(), 2)).await.unwrap();
+            assert_eq!((scan.before, scan.total), (sum_of(lane.rank(), 2), sum_of(size, 2)), "size {size}");
+            check_all_to_all(&mut lane).await;
+            lane.all_gather(Bytes::new()).await.unwrap();
+            assert_eq!(mesh.links(), opened, "size {size}");
+        }))
+        .await;
+    }
+}
+
+#[tokio::test]
 async fn sums_are_exact_for_short_and_long_vectors() {
     for size in SIZES {
         for length in [0, 1, 3000, 20_001] {

@@ -27,12 +27,16 @@ struct Flawed {
     inner: InMemory,
     cut: Arc<AtomicBool>,
     slow: Arc<AtomicBool>,
+    slow_to_connect: Arc<AtomicBool>,
     carried_bytes: Arc<AtomicUsize>,
 }
 
 #[async_trait]
 impl Network for Flawed {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
+        if self.slow_to_connect.load(Relaxed) {
+            sleep(seconds(9)).await;
+        }
         let (mut far_reader, mut far_writer) = tokio::io::split(self.inner.connect(address).await?);
         let (stream, near) = tokio::io::duplex(1 << 20);
         let (mut near_reader, mut near_writer) = tokio::io::split(near);
@@ -83,10 +87,14 @@ impl Hosts {
     }
 
     fn join(&self, rank: usize) -> Mesh {
+        self.join_mesh(1, rank)
+    }
+
+    fn join_mesh(&self, id: u128, rank: usize) -> Mesh {
         Mesh::join(
             &self.endpoint,
             &self.switchboards[rank],
-            1,
+            id,
             rank,
             self.addresses.clone(),
             MeshOptions::default(),
@@ -142,6 +150,27 @@ async fn a_member_that_never_joins_is_given_up_on_and_a_dead_one_sooner() {
             assert!(wait.contains(&started.elapsed()), "{:?}", started.elapsed());
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_first_contact_in_a_large_mesh_may_be_slow() {
+    let (network, names) = (Flawed::default(), (0..64).map(|rank| rank.to_string()).collect::<Vec<_>>());
+    let hosts =
+        Hosts::listening(network.clone(), &names.iter().map(String::as_str).collect::<Vec<_>>()).await;
+    network.slow_to_connect.store(true, Relaxed);
+    let count_in = async |id| {
+        let meshes: Vec<Mesh> = (0..64).map(|rank| hosts.join_mesh(id, rank)).collect();
+        join_all(meshes.iter().map(|mesh| count(mesh.lane(0)))).await
+    };
+    assert_eq!(count_in(1).await, [Ok(64); 64]);
+
+    sleep(seconds(1)).await;
+    let started = Instant::now();
+    assert!(count_in(2).await.iter().all(Result::is_err));
+    assert!(started.elapsed() < seconds(9), "{:?}", started.elapsed());
+
+    sleep(seconds(60)).await;
+    assert_eq!(count_in(3).await, [Ok(64); 64]);
 }
 
 #[tokio::test(start_paused = true)]

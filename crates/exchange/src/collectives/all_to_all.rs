@@ -39,7 +39,7 @@ impl Route {
             .unwrap_or_default()
     }
 
-    fn is_direct(self, size: usize) -> bool {
+    pub(super) fn is_direct(self, size: usize) -> bool {
         self == Self::Direct || (self == Self::Auto && size <= DIRECT_SIZE_MAX)
     }
 }

@@ -10,9 +10,9 @@ pub(super) struct Grid {
 }
 
 impl Grid {
-    /// About √size by √size.
+    /// Within a factor of 2 of square. The width is a power of two, so that it seldom changes with the size.
     pub fn square(size: usize) -> Self {
-        Self { size, columns: (size - 1).isqrt() + 1 }
+        Self { size, columns: (((size - 1) / 2).isqrt() + 1).next_power_of_two() }
     }
 
     /// A single row, in which everybody is one hop away.

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Route;
-use super::butterfly::Butterfly;
+use super::butterfly::{self, Round};
 use crate::mesh::{Member, Message};
 use crate::{Mesh, MeshError, MeshErrorKind, MeshOptions};
 
@@ -19,7 +19,7 @@ use crate::{Mesh, MeshError, MeshErrorKind, MeshOptions};
 pub struct Lane {
     member: Arc<Member>,
     index: usize,
-    pub(super) butterfly: Arc<Butterfly>,
+    pub(super) butterfly: Arc<[Round]>,
     running: Option<Collective>,
     unflushed_peers: BTreeSet<usize>,
     stats: LaneStats,
@@ -56,7 +56,7 @@ impl Lane {
         supervisor: Option<Arc<AbortOnDropHandle<()>>>,
     ) -> Self {
         Self {
-            butterfly: Arc::new(Butterfly::new(member.size)),
+            butterfly: butterfly::rounds(member.rank, member.size).into(),
             member,
             index,
             running: None,

@@ -7,6 +7,7 @@ mod all_to_all;
 mod butterfly;
 mod grid;
 mod lane;
+mod neighbours;
 mod packing;
 mod shrink;
 mod sums;
@@ -14,5 +15,6 @@ mod tree;
 
 pub use all_to_all::Route;
 pub use lane::{Lane, LaneStats};
+pub(crate) use neighbours::neighbours;
 pub use shrink::RowShape;
 pub use sums::Scan;

@@ -8,7 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::Lane;
-use super::butterfly::Role;
+use super::butterfly::Round;
 use super::grid::Grid;
 use super::lane::Collective;
 use super::packing::{pack, unpack};
@@ -57,33 +57,20 @@ impl Lane {
         mut before: Option<&mut [i64]>,
     ) -> Result<(), MeshError> {
         let rank = self.rank();
-        let Role::Seated { has_guest, groups } = self.butterfly.role(rank) else {
-            self.send(rank - 1, vec![pack(total)]).await?;
-            let results = self.receive(rank - 1, 1 + usize::from(before.is_some())).await?;
-            let mut targets = results.iter().zip([Some(total), before].into_iter().flatten());
-            return targets.try_for_each(|(packed, target)| self.copy(rank - 1, packed, target));
-        };
-        let own = has_guest.then(|| total.to_vec());
-        if has_guest {
-            let guests = self.receive(rank + 1, 1).await?;
-            self.add(rank + 1, &guests[0], total)?;
-        }
-        for mut peers in groups {
-            peers.retain(|&peer| peer != rank);
-            for (&peer, subtotal) in peers.iter().zip(self.swap(to_each(&peers, total), &peers).await?) {
+        for Round { handed_by, hands_to, peers } in self.butterfly.clone().iter() {
+            if let Some(giver) = *handed_by {
+                let subtotal = self.receive(giver, 1).await?.remove(0);
+                self.add(giver, &subtotal, total)?;
+                self.swap(hands_to.iter().map(|&peer| (peer, subtotal.clone())).collect(), &[]).await?;
+            } else {
+                self.swap(to_each(hands_to, total), &[]).await?;
+            }
+            for (&peer, subtotal) in peers.iter().zip(self.swap(to_each(peers, total), peers).await?) {
                 self.add(peer, &subtotal, total)?;
                 if let Some(before) = before.as_deref_mut().filter(|_| peer < rank) {
                     self.add(peer, &subtotal, before)?;
                 }
             }
-        }
-        if let Some(mut before_guest) = own {
-            let mut results = vec![pack(total)];
-            if let Some(before) = before {
-                before_guest.iter_mut().zip(before).for_each(|(own, lower)| *own = own.wrapping_add(*lower));
-                results.push(pack(&before_guest));
-            }
-            self.send(rank + 1, results).await?;
         }
         Ok(())
     }

@@ -3,18 +3,27 @@
 //! The higher rank dials, and the lower welcomes it once it has joined. A member that is kept waiting
 //! *knocks*: it connects and hangs up. That shows whether the peer's process is alive, and tells a higher
 //! rank that is busy computing to dial.
+//!
+//! A peer must answer a call within `silence`. Only first contact gets longer, by the size of the mesh, since a
+//! large one makes thousands at once and pays dearly for starting again. A dead peer is the caller's to notice:
+//! a host drops its mesh as soon as the leader misses any member.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 
+use super::acquaintances::Acquaintances;
 use super::{MeshErrorKind, MeshOptions};
 use crate::{Connection, Endpoint, Purpose, Receiver, Sender};
 
 /// A member's calls in progress; this keeps the start of a large mesh from being a storm.
-const CALLS_MAX: usize = 16;
+const CALLS_MAX: usize = 32;
+/// First contact may take one more `silence` for each this many members, up to the most.
+const MEMBERS_PER_EXTRA_SILENCE: u32 = 64;
+const EXTRA_SILENCES_MAX: u32 = 9;
 const RETRY_FIRST: Duration = Duration::from_millis(25);
 const RETRY_MAX: Duration = Duration::from_secs(1);
 const KNOCK_INTERVAL: Duration = Duration::from_secs(2);
@@ -26,17 +35,22 @@ pub(super) struct Caller {
     addresses: Vec<String>,
     options: MeshOptions,
     calls: Semaphore,
+    acquaintances: Acquaintances,
+    /// The peers whose links have been up.
+    linked: Mutex<Vec<usize>>,
 }
 
 impl Caller {
     pub fn new(
         endpoint: Endpoint,
+        acquaintances: Acquaintances,
         id: u128,
         rank: usize,
         addresses: Vec<String>,
         options: MeshOptions,
     ) -> Self {
-        Self { endpoint, id, rank, addresses, options, calls: Semaphore::new(CALLS_MAX) }
+        let (calls, linked) = (Semaphore::new(CALLS_MAX), Mutex::default());
+        Self { endpoint, id, rank, addresses, options, calls, acquaintances, linked }
     }
 
     /// `incoming` yields the peer's connection if it is the peer's turn to dial.
@@ -45,7 +59,8 @@ impl Caller {
         peer: usize,
         incoming: oneshot::Receiver<Connection>,
     ) -> Result<(Sender, Receiver), MeshErrorKind> {
-        let dialled = if peer < self.rank { Some(self.call(peer, false).await?) } else { None };
+        let grace = self.grace(peer);
+        let dialled = if peer < self.rank { Some(self.call(peer, false, grace).await?) } else { None };
         let welcome = async {
             if let Some(connection) = dialled {
                 let (sender, mut receiver) = connection.split();
@@ -60,24 +75,33 @@ impl Caller {
         };
         tokio::select! {
             biased;
-            halves = welcome => halves.ok_or(MeshErrorKind::Closed),
-            _ = timeout(self.options.join_patience, self.knock_while_answered(peer)) => {
+            halves = welcome => halves.inspect(|_| self.linked.lock().push(peer)).ok_or(MeshErrorKind::Closed),
+            _ = timeout(self.options.join_patience + grace, self.knock_while_answered(peer, grace)) => {
                 Err(MeshErrorKind::Unreachable)
             }
         }
     }
 
-    async fn knock_while_answered(&self, peer: usize) {
+    /// The extra time that `peer` has to answer.
+    fn grace(&self, peer: usize) -> Duration {
+        if self.acquaintances.knows(&self.addresses[peer]) {
+            return Duration::ZERO;
+        }
+        let (silence, size) = (self.options.silence, self.addresses.len() as u32);
+        (silence * size / MEMBERS_PER_EXTRA_SILENCE).min(silence * EXTRA_SILENCES_MAX)
+    }
+
+    async fn knock_while_answered(&self, peer: usize, grace: Duration) {
         loop {
             sleep(KNOCK_INTERVAL).await;
-            if self.call(peer, true).await.is_err() {
+            if self.call(peer, true, grace).await.is_err() {
                 return;
             }
         }
     }
 
-    /// Dials until it works, for at most `silence`.
-    async fn call(&self, peer: usize, knock: bool) -> Result<Connection, MeshErrorKind> {
+    /// Dials until it works, for at most `silence` and `grace`.
+    async fn call(&self, peer: usize, knock: bool, grace: Duration) -> Result<Connection, MeshErrorKind> {
         let _permit = self.calls.acquire().await.expect("the semaphore is never closed");
         let (address, purpose) =
             (&self.addresses[peer], Purpose::Mesh { id: self.id, from: self.rank, to: peer, knock });
@@ -92,6 +116,12 @@ impl Caller {
                 pause = RETRY_MAX.min(pause * 2);
             }
         };
-        timeout(self.options.silence, attempts).await.map_err(|_| MeshErrorKind::Unreachable)
+        timeout(self.options.silence + grace, attempts).await.map_err(|_| MeshErrorKind::Unreachable)
+    }
+}
+
+impl Drop for Caller {
+    fn drop(&mut self) {
+        self.acquaintances.part_from(self.linked.get_mut().iter().map(|&peer| &self.addresses[peer]));
     }
 }

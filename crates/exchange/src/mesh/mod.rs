@@ -6,6 +6,7 @@
 //!   turn fails the members that wait for this one.
 //! - A peer that closes its link is an error only when something more is needed from it.
 
+mod acquaintances;
 mod establish;
 mod link;
 mod liveness;
@@ -24,6 +25,7 @@ pub(crate) use link::{Link, Message};
 pub(crate) use member::Member;
 pub use switchboard::Switchboard;
 
+use crate::collectives::neighbours;
 use crate::{Endpoint, InMemory, Lane, Route, Secret};
 
 /// Settings that all the members of a mesh must share.
@@ -103,7 +105,14 @@ impl Mesh {
         let spans_machines = (0..addresses.len()).any(|rank| machine(rank) != machine(0));
         let options = MeshOptions { shrink_rows: options.shrink_rows.or(Some(spans_machines)), ..options };
         let member = Arc::new(Member::new(rank, addresses.len(), options));
-        let caller = establish::Caller::new(endpoint.clone(), id, rank, addresses, options);
+        let caller = establish::Caller::new(
+            endpoint.clone(),
+            switchboard.acquaintances.clone(),
+            id,
+            rank,
+            addresses,
+            options,
+        );
         let task = tokio::spawn(supervisor::run(member.clone(), caller, switchboard.register(id, rank)));
         Self { member, supervisor: Arc::new(AbortOnDropHandle::new(task)) }
     }
@@ -135,6 +144,15 @@ impl Mesh {
     pub fn lane(&self, index: usize) -> Lane {
         self.member.claim_lane(index);
         Lane::new(self.member.clone(), index, Some(self.supervisor.clone()))
+    }
+
+    /// Starts to open every link that the collectives will need. Left to them, each round of the first step would
+    /// wait for its own slowest first contact.
+    pub fn open_links(&self) {
+        for peer in neighbours(self.member.rank, self.member.size, self.member.options.route) {
+            // A mesh that has failed says so to its lanes.
+            let _ = self.member.link(peer);
+        }
     }
 
     /// How many peers this member has needed a link to.

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::acquaintances::Acquaintances;
 use crate::{Acceptor, Connection, Purpose};
 
 const PARKED_MAX: usize = 2048;
@@ -22,7 +23,10 @@ type Place = (u128, usize);
 
 /// One for each process; clones share their state.
 #[derive(Clone, Default)]
-pub struct Switchboard(Arc<Mutex<State>>);
+pub struct Switchboard {
+    state: Arc<Mutex<State>>,
+    pub(super) acquaintances: Acquaintances,
+}
 
 #[derive(Default)]
 struct State {
@@ -44,7 +48,7 @@ impl Switchboard {
     pub fn deliver(&self, purpose: Purpose, connection: Connection) {
         let Purpose::Mesh { id, from, to, knock } = purpose else { return };
         let place = (id, to);
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         let repeated = knock && state.parked.iter().any(|call| call.place == place && call.from == from);
         if repeated || state.left.contains(&place) {
             return;
@@ -70,7 +74,7 @@ impl Switchboard {
 
     pub(super) fn register(&self, id: u128, rank: usize) -> Registration {
         let (place, called) = ((id, rank), Arc::new(Notify::new()));
-        self.0.lock().joined.insert(place, called.clone());
+        self.state.lock().joined.insert(place, called.clone());
         Registration { switchboard: self.clone(), place, called }
     }
 }
@@ -94,14 +98,14 @@ impl Registration {
     }
 
     fn take_parked(&self) -> Option<Call> {
-        let parked = &mut self.switchboard.0.lock().parked;
+        let parked = &mut self.switchboard.state.lock().parked;
         parked.remove(parked.iter().position(|call| call.place == self.place)?)
     }
 }
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        let mut state = self.switchboard.0.lock();
+        let mut state = self.switchboard.state.lock();
         state.joined.remove(&self.place);
         state.parked.retain(|call| call.place != self.place);
         state.left.push_front(self.place);
