@@ -60,6 +60,8 @@ impl HostInfo {
 pub(crate) struct Hello {
     pub numerics: u32,
     pub info: HostInfo,
+    /// So that a new leader need not shuffle the ranks.
+    pub seat: Option<Seat>,
 }
 
 /// The leader's answer: a welcome, or why the host may not join. Other servers just hang up.
@@ -70,6 +72,13 @@ pub(crate) type Greeting = Result<(), String>;
 pub(crate) struct EpochId {
     pub job: JobId,
     pub number: u64,
+}
+
+/// Where a host last trained.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Seat {
+    pub epoch: EpochId,
+    pub rank: usize,
 }
 
 /// From the leader to a host.
@@ -114,7 +123,7 @@ pub(crate) struct Assignment {
     pub copyset: Vec<Peer>,
     /// The step to go on from; 0 for fresh weights.
     pub saved_step: u64,
-    /// The pieces of that step whose home is here.
+    /// The pieces of that step which this host reads, and passes to their homes.
     pub sources: Vec<Source>,
     /// For rank 0 alone, which continues the history.
     pub head: Option<Head>,

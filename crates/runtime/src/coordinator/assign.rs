@@ -16,6 +16,9 @@ use crate::{
     train::Pieces,
 };
 
+/// A host reads at most this many even shares of the state from its own disk, which bounds its memory.
+const SHARES_READ_MAX: usize = 2;
+
 /// The assignments by rank. The first `size` of `hosts` train; the rest may be asked to keep copies.
 pub(super) fn assignments(
     restored: &Restored,
@@ -50,20 +53,31 @@ pub(super) fn assignments(
     copysets(&sites, size, job.spec.save.copies).into_iter().enumerate().map(assign).collect()
 }
 
+/// Who reads which pieces. A member that has a piece on its own disk reads it there, and the mesh takes it home:
+/// were homes to fetch their pieces, nearly every host would call several that it has never talked to.
 fn sources_by_rank(
     manifest: Option<&Manifest>,
     pieces: &Pieces,
     members: &[Peer],
     survey: &Survey,
 ) -> Vec<Vec<Source>> {
+    let ranks: BTreeMap<&Peer, usize> = members.iter().zip(0..).collect();
+    let reads_max = SHARES_READ_MAX * (pieces.count() as usize).div_ceil(members.len());
+    let mut reads = vec![0; members.len()];
     let mut sources: Vec<Vec<Source>> = members.iter().map(|_| Vec::new()).collect();
     for shard in manifest.iter().flat_map(|manifest| &manifest.shards) {
-        let mut by_home: BTreeMap<usize, Vec<Piece>> = BTreeMap::new();
+        let holders = survey.sources(&shard.file);
+        let holding: Vec<usize> = holders.iter().filter_map(|holder| ranks.get(holder).copied()).collect();
+        let mut by_reader: BTreeMap<usize, Vec<Piece>> = BTreeMap::new();
         for piece in &shard.pieces {
-            by_home.entry(pieces.home(piece.index, members.len())).or_default().push(piece.clone());
+            let home = pieces.home(piece.index, members.len());
+            let able = holding.iter().copied().filter(|&rank| reads[rank] < reads_max);
+            let reader = able.min_by_key(|&rank| (rank != home, reads[rank])).unwrap_or(home);
+            reads[reader] += 1;
+            by_reader.entry(reader).or_default().push(piece.clone());
         }
-        for (rank, pieces) in by_home {
-            let mut holders = survey.sources(&shard.file);
+        for (rank, pieces) in by_reader {
+            let mut holders = holders.clone();
             holders.sort_by_key(|holder| *holder != members[rank]);
             sources[rank].push(Source { file: shard.file.clone(), pieces, holders });
         }

@@ -17,10 +17,12 @@ use super::{
     blame::Verdict,
     jobs::{self, JobRecord},
     restore::{Restored, restore},
+    roster::HostEntry,
     schedule::offers,
+    seating::seat,
     term::{Deposed, State, Term},
 };
-use crate::protocol::{Assignment, EpochId, Fault, Order, Report};
+use crate::protocol::{Assignment, EpochId, Fault, Order, Report, Seat};
 
 const UNSURVEYED_PENALTY: Duration = Duration::from_secs(5);
 
@@ -37,6 +39,8 @@ pub(super) enum Ending {
 /// A running epoch.
 pub(super) struct Epoch {
     pub id: EpochId,
+    /// Its hosts as they were granted, sorted, and the same in order of rank.
+    grant: Vec<HostId>,
     pub members: Vec<HostId>,
     /// The session of every host that computes or keeps copies.
     pub sessions: BTreeMap<HostId, u64>,
@@ -77,7 +81,8 @@ impl Epoch {
     /// Sends the assignments. The lock is held throughout, so they match the grant of this instant.
     fn start(term: &Term, restored: &Restored, id: EpochId) -> Result<Self, Ending> {
         let (state, now) = (&mut *term.state.lock(), Instant::now());
-        let members = state.jobs[&id.job].live.grant.clone();
+        let grant = state.jobs[&id.job].live.grant.clone();
+        let members = seat(&id.job, &grant, |host| state.hosts.get(host)?.seat.as_ref());
         let session = |state: &State, host: &HostId| Some(state.hosts.get(host)?.session.as_ref()?.number);
         let mut hosts = Vec::new();
         for member in &members {
@@ -94,7 +99,7 @@ impl Epoch {
             }
         }
         let complete = !members.is_empty() && hosts.len() == members.len();
-        let spares = offers(state, now).into_iter().filter(|offer| members.binary_search(&offer.id).is_err());
+        let spares = offers(state, now).into_iter().filter(|offer| grant.binary_search(&offer.id).is_err());
         hosts.extend(spares.filter_map(|offer| restored.survey.host(&offer.id)));
         if !complete || hosts.len() < restored.record.card.job.spec.save.copies {
             return Err(match restored.survey.unanswered.first() {
@@ -112,7 +117,8 @@ impl Epoch {
         // Room for one prepared step, and one fault from each host.
         let (reports, inbox) = mpsc::channel(members.len() + 1);
         for (member, assignment) in members.iter().zip(assignments) {
-            if let Some(session) = state.hosts.get_mut(member).and_then(|host| host.session.as_mut()) {
+            if let Some(HostEntry { session: Some(session), seat, .. }) = state.hosts.get_mut(member) {
+                *seat = Some(Seat { epoch: id.clone(), rank: assignment.rank });
                 session.epoch = Some((id.clone(), reports.clone()));
                 session.order(Order::Start(Box::new(assignment)));
             }
@@ -120,7 +126,7 @@ impl Epoch {
         let live = &mut state.job(&id.job).live;
         (live.involved, live.awaits_first_step) = (sessions.keys().cloned().collect(), true);
         tracing::info!(job = %id.job, epoch = id.number, hosts = members.len(), "starting after step {}", restored.record.saved_step());
-        Ok(Self { id, members, sessions, inbox, began: now })
+        Ok(Self { id, grant, members, sessions, inbox, began: now })
     }
 
     /// Why it cannot go on with the hosts and the job as they are now, if it cannot.
@@ -147,7 +153,7 @@ impl Epoch {
                 .is_some_and(|(task, _)| *task == self.id)
         };
         let goes_on = entry.record.epoch == self.id.number
-            && entry.live.grant == self.members
+            && entry.live.grant == self.grant
             && entry.live.proven_step <= entry.record.saved_step()
             && self.members.iter().all(on_task)
             && self.sessions.keys().filter_map(host).all(|host| !host.draining);

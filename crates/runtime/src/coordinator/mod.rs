@@ -12,7 +12,7 @@
 //! | `election`, `term` | which server leads, and its state while it does |
 //! | `roster`, `standing`, `blame` | the hosts, and how far each is trusted |
 //! | `jobs`, `schedule` | the job records, and the hosts granted to each |
-//! | `driver`, `epoch`, `assign` | a job's epochs and commits |
+//! | `driver`, `epoch`, `seating`, `assign` | a job's epochs and commits |
 //! | `survey`, `restore`, `keeper`, `needs` | the files on the disks: finding, adopting, repairing, collecting |
 //! | `leader`, `view`, `reading`, `verify`, `import` | what the API sees |
 
@@ -30,6 +30,7 @@ mod reading;
 mod restore;
 mod roster;
 mod schedule;
+mod seating;
 mod standing;
 mod survey;
 mod term;

@@ -29,7 +29,7 @@ use super::{
 use crate::{
     HostInfo,
     protocol::{
-        EpochId, Greeting, Hello, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Report, send_with_beats,
+        EpochId, Greeting, Hello, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Report, Seat, send_with_beats,
     },
     train::NUMERICS_VERSION,
 };
@@ -44,6 +44,7 @@ const REMEMBER_EVERY: Duration = Duration::from_millis(500);
 pub(super) struct HostEntry {
     pub session: Option<Session>,
     pub standing: Standing,
+    pub seat: Option<Seat>,
     pub draining: bool,
     /// Whether the keeper has found that no file depends on this host any more.
     pub drained: bool,
@@ -75,7 +76,7 @@ impl Session {
 /// Serves one host's connection until it ends.
 pub(super) async fn attend(term: Arc<Term>, connection: Connection) {
     let (mut sender, mut receiver) = connection.split();
-    let Ok((Hello { numerics, info }, _)) = receiver.receive(MESSAGE_BYTES_MAX).await else { return };
+    let Ok((Hello { numerics, info, seat }, _)) = receiver.receive(MESSAGE_BYTES_MAX).await else { return };
     let silence = info.silence;
     sender.set_patience(Some(silence));
     receiver.set_patience(Some(silence));
@@ -95,6 +96,7 @@ pub(super) async fn attend(term: Arc<Term>, connection: Connection) {
         let displaced = old.map(|old| old.info.peer.address).filter(|address| *address != info.peer.address);
         host.session = Some(Session { number, info, gone: gone.clone(), epoch: None, orders, displaced });
         host.standing.arrived(Instant::now());
+        host.seat = host.seat.take().or(seat);
         number
     };
     tracing::debug!(host = %id, "joined");

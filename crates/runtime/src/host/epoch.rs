@@ -60,6 +60,7 @@ pub(super) async fn run(host: Arc<Host>, assignment: Assignment, mut line: Line)
         addresses,
         host.config.info.mesh_options(),
     );
+    mesh.open_links();
     if let Err(fault) = train_and_save(&host, &assignment, &mesh, &mut line).await {
         tracing::info!(job = %assignment.epoch.job, epoch = assignment.epoch.number, "giving up the epoch: {fault}");
         line.report(Report::Failed(fault)).await;

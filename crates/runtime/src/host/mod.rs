@@ -28,7 +28,8 @@ use trimtab_store::files::{self, Disk, FileClient, Shelf};
 use crate::{
     HostInfo, Platform,
     protocol::{
-        EpochId, Greeting, Hello, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Receipt, Report, send_with_beats,
+        EpochId, Greeting, Hello, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Receipt, Report, Seat,
+        send_with_beats,
     },
     train::NUMERICS_VERSION,
 };
@@ -71,14 +72,18 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
     let files = FileClient::new(config.endpoint.clone(), Some(shelf.clone()));
     let host = Arc::new(Host { config, files, switchboard: Switchboard::default() });
     let follow = async {
+        let mut seat = None;
         loop {
-            let calls = host.config.servers.iter().map(|server| Box::pin(call_until_welcome(&host, server)));
+            let hello =
+                Hello { numerics: NUMERICS_VERSION, info: host.config.info.clone(), seat: seat.clone() };
+            let calls =
+                host.config.servers.iter().map(|server| Box::pin(call_until_welcome(&host, server, &hello)));
             let ((sender, receiver), ..) = select_all(calls).await;
             let (reports, outbox) = mpsc::channel(OUTBOX_MESSAGES);
             tokio::select! {
                 biased;
                 () = send_with_beats(sender, outbox, host.config.info.silence) => {}
-                () = obey(&host, receiver, reports) => {}
+                () = obey(&host, receiver, reports, &mut seat) => {}
             }
             tracing::info!(host = %host.config.info.peer.id, "lost the leading server; looking for one");
         }
@@ -106,14 +111,13 @@ async fn accept(host: &Host, shelf: &Shelf, mut acceptor: Acceptor) {
 }
 
 /// Every server is called at once, so one that is frozen delays nothing.
-async fn call_until_welcome(host: &Host, server: &str) -> (Sender, Receiver) {
-    let hello = Hello { numerics: NUMERICS_VERSION, info: host.config.info.clone() };
+async fn call_until_welcome(host: &Host, server: &str, hello: &Hello) -> (Sender, Receiver) {
     let silence = hello.info.silence;
     let call = async || {
         let (mut sender, mut receiver) = host.config.endpoint.dial(server, Purpose::Control).await?.split();
         sender.set_patience(Some(silence));
         receiver.set_patience(Some(silence));
-        sender.send(&hello, Bytes::new()).await?;
+        sender.send(hello, Bytes::new()).await?;
         let (greeting, _) = receiver.receive::<Greeting>(MESSAGE_BYTES_MAX).await?;
         Ok::<_, trimtab_exchange::ConnectionError>(greeting.map(|()| (sender, receiver)))
     };
@@ -138,13 +142,19 @@ async fn call_until_welcome(host: &Host, server: &str) -> (Sender, Receiver) {
 }
 
 /// Carries out the leader's orders until it falls silent.
-async fn obey(host: &Arc<Host>, mut receiver: Receiver, reports: mpsc::Sender<(EpochId, Report)>) {
+async fn obey(
+    host: &Arc<Host>,
+    mut receiver: Receiver,
+    reports: mpsc::Sender<(EpochId, Report)>,
+    seat: &mut Option<Seat>,
+) {
     let mut current: Option<Current> = None;
     while let Ok((order, _)) = receiver.receive::<Option<Order>>(MESSAGE_BYTES_MAX).await {
         match order {
             None => {}
             Some(Order::Start(assignment)) => {
                 let id = assignment.epoch.clone();
+                *seat = Some(Seat { epoch: id.clone(), rank: assignment.rank });
                 // One step at most awaits its commit.
                 let (receipts, inbox) = mpsc::channel(1);
                 let line = epoch::Line { epoch: id.clone(), reports: reports.clone(), receipts: inbox };

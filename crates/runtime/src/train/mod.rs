@@ -9,6 +9,7 @@
 
 mod books;
 mod crew;
+mod deal;
 mod dense;
 mod dispatch;
 mod error;

@@ -1,6 +1,5 @@
 //! One host's part in training a job, and how it starts: from the seed, or from saved pieces.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,12 +11,13 @@ use trimtab_model::{DenseWeights, Model};
 
 use super::TrainError;
 use super::crew::Crew;
+use super::deal::deal;
 use super::pace::Pace;
 use super::packs::Pack;
 use super::peers::Peers;
-use super::pieces::{Piece, Pieces};
+use super::pieces::Pieces;
 use super::rows::RowFormat;
-use super::state::{State, missing};
+use super::state::State;
 use super::stopwatch::Phase;
 use super::transfer::import;
 use super::worker::Worker;
@@ -51,8 +51,8 @@ pub(super) struct Kernels {
 }
 
 impl Trainer {
-    /// `saved` is the step to go on from, with the pieces whose home is this rank; `None` starts from `[init]`
-    /// or the seed.
+    /// `saved` is the step to go on from, with some of its pieces; each must be given to one rank, whichever.
+    /// `None` starts from `[init]` or the seed.
     pub async fn start(
         job: Arc<Job>,
         data: Arc<Dataset>,
@@ -66,9 +66,7 @@ impl Trainer {
         let state = match (saved, &spec.init) {
             (None, Some(init)) => import(&job, init, &mut lane).await?,
             (None, None) => State::initial(&job, &model, lane.rank(), lane.size()),
-            (Some((step, mine)), _) => {
-                State::decode(&job, step, &share_replicated(&job, &mut lane, mine).await?)?
-            }
+            (Some((step, read)), _) => State::decode(&job, step, &deal(&job, &mut lane, read).await?)?,
         };
         let format = RowFormat { precision, hidden: spec.model.hidden };
         let mut dense = DenseWeights::default();
@@ -104,29 +102,4 @@ impl Trainer {
     pub fn note_save_wait(&mut self, waited: Duration) {
         self.peers.watch.charge(Phase::Saving, waited);
     }
-}
-
-/// Trades the dense and controller pieces among all ranks. Returns them all, with this rank's experts.
-async fn share_replicated(
-    job: &Job,
-    lane: &mut Lane,
-    mine: Vec<(u32, Bytes)>,
-) -> Result<BTreeMap<u32, Bytes>, TrainError> {
-    let pieces = Pieces::of(job);
-    let mut mine: BTreeMap<u32, Bytes> = mine.into_iter().collect();
-    let (mut saved, mut replicated) = (BTreeMap::new(), Vec::new());
-    for (number, piece) in pieces.at(lane.rank(), lane.size()) {
-        let bytes = mine.remove(&number).ok_or_else(|| missing(&pieces, number))?;
-        match piece {
-            Piece::Expert { .. } => saved.extend([(number, bytes)]),
-            Piece::Dense(_) | Piece::Controller { .. } => replicated.push((number, bytes)),
-        }
-    }
-    let replicated = postcard::to_stdvec(&replicated).expect("bytes always encode");
-    for (rank, theirs) in lane.all_gather(replicated.into()).await?.iter().enumerate() {
-        let unreadable = |_| TrainError::Refused(format!("rank {rank} sent pieces that cannot be read"));
-        let parts: Vec<(u32, &[u8])> = postcard::from_bytes(theirs).map_err(unreadable)?;
-        saved.extend(parts.into_iter().map(|(number, bytes)| (number, theirs.slice_ref(bytes))));
-    }
-    Ok(saved)
 }

@@ -4,6 +4,7 @@
 //! - The copies of a file are on different hosts, and in as many failure domains as there are.
 //! - Hosts form few sets of partners. Data is lost only if a whole set is, so few sets means that few
 //!   combinations of failures lose any (Cidon et al., "Copysets", 2013).
+//! - Sets lie in blocks of members whose width is a power of two, so one member more or less changes few of them.
 
 use std::collections::BTreeSet;
 
@@ -21,14 +22,19 @@ pub struct Site<'a> {
 pub fn copysets(sites: &[Site<'_>], members: usize, copies: usize) -> Vec<Vec<usize>> {
     let mut sets: Vec<Vec<usize>> = vec![Vec::new(); members];
     let mut load = vec![0_usize; sites.len()];
+    let (mut stride, mut block_end) = (1, 0);
     for founder in 0..members {
+        if founder == block_end {
+            stride = 1 << ((members - founder) / copies).max(1).ilog2();
+            block_end += stride * copies;
+        }
         if !sets[founder].is_empty() {
             continue;
         }
         let mut set = vec![founder];
         while set.len() < copies {
             // Neighbours by name tend to share a switch or a rack, whether or not they say so.
-            let far_away = (founder + set.len() * (members / copies)) % sites.len();
+            let far_away = (founder + set.len() * stride) % sites.len();
             let preference = |&site: &usize| {
                 let repeats_domain = set.iter().any(|&taken| sites[taken].domain == sites[site].domain);
                 (repeats_domain, site >= members, load[site], (site + sites.len() - far_away) % sites.len())
@@ -96,6 +102,19 @@ mod tests {
         let domains: Vec<String> = (0..128).map(|machine| machine.to_string()).collect();
         let sets = copysets(&sites(&domains), 128, 2);
         assert!(sets.iter().enumerate().all(|(host, set)| *set == [host, host ^ 64]));
+    }
+
+    #[test]
+    fn losing_the_last_machine_parts_few_partners() {
+        let domains: Vec<String> = (0..1000).map(|machine| machine.to_string()).collect();
+        for count in (290..=300).chain(994..=1000) {
+            let [before, after] =
+                [count, count - 1].map(|count| copysets(&sites(&domains[..count]), count, 2));
+            assert!(
+                before.iter().zip(&after).filter(|(old, new)| old != new).count() <= 8,
+                "{count} machines"
+            );
+        }
     }
 
     proptest! {

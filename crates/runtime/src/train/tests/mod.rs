@@ -57,14 +57,14 @@ impl Fixture {
     }
 
     async fn start(&self, hosts: usize, threads: usize, from: Option<&Saved>) -> Cluster {
-        let pieces = Pieces::of(&self.job);
         let start = |lane: Lane| {
-            let at_home = |saved: &Saved| {
+            // Any rank may read any piece.
+            let read_here = |saved: &Saved| {
                 let mine =
-                    saved.pieces.iter().filter(|&(&piece, _)| pieces.home(piece, hosts) == lane.rank());
+                    saved.pieces.iter().filter(|&(&piece, _)| piece as usize / 2 % hosts == lane.rank());
                 (saved.record.step, mine.map(|(&piece, bytes)| (piece, bytes.clone())).collect())
             };
-            let saved = from.map(at_home);
+            let saved = from.map(read_here);
             Trainer::start(self.job.clone(), self.data.clone(), lane, threads, saved)
         };
         let trainers = try_join_all(Lane::in_process(hosts).await.into_iter().map(start)).await.unwrap();
