@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use rayon::prelude::*;
 use tracing_subscriber::filter::Targets;
 use trimtab_chaos::history::Promise;
-use trimtab_chaos::sim::{Outcome, Simulator};
+use trimtab_chaos::sim::{Outcome, Scenario, Simulator};
 use trimtab_store::sabotage::{Bug, plant};
 
 const SEEDS: u64 = 100;
@@ -38,6 +38,16 @@ fn a_seed_replays_exactly_with_other_data_folders_and_neighbours() {
         assert_eq!(other.run(seed, &Targets::new()).trace_hash, hashes[seed as usize]);
     }
     assert!(hashes.windows(2).all(|pair| pair[0] != pair[1]));
+}
+
+#[test]
+fn hosts_whose_first_contact_outlasts_a_silence_train_and_recover() {
+    for seed in (0..).filter(|&seed| !Scenario::of(seed).storm && Scenario::of(seed).variant == 0).take(3) {
+        let mut scenario = Scenario::of(seed);
+        (scenario.layout.host_count, scenario.hosts_wanted) = (16, 16);
+        scenario.weather.first_contact_ms = 6500;
+        assert_eq!(SIMULATOR.run_scenario(seed, &scenario, &Targets::new()).violations, [], "seed {seed}");
+    }
 }
 
 fn assert_caught(bug: Bug, promise: Promise) {

@@ -65,6 +65,12 @@ impl Cluster {
             aim,
             next_squall_ms: SQUALL_EVERY_MS,
         };
+        if weather.first_contact_ms > 0 {
+            let pairs = layout.hosts().flat_map(|higher| (0..higher).map(move |lower| (lower, higher)));
+            cluster
+                .links
+                .with(|wires| wires.strangers.extend(pairs.map(|pair| (pair, weather.first_contact_ms))));
+        }
         world.roll(|dice| dice.shuffled(layout.all())).into_iter().for_each(|node| cluster.revive(node));
         cluster
     }

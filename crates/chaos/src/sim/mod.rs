@@ -83,8 +83,12 @@ impl Simulator {
 
     /// Runs one seed, printing the events that `log` selects.
     pub fn run(&self, seed: u64, log: &Targets) -> Outcome {
-        let scenario = Scenario::of(seed);
-        let job = self.job(&scenario).expect("the clean runs have shown that the job is valid");
+        self.run_scenario(seed, &Scenario::of(seed), log)
+    }
+
+    /// Runs a scenario of the caller's own; `seed` decides the rest.
+    pub fn run_scenario(&self, seed: u64, scenario: &Scenario, log: &Targets) -> Outcome {
+        let job = self.job(scenario).expect("the clean runs have shown that the job is valid");
         let clean = &self.clean_runs[scenario.variant];
         let clean_steps =
             clean.iter().map(|observation| observation.seen.records()).max_by_key(|steps| steps.len());
@@ -94,7 +98,7 @@ impl Simulator {
         });
         let expected =
             Expected { clean_steps: clean_steps.map(<[_]>::to_vec), clean_drops, ..Expected::of(&job.spec) };
-        let (mut outcome, history) = play(seed, &scenario, job, log);
+        let (mut outcome, history) = play(seed, scenario, job, log);
         outcome.violations.extend(check(&history, &expected));
         outcome
     }

@@ -35,6 +35,8 @@ pub struct Conditions {
     pub cuts: Vec<(Node, Node)>,
     /// Machines without power.
     pub dark: BTreeSet<Node>,
+    /// Pairs (lower, higher) that have yet to connect, and how long that will take.
+    pub strangers: BTreeMap<(Node, Node), u64>,
     latency_ms_max: u64,
     window_bytes: usize,
     listeners: BTreeMap<Node, (Life, mpsc::UnboundedSender<SimStream>)>,
@@ -314,6 +316,11 @@ impl Network for SimNetwork {
         let node: Node = node.ok_or(io::ErrorKind::AddrNotAvailable)?;
         while self.links.is_cut(self.life.node, node) || self.links.is_cut(node, self.life.node) {
             tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        let pair = (node.min(self.life.node), node.max(self.life.node));
+        if let Some(delay_ms) = self.links.with(|wires| wires.strangers.get(&pair).copied()) {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            self.links.with(|wires| wires.strangers.remove(&pair));
         }
         let (links, near) = (self.links.clone(), self.life.clone());
         let arrive = move || {

@@ -36,6 +36,8 @@ pub const VARIANTS: [&[&str]; 4] = [
 pub struct Weather {
     /// The slowest delivery.
     pub network_ms_max: u64,
+    /// How long two hosts take to connect for the first time.
+    pub first_contact_ms: u64,
     /// What a writer may be ahead of its reader.
     pub window_bytes: usize,
     /// The slowest operation of the slowest disk.
@@ -89,6 +91,7 @@ impl Scenario {
         let racks = dice.pick(&[1, 2, 3, host_count]);
         let weather = Weather {
             network_ms_max: dice.pick(&[1, 4, 30]),
+            first_contact_ms: 0,
             window_bytes: dice.pick(&[1 << 11, 1 << 16, 1 << 20]),
             disk_ms_max: dice.pick(&[1, 10, 100]),
             phase_ms_max: dice.pick(&[20, 150, 300]),
@@ -117,6 +120,7 @@ impl Scenario {
             layout: Layout { host_count: 1, server_count: 1, store_count: 1, racks: 1, copies: 1 },
             weather: Weather {
                 network_ms_max: 1,
+                first_contact_ms: 0,
                 window_bytes: 1 << 20,
                 disk_ms_max: 1,
                 phase_ms_max: 0,
