@@ -33,9 +33,10 @@ relay then serves more than one outsider; the test over all sizes found two, at 
 
 ## Sums
 
-- **Short vectors** take a mixed-radix butterfly. Radix 2 has the fewest messages and most rounds; if a round costs two
+- **Short vectors** take a butterfly. Radix 2 has the fewest messages and most rounds; if a round costs two
   messages, the cheapest for 128 hosts is 4·4·4·2 (4 rounds, 10 messages, against 7 and 7). The radices come from that
-  cost model, not from a race. The same pass gives the exclusive scan for free.
+  cost model, not from a race. The same pass gives the exclusive scan for free. The radices were at first chosen for each
+  size; they are now always 4, so that a lost host changes few pairs ([real-machines.md](real-machines.md)).
 - **Long vectors** are cut into shares over the grid: twice the vector in bytes, four rounds. A ring sends the same bytes
   in 2·N rounds, which is 250 ms of latency alone at 128 hosts. Recursive halving sends the whole vector twice more when N
   is not a power of two, and N = 127 is exactly what a lost host leaves.

@@ -119,8 +119,12 @@ impl<'a> Saver<'a> {
             reports.push(acknowledgement.report);
         }
         let ids: Vec<String> = members.iter().map(|member| member.id.to_string()).collect();
-        let (mut record, ledger) =
-            train::close_books(job, summary, &ids, reports).map_err(|error| train_fault(members, error))?;
+        // This sorts every drop of the whole job, which may be millions, and heartbeats must go on meanwhile.
+        let job = job.clone();
+        let closing = async move { train::close_books(&job, summary, &ids, reports) };
+        let closed = self.host.config.platform.compute(closing).await;
+        let closed = closed.map_err(|crash| Fault::Refused(crash.to_string()))?;
+        let (mut record, ledger) = closed.map_err(|error| train_fault(members, error))?;
         record.saved_at = (self.host.config.platform.unix_time_s)();
         let entry = self.scribe.as_mut().expect("only rank 0 gathers").write(record, &ledger, shards)?;
 
