@@ -1,6 +1,6 @@
 //! Bearer tokens.
 //!
-//! A token has no `Display` and its `Debug` hides it, so it cannot reach a log by accident. The store holds
+//! A token has no `Display` and its `Debug` hides it, so it cannot reach a log by accident. The pool keeps
 //! only its hash; 256 random bits need no salt and no slow hash.
 
 use std::path::Path;
@@ -38,7 +38,7 @@ impl Token {
         &self.0
     }
 
-    /// A user's token names the user, so that checking it takes one read of the store.
+    /// A user's token names the user, so that people can tell their tokens apart.
     pub(crate) fn of_user(user: &str, secret: &str) -> Self {
         Self(format!("{PREFIX}{user}_{secret}"))
     }
@@ -49,11 +49,6 @@ impl Token {
 
     pub(crate) fn is_secret(text: &str) -> bool {
         text.len() == 2 * SECRET_BYTES && text.bytes().all(|byte| byte.is_ascii_hexdigit())
-    }
-
-    /// Whose token this says it is.
-    pub(crate) fn claimed_user(&self) -> Option<&str> {
-        Some(self.0.strip_prefix(PREFIX)?.rsplit_once('_')?.0)
     }
 
     /// Hashes compare in constant time.

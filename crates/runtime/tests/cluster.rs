@@ -136,8 +136,11 @@ impl Cluster {
         (leader, view)
     }
 
+    /// The files of jobs.
     fn files(&self, host: usize) -> Vec<PathBuf> {
-        std::fs::read_dir(self.disk(host)).into_iter().flatten().map(|entry| entry.unwrap().path()).collect()
+        let paths =
+            std::fs::read_dir(self.disk(host)).into_iter().flatten().map(|entry| entry.unwrap().path());
+        paths.filter(|path| !path.to_string_lossy().contains("/_pool.")).collect()
     }
 }
 

@@ -69,6 +69,8 @@ pub enum Fault {
     AllCopiesAway,
     /// The store is lost or rolled back while a host is dead.
     StoreErasedAndHostDead,
+    /// The job is paused; then the store is rolled back to before that, while the hosts that have its card are dead.
+    StoreForgetsAPause,
     /// The job's owner pauses it.
     JobPaused,
     /// A host is drained, and then taken away with its disk.
@@ -77,7 +79,7 @@ pub enum Fault {
 
 impl Fault {
     /// Every fault.
-    pub const ALL: [Self; 35] = [
+    pub const ALL: [Self; 36] = [
         Self::KillIn(Phase::Counts),
         Self::KillIn(Phase::Dispatch),
         Self::KillIn(Phase::Combine),
@@ -111,6 +113,7 @@ impl Fault {
         Self::DisksDestroyed,
         Self::AllCopiesAway,
         Self::StoreErasedAndHostDead,
+        Self::StoreForgetsAPause,
         Self::JobPaused,
         Self::HostDrained,
     ];
@@ -120,13 +123,23 @@ impl Fault {
         use Fault::*;
         !matches!(
             self,
-            KillIn(Phase::Recover) | KillAll | AllLosePower | Split | QuorumLost | AllCopiesAway | JobPaused
+            KillIn(Phase::Recover)
+                | KillAll
+                | AllLosePower
+                | Split
+                | QuorumLost
+                | AllCopiesAway
+                | StoreForgetsAPause
+                | JobPaused
         )
     }
 
     /// Whether it destroys the store's memory, so that only the hosts' disks know the saved step.
     pub fn erases_store(self) -> bool {
-        matches!(self, Self::StoreLost | Self::StoreRolledBack | Self::StoreErasedAndHostDead)
+        matches!(
+            self,
+            Self::StoreLost | Self::StoreRolledBack | Self::StoreErasedAndHostDead | Self::StoreForgetsAPause
+        )
     }
 }
 
@@ -201,7 +214,8 @@ impl<T: Testbed> Nemesis<'_, T> {
             Fault::DisksDestroyed => self.destroy_disks(&hosts),
             Fault::AllCopiesAway => self.take_all_copies_away(),
             Fault::StoreErasedAndHostDead => self.erase_store_and_kill(host),
-            Fault::JobPaused => self.pause(),
+            Fault::StoreForgetsAPause => self.forget_a_pause(),
+            Fault::JobPaused => self.pause().map(|(remedy, _)| remedy),
             Fault::HostDrained => self.drain_and_remove(host),
         }
     }
@@ -262,51 +276,13 @@ impl<T: Testbed> Nemesis<'_, T> {
         Some(Remedy { missed: !took_effect, ..remedy })
     }
 
-    /// Stops `members`, and starts them again with old or empty disks.
-    fn rewind_store(&mut self, members: &[Node], to_old: bool) -> Remedy {
-        let mut disks = vec![Files::new(); members.len()];
-        if to_old {
-            self.strike(members, Blow::Freeze);
-            disks = members.iter().map(|&member| self.bed.files(member)).collect();
-            members.iter().for_each(|&member| self.bed.revive(member));
-            self.let_steps_pass();
-        }
-        self.strike(members, Blow::Kill);
-        for (&member, files) in members.iter().zip(disks) {
-            self.bed.replace_files(member, files);
-        }
-        members.iter().for_each(|&member| self.bed.revive(member));
-        Remedy::default()
-    }
-
-    /// Only on a whole cluster: the dead host may have the last copy of what other faults have thinned.
-    fn erase_store_and_kill(&mut self, host: Node) -> Option<Remedy> {
-        let to_old = self.dice.one_in(2);
-        self.calm.then(|| self.erase_store(to_old, Some(host)))?
-    }
-
-    fn pause(&mut self) -> Option<Remedy> {
+    /// Also returns the step at which the job stands, if the pause was confirmed.
+    pub(super) fn pause(&mut self) -> Option<(Remedy, Option<u64>)> {
         self.bed.witness().newest().filter(|_| !self.bed.witness().has_seen_the_end())?;
         let paused = self.bed.order(Order::Pause, 5000);
         let step = self.bed.committed_step();
         let moved = paused && step.is_some() && self.within(2000, |bed| bed.committed_step() > step);
         let complaint = moved.then(|| "a step was saved after `pause` had returned".into());
-        Some(Remedy { order: Some(Order::Resume), complaint, ..Remedy::default() })
-    }
-
-    /// Sometimes the servers, or all the processes, forget too.
-    fn erase_store(&mut self, to_old: bool, dead: Option<Node>) -> Option<Remedy> {
-        let layout = self.bed.layout();
-        // Until then the disks need know nothing of the job.
-        self.bed.witness().newest()?;
-        self.rewind_store(&layout.store().collect::<Vec<_>>(), to_old);
-        let remedy = self.strike(dead.as_slice(), Blow::Kill);
-        let forgetful = self.dice.pick(&[0..0, layout.servers(), 0..layout.servers().end]);
-        self.strike(&forgetful.clone().collect::<Vec<_>>(), Blow::Kill);
-        for node in self.dice.shuffled(forgetful.filter(|&node| Some(node) != dead)) {
-            self.bed.revive(node);
-            self.bed.wait(self.dice.any_scale(300));
-        }
-        Some(remedy)
+        Some((Remedy { order: Some(Order::Resume), complaint, ..Remedy::default() }, step.filter(|_| paused)))
     }
 }

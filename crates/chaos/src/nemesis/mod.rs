@@ -6,6 +6,7 @@
 mod copies;
 mod disks;
 mod fault;
+mod store;
 mod testbed;
 mod witness;
 
@@ -100,21 +101,16 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
         for &fault in faults {
             let next_s = self.bed.now_s() + self.dice.any_scale(12_000) as f64 / 1e3;
             self.undo_until(&mut in_force, next_s);
-            // Hosts that were away may come back to a store with no memory while all who know better are away.
-            // Nothing can tell that from a job that never got further, so the two faults are kept apart.
-            if fault.erases_store() {
-                in_force.drain(..).for_each(|(_, remedy)| self.undo(remedy));
-            }
             let Some(remedy) = self.inflict(fault) else { continue };
             self.heed(&remedy)?;
             self.note(fault, &remedy, None);
             in_force.push((self.bed.now_s() + self.dice.within(0..=20_000) as f64 / 1e3, remedy));
-            if fault.erases_store() {
-                self.demand_answers()?;
-            }
         }
         let last_s = in_force.iter().map(|(due_s, _)| *due_s).fold(0.0, f64::max);
         self.undo_until(&mut in_force, last_s);
+        if faults.iter().any(|fault| fault.erases_store()) {
+            self.demand_answers()?;
+        }
         Ok(())
     }
 

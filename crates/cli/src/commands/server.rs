@@ -91,7 +91,7 @@ async fn serve(args: Args) -> Outcome {
         trains: !args.no_training,
         // The rest is for the server's own work, and for any hosts beside it.
         memory_bytes: memory::limit_bytes() / 2,
-        records: Arc::clone(&records),
+        records,
         endpoint,
         policy: Box::new(|| Box::new(FairShare::default())),
         platform: Platform::REAL,
@@ -107,7 +107,7 @@ async fn serve(args: Args) -> Outcome {
     let listen = listen.ok_or_else(|| Failure::bad_input(format!("--api {} names no address", args.api)))?;
     let api = ApiConfig { listen, tls, admin_token, data_roots: args.data_roots, archive: args.archive };
     tokio::select! {
-        outcome = trimtab_pool::serve(api, records, roles) => match outcome {
+        outcome = trimtab_pool::serve(api, roles) => match outcome {
             Err(ServeError::Settings(message)) => Err(Failure::bad_input(message)),
             other => Ok(other?),
         },

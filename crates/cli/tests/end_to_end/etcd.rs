@@ -32,8 +32,13 @@ fn voters(workspace: &Workspace) -> [u64; 3] {
     })
 }
 
+/// The users that etcd itself has kept. The hosts would make good a loss, but the leader would say so.
 fn users(workspace: &Workspace) -> Vec<String> {
     let users = workspace.run("user list --dir pool");
+    for server in ["s0", "s1"] {
+        let log = fs::read_to_string(workspace.path(&format!("pool/logs/{server}.log"))).unwrap();
+        assert!(!log.contains("was lost or has gone back"), "{log}");
+    }
     users
         .iter()
         .map(|user| user["user"].as_str().unwrap().to_owned())

@@ -105,7 +105,7 @@ fn assert_kept_secret(workspace: &Workspace, secrets: &[String]) {
     let files = files.map(|file| file.unwrap().path().display().to_string());
     let arguments = workspace.survivors("pool").into_iter().map(|pid| format!("/proc/{pid}/cmdline"));
     let everything: String = files.chain(arguments).map(|path| read(workspace, &path)).collect();
-    assert!(everything.contains("users/ada") && everything.contains("--secret-file"));
+    assert!(everything.contains(r#""user":"ada""#) && everything.contains("--secret-file"));
     assert!(secrets.iter().all(|secret| !everything.contains(&secret[secret.len() - 32..])));
 }
 

@@ -7,7 +7,6 @@ use axum::extract::{FromRequest, FromRequestParts};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use trimtab_runtime::coordinator::LeaderError;
-use trimtab_store::records::RecordsError;
 
 use crate::api::Problem;
 
@@ -59,12 +58,6 @@ impl IntoResponse for ApiError {
                 .insert(header::WWW_AUTHENTICATE, header::HeaderValue::from_static("Bearer"));
         }
         response
-    }
-}
-
-impl From<RecordsError> for ApiError {
-    fn from(error: RecordsError) -> Self {
-        Self::unavailable(error)
     }
 }
 

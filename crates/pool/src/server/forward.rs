@@ -36,9 +36,7 @@ pub(crate) async fn to_the_leader(
             let leader = server.leader()?;
             let response = next.run(request).await;
             // A refusal too rests on what this server believes: "no such job" from a deposed leader is a lie.
-            if response.status() != StatusCode::UNAUTHORIZED {
-                leader.confirm().await?;
-            }
+            leader.confirm().await?;
             Ok(response)
         }
     }

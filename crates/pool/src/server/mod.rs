@@ -1,7 +1,7 @@
 //! The HTTP API.
 //!
 //! Invariants:
-//! - Only the leading server answers about jobs and hosts. The others forward to it.
+//! - Only the leading server answers about jobs, hosts and users. The others forward to it.
 //! - It answers only after the store has confirmed that it still led once the answer was made, so a
 //!   deposed leader never shows a client the past.
 //! - Every request may be repeated, and is bounded in size and time.
@@ -33,7 +33,6 @@ use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
 use trimtab_runtime::coordinator::{Leader, Role};
-use trimtab_store::records::Records;
 
 use self::data_roots::DataRoots;
 use self::error::ApiError;
@@ -77,7 +76,6 @@ pub enum ServeError {
 #[derive(Clone)]
 pub(crate) struct Server {
     pub(crate) role: watch::Receiver<Role>,
-    records: Arc<dyn Records>,
     admin_token_hash: blake3::Hash,
     data_roots: Arc<DataRoots>,
     is_on_loopback: bool,
@@ -100,11 +98,7 @@ impl Server {
 }
 
 /// Serves the API until the future is dropped. It returns only if it cannot start.
-pub async fn serve(
-    config: ApiConfig,
-    records: Arc<dyn Records>,
-    role: watch::Receiver<Role>,
-) -> Result<(), ServeError> {
+pub async fn serve(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(), ServeError> {
     let is_on_loopback = config.listen.ip().is_loopback();
     if !is_on_loopback && config.tls.is_none() {
         let address = config.listen;
@@ -126,7 +120,6 @@ pub async fn serve(
     });
     let server = Server {
         role,
-        records,
         admin_token_hash: config.admin_token.hash(),
         data_roots: Arc::new(DataRoots::new(&config.data_roots)?),
         is_on_loopback,

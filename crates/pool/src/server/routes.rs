@@ -65,14 +65,13 @@ fn led() -> OpenApiRouter<Server> {
         .routes(routes!(hosts::list))
         .routes(routes!(hosts::forget))
         .routes(routes!(hosts::drain, hosts::undrain))
+        .routes(routes!(users::list, users::add))
+        .routes(routes!(users::revoke))
 }
 
 /// The routes that any server answers.
 fn own() -> OpenApiRouter<Server> {
-    OpenApiRouter::with_openapi(Description::openapi())
-        .routes(routes!(health))
-        .routes(routes!(users::list, users::add))
-        .routes(routes!(users::revoke))
+    OpenApiRouter::with_openapi(Description::openapi()).routes(routes!(health))
 }
 
 pub(super) fn router(server: Server) -> Router {

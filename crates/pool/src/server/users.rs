@@ -1,15 +1,15 @@
 //! Who is asking, and the routes that manage users.
 //!
 //! Invariants:
-//! - The store holds a hash of each token, never the token.
-//! - Every request is checked against the store, so a revoked token fails at once on every server.
-//! - `admin` is the one user who is not in the store, so that a pool whose store is lost can be entered.
+//! - The pool keeps a hash of each token, never the token.
+//! - Only the leader checks tokens, so a revoked one fails at once on every server, even with an old store.
+//! - `admin` is the one user who is not in the register, so that a pool that awaits its hosts can be entered.
 
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
-use serde::{Deserialize, Serialize};
+use trimtab_runtime::coordinator::Account;
 
 use super::Server;
 use super::error::{ApiError, Body, Path, Reply};
@@ -17,31 +17,29 @@ use crate::Token;
 use crate::api::{Credentials, NewUser, Role, User};
 
 const FIRST_ADMIN: &str = "admin";
-const KEY_PREFIX: &str = "users/";
 const NAME_BYTES_MAX: usize = 64;
 
-#[derive(Serialize, Deserialize)]
-struct Account {
-    role: Role,
-    token_hash: blake3::Hash,
+fn is_name(name: &str) -> bool {
+    name.len() <= NAME_BYTES_MAX
+        && name.starts_with(|first: char| first.is_ascii_alphanumeric())
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte))
 }
 
-fn key(name: &str) -> Option<String> {
-    let is_valid = name.len() <= NAME_BYTES_MAX
-        && name.starts_with(|first: char| first.is_ascii_alphanumeric())
-        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
-    is_valid.then(|| format!("{KEY_PREFIX}{name}"))
+impl From<Account> for User {
+    fn from(account: Account) -> Self {
+        Self { user: account.user, role: if account.is_admin { Role::Admin } else { Role::Owner } }
+    }
 }
 
 impl FromRequestParts<Server> for User {
     type Rejection = axum::response::Response;
 
     async fn from_request_parts(parts: &mut Parts, server: &Server) -> Result<Self, Self::Rejection> {
-        authenticate(parts, server).await.map_err(axum::response::IntoResponse::into_response)
+        authenticate(parts, server).map_err(axum::response::IntoResponse::into_response)
     }
 }
 
-async fn authenticate(parts: &Parts, server: &Server) -> Result<User, ApiError> {
+fn authenticate(parts: &Parts, server: &Server) -> Result<User, ApiError> {
     let stranger = || {
         let message =
             "the token is missing, wrong or revoked; an administrator makes one with `trimtab user add`";
@@ -55,11 +53,7 @@ async fn authenticate(parts: &Parts, server: &Server) -> Result<User, ApiError> 
     if token.hash() == server.admin_token_hash {
         return Ok(User { user: FIRST_ADMIN.into(), role: Role::Admin });
     }
-    let name = token.claimed_user().ok_or_else(stranger)?;
-    let entry = server.records.get(&key(name).ok_or_else(stranger)?).await?;
-    let account = entry.and_then(|entry| serde_json::from_slice::<Account>(&entry).ok());
-    let account = account.filter(|account| account.token_hash == token.hash()).ok_or_else(stranger)?;
-    Ok(User { user: name.into(), role: account.role })
+    server.leader()?.account(token.hash())?.map(User::from).ok_or_else(stranger)
 }
 
 impl User {
@@ -85,10 +79,7 @@ impl User {
 #[utoipa::path(get, path = "/v1/users", operation_id = "list_users", responses((status = OK, body = Vec<User>)))]
 pub(super) async fn list(State(server): State<Server>, caller: User) -> Reply<Vec<User>> {
     caller.must_be_admin()?;
-    let stored = server.records.list(KEY_PREFIX).await?.into_iter().filter_map(|(key, entry)| {
-        let account: Account = serde_json::from_slice(&entry).ok()?;
-        Some(User { user: key[KEY_PREFIX.len()..].into(), role: account.role })
-    });
+    let stored = server.leader()?.accounts()?.into_iter().map(User::from);
     Ok(Json([User { user: FIRST_ADMIN.into(), role: Role::Admin }].into_iter().chain(stored).collect()))
 }
 
@@ -103,25 +94,21 @@ pub(super) async fn add(
     Body(new): Body<NewUser>,
 ) -> Reply<Credentials> {
     caller.must_be_admin()?;
-    let key = key(&new.user).ok_or_else(|| {
-        ApiError::invalid(format!(
+    if !is_name(&new.user) {
+        return Err(ApiError::invalid(format!(
             "a user's name starts with a letter or digit, and has at most {NAME_BYTES_MAX} of those and . _ -"
-        ))
-    })?;
+        )));
+    }
     let secret = new.secret.unwrap_or_else(Token::fresh_secret);
     if !Token::is_secret(&secret) {
         return Err(ApiError::invalid("`secret` must be 64 random hexadecimal digits, or left out"));
     }
     let token = Token::of_user(&new.user, &secret);
-    let entry = serde_json::to_vec(&Account { role: new.role, token_hash: token.hash() })
-        .map_err(ApiError::internal)?;
-    let is_stored = new.user != FIRST_ADMIN
-        && (server.records.swap(&key, None, Some(&entry)).await?
-            || server.records.get(&key).await? == Some(entry));
-    if !is_stored {
+    let account = Account { user: new.user.clone(), is_admin: new.role == Role::Admin };
+    if new.user == FIRST_ADMIN || !server.leader()?.add_account(token.hash(), &account).await? {
         let name = new.user;
         return Err(ApiError::conflict(format!(
-            "{name} exists; for a new token, first run `trimtab user revoke {name}`"
+            "{name} exists, or that secret was revoked; for a new token, first run `trimtab user revoke {name}`"
         )));
     }
     tracing::info!(by = caller.user, user = new.user, role = ?new.role, "added a user");
@@ -144,11 +131,8 @@ pub(super) async fn revoke(
             "admin's token is in a file; replace the file and restart the servers",
         ));
     }
-    let unknown = || ApiError::not_found("there is no such user; see `trimtab user list`");
-    let key = key(&name).ok_or_else(unknown)?;
-    let entry = server.records.get(&key).await?.ok_or_else(unknown)?;
-    if !server.records.swap(&key, Some(&entry), None).await? {
-        return Err(ApiError::unavailable("the user changed meanwhile"));
+    if !server.leader()?.revoke_account(&name).await? {
+        return Err(ApiError::not_found("there is no such user; see `trimtab user list`"));
     }
     tracing::info!(by = caller.user, user = name, "revoked a user");
     Ok(StatusCode::NO_CONTENT)

@@ -16,6 +16,7 @@ use super::{
     Recovery, Wish, blame,
     epoch::{Ending, Epoch},
     jobs::{self, JobRecord, Saved},
+    register,
     schedule::reschedule,
     term::{Deposed, Term},
 };
@@ -65,6 +66,8 @@ pub(super) async fn drive(term: Arc<Term>, job: JobId) -> Result<(), Deposed> {
         }
         let ending = match Epoch::form(&term, &job).await? {
             Ok(mut epoch) => {
+                // The hosts are at work meanwhile.
+                register::announce_run(&term, &job, epoch.scribes.clone()).await?;
                 let ending = driver.watch(&mut epoch).await?;
                 epoch.dismiss(&term);
                 ending

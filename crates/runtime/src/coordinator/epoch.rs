@@ -42,6 +42,8 @@ pub(super) struct Epoch {
     /// Its hosts as they were granted, sorted, and the same in order of rank.
     grant: Vec<HostId>,
     pub members: Vec<HostId>,
+    /// The hosts that keep its manifests.
+    pub scribes: Vec<HostId>,
     /// The session of every host that computes or keeps copies.
     pub sessions: BTreeMap<HostId, u64>,
     pub inbox: mpsc::Receiver<(HostId, Report)>,
@@ -114,6 +116,7 @@ impl Epoch {
         let involved = assignments.iter().flat_map(|assignment: &Assignment| &assignment.copyset);
         let sessions: BTreeMap<HostId, u64> =
             involved.filter_map(|peer| Some((peer.id.clone(), session(state, &peer.id)?))).collect();
+        let scribes = assignments[0].copyset.iter().map(|peer| peer.id.clone()).collect();
         // Room for one prepared step, and one fault from each host.
         let (reports, inbox) = mpsc::channel(members.len() + 1);
         for (member, assignment) in members.iter().zip(assignments) {
@@ -126,7 +129,7 @@ impl Epoch {
         let live = &mut state.job(&id.job).live;
         (live.involved, live.awaits_first_step) = (sessions.keys().cloned().collect(), true);
         tracing::info!(job = %id.job, epoch = id.number, hosts = members.len(), "starting after step {}", restored.record.saved_step());
-        Ok(Self { id, grant, members, sessions, inbox, began: now })
+        Ok(Self { id, grant, members, scribes, sessions, inbox, began: now })
     }
 
     /// Why it cannot go on with the hosts and the job as they are now, if it cannot.

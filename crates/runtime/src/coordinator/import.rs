@@ -56,7 +56,6 @@ impl Leader {
             Ok(Some(record))
         })
         .await?;
-        self.term.with_job(id, |entry| entry.live.vouched = true);
         self.job(id)
     }
 }

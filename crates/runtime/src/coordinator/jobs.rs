@@ -158,7 +158,7 @@ pub(super) struct Live {
     pub trouble: Option<String>,
     /// The newest step that the disks have proved to be committed.
     pub proven_step: u64,
-    /// Whether this term has compared the record with disks that would know if it had gone back.
+    /// Whether the record is known not to have gone back. See [`super::register`].
     pub vouched: bool,
     pub copies: Option<Copies>,
     /// The newest records, in order and with no gaps.
@@ -233,7 +233,8 @@ pub(super) async fn update(
             return Err(term.depose());
         }
         let mut state = term.state.lock();
-        let live = state.jobs.remove(&id).map(|entry| entry.live).unwrap_or_default();
+        let fresh = Live { vouched: state.register.is_settled(), ..Live::default() };
+        let live = state.jobs.remove(&id).map_or(fresh, |entry| entry.live);
         state
             .jobs
             .insert(id, JobEntry { record, stored, live: Live { written_at: Some(Instant::now()), ..live } });

@@ -25,7 +25,8 @@ use super::{
     Copies, Wish,
     jobs::{JobRecord, Pin, confirm_last_writes},
     needs::{Manifests, Needs, Wanted},
-    restore::{adopt_card, describe_loss, newer_cards, read_manifest, restore, salvage, vouch},
+    register,
+    restore::{adopt_card, describe_loss, newer_cards, read_manifest, restore, salvage},
     survey::Survey,
     term::{Deposed, Term},
 };
@@ -78,6 +79,7 @@ impl Keeper {
 
     async fn catch_up(&self, survey: &Survey) -> Result<(), Deposed> {
         let term = &self.term;
+        register::examine(term, survey).await;
         let unknown: Vec<&JobId> = {
             let state = term.state.lock();
             survey.jobs.keys().filter(|id| !state.jobs.contains_key(id)).collect()
@@ -108,7 +110,7 @@ impl Keeper {
                 Err(_driven) => adopt_card(term, &id, survey).await?,
             }
         }
-        vouch(term, survey);
+        register::vouch(term, survey);
         Ok(())
     }
 
@@ -118,14 +120,15 @@ impl Keeper {
         let (snapshots, mut drained) = self.snapshot();
         let survey = Survey::take(&self.term, None).await;
         self.catch_up(&survey).await?;
+        register::tend(&self.term, &survey).await?;
 
         let mut known = std::mem::take(&mut self.manifests);
-        let mut all_safe = true;
+        let mut all_safe = self.term.state.lock().register.is_settled();
         drained.retain(|host| survey.host(host).is_some());
         for (id, snapshot) in snapshots {
             let manifests = self.read_manifests(&snapshot.record, &survey, &mut known).await;
             let (copies, precious) = self.keep(&id, &snapshot, &manifests, &survey).await;
-            all_safe &= copies.files_short == 0;
+            all_safe &= copies.files_short == 0 && self.term.with_job(&id, |entry| entry.live.vouched);
             for peer in precious.iter().flat_map(|file| survey.sources(file)) {
                 drained.remove(&peer.id);
             }

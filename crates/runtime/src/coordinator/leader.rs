@@ -16,7 +16,7 @@ use trimtab_store::{HostId, JobId};
 use super::{
     Card, HostView, JobView, Wish, election,
     jobs::{self, JobRecord},
-    roster, schedule,
+    register, roster, schedule,
     survey::Survey,
     term::{Deposed, Term},
     view,
@@ -100,13 +100,7 @@ impl Leader {
     /// only a lower bound, and the client may have seen a later step: better no answer than that one.
     pub fn status(&self, id: &JobId) -> Result<JobView, LeaderError> {
         let view = self.job(id).or_else(|unknown| self.check_no_job_is_hidden().and(Err(unknown)))?;
-        if !self.term.with_job(id, |entry| entry.live.vouched) {
-            let why = view.reason.map_or_else(String::new, |reason| format!(" ({reason})"));
-            return Err(LeaderError::Unavailable(format!(
-                "this server has just taken the lead, and the hosts that could confirm the saved step of job {id} are \
-                 away{why}; bring them back, or forget those that are gone for good"
-            )));
-        }
+        self.check_vouched(id)?;
         if view.saved_step > 0 && view.digest.is_none() {
             return Err(LeaderError::Unavailable(
                 view.reason.unwrap_or("the job's record is being rebuilt".into()),
@@ -115,13 +109,34 @@ impl Leader {
         Ok(view)
     }
 
-    /// Fails while the pool should have hosts and none has been heard. Until then the store may be empty or old
-    /// unnoticed, so neither the list of jobs nor the lack of one may be shown.
-    pub fn check_informed(&self) -> Result<(), LeaderError> {
-        if self.term.known_hosts() == 0 || self.term.state.lock().heard_a_disk {
+    /// Fails until enough hosts have been heard. Before that the store may be empty or old unnoticed.
+    pub(super) fn check_quorum(&self) -> Result<(), LeaderError> {
+        if self.term.state.lock().register.has_quorum {
             return Ok(());
         }
-        Err(LeaderError::Unavailable("no host has reported to this server yet; start the hosts".into()))
+        Err(awaiting(
+            "this server has just taken the lead, and too few hosts have reported to show that its records are current",
+        ))
+    }
+
+    /// Fails while the store may lack jobs, so that neither their list nor the lack of one may be shown.
+    pub fn check_informed(&self) -> Result<(), LeaderError> {
+        self.check_quorum()?;
+        if self.term.state.lock().register.is_settled() {
+            return Ok(());
+        }
+        Err(awaiting("the record store was lost or has gone back, and hosts that may know more are away"))
+    }
+
+    /// Fails while the job's record, or the lack of one, may be out of date.
+    fn check_vouched(&self, id: &JobId) -> Result<(), LeaderError> {
+        let job = self.term.state.lock().jobs.get(id).map(|job| (job.live.vouched, job.live.blocked.clone()));
+        let Some((false, blocked)) = job else {
+            return job.map_or_else(|| self.check_informed(), |_| Ok(()));
+        };
+        self.check_informed()?;
+        let why = blocked.map_or_else(String::new, |reason| format!(" ({reason})"));
+        Err(awaiting(&format!("the hosts that could confirm the saved step of job {id} are away{why}")))
     }
 
     /// Fails while a job that this server does not know may yet turn up on the disk of a host that it awaits.
@@ -146,10 +161,9 @@ impl Leader {
     /// Adds a job. Repeating the call changes nothing, except that it takes up a new size, priority or
     /// other setting that does not affect the result.
     pub async fn submit(&self, id: &JobId, user: &str, job: Job) -> Result<JobView, LeaderError> {
-        let (job, mut is_new) = (Arc::new(job), false);
+        let job = Arc::new(job);
         self.change(id, |record| {
             let Some(record) = record else {
-                is_new = true;
                 let submitted_at = (self.term.config.platform.unix_time_s)();
                 let card = Card {
                     user: user.to_owned(),
@@ -174,7 +188,6 @@ impl Leader {
             }))
         })
         .await?;
-        self.term.with_job(id, |entry| entry.live.vouched |= is_new);
         self.job(id)
     }
 
@@ -224,6 +237,7 @@ impl Leader {
         self.term.announce();
         self.term.repair.notify_one();
         roster::store(&self.term).await?;
+        register::publish(&self.term).await?;
         self.confirm().await
     }
 
@@ -232,23 +246,37 @@ impl Leader {
         id: &JobId,
         decide: impl FnOnce(Option<&JobRecord>) -> Result<Option<JobRecord>, LeaderError>,
     ) -> Result<(), LeaderError> {
+        if *id == register::folio() {
+            return Err(LeaderError::Conflict(format!("the id {id} is the pool's own; choose another")));
+        }
+        self.check_vouched(id)?;
         let mut refusal = None;
         let change =
             |record: Option<&JobRecord>| decide(record).map_err(|error| refusal = Some(error)).ok()?;
-        if jobs::update(&self.term, id, change).await? {
-            // So that the change outlives even the loss of the store.
-            let card = self.term.with_job(id, |entry| entry.record.card.clone());
+        jobs::update(&self.term, id, change).await?;
+        // So that the change outlives even the loss of the store. If this request repeats one that was cut short,
+        // the record is as it should be and the disks may not be.
+        let card = self.term.state.lock().jobs.get(id).map(|entry| entry.record.card.clone());
+        if let Some(card) = card.filter(|_| refusal.is_none()) {
             let (file, hosts) = (card.to_file(id), Survey::of_hosts(&self.term));
             self.term.announce();
             let _ =
                 timeout(CARD_PATIENCE, hosts.replicate(file.id(), Some(&file), card.job.spec.save.copies))
                     .await;
+            register::publish(&self.term).await?;
             schedule::reschedule(&self.term);
             self.term.repair.notify_one();
         }
         self.confirm().await?;
         refusal.map_or(Ok(()), Err)
     }
+}
+
+fn awaiting(why: &str) -> LeaderError {
+    LeaderError::Unavailable(format!(
+        "{why}; start the hosts that `trimtab hosts` shows as down, or `trimtab drain HOST --forget` those that are gone \
+         for good"
+    ))
 }
 
 fn no_such_host(id: &HostId) -> LeaderError {

@@ -12,6 +12,7 @@
 //! | `election`, `term` | which server leads, and its state while it does |
 //! | `roster`, `standing`, `blame` | the hosts, and how far each is trusted |
 //! | `jobs`, `schedule` | the job records, and the hosts granted to each |
+//! | `register` | the users, and how a store that has gone back is found out |
 //! | `driver`, `epoch`, `seating`, `assign` | a job's epochs and commits |
 //! | `survey`, `restore`, `keeper`, `needs` | the files on the disks: finding, adopting, repairing, collecting |
 //! | `leader`, `view`, `reading`, `verify`, `import` | what the API sees |
@@ -27,6 +28,7 @@ mod keeper;
 mod leader;
 mod needs;
 mod reading;
+mod register;
 mod restore;
 mod roster;
 mod schedule;
@@ -42,6 +44,7 @@ use std::sync::Arc;
 pub use jobs::{Card, Halt, Wish};
 pub use leader::{Leader, LeaderError};
 pub use reading::SavedStep;
+pub use register::Account;
 pub use schedule::{Claim, Grant, Offer, Policy};
 use tokio::sync::watch;
 use trimtab_exchange::{Acceptor, Endpoint};
@@ -93,7 +96,7 @@ pub enum Role {
 
 /// Stands for election, and leads when it wins, until the future is dropped. Hosts call on `acceptor`.
 pub async fn serve(config: CoordinatorConfig, mut acceptor: Acceptor, role: watch::Sender<Role>) {
-    let config = Arc::new(config);
+    let (config, memory) = (Arc::new(config), register::Memory::default());
     for round in 0_u64.. {
         let term_id = u128::from(config.nonce) << 64 | u128::from(round);
         let turn_away = async {
@@ -105,13 +108,14 @@ pub async fn serve(config: CoordinatorConfig, mut acceptor: Acceptor, role: watc
             biased;
             lease = election::win(&config, term_id, &role) => lease,
             never = turn_away => never,
+            never = register::observe(&*config.records, &memory) => match never {},
         };
         role.send_replace(Role::Electing);
         tracing::info!(server = config.server_id, "leading");
         tokio::select! {
             biased;
             why = election::hold(&config, lease) => tracing::warn!("no longer leading: {why}"),
-            why = term::lead(&config, term_id, &mut acceptor, &role) => tracing::warn!("starting afresh: {why}"),
+            why = term::lead(&config, term_id, &memory, &mut acceptor, &role) => tracing::warn!("starting afresh: {why}"),
         }
         role.send_replace(Role::Electing);
         tokio::time::sleep(election::POLL).await;

@@ -19,6 +19,7 @@ use trimtab_store::{
 use super::{
     Card, Wish,
     jobs::{self, JobRecord, Saved},
+    register,
     survey::Survey,
     term::{Deposed, Term},
 };
@@ -50,7 +51,6 @@ pub(super) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Resto
         Some(saved) => loadable(term, &record.card.job, &saved.manifest, &survey).await.map(Some),
         None => Ok(None),
     };
-    term.with_job(id, |entry| entry.live.vouched |= matches!(loadable, Ok(Some(_))));
     let blocked = loadable.as_ref().err().cloned();
     if term.with_job(id, |entry| std::mem::replace(&mut entry.live.blocked, blocked.clone())) != blocked {
         if let Some(why) = blocked {
@@ -91,6 +91,7 @@ pub(super) async fn adopt_card(term: &Arc<Term>, id: &JobId, survey: &Survey) ->
     for file in newer_cards(id, record.as_ref(), survey) {
         let Ok(file) = survey.fetch(file).await else { continue };
         let Ok(card) = serde_json::from_slice::<Card>(file.bytes()) else { continue };
+        term.state.lock().note_lost_card();
         let adopt = |record: Option<&JobRecord>| match record.cloned() {
             None => Some(JobRecord::new(card.clone()).with_card(card)),
             Some(record) if record.card.version >= card.version => None,
@@ -98,6 +99,7 @@ pub(super) async fn adopt_card(term: &Arc<Term>, id: &JobId, survey: &Survey) ->
         };
         if jobs::update(term, id, adopt).await? {
             tracing::warn!(job = %id, "the record store was lost or has gone back; took the job from the hosts' disks");
+            term.repair.notify_one();
             term.announce();
         }
         break;
@@ -105,30 +107,11 @@ pub(super) async fn adopt_card(term: &Arc<Term>, id: &JobId, survey: &Survey) ->
     Ok(())
 }
 
-/// Notes which records a survey of all jobs bears out, once they have been caught up with it.
-///
-/// An old store looks like a current one. But a disk that has a record's manifest would have the next one too, and
-/// fewer absent hosts than copies cannot hide a step.
-pub(super) fn vouch(term: &Term, survey: &Survey) {
-    let absent = term.known_hosts().saturating_sub(survey.hosts.len());
-    let state = &mut *term.state.lock();
-    state.heard_a_disk |= !survey.hosts.is_empty();
-    state.knows_every_job |= term.config.expected_hosts < state.hosts.len() + 2;
-    for (id, entry) in state.jobs.iter_mut().filter(|(_, entry)| !entry.live.vouched) {
-        let record = &entry.record;
-        let newest = record
-            .saved
-            .as_ref()
-            .map_or_else(|| record.card.to_file(id).id().clone(), |saved| saved.manifest.clone());
-        let is_last = adoptable(survey.files(id), record.saved_step(), record.epoch).is_empty();
-        entry.live.vouched =
-            absent < record.card.job.spec.save.copies || is_last && !survey.sources(&newest).is_empty();
-    }
-}
-
 async fn adopt_step(term: &Arc<Term>, id: &JobId, survey: &Survey) -> Result<(), Deposed> {
     let record = term.with_job(id, |entry| entry.record.clone());
     let Some((file, manifest)) = newest_step(term, id, &record, survey).await else { return Ok(()) };
+    register::announce_adoption(term, id, survey.sources(file).into_iter().map(|peer| peer.id).collect())
+        .await?;
     let adopt = |now: Option<&JobRecord>| {
         let mut next = now.filter(|now| **now == record && record.card.wish != Wish::Delete)?.clone();
         next.epoch = next.epoch.max(file.epoch);

@@ -156,7 +156,7 @@ fn claims(state: &mut State, offered: &BTreeSet<&HostId>, began: Instant, now: I
     for (id, entry) in &mut state.jobs {
         let (record, live) = (&entry.record, &mut entry.live);
         live.avoid.retain(|_, (until, _)| now < *until);
-        if record.wants_hosts() && live.blocked.is_none() {
+        if record.wants_hosts() && live.vouched && live.blocked.is_none() {
             let usable = |host: &&HostId| offered.contains(host) && !live.avoid.contains_key(host);
             claims.push(Claim {
                 id: id.clone(),

@@ -160,7 +160,8 @@ impl Survey {
         }
     }
 
-    async fn write(&self, target: &Surveyed, file: &FileId, content: Option<&File>) -> bool {
+    /// Stores `file` on `target`, and says whether that worked.
+    pub async fn write(&self, target: &Surveyed, file: &FileId, content: Option<&File>) -> bool {
         let write = async {
             match content {
                 Some(content) => self.client.put(&target.peer, content).await,
@@ -176,12 +177,18 @@ impl Survey {
 
     /// Removes `files` wherever they are. A failure only leaves work for the next time.
     pub async fn remove(&self, files: Vec<&FileId>) {
+        self.remove_where(files, |_, _| true).await;
+    }
+
+    /// Removes each of `files` from those of its holders on which it `may_go`.
+    pub async fn remove_where(&self, files: Vec<&FileId>, may_go: impl Fn(usize, &FileId) -> bool) {
         let mut by_host: BTreeMap<usize, Vec<FileId>> = BTreeMap::new();
         for file in files {
             let Holders { intact, damaged } = self.holders(file);
             intact
                 .into_iter()
                 .chain(damaged)
+                .filter(|&host| may_go(host, file))
                 .for_each(|host| by_host.entry(host).or_default().push(file.clone()));
         }
         join_all(by_host.into_iter().map(|(host, files)| {

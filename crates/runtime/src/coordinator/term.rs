@@ -20,6 +20,7 @@ use super::{
     jobs::{self, JobEntry},
     keeper::Keeper,
     reading::SegmentCache,
+    register::{self, Memory, Register},
     roster::{self, HostEntry},
     schedule,
 };
@@ -38,8 +39,7 @@ pub(super) struct State {
     pub policy: Box<dyn Policy>,
     /// Counts the hosts' connections, to tell a host that has come back from one that never left.
     pub sessions: u64,
-    /// Whether any host's disk has been compared with the store.
-    pub heard_a_disk: bool,
+    pub register: Register,
     /// Whether the hosts that this store has never known are too few to have every copy of a card.
     pub knows_every_job: bool,
 }
@@ -84,6 +84,9 @@ pub(super) struct Term {
     pub gates: [Arc<tokio::sync::Mutex<()>>; 64],
     /// The roster as last written to the store.
     pub stored_roster: tokio::sync::Mutex<Option<Vec<u8>>>,
+    /// Likewise the register.
+    pub stored_register: tokio::sync::Mutex<Option<Vec<u8>>>,
+    pub memory: Memory,
     pub segments: SegmentCache,
     /// One recomputation at a time, since each may take all the memory allowed.
     pub recomputing: tokio::sync::Mutex<()>,
@@ -116,30 +119,37 @@ impl Term {
 pub(super) async fn lead(
     config: &Arc<CoordinatorConfig>,
     id: u128,
+    memory: &Memory,
     acceptor: &mut Acceptor,
     role: &watch::Sender<Role>,
 ) -> Deposed {
     let loaded = futures::try_join!(jobs::load(&*config.records), roster::load(&*config.records));
     let Ok((jobs, (hosts, stored_roster))) = loaded else { return Deposed };
+    let mut state = State {
+        hosts,
+        jobs,
+        policy: (config.policy)(),
+        sessions: 0,
+        register: Register::default(),
+        knows_every_job: config.expected_hosts < 2,
+    };
+    let Ok(stored_register) = register::load(&*config.records, memory, &mut state).await else {
+        return Deposed;
+    };
     let term = Arc::new(Term {
         id,
         config: config.clone(),
         began: Instant::now(),
         files: FileClient::new(config.endpoint.clone(), None),
-        state: Mutex::new(State {
-            hosts,
-            jobs,
-            policy: (config.policy)(),
-            sessions: 0,
-            heard_a_disk: false,
-            knows_every_job: config.expected_hosts < 2,
-        }),
+        state: Mutex::new(state),
         control: watch::Sender::default(),
         progress: watch::Sender::default(),
         repair: tokio::sync::Notify::new(),
         over: CancellationToken::new(),
         gates: std::array::from_fn(|_| Arc::default()),
         stored_roster: stored_roster.into(),
+        stored_register: stored_register.into(),
+        memory: memory.clone(),
         segments: SegmentCache::default(),
         recomputing: tokio::sync::Mutex::default(),
     });

@@ -9,6 +9,9 @@ use trimtab_store::{HostId, JobId};
 use super::{Card, Wish, jobs::JobEntry, roster::HostEntry, term::State};
 use crate::{HostInfo, train::StepRecord};
 
+const UNVOUCHED: &str = "the hosts that could confirm its saved step are away, and it may have saved more; bring them \
+                         back, or forget those that are gone for good";
+
 /// Where a job stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema, strum::Display)]
 #[serde(rename_all = "lowercase")]
@@ -148,6 +151,9 @@ pub(super) fn job(id: &JobId, entry: &JobEntry, trainers: &BTreeSet<&HostId>) ->
     let lost = || live.blocked.clone().or_else(|| live.copies.as_ref()?.lost.clone());
     let (state, reason) = match &record.card.wish {
         Wish::Delete => return None,
+        Wish::Run if !live.vouched && !record.is_done() => {
+            (JobState::Stalled, lost().or(Some(UNVOUCHED.into())))
+        }
         _ if record.is_done() => (JobState::Done, lost()),
         Wish::Fail(why) => (JobState::Failed, Some(why.clone())),
         Wish::Cancel => (JobState::Cancelled, lost()),

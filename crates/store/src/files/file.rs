@@ -23,14 +23,17 @@ pub enum Kind {
     Ledgers,
     /// What was submitted and what its owner wants of it; its `step` is the card's version.
     Card,
+    /// An edition of the pool's register, which belongs to no job; its `step` is the edition's number.
+    Register,
 }
 
-const KIND_NAMES: [(Kind, &str); 5] = [
+const KIND_NAMES: [(Kind, &str); 6] = [
     (Kind::Shard, "shard"),
     (Kind::Manifest, "manifest"),
     (Kind::Records, "records"),
     (Kind::Ledgers, "ledgers"),
     (Kind::Card, "card"),
+    (Kind::Register, "register"),
 ];
 
 /// The full name of a file. Ids of one job sort by step, then by epoch.

@@ -1,0 +1,128 @@
+//! Faults that make the record store, or a member of it, forget.
+//!
+//! They overlap with all others, but for one case that no system could tell from a healthy one: the store goes back
+//! to a time since which half the hosts have heard nothing. `journal/an-old-store.md` has the argument.
+
+use serde::Deserialize;
+use trimtab_store::files::{FileId, Kind};
+
+use super::copies::intact;
+use super::testbed::{Blow, Files, Node, Testbed};
+use super::{Nemesis, Remedy};
+
+/// Long enough for a new leader to be elected and to start an epoch.
+const REVIVAL_WATCH_MS: u64 = 12_000;
+
+/// What the nemesis reads of the pool's register.
+#[derive(Default, Deserialize)]
+struct Edition {
+    number: u64,
+    present: Vec<String>,
+}
+
+impl<T: Testbed> Nemesis<'_, T> {
+    /// Stops `members`, and starts them again with old or empty disks.
+    pub(super) fn rewind_store(&mut self, members: &[Node], to_old: bool) -> Remedy {
+        let disks = if to_old { self.age_a_copy(members).0 } else { vec![Files::new(); members.len()] };
+        self.put_back(members, disks);
+        Remedy::default()
+    }
+
+    /// Only on a whole cluster: the dead host may have the last copy of what other faults have thinned.
+    pub(super) fn erase_store_and_kill(&mut self, host: Node) -> Option<Remedy> {
+        let to_old = self.dice.one_in(2);
+        self.calm.then(|| self.erase_store(to_old, Some(host)))?
+    }
+
+    pub(super) fn erase_store(&mut self, to_old: bool, dead: Option<Node>) -> Option<Remedy> {
+        // Until then the disks need know nothing of the job.
+        self.bed.witness().newest()?;
+        let members: Vec<Node> = self.bed.layout().store().collect();
+        if to_old {
+            let (disks, then) = self.age_a_copy(&members);
+            self.can_be_noticed(&then).then(|| self.put_back(&members, disks))?;
+        } else {
+            self.rewind_store(&members, false);
+        }
+        let remedy = self.strike(dead.as_slice(), Blow::Kill);
+        self.restart_some(dead.as_slice());
+        Some(remedy)
+    }
+
+    pub(super) fn forget_a_pause(&mut self) -> Option<Remedy> {
+        let layout = self.bed.layout();
+        let (members, job): (Vec<Node>, _) = (layout.store().collect(), self.bed.witness().job().clone());
+        self.bed.witness().newest()?;
+        let (disks, then) = self.age_a_copy(&members);
+        let (mut remedy, paused_at) = self.pause()?;
+        let Some(paused_at) = paused_at.filter(|_| remedy.complaint.is_none() && self.can_be_noticed(&then))
+        else {
+            return Some(Remedy { missed: true, ..remedy });
+        };
+        let card_version = |host: Node| {
+            let files = self.bed.files(host).into_keys().filter_map(|name| FileId::parse(&name));
+            files.filter(|id| id.job == job && id.kind == Kind::Card).map(|id| id.step).max()
+        };
+        let newest = layout.hosts().map(card_version).max()?;
+        remedy.stopped = layout.hosts().filter(|&host| card_version(host) == newest).collect();
+        self.strike(&remedy.stopped, Blow::Kill);
+        self.put_back(&members, disks);
+        self.restart_some(&remedy.stopped);
+        let revived = self.within(REVIVAL_WATCH_MS, |bed| {
+            bed.witness().newest().is_some_and(|newest| newest.step > paused_at)
+        });
+        remedy.complaint = revived.then(|| "an old store revived a job that was paused".into());
+        Some(remedy)
+    }
+
+    /// Copies the disks of `members`, and lets the job move on.
+    fn age_a_copy(&mut self, members: &[Node]) -> (Vec<Files>, Edition) {
+        self.strike(members, Blow::Freeze);
+        let disks = members.iter().map(|&member| self.bed.files(member)).collect();
+        members.iter().for_each(|&member| self.bed.revive(member));
+        let edition = self.edition();
+        self.let_steps_pass();
+        (disks, edition)
+    }
+
+    fn edition(&self) -> Edition {
+        let record = self.bed.record("register").and_then(|bytes| serde_json::from_slice(&bytes).ok());
+        record
+            .and_then(|record: serde_json::Value| Edition::deserialize(&record["edition"]).ok())
+            .unwrap_or_default()
+    }
+
+    /// Whether any half of the hosts has one that knows better than `then`. On a whole cluster it must.
+    fn can_be_noticed(&self, then: &Edition) -> bool {
+        let layout = self.bed.layout();
+        let is_later = |id: FileId| id.kind == Kind::Register && id.step > then.number;
+        let knows = |host: Node| {
+            intact(&self.bed.files(host)).iter().filter_map(|name| FileId::parse(name)).any(is_later)
+        };
+        let unaware: Vec<String> =
+            layout.hosts().filter(|&host| !knows(host)).map(|host| layout.name(host)).collect();
+        let unaware_then = then.present.iter().filter(|host| unaware.contains(host)).count();
+        self.calm
+            || self.edition().number == then.number
+            || 2 * unaware.len() < layout.host_count && 2 * unaware_then < then.present.len().max(1)
+    }
+
+    fn put_back(&mut self, members: &[Node], disks: Vec<Files>) {
+        self.strike(members, Blow::Kill);
+        for (&member, files) in members.iter().zip(disks) {
+            self.bed.replace_files(member, files);
+        }
+        members.iter().for_each(|&member| self.bed.revive(member));
+    }
+
+    /// Sometimes the servers, or all the processes, forget too. The `dead` stay so.
+    fn restart_some(&mut self, dead: &[Node]) {
+        let layout = self.bed.layout();
+        let forgetful = self.dice.pick(&[0..0, layout.servers(), 0..layout.servers().end]);
+        self.strike(&forgetful.clone().collect::<Vec<_>>(), Blow::Kill);
+        for node in self.dice.shuffled(forgetful.filter(|node| !dead.contains(node))) {
+            self.bed.revive(node);
+            self.bed.wait(self.dice.any_scale(300));
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! What a term may take for current, given the editions that it has read and the hosts that have answered. Pure.
+//!
+//! - An edition is the newest once half its hosts have none later, since the next went to most of them.
+//! - The jobs at rest are current if the store has that edition, or else once their hash is the edition's.
+//! - A running job is current once one of its scribes shows no later step.
+//! - Failing those, one absent host cannot hide anything that has two copies. Forgotten hosts are not waited for.
+
+use std::collections::BTreeSet;
+
+use trimtab_store::{
+    HostId, JobId,
+    files::Kind,
+    saved::{adoptable, proven_step},
+};
+
+use super::{Edition, Run, folio};
+use crate::coordinator::{
+    jobs::JobRecord,
+    survey::Survey,
+    term::{State, Term},
+};
+
+impl State {
+    /// Makes `edition` the newest that is known.
+    pub(super) fn take_up(&mut self, edition: Edition) {
+        for id in edition.present.iter().chain(&edition.away) {
+            self.hosts.entry(id.clone()).or_default();
+        }
+        let register = &mut self.register;
+        register.accounts.merge(&edition.accounts);
+        register.read.insert(edition.to_file().id().clone());
+        (register.runs, register.imports) = (edition.running.clone(), edition.imports.clone());
+        (register.head, register.has_quorum, register.is_spread) = (edition, false, false);
+    }
+
+    /// Takes in an edition that did not come from the store.
+    pub(super) fn learn_from(&mut self, edition: Edition) {
+        self.register.accounts.merge(&edition.accounts);
+        let known = self.register.head.number;
+        if edition.number > known {
+            tracing::warn!(
+                "the record store was lost or has gone back, from edition {} to {known}",
+                edition.number
+            );
+            self.take_up(edition);
+            self.doubt_every_job();
+        } else if edition.number == known && edition != self.register.head {
+            // Two histories have reached the same number, so neither says what the jobs should be.
+            self.register.head.resting = None;
+            self.doubt_every_job();
+        }
+    }
+
+    /// A disk had a card that the store lacked, which is a loss even if no edition shows it.
+    pub(in crate::coordinator) fn note_lost_card(&mut self) {
+        if !self.register.is_rewound {
+            self.register.head.resting = None;
+            self.doubt_every_job();
+        }
+    }
+
+    fn doubt_every_job(&mut self) {
+        self.register.is_rewound = true;
+        self.jobs.values_mut().for_each(|entry| entry.live.vouched = false);
+    }
+}
+
+/// Notes what a survey of all jobs bears out, once the records have been caught up with it.
+pub(in crate::coordinator) fn vouch(term: &Term, survey: &Survey) {
+    let state = &mut *term.state.lock();
+    let absent: BTreeSet<HostId> =
+        state.hosts.keys().filter(|id| survey.host(id).is_none()).cloned().collect();
+    state.knows_every_job |= term.config.expected_hosts < state.hosts.len() + 2;
+    if !state.register.has_quorum && !find_quorum(state, survey, term.config.expected_hosts, absent.len()) {
+        return;
+    }
+    if state.register.is_rewound {
+        let is_rebuilt = state.register.head.resting == Some(state.hash_of_resting_jobs())
+            && state.register.runs.keys().all(|id| state.jobs.contains_key(id));
+        state.register.is_rewound = !is_rebuilt && absent.len() >= 2;
+    }
+    let (register, mut changed) = (&state.register, false);
+    for (id, entry) in state.jobs.iter_mut().filter(|(_, entry)| !entry.live.vouched) {
+        entry.live.vouched = match register.runs.get(id) {
+            Some(run) => is_current(id, &entry.record, run, survey, &absent),
+            None => !register.is_rewound,
+        };
+        changed |= entry.live.vouched;
+    }
+    if changed {
+        term.announce();
+    }
+}
+
+/// Notes whether no later edition can be hidden, and returns that.
+fn find_quorum(state: &mut State, survey: &Survey, expected_hosts: usize, absent: usize) -> bool {
+    let (register, hosts) = (&state.register, &state.hosts);
+    let head = &register.head;
+    if let Some(unread) = survey.files(&folio()).rfind(|file| file.step > head.number) {
+        if absent > 0 || !survey.holders(unread).intact.is_empty() {
+            return false;
+        }
+        // Every copy is damaged, so only its number is left.
+        state.learn_from(Edition { number: unread.step, resting: None, ..head.clone() });
+        return find_quorum(state, survey, expected_hosts, absent);
+    }
+    // An empty disk has no vote.
+    let holders = survey.files(&folio()).flat_map(|file| survey.holders(file).intact);
+    let voters: BTreeSet<&HostId> = holders.map(|host| &survey.hosts[host].peer.id).collect();
+    let half_of = |all: Vec<&HostId>| {
+        !all.is_empty() && 2 * all.iter().filter(|id| voters.contains(*id)).count() >= all.len()
+    };
+    let has_quorum = match head.number {
+        0 => !survey.hosts.is_empty() || hosts.len().max(expected_hosts) == 0,
+        _ => {
+            absent == 0
+                || half_of(head.present.iter().filter(|id| hosts.contains_key(id)).collect())
+                || half_of(hosts.keys().collect())
+        }
+    };
+    let is_spread = 2 * survey.holders(head.to_file().id()).intact.len() > hosts.len();
+    (state.register.has_quorum, state.register.is_spread) = (has_quorum, is_spread);
+    has_quorum
+}
+
+/// Whether a job that was running can have saved no step past `record`.
+fn is_current(id: &JobId, record: &JobRecord, run: &Run, survey: &Survey, absent: &BTreeSet<HostId>) -> bool {
+    let step = record.saved_step();
+    if record.card.version < run.card_version || step < run.saved_step {
+        return absent.is_empty();
+    }
+    let manifests = survey.files(id).filter(|file| file.kind == Kind::Manifest && file.step >= step);
+    let holders: Vec<usize> = manifests.flat_map(|file| survey.holders(file).intact).collect();
+    // A scribe without a manifest may have lost its disk, so it proves nothing alone.
+    let scribes_spoke = holders.iter().any(|&host| run.scribes.contains(&survey.hosts[host].peer.id))
+        || run.scribes.iter().all(|scribe| !absent.contains(scribe));
+    if absent.len() < 2 {
+        return scribes_spoke || !holders.is_empty() || step == 0;
+    }
+    scribes_spoke
+        && proven_step(survey.files(id)) <= step
+        && adoptable(survey.files(id), step, record.epoch).is_empty()
+}
