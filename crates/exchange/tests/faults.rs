@@ -201,6 +201,17 @@ async fn a_slow_link_is_not_silent_and_an_idle_one_carries_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_link_opened_ahead_is_never_idle_for_long() {
+    let (network, meshes) = linked_pair().await;
+    meshes[0].open_links();
+    for _ in 0..5 {
+        let before = network.carried_bytes.load(Relaxed);
+        sleep(seconds(12)).await;
+        assert!(network.carried_bytes.load(Relaxed) > before);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_death_reaches_every_member_without_a_timeout() {
     let mut meshes = Mesh::in_process(24, MeshOptions::default()).await;
     assert_eq!(join_all(meshes.iter().map(|mesh| count(mesh.lane(0)))).await, [Ok(24); 24]);

@@ -63,6 +63,7 @@ struct State {
     lanes: [LaneState; Mesh::LANES],
     outbox: VecDeque<Item>,
     connected: bool,
+    kept_warm: bool,
     finishing: bool,
     ended: bool,
 }
@@ -222,6 +223,15 @@ impl Link {
     pub(super) fn is_awaited(&self) -> bool {
         let state = self.state.lock();
         state.connected && !state.ended && state.lanes.iter().any(|lane| lane.waiting)
+    }
+
+    pub(super) fn keep_warm(&self) {
+        self.state.lock().kept_warm = true;
+    }
+
+    pub(super) fn is_kept_warm(&self) -> bool {
+        let state = self.state.lock();
+        state.kept_warm && state.connected && !state.ended
     }
 
     /// Asks the writer to close its direction after what is queued.

@@ -147,11 +147,13 @@ impl Mesh {
     }
 
     /// Starts to open every link that the collectives will need. Left to them, each round of the first step would
-    /// wait for its own slowest first contact.
+    /// wait for its own slowest first contact. These links are pinged when idle, or a long wait for one of them,
+    /// or a long step, would let the network forget the paths of all the others.
     pub fn open_links(&self) {
         for peer in neighbours(self.member.rank, self.member.size, self.member.options.route) {
             // A mesh that has failed says so to its lanes.
-            let _ = self.member.link(peer);
+            let Ok(link) = self.member.link(peer) else { return };
+            link.keep_warm();
         }
     }
 

@@ -79,6 +79,7 @@ impl Supervisor {
         for Supervised { link, liveness, .. } in self.links.values_mut() {
             let seen = Observation {
                 awaited: link.is_awaited(),
+                kept_warm: link.is_kept_warm(),
                 heard: link.activity.heard.swap(false, Relaxed),
                 inside_frame: link.activity.inside_frame.load(Relaxed),
             };
