@@ -2,14 +2,69 @@
 # Runs every check and test, after installing what they need.
 #
 #   ./test.sh                all of it
-#   ./test.sh lint rust      some of: lint, rust, faults, engines, python
+#   ./test.sh lint rust      some of: faults, python, rust, engines, lint
 #
 # System packages come from apt, through sudo unless you are root. Python packages go into a virtual
 # environment outside the checkout, which is kept for next time; TRIMTAB_VENV says where.
+#
+# Parts are built one at a time, because each build replaces target/debug/trimtab. They then run side by side,
+# one for every two cores, and their output is shown at the end.
 set -euo pipefail
 cd "$(dirname "$0")"
 
+# The slowest come first. Only the first two take a copy of the program, so they must be built before the rest.
+all_parts=(faults python rust engines lint)
+# PROGRAM:PACKAGE pairs.
+declare -A needs=(
+    [faults]="etcd:etcd-server ip:iproute2 unshare:util-linux"
+    [python]="python3:python3 chromium:chromium promtool:prometheus"
+    [rust]="etcd:etcd-server curl:curl openssl:openssl ip:iproute2"
+    [engines]="python3:python3 slurmctld:slurmctld slurmd:slurmd srun:slurm-client munged:munge"
+    [lint]=""
+)
 venv=${TRIMTAB_VENV:-${XDG_CACHE_HOME:-$HOME/.cache}/trimtab/venv}
+export PATH=$venv/bin:$PATH:/usr/sbin
+
+build_faults() {
+    cargo build --locked --workspace
+    cp "${CARGO_TARGET_DIR:-target}"/debug/{trimtab,trimtab-chaos} "$work"
+}
+
+# One round of every fault against real processes. The simulator's share is among the Rust tests.
+run_faults() { "$work/trimtab-chaos" faults --dir "$work/faults"; }
+
+# Installed as users install it, but in the profile that the other tests build too.
+build_python() {
+    await_python_packages
+    SETUPTOOLS_RUST_CARGO_PROFILE=dev python -m pip install --quiet --no-deps --force-reinstall .
+}
+
+run_python() {
+    python -m mypy
+    # The models are tiny, and on a busy machine torch's threads spend minutes waiting for each other.
+    OMP_NUM_THREADS=1 python -m pytest --durations 5 python/tests
+    TRIMTAB=$venv/bin/trimtab fuzz/api.sh --max-examples 10
+}
+
+build_rust() { cargo test --locked --workspace --no-run; }
+run_rust() { cargo test --locked --workspace --no-fail-fast; }
+
+build_engines() {
+    await_python_packages
+    build_rust
+}
+
+run_engines() { cargo test --locked --workspace --test end_to_end -- --ignored engines; }
+
+build_lint() {
+    cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
+    cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
+}
+
+run_lint() {
+    cargo fmt --all --check
+    cargo clippy --locked --workspace --all-targets --features trimtab-python/extension -- -D warnings
+}
 
 announce() { printf '\n=== %s (%d s in)\n' "$1" "$SECONDS"; }
 
@@ -27,60 +82,69 @@ need() {
     "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends "${missing[@]}"
 }
 
-need_python() {
-    if ! "$venv/bin/python" -m pip --version >/dev/null 2>&1; then
-        need python3:python3
-        python3 -c 'import ensurepip' 2>/dev/null || need python3-venv:python3-venv
-        python3 -m venv "$venv"
-    fi
-    "$venv/bin/python" -m pip install --quiet --disable-pip-version-check -r python/requirements-test.txt
+make_venv() {
+    "$venv/bin/python" -m pip --version >/dev/null 2>&1 && return
+    python3 -c 'import ensurepip' 2>/dev/null || need python3-venv:python3-venv
+    python3 -m venv "$venv"
 }
 
-lint() {
-    cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
-    cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
-    cargo fmt --all --check
-    cargo clippy --locked --workspace --all-targets --features trimtab-python/extension -- -D warnings
+run_pip() { python -m pip install --quiet --disable-pip-version-check -r python/requirements-test.txt; }
+
+await_python_packages() { [[ ! -v running[pip] ]] || finish pip || exit 1; }
+
+# Starts run_NAME in a process group of its own, where interrupts are not ignored and which can be ended whole.
+start() {
+    announce "running $1, into $work/$1.log"
+    set -m
+    (SECONDS=0; "run_$1"; echo "$1 took $SECONDS s") </dev/null >"$work/$1.log" 2>&1 &
+    set +m
+    running[$1]=$!
 }
 
-rust() {
-    need etcd:etcd-server curl:curl openssl:openssl ip:iproute2
-    cargo test --locked --workspace --no-fail-fast
+finish() {
+    local verdict=passed
+    wait "${running[$1]}" || verdict=FAILED
+    unset "running[$1]"
+    cat "$work/$1.log"
+    announce "$1 $verdict"
+    [[ $verdict == passed ]]
 }
 
-# One round of every fault against real processes. The simulator's share is among the Rust tests.
-faults() {
-    need etcd:etcd-server ip:iproute2 unshare:util-linux
-    cargo build --locked --workspace
-    local folder
-    folder=$(mktemp -d)
-    "${CARGO_TARGET_DIR:-target}/debug/trimtab-chaos" faults --dir "$folder/faults"
-    rm -r "$folder"
-}
-
-engines() {
-    need slurmctld:slurmctld slurmd:slurmd srun:slurm-client munged:munge
-    need_python
-    cargo test --locked --workspace --test end_to_end -- --ignored engines
-}
-
-python() {
-    need chromium:chromium promtool:prometheus
-    need_python
-    # Installed as users install it, but in the profile that the other tests have built already.
-    SETUPTOOLS_RUST_CARGO_PROFILE=dev "$venv/bin/python" -m pip install --quiet --no-deps --force-reinstall .
-    "$venv/bin/python" -m mypy
-    # The models are tiny, and on a busy machine torch's threads spend minutes waiting for each other.
-    OMP_NUM_THREADS=1 "$venv/bin/python" -m pytest python/tests
-    TRIMTAB=$venv/bin/trimtab fuzz/api.sh --max-examples 10
-}
-
-export PATH=$venv/bin:$PATH:/usr/sbin
-(($#)) || set -- lint rust faults engines python
+parts=() wanted=()
 for part in "$@"; do
-    case $part in
-        lint | rust | faults | engines | python) announce "$part"; "$part" ;;
-        *) echo "usage: ./test.sh [lint] [rust] [faults] [engines] [python]" >&2; exit 2 ;;
-    esac
+    [[ -v needs[$part] ]] || { echo "usage: ./test.sh [PART]...   where the parts are: ${all_parts[*]}" >&2; exit 2; }
 done
+for part in "${all_parts[@]}"; do
+    [[ $# == 0 || " $* " == *" $part "* ]] || continue
+    parts+=("$part")
+    read -ra pairs <<<"${needs[$part]}"
+    wanted+=("${pairs[@]}")
+done
+need "${wanted[@]}"
+
+declare -A running=()
+work=$(mktemp -d)
+trap 'kill -- "${running[@]/#/-}" 2>/dev/null || true' EXIT
+if [[ ${wanted[*]} == *python3* ]]; then
+    make_venv
+    start pip
+fi
+
+lanes=$(($(nproc) < 2 ? 1 : $(nproc) / 2))
+for part in "${parts[@]}"; do
+    while (($(jobs -rp | wc -l) >= lanes)); do sleep 1; done
+    announce "building $part"
+    "build_$part"
+    start "$part"
+done
+
+failed=()
+for part in "${parts[@]}"; do
+    finish "$part" || failed+=("$part")
+done
+if ((${#failed[@]})); then
+    announce "FAILED: ${failed[*]}; the logs are in $work"
+    exit 1
+fi
+rm -r "$work"
 announce "all passed"
