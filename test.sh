@@ -72,7 +72,7 @@ announce() { printf '\n=== %s (%d s in)\n' "$1" "$SECONDS"; }
 need() {
     local pair missing=() as_root=()
     for pair in "$@"; do
-        command -v "${pair%%:*}" >/dev/null || missing+=("${pair##*:}")
+        command -v "${pair%%:*}" >/dev/null || [[ " ${missing[*]} " == *" ${pair##*:} "* ]] || missing+=("${pair##*:}")
     done
     ((${#missing[@]})) || return 0
     command -v apt-get >/dev/null || { echo "please install: ${missing[*]}" >&2; exit 1; }
