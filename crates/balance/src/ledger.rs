@@ -45,23 +45,6 @@ pub struct Books {
 }
 
 impl Books {
-    /// The length of [`Books::to_words`].
-    pub const WORDS: usize = 8;
-
-    /// The books as integers, to be summed over hosts with wrapping adds.
-    pub fn to_words(&self) -> [i64; Self::WORDS] {
-        bytemuck::cast(
-            [self.routed, self.dropped, self.forward, self.backward].map(|t| [t.count, t.checksum]),
-        )
-    }
-
-    /// Reads the first [`Books::WORDS`] integers.
-    pub fn from_words(words: &[i64]) -> Self {
-        let [routed, dropped, forward, backward] =
-            [0, 2, 4, 6].map(|at| Tally { count: words[at], checksum: words[at + 1] });
-        Self { routed, dropped, forward, backward }
-    }
-
     /// Checks books that were summed over all hosts.
     pub fn check(&self) -> Result<(), LedgerError> {
         for (pass, processed) in [("forward", self.forward), ("backward", self.backward)] {

@@ -77,13 +77,6 @@ impl Plan {
         from_first.take_while(move |portion| portion.host == host)
     }
 
-    /// The host that computes a kept place of an expert's queue.
-    #[inline]
-    pub fn host_of(&self, expert: u32, place: u64) -> u32 {
-        let portions = self.of_expert(expert);
-        portions[portions.partition_point(|portion| portion.places.end <= place)].host
-    }
-
     /// The rows that each host computes.
     pub fn loads(&self) -> &[u64] {
         &self.loads

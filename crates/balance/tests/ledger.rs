@@ -47,8 +47,7 @@ proptest! {
         let (dropped, kept) = routed.split_at(routed.len() / 4);
         let check = |forward: &[(u64, u32)], backward: &[(u64, u32)]| {
             let (forward, backward) = (tally(forward), tally(backward));
-            let books = Books { routed: tally(&routed), dropped: tally(dropped), forward, backward };
-            Books::from_words(&books.to_words()).check()
+            Books { routed: tally(&routed), dropped: tally(dropped), forward, backward }.check()
         };
         let reversed: Vec<_> = kept.iter().rev().copied().collect();
         prop_assert_eq!(check(kept, &reversed), Ok(()));

@@ -58,8 +58,6 @@ proptest! {
                 prop_assert!(portion.places.start == next && next % case.block_rows == 0);
                 prop_assert!(!portion.places.is_empty() && hosts.insert(portion.host));
                 next = portion.places.end;
-                prop_assert_eq!(plan.host_of(expert, portion.places.start), portion.host);
-                prop_assert_eq!(plan.host_of(expert, next - 1), portion.host);
                 prop_assert!(plan.of_host(portion.host).any(|listed| listed == portion));
             }
             prop_assert_eq!(next, kept);
