@@ -56,7 +56,8 @@ fn every_format_gives_the_same_bytes() {
     gzip.write_all(text.as_bytes()).unwrap();
     gzip.finish().unwrap();
     write_parquet(&at("a.parquet"), &documents());
-    for name in ["a.txt", "a.jsonl", "a.jsonl.zst", "a.txt.gz", "a.parquet"] {
+    fs::copy(at("a.txt.gz"), at("B.TXT.GZ")).unwrap();
+    for name in ["a.txt", "a.jsonl", "a.jsonl.zst", "a.txt.gz", "B.TXT.GZ", "a.parquet"] {
         let data = run(&at(&format!("{name}.out")), &at(name), Vocabulary::Size(256)).unwrap();
         data.verify_all().unwrap();
         assert!(fs::read(data.path().join("a.tokens")).unwrap() == format!("{text}\n").as_bytes(), "{name}");

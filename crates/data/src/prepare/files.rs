@@ -90,7 +90,8 @@ impl InputFile {
     /// The file's bytes, decompressed. `on_read` hears how many are taken from the disk.
     pub fn open<'a>(&self, on_read: &'a (dyn Fn(u64) + Sync)) -> io::Result<Box<dyn Read + Send + 'a>> {
         let file = Reporting { file: File::open(&self.path)?, on_read };
-        Ok(match self.path.extension().and_then(|extension| extension.to_str()) {
+        let extension = self.path.extension().map(|extension| extension.to_string_lossy().to_lowercase());
+        Ok(match extension.as_deref() {
             Some("gz") => Box::new(flate2::read::MultiGzDecoder::new(file)),
             Some("zst") => Box::new(zstd::Decoder::new(file)?),
             _ => Box::new(file),
