@@ -1,12 +1,13 @@
 //! `TRIMTAB_TRACE=trace.json`: what every host did when, in the Trace Event format that Perfetto opens.
 //!
 //! All processes append to the one file, a whole line in each write. The format lets the closing bracket be
-//! missing, so the file is complete however they end.
+//! missing, so the file is complete however they end. A process's laps never overlap: Perfetto would drop them.
 
 use std::fmt::Debug;
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde_json::json;
@@ -25,7 +26,15 @@ pub fn from_environment<S: Subscriber + for<'a> LookupSpan<'a>>() -> Option<impl
     Some(timeline.ok()?.with_filter(Targets::new().with_target(TIMELINE_TARGET, Level::TRACE)))
 }
 
-struct Timeline(File);
+/// Labels this process's track.
+pub fn name_process(host: &str) {
+    tracing::trace!(target: TIMELINE_TARGET, host);
+}
+
+struct Timeline {
+    file: File,
+    last_end_micros: AtomicU64,
+}
 
 impl Timeline {
     fn open(path: &Path) -> io::Result<Self> {
@@ -35,32 +44,44 @@ impl Timeline {
             file.write_all(b"[\n")?;
         }
         file.unlock()?;
-        Ok(Self(file))
+        Ok(Self { file, last_end_micros: AtomicU64::new(0) })
+    }
+
+    /// A lap's start and length. Its age was taken a moment ago, so it may seem to begin before the last one ended.
+    fn place(&self, ago_micros: u64, micros: u64) -> (u64, u64) {
+        let now_micros = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64;
+        let start = now_micros.saturating_sub(ago_micros);
+        let end = start + micros;
+        let start = start.max(self.last_end_micros.fetch_max(end, Ordering::Relaxed));
+        (start, end.saturating_sub(start))
     }
 }
 
 impl<S: Subscriber> Layer<S> for Timeline {
     fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
-        let mut lap = Lap::default();
-        event.record(&mut lap);
-        let Lap { phase, ago_micros, micros } = lap;
-        let now_micros = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64;
-        let (start, process) = (now_micros.saturating_sub(ago_micros), std::process::id());
-        let line =
-            json!({ "name": phase, "ph": "X", "ts": start, "dur": micros, "pid": process, "tid": process });
+        let (mut fields, process) = (Fields::default(), std::process::id());
+        event.record(&mut fields);
+        let line = if let Some(host) = fields.host {
+            json!({ "name": "process_name", "ph": "M", "pid": process, "args": { "name": host } })
+        } else {
+            let (start, micros) = self.place(fields.ago_micros, fields.micros);
+            json!({ "name": fields.phase, "ph": "X", "ts": start, "dur": micros, "pid": process, "tid": process })
+        };
         // A full disk must not stop training.
-        let _ = (&self.0).write_all(format!("{line},\n").as_bytes());
+        let _ = (&self.file).write_all(format!("{line},\n").as_bytes());
     }
 }
 
+/// An event names the host, or else describes a lap.
 #[derive(Default)]
-struct Lap {
+struct Fields {
+    host: Option<String>,
     phase: String,
     ago_micros: u64,
     micros: u64,
 }
 
-impl Visit for Lap {
+impl Visit for Fields {
     fn record_u64(&mut self, field: &Field, value: u64) {
         match field.name() {
             "ago_micros" => self.ago_micros = value,
@@ -69,8 +90,12 @@ impl Visit for Lap {
         }
     }
 
-    fn record_str(&mut self, _: &Field, value: &str) {
-        value.clone_into(&mut self.phase);
+    fn record_str(&mut self, field: &Field, value: &str) {
+        match field.name() {
+            "host" => self.host = Some(value.to_owned()),
+            "phase" => value.clone_into(&mut self.phase),
+            _ => {}
+        }
     }
 
     fn record_debug(&mut self, _: &Field, _: &dyn Debug) {}

@@ -15,6 +15,7 @@ use super::block_on;
 use super::daemon::{Daemon, check_reachable, host_and_port, listen};
 use crate::failure::{BadInput, Failure, Outcome};
 use crate::process::{machine_name, memory};
+use crate::timeline;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -92,6 +93,7 @@ async fn serve(args: Args) -> Outcome {
         silence: Duration::from_secs(args.silence),
     };
     tracing::info!(threads = info.threads, "host {} listens on {address}", info.peer.id);
+    timeline::name_process(info.peer.id.as_str());
     let disk = Arc::new(LocalDisk::new(args.daemon.dir));
     let platform = Platform { compute_nice: args.nice, ..Platform::REAL };
     host::serve(HostConfig { info, servers: args.servers, endpoint, disk, platform }, acceptor).await;
