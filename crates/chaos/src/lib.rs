@@ -2,6 +2,8 @@
 //!
 //! The [`nemesis`] attacks a cluster, either [`sim`]ulated or [`real`]. Clients write down a [`history`], which is
 //! then checked against the promises.
+//!
+//! A simulated seed replays exactly on the same commit, and the tests plant bugs to show that each is caught.
 
 mod dice;
 pub mod history;

@@ -1,4 +1,12 @@
 //! The `trimtab` program: parses the command line, runs one command and turns its outcome into an exit status.
+//!
+//! - `commands`: one file for each.
+//! - `cluster`: starts and supervises the processes of a folder, here or through Slurm or Ray.
+//! - `etcd`: runs a member of the record store so that it never votes with an empty or old disk.
+//! - `process`: what any of those processes does about its parent, its memory and its place.
+//!
+//! Results go to stdout and all else to stderr. Bad input ends with status 2, before anything saved is touched.
+//! However a command ends, it leaves nothing running unless it was asked to.
 
 mod cluster;
 mod commands;

@@ -1,5 +1,9 @@
 //! The job file: read, checked, bound to its data, and cut into the units of a step.
 //!
+//! - A [`JobSpec`] that parses is within every limit; one that does not is refused with its key and a remedy.
+//! - [`Job::fingerprint`] covers all that the result depends on, and nothing else.
+//! - Nothing about hosts reaches the [`Geometry`], so nothing about them reaches the arithmetic.
+//!
 //! docs/job-file.md is the reference for its keys.
 
 mod error;
