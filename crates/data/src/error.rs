@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 pub enum DataError {
     /// The folder holds no finished data set.
     #[error(
-        "{0} is not a prepared data set; make one with `trimtab data prepare {0} --source NAME=FOLDER`, or \
-         correct `data.path`"
+        "{0} is not a prepared data set; correct the path, or make one from text with `trimtab data prepare \
+         NEW_FOLDER --source NAME=TEXT_FOLDER`"
     )]
     NotPrepared(PathBuf),
     /// A file differs from what was prepared.

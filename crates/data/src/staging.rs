@@ -94,7 +94,7 @@ fn prefix(out: &Path) -> String {
 }
 
 fn occupied(out: &Path) -> DataError {
-    DataError::bad_input(out, "is not an empty folder; delete it, or choose another")
+    DataError::bad_input(out, "is not an empty folder; name a new one to write into")
 }
 
 fn delete_abandoned(place: &Path, prefix: &str) {

@@ -94,12 +94,16 @@ fn explain(error: serde_path_to_error::Error<toml::de::Error>) -> JobError {
         Some((what, known)) if what.starts_with("unknown field") => {
             format!("is not a key of a job file; use {known}")
         }
+        Some((_, wanted)) if wanted.starts_with("struct ") => {
+            format!("is a section: write its keys under [{path}], or as {path}.KEY")
+        }
         _ => {
-            let plain = [("usize", "a whole number"), ("u64", "a whole number"), ("f64", "a number")];
-            format!(
-                "cannot be used: {}",
-                plain.iter().fold(message.to_owned(), |text, (rust, words)| text.replace(rust, words))
-            )
+            let whole = ["usize", "u64", "u32", "i32"].map(|rust| (rust, "a whole number"));
+            let plain = whole.into_iter().chain([("f64", "a number"), ("f32", "a number")]);
+            let in_plain_words = |text: String, (rust, words)| {
+                text.replace(&format!("expected {rust}"), &format!("expected {words}"))
+            };
+            format!("cannot be used: {}", plain.fold(message.to_owned(), in_plain_words))
         }
     };
     JobError::key(path, problem)

@@ -57,7 +57,7 @@ impl Layout {
             }
             Err(error) => {
                 return Err(Failure::bad_input(format!(
-                    "cannot read {}: {error}",
+                    "cannot read {}: {error}; give another --dir",
                     folder.layout().display()
                 )));
             }

@@ -47,7 +47,9 @@ pub struct PrepareArgs {
 }
 
 fn parse_source(argument: &str) -> Result<(String, PathBuf), &'static str> {
-    let (name, folder) = argument.split_once('=').ok_or("write NAME=FOLDER, such as docs=/usr/share/doc")?;
+    const USAGE: &str =
+        "write NAME=FOLDER, such as docs=/usr/share/doc; the folder to write goes before --source";
+    let (name, folder) = argument.split_once('=').ok_or(USAGE)?;
     Ok((name.to_owned(), folder.into()))
 }
 

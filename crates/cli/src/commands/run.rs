@@ -94,7 +94,7 @@ fn check_same_job(folder: &Folder, job: &Job) -> Outcome {
     match saved.filter(|saved| saved.fingerprint() != job.fingerprint()) {
         None => Ok(()),
         Some(saved) => Err(Failure::bad_input(format!(
-            "{} holds a different job: {}. Give another --dir, or undo the change",
+            "{} holds a different job: {}. Undo the change to resume it, or give another --dir",
             folder.path().display(),
             first_difference(&saved.spec, &job.spec)
         ))),

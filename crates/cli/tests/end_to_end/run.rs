@@ -111,3 +111,16 @@ fn a_diverged_run_fails_at_its_last_saved_step() {
     assert_eq!((&status["state"], &status["saved_step"]), (&"failed".into(), &saved.len().into()));
     assert_eq!(status["digest"], *saved.last().expect("the first step is sound"));
 }
+
+#[test]
+fn an_interrupted_job_is_not_shown_as_about_to_run() {
+    let workspace = Workspace::new();
+    let (mut command, mut records) = workspace.start("run job.toml --dir run --hosts 2 --set steps=1000000");
+    records.next().unwrap();
+    let says_stopped = |line: &str| workspace.try_run(line).stderr.contains("The cluster is stopped");
+    assert!(!says_stopped("status small --dir run"));
+    signal(command.0.id(), Signal::INT);
+    drop(records);
+    command.0.wait().unwrap();
+    assert!(says_stopped("status small --dir run") && says_stopped("queue --dir run"));
+}

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use super::{Answered, Target};
+use super::{Answered, Target, note_if_stopped};
 use crate::failure::Outcome;
 use crate::output::Output;
 
@@ -20,6 +20,7 @@ pub async fn run(target: Target, change: Change, output: Output) -> Outcome {
         Change::Cancel => session.client.cancel(&target.job).await,
     };
     let job = job.answered()?;
+    note_if_stopped(&session, [&job], output);
     output.result(
         &job,
         format_args!("{} is {}, at step {} of {}", job.id, job.state, job.saved_step, job.steps),

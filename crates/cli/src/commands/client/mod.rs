@@ -19,6 +19,7 @@ use std::path::PathBuf;
 
 use clap::Subcommand;
 use trimtab_pool::ClientError;
+use trimtab_pool::api::JobStatus;
 
 use self::control::Change;
 pub use self::follow::until_done;
@@ -106,6 +107,13 @@ impl Pool {
     fn suggest(&self, command: &str) -> String {
         let dir = self.dir.as_ref().map(|dir| format!(" --dir {}", dir.display()));
         format!("trimtab {command}{}", dir.unwrap_or_default())
+    }
+}
+
+/// A stopped cluster answers commands, but its jobs only seem to be about to run.
+fn note_if_stopped<'a>(session: &Session, jobs: impl IntoIterator<Item = &'a JobStatus>, output: Output) {
+    if session.stopped && jobs.into_iter().any(|job| !job.state.has_ended()) {
+        output.note("The cluster is stopped; nothing trains until `trimtab run` or `trimtab cluster up`.");
     }
 }
 

@@ -3,7 +3,7 @@
 use trimtab_pool::api::JobStatus;
 
 use super::table::columns;
-use super::{Answered, Pool};
+use super::{Answered, Pool, note_if_stopped};
 use crate::failure::Outcome;
 use crate::output::Output;
 
@@ -26,6 +26,7 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     let session = args.pool.connect().await?;
     let mut jobs = session.client.queue().await.answered()?;
     jobs.retain(|job| args.user.as_ref().is_none_or(|user| *user == job.user));
+    note_if_stopped(&session, &jobs, output);
     if output.json {
         return jobs.iter().try_for_each(|job| output.result(job, ""));
     }

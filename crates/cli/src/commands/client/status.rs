@@ -8,7 +8,7 @@ use trimtab_pool::ClientError;
 use trimtab_pool::api::{Copies, JobReport, JobStatus, Recent};
 
 use super::table::percent;
-use super::{Answered, Target};
+use super::{Answered, Target, note_if_stopped};
 use crate::failure::Outcome;
 use crate::output::Output;
 
@@ -26,6 +26,7 @@ pub async fn run(target: Target, output: Output) -> Outcome {
     let hasty = session.client.with_patience(Duration::ZERO);
     let (job, mut report) = tokio::join!(session.client.status(&target.job), hasty.report(&target.job));
     let job = job.answered()?;
+    note_if_stopped(&session, [&job], output);
     if matches!(report, Err(ClientError::Unavailable { .. })) {
         report = hasty.report(&job.id).await;
     }

@@ -7,7 +7,7 @@ use trimtab_job::JobSpec;
 use trimtab_pool::api::{Estimate, HostNeeds, Submission};
 
 use super::follow::until_done;
-use super::{Answered, Pool};
+use super::{Answered, Pool, note_if_stopped};
 use crate::failure::{BadInput, Failure, Outcome};
 use crate::output::Output;
 
@@ -74,9 +74,7 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     if args.no_wait || session.stopped {
         output.result(&job, &job.id)?;
         output.note(format_args!("{} is queued. To follow it: {follow}", job.name));
-        if session.stopped {
-            output.note("The cluster is stopped; the job starts after `trimtab cluster up`.");
-        }
+        note_if_stopped(&session, [&job], output);
         return Ok(());
     }
     output.note(format_args!(
