@@ -21,6 +21,7 @@ from workspace import BENCH, scratch
 WARMUP_STEPS = 2
 TOKENS_PER_HOST = 32_768
 EXPERTS_PER_HOST = 4
+FIRST_PEER_PORT = 29_500  # Peers on other cores get other ports, and with them other shared memory.
 
 
 @dataclass(frozen=True)
@@ -123,8 +124,13 @@ def run_trimtab(program, job, cores, hosts, threads=1, stop_after=None):
 
 
 def run_peer(python, script, job, vocab, batches, hosts, cores):
-    """`script` is a file of peers/ with its flags. The peers save nothing, which is in their favour."""
-    launcher = ["-m", "torch.distributed.run", "--master-addr", "127.0.0.1", "--nproc-per-node", hosts]
+    """`script` is a file of peers/ with its flags. The peers save nothing, which is in their favour.
+
+    So is their getting at most one process a core: 128 of them would not fit in one machine's memory.
+    """
+    ranks = max(count for count in range(1, len(cores) + 1) if hosts % count == 0)
+    launcher = ["-m", "torch.distributed.run", "--nproc-per-node", ranks]
+    launcher += ["--master-addr", "127.0.0.1", "--master-port", FIRST_PEER_PORT + cores[0]]
     command = [python, *launcher, *script.split(), "--data", batches, "--warmup", WARMUP_STEPS]
     return peer_output(command, cores, PEER_JOB=json.dumps({**job.keys(), "vocab": vocab}))
 
