@@ -51,12 +51,13 @@ part() {
         6) tide deepspeed ;;
         7) on 0-15 run.py --steps 14 --repeats 16 --against no-save --side-by-side
            on 16-31 time_to_loss.py --side-by-side ;;
-        8) on 0-31 run.py --hosts 128 --steps 4 --against peers ${BASELINE:+--against-program "$BASELINE"} ;;
+        8) on 0-31 run.py --hosts 128 --steps 4 --against ceiling ${BASELINE:+--against-program "$BASELINE"} ;;
+        9) on 0-31 run.py --hosts 128 --steps 4 --against peers --only deepspeed pytorch-forced ;;
         report) ./report.py "$records" ;;
-        *) echo "usage: bench/suite.sh [prepare] [1] ... [8] [report]" >&2; exit 2 ;;
+        *) echo "usage: bench/suite.sh [prepare] [1] ... [9] [report]" >&2; exit 2 ;;
     esac
     finish
 }
 
-(($#)) || set -- prepare {1..8} report
+(($#)) || set -- prepare {1..9} report
 for name in "$@"; do part "$name"; done
