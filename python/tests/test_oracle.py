@@ -158,6 +158,12 @@ def test_bf16_stays_near_transformers(oracle, tmp_path):
         check_step(before, after, tolerance=0.03)
 
 
+@pytest.mark.parametrize("model", [TIDE, ODD | dict(shared_experts=1)], ids=["tide", "odd-sizes"])
+def test_int16_stays_near_transformers(oracle, tmp_path, model):
+    for before, after in train(oracle, tmp_path, model | dict(experts=4, top_k=4), precision="int16"):
+        check_step(before, after, tolerance=0.03)
+
+
 @pytest.mark.parametrize("clip_norm", [0.05, 1000.0])
 def test_updates_match_torch_adamw(oracle, tmp_path, clip_norm):
     for before, after in train(oracle, tmp_path, ODD | dict(shared_experts=1), clip_norm):

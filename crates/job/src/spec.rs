@@ -99,17 +99,11 @@ impl JobSpec {
 }
 
 /// The `[exchange]` section.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ExchangeConfig {
     /// What rows are rounded to on their way to and from experts, whether they travel or stay.
     pub precision: Precision,
-}
-
-impl Default for ExchangeConfig {
-    fn default() -> Self {
-        Self { precision: Precision::Bf16 }
-    }
 }
 
 /// The `[save]` section. Never changes the result.

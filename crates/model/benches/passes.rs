@@ -1,6 +1,7 @@
 //! Nanoseconds a token in each pass, on one core, with no routing decisions and no exchange.
 //!
-//! `cargo bench -p trimtab-model -- [tide|tide-128|tide-1000|large|vocab-150k] [f32]`; `TRIMTAB_SIMD` picks the path.
+//! `cargo bench -p trimtab-model -- [tide|tide-128|tide-1000|large|vocab-150k] [bf16|f32]`. `TRIMTAB_SIMD` picks
+//! the path.
 
 use rustix::time::{ClockId, clock_gettime};
 use trimtab_model::{
@@ -23,7 +24,10 @@ fn main() {
     ];
     let (name, config, vocab) =
         shapes.into_iter().find(|shape| given(shape.0)).unwrap_or(("tide", tide, 1024));
-    let precision = if given("f32") { Precision::F32 } else { Precision::Bf16 };
+    let precision = [("bf16", Precision::Bf16), ("f32", Precision::F32)]
+        .into_iter()
+        .find_map(|(name, precision)| given(name).then_some(precision))
+        .unwrap_or_default();
     println!("{name}, {precision:?}, {}", Path::chosen());
     let total = passes(&Model::new(&config, vocab, 1 << 18, precision), vocab);
     println!("{total:8.0} ns a token, {:.0} tokens/s", 1e9 / total);

@@ -11,6 +11,8 @@ pub struct Model {
     pub(crate) config: ModelConfig,
     pub(crate) vocab: usize,
     pub(crate) tokens_per_step: u64,
+    pub(crate) precision: Precision,
+    /// For products with weights, and for the weights' gradients.
     pub(crate) products: Products,
     pub(crate) point: FixedPoint,
     pub(crate) offsets: DenseOffsets,
@@ -27,7 +29,8 @@ impl Model {
             config: config.clone(),
             vocab,
             tokens_per_step,
-            products: Products { path: Path::chosen(), precision },
+            precision,
+            products: Products { path: Path::chosen(), rounding: precision.rounding() },
             point: FixedPoint::for_tokens(tokens_per_step),
             offsets,
             rope: Rope::new(config),

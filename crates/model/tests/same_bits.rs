@@ -1,5 +1,6 @@
 //! Rule 1 for the passes: neither the path, nor what a scratch held before, nor a row's neighbours change a bit.
 
+use trimtab_model::Precision::{Bf16, F32, Int16};
 use trimtab_model::*;
 use trimtab_numerics::{Path, Random};
 
@@ -85,15 +86,18 @@ fn step(
 #[test]
 fn every_path_gives_the_same_bits_whatever_the_scratch_held() {
     let mut used = Scratch::default();
-    let large = model(&ModelConfig { hidden: 96, seq_len: 160, ..odd_sizes() }, Precision::F32);
+    let large = model(&ModelConfig { hidden: 96, seq_len: 160, ..odd_sizes() }, F32);
+    let large_integers = model(large.config(), Int16);
     for config in [odd_sizes(), ModelConfig::default(), ModelConfig { seq_len: 1, top_k: 1, ..odd_sizes() }] {
-        for (precision, aux) in [(Precision::Bf16, false), (Precision::F32, false), (Precision::Bf16, true)] {
+        for (precision, aux) in [(Int16, false), (Bf16, false), (F32, false), (Int16, true), (Bf16, true)] {
             let dense = model(&config, precision).initial_dense(1);
             let expected =
                 step(&model(&config, precision), dense.clone(), aux, &mut Scratch::default()).unwrap();
             for path in Path::available() {
                 step(&large, large.initial_dense(2), true, &mut used).unwrap();
                 step(&large, vec![f32::NAN; large.dense_layout().parameters()], true, &mut used).unwrap_err();
+                step(&large_integers, vec![f32::NAN; large.dense_layout().parameters()], true, &mut used)
+                    .unwrap_err();
                 let found =
                     step(&model(&config, precision).on_path(path), dense.clone(), aux, &mut used).unwrap();
                 assert!(found == expected, "{path}, {precision:?}, {config:?}");
@@ -104,7 +108,11 @@ fn every_path_gives_the_same_bits_whatever_the_scratch_held() {
 
 #[test]
 fn a_row_does_not_depend_on_the_rows_beside_it() {
-    let (model, hidden) = (model(&odd_sizes(), Precision::Bf16), odd_sizes().hidden);
+    [Int16, Bf16].into_iter().for_each(check_rows_apart);
+}
+
+fn check_rows_apart(precision: Precision) {
+    let (model, hidden) = (model(&odd_sizes(), precision), odd_sizes().hidden);
     let (mut expert, mut scratch) = <(ExpertWeights, Scratch)>::default();
     model.load_expert(&model.initial_expert(1, 0, 0), &mut expert);
     let inputs: Vec<f32> = draws(150 * hidden, 1000).iter().map(|draw| *draw as f32 / 500.0 - 1.0).collect();
@@ -122,8 +130,32 @@ fn a_row_does_not_depend_on_the_rows_beside_it() {
 }
 
 #[test]
+fn a_later_token_does_not_touch_an_earlier_one() {
+    let (model, ModelConfig { hidden, seq_len, .. }) = (model(&odd_sizes(), Int16), odd_sizes());
+    let (mut weights, mut tape, mut scratch) = <(DenseWeights, Tape, Scratch)>::default();
+    model.load_dense(&model.initial_dense(1), &mut weights);
+    let mut logits_of = |tokens: &[u32]| {
+        let mut stream = vec![0.0; seq_len * hidden];
+        model.embed(&weights, tokens, &mut stream);
+        model.layer_forward(&weights, 0, &mut stream, &mut tape, &mut scratch);
+        bits(&model.logits(&weights, &stream, &mut scratch)).collect::<Vec<_>>()
+    };
+    let mut tokens = draws(seq_len, VOCAB - 1);
+    for position in (1..seq_len).rev() {
+        let before = logits_of(&tokens);
+        tokens[position] += 1;
+        let (after, changed) = (logits_of(&tokens), position * VOCAB);
+        assert!(before[..changed] == after[..changed] && before != after, "{position}");
+    }
+}
+
+#[test]
 fn a_value_out_of_range_is_named() {
-    let model = model(&odd_sizes(), Precision::Bf16);
+    [Int16, Bf16].into_iter().for_each(check_naming);
+}
+
+fn check_naming(precision: Precision) {
+    let model = model(&odd_sizes(), precision);
     let failure = |tensor: &str, factor: f32| {
         let mut dense = model.initial_dense(1);
         let tensor = model.dense_layout().tensors().iter().find(|it| it.name == tensor).unwrap();

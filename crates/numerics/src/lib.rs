@@ -21,6 +21,6 @@ pub use matrix::{Matrix, Strided, View, ViewMut, tiles};
 pub use path::{Path, UnknownPath};
 pub use precision::Precision;
 pub use prefetch::prefetch;
-pub use product::{Left, LeftView, Products, Right, RightView};
+pub use product::{Left, LeftView, Products, Right, RightView, Rounding};
 pub use random::Random;
 pub use vector::{LANES, Vector, add_scaled, dot, scale};

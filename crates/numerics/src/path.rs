@@ -18,7 +18,9 @@ pub enum Instructions {
     Portable,
     Avx2,
     Avx512,
-    /// AVX-512, with `vdpbf16ps` for products of bfloat16.
+    /// AVX-512, with `vpdpwssd` for products of integers.
+    Avx512Vnni,
+    /// For Zen 4 and later: `vdpbf16ps` for bfloat16, and `vpdpwssd` with Winograd's form for integers.
     Avx512Bf16,
 }
 
@@ -41,9 +43,11 @@ impl Path {
             let avx2 = has!("avx2") && has!("fma") && has!("popcnt");
             let avx512 = avx2 && has!("avx512f") && has!("avx512dq") && has!("avx512bw") && has!("avx512vl");
             let (plain, paired) = (Self(Instructions::Avx512), Self(Instructions::Avx512Bf16));
-            let bf16 = avx512 && has!("avx512bf16") && crate::product::trial::same_bits(paired, plain);
+            let vnni = avx512 && has!("avx512vnni");
+            let bf16 = vnni && has!("avx512bf16") && crate::product::trial::same_bits(paired, plain);
             paths.extend(avx2.then_some(Self(Instructions::Avx2)));
             paths.extend(avx512.then_some(plain));
+            paths.extend(vnni.then_some(Self(Instructions::Avx512Vnni)));
             paths.extend(bf16.then_some(paired));
         }
         paths
@@ -92,7 +96,9 @@ impl Path {
         match self.0 {
             #[cfg(target_arch = "x86_64")]
             // SAFETY: a `Path` exists only for instructions that this processor has.
-            Instructions::Avx512 | Instructions::Avx512Bf16 => unsafe { x86::with_avx512(kernel) },
+            Instructions::Avx512 | Instructions::Avx512Vnni | Instructions::Avx512Bf16 => unsafe {
+                x86::with_avx512(kernel)
+            },
             #[cfg(target_arch = "x86_64")]
             // SAFETY: as above.
             Instructions::Avx2 => unsafe { x86::with_avx2(kernel) },
@@ -107,6 +113,7 @@ impl fmt::Display for Path {
             Instructions::Portable => "portable",
             Instructions::Avx2 => "avx2",
             Instructions::Avx512 => "avx512",
+            Instructions::Avx512Vnni => "avx512vnni",
             Instructions::Avx512Bf16 => "avx512bf16",
         })
     }
@@ -134,6 +141,11 @@ pub mod x86 {
         kernel()
     }
 
+    #[target_feature(enable = "popcnt,avx2,fma,avx512f,avx512dq,avx512bw,avx512vl,avx512vnni")]
+    pub(crate) fn with_avx512_vnni<R>(kernel: impl FnOnce() -> R) -> R {
+        kernel()
+    }
+
     #[target_feature(enable = "popcnt,avx2,fma,avx512f,avx512dq,avx512bw,avx512vl,avx512bf16")]
     pub(crate) fn with_avx512_bf16<R>(kernel: impl FnOnce() -> R) -> R {
         kernel()
@@ -149,7 +161,7 @@ macro_rules! dispatch {
         match chosen.instructions() {
             #[cfg(target_arch = "x86_64")]
             #[allow(unsafe_code)]
-            path::Instructions::Avx512 | path::Instructions::Avx512Bf16 => {
+            path::Instructions::Avx512 | path::Instructions::Avx512Vnni | path::Instructions::Avx512Bf16 => {
                 let kernel = $crate::path::inlined_once(#[inline(always)] || $($kernel)::+::<path::x86::Avx512>($($argument),*));
                 // SAFETY: a `Path` exists only for instructions that this processor has.
                 unsafe { path::x86::with_avx512(kernel) }

@@ -4,24 +4,43 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LANES, Path};
+use crate::{LANES, Path, Rounding};
 
 /// `exchange.precision` in the job file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Precision {
-    /// Rows that travel and the factors of matrix products are rounded to bfloat16. Weights and sums stay f32.
+    /// As `Bf16`, but products with weights, and the weights' gradients, take scaled 16-bit integers as factors.
     #[default]
+    Int16,
+    /// Rows that travel and the factors of matrix products are rounded to bfloat16. Weights and sums stay f32.
     Bf16,
     /// Nothing is rounded.
     F32,
 }
 
 impl Precision {
+    /// How factors are rounded in products with weights, and in the weights' gradients.
+    pub fn rounding(self) -> Rounding {
+        match self {
+            Self::Int16 => Rounding::Int16,
+            Self::Bf16 => Rounding::Bf16,
+            Self::F32 => Rounding::F32,
+        }
+    }
+
+    /// How rows are rounded, and any factor whose values must not touch each other's bits.
+    pub fn rounding_by_value(self) -> Rounding {
+        match self {
+            Self::Int16 | Self::Bf16 => Rounding::Bf16,
+            Self::F32 => Rounding::F32,
+        }
+    }
+
     /// The size of one encoded value.
     pub fn value_bytes(self) -> usize {
         match self {
-            Self::Bf16 => 2,
+            Self::Int16 | Self::Bf16 => 2,
             Self::F32 => 4,
         }
     }
@@ -31,7 +50,7 @@ impl Precision {
     pub fn encode(self, values: &[f32], bytes: &mut [u8]) {
         assert_eq!(bytes.len(), values.len() * self.value_bytes());
         match self {
-            Self::Bf16 => Path::chosen().run(
+            Self::Int16 | Self::Bf16 => Path::chosen().run(
                 #[inline(always)]
                 || convert(values, bytes.as_chunks_mut().0, |value| to_bf16(value).to_le_bytes()),
             ),
@@ -44,7 +63,7 @@ impl Precision {
     pub fn decode(self, bytes: &[u8], values: &mut [f32]) {
         assert_eq!(bytes.len(), values.len() * self.value_bytes());
         match self {
-            Self::Bf16 => Path::chosen().run(
+            Self::Int16 | Self::Bf16 => Path::chosen().run(
                 #[inline(always)]
                 || convert(bytes.as_chunks().0, values, from_bf16),
             ),

@@ -6,7 +6,9 @@
 use std::f32::consts::LOG2_E;
 use std::ops::Range;
 
-use trimtab_numerics::{LANES, Matrix, Right, Vector, View, ViewMut, add_scaled, dispatch, for_lanes, tiles};
+use trimtab_numerics::{
+    LANES, Matrix, Products, Right, Vector, View, ViewMut, add_scaled, dispatch, for_lanes, tiles,
+};
 
 use super::{Factors, norm, rope, softmax};
 use crate::gradient::Sums;
@@ -18,8 +20,8 @@ const TILE_QUERIES: usize = 32;
 #[derive(Default)]
 pub(super) struct Tape {
     input: Vec<f32>,
-    /// For each token its queries, keys, values and what it attended to, in the job's precision. They are only
-    /// ever factors of products, which would round them anyway.
+    /// For each token its queries, keys, values and what it attended to, encoded like rows that travel.
+    /// They are only ever factors of products.
     heads: Vec<u8>,
     /// `[sequence, head, position]`.
     softmaxes: Vec<Softmax>,
@@ -65,9 +67,9 @@ impl Model {
         let (products, hidden, seq_len) = (self.products, self.config.hidden, self.config.seq_len);
         assert!(stream.len().is_multiple_of(seq_len * hidden));
         (*stream).clone_into(&mut tape.input);
-        tape.heads.resize(stream.len() * 4 * products.precision.value_bytes(), 0);
+        tape.heads.resize(stream.len() * 4 * self.precision.value_bytes(), 0);
         tape.softmaxes.resize(stream.len() / self.config.head_dim(), Softmax::default());
-        let mut taped_rows = tape.heads.chunks_exact_mut(4 * hidden * products.precision.value_bytes());
+        let mut taped_rows = tape.heads.chunks_exact_mut(4 * hidden * self.precision.value_bytes());
         let mut softmaxes = tape.softmaxes.chunks_exact_mut(seq_len);
         let (norm_weight, weights) =
             (weights.row_at(self.offsets.layers[layer].attention_norm), &weights.layers[layer]);
@@ -93,7 +95,7 @@ impl Model {
             );
             dispatch!(self.path(), add_scaled(sequence, 1.0, scratch.rows.flat(seq_len * hidden)));
             for (position, taped) in (0..seq_len).zip(&mut taped_rows) {
-                products.precision.encode(heads.row(position), taped);
+                self.precision.encode(heads.row(position), taped);
             }
         }
     }
@@ -114,7 +116,7 @@ impl Model {
         let [d_norm, d_qkv, d_out] = &mut scratch.d_weights;
         let (mut d_norm, mut d_qkv, mut d_out) =
             (d_norm.zeroed(1, hidden), d_qkv.zeroed(3 * hidden, hidden), d_out.zeroed(hidden, hidden));
-        let mut taped_rows = tape.heads.chunks_exact(4 * hidden * products.precision.value_bytes());
+        let mut taped_rows = tape.heads.chunks_exact(4 * hidden * self.precision.value_bytes());
         let mut softmaxes = tape.softmaxes.chunks_exact(seq_len);
         for (input, d_sequence) in
             tape.input.chunks(seq_len * hidden).zip(d_stream.chunks_mut(seq_len * hidden))
@@ -122,7 +124,7 @@ impl Model {
             let (mut heads, mut d_heads) =
                 (scratch.heads.shaped(seq_len, 4 * hidden), scratch.d_heads.shaped(seq_len, 4 * hidden));
             for (position, taped) in (0..seq_len).zip(&mut taped_rows) {
-                products.precision.decode(taped, heads.row_mut(position));
+                self.precision.decode(taped, heads.row_mut(position));
             }
             let (attended, d_attended) =
                 (heads.columns(3 * hidden..4 * hidden), d_heads.columns_mut(3 * hidden..4 * hidden));
@@ -169,12 +171,17 @@ impl Model {
         [0, 1, 2, 3].map(|part| part * self.config.hidden + head * width).map(|start| start..start + width)
     }
 
+    /// Never integers: a scale shared along the keys would let a later token touch an earlier one's bits.
+    fn products_within_heads(&self) -> Products {
+        Products { rounding: self.precision.rounding_by_value(), ..self.products }
+    }
+
     fn score_scale(&self) -> f32 {
         1.0 / (self.config.head_dim() as f32).sqrt()
     }
 
     fn attend(&self, head: usize, mut heads: ViewMut, softmaxes: &mut [Softmax], scratch: &mut HeadScratch) {
-        let (products, [query, key, value, attended]) = (self.products, self.columns_of(head));
+        let (products, [query, key, value, attended]) = (self.products_within_heads(), self.columns_of(head));
         let left = &mut scratch.factors.left;
         scratch.keys_transposed.pack_transposed(products, heads.columns(key));
         scratch.values.pack(products, heads.columns(value));
@@ -201,7 +208,7 @@ impl Model {
         softmaxes: &[Softmax],
         scratch: &mut HeadScratch,
     ) {
-        let (products, [query, key, value, attended]) = (self.products, self.columns_of(head));
+        let (products, [query, key, value, attended]) = (self.products_within_heads(), self.columns_of(head));
         let HeadScratch { factors, keys, keys_transposed, values, d_results, .. } = scratch;
         let Factors { left, inputs: queries, d_outputs: by_key } = factors;
         keys.pack(products, heads.columns(key.clone()));

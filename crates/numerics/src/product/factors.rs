@@ -6,9 +6,10 @@
 
 use std::ops::Range;
 
-use super::Products;
 use super::format::RUN;
+use super::integers::{SPAN, SPAN_WORDS};
 use super::packing::{self, Place};
+use super::{Products, Rounding};
 use crate::matrix::Aligned;
 use crate::{LANES, View};
 
@@ -16,18 +17,46 @@ use crate::{LANES, View};
 pub(super) const PANEL: usize = 4 * LANES;
 const OUTER_PADDING: usize = 2 * LANES;
 
-/// Word `w` of outer index `i` is at `start_of(i) + w * word_step`.
+/// Word `w` of outer index `i` is at `start_of(i) + w * word_step`. Integers count `w` within a span, and add
+/// `span_step` for each span before it.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Shape {
     pub outer: usize,
     pub depth: usize,
+    pub rounding: Rounding,
     pub values_per_word: usize,
     pub outer_step: usize,
     pub word_step: usize,
     panel_step: usize,
+    pub span_step: usize,
+    /// Each span has a row of scales, and then one of offsets.
+    pub scales_to_offsets: usize,
 }
 
 impl Shape {
+    /// All but the steps between words.
+    #[inline(always)]
+    fn new(products: Products, outer: usize, depth: usize) -> Self {
+        let (rounding, values_per_word) = (products.rounding, products.values_per_word());
+        let scales_to_offsets = outer.next_multiple_of(PANEL) + OUTER_PADDING;
+        Self { outer, depth, rounding, values_per_word, scales_to_offsets, ..Self::default() }
+    }
+
+    #[inline(always)]
+    pub fn is_for(&self, products: Products) -> bool {
+        self.rounding == products.rounding && self.values_per_word == products.values_per_word()
+    }
+
+    #[inline(always)]
+    pub fn scale_of(&self, span: usize, outer: usize) -> usize {
+        span * 2 * self.scales_to_offsets + outer
+    }
+
+    #[inline(always)]
+    fn scales(&self) -> usize {
+        self.scale_of(self.depth.div_ceil(SPAN), 0)
+    }
+
     #[inline(always)]
     pub fn start_of(&self, outer: usize) -> usize {
         outer / PANEL * self.panel_step + outer % PANEL * self.outer_step
@@ -43,6 +72,7 @@ impl Shape {
 #[derive(Clone, Copy)]
 pub(super) struct Factor<'a> {
     pub words: &'a [f32],
+    pub scales: &'a [f32],
     pub shape: Shape,
 }
 
@@ -55,17 +85,22 @@ impl Factor<'_> {
         );
         Self {
             words: &self.words[self.shape.start_of(range.start)..],
+            scales: &self.scales[range.start..],
             shape: Shape { outer: range.len(), ..self.shape },
         }
     }
 
     #[inline(always)]
     fn depth(self, range: Range<usize>) -> Self {
-        let ends_a_pair =
-            range.end == self.shape.depth || range.end < self.shape.depth && range.end.is_multiple_of(2);
-        assert!(range.start.is_multiple_of(2) && ends_a_pair);
-        let start = self.shape.words(range.start) * self.shape.word_step;
-        Self { words: &self.words[start..], shape: Shape { depth: range.len(), ..self.shape } }
+        let unit = if self.shape.rounding == Rounding::Int16 { SPAN } else { 2 };
+        let ends_a_unit =
+            range.end == self.shape.depth || range.end < self.shape.depth && range.end.is_multiple_of(unit);
+        assert!(range.start.is_multiple_of(unit) && ends_a_unit);
+        Self {
+            words: &self.words[self.shape.words(range.start) * self.shape.word_step..],
+            scales: &self.scales[self.shape.scale_of(range.start / SPAN, 0)..],
+            shape: Shape { depth: range.len(), ..self.shape },
+        }
     }
 }
 
@@ -81,6 +116,7 @@ pub struct RightView<'a>(pub(super) Factor<'a>);
 #[derive(Clone, Default)]
 pub struct Left {
     words: Aligned,
+    scales: Aligned,
     shape: Shape,
 }
 
@@ -114,18 +150,23 @@ impl Left {
 
     #[inline(always)]
     fn reshape(&mut self, products: Products, matrix: View) -> Place<'_> {
-        let (outer, depth, values_per_word) = (matrix.height(), matrix.width(), products.values_per_word());
-        let outer_step = depth.next_multiple_of(RUN) >> (values_per_word / 2);
-        self.shape =
-            Shape { outer, depth, values_per_word, outer_step, word_step: 1, panel_step: PANEL * outer_step };
-        self.words.grow_to((outer + OUTER_PADDING) * outer_step);
-        Place { words: &mut self.words, shape: self.shape }
+        let shape = Shape::new(products, matrix.height(), matrix.width());
+        // Floats lie row after row, and integers span after span.
+        let (outer_step, spans) = match products.rounding {
+            Rounding::Int16 => (SPAN_WORDS, shape.depth.div_ceil(SPAN)),
+            _ => (shape.words(shape.depth.next_multiple_of(RUN)), 1),
+        };
+        let span_step = (shape.outer + OUTER_PADDING) * outer_step;
+        self.shape = Shape { outer_step, word_step: 1, panel_step: PANEL * outer_step, span_step, ..shape };
+        self.words.grow_to(spans * span_step);
+        self.scales.grow_to(shape.scales());
+        Place { words: &mut self.words, scales: &mut self.scales, shape: self.shape }
     }
 
     /// The whole matrix.
     #[inline(always)]
     pub fn all(&self) -> LeftView<'_> {
-        LeftView(Factor { words: &self.words, shape: self.shape })
+        LeftView(Factor { words: &self.words, scales: &self.scales, shape: self.shape })
     }
 
     /// Some rows, from a multiple of 16.
@@ -139,6 +180,7 @@ impl Left {
 #[derive(Clone, Default)]
 pub struct Right {
     words: Aligned,
+    scales: Aligned,
     shape: Shape,
 }
 
@@ -154,26 +196,25 @@ impl Right {
     /// Replaces the contents by the transpose of `matrix`.
     pub fn pack_transposed(&mut self, products: Products, matrix: View) {
         self.reshape(products, matrix.width(), matrix.height());
-        packing::transposed(products, matrix, Place { words: &mut self.words, shape: self.shape });
+        packing::transposed(
+            products,
+            matrix,
+            Place { words: &mut self.words, scales: &mut self.scales, shape: self.shape },
+        );
     }
 
     /// Sets the shape, for [`Self::pack_rows`] to fill.
     #[inline]
     pub fn reshape(&mut self, products: Products, height: usize, width: usize) {
-        let values_per_word = products.values_per_word();
-        self.shape = Shape {
-            outer: width,
-            depth: height,
-            values_per_word,
-            outer_step: 1,
-            word_step: PANEL,
-            panel_step: 0,
-        };
-        self.shape.panel_step = self.shape.words(height.next_multiple_of(RUN)) * PANEL;
+        let shape = Shape::new(products, width, height);
+        let panel_step = shape.words(height.next_multiple_of(SPAN)) * PANEL;
+        self.shape =
+            Shape { outer_step: 1, word_step: PANEL, panel_step, span_step: SPAN_WORDS * PANEL, ..shape };
+        self.scales.grow_to(shape.scales());
         self.words.grow_to(width.div_ceil(PANEL) * self.shape.panel_step);
     }
 
-    /// Fills the rows from `first` on, which is even.
+    /// Fills the rows from `first` on, cut as for [`Self::rows`].
     #[inline]
     pub fn pack_rows(&mut self, products: Products, first: usize, rows: View) {
         packing::right(products, rows, self.place(products, first, rows));
@@ -181,18 +222,19 @@ impl Right {
 
     #[inline(always)]
     fn place(&mut self, products: Products, first: usize, rows: View) -> Place<'_> {
-        assert!(rows.width() == self.shape.outer && products.values_per_word() == self.shape.values_per_word);
+        assert!(rows.width() == self.shape.outer && self.shape.is_for(products));
         let shape = self.rows(first..first + rows.height()).0.shape;
-        Place { words: &mut self.words[shape.words(first) * PANEL..], shape }
+        let scales = &mut self.scales[shape.scale_of(first / SPAN, 0)..];
+        Place { words: &mut self.words[shape.words(first) * PANEL..], scales, shape }
     }
 
     /// The whole matrix.
     #[inline(always)]
     pub fn all(&self) -> RightView<'_> {
-        RightView(Factor { words: &self.words, shape: self.shape })
+        RightView(Factor { words: &self.words, scales: &self.scales, shape: self.shape })
     }
 
-    /// Some rows, cut between pairs.
+    /// Some rows, cut between pairs, or between spans of integers.
     #[inline(always)]
     pub fn rows(&self, rows: Range<usize>) -> RightView<'_> {
         RightView(self.all().0.depth(rows))

@@ -4,7 +4,8 @@
 
 use std::marker::PhantomData;
 
-use crate::{LANES, Precision, Vector};
+use super::Rounding;
+use crate::{LANES, Vector};
 
 /// Neighbouring values of a row that are packed together.
 pub(super) const RUN: usize = 2 * LANES;
@@ -32,11 +33,11 @@ pub(super) trait Format: Copy {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Single<V>(Precision, PhantomData<V>);
+pub(super) struct Single<V>(Rounding, PhantomData<V>);
 
 #[inline(always)]
-pub(super) fn single<V: Vector>(precision: Precision, kernel: impl FnOnce(Single<V>)) {
-    kernel(Single(precision, PhantomData));
+pub(super) fn single<V: Vector>(rounding: Rounding, kernel: impl FnOnce(Single<V>)) {
+    kernel(Single(rounding, PhantomData));
 }
 
 impl<V: Vector> Format for Single<V> {
@@ -47,8 +48,8 @@ impl<V: Vector> Format for Single<V> {
     #[inline(always)]
     fn round(self, [low, high]: [V; 2]) -> [V; 2] {
         match self.0 {
-            Precision::Bf16 => [low.round_factor(), high.round_factor()],
-            Precision::F32 => [low, high],
+            Rounding::Bf16 => [low.round_factor(), high.round_factor()],
+            _ => [low, high],
         }
     }
 
@@ -137,7 +138,7 @@ macro_rules! with_format {
                 $crate::path::x86::with_avx512_bf16(#[inline(always)] || $($kernel)::+(format::paired::Paired, $($argument),*))
             },
             _ => $crate::dispatch!($products.path, format::single(
-                $products.precision,
+                $products.rounding,
                 #[inline(always)] |format| $($kernel)::+(format, $($argument),*)
             )),
         }

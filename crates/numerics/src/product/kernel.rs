@@ -11,12 +11,10 @@ use crate::{LANES, Vector, ViewMut, for_lanes, tiles};
 #[inline(always)]
 pub(super) fn multiply<F: Format>(_: F, left: Factor, right: Factor, mut out: ViewMut, resume: bool) {
     let (a, b) = (left.shape, right.shape);
-    assert!(a.depth == b.depth && a.depth > 0 && (a.outer, b.outer) == (out.height(), out.width()));
-    assert!(a.values_per_word == F::VALUES_PER_WORD && b.values_per_word == F::VALUES_PER_WORD);
     // Processors with narrow registers have smaller caches too.
     for words in tiles(a.words(a.depth), if F::V::MANY_REGISTERS { 128 } else { 64 }) {
         for columns in tiles(b.outer, PANEL) {
-            let left = Factor { words: &left.words[words.start * a.word_step..], shape: a };
+            let left = Factor { words: &left.words[words.start * a.word_step..], ..left };
             let right = &right.words[b.start_of(columns.start) + words.start * PANEL..];
             let (resume, words, out) = (resume || words.start > 0, words.len(), out.columns_mut(columns));
             match a.word_step {

@@ -1,36 +1,52 @@
 //! The loops that round a matrix and lay it out as a factor.
 
-use super::Products;
 use super::factors::{PANEL, Shape};
 use super::format::{Format, RUN, with_format};
+use super::{Products, Rounding, integers};
 use crate::path::inlined;
-use crate::{LANES, Vector, View};
+use crate::{LANES, Vector, View, dispatch};
 
 /// Where a factor's words go.
 pub(super) struct Place<'a> {
     pub words: &'a mut [f32],
+    pub scales: &'a mut [f32],
     pub shape: Shape,
 }
 
 pub(super) fn left(products: Products, matrix: View, left: Place) {
-    with_format!(products, by_row_pairs(matrix, Some(left), None));
+    match products.rounding {
+        Rounding::Int16 => dispatch!(products.path, integers::pack_left(matrix, left)),
+        _ => with_format!(products, by_row_pairs(matrix, Some(left), None)),
+    }
 }
 
 pub(super) fn right(products: Products, matrix: View, right: Place) {
-    with_format!(products, by_row_pairs(matrix, None, Some(right)));
+    match products.rounding {
+        Rounding::Int16 => dispatch!(products.path, integers::pack_right(matrix, right)),
+        _ => with_format!(products, by_row_pairs(matrix, None, Some(right))),
+    }
 }
 
 pub(super) fn both(products: Products, matrix: View, left: Place, right: Place) {
-    with_format!(products, by_row_pairs(matrix, Some(left), Some(right)));
+    match products.rounding {
+        Rounding::Int16 => {
+            self::left(products, matrix, left);
+            self::right(products, matrix, right);
+        }
+        _ => with_format!(products, by_row_pairs(matrix, Some(left), Some(right))),
+    }
 }
 
 pub(super) fn transposed(products: Products, matrix: View, right: Place) {
-    with_format!(products, by_squares(matrix, right));
+    match products.rounding {
+        Rounding::Int16 => dispatch!(products.path, integers::pack_transposed(matrix, right)),
+        _ => with_format!(products, by_squares(matrix, right)),
+    }
 }
 
 /// Rows past the end read as zeros.
 #[inline(always)]
-fn row_or_empty<'a>(matrix: &'a View, row: usize) -> &'a [f32] {
+pub(super) fn row_or_empty<'a>(matrix: &'a View, row: usize) -> &'a [f32] {
     if row < matrix.height() { matrix.row(row) } else { &[] }
 }
 
@@ -41,7 +57,7 @@ fn by_row_pairs<F: Format>(format: F, matrix: View, left: Option<Place>, right: 
     let (pairs, runs) = (matrix.height().div_ceil(2), matrix.width().div_ceil(RUN));
     let (pair_words, run_words) = (2 / F::VALUES_PER_WORD, RUN / F::VALUES_PER_WORD);
     let left = left.map(|Place { words, .. }| words[..2 * pairs * runs * run_words].as_mut_ptr());
-    let right = right.map(|Place { words, shape }| {
+    let right = right.map(|Place { words, shape, .. }| {
         let last_panel = shape.start_of(matrix.width().saturating_sub(1) / PANEL * PANEL);
         (words[..last_panel + pairs * pair_words * PANEL].as_mut_ptr(), shape)
     });
@@ -93,7 +109,7 @@ unsafe fn store<V: Vector>(vectors: &[V], to: *mut f32) {
 }
 
 #[inline(always)]
-fn by_squares<F: Format>(format: F, matrix: View, Place { words, shape }: Place) {
+fn by_squares<F: Format>(format: F, matrix: View, Place { words, shape, .. }: Place) {
     for first_row in (0..shape.outer).step_by(LANES) {
         let whole_rows = first_row + LANES <= shape.outer;
         for word in (0..shape.words(shape.depth)).step_by(LANES) {
@@ -111,14 +127,19 @@ fn by_squares<F: Format>(format: F, matrix: View, Place { words, shape }: Place)
                     *vector = format.read(row_or_empty(&matrix, first_row + row), at).as_ref()[0];
                 }
             }
-            // Four perfect shuffles transpose a square of sixteen.
-            let square = shuffle(shuffle(shuffle(shuffle(square))));
-            let packed =
-                &mut words[shape.start_of(first_row) + word * PANEL..][..(LANES - 1) * PANEL + LANES];
-            for (row, vector) in square.iter().enumerate() {
-                vector.write(packed, row * PANEL);
-            }
+            write_transposed(square, &mut words[shape.start_of(first_row) + word * PANEL..]);
         }
+    }
+}
+
+/// Writes the columns of `square` as rows of a panel.
+#[inline(always)]
+pub(super) fn write_transposed<V: Vector>(square: [V; LANES], panel: &mut [f32]) {
+    // Four perfect shuffles transpose a square of sixteen.
+    let square = shuffle(shuffle(shuffle(shuffle(square))));
+    let panel = &mut panel[..(LANES - 1) * PANEL + LANES];
+    for (row, vector) in square.iter().enumerate() {
+        vector.write(panel, row * PANEL);
     }
 }
 

@@ -11,7 +11,19 @@ use super::{INTEGER_SHIFTER, LANES, LEAST_FACTOR_BITS, Vector};
 
 #[doc(hidden)]
 #[derive(Clone, Copy)]
-pub struct Avx2(pub(super) __m256, pub(super) __m256);
+pub struct Avx2(pub(crate) __m256, pub(crate) __m256);
+
+impl Avx2 {
+    #[inline(always)]
+    fn bits(self) -> [__m256i; 2] {
+        unsafe { [_mm256_castps_si256(self.0), _mm256_castps_si256(self.1)] }
+    }
+
+    #[inline(always)]
+    fn of_bits(low: __m256i, high: __m256i) -> Self {
+        unsafe { Self(_mm256_castsi256_ps(low), _mm256_castsi256_ps(high)) }
+    }
+}
 
 /// All ones in the first `count` lanes.
 #[inline(always)]
@@ -47,6 +59,54 @@ fn zip(a: __m256, b: __m256) -> Avx2 {
     unsafe {
         let (low, high) = (_mm256_unpacklo_ps(a, b), _mm256_unpackhi_ps(a, b));
         Avx2(_mm256_permute2f128_ps::<0x20>(low, high), _mm256_permute2f128_ps::<0x31>(low, high))
+    }
+}
+
+#[inline(always)]
+fn words_across(low: __m256, high: __m256) -> __m256 {
+    unsafe {
+        let high = _mm256_slli_epi32::<16>(_mm256_castps_si256(high));
+        _mm256_castsi256_ps(_mm256_blend_epi16::<0xaa>(_mm256_castps_si256(low), high))
+    }
+}
+
+#[inline(always)]
+fn words_along(Avx2(first, second): Avx2) -> __m256 {
+    unsafe {
+        let low_bits = _mm256_set1_epi32(0xffff);
+        let packed = _mm256_packus_epi32(
+            _mm256_and_si256(_mm256_castps_si256(first), low_bits),
+            _mm256_and_si256(_mm256_castps_si256(second), low_bits),
+        );
+        _mm256_castsi256_ps(_mm256_permute4x64_epi64::<0b11_01_10_00>(packed))
+    }
+}
+
+#[inline(always)]
+fn add<const INTEGERS: bool>(a: __m256, b: __m256) -> __m256 {
+    unsafe {
+        match INTEGERS {
+            true => _mm256_castsi256_ps(_mm256_add_epi32(_mm256_castps_si256(a), _mm256_castps_si256(b))),
+            false => _mm256_add_ps(a, b),
+        }
+    }
+}
+
+#[inline(always)]
+fn eight_sums<const INTEGERS: bool>(rows: &[Avx2]) -> __m256 {
+    unsafe {
+        let mut fours = [_mm256_setzero_ps(); 4];
+        for (row, four) in fours.iter_mut().enumerate() {
+            let (a, b) = (
+                add::<INTEGERS>(rows[row].0, rows[row].1),
+                add::<INTEGERS>(rows[row + 4].0, rows[row + 4].1),
+            );
+            *four = add::<INTEGERS>(_mm256_blend_ps::<0xf0>(a, b), _mm256_permute2f128_ps::<0x21>(a, b));
+        }
+        let [a, b, c, d] = fours;
+        let first = add::<INTEGERS>(_mm256_shuffle_ps::<0x44>(a, b), _mm256_shuffle_ps::<0xee>(a, b));
+        let second = add::<INTEGERS>(_mm256_shuffle_ps::<0x44>(c, d), _mm256_shuffle_ps::<0xee>(c, d));
+        add::<INTEGERS>(_mm256_shuffle_ps::<0x88>(first, second), _mm256_shuffle_ps::<0xdd>(first, second))
     }
 }
 
@@ -190,5 +250,50 @@ impl Vector for Avx2 {
     #[inline(always)]
     fn zip(self, other: Self) -> [Self; 2] {
         [zip(self.0, other.0), zip(self.1, other.1)]
+    }
+
+    #[inline(always)]
+    fn sqrt(self) -> Self {
+        unsafe { Self(_mm256_sqrt_ps(self.0), _mm256_sqrt_ps(self.1)) }
+    }
+
+    #[inline(always)]
+    fn words_across(self, high: Self) -> Self {
+        Self(words_across(self.0, high.0), words_across(self.1, high.1))
+    }
+
+    #[inline(always)]
+    fn words_along(self, next: Self) -> Self {
+        Self(words_along(self), words_along(next))
+    }
+
+    #[inline(always)]
+    fn add_word_products(self, a: Self, b: Self) -> Self {
+        let (a, b) = (a.bits(), b.bits());
+        self.add_integers(unsafe {
+            Self::of_bits(_mm256_madd_epi16(a[0], b[0]), _mm256_madd_epi16(a[1], b[1]))
+        })
+    }
+
+    #[inline(always)]
+    fn add_integers(self, other: Self) -> Self {
+        Self(add::<true>(self.0, other.0), add::<true>(self.1, other.1))
+    }
+
+    #[inline(always)]
+    fn negate_integers(self) -> Self {
+        let ([low, high], [zero, _]) = (self.bits(), Self::splat(0.0).bits());
+        unsafe { Self::of_bits(_mm256_sub_epi32(zero, low), _mm256_sub_epi32(zero, high)) }
+    }
+
+    #[inline(always)]
+    fn integers_as_floats(self) -> Self {
+        let [low, high] = self.bits();
+        unsafe { Self(_mm256_cvtepi32_ps(low), _mm256_cvtepi32_ps(high)) }
+    }
+
+    #[inline(always)]
+    fn sums<const INTEGERS: bool>(rows: [Self; LANES]) -> Self {
+        Self(eight_sums::<INTEGERS>(&rows[..8]), eight_sums::<INTEGERS>(&rows[8..]))
     }
 }

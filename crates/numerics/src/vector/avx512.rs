@@ -16,6 +16,16 @@ pub struct Avx512(pub(crate) __m512);
 
 impl Avx512 {
     #[inline(always)]
+    fn bits(self) -> __m512i {
+        unsafe { _mm512_castps_si512(self.0) }
+    }
+
+    #[inline(always)]
+    fn of_bits(bits: __m512i) -> Self {
+        unsafe { Self(_mm512_castsi512_ps(bits)) }
+    }
+
+    #[inline(always)]
     fn halves(self) -> Avx2 {
         unsafe { Avx2(_mm512_castps512_ps256(self.0), _mm512_extractf32x8_ps::<1>(self.0)) }
     }
@@ -146,5 +156,53 @@ impl Vector for Avx512 {
                 Self(_mm512_permutex2var_ps(self.0, high, other.0)),
             ]
         }
+    }
+
+    #[inline(always)]
+    fn sqrt(self) -> Self {
+        unsafe { Self(_mm512_sqrt_ps(self.0)) }
+    }
+
+    #[inline(always)]
+    fn words_across(self, high: Self) -> Self {
+        unsafe {
+            Self::of_bits(_mm512_mask_blend_epi16(
+                0xaaaa_aaaa,
+                self.bits(),
+                _mm512_slli_epi32::<16>(high.bits()),
+            ))
+        }
+    }
+
+    #[inline(always)]
+    fn words_along(self, next: Self) -> Self {
+        let low_halves: [i16; 2 * LANES] = std::array::from_fn(|lane| 2 * lane as i16);
+        unsafe {
+            Self::of_bits(_mm512_permutex2var_epi16(
+                self.bits(),
+                _mm512_loadu_epi16(low_halves.as_ptr()),
+                next.bits(),
+            ))
+        }
+    }
+
+    #[inline(always)]
+    fn add_word_products(self, a: Self, b: Self) -> Self {
+        unsafe { Self::of_bits(_mm512_add_epi32(self.bits(), _mm512_madd_epi16(a.bits(), b.bits()))) }
+    }
+
+    #[inline(always)]
+    fn integers_as_floats(self) -> Self {
+        unsafe { Self(_mm512_cvtepi32_ps(self.bits())) }
+    }
+
+    #[inline(always)]
+    fn add_integers(self, other: Self) -> Self {
+        unsafe { Self::of_bits(_mm512_add_epi32(self.bits(), other.bits())) }
+    }
+
+    #[inline(always)]
+    fn negate_integers(self) -> Self {
+        unsafe { Self::of_bits(_mm512_sub_epi32(_mm512_setzero_si512(), self.bits())) }
     }
 }

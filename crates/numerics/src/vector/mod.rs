@@ -83,6 +83,30 @@ pub trait Vector:
     fn exceeds(self, limit: f32) -> bool;
     /// Interleaves lanes: `self[0], other[0], self[1], other[1]` and so on.
     fn zip(self, other: Self) -> [Self; 2];
+    /// Correctly rounded.
+    fn sqrt(self) -> Self;
+
+    // The rest treat lanes as bits: an `i32`, or a *word* of two `i16`.
+
+    /// Words of the low sixteen bits of a lane of `self` and of the same lane of `high`.
+    fn words_across(self, high: Self) -> Self;
+    /// Words of the low sixteen bits of neighbouring lanes: those of `self`, then those of `next`.
+    fn words_along(self, next: Self) -> Self;
+    /// Adds to each `i32` the product of the low halves and that of the high halves of the words `a` and `b`.
+    fn add_word_products(self, a: Self, b: Self) -> Self;
+    /// Wraps.
+    fn add_integers(self, other: Self) -> Self;
+    /// Wraps.
+    fn negate_integers(self) -> Self;
+    /// The `f32` nearest to each `i32`.
+    fn integers_as_floats(self) -> Self;
+
+    /// Lane `i` is `rows[i].sum()`, for a fraction of the cost, or else the sum of its lanes as `INTEGERS`.
+    #[inline(always)]
+    fn sums<const INTEGERS: bool>(rows: [Self; LANES]) -> Self {
+        let eight: [Self; 8] = fold::<Self, INTEGERS, 8>(&rows);
+        fold::<Self, INTEGERS, 1>(&fold::<Self, INTEGERS, 2>(&fold::<Self, INTEGERS, 4>(&eight)))[0]
+    }
 
     /// Reads `row[at..]`, with zeros past its end.
     #[inline(always)]
@@ -121,6 +145,17 @@ pub trait Vector:
         let (fraction, whole) = exp2_factors(self * Self::splat(-std::f32::consts::LOG2_E));
         Self::splat(1.0) / fraction.mul_add(whole, Self::splat(1.0))
     }
+}
+
+/// One level of [`Vector::sums`]: half as many vectors, each for twice as many rows.
+#[inline(always)]
+fn fold<V: Vector, const INTEGERS: bool, const HALF: usize>(rows: &[V]) -> [V; HALF] {
+    let mut folded = [rows[0]; HALF];
+    for (row, sum) in folded.iter_mut().enumerate() {
+        let [low, high] = rows[row].zip(rows[row + HALF]);
+        *sum = if INTEGERS { low.add_integers(high) } else { low + high };
+    }
+    folded
 }
 
 /// 2 to the fractional and to the whole part of `power`.

@@ -2,6 +2,8 @@
 
 use std::ops::{Add, Div, Mul, Sub};
 
+use bytemuck::must_cast;
+
 use super::{INTEGER_SHIFTER, LANES, LEAST_FACTOR_BITS, Vector};
 use crate::precision::to_bf16;
 
@@ -48,6 +50,11 @@ operator!(Div, div);
 
 fn larger(a: f32, b: f32) -> f32 {
     if a > b { a } else { b }
+}
+
+#[inline(always)]
+fn word(low: f32, high: f32) -> f32 {
+    f32::from_bits(low.to_bits() & 0xffff | high.to_bits() << 16)
 }
 
 impl Vector for Portable {
@@ -138,5 +145,48 @@ impl Vector for Portable {
     #[inline(always)]
     fn zip(self, other: Self) -> [Self; 2] {
         [0, LANES / 2].map(|half| Self::each(|lane| [&self, &other][lane % 2].0[half + lane / 2]))
+    }
+
+    #[inline(always)]
+    fn sqrt(self) -> Self {
+        Self::each(|lane| self.0[lane].sqrt())
+    }
+
+    #[inline(always)]
+    fn words_across(self, high: Self) -> Self {
+        Self::each(|lane| word(self.0[lane], high.0[lane]))
+    }
+
+    #[inline(always)]
+    fn words_along(self, next: Self) -> Self {
+        let both = [self.0, next.0];
+        Self::each(|lane| word(both.as_flattened()[2 * lane], both.as_flattened()[2 * lane + 1]))
+    }
+
+    #[inline(always)]
+    fn add_word_products(self, a: Self, b: Self) -> Self {
+        let mut sums: [i32; LANES] = must_cast(self.0);
+        let (a, b): ([i32; LANES], [i32; LANES]) = (must_cast(a.0), must_cast(b.0));
+        for lane in 0..LANES {
+            let (low, high) =
+                ((a[lane] << 16 >> 16) * (b[lane] << 16 >> 16), (a[lane] >> 16) * (b[lane] >> 16));
+            sums[lane] = sums[lane].wrapping_add(low.wrapping_add(high));
+        }
+        Self(must_cast(sums))
+    }
+
+    #[inline(always)]
+    fn integers_as_floats(self) -> Self {
+        Self::each(|lane| self.0[lane].to_bits() as i32 as f32)
+    }
+
+    #[inline(always)]
+    fn add_integers(self, other: Self) -> Self {
+        Self::each(|lane| f32::from_bits(self.0[lane].to_bits().wrapping_add(other.0[lane].to_bits())))
+    }
+
+    #[inline(always)]
+    fn negate_integers(self) -> Self {
+        Self::each(|lane| f32::from_bits(self.0[lane].to_bits().wrapping_neg()))
     }
 }

@@ -46,4 +46,4 @@ pub use transfer::exported_bytes;
 pub use trimtab_balance::{DropReason, DropRecord};
 
 /// Goes up whenever the same job would give other bits. State saved under another version is not resumed.
-pub const NUMERICS_VERSION: u32 = 1;
+pub const NUMERICS_VERSION: u32 = 2;

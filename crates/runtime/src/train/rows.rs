@@ -29,8 +29,7 @@ impl RowFormat {
 
     /// The layout of a row, if it is one that the exchange can shrink.
     pub fn bf16_shape(self) -> Option<RowShape> {
-        (self.precision == Precision::Bf16)
-            .then_some(RowShape { label_bytes: TAG_BYTES, values: self.hidden })
+        (self.precision != Precision::F32).then_some(RowShape { label_bytes: TAG_BYTES, values: self.hidden })
     }
 
     /// Writes each of `values` to its row, tagged. Dropped rows are passed over.

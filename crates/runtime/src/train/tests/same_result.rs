@@ -7,7 +7,7 @@ use trimtab_numerics::Path;
 use super::*;
 
 /// The state after the last step of [`JOB`]. If this must change, raise [`NUMERICS_VERSION`] with it.
-const GOLDEN: (u32, &str) = (1, "f6f05baf9b9f4365");
+const GOLDEN: (u32, &str) = (2, "19c8d039745449de");
 
 #[tokio::test]
 async fn golden_digest() {
