@@ -34,10 +34,10 @@ pub fn drop_warning(config: &BalanceConfig, dropped_share: f64) -> Option<String
     ))
 }
 
-/// One host's view of every expert's queue in one layer of one step.
+/// One host's view of every expert's queue in one layer of one wave.
 #[derive(Clone, Debug)]
 pub struct Queues {
-    capacity: u64,
+    room: Vec<u64>,
     demand: Vec<u64>,
     kept: Vec<u64>,
     /// `[slice][expert]`: the place that this host's next assignment takes.
@@ -46,8 +46,10 @@ pub struct Queues {
 
 impl Queues {
     /// Lays out the queues from a scan of `[slice][expert]` counts: `before` sums the hosts that
-    /// hold earlier sequences than this one, and `totals` sums all hosts.
-    pub fn new(before: &[i64], totals: &[i64], experts: usize, capacity: u64) -> Self {
+    /// hold earlier sequences than this one, and `totals` sums all hosts. `earlier` is each expert's
+    /// demand in the step's earlier waves, which have first claim on `capacity`.
+    pub fn new(before: &[i64], totals: &[i64], earlier: &[u64], capacity: u64) -> Self {
+        let experts = earlier.len();
         assert!(before.len() == totals.len() && totals.len().is_multiple_of(experts));
         let mut demand = vec![0; experts];
         let mut next_place = Vec::with_capacity(totals.len());
@@ -57,8 +59,9 @@ impl Queues {
                 *queued += total as u64;
             }
         }
-        let kept = demand.iter().map(|&demand| demand.min(capacity)).collect();
-        Self { capacity, demand, kept, next_place }
+        let room: Vec<u64> = earlier.iter().map(|&earlier| capacity.saturating_sub(earlier)).collect();
+        let kept = demand.iter().zip(&room).map(|(&demand, &room)| demand.min(room)).collect();
+        Self { room, demand, kept, next_place }
     }
 
     /// The place of this host's next assignment to `expert` in `slice`, or `None` if it is dropped.
@@ -68,7 +71,7 @@ impl Queues {
         let next = &mut self.next_place[slice * self.demand.len() + expert as usize];
         let place = *next;
         *next += 1;
-        (place < self.capacity).then_some(place)
+        (place < self.room[expert as usize]).then_some(place)
     }
 
     /// Each expert's assignments before capacity.

@@ -15,6 +15,7 @@ proptest! {
         // [host][slice] lists of chosen experts
         chosen in prop::collection::vec(prop::array::uniform3(prop::collection::vec(0..5u32, 0..30)), 1..6),
         capacity in 0..60u64,
+        earlier in prop::array::uniform5(0..20u64),
     ) {
         let counts_of = |hosts: &[[Vec<u32>; 3]]| {
             let mut counts = vec![0; 3 * 5];
@@ -23,16 +24,17 @@ proptest! {
             }
             counts
         };
-        let view = |host| Queues::new(&counts_of(&chosen[..host]), &counts_of(&chosen), 5, capacity);
+        let view = |host| Queues::new(&counts_of(&chosen[..host]), &counts_of(&chosen), &earlier, capacity);
         let mut views: Vec<Queues> = (0..chosen.len()).map(view).collect();
         let (mut queued, mut dropped) = ([0; 5], 0);
         for slice in 0..3 {
             for (view, host) in views.iter_mut().zip(&chosen) {
                 for &expert in &host[slice] {
                     let place = queued[expert as usize];
-                    prop_assert_eq!(view.take_place(slice, expert), (place < capacity).then_some(place));
+                    let fits = earlier[expert as usize] + place < capacity;
+                    prop_assert_eq!(view.take_place(slice, expert), fits.then_some(place));
                     queued[expert as usize] += 1;
-                    dropped += u64::from(place >= capacity);
+                    dropped += u64::from(!fits);
                 }
             }
         }

@@ -11,6 +11,8 @@ use crate::JobSpec;
 const PACK_TOKENS: usize = 1024;
 /// Small jobs get smaller packs, so that there are this many to share among hosts.
 const PACKS_WANTED: usize = 64;
+/// A smaller step is too short to pay for a second wave's messages and smaller blocks.
+const TWO_WAVES_FROM_TOKENS: usize = 65_536;
 const BLOCK_ROWS_MAX: usize = 512;
 const BLOCK_ROWS_MIN: usize = 4;
 /// Small jobs get smaller blocks, so that hosts can be levelled to within a few percent.
@@ -30,12 +32,15 @@ pub struct Geometry {
     pub seq_len: usize,
     /// Rounds that a step is routed in; at most `sequences`.
     pub slices: usize,
+    /// Parts of the batch that visit the experts separately; at most `slices`, and at most the packs. Packs are
+    /// dealt round the waves, and each wave has a run of the slices.
+    pub waves: usize,
     /// Consecutive sequences whose dense gradients are summed together. The last pack may be short.
     pub pack_sequences: usize,
     /// Consecutive sequences that steer together. The last group may be short; the others have a
     /// multiple of `slices`.
     pub group_sequences: usize,
-    /// Consecutive places of an expert's queue whose gradients are summed together.
+    /// Consecutive places of an expert's queue in one wave, whose gradients are summed together.
     pub block_rows: usize,
 }
 
@@ -48,6 +53,10 @@ impl JobSpec {
         let slices = self.balance.slices_wanted(assignments / self.model.experts).min(sequences);
         let groups =
             self.balance.group_tokens_wanted().map_or(1, |wanted| ((tokens + wanted / 2) / wanted).max(1));
+        let pack_sequences = (PACK_TOKENS / seq_len).min(sequences / PACKS_WANTED).max(1);
+        let waves = self.exchange.waves.unwrap_or(if tokens < TWO_WAVES_FROM_TOKENS { 1 } else { 2 });
+        let waves = waves.min(slices).min(sequences.div_ceil(pack_sequences));
+        let assignments = assignments / waves;
         let by_expert =
             (assignments / self.model.experts / BLOCKS_PER_EXPERT_WANTED).max(BLOCK_ROWS_EFFICIENT);
         let block_rows = (assignments / BLOCKS_WANTED).min(by_expert).clamp(BLOCK_ROWS_MIN, BLOCK_ROWS_MAX);
@@ -55,7 +64,8 @@ impl JobSpec {
             sequences,
             seq_len,
             slices,
-            pack_sequences: (PACK_TOKENS / seq_len).min(sequences / PACKS_WANTED).max(1),
+            waves,
+            pack_sequences,
             group_sequences: sequences.div_ceil(groups).next_multiple_of(slices).min(sequences),
             block_rows: 1 << block_rows.ilog2(),
         }
@@ -63,6 +73,9 @@ impl JobSpec {
 }
 
 impl Geometry {
+    /// The most waves that a job may ask for.
+    pub const WAVES_MAX: usize = 4;
+
     /// Tokens in a step.
     pub fn tokens(&self) -> usize {
         self.sequences * self.seq_len
@@ -70,7 +83,20 @@ impl Geometry {
 
     /// Slices interleave, so every host has work in every slice.
     pub fn slice_of(&self, sequence: usize) -> usize {
-        sequence % self.slices
+        let pack = sequence / self.pack_sequences;
+        let slices = self.slices_in(self.wave_of(pack));
+        let place_in_wave = pack / self.waves * self.pack_sequences + sequence % self.pack_sequences;
+        slices.start + place_in_wave % slices.len()
+    }
+
+    /// Waves interleave too.
+    pub fn wave_of(&self, pack: usize) -> usize {
+        pack % self.waves
+    }
+
+    /// The slices of a wave, which come after all those of earlier waves.
+    pub fn slices_in(&self, wave: usize) -> Range<usize> {
+        wave * self.slices / self.waves..(wave + 1) * self.slices / self.waves
     }
 
     /// Packs in a step.

@@ -5,7 +5,7 @@
 
 use std::ops::RangeInclusive;
 
-use crate::{InitConfig, JobError, JobSpec};
+use crate::{Geometry, InitConfig, JobError, JobSpec};
 
 const STEPS_MAX: u64 = 1 << 31;
 const ASSIGNMENTS_PER_STEP_MAX: u64 = 1 << 31;
@@ -39,6 +39,7 @@ impl JobSpec {
         for (key, hosts) in [("hosts", self.hosts), ("min_hosts", self.min_hosts)] {
             within(key, hosts.unwrap_or(1) as u64, 1..=HOSTS_MAX)?;
         }
+        within("exchange.waves", self.exchange.waves.unwrap_or(1) as u64, 1..=Geometry::WAVES_MAX as u64)?;
         self.check_batch()?;
         self.check_model_size(0)
     }

@@ -104,6 +104,8 @@ impl JobSpec {
 pub struct ExchangeConfig {
     /// What rows are rounded to on their way to and from experts, whether they travel or stay.
     pub precision: Precision,
+    /// Parts of the batch that are under way at once, so that one computes while another's rows travel.
+    pub waves: Option<usize>,
 }
 
 /// The `[save]` section. Never changes the result.

@@ -95,6 +95,10 @@ proptest! {
         prop_assert_eq!(&JobSpec::parse(&spec.to_toml(), &[]).unwrap(), &spec);
         let units = spec.geometry();
         prop_assert_eq!(units.tokens(), spec.tokens_per_step);
+        for sequence in (0..units.sequences).take(100) {
+            let wave = units.wave_of(sequence / units.pack_sequences);
+            prop_assert!(units.slices_in(wave).contains(&units.slice_of(sequence)));
+        }
         for last in [units.pack(units.packs() - 1), units.group(units.groups() - 1)] {
             prop_assert!(!last.is_empty() && last.end == units.sequences);
         }

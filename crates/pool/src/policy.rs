@@ -26,12 +26,13 @@ struct Size {
     need: Room,
 }
 
-/// Hosts are levelled a block at a time, which keeps them within 1.25x only if each has this many.
+/// Hosts are levelled a block at a time, which keeps them within 1.25x only if each has this many in a wave.
 const BLOCKS_PER_HOST_MIN: usize = 4;
 
 /// The hosts that the job asks for, as far as its steps can be shared evenly among them.
 pub(crate) fn hosts_wanted(job: &Job) -> usize {
-    let blocks = job.spec.tokens_per_step * job.spec.model.top_k / job.geometry().block_rows;
+    let geometry = job.geometry();
+    let blocks = geometry.tokens() * job.spec.model.top_k / (geometry.waves * geometry.block_rows);
     job.spec.hosts.unwrap_or(0).min(blocks / BLOCKS_PER_HOST_MIN).max(job.min_hosts())
 }
 

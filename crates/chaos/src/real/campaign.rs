@@ -26,6 +26,7 @@ steps = 50_000
 tokens_per_step = 8192
 model = { layers = 2, hidden = 32, heads = 2, seq_len = 64, experts = 12, top_k = 2, expert_width = 64 }
 balance = { capacity_factor = 1.03 }
+exchange = { waves = 2 }
 save = { keep_every = 500 }
 eval = { every = 50, tokens = 2048 }
 "#;

@@ -23,7 +23,7 @@ pub struct Lane {
     running: Option<Collective>,
     unflushed_peers: BTreeSet<usize>,
     stats: LaneStats,
-    _supervisor: Option<Arc<AbortOnDropHandle<()>>>,
+    supervisor: Option<Arc<AbortOnDropHandle<()>>>,
 }
 
 /// What a lane has done since it was made. What a member sends to itself is not counted.
@@ -62,7 +62,7 @@ impl Lane {
             running: None,
             unflushed_peers: BTreeSet::new(),
             stats: LaneStats::default(),
-            _supervisor: supervisor,
+            supervisor,
         }
     }
 
@@ -74,6 +74,12 @@ impl Lane {
     /// One lane for each member of a mesh inside this process, in order of rank.
     pub async fn in_process(size: usize) -> Vec<Self> {
         Mesh::in_process(size, MeshOptions::default()).await.iter().map(|mesh| mesh.lane(0)).collect()
+    }
+
+    /// Takes lane `index` of the same mesh, as [`Mesh::lane`] would.
+    pub fn sibling(&self, index: usize) -> Self {
+        self.member.claim_lane(index);
+        Self::new(self.member.clone(), index, self.supervisor.clone())
     }
 
     /// This member's place, from 0.

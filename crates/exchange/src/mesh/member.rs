@@ -67,7 +67,7 @@ impl Member {
         std::mem::take(&mut self.state.lock().unstarted)
     }
 
-    pub(super) fn claim_lane(&self, index: usize) {
+    pub(crate) fn claim_lane(&self, index: usize) {
         let taken = std::mem::replace(&mut self.state.lock().claimed_lanes[index], true);
         assert!(!taken, "lane {index} was already taken");
     }

@@ -88,7 +88,7 @@ pub struct Mesh {
 
 impl Mesh {
     /// How many lanes a mesh has.
-    pub const LANES: usize = 4;
+    pub const LANES: usize = 5;
 
     /// Takes place `rank` among the processes listening at `addresses`. Returns at once: members may join
     /// in any order. `id` must never have been used for another mesh.

@@ -24,8 +24,9 @@ use crate::{
     train::{StepOutput, TrainError, Trainer},
 };
 
+/// The trainer takes one lane for each wave, from this one on.
 const TRAIN_LANE: usize = 0;
-const SAVE_LANE: usize = 1;
+const SAVE_LANE: usize = trimtab_job::Geometry::WAVES_MAX;
 /// One step being saved, and the next being computed.
 const UNSAVED_STEPS_MAX: usize = 2;
 const READS_AT_ONCE: usize = 4;

@@ -10,9 +10,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trimtab_balance::{Books, DropReason, DropRecord, Tally, decode_drops, encode_drops};
 use trimtab_job::Job;
+use trimtab_model::ModelConfig;
 
+use super::TrainError;
+use super::packs::Pack;
 use super::record::{Breakdown, LayerRecord, SourceRecord, StepRecord};
-use super::{TrainError, Trainer};
 
 /// What all hosts know of a step, and know alike.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,39 +44,48 @@ pub struct HostReport {
 
 /// A host's books and drops while a step is under way.
 pub(super) struct Ledger {
+    step: u64,
     pub books: Vec<Books>,
     pub drops: Vec<DropRecord>,
     pub sources: Vec<SourceRecord>,
 }
 
-impl Trainer {
-    /// Empty books for the batch in `self.packs`.
-    pub(super) fn open_ledger(&self) -> Ledger {
-        let mut sources = vec![SourceRecord::default(); self.source_names.len()];
-        for &source in self.packs.iter().flat_map(|pack| &pack.sources) {
-            sources[source].tokens += self.geometry.seq_len as u64;
-        }
-        Ledger { books: vec![Books::default(); self.job.spec.model.layers], drops: Vec::new(), sources }
+impl Ledger {
+    pub fn new(step: u64, layers: usize, sources: usize) -> Self {
+        let sources = vec![SourceRecord::default(); sources];
+        Self { step, books: vec![Books::default(); layers], drops: Vec::new(), sources }
     }
 
-    /// Enters what this host's router chose in `layer`, and which of those assignments were `dropped`.
-    pub(super) fn enter_routed(&self, ledger: &mut Ledger, layer: usize, dropped: &[(u32, u32)]) {
-        let (top_k, seq_len) = (self.job.spec.model.top_k, self.geometry.seq_len);
+    /// Enters where the tokens of `packs` came from.
+    pub fn enter_sources(&mut self, config: &ModelConfig, packs: &[Pack]) {
+        for &source in packs.iter().flat_map(|pack| &pack.sources) {
+            self.sources[source].tokens += config.seq_len as u64;
+        }
+    }
+
+    /// Enters what the router chose for `packs` in `layer`, and which of those assignments were `dropped`.
+    pub fn enter_routed(
+        &mut self,
+        config: &ModelConfig,
+        packs: &[Pack],
+        layer: usize,
+        dropped: &[(u32, u32)],
+    ) {
+        let (top_k, seq_len) = (config.top_k, config.seq_len);
         let mut routed = Tally::default();
-        for pack in &self.packs {
+        for pack in packs {
             let tokens = (pack.sequences.start * seq_len) as u64..;
             for (token, chosen) in tokens.zip(pack.layers[layer].experts.chunks_exact(top_k)) {
                 chosen.iter().for_each(|&expert| routed.add(token, expert));
             }
         }
-        ledger.books[layer].routed = routed;
+        self.books[layer].routed.merge(routed);
         for &(assignment, expert) in dropped {
             let token = assignment as usize / top_k;
-            let pack =
-                &self.packs[self.packs.partition_point(|pack| pack.first_assignment <= assignment) - 1];
-            ledger.sources[pack.sources[token / seq_len - pack.sequences.start]].dropped += 1;
-            let (step, layer, token) = (self.state.step + 1, layer as u32, token as u64);
-            ledger.drops.push(DropRecord { step, layer, token, expert, reason: DropReason::Capacity });
+            let pack = &packs[packs.partition_point(|pack| pack.first_assignment <= assignment) - 1];
+            self.sources[pack.sources[token / seq_len - pack.sequences.start]].dropped += 1;
+            let (step, layer, token) = (self.step, layer as u32, token as u64);
+            self.drops.push(DropRecord { step, layer, token, expert, reason: DropReason::Capacity });
         }
     }
 }

@@ -1,36 +1,39 @@
-//! The passes over a host's own packs: everything outside the experts, and both ends of the rows' journeys.
+//! The passes over a wave's packs: everything outside the experts, and both ends of the rows' journeys.
 
 use bytes::Bytes;
 use trimtab_data::DataError;
 use trimtab_model::RoutedGradient;
 
+use super::TrainError;
 use super::dispatch::{Outbound, Schedule};
-use super::packs::{Division, Pack, PackLayer, with_assignments};
+use super::packs::{Pack, PackLayer, WithRows, with_assignments};
 use super::rows::tag;
 use super::stopwatch::Phase;
 use super::trainer::Kernels;
-use super::worker::{Site, Worker, reset_words};
-use super::{TrainError, Trainer};
+use super::wave::Wave;
+use super::worker::{Site, Worker};
 
-/// Reads this host's part of a batch into `packs`. `read` fills in a sequence's tokens and returns their source.
-pub(super) fn read_packs(
-    packs: &mut Vec<Pack>,
-    kernels: &Kernels,
-    division: &Division,
-    rank: usize,
-    read: impl Fn(usize, &mut [u32]) -> Result<usize, DataError>,
-) -> Result<(), DataError> {
-    packs.resize_with(division.packs_of(rank).len(), Pack::default);
-    let mut numbered = packs.iter_mut().zip(division.packs_of(rank));
-    numbered.try_for_each(|(pack, number)| {
-        pack.fill(kernels.model.config(), division.geometry.pack(number), &read)
-    })
-}
+impl Wave<'_> {
+    /// Reads this host's part of the wave. `read` fills in a sequence's tokens and returns their source.
+    pub(super) fn read_packs(
+        &mut self,
+        read: impl Fn(usize, &mut [u32]) -> Result<usize, DataError>,
+    ) -> Result<(), DataError> {
+        self.turn.enter(Phase::Dense);
+        let geometry = &self.division.geometry;
+        let mine =
+            self.division.packs_of(self.trainer.rank).filter(|&pack| geometry.wave_of(pack) == self.number);
+        self.packs.resize_with(mine.clone().count(), Pack::default);
+        let config = self.trainer.kernels.model.config();
+        self.packs
+            .iter_mut()
+            .zip(mine)
+            .try_for_each(|(pack, number)| pack.fill(config, geometry.pack(number), &read))
+    }
 
-impl Trainer {
     /// Attention and the shared experts, after the embedding if this is the first layer.
     pub(super) async fn attend(&mut self, layer: usize) {
-        let Kernels { model, dense, .. } = &self.kernels;
+        let Kernels { model, dense, .. } = &self.trainer.kernels;
         let attend = |worker: &mut Worker, pack: &mut Pack| {
             if layer == 0 {
                 model.embed(dense, &pack.inputs, &mut pack.stream);
@@ -43,8 +46,7 @@ impl Trainer {
                 &mut worker.scratch,
             );
         };
-        self.crew.each(self.packs.iter_mut().collect(), attend).await;
-        self.peers.watch.lap(Phase::Dense);
+        self.turn.compute(Phase::Dense, self.packs.iter_mut().collect(), attend).await;
     }
 
     /// The parcels that take each assignment's input row, and any lent weights, to where they are needed.
@@ -53,16 +55,17 @@ impl Trainer {
         schedule: &Schedule,
         outbound: &Outbound,
     ) -> Vec<Vec<u8>> {
-        let (layer, format, top_k) = (schedule.layer, self.kernels.format, self.job.spec.model.top_k);
+        let (layer, format, top_k) =
+            (schedule.layer, self.trainer.kernels.format, self.trainer.job.spec.model.top_k);
         let mut trailers: Vec<Vec<&[u8]>> =
             outbound.slots.iter().map(|slots| vec![bytemuck::cast_slice(slots)]).collect();
-        for portion in schedule.lent_by(self.peers.rank()) {
-            let expert = &self.state.experts[&self.pieces.of_expert(layer, portion.expert)];
+        for portion in schedule.lent_by(self.trainer.rank) {
+            let expert = &self.trainer.state.experts[&self.trainer.pieces.of_expert(layer, portion.expert)];
             trailers[portion.host as usize].push(bytemuck::cast_slice(&expert.weights));
         }
         let mut parcels =
             outbound.seating.blank_parcels(|peer| trailers[peer].iter().map(|part| part.len()).sum());
-        let write = |_: &mut Worker, (pack, rows): (&mut Pack, &mut [&mut [u8]])| {
+        let write = |_: &mut Worker, (pack, rows): WithRows<&mut [u8]>| {
             let by_token = pack.layers[layer].tape.normed().chunks_exact(format.hidden);
             format.write(
                 pack.first_assignment..,
@@ -71,7 +74,7 @@ impl Trainer {
             );
         };
         let mut rows = outbound.seating.rows_mut(&mut parcels);
-        self.crew.each(with_assignments(&mut self.packs, &mut rows), write).await;
+        self.turn.hurry(Phase::Exchange, with_assignments(self.packs, &mut rows), write).await;
         for (parcel, trailer) in parcels.iter_mut().zip(trailers) {
             trailer.into_iter().for_each(|part| parcel.extend_from_slice(part));
         }
@@ -85,30 +88,25 @@ impl Trainer {
         outbound: &Outbound,
         outputs: &[Bytes],
     ) -> Result<(), TrainError> {
-        let kernels = &self.kernels;
-        let combine = |worker: &mut Worker, (pack, rows): (&mut Pack, &mut [&[u8]])| {
+        let kernels = &self.trainer.kernels;
+        let combine = |worker: &mut Worker, (pack, rows): WithRows<&[u8]>| {
             read_returned(kernels, worker, pack, rows);
             kernels.model.combine(&pack.layers[layer].scores, &worker.values, &mut pack.stream);
         };
         let mut rows = outbound.seating.rows(outputs)?;
-        self.crew.each(with_assignments(&mut self.packs, &mut rows), combine).await;
-        self.peers.watch.lap(Phase::Dense);
+        self.turn.compute(Phase::Dense, with_assignments(self.packs, &mut rows), combine).await;
         self.check_delivery(layer)
     }
 
-    /// The head and its loss, which turn the stream into its gradient and begin the dense gradient.
+    /// The head and its loss, which turn the stream into its gradient.
     pub(super) async fn head_backward(&mut self) {
-        let Kernels { model, dense, .. } = &self.kernels;
-        for worker in self.crew.scratches() {
-            reset_words(&mut worker.dense_gradient, model.dense_layout().parameters());
-        }
+        let Kernels { model, dense, .. } = &self.trainer.kernels;
         let head = |worker: &mut Worker, pack: &mut Pack| {
             let Worker { dense_gradient, scratch, .. } = worker;
             let loss = model.head_backward(dense, &mut pack.stream, &pack.targets, dense_gradient, scratch);
             worker.loss += worker.note(Site::Head, loss);
         };
-        self.crew.each(self.packs.iter_mut().collect(), head).await;
-        self.peers.watch.lap(Phase::Dense);
+        self.turn.compute(Phase::Dense, self.packs.iter_mut().collect(), head).await;
     }
 
     /// Returns parcels with the gradients of the experts' `outputs`, and keeps those of the scores.
@@ -118,12 +116,12 @@ impl Trainer {
         outbound: &Outbound,
         outputs: Vec<Bytes>,
     ) -> Result<Vec<Vec<u8>>, TrainError> {
-        let Kernels { model, format, .. } = &self.kernels;
+        let Kernels { model, format, .. } = &self.trainer.kernels;
         let outputs = outbound.seating.rows(&outputs)?;
-        let first_assignment = self.packs.first().map_or(0, |pack| pack.first_assignment);
-        let backward = |worker: &mut Worker, (pack, rows): (&mut Pack, &mut [&mut [u8]])| {
-            let first_row = (pack.first_assignment - first_assignment) as usize;
-            format.read(&outputs[first_row..][..rows.len()], &mut worker.values);
+        // Only a batch's last pack may be short.
+        let outputs = outputs.chunks(self.packs.first().map_or(1, Pack::assignments));
+        let backward = |worker: &mut Worker, ((pack, rows), outputs): (WithRows<&mut [u8]>, &[&[u8]])| {
+            format.read(outputs, &mut worker.values);
             model.combine_backward(
                 &pack.layers[layer].scores,
                 &pack.stream,
@@ -134,8 +132,8 @@ impl Trainer {
         };
         let mut parcels = outbound.seating.blank_parcels(|_| 0);
         let mut rows = outbound.seating.rows_mut(&mut parcels);
-        self.crew.each(with_assignments(&mut self.packs, &mut rows), backward).await;
-        self.peers.watch.lap(Phase::Dense);
+        let tasks = with_assignments(self.packs, &mut rows).into_iter().zip(outputs).collect();
+        self.turn.compute(Phase::Dense, tasks, backward).await;
         Ok(parcels)
     }
 
@@ -147,8 +145,8 @@ impl Trainer {
         d_inputs: Vec<Bytes>,
         aux: Option<&[f32]>,
     ) -> Result<(), TrainError> {
-        let kernels @ Kernels { model, dense, .. } = &self.kernels;
-        let backward = |worker: &mut Worker, (pack, rows): (&mut Pack, &mut [&[u8]])| {
+        let kernels @ Kernels { model, dense, .. } = &self.trainer.kernels;
+        let backward = |worker: &mut Worker, (pack, rows): WithRows<&[u8]>| {
             read_returned(kernels, worker, pack, rows);
             let PackLayer { tape, experts, scores } = &pack.layers[layer];
             let Worker { values, dense_gradient, scratch, .. } = worker;
@@ -162,13 +160,12 @@ impl Trainer {
             }
         };
         let mut rows = outbound.seating.rows(&d_inputs)?;
-        self.crew.each(with_assignments(&mut self.packs, &mut rows), backward).await;
-        self.peers.watch.lap(Phase::Dense);
+        self.turn.compute(Phase::Dense, with_assignments(self.packs, &mut rows), backward).await;
         self.check_delivery(layer)
     }
 
-    fn check_delivery(&mut self, layer: usize) -> Result<(), TrainError> {
-        if self.crew.scratches().any(|worker| worker.misdelivered) {
+    fn check_delivery(&self, layer: usize) -> Result<(), TrainError> {
+        if self.trainer.crew.scratches().any(|worker| worker.misdelivered) {
             return Err(TrainError::Refused(format!(
                 "a row of layer {layer} came back in the place of another"
             )));

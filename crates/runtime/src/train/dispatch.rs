@@ -1,4 +1,4 @@
-//! One layer's assignments on their way to the experts: who is dropped, and which row goes where.
+//! One wave's assignments in one layer, on their way to the experts: who is dropped, and which row goes where.
 //!
 //! All of it follows from the scanned counts, with no further talk. A host's *slots* are the places that it
 //! computes: its portions of the plan, end to end. A dispatch parcel is rows, then each row's slot, then the
@@ -20,6 +20,8 @@ const SLOT_BYTES: usize = size_of::<u32>();
 /// What every host knows of a layer once the counts are in.
 pub(super) struct Schedule {
     pub layer: usize,
+    /// The wave's first slice, from which `queues` counts them.
+    pub first_slice: usize,
     pub queues: Queues,
     pub plan: Plan,
     /// The home of each expert.
@@ -28,7 +30,7 @@ pub(super) struct Schedule {
 
 /// A host as the sender of its own tokens' rows.
 pub(super) struct Outbound {
-    /// Indexed by assignment, from this host's first.
+    /// Indexed by assignment, pack after pack.
     pub seating: Seating,
     /// For each peer, the slot there of each row of its parcel.
     pub slots: Vec<Vec<u32>>,
@@ -53,13 +55,19 @@ pub(super) struct LocalPortion {
     pub borrowed: Option<Vec<f32>>,
 }
 
-/// This host's assignments in one layer: `[slice][expert]`.
-pub(super) fn count(packs: &[Pack], layer: usize, geometry: &Geometry, experts: usize) -> Vec<i64> {
-    let mut counts = vec![0; geometry.slices * experts];
+/// This host's assignments in one layer, for the `slices` of a wave: `[slice][expert]`.
+pub(super) fn count(
+    packs: &[Pack],
+    layer: usize,
+    geometry: &Geometry,
+    slices: &Range<usize>,
+    experts: usize,
+) -> Vec<i64> {
+    let mut counts = vec![0; slices.len() * experts];
     for pack in packs {
         let by_sequence = pack.layers[layer].experts.chunks(pack.assignments() / pack.sequences.len());
         for (sequence, chosen) in pack.sequences.clone().zip(by_sequence) {
-            let counts = &mut counts[geometry.slice_of(sequence) * experts..][..experts];
+            let counts = &mut counts[(geometry.slice_of(sequence) - slices.start) * experts..][..experts];
             chosen.iter().for_each(|&expert| counts[expert as usize] += 1);
         }
     }
@@ -74,16 +82,13 @@ impl Schedule {
         portions.filter(|portion| portion.host as usize != rank).collect()
     }
 
-    /// The layer's record, as far as the counts tell it.
-    pub fn figures(&self) -> LayerRecord {
+    /// Adds what this wave's counts tell to the layer's record.
+    pub fn add_figures(&self, record: &mut LayerRecord) {
         let portions = (0..self.homes.len() as u32).flat_map(|expert| self.plan.of_expert(expert));
         let lent = portions.filter(|portion| portion.host != self.homes[portion.expert as usize]);
-        LayerRecord {
-            demand: self.queues.demand().to_vec(),
-            dropped: self.queues.dropped(),
-            spilled: lent.map(rows).sum(),
-            ..LayerRecord::default()
-        }
+        record.demand.iter_mut().zip(self.queues.demand()).for_each(|(sum, demand)| *sum += demand);
+        record.dropped += self.queues.dropped();
+        record.spilled += lent.map(rows).sum::<u64>();
     }
 
     /// Gives each of this host's assignments its place in its expert's queue, and so its seat or its drop.
@@ -97,10 +102,11 @@ impl Schedule {
         let mut index = 0;
         // Pack after pack is canonical order within every slice, which is all that the queues ask for.
         for pack in packs {
+            let first_index = index;
             let per_sequence = pack.assignments() / pack.sequences.len();
             let by_sequence = pack.layers[self.layer].experts.chunks(per_sequence);
             for (sequence, chosen) in pack.sequences.clone().zip(by_sequence) {
-                let slice = geometry.slice_of(sequence);
+                let slice = geometry.slice_of(sequence) - self.first_slice;
                 for &expert in chosen {
                     if let Some(place) = self.queues.take_place(slice, expert) {
                         let to = destinations[expert as usize].iter().find(|to| place < to.places.end);
@@ -108,7 +114,7 @@ impl Schedule {
                         by_peer[to.host].push(index);
                         slots[to.host].push((to.first_slot + place - to.places.start) as u32);
                     } else {
-                        dropped.push((packs[0].first_assignment + index, expert));
+                        dropped.push((pack.first_assignment + (index - first_index), expert));
                     }
                     index += 1;
                 }

@@ -3,13 +3,15 @@
 //! It changes no state. The sample goes through in rounds no larger than a training batch, give or take a
 //! small floor, so it needs no more memory than training does.
 
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use trimtab_job::Geometry;
 
-use super::dense::read_packs;
 use super::packs::{Division, Pack};
 use super::step::Limits;
+use super::stopwatch::Phase;
 use super::trainer::Kernels;
+use super::wave::Wave;
 use super::worker::{Site, Worker};
 use super::{TrainError, Trainer};
 
@@ -24,25 +26,21 @@ const NO_DROPS: Limits = Limits { capacity: u64::MAX, spill: true };
 impl Trainer {
     /// The mean held-out loss of each source under the current state.
     pub(super) async fn evaluate(&mut self) -> Result<Vec<f64>, TrainError> {
-        let Geometry { sequences, seq_len, .. } = self.geometry;
+        let Geometry { sequences, seq_len, waves, .. } = self.geometry;
         let (sample, round) = (self.heldout.sequences(), sequences.max(ROUND_TOKENS_MIN / seq_len));
         let halves = Mutex::new(vec![[0i64; 2]; self.source_names.len()]);
         for first in (0..sample).step_by(round) {
-            let geometry = Geometry { sequences: round.min(sample - first), slices: 1, ..self.geometry };
+            let geometry = Geometry { sequences: round.min(sample - first), slices: waves, ..self.geometry };
             let division = Division::new(geometry, &self.pace.pack_shares());
-            let read = |sequence, tokens: &mut [u32]| self.heldout.read(first + sequence, tokens);
-            read_packs(&mut self.packs, &self.kernels, &division, self.peers.rank(), read)?;
-            for layer in 0..self.job.spec.model.layers {
-                self.attend(layer).await;
-                self.route_with_saved_bias(layer).await;
-                self.visit_experts(layer, &division, NO_DROPS).await?;
-            }
-            self.add_losses(&halves).await;
+            let mut tracks = std::mem::take(&mut self.tracks);
+            try_join_all(self.waves(&mut tracks, &division).map(|wave| wave.evaluate(first, &halves)))
+                .await?;
+            self.tracks = tracks;
         }
 
         let mut words = halves.into_inner().into_flattened();
         words.extend(self.my_fault());
-        self.peers.all_reduce(&mut words).await?;
+        self.all_reduce(&mut words).await?;
         let (halves, faults) = words.split_at(2 * self.source_names.len());
         self.check_faults(self.state.step, faults)?;
         let value = |sum| self.kernels.model.value_of(sum);
@@ -52,9 +50,20 @@ impl Trainer {
         };
         Ok(halves.as_chunks().0.iter().enumerate().map(mean).collect())
     }
+}
 
-    async fn add_losses(&mut self, halves: &Mutex<Vec<[i64; 2]>>) {
-        let Kernels { model, dense, .. } = &self.kernels;
+impl Wave<'_> {
+    /// Adds to `halves` the losses of this wave of the round that starts at held-out sequence `first`.
+    async fn evaluate(mut self, first: usize, halves: &Mutex<Vec<[i64; 2]>>) -> Result<(), TrainError> {
+        let Trainer { heldout, kernels: Kernels { model, dense, .. }, .. } = self.trainer;
+        self.read_packs(|sequence, tokens| heldout.read(first + sequence, tokens))?;
+        let no_earlier_demand = vec![0; model.config().experts];
+        for layer in 0..model.config().layers {
+            self.attend(layer).await;
+            self.route_with_saved_bias(layer).await;
+            let schedule = self.schedule(layer, &no_earlier_demand, NO_DROPS).await?;
+            self.visit_experts(schedule).await?;
+        }
         let score = |worker: &mut Worker, pack: &Pack| {
             let mut losses = vec![0; pack.sequences.len()];
             let outcome =
@@ -66,6 +75,7 @@ impl Trainer {
                 halves[source][1] += loss & ((1 << HALF_BITS) - 1);
             }
         };
-        self.crew.each(self.packs.iter().collect(), score).await;
+        self.turn.compute(Phase::Dense, self.packs.iter().collect(), score).await;
+        Ok(())
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! The ledger's tallies are taken here, from the tags of the rows that really went through an expert.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map::Entry};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -17,6 +17,7 @@ use super::rows::{RowFormat, cut_trailer, tag};
 use super::state::Parameters;
 use super::stopwatch::Phase;
 use super::trainer::Kernels;
+use super::wave::Wave;
 use super::worker::{Site, Worker, add_words, drain_words, words};
 use super::{TrainError, Trainer};
 
@@ -35,7 +36,7 @@ struct Task<'a, 'parcel> {
     replies: &'a mut [&'parcel mut [u8]],
 }
 
-impl Trainer {
+impl Wave<'_> {
     /// Returns the parcels of outputs, and the tally of the rows processed.
     pub(super) async fn experts_forward(
         &mut self,
@@ -48,9 +49,9 @@ impl Trainer {
         }
         let mut parcels = inbound.seating.blank_parcels(|_| 0);
         let mut replies = inbound.seating.rows_mut(&mut parcels);
-        self.peers.watch.lap(Phase::Exchange);
-        let (kernels, block_rows) = (&self.kernels, self.geometry.block_rows);
-        let own = |expert| &self.state.experts[&self.pieces.of_expert(layer, expert)].weights[..];
+        let (kernels, block_rows) = (&self.trainer.kernels, self.trainer.geometry.block_rows);
+        let own =
+            |expert| &self.trainer.state.experts[&self.trainer.pieces.of_expert(layer, expert)].weights[..];
         let forward = |worker: &mut Worker, task: Task| {
             let Kernels { model, format, .. } = kernels;
             model.load_expert(task.weights, &mut worker.expert);
@@ -69,8 +70,7 @@ impl Trainer {
                 reply(format, worker, replies);
             }
         };
-        self.crew.each(tasks(inbound, block_rows, own, &mut replies), forward).await;
-        self.peers.watch.lap(Phase::Experts);
+        self.turn.compute(Phase::Experts, tasks(inbound, block_rows, own, &mut replies), forward).await;
         Ok((parcels, self.take_processed()))
     }
 
@@ -81,9 +81,9 @@ impl Trainer {
         schedule: &Schedule,
         inbound: Inbound,
         d_outputs: Vec<Bytes>,
-        gradients: &mut ExpertGradients,
+        gradients: &Mutex<ExpertGradients>,
     ) -> Result<(Vec<Vec<u8>>, Tally), TrainError> {
-        let (layer, parameters) = (schedule.layer, self.kernels.model.expert_layout().parameters());
+        let (layer, parameters) = (schedule.layer, self.trainer.kernels.model.expert_layout().parameters());
         let home = |expert: u32| schedule.homes[expert as usize] as usize;
         let (inputs, d_outputs) =
             (inbound.seating.rows(&inbound.parcels)?, inbound.seating.rows(&d_outputs)?);
@@ -92,11 +92,11 @@ impl Trainer {
         let mut parcels =
             inbound.seating.blank_parcels(|peer| borrowed_from(peer).count() * parameters * size_of::<i64>());
         let mut replies = inbound.seating.rows_mut(&mut parcels);
-        self.peers.watch.lap(Phase::Exchange);
 
         let sums: Vec<_> = inbound.portions.iter().map(|_| Mutex::new(vec![0; parameters])).collect();
-        let (kernels, block_rows) = (&self.kernels, self.geometry.block_rows);
-        let own = |expert| &self.state.experts[&self.pieces.of_expert(layer, expert)].weights[..];
+        let (kernels, block_rows) = (&self.trainer.kernels, self.trainer.geometry.block_rows);
+        let own =
+            |expert| &self.trainer.state.experts[&self.trainer.pieces.of_expert(layer, expert)].weights[..];
         let backward = |worker: &mut Worker, task: Task| {
             let Kernels { model, format, .. } = kernels;
             model.load_expert(task.weights, &mut worker.expert);
@@ -114,16 +114,15 @@ impl Trainer {
             }
             drain_words(&mut sums[task.portion].lock(), &mut worker.expert_gradient);
         };
-        self.crew.each(tasks(&inbound, block_rows, own, &mut replies), backward).await;
+        self.turn.compute(Phase::Experts, tasks(&inbound, block_rows, own, &mut replies), backward).await;
 
         for (portion, sum) in inbound.portions.iter().zip(sums.into_iter().map(Mutex::into_inner)) {
             if portion.borrowed.is_some() {
                 parcels[home(portion.expert)].extend_from_slice(bytemuck::cast_slice(&sum));
             } else {
-                gradients.insert(self.pieces.of_expert(layer, portion.expert), sum);
+                add_gradient(gradients, self.trainer.pieces.of_expert(layer, portion.expert), sum);
             }
         }
-        self.peers.watch.lap(Phase::Experts);
         Ok((parcels, self.take_processed()))
     }
 
@@ -132,23 +131,36 @@ impl Trainer {
         &self,
         schedule: &Schedule,
         parcels: &mut [Bytes],
-        gradients: &mut ExpertGradients,
+        gradients: &Mutex<ExpertGradients>,
     ) -> Result<(), TrainError> {
-        let parameters = self.kernels.model.expert_layout().parameters();
-        for portion in schedule.lent_by(self.peers.rank()).into_iter().rev() {
+        let parameters = self.trainer.kernels.model.expert_layout().parameters();
+        for portion in schedule.lent_by(self.trainer.rank).into_iter().rev() {
             let theirs = cut_trailer(parcels, portion.host as usize, parameters * size_of::<i64>())?;
-            let piece = self.pieces.of_expert(schedule.layer, portion.expert);
-            add_words(gradients.entry(piece).or_insert_with(|| vec![0; parameters]), words(&theirs));
+            let piece = self.trainer.pieces.of_expert(schedule.layer, portion.expert);
+            add_gradient(gradients, piece, words(&theirs).collect());
         }
         Ok(())
     }
 
+    /// Call it before the wave's turn ends.
+    fn take_processed(&self) -> Tally {
+        let mut processed = Tally::default();
+        self.trainer
+            .crew
+            .scratches()
+            .for_each(|mut worker| processed.merge(std::mem::take(&mut worker.processed)));
+        processed
+    }
+}
+
+impl Trainer {
     /// Updates this host's experts, and returns the first tensor that is no longer finite, with its piece.
     pub(super) async fn update_experts(
         &mut self,
         optimizer: &AdamW,
         gradients: &ExpertGradients,
     ) -> Option<(u32, String)> {
+        self.watch.enter(Phase::Experts);
         let layout = self.kernels.model.expert_layout();
         let (idle, failures) = (vec![0; layout.parameters()], Mutex::new(Vec::new()));
         let update = |_: &mut Worker, (&piece, expert): (&u32, &mut Parameters)| {
@@ -157,16 +169,16 @@ impl Trainer {
             }
         };
         self.crew.each(self.state.experts.iter_mut().collect(), update).await;
-        self.peers.watch.lap(Phase::Experts);
         let (piece, offset) = failures.into_inner().into_iter().min()?;
         let Piece::Expert { layer, expert } = self.pieces.get(piece)? else { return None };
         Some((piece, hugging_face::expert_prefix(layer, expert) + &layout.tensor_at(offset).name))
     }
+}
 
-    fn take_processed(&mut self) -> Tally {
-        let mut processed = Tally::default();
-        self.crew.scratches().for_each(|worker| processed.merge(std::mem::take(&mut worker.processed)));
-        processed
+fn add_gradient(gradients: &Mutex<ExpertGradients>, piece: u32, gradient: Vec<i64>) {
+    match gradients.lock().entry(piece) {
+        Entry::Vacant(none) => drop(none.insert(gradient)),
+        Entry::Occupied(mut sum) => add_words(sum.get_mut(), gradient),
     }
 }
 

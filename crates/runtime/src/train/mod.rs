@@ -7,6 +7,7 @@
 //! Nothing here knows of disks or of the coordinator. A [`Trainer`] hands out the [`Pieces`] of each step's
 //! state, and starts again from them on any number of hosts.
 
+mod baton;
 mod books;
 mod crew;
 mod deal;
@@ -31,6 +32,8 @@ mod tests;
 mod totals;
 mod trainer;
 mod transfer;
+mod turn;
+mod wave;
 mod worker;
 
 pub use books::{HostReport, StepSummary, close_books, read_ledger};

@@ -1,4 +1,4 @@
-//! A host's part of the batch: a contiguous run of packs, which may be empty.
+//! A host's part of the batch: a contiguous run of packs, which may be empty, dealt round the waves.
 //!
 //! Ranks hold runs in the order of the batch, so a scan over ranks follows canonical order. An *assignment*
 //! is one choice of one token, numbered `token * top_k + choice` over the whole batch.
@@ -106,21 +106,19 @@ impl Pack {
     }
 
     /// This pack's sequences in one slice, each with its index in the pack.
-    pub fn in_slice(
-        &self,
-        geometry: &Geometry,
-        slice: usize,
-    ) -> impl Iterator<Item = (usize, usize)> + use<> {
-        let skipped = (slice + geometry.slices - geometry.slice_of(self.sequences.start)) % geometry.slices;
-        self.sequences.clone().enumerate().skip(skipped).step_by(geometry.slices)
+    pub fn in_slice(&self, geometry: Geometry, slice: usize) -> impl Iterator<Item = (usize, usize)> + use<> {
+        self.sequences.clone().enumerate().filter(move |&(_, sequence)| geometry.slice_of(sequence) == slice)
     }
 }
+
+/// A pack, and a row for each of its assignments.
+pub(super) type WithRows<'a, Row> = (&'a mut Pack, &'a mut [Row]);
 
 /// Pairs each pack with its run of `by_assignment`, which covers all of `packs` in order.
 pub(super) fn with_assignments<'a, Row>(
     packs: &'a mut [Pack],
     mut by_assignment: &'a mut [Row],
-) -> Vec<(&'a mut Pack, &'a mut [Row])> {
+) -> Vec<WithRows<'a, Row>> {
     let pair = |pack: &'a mut Pack| {
         let rows = by_assignment.split_off_mut(..pack.assignments()).expect("a row for each assignment");
         (pack, rows)

@@ -1,14 +1,11 @@
-//! The other hosts of the step: a lane of the mesh, with every collective timed.
+//! The other hosts of the step: one wave's lane of the mesh.
 
 use bytes::Bytes;
 use trimtab_exchange::{Lane, MeshError, RowShape, Scan};
 
-use super::stopwatch::Stopwatch;
-
 pub(super) struct Peers {
     lane: Lane,
     bf16_rows: Option<RowShape>,
-    pub watch: Stopwatch,
     #[cfg(test)]
     pub tamper: super::tests::Tamper,
 }
@@ -18,18 +15,9 @@ impl Peers {
         Self {
             lane,
             bf16_rows,
-            watch: Stopwatch::new(),
             #[cfg(test)]
             tamper: Default::default(),
         }
-    }
-
-    pub fn rank(&self) -> usize {
-        self.lane.rank()
-    }
-
-    pub fn hosts(&self) -> usize {
-        self.lane.size()
     }
 
     /// A running total.
@@ -42,20 +30,20 @@ impl Peers {
         let parcels = self.tamper.apply(parcels);
         let parcels = parcels.into_iter().map(Bytes::from).collect();
         match self.bf16_rows {
-            Some(shape) => self.watch.collective(self.lane.all_to_all_rows(parcels, shape)).await,
-            None => self.watch.collective(self.lane.all_to_all(parcels)).await,
+            Some(shape) => self.lane.all_to_all_rows(parcels, shape).await,
+            None => self.lane.all_to_all(parcels).await,
         }
     }
 
     pub async fn all_reduce(&mut self, words: &mut [i64]) -> Result<(), MeshError> {
-        self.watch.collective(self.lane.all_reduce(words)).await
+        self.lane.all_reduce(words).await
     }
 
     pub async fn scan(&mut self, counts: &[i64]) -> Result<Scan, MeshError> {
-        self.watch.collective(self.lane.scan(counts)).await
+        self.lane.scan(counts).await
     }
 
     pub async fn exchange_with(&mut self, outgoing: Vec<(usize, Bytes)>) -> Result<Vec<Bytes>, MeshError> {
-        self.watch.collective(self.lane.exchange_with(outgoing)).await
+        self.lane.exchange_with(outgoing).await
     }
 }

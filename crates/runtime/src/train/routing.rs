@@ -11,7 +11,8 @@ use super::packs::{Division, Pack, PackLayer};
 use super::rows::wrong_size;
 use super::stopwatch::Phase;
 use super::trainer::Kernels;
-use super::worker::{Worker, add_words, drain_words, reset_words, words};
+use super::wave::Wave;
+use super::worker::{Statistics, Worker, add_words, drain_words, reset_words, words};
 use super::{TrainError, Trainer};
 
 /// A group that this host takes part in.
@@ -23,51 +24,86 @@ struct Group {
     reports: bool,
 }
 
+/// The groups that this host takes part in, in one layer.
+pub(super) struct Groups {
+    /// The number of the first.
+    first: usize,
+    groups: Vec<Group>,
+}
+
 impl Trainer {
-    /// Routes this host's tokens, and returns its part of the controller's statistics for the step.
-    pub(super) async fn steer(&mut self, layer: usize, division: &Division) -> Result<Vec<i64>, TrainError> {
+    /// Begins to steer `layer` in the next step. When the whole batch is one group, even a host with no sequences
+    /// takes part, because the statistics then go round in an all-reduce.
+    pub(super) fn groups(&self, layer: usize, division: &Division) -> Groups {
         let (geometry, controller) = (&division.geometry, &self.state.controllers[layer]);
-        let (slice_words, step_words) = (controller.slice_words(), controller.step_words());
-        let (first_group, mut groups) = self.my_groups(layer, division);
-        for worker in self.crew.scratches() {
-            reset_words(&mut worker.slice_statistics, groups.len() * slice_words);
-            reset_words(&mut worker.step_statistics, step_words);
+        let mine = division.sequences_of(self.rank);
+        let numbers = match geometry.groups() {
+            1 => 0..1,
+            _ if mine.is_empty() => 0..0,
+            _ => mine.start / geometry.group_sequences..mine.end.div_ceil(geometry.group_sequences),
+        };
+        for mut worker in self.crew.scratches() {
+            worker.statistics.resize_with(self.state.controllers.len(), Statistics::default);
+            reset_words(&mut worker.statistics[layer].slice, numbers.len() * controller.slice_words());
+            reset_words(&mut worker.statistics[layer].step, controller.step_words());
         }
-        for slice in 0..geometry.slices {
-            let kernels = &self.kernels;
+        let group = |number| {
+            let sequences = geometry.group(number);
+            Group {
+                steering: controller.steering(self.state.step + 1, sequences.len() * geometry.seq_len),
+                reports: mine.contains(&sequences.start),
+                partners: division.holders(sequences).filter(|&holder| holder != self.rank).collect(),
+            }
+        };
+        Groups { first: numbers.start, groups: numbers.map(group).collect() }
+    }
+
+    /// This host's part of the controller's statistics for the step, once every wave has been routed.
+    pub(super) fn step_statistics(&self, layer: usize, Groups { groups, .. }: &Groups) -> Vec<i64> {
+        let mut sums = vec![0; self.state.controllers[layer].step_words()];
+        self.crew
+            .scratches()
+            .for_each(|mut worker| drain_words(&mut sums, &mut worker.statistics[layer].step));
+        groups.iter().filter(|group| group.reports).for_each(|group| group.steering.report(&mut sums));
+        sums
+    }
+}
+
+impl Wave<'_> {
+    /// Routes the wave's tokens, going on from where earlier waves left `groups`.
+    pub(super) async fn steer(&mut self, layer: usize, groups: &mut Groups) -> Result<(), TrainError> {
+        let (geometry, kernels) = (self.division.geometry, &self.trainer.kernels);
+        let slice_words = self.trainer.state.controllers[layer].slice_words();
+        for slice in geometry.slices_in(self.number) {
             let packs = self.packs.iter_mut().filter(|pack| pack.in_slice(geometry, slice).next().is_some());
             let route = |worker: &mut Worker, pack: &mut Pack| {
                 for (index, sequence) in pack.in_slice(geometry, slice) {
-                    let group = sequence / geometry.group_sequences - first_group;
+                    let group = sequence / geometry.group_sequences - groups.first;
                     choose(kernels, worker, layer, &mut pack.layers[layer], index, |worker, chosen| {
-                        let Worker { values: scores, slice_statistics, step_statistics, .. } = worker;
+                        let Statistics { slice, step } = &mut worker.statistics[layer];
                         let first_token = (sequence * geometry.seq_len) as u64;
-                        let statistics = &mut slice_statistics[group * slice_words..][..slice_words];
-                        groups[group].steering.choose(
-                            scores,
+                        let slice = &mut slice[group * slice_words..][..slice_words];
+                        groups.groups[group].steering.choose(
+                            &worker.values,
                             first_token,
                             chosen,
-                            statistics,
-                            step_statistics,
+                            slice,
+                            step,
                         );
                     });
                 }
             };
-            self.crew.each(packs.collect(), route).await;
-            self.peers.watch.lap(Phase::Routing);
+            self.turn.hurry(Phase::Routing, packs.collect(), route).await;
             if slice_words > 0 {
-                self.nudge(&mut groups, slice_words, geometry.groups() == 1).await?;
+                self.nudge(layer, &mut groups.groups, slice_words).await?;
             }
         }
-        let mut statistics = vec![0; step_words];
-        self.crew.scratches().for_each(|worker| drain_words(&mut statistics, &mut worker.step_statistics));
-        groups.iter().filter(|group| group.reports).for_each(|group| group.steering.report(&mut statistics));
-        Ok(statistics)
+        Ok(())
     }
 
-    /// Routes this host's tokens as an exported model would, and tells the controller nothing.
+    /// Routes the wave's tokens as an exported model would, and tells the controller nothing.
     pub(super) async fn route_with_saved_bias(&mut self, layer: usize) {
-        let (kernels, bias) = (&self.kernels, self.state.controllers[layer].bias());
+        let (kernels, bias) = (&self.trainer.kernels, self.trainer.state.controllers[layer].bias());
         let route = |worker: &mut Worker, pack: &mut Pack| {
             for index in 0..pack.sequences.len() {
                 choose(kernels, worker, layer, &mut pack.layers[layer], index, |worker, chosen| {
@@ -75,43 +111,23 @@ impl Trainer {
                 });
             }
         };
-        self.crew.each(self.packs.iter_mut().collect(), route).await;
-        self.peers.watch.lap(Phase::Routing);
-    }
-
-    /// The number of this host's first group, and all of them. When the whole batch is one group, even a host
-    /// with no sequences takes part, because the statistics then go round in an all-reduce.
-    fn my_groups(&self, layer: usize, division: &Division) -> (usize, Vec<Group>) {
-        let (geometry, rank) = (&division.geometry, self.peers.rank());
-        let mine = division.sequences_of(rank);
-        let numbers = match geometry.groups() {
-            1 => 0..1,
-            _ if mine.is_empty() => 0..0,
-            _ => mine.start / geometry.group_sequences..mine.end.div_ceil(geometry.group_sequences),
-        };
-        let group = |number| {
-            let sequences = geometry.group(number);
-            let tokens = sequences.len() * geometry.seq_len;
-            Group {
-                steering: self.state.controllers[layer].steering(self.state.step + 1, tokens),
-                reports: mine.contains(&sequences.start),
-                partners: division.holders(sequences).filter(|&holder| holder != rank).collect(),
-            }
-        };
-        (numbers.start, numbers.map(group).collect())
+        self.turn.compute(Phase::Routing, self.packs.iter_mut().collect(), route).await;
     }
 
     /// Sums each group's statistics of the slice just routed over its hosts, and nudges its bias.
     async fn nudge(
         &mut self,
+        layer: usize,
         groups: &mut [Group],
         slice_words: usize,
-        global: bool,
     ) -> Result<(), TrainError> {
         let mut sums = vec![0; groups.len() * slice_words];
-        self.crew.scratches().for_each(|worker| drain_words(&mut sums, &mut worker.slice_statistics));
-        if global {
-            self.peers.all_reduce(&mut sums).await?;
+        self.trainer
+            .crew
+            .scratches()
+            .for_each(|mut worker| drain_words(&mut sums, &mut worker.statistics[layer].slice));
+        if self.division.geometry.groups() == 1 {
+            self.turn.wait(self.peers.all_reduce(&mut sums)).await?;
         } else {
             // Runs of sequences are contiguous, so two hosts share at most one group.
             let (mut shared, mut outgoing) = (Vec::new(), Vec::new());
@@ -121,7 +137,7 @@ impl Trainer {
                 outgoing.extend(group.partners.iter().map(|&partner| (partner, mine.clone())));
             }
             for ((partner, index), theirs) in
-                shared.into_iter().zip(self.peers.exchange_with(outgoing).await?)
+                shared.into_iter().zip(self.turn.wait(self.peers.exchange_with(outgoing)).await?)
             {
                 if theirs.len() != slice_words * size_of::<i64>() {
                     return Err(wrong_size(partner));
@@ -129,8 +145,8 @@ impl Trainer {
                 add_words(&mut sums[index * slice_words..][..slice_words], words(&theirs));
             }
         }
+        self.turn.enter(Phase::Steering);
         groups.iter_mut().zip(sums.chunks(slice_words)).for_each(|(group, sum)| group.steering.nudge(sum));
-        self.peers.watch.lap(Phase::Steering);
         Ok(())
     }
 }

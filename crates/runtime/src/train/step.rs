@@ -1,4 +1,4 @@
-//! One training step, from top to bottom. Every host runs this same code, in lockstep at each collective.
+//! One training step, from top to bottom. Every host runs this same code, and the hosts meet at each collective.
 //!
 //! A step is applied to memory only after the all-reduce that ends its backward pass, and it exists only once
 //! [`close_books`](super::close_books) has passed it and the saver has committed it.
@@ -6,17 +6,21 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
 use trimtab_balance::{Plan, Queues, Tally, capacity, encode_drops};
 use trimtab_model::AdamW;
 
+use super::baton::Baton;
 use super::books::{HostReport, Ledger, StepSummary, by_name};
-use super::dense::read_packs;
 use super::dispatch::{Inbound, Outbound, Schedule, count};
 use super::experts::ExpertGradients;
 use super::packs::Division;
 use super::record::{LayerRecord, StepRecord};
 use super::stopwatch::Phase;
 use super::totals::Totals;
+use super::wave::{Routed, Wave};
+use super::worker::reset_words;
 use super::{TrainError, Trainer};
 
 /// One host's result of a step.
@@ -42,10 +46,17 @@ pub(super) struct Limits {
     pub spill: bool,
 }
 
-/// A layer's forward visit to the experts, which its backward pass retraces.
+/// What the waves of a step add up on this host.
+pub(super) struct Sums {
+    pub layers: Vec<Baton<Routed>>,
+    pub ledger: Mutex<Ledger>,
+    expert_gradients: Mutex<ExpertGradients>,
+}
+
+/// A wave's forward visit to one layer's experts, which its backward pass retraces.
 pub(super) struct Visit {
     schedule: Schedule,
-    pub outbound: Outbound,
+    outbound: Outbound,
     inbound: Inbound,
     /// The experts' outputs for this host's tokens.
     outputs: Vec<Bytes>,
@@ -56,41 +67,21 @@ impl Trainer {
     /// Takes the next step, together with all other ranks.
     pub async fn step(&mut self) -> Result<StepOutput, TrainError> {
         let (job, step) = (self.job.clone(), self.state.step + 1);
-        let (model, balance) = (&job.spec.model, &job.spec.balance);
         let tokens = self.geometry.tokens() as u64;
-        let capacity = capacity(balance.capacity_factor, tokens, model.top_k, model.experts);
-        let bytes_sent_before = self.peers.bytes_sent();
-        self.peers.watch.restart();
+        let bytes_sent_before = self.bytes_sent();
+        self.watch.restart(Phase::Dense);
 
-        // Take this host's share of the batch.
+        // This host's share of the batch goes up and down the layers, in waves side by side.
         let division = Division::new(self.geometry, &self.pace.pack_shares());
-        let read = |sequence, tokens: &mut [u32]| self.batches.read(step, sequence, tokens);
-        read_packs(&mut self.packs, &self.kernels, &division, self.peers.rank(), read)?;
-        let mut ledger = self.open_ledger();
-
-        // Up through the layers.
-        let (mut visits, mut statistics) = (Vec::new(), Vec::new());
-        for layer in 0..model.layers {
-            self.attend(layer).await;
-            self.announce("counts");
-            statistics.push(self.steer(layer, &division).await?);
-            let visit =
-                self.visit_experts(layer, &division, Limits { capacity, spill: balance.spill }).await?;
-            self.enter_routed(&mut ledger, layer, &visit.outbound.dropped);
-            ledger.books[layer].forward = visit.processed;
-            visits.push(visit);
-        }
-        let layers = visits.iter().map(|visit| visit.schedule.figures()).collect();
-
-        // The loss, and back down.
-        self.head_backward().await;
-        self.announce("backward");
-        let mut expert_gradients = ExpertGradients::new();
-        for (layer, visit) in visits.into_iter().enumerate().rev() {
-            ledger.books[layer].backward = self.layer_backward(visit, &mut expert_gradients).await?;
-        }
+        let (sums, mut tracks) = (self.zeroed_sums(&division), std::mem::take(&mut self.tracks));
+        try_join_all(self.waves(&mut tracks, &division).map(|wave| wave.train(&sums))).await?;
+        self.tracks = tracks;
 
         // One all-reduce, after which every host makes the same update to all that is replicated.
+        let (ledger, expert_gradients) = (sums.ledger.into_inner(), sums.expert_gradients.into_inner());
+        let (statistics, layers) = (sums.layers.into_iter().map(Baton::into_inner).enumerate())
+            .map(|(layer, routed)| (self.step_statistics(layer, &routed.groups), routed.record))
+            .unzip();
         let expert_rows = ledger.books.iter().map(|books| books.forward.count as u64).sum();
         let totals = self.sum_over_hosts(&expert_gradients, expert_rows, statistics).await?;
         let optimizer =
@@ -109,75 +100,133 @@ impl Trainer {
         self.state.step = step;
 
         if job.spec.eval.is_due(step, job.spec.steps) {
-            self.peers.watch.charge_all_to(Some(Phase::Evaluation));
+            self.watch.charge_all_to(Some(Phase::Evaluation));
             let losses = self.evaluate().await?;
-            self.peers.watch.charge_all_to(None);
+            self.watch.charge_all_to(None);
             let weights = self.batches.weights(step);
             record.heldout_loss = Some(losses.iter().zip(weights).map(|(loss, weight)| loss * weight).sum());
             record.heldout_by_source = by_name(&self.source_names, losses);
         }
-        Ok(self.hand_over(record, ledger, not_finite, self.peers.bytes_sent() - bytes_sent_before))
+        Ok(self.hand_over(record, ledger, not_finite, self.bytes_sent() - bytes_sent_before))
+    }
+}
+
+impl Wave<'_> {
+    /// Up through the layers, the loss, and back down.
+    async fn train(mut self, sums: &Sums) -> Result<(), TrainError> {
+        let Trainer { job, batches, state, .. } = self.trainer;
+        let (model, balance) = (&job.spec.model, &job.spec.balance);
+        let capacity =
+            capacity(balance.capacity_factor, job.spec.tokens_per_step as u64, model.top_k, model.experts);
+        self.read_packs(|sequence, tokens| batches.read(state.step + 1, sequence, tokens))?;
+        sums.ledger.lock().enter_sources(model, self.packs);
+
+        let mut visits = Vec::new();
+        for layer in 0..model.layers {
+            visits.push(self.layer_forward(layer, Limits { capacity, spill: balance.spill }, sums).await?);
+        }
+        self.head_backward().await;
+        self.announce("backward");
+        for visit in visits.into_iter().rev() {
+            self.layer_backward(visit, sums).await?;
+        }
+        Ok(())
     }
 
-    /// Takes the routed tokens of one layer to their experts, and adds what comes back to the stream.
-    pub(super) async fn visit_experts(
+    pub(super) async fn layer_forward(
         &mut self,
         layer: usize,
-        division: &Division,
         limits: Limits,
+        sums: &Sums,
     ) -> Result<Visit, TrainError> {
-        let (geometry, experts) = (&division.geometry, self.job.spec.model.experts);
-        let (rank, row_bytes) = (self.peers.rank(), self.kernels.format.bytes());
+        self.attend(layer).await;
 
-        // Counts first. From them every host derives the same drops and the same plan.
-        let scan = self.peers.scan(&count(&self.packs, layer, geometry, experts)).await?;
-        let queues = Queues::new(&scan.before, &scan.total, experts, limits.capacity);
-        let homes = self.pieces.homes(layer, self.peers.hosts());
-        let plan = Plan::new(
-            queues.kept(),
-            geometry.block_rows as u64,
-            &homes,
-            &self.pace.block_shares(),
-            limits.spill,
-        );
-        let mut schedule = Schedule { layer, queues, plan, homes };
-        self.peers.watch.lap(Phase::Steering);
+        // Earlier waves steer first, and have first claim on capacity.
+        let mut routed = self.turn.wait(sums.layers[layer].take(self.number)).await;
+        self.announce("counts");
+        self.steer(layer, &mut routed.groups).await?;
+        let schedule = self.schedule(layer, &routed.record.demand, limits).await?;
+        schedule.add_figures(&mut routed.record);
+        drop(routed);
 
-        // Then rows, with the weights of any expert that is lent.
+        let visit = self.visit_experts(schedule).await?;
+        let mut ledger = sums.ledger.lock();
+        ledger.enter_routed(&self.trainer.job.spec.model, self.packs, layer, &visit.outbound.dropped);
+        ledger.books[layer].forward.merge(visit.processed);
+        Ok(visit)
+    }
+
+    /// Counts first. From them, and the demand of `earlier` waves, every host derives the same drops and plan.
+    pub(super) async fn schedule(
+        &mut self,
+        layer: usize,
+        earlier: &[u64],
+        limits: Limits,
+    ) -> Result<Schedule, TrainError> {
+        let (Trainer { pieces, hosts, pace, .. }, geometry) = (self.trainer, &self.division.geometry);
+        let slices = geometry.slices_in(self.number);
+        let counts = count(self.packs, layer, geometry, &slices, earlier.len());
+        let scan = self.turn.wait(self.peers.scan(&counts)).await?;
+        self.turn.enter(Phase::Steering);
+        let queues = Queues::new(&scan.before, &scan.total, earlier, limits.capacity);
+        let homes = pieces.homes(layer, *hosts);
+        let plan =
+            Plan::new(queues.kept(), geometry.block_rows as u64, &homes, &pace.block_shares(), limits.spill);
+        Ok(Schedule { layer, first_slice: slices.start, queues, plan, homes })
+    }
+
+    /// Then rows, with the weights of any expert that is lent. What comes back is added to the stream.
+    pub(super) async fn visit_experts(&mut self, mut schedule: Schedule) -> Result<Visit, TrainError> {
+        let (Trainer { kernels, rank, .. }, layer) = (self.trainer, schedule.layer);
+        let (row_bytes, parameters) = (kernels.format.bytes(), kernels.model.expert_layout().parameters());
         self.announce("dispatch");
-        let outbound = schedule.seat(&self.packs, geometry, row_bytes);
+        self.turn.enter(Phase::Exchange);
+        let outbound = schedule.seat(self.packs, &self.division.geometry, row_bytes);
         let parcels = self.dispatch_parcels(&schedule, &outbound).await;
-        let parcels = self.peers.all_to_all(parcels).await?;
-        let inbound =
-            schedule.receive(rank, parcels, row_bytes, self.kernels.model.expert_layout().parameters())?;
+        let parcels = self.turn.wait(self.peers.all_to_all(parcels)).await?;
+        let inbound = schedule.receive(*rank, parcels, row_bytes, parameters)?;
 
         let (outputs, processed) = self.experts_forward(layer, &inbound).await?;
         self.announce("combine");
-        let outputs = self.peers.all_to_all(outputs).await?;
+        let outputs = self.turn.wait(self.peers.all_to_all(outputs)).await?;
         self.combine(layer, &outbound, &outputs).await?;
         Ok(Visit { schedule, outbound, inbound, outputs, processed })
     }
 
-    /// Retraces a visit, and returns the tally of the rows that this host's experts processed.
-    async fn layer_backward(
-        &mut self,
-        visit: Visit,
-        gradients: &mut ExpertGradients,
-    ) -> Result<Tally, TrainError> {
+    /// Retraces a visit, and then the layer's attention.
+    async fn layer_backward(&mut self, visit: Visit, sums: &Sums) -> Result<(), TrainError> {
         let Visit { schedule, outbound, inbound, outputs, .. } = visit;
-        let layer = schedule.layer;
+        let (Trainer { state, geometry, .. }, layer) = (self.trainer, schedule.layer);
         let d_outputs = self.combine_backward(layer, &outbound, outputs).await?;
-        let d_outputs = self.peers.all_to_all(d_outputs).await?;
+        let d_outputs = self.turn.wait(self.peers.all_to_all(d_outputs)).await?;
 
-        let (d_inputs, processed) = self.experts_backward(&schedule, inbound, d_outputs, gradients).await?;
-        let mut d_inputs = self.peers.all_to_all(d_inputs).await?;
-        self.collect_lent_gradients(&schedule, &mut d_inputs, gradients)?;
+        let (d_inputs, processed) =
+            self.experts_backward(&schedule, inbound, d_outputs, &sums.expert_gradients).await?;
+        sums.ledger.lock().books[layer].backward.merge(processed);
+        let mut d_inputs = self.turn.wait(self.peers.all_to_all(d_inputs)).await?;
+        self.collect_lent_gradients(&schedule, &mut d_inputs, &sums.expert_gradients)?;
 
         // The controller's coefficients are for the mean loss, and the model's gradients are of the sum.
-        let mut aux = self.state.controllers[layer].aux_coefficients(schedule.queues.demand());
-        aux.iter_mut().flatten().for_each(|coefficient| *coefficient *= self.geometry.tokens() as f32);
-        self.attend_backward(layer, &outbound, d_inputs, aux.as_deref()).await?;
-        Ok(processed)
+        let all_routed = self.turn.wait(sums.layers[layer].take(geometry.waves)).await;
+        let mut aux = state.controllers[layer].aux_coefficients(&all_routed.record.demand);
+        drop(all_routed);
+        aux.iter_mut().flatten().for_each(|coefficient| *coefficient *= geometry.tokens() as f32);
+        self.attend_backward(layer, &outbound, d_inputs, aux.as_deref()).await
+    }
+
+    /// Logs the start of a phase, which fault tests aim their kills at.
+    fn announce(&self, phase: &'static str) {
+        tracing::debug!(target: "phase", step = self.trainer.state.step + 1, phase);
+    }
+}
+
+impl Trainer {
+    pub(super) fn zeroed_sums(&self, division: &Division) -> Sums {
+        for mut worker in self.crew.scratches() {
+            reset_words(&mut worker.dense_gradient, self.kernels.model.dense_layout().parameters());
+        }
+        let ledger = Ledger::new(self.state.step + 1, self.job.spec.model.layers, self.source_names.len());
+        Sums { layers: self.batons(division), ledger: Mutex::new(ledger), expert_gradients: Mutex::default() }
     }
 
     /// Updates dense weights, controllers and speeds, and completes each layer's figures.
@@ -192,8 +241,8 @@ impl Trainer {
             TrainError::Diverged { step, tensor: model.dense_layout().tensor_at(offset).name.clone() }
         })?;
         model.load_dense(&self.state.dense.weights, &mut self.kernels.dense);
-        self.peers.watch.lap(Phase::Dense);
 
+        self.watch.enter(Phase::Steering);
         for ((controller, statistics), layer) in
             self.state.controllers.iter_mut().zip(&totals.statistics).zip(layers)
         {
@@ -201,7 +250,6 @@ impl Trainer {
             layer.bias_e4 = controller.bias().iter().map(|bias| (bias * 1e4).round() as i32).collect();
         }
         self.pace.observe(&totals.rates);
-        self.peers.watch.lap(Phase::Steering);
         Ok(())
     }
 
@@ -212,11 +260,11 @@ impl Trainer {
         not_finite: Option<(u32, String)>,
         bytes_sent: u64,
     ) -> StepOutput {
-        let (step, Ledger { books, drops, sources }) = (record.step, ledger);
-        let (pieces, bytes) = self.state.encode(self.pieces, self.peers.rank(), self.peers.hosts());
+        self.watch.enter(Phase::Saving);
+        let (step, Ledger { books, drops, sources, .. }) = (record.step, ledger);
+        let (pieces, bytes) = self.state.encode(self.pieces, self.rank, self.hosts);
         let (drops, replica_hash) = (encode_drops(drops).into(), self.state.replica_hash());
-        self.peers.watch.lap(Phase::Saving);
-        let seconds = self.peers.watch.take();
+        let seconds = self.watch.take();
         let report =
             HostReport { step, books, drops, sources, replica_hash, not_finite, seconds, bytes_sent };
         let summary = StepSummary {
@@ -227,8 +275,8 @@ impl Trainer {
         StepOutput { step, pieces, bytes, summary, report }
     }
 
-    /// Logs the start of a phase, which fault tests aim their kills at.
-    fn announce(&self, phase: &'static str) {
-        tracing::debug!(target: "phase", step = self.state.step + 1, phase);
+    /// A running total.
+    fn bytes_sent(&self) -> u64 {
+        self.tracks.iter().map(|track| track.peers.bytes_sent()).sum()
     }
 }

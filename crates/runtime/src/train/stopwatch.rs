@@ -1,10 +1,13 @@
 //! Where a step's time goes. Each lap is charged to one phase, so the phases add up to the wall clock.
+//! A host waits only while none of its waves has work.
 //!
 //! Time is tokio's, so that a simulator controls it. It never reaches the result of a step.
 
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::Instant;
+use trimtab_job::Geometry;
 
 use super::record::Breakdown;
 
@@ -12,7 +15,7 @@ use super::record::Breakdown;
 pub const TIMELINE_TARGET: &str = "trimtab::timeline";
 
 /// A kind of work: a field of [`Breakdown`], in the same order.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Phase {
     Dense,
     Routing,
@@ -24,67 +27,102 @@ pub(super) enum Phase {
     Evaluation,
 }
 
-pub(super) struct Stopwatch {
-    lap_start: Instant,
+pub(super) struct Stopwatch(Mutex<Laps>);
+
+struct Laps {
+    /// What each wave is doing, or `None` while it waits.
+    by_wave: [Option<Phase>; Geometry::WAVES_MAX],
+    /// The lap under way.
+    phase: Option<Phase>,
+    start: Instant,
+    /// The processor's clock when the host began to wait.
+    busy_before: Duration,
     seconds: Breakdown,
     umbrella: Option<Phase>,
     /// The processor time that the whole process has used so far.
-    pub processor_time: fn() -> Duration,
+    processor_time: fn() -> Duration,
 }
 
 impl Stopwatch {
     pub fn new() -> Self {
-        Self {
-            lap_start: Instant::now(),
+        Self(Mutex::new(Laps {
+            by_wave: Default::default(),
+            phase: None,
+            start: Instant::now(),
+            busy_before: Duration::ZERO,
             seconds: Breakdown::default(),
             umbrella: None,
             processor_time: Duration::default,
+        }))
+    }
+
+    pub fn use_processor_clock(&mut self, processor_time: fn() -> Duration) {
+        self.0.get_mut().processor_time = processor_time;
+    }
+
+    /// Starts a lap of `phase` now, charging the time since the last one to nothing.
+    pub fn restart(&mut self, phase: Phase) {
+        let laps = self.0.get_mut();
+        (laps.phase, laps.start) = (Some(phase), Instant::now());
+    }
+
+    /// Says what the host does from now on, outside the waves.
+    pub fn enter(&self, phase: Phase) {
+        self.enter_wave(0, Some(phase));
+    }
+
+    /// Says what a wave does from now on; `None` if it waits.
+    pub fn enter_wave(&self, wave: usize, phase: Option<Phase>) {
+        let mut laps = self.0.lock();
+        laps.by_wave[wave] = phase;
+        let phase = laps.by_wave.iter().fold(phase, |found, &other| found.or(other));
+        if phase != laps.phase {
+            laps.switch_to(phase);
         }
-    }
-
-    /// Starts a lap now, charging the time since the last one to nothing.
-    pub fn restart(&mut self) {
-        self.lap_start = Instant::now();
-    }
-
-    /// Charges the time since the last lap to `phase`.
-    pub fn lap(&mut self, phase: Phase) {
-        self.lap_until(phase, Instant::now());
-    }
-
-    /// Runs a collective and ends the lap. Other threads move its bytes, so being blocked is not being idle:
-    /// only the time in which the whole process used no processor counts as waiting.
-    pub async fn collective<T>(&mut self, collective: impl Future<Output = T>) -> T {
-        let (start, busy_before) = (Instant::now(), (self.processor_time)());
-        let outcome = collective.await;
-        let (end, busy) = (Instant::now(), (self.processor_time)().saturating_sub(busy_before));
-        self.lap_until(Phase::Exchange, end.min(start + busy));
-        self.lap_until(Phase::Waiting, end);
-        outcome
     }
 
     /// Charges time that was measured elsewhere, and has just ended.
     pub fn charge(&mut self, phase: Phase, elapsed: Duration) {
-        self.record(phase, elapsed, elapsed);
+        self.0.get_mut().record(phase, elapsed, elapsed);
     }
 
     /// While this is set, every lap goes to that phase, whatever it names.
     pub fn charge_all_to(&mut self, phase: Option<Phase>) {
-        self.umbrella = phase;
+        let laps = self.0.get_mut();
+        laps.switch_to(laps.phase);
+        laps.umbrella = phase;
     }
 
-    pub fn seconds(&self) -> &Breakdown {
-        &self.seconds
+    /// The time charged in the laps that have ended.
+    pub fn seconds(&self) -> Breakdown {
+        self.0.lock().seconds
     }
 
-    /// The time charged so far, which then starts again from nothing.
+    /// Ends the lap, and returns the time charged so far, which then starts again from nothing.
     pub fn take(&mut self) -> Breakdown {
-        std::mem::take(&mut self.seconds)
+        let laps = self.0.get_mut();
+        laps.switch_to(None);
+        std::mem::take(&mut laps.seconds)
     }
+}
 
-    fn lap_until(&mut self, phase: Phase, end: Instant) {
-        let start = std::mem::replace(&mut self.lap_start, end);
-        self.record(phase, start.elapsed(), end - start);
+impl Laps {
+    fn switch_to(&mut self, next: Option<Phase>) {
+        let now = Instant::now();
+        let length = now - std::mem::replace(&mut self.start, now);
+        match std::mem::replace(&mut self.phase, next) {
+            Some(phase) => self.record(phase, length, length),
+            // Other threads move the bytes, so being blocked is not being idle: only the time in which the
+            // whole process used no processor counts as waiting.
+            None => {
+                let busy = (self.processor_time)().saturating_sub(self.busy_before).min(length);
+                self.record(Phase::Exchange, length, busy);
+                self.record(Phase::Waiting, length - busy, length - busy);
+            }
+        }
+        if next.is_none() {
+            self.busy_before = (self.processor_time)();
+        }
     }
 
     fn record(&mut self, phase: Phase, began_ago: Duration, length: Duration) {

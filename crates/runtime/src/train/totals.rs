@@ -35,15 +35,16 @@ impl Trainer {
         expert_rows: u64,
         mut statistics: Vec<Vec<i64>>,
     ) -> Result<Totals, TrainError> {
+        self.watch.enter(Phase::Dense);
         let mut squared_norm = SquaredNorm::default();
         for gradient in expert_gradients.values() {
             squared_norm += self.kernels.model.squared_norm(gradient);
         }
-        let mut workers = self.crew.scratches();
-        let first = workers.next().expect("a crew has a thread");
-        let (mut words, mut loss) =
-            (std::mem::take(&mut first.dense_gradient), [std::mem::take(&mut first.loss)]);
-        for worker in workers {
+        let (mut words, mut loss) = (Vec::new(), [0]);
+        for mut worker in self.crew.scratches() {
+            if words.is_empty() {
+                words = std::mem::take(&mut worker.dense_gradient);
+            }
             drain_words(&mut words, &mut worker.dense_gradient);
             loss[0] += std::mem::take(&mut worker.loss);
         }
@@ -53,8 +54,7 @@ impl Trainer {
         let mut extras: Vec<&mut [i64]> = vec![&mut squared_norm.0, &mut loss, &mut faults, &mut rates];
         extras.extend(statistics.iter_mut().map(Vec::as_mut_slice));
         extras.iter().for_each(|extra| words.extend_from_slice(extra));
-        self.peers.watch.lap(Phase::Dense);
-        self.peers.all_reduce(&mut words).await?;
+        self.all_reduce(&mut words).await?;
         for extra in extras.into_iter().rev() {
             let start = words.len() - extra.len();
             extra.copy_from_slice(&words[start..]);
@@ -66,9 +66,17 @@ impl Trainer {
         Ok(Totals { dense_gradient: words, squared_norm, loss: loss[0], statistics, rates })
     }
 
+    /// An all-reduce outside the waves.
+    pub(super) async fn all_reduce(&mut self, words: &mut [i64]) -> Result<(), TrainError> {
+        self.watch.enter_wave(0, None);
+        self.tracks[0].peers.all_reduce(words).await?;
+        self.watch.enter(Phase::Dense);
+        Ok(())
+    }
+
     /// A word for each host, with this host's first fault in its own.
-    pub(super) fn my_fault(&mut self) -> Vec<i64> {
-        let first = self.crew.scratches().filter_map(|worker| worker.fault.take()).min();
+    pub(super) fn my_fault(&self) -> Vec<i64> {
+        let first = self.crew.scratches().filter_map(|mut worker| worker.fault.take()).min();
         self.my_word(first.map_or(0, |fault| fault.0.get() as i64))
     }
 
@@ -81,8 +89,8 @@ impl Trainer {
     }
 
     fn my_word(&self, word: i64) -> Vec<i64> {
-        let mut words = vec![0; self.peers.hosts()];
-        words[self.peers.rank()] = word;
+        let mut words = vec![0; self.hosts];
+        words[self.rank] = word;
         words
     }
 
@@ -92,10 +100,10 @@ impl Trainer {
         let looked_up = self.job.vocab * config.hidden;
         let attention = config.layers * config.seq_len * config.hidden;
         let per_token = model.dense_layout().parameters() - looked_up + attention;
-        let tokens: usize = self.packs.iter().map(|pack| pack.inputs.len()).sum();
+        let tokens: usize = self.packs().map(|pack| pack.inputs.len()).sum();
         let work =
             tokens as f64 * per_token as f64 + expert_rows as f64 * model.expert_layout().parameters() as f64;
-        let seconds = self.peers.watch.seconds();
+        let seconds = self.watch.seconds();
         let computing = seconds.dense + seconds.routing + seconds.experts;
         if computing < MEASURABLE_SECONDS { 0 } else { (work / computing) as i64 }
     }

@@ -13,13 +13,13 @@ use super::TrainError;
 use super::crew::Crew;
 use super::deal::deal;
 use super::pace::Pace;
-use super::packs::Pack;
 use super::peers::Peers;
 use super::pieces::Pieces;
 use super::rows::RowFormat;
 use super::state::State;
-use super::stopwatch::Phase;
+use super::stopwatch::{Phase, Stopwatch};
 use super::transfer::import;
+use super::wave::Track;
 use super::worker::Worker;
 
 /// One rank of a job's training. All ranks of a mesh start together and take each step together.
@@ -29,6 +29,8 @@ use super::worker::Worker;
 pub struct Trainer {
     pub(super) job: Arc<Job>,
     pub(super) geometry: Geometry,
+    pub(super) rank: usize,
+    pub(super) hosts: usize,
     pub(super) pieces: Pieces,
     pub(super) batches: Batches,
     pub(super) heldout: Heldout,
@@ -36,9 +38,10 @@ pub struct Trainer {
 
     pub(super) state: State,
     pub(super) kernels: Kernels,
-    pub(super) packs: Vec<Pack>,
+    /// One for each wave. What concerns the whole batch goes over the first.
+    pub(super) tracks: Vec<Track>,
     pub(super) crew: Crew<Worker>,
-    pub(super) peers: Peers,
+    pub(super) watch: Stopwatch,
     pub(super) pace: Pace,
 }
 
@@ -52,7 +55,7 @@ pub(super) struct Kernels {
 
 impl Trainer {
     /// `saved` is the step to go on from, with some of its pieces; each must be given to one rank, whichever.
-    /// `None` starts from `[init]` or the seed.
+    /// `None` starts from `[init]` or the seed. `lane` is a mesh's lane 0; each further wave takes the next.
     pub async fn start(
         job: Arc<Job>,
         data: Arc<Dataset>,
@@ -71,18 +74,23 @@ impl Trainer {
         let format = RowFormat { precision, hidden: spec.model.hidden };
         let mut dense = DenseWeights::default();
         model.load_dense(&state.dense.weights, &mut dense);
+        let (geometry, rank, hosts) = (job.geometry(), lane.rank(), lane.size());
+        let siblings: Vec<Lane> = (1..geometry.waves).map(|wave| lane.sibling(wave)).collect();
+        let track = |lane| Track { packs: Vec::new(), peers: Peers::new(lane, format.bf16_shape()) };
         Ok(Self {
-            geometry: job.geometry(),
+            geometry,
+            rank,
+            hosts,
             pieces: Pieces::of(&job),
             batches,
             source_names: data.source_names().into_iter().map(str::to_owned).collect(),
             heldout: job.heldout(data),
             state,
             kernels: Kernels { model, dense, format },
-            packs: Vec::new(),
+            tracks: std::iter::once(lane).chain(siblings).map(track).collect(),
             crew: Crew::new(threads, Worker::default)?,
-            pace: Pace::new(lane.size()),
-            peers: Peers::new(lane, format.bf16_shape()),
+            pace: Pace::new(hosts),
+            watch: Stopwatch::new(),
             job,
         })
     }
@@ -95,11 +103,11 @@ impl Trainer {
     /// Gives the breakdown a clock of the process's processor time, to tell moving bytes from waiting for them.
     /// Without one, all time in collectives counts as waiting.
     pub fn use_processor_clock(&mut self, processor_time: fn() -> Duration) {
-        self.peers.watch.processor_time = processor_time;
+        self.watch.use_processor_clock(processor_time);
     }
 
     /// Counts time that the host spent waiting for the saver into the next step's breakdown.
     pub fn note_save_wait(&mut self, waited: Duration) {
-        self.peers.watch.charge(Phase::Saving, waited);
+        self.watch.charge(Phase::Saving, waited);
     }
 }

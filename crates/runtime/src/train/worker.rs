@@ -20,16 +20,23 @@ pub(super) struct Worker {
     pub dense_gradient: Vec<i64>,
     pub expert_gradient: Vec<i64>,
     pub loss: i64,
-    /// The controller's statistics of the slice at hand, one run for each of this host's groups.
-    pub slice_statistics: Vec<i64>,
-    /// The controller's statistics of the layer at hand.
-    pub step_statistics: Vec<i64>,
+    /// By layer, since two waves may be routing different layers.
+    pub statistics: Vec<Statistics>,
     /// Rows that experts have processed in the pass at hand.
     pub processed: Tally,
     /// Whether a row has come back with the tag of another.
     pub misdelivered: bool,
     /// The first fault met.
     pub fault: Option<Fault>,
+}
+
+/// What a layer's controller is told.
+#[derive(Default)]
+pub(super) struct Statistics {
+    /// Of the slice at hand, one run for each of this host's groups.
+    pub slice: Vec<i64>,
+    /// Of the step so far.
+    pub step: Vec<i64>,
 }
 
 impl Worker {

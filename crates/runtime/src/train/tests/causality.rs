@@ -2,9 +2,9 @@
 
 use trimtab_balance::capacity;
 
-use super::super::dense::read_packs;
 use super::super::packs::Division;
 use super::super::step::Limits;
+use super::super::wave::Wave;
 use super::*;
 
 /// All that happened to one token on its way up through the layers.
@@ -20,6 +20,7 @@ struct Fate {
 async fn forward(trainer: &mut Trainer, changed: Option<usize>) -> Vec<Fate> {
     let (model, geometry) = (trainer.job.spec.model.clone(), trainer.geometry);
     let division = Division::new(geometry, &trainer.pace.pack_shares());
+    let mut tracks = std::mem::take(&mut trainer.tracks);
     let read = |sequence, tokens: &mut [u32]| {
         let source = trainer.batches.read(trainer.state.step + 1, sequence, tokens);
         if let Some(token) = changed.filter(|token| token / geometry.seq_len == sequence) {
@@ -27,22 +28,33 @@ async fn forward(trainer: &mut Trainer, changed: Option<usize>) -> Vec<Fate> {
         }
         source
     };
-    read_packs(&mut trainer.packs, &trainer.kernels, &division, 0, read).unwrap();
-    let capacity = capacity(1.0, geometry.tokens() as u64, model.top_k, model.experts);
-    let mut fates = vec![Fate::default(); geometry.tokens()];
-    for layer in 0..model.layers {
-        trainer.attend(layer).await;
-        trainer.steer(layer, &division).await.unwrap();
-        let visit = trainer.visit_experts(layer, &division, Limits { capacity, spill: true }).await.unwrap();
-        for &(assignment, expert) in &visit.outbound.dropped {
-            fates[assignment as usize / model.top_k].dropped.push((layer, expert));
+    let limits =
+        Limits { capacity: capacity(1.0, geometry.tokens() as u64, model.top_k, model.experts), spill: true };
+    let sums = trainer.zeroed_sums(&division);
+    let go_up = async |mut wave: Wave| {
+        wave.read_packs(read).unwrap();
+        for layer in 0..model.layers {
+            wave.layer_forward(layer, limits, &sums).await.unwrap();
         }
-        let chosen = trainer.packs.iter().flat_map(|pack| pack.layers[layer].experts.chunks(model.top_k));
-        fates.iter_mut().zip(chosen).for_each(|(fate, chosen)| fate.experts.extend(chosen));
+    };
+    join_all(trainer.waves(&mut tracks, &division).map(go_up)).await;
+    trainer.tracks = tracks;
+
+    let mut fates = vec![Fate::default(); geometry.tokens()];
+    for drop in sums.ledger.into_inner().drops {
+        fates[drop.token as usize].dropped.push((drop.layer as usize, drop.expert));
     }
-    let outputs = trainer.packs.iter().flat_map(|pack| pack.stream.chunks(model.hidden));
-    for (fate, output) in fates.iter_mut().zip(outputs) {
-        fate.output_bits = output.iter().map(|value| value.to_bits()).collect();
+    for pack in trainer.packs() {
+        let fates = &mut fates[pack.sequences.start * geometry.seq_len..];
+        for layer in &pack.layers {
+            fates
+                .iter_mut()
+                .zip(layer.experts.chunks(model.top_k))
+                .for_each(|(fate, chosen)| fate.experts.extend(chosen));
+        }
+        for (fate, output) in fates.iter_mut().zip(pack.stream.chunks(model.hidden)) {
+            fate.output_bits = output.iter().map(|value| value.to_bits()).collect();
+        }
     }
     fates
 }
@@ -50,7 +62,7 @@ async fn forward(trainer: &mut Trainer, changed: Option<usize>) -> Vec<Fate> {
 #[tokio::test]
 async fn a_token_affects_nothing_before_it() {
     let in_groups = ["balance.count_lag=2", "balance.group_tokens=600"];
-    for overrides in [&[][..], &in_groups, &["balance.steer.nudge=\"counts\""]] {
+    for overrides in [&[][..], &in_groups, &["balance.steer.nudge=\"counts\""], &["exchange.waves=1"]] {
         let fixture = Fixture::new(overrides);
         let mut cluster = fixture.start(1, 1, None).await;
         for _ in 0..3 {

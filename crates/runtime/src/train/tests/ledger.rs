@@ -4,7 +4,7 @@ use super::*;
 
 /// A row of [`JOB`] on the wire: a tag and 20 values of bf16.
 const ROW_BYTES: usize = 44;
-/// All-to-alls in a step of [`JOB`].
+/// All-to-alls in a wave of [`JOB`].
 const EXCHANGES: usize = 8;
 
 /// Damages the parcel that a host sends to rank 0 in one of its all-to-alls.
@@ -32,13 +32,14 @@ async fn a_row_lost_or_repeated_in_any_exchange_gets_the_step_refused() {
         |parcel| parcel.copy_within(..ROW_BYTES, ROW_BYTES),
     ];
     let fixture = Fixture::new(&[]);
-    for exchanges_to_spare in 0..EXCHANGES {
+    for (wave, exchanges_to_spare) in (0..2 * EXCHANGES).map(|at| (at / EXCHANGES, at % EXCHANGES)) {
         for (kind, damage) in damages.into_iter().enumerate() {
             let mut cluster = fixture.start(3, 1, None).await;
-            cluster.trainers[1].peers.tamper = Tamper { exchanges_to_spare, damage: Some(damage) };
+            cluster.trainers[1].tracks[wave].peers.tamper =
+                Tamper { exchanges_to_spare, damage: Some(damage) };
             let error = cluster.step().await.err();
             let refused = matches!(error, Some(TrainError::Refused(_)));
-            assert!(refused, "damage {kind} in exchange {exchanges_to_spare} gave {error:?}");
+            assert!(refused, "damage {kind} in exchange {exchanges_to_spare} of wave {wave} gave {error:?}");
         }
     }
 }
@@ -60,11 +61,12 @@ async fn drops_equal_an_independent_recount() {
         let saved = cluster.step().await.unwrap();
         let mut expected = Vec::new();
         for layer in 0..2 {
-            let packs = cluster.trainers.iter().flat_map(|trainer| &trainer.packs);
-            let choices = packs.flat_map(|pack| pack.layers[layer].experts.iter().copied());
+            let mut packs: Vec<_> = cluster.trainers.iter().flat_map(Trainer::packs).collect();
+            packs.sort_by_key(|pack| pack.sequences.start);
+            let choices = packs.iter().flat_map(|pack| pack.layers[layer].experts.iter().copied());
             let mut assignments: Vec<(usize, u32)> =
                 choices.enumerate().map(|(at, expert)| (at / 2, expert)).collect();
-            assignments.sort_by_key(|(token, _)| token / geometry.seq_len % geometry.slices);
+            assignments.sort_by_key(|(token, _)| geometry.slice_of(token / geometry.seq_len));
             let (mut queued, before) = ([0; 7], expected.len());
             for (token, expert) in assignments {
                 queued[expert as usize] += 1;

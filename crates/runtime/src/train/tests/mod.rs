@@ -17,13 +17,14 @@ use trimtab_job::{Job, JobSpec};
 
 use super::*;
 
-/// Sizes that divide nothing evenly: 7 experts, 150 sequences in packs of 2, and a shared expert.
+/// Sizes that divide nothing evenly: 7 experts, 150 sequences in packs of 2, two waves of 38 and 37 packs, and a shared expert.
 const JOB: &str = r#"
 steps = 4
 tokens_per_step = 1800
 model = { layers = 2, hidden = 20, heads = 2, seq_len = 12, experts = 7, top_k = 2, expert_width = 24, shared_experts = 1 }
 optimizer = { warmup_steps = 2, lr = 1e-2 }
 balance = { capacity_factor = 1.0 }
+exchange = { waves = 2 }
 data = { path = "set by the test" }
 eval = { every = 2, tokens = 600 }
 "#;
