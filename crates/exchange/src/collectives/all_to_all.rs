@@ -15,7 +15,7 @@ use super::shrink::{RowShape, expand, shrink};
 use crate::MeshError;
 
 /// The largest mesh in which [`Route::Auto`] links everybody to everybody.
-const DIRECT_SIZE_MAX: usize = 160;
+const DIRECT_SIZE_MAX: usize = 64;
 
 /// How an all-to-all travels. It never changes what arrives.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
