@@ -162,3 +162,15 @@ fn beyond_loopback_there_is_only_tls() {
     assert!(ask(&url, "other-ca.pem").stderr.contains("TRIMTAB_CA"));
     assert!(ask("http://pool.invalid", "").stderr.contains("in the clear"));
 }
+
+#[test]
+fn revoking_a_misspelt_name_fails_even_while_a_server_is_down() {
+    let mut workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    add_user(&workspace, "ada");
+    let listing = workspace.listing("pool");
+    workspace.environment.insert("TRIMTAB_TOKEN", listing.token);
+    workspace.environment.insert("TRIMTAB_URL", format!("http://127.0.0.1:1,{}", listing.url));
+    assert_eq!(workspace.try_run("user revoke adda").status, Some(2));
+    workspace.run("user revoke ada");
+}

@@ -125,9 +125,10 @@ impl Client {
         self.ask(Method::POST, &["jobs", job, "cancel"], QUICK).await
     }
 
-    /// Forgets a job that has ended, and frees its space. Give the id: on a second try a name may be another's.
+    /// Forgets a job that has ended, and frees its space. Give an id that the pool has shown: on a second try a
+    /// name may be another's.
     pub async fn delete(&self, id: &str) -> Answer<()> {
-        self.remove(&["jobs", id]).await
+        self.remove(&["jobs", id], true).await
     }
 
     /// Checks a job from the disks up. It takes as long as it takes.
@@ -157,7 +158,8 @@ impl Client {
 
     /// Forgets a host that is gone for good.
     pub async fn forget_host(&self, host: &str) -> Answer<()> {
-        self.remove(&["hosts", host]).await
+        let existed = self.hosts().await?.iter().any(|known| known.id == host);
+        self.remove(&["hosts", host], existed).await
     }
 
     /// Every user.
@@ -172,7 +174,8 @@ impl Client {
 
     /// Revokes a user's token. The user's jobs go on.
     pub async fn revoke_user(&self, user: &str) -> Answer<()> {
-        self.remove(&["users", user]).await
+        let existed = self.users().await?.iter().any(|known| known.user == user);
+        self.remove(&["users", user], existed).await
     }
 
     async fn page<T: DeserializeOwned>(&self, path: &[&str], query: &impl Serialize) -> Answer<T> {
@@ -203,15 +206,16 @@ impl Client {
         }
     }
 
-    /// If a later try finds the thing gone, an earlier one whose answer was lost took effect.
-    async fn remove(&self, path: &[&str]) -> Answer<()> {
+    /// If the thing `existed` and a later try finds it gone, an earlier one whose answer was lost took effect.
+    /// If it did not, the name is wrong, and an outage must not make that look like success.
+    async fn remove(&self, path: &[&str], existed: bool) -> Answer<()> {
         let tries = AtomicU32::new(0);
         let count = |request| {
             tries.fetch_add(1, Ordering::Relaxed);
             request
         };
         match self.transport.send(Call { method: Method::DELETE, path, timeout: SLOW }, count).await {
-            Err(ClientError::Refused { status: 404, .. }) if tries.into_inner() > 1 => Ok(()),
+            Err(ClientError::Refused { status: 404, .. }) if existed && tries.into_inner() > 1 => Ok(()),
             answer => answer.map(drop),
         }
     }

@@ -271,7 +271,7 @@ fn read_authority(path: &Path) -> Result<Vec<Certificate>, ClientError> {
 pub(crate) fn safe_url(text: &str) -> Result<Url, ClientError> {
     let url = Url::parse(text.trim()).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
     let url = url.ok_or_else(|| {
-        ClientError::Settings(format!("`{text}` is not a server's URL, such as https://pool.example:7070"))
+        ClientError::Settings(format!("`{text}` is not a server's URL, such as https://pool.example:7400"))
     })?;
     let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
     let is_loopback = host == "localhost" || host.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback());
