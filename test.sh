@@ -43,7 +43,7 @@ run_python() {
     python -m mypy
     # The models are tiny, and on a busy machine torch's threads spend minutes waiting for each other.
     OMP_NUM_THREADS=1 python -m pytest --durations 5 python/tests
-    TRIMTAB=$venv/bin/trimtab fuzz/api.sh --max-examples 10
+    TRIMTAB_BIN=$venv/bin/trimtab fuzz/api.sh --max-examples 10
 }
 
 build_rust() { cargo test --locked --workspace --no-run; }

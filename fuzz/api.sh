@@ -3,7 +3,7 @@
 # Arguments go to schemathesis, as in --max-examples 500.
 set -euo pipefail
 repository=$(cd "$(dirname "$0")/.." && pwd)
-trimtab=${TRIMTAB:-$repository/target/release/trimtab}
+trimtab=${TRIMTAB_BIN:-$repository/target/release/trimtab}
 work=$(mktemp -d)
 trap '"$trimtab" cluster down --dir "$work/pool"; rm -rf "$work"' EXIT
 cd "$work"

@@ -9,7 +9,7 @@ import urllib.request
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
-TRIMTAB = os.environ.get("TRIMTAB", str(REPOSITORY / "target/release/trimtab"))
+TRIMTAB = os.environ.get("TRIMTAB_BIN", str(REPOSITORY / "target/release/trimtab"))
 
 JOB = """
 steps = {steps}
