@@ -37,7 +37,7 @@ impl Job {
 
     /// Equal for two jobs exactly when nothing that changes the result differs.
     pub fn fingerprint(&self) -> blake3::Hash {
-        blake3::keyed_hash(self.data_digest.as_bytes(), self.spec.result_keys().to_toml().as_bytes())
+        crate::fingerprint::fingerprint(&self.spec, self.data_digest)
     }
 
     /// The units of this job's steps.

@@ -7,6 +7,7 @@
 //! docs/job-file.md is the reference for its keys.
 
 mod error;
+mod fingerprint;
 mod geometry;
 mod init;
 mod job;
