@@ -14,6 +14,7 @@ pub mod host;
 mod platform;
 mod protocol;
 pub mod train;
+mod watchdog;
 
 pub use platform::Platform;
 pub use protocol::HostInfo;

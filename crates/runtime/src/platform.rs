@@ -1,10 +1,15 @@
 //! The last things that differ between a real process and a simulated one, after the network, the
 //! disk and the record store: where arithmetic runs, and the date.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::{
+    sync::{Arc, Weak},
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
 
 use rustix::time::{ClockId, clock_gettime};
 use tokio::{runtime::Handle, sync::oneshot};
+
+use crate::watchdog::{THREAD_NAME, Watchdog};
 
 /// How this process computes and tells the date.
 #[derive(Clone, Copy, Debug)]
@@ -19,10 +24,18 @@ pub struct Platform {
     pub processor_time: fn() -> Duration,
 }
 
-/// The work panicked, or no thread could be started for it.
+/// Why work on a compute thread came to nothing.
 #[derive(Debug, thiserror::Error)]
-#[error("the computation crashed; see the process's log")]
-pub(crate) struct Crashed;
+pub(crate) enum Crashed {
+    /// Or no thread could be started for it.
+    #[error("the computation crashed; see the process's log")]
+    Panicked,
+    /// A thread cannot be killed, so it lives on, and so does this handle until its call returns.
+    #[error(
+        "the computation is blocked, probably on the file system that has the data; mend that, or restart the process"
+    )]
+    Hung(Weak<Watchdog>),
+}
 
 impl Platform {
     /// A real process.
@@ -42,7 +55,8 @@ impl Platform {
             return Ok(work.await);
         }
         let (mut sender, receiver) = oneshot::channel();
-        let runtime = Handle::current();
+        let (runtime, watchdog) = (Handle::current(), Arc::new(Watchdog::default()));
+        let watched = watchdog.clone();
         let run = move || {
             // On Linux this holds for the calling thread and those that it starts, not for the process.
             if let Err(error) = rustix::process::nice(self.compute_nice.into()) {
@@ -52,11 +66,15 @@ impl Platform {
                 tokio::select! {
                     biased;
                     () = sender.closed() => {}
-                    value = work => drop(sender.send(value)),
+                    value = watched.watch(work) => drop(sender.send(value)),
                 }
             });
         };
-        std::thread::Builder::new().name("compute".into()).spawn(run).map_err(|_| Crashed)?;
-        receiver.await.map_err(|_| Crashed)
+        std::thread::Builder::new().name(THREAD_NAME.into()).spawn(run).map_err(|_| Crashed::Panicked)?;
+        tokio::select! {
+            biased;
+            value = receiver => value.map_err(|_| Crashed::Panicked),
+            () = watchdog.bark() => Err(Crashed::Hung(Arc::downgrade(&watchdog))),
+        }
     }
 }

@@ -13,6 +13,7 @@ use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     time::Instant,
 };
+use tokio_util::task::AbortOnDropHandle;
 use trimtab_data::Dataset;
 use trimtab_exchange::{Lane, Mesh, MeshError, MeshErrorKind};
 use trimtab_store::files::{FileClient, FileError, Peer};
@@ -20,6 +21,7 @@ use trimtab_store::files::{FileClient, FileError, Peer};
 use super::{Host, saver::Saver};
 use crate::{
     Platform,
+    platform::Crashed,
     protocol::{Assignment, EpochId, Fault, Receipt, Report, Source},
     train::{StepOutput, TrainError, Trainer},
 };
@@ -49,7 +51,15 @@ impl Line {
 type Computed = (Result<StepOutput, Fault>, OwnedSemaphorePermit);
 
 /// Does this host's part, and then waits to be dropped.
-pub(super) async fn run(host: Arc<Host>, assignment: Assignment, mut line: Line) {
+pub(super) async fn run(host: Arc<Host>, assignment: Assignment, line: Line) {
+    let (epoch, reports) = (line.epoch.clone(), line.reports.clone());
+    // Peers would notice a panic by the mesh closing, but a job on one host has none.
+    if AbortOnDropHandle::new(tokio::spawn(take_part(host, assignment, line))).await.is_err() {
+        let _ = reports.send((epoch, Report::Failed(Fault::Refused(Crashed::Panicked.to_string())))).await;
+    }
+}
+
+async fn take_part(host: Arc<Host>, assignment: Assignment, mut line: Line) {
     let assignment = Arc::new(assignment);
     let Assignment { mesh_id, rank, members, .. } = &*assignment;
     let addresses = members.iter().map(|member| member.address.to_string()).collect();
@@ -77,15 +87,19 @@ async fn train_and_save(
     line: &mut Line,
 ) -> Result<(), Fault> {
     tracing::debug!(target: "phase", step = assignment.saved_step, phase = "recover");
+    // Another thread would most likely hang too, and each keeps its memory.
+    let hung = host.hung.lock().clone();
+    if hung.strong_count() > 0 {
+        return Err(blame(host, Crashed::Hung(hung)));
+    }
     let pieces = load(&host.files, &assignment.sources).await?;
 
     let (computed, mut to_save) = mpsc::channel::<Computed>(UNSAVED_STEPS_MAX);
     let threads = host.config.info.threads;
     let training =
         train(assignment.clone(), mesh.lane(TRAIN_LANE), threads, host.config.platform, pieces, computed);
-    let training = async {
-        host.config.platform.compute(training).await.map_err(|crash| Fault::Refused(crash.to_string()))?
-    };
+    let training =
+        async { host.config.platform.compute(training).await.map_err(|crash| blame(host, crash))? };
     let saving = async {
         let mut saver = Saver::start(host, assignment, mesh.lane(SAVE_LANE)).await;
         while let Some((output, permit)) = to_save.recv().await {
@@ -143,6 +157,17 @@ async fn train(
         }
     }
     Ok(())
+}
+
+fn blame(host: &Host, crash: Crashed) -> Fault {
+    let why = crash.to_string();
+    match crash {
+        Crashed::Panicked => Fault::Refused(why),
+        Crashed::Hung(thread) => {
+            *host.hung.lock() = thread;
+            Fault::Disk(host.config.info.peer.id.clone(), why)
+        }
+    }
 }
 
 pub(super) fn train_fault(members: &[Peer], error: TrainError) -> Fault {

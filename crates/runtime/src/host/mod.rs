@@ -11,10 +11,14 @@ mod retention;
 mod saver;
 mod scribe;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::future::select_all;
+use parking_lot::Mutex;
 use tokio::{
     sync::mpsc,
     task::JoinSet,
@@ -32,6 +36,7 @@ use crate::{
         send_with_beats,
     },
     train::NUMERICS_VERSION,
+    watchdog::Watchdog,
 };
 
 const REDIAL_FIRST: Duration = Duration::from_millis(20);
@@ -56,6 +61,8 @@ struct Host {
     config: HostConfig,
     files: FileClient,
     switchboard: Switchboard,
+    /// Alive while the compute thread of an earlier epoch still hangs.
+    hung: Mutex<Weak<Watchdog>>,
 }
 
 /// The epoch in hand. Dropping it ends the work.
@@ -70,7 +77,7 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
     assert!(!config.servers.is_empty(), "a host needs the address of a server");
     let shelf = Shelf::new(config.info.peer.id.clone(), config.disk.clone());
     let files = FileClient::new(config.endpoint.clone(), Some(shelf.clone()));
-    let host = Arc::new(Host { config, files, switchboard: Switchboard::default() });
+    let host = Arc::new(Host { config, files, switchboard: Switchboard::default(), hung: Mutex::default() });
     let follow = async {
         let mut seat = None;
         loop {
