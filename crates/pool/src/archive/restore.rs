@@ -35,6 +35,7 @@ impl Archive {
             return Ok(done.ok_or(LeaderError::Conflict(taken))?);
         }
 
+        let _importing = leader.begin_import(id).await?;
         let mut arrival = Arrival {
             archive: self,
             leader,

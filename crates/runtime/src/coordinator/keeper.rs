@@ -23,6 +23,7 @@ use trimtab_store::{
 
 use super::{
     Copies, Wish,
+    import::Sweep,
     jobs::{JobRecord, Pin, confirm_last_writes},
     needs::{Manifests, Needs, Wanted},
     register,
@@ -118,13 +119,21 @@ impl Keeper {
     async fn pass(&mut self) -> Result<bool, Deposed> {
         confirm_last_writes(&self.term).await?;
         let (snapshots, mut drained) = self.snapshot();
-        let survey = Survey::take(&self.term, None).await;
+        let term = self.term.clone();
+        let sweep = Sweep::begin(&term);
+        let survey = Survey::take(&term, None).await;
         self.catch_up(&survey).await?;
+        if let Some(sweep) = sweep {
+            sweep.finish(&survey).await;
+        }
         register::tend(&self.term, &survey).await?;
 
         let mut known = std::mem::take(&mut self.manifests);
         let mut all_safe = self.term.state.lock().register.is_settled();
         drained.retain(|host| survey.host(host).is_some());
+        for peer in self.unclaimed(&survey).into_iter().flat_map(|file| survey.sources(file)) {
+            drained.remove(&peer.id);
+        }
         for (id, snapshot) in snapshots {
             let manifests = self.read_manifests(&snapshot.record, &survey, &mut known).await;
             let (copies, precious) = self.keep(&id, &snapshot, &manifests, &survey).await;
@@ -140,6 +149,15 @@ impl Keeper {
         }
         self.term.progress.send_replace(());
         Ok(all_safe)
+    }
+
+    /// The files of jobs that may yet turn up with the card of a host that is away.
+    fn unclaimed<'a>(&self, survey: &'a Survey) -> Vec<&'a FileId> {
+        let state = self.term.state.lock();
+        let may_turn_up = |id: &&JobId| {
+            !state.register.is_settled() && !state.jobs.contains_key(id) && **id != register::folio()
+        };
+        survey.jobs.keys().filter(may_turn_up).flat_map(|id| survey.files(id)).collect()
     }
 
     /// Pins every job. Also returns the draining hosts that no epoch is writing to.

@@ -241,15 +241,19 @@ impl Leader {
         self.confirm().await
     }
 
+    pub(super) fn check_may_change(&self, id: &JobId) -> Result<(), LeaderError> {
+        if *id == register::folio() {
+            return Err(LeaderError::Conflict(format!("the id {id} is the pool's own; choose another")));
+        }
+        self.check_vouched(id)
+    }
+
     pub(super) async fn change(
         &self,
         id: &JobId,
         decide: impl FnOnce(Option<&JobRecord>) -> Result<Option<JobRecord>, LeaderError>,
     ) -> Result<(), LeaderError> {
-        if *id == register::folio() {
-            return Err(LeaderError::Conflict(format!("the id {id} is the pool's own; choose another")));
-        }
-        self.check_vouched(id)?;
+        self.check_may_change(id)?;
         let mut refusal = None;
         let change =
             |record: Option<&JobRecord>| decide(record).map_err(|error| refusal = Some(error)).ok()?;

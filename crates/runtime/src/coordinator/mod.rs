@@ -41,6 +41,7 @@ mod view;
 
 use std::sync::Arc;
 
+pub use import::Importing;
 pub use jobs::{Card, Halt, Wish};
 pub use leader::{Leader, LeaderError};
 pub use reading::SavedStep;

@@ -87,6 +87,8 @@ pub(super) struct Term {
     /// Likewise the register.
     pub stored_register: tokio::sync::Mutex<Option<Vec<u8>>>,
     pub memory: Memory,
+    /// Shared by the imports that are under way.
+    pub imports: Arc<tokio::sync::RwLock<()>>,
     pub segments: SegmentCache,
     /// One recomputation at a time, since each may take all the memory allowed.
     pub recomputing: tokio::sync::Mutex<()>,
@@ -150,6 +152,7 @@ pub(super) async fn lead(
         stored_roster: stored_roster.into(),
         stored_register: stored_register.into(),
         memory: memory.clone(),
+        imports: Arc::default(),
         segments: SegmentCache::default(),
         recomputing: tokio::sync::Mutex::default(),
     });

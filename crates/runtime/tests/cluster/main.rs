@@ -1,5 +1,8 @@
 //! A whole cluster in one process, on real sockets and real folders, through the leader's handle.
 
+mod old_store;
+mod stuck_hosts;
+
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
 use tempfile::TempDir;
@@ -61,11 +64,16 @@ impl Cluster {
 
     /// Stops everything, and starts these hosts under a server whose store is empty.
     async fn start_without_store(&mut self, hosts: &[usize]) -> Leader {
-        self.processes.clear();
+        self.start(&format!("store{}", self.starts + 1), hosts).await
+    }
+
+    /// Likewise, with the store that is in the folder of this name.
+    async fn start(&mut self, store: &str, hosts: &[usize]) -> Leader {
+        self.stop().await;
         self.starts += 1;
         let acceptor = self.endpoint.listen("127.0.0.1:0").await.unwrap();
         self.server_address = acceptor.address().to_owned();
-        let store = self.folder.path().join(format!("store{}", self.starts));
+        let store = self.folder.path().join(store);
         let config = CoordinatorConfig {
             server_id: "s0".into(),
             api_url: String::new(),
@@ -89,10 +97,21 @@ impl Cluster {
         }
     }
 
+    async fn stop(&mut self) {
+        for process in self.processes.drain(..) {
+            process.abort();
+            let _ = process.await;
+        }
+    }
+
     async fn start_host(&mut self, index: usize) {
+        self.start_odd_host(index, |_| ()).await;
+    }
+
+    async fn start_odd_host(&mut self, index: usize, change: impl FnOnce(&mut HostConfig)) {
         let acceptor = self.endpoint.listen("127.0.0.1:0").await.unwrap();
         let peer = Peer { id: format!("h{index}").parse().unwrap(), address: acceptor.address().into() };
-        let config = HostConfig {
+        let mut config = HostConfig {
             info: HostInfo {
                 silence: HostInfo::DEFAULT_SILENCE,
                 peer,
@@ -105,6 +124,7 @@ impl Cluster {
             disk: Arc::new(LocalDisk::new(self.disk(index))),
             platform: Platform::REAL,
         };
+        change(&mut config);
         self.processes.push(AbortOnDropHandle::new(tokio::spawn(host::serve(config, acceptor))));
     }
 

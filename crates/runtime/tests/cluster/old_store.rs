@@ -1,0 +1,93 @@
+//! A store that comes back old or empty, while the hosts that know better are away.
+
+use trimtab_runtime::coordinator::{Account, LeaderError};
+use trimtab_store::files::{File, Kind};
+
+use super::*;
+
+const ALL: [usize; 6] = [0, 1, 2, 3, 4, 5];
+
+impl Cluster {
+    /// Goes on with a copy of a store, so that the store itself becomes an old one.
+    async fn restart_from(&mut self, store: &str, hosts: &[usize]) -> Leader {
+        self.stop().await;
+        let copy = format!("{store}-again{}", self.starts);
+        let [from, to] = [store, &copy].map(|name| self.folder.path().join(name));
+        assert!(std::process::Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+        self.start(&copy, hosts).await
+    }
+}
+
+fn is_withheld<T>(answer: Result<T, LeaderError>) -> bool {
+    matches!(answer, Err(LeaderError::Unavailable(_)))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hosts_that_never_held_a_cancelled_job_keep_an_old_store_from_reviving_it() {
+    let mut cluster = Cluster::new();
+    let mut job = cluster.job(0);
+    job.spec.min_hosts = Some(99);
+    let leader = cluster.start("store", &ALL).await;
+    leader.submit(&id(), "ada", job).await.unwrap();
+    cluster.restart_from("store", &ALL).await.wish(&id(), Wish::Cancel).await.unwrap();
+    cluster.stop().await;
+    let (holders, others): (Vec<usize>, Vec<usize>) = ALL.iter().partition(|&&host| {
+        cluster.files(host).iter().any(|path| path.to_string_lossy().contains("job.000000002."))
+    });
+
+    let leader = cluster.restart_from("store", &others).await;
+    assert!(is_withheld(leader.status(&id())) && is_withheld(leader.check_informed()));
+    assert!(is_withheld(leader.wish(&id(), Wish::Pause).await));
+    cluster.start_host(holders[0]).await;
+    until(async || leader.status(&id()).is_ok()).await;
+    assert_eq!(leader.status(&id()).unwrap().state, JobState::Cancelled);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_waits_for_half_the_hosts_unless_they_are_forgotten() {
+    let mut cluster = Cluster::new();
+    cluster.start("store", &ALL).await.submit(&id(), "ada", cluster.job(0)).await.unwrap();
+    let leader = cluster.restart_from("store", &[0, 1]).await;
+    assert!(is_withheld(leader.check_informed()) && is_withheld(leader.accounts()));
+    for host in ["h4", "h5"] {
+        leader.forget(&host.parse().unwrap()).await.unwrap();
+    }
+    until(async || leader.check_informed().is_ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn users_and_revocations_outlive_an_old_or_empty_store() {
+    let mut cluster = Cluster::new();
+    let [(ada_token, ada), (bo_token, bo)] = ["ada", "bo"]
+        .map(|user| (blake3::hash(user.as_bytes()), Account { user: user.into(), is_admin: false }));
+    assert!(cluster.start("store", &ALL).await.add_account(ada_token, &ada).await.unwrap());
+    let leader = cluster.restart_from("store", &ALL).await;
+    assert!(leader.revoke_account("ada").await.unwrap() && leader.add_account(bo_token, &bo).await.unwrap());
+
+    std::fs::create_dir(cluster.folder.path().join("empty")).unwrap();
+    for store in ["store", "empty"] {
+        let leader = cluster.restart_from(store, &ALL[1..]).await;
+        assert_eq!((leader.account(ada_token), leader.account(bo_token)), (Ok(None), Ok(Some(bo.clone()))));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_what_an_import_has_left_is_collected_without_a_card() {
+    let mut cluster = Cluster::new();
+    let leader = cluster.start("store", &[0, 1]).await;
+    let shard = |job: &str| File::new(job.parse().unwrap(), 3, 1, Kind::Shard, "weights".into());
+    let (imported, stray) = (shard("imported"), shard("stray"));
+    let _importing = leader.begin_import(&imported.id().job).await.unwrap();
+    for file in [&imported, &stray] {
+        leader.import_file(file, 2).await.unwrap();
+    }
+    // A drain ends only after a pass of the keeper.
+    cluster.start_host(2).await;
+    until(async || leader.drain(&"h2".parse().unwrap(), true).await.is_ok()).await;
+    until(async || leader.hosts()[2].state == HostState::Drained).await;
+    assert_eq!(cluster.files(0).len(), 2);
+
+    cluster.start_without_store(&[0, 1, 2]).await;
+    until(async || (0..2).all(|host| cluster.files(host).len() < 2)).await;
+    assert_eq!(cluster.files(0), [cluster.disk(0).join(stray.id().to_string())]);
+}
