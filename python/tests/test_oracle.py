@@ -76,7 +76,8 @@ def train(oracle, folder, model, clip_norm="inf", precision="f32", balance='cont
         tokens_per_step = {SEQUENCES * model["seq_len"]}
         data.path = "made by the program"
         eval.tokens = {model["seq_len"]}
-        exchange.precision = "{precision}"
+        exchange.precision = "{'f32' if precision == 'f32' else 'bf16'}"
+        numerics.factors = "{precision}"
         model = {{ {", ".join(f"{key} = {value}" for key, value in model.items())} }}
         balance = {{ capacity_factor = inf, {balance} }}
         [optimizer]

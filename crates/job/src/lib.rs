@@ -19,4 +19,4 @@ pub use error::JobError;
 pub use geometry::Geometry;
 pub use init::InitConfig;
 pub use job::Job;
-pub use spec::{EvalConfig, ExchangeConfig, JobSpec, SaveConfig};
+pub use spec::{EvalConfig, ExchangeConfig, JobSpec, NumericsConfig, SaveConfig};

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use trimtab_balance::BalanceConfig;
 use trimtab_data::DataConfig;
 use trimtab_model::{ModelConfig, OptimizerConfig};
-use trimtab_numerics::Precision;
+use trimtab_numerics::{Precision, RowPrecision};
 
 use crate::InitConfig;
 
@@ -43,6 +43,9 @@ pub struct JobSpec {
     /// How rows travel.
     #[serde(default)]
     pub exchange: ExchangeConfig,
+    /// How finely the model computes.
+    #[serde(default)]
+    pub numerics: NumericsConfig,
     /// How steps are saved.
     #[serde(default)]
     pub save: SaveConfig,
@@ -86,6 +89,12 @@ impl JobSpec {
         spec
     }
 
+    /// What the factors of matrix products are rounded to.
+    pub fn factors(&self) -> Precision {
+        let exact = self.exchange.precision == RowPrecision::F32;
+        self.numerics.factors.unwrap_or(if exact { Precision::F32 } else { Precision::Int16 })
+    }
+
     /// The folders that the job reads, each with its key.
     pub fn paths_mut(&mut self) -> impl Iterator<Item = (&'static str, &mut PathBuf)> {
         let init = self.init.as_mut().and_then(|init| init.path.as_mut());
@@ -103,9 +112,17 @@ impl JobSpec {
 #[serde(default, deny_unknown_fields)]
 pub struct ExchangeConfig {
     /// What rows are rounded to on their way to and from experts, whether they travel or stay.
-    pub precision: Precision,
+    pub precision: RowPrecision,
     /// Parts of the batch that are under way at once, so that one computes while another's rows travel.
     pub waves: Option<usize>,
+}
+
+/// The `[numerics]` section.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NumericsConfig {
+    /// Overrides [`JobSpec::factors`].
+    pub factors: Option<Precision>,
 }
 
 /// The `[save]` section. Never changes the result.

@@ -28,7 +28,14 @@ fn the_fingerprint_covers_what_changes_the_result_and_nothing_else() {
         "name=x hosts=3 min_hosts=1 priority=9 save.copies=3 balance.spill=false eval.every=1 data.path=/x";
     let same = job(&harmless.split(' ').collect::<Vec<_>>());
     assert_eq!((same.fingerprint(), same.geometry()), (plain.fingerprint(), plain.geometry()));
-    for change in ["seed=2", "steps=9", "optimizer.lr=1", "exchange.precision=f32", "data.order=sequential"] {
+    for change in [
+        "seed=2",
+        "steps=9",
+        "optimizer.lr=1",
+        "exchange.precision=f32",
+        "numerics.factors=bf16",
+        "data.order=sequential",
+    ] {
         assert_ne!(job(&[change]).fingerprint(), plain.fingerprint(), "{change}");
     }
     assert_ne!(Job { data_digest: blake3::hash(b"other"), ..job(&[]) }.fingerprint(), plain.fingerprint());
@@ -48,7 +55,7 @@ fn errors_name_the_key_and_the_remedy() {
         (LEAST, "save.copies=1", "`save.copies` is 1: set it from 2"),
         (LEAST, "model=3", "`model` is a section: write its keys under [model]"),
         (LEAST, "priority=high", "expected a whole number"),
-        (LEAST, "exchange.precision=fp16", "expected `bf16` or `f32`"),
+        (LEAST, "exchange.precision=fp16", "expected one of `int8`, `bf16`, `f32`"),
         (LEAST, "steps.x=1", "`steps` is not a section"),
         (LEAST, "steps", "write KEY=VALUE"),
         (LEAST, "data.mixture=[{from_step=2, weights={a=1}}]", "must be 1 in the first phase"),

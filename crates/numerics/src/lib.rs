@@ -14,6 +14,7 @@ mod precision;
 mod prefetch;
 mod product;
 mod random;
+mod row_precision;
 mod vector;
 
 pub use fixed_point::{FixedPoint, Overflow};
@@ -23,4 +24,5 @@ pub use precision::Precision;
 pub use prefetch::prefetch;
 pub use product::{Left, LeftView, Products, Right, RightView, Rounding};
 pub use random::Random;
+pub use row_precision::RowPrecision;
 pub use vector::{LANES, Vector, add_scaled, dot, scale};

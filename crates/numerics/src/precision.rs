@@ -1,4 +1,4 @@
-//! bfloat16, and the form in which rows travel between hosts.
+//! How finely the model computes, and the bfloat16 in which it keeps activations.
 //!
 //! Rounding is to nearest, ties to even, and a value that is not finite stays so.
 
@@ -6,14 +6,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{LANES, Path, Rounding};
 
-/// `exchange.precision` in the job file.
+/// `numerics.factors` in the job file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Precision {
     /// As `Bf16`, but products with weights, and the weights' gradients, take scaled 16-bit integers as factors.
     #[default]
     Int16,
-    /// Rows that travel and the factors of matrix products are rounded to bfloat16. Weights and sums stay f32.
+    /// The factors of matrix products are rounded to bfloat16. Weights and sums stay f32.
     Bf16,
     /// Nothing is rounded.
     F32,
@@ -29,7 +29,7 @@ impl Precision {
         }
     }
 
-    /// How rows are rounded, and any factor whose values must not touch each other's bits.
+    /// How factors are rounded where one value must not touch another's bits.
     pub fn rounding_by_value(self) -> Rounding {
         match self {
             Self::Int16 | Self::Bf16 => Rounding::Bf16,

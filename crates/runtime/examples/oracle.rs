@@ -118,7 +118,7 @@ fn batch(job: &Job, data: &Arc<Dataset>, step: u64) -> Result<Vec<Vec<u32>>> {
 /// The trainer never holds a batch's logits, so these come from the same passes, called in the plainest way.
 fn logits(job: &Job, tensors: &[NamedTensor], batch: &[Vec<u32>]) -> NamedTensor {
     let config = &job.spec.model;
-    let model = Model::new(config, job.vocab, job.spec.tokens_per_step as u64, job.spec.exchange.precision);
+    let model = Model::new(config, job.vocab, job.spec.tokens_per_step as u64, job.spec.factors());
     let named: BTreeMap<&str, &[f32]> =
         tensors.iter().map(|tensor| (&*tensor.name, &*tensor.values)).collect();
     let flat = |prefix: &str, layout: &Layout| -> Vec<f32> {

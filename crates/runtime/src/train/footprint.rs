@@ -46,7 +46,7 @@ pub fn footprint(job: &Job, hosts: usize) -> Footprint {
 
     let tokens =
         (geometry.packs() as u64).div_ceil(hosts) * (geometry.pack_sequences * geometry.seq_len) as u64;
-    let rows_bytes = top_k * hidden * spec.exchange.precision.value_bytes() as u64;
+    let rows_bytes = top_k * spec.exchange.precision.bytes(spec.model.hidden) as u64;
     let token_bytes = (1 + layers * TAPE_VECTORS) * hidden * 4 + (2 * layers + 3) * rows_bytes;
 
     let kept_steps = spec.steps.checked_div(spec.save.keep_every).unwrap_or(0);

@@ -7,8 +7,7 @@
 
 use bytes::Bytes;
 use trimtab_exchange::RowShape;
-use trimtab_model::Precision;
-use trimtab_numerics::prefetch;
+use trimtab_numerics::{RowPrecision, prefetch};
 
 use super::TrainError;
 
@@ -18,18 +17,19 @@ const ROWS_AHEAD: usize = 32;
 
 #[derive(Clone, Copy)]
 pub(super) struct RowFormat {
-    pub precision: Precision,
+    pub precision: RowPrecision,
     pub hidden: usize,
 }
 
 impl RowFormat {
     pub fn bytes(self) -> usize {
-        TAG_BYTES + self.hidden * self.precision.value_bytes()
+        TAG_BYTES + self.precision.bytes(self.hidden)
     }
 
     /// The layout of a row, if it is one that the exchange can shrink.
     pub fn bf16_shape(self) -> Option<RowShape> {
-        (self.precision != Precision::F32).then_some(RowShape { label_bytes: TAG_BYTES, values: self.hidden })
+        (self.precision == RowPrecision::Bf16)
+            .then_some(RowShape { label_bytes: TAG_BYTES, values: self.hidden })
     }
 
     /// Writes each of `values` to its row, tagged. Dropped rows are passed over.

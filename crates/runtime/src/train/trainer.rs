@@ -65,7 +65,7 @@ impl Trainer {
     ) -> Result<Self, TrainError> {
         let (spec, precision) = (&job.spec, job.spec.exchange.precision);
         let batches = job.batches(data.clone())?;
-        let model = Model::new(&spec.model, job.vocab, spec.tokens_per_step as u64, precision);
+        let model = Model::new(&spec.model, job.vocab, spec.tokens_per_step as u64, spec.factors());
         let state = match (saved, &spec.init) {
             (None, Some(init)) => import(&job, init, &mut lane).await?,
             (None, None) => State::initial(&job, &model, lane.rank(), lane.size()),

@@ -35,8 +35,8 @@ fn on_every_vector_path_of_this_processor() {
 async fn on_any_number_of_hosts() {
     let jobs: [&[&str]; 6] = [
         &[],
-        &["exchange.waves=1"],
-        &["exchange.waves=4", "balance.slices=7"],
+        &["exchange.waves=1", "numerics.factors='bf16'"],
+        &["exchange.waves=4", "balance.slices=7", "exchange.precision='int8'"],
         &["exchange.precision='f32'", "model.top_k=1", "balance.capacity_factor=inf"],
         &["model.experts=37", "model.top_k=8", "model.shared_experts=0", "steps=2"],
         // Fewer packs than hosts.

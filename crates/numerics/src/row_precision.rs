@@ -1,0 +1,156 @@
+//! The form in which rows travel between hosts.
+//!
+//! A row's bytes depend on that row alone, and a value that is not finite decodes as one that is not.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Path, Precision};
+
+/// Values that share a scale in [`RowPrecision::Int8`]. One large channel then coarsens only its neighbours.
+const RUN: usize = 32;
+const SCALE_BYTES: usize = 2;
+const STEPS: f32 = 127.0;
+/// The bfloat16 bits of 2^-100, the least scale, whose inverse is still finite; and those of a NaN.
+const SCALE_BITS: (u32, u32) = ((127 - 100) << 7, 0x7fc0);
+/// Adding it rounds to an integer, and leaves that in the low bits.
+const SHIFTER: f32 = 12_582_912.0;
+
+/// `exchange.precision` in the job file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RowPrecision {
+    /// A byte a value, and a scale for every 32.
+    Int8,
+    /// Rounded to nearest, ties to even.
+    #[default]
+    Bf16,
+    /// Not rounded.
+    F32,
+}
+
+impl RowPrecision {
+    /// The size of an encoded row of so many values.
+    pub fn bytes(self, values: usize) -> usize {
+        match self {
+            Self::Int8 => values + values.div_ceil(RUN) * SCALE_BYTES,
+            Self::Bf16 => values * Precision::Bf16.value_bytes(),
+            Self::F32 => values * Precision::F32.value_bytes(),
+        }
+    }
+
+    /// Writes a row to `bytes`, which needs no alignment.
+    #[inline]
+    pub fn encode(self, values: &[f32], bytes: &mut [u8]) {
+        match self {
+            Self::Int8 => Path::chosen().run(
+                #[inline(always)]
+                || encode_int8(values, bytes),
+            ),
+            Self::Bf16 => Precision::Bf16.encode(values, bytes),
+            Self::F32 => Precision::F32.encode(values, bytes),
+        }
+    }
+
+    /// The inverse of [`Self::encode`].
+    #[inline]
+    pub fn decode(self, bytes: &[u8], values: &mut [f32]) {
+        match self {
+            Self::Int8 => Path::chosen().run(
+                #[inline(always)]
+                || decode_int8(bytes, values),
+            ),
+            Self::Bf16 => Precision::Bf16.decode(bytes, values),
+            Self::F32 => Precision::F32.decode(bytes, values),
+        }
+    }
+}
+
+/// Whole runs get a loop of their own, whose length the compiler knows.
+#[inline(always)]
+fn encode_int8(values: &[f32], bytes: &mut [u8]) {
+    assert_eq!(bytes.len(), RowPrecision::Int8.bytes(values.len()));
+    let ((runs, rest), (encoded, encoded_rest)) =
+        (values.as_chunks::<RUN>(), bytes.as_chunks_mut::<{ SCALE_BYTES + RUN }>());
+    for (run, encoded) in runs.iter().zip(encoded) {
+        encode_run(run, encoded);
+        // Keeps the compiler from vectorising across runs instead, with gathers.
+        std::hint::black_box(());
+    }
+    encode_run(rest, encoded_rest);
+}
+
+#[inline(always)]
+fn decode_int8(bytes: &[u8], values: &mut [f32]) {
+    assert_eq!(bytes.len(), RowPrecision::Int8.bytes(values.len()));
+    let ((runs, rest), (encoded, encoded_rest)) =
+        (values.as_chunks_mut::<RUN>(), bytes.as_chunks::<{ SCALE_BYTES + RUN }>());
+    for (run, encoded) in runs.iter_mut().zip(encoded) {
+        decode_run(encoded, run);
+        std::hint::black_box(());
+    }
+    decode_run(encoded_rest, rest);
+}
+
+/// The scale is the largest magnitude, rounded up to bfloat16. Comparing bits keeps a NaN.
+#[inline(always)]
+fn encode_run(values: &[f32], bytes: &mut [u8]) {
+    let Some((scale, bytes)) = bytes.split_first_chunk_mut::<SCALE_BYTES>() else { return };
+    let largest = values.iter().fold(0, |largest, value| value.abs().to_bits().max(largest));
+    let scale_bits = largest.div_ceil(1 << 16).clamp(SCALE_BITS.0, SCALE_BITS.1);
+    *scale = (scale_bits as u16).to_le_bytes();
+    let per_unit = STEPS / f32::from_bits(scale_bits << 16);
+    for (byte, value) in bytes.iter_mut().zip(values) {
+        *byte = (value * per_unit + SHIFTER).to_bits() as u8;
+    }
+}
+
+#[inline(always)]
+fn decode_run(bytes: &[u8], values: &mut [f32]) {
+    let Some((scale, bytes)) = bytes.split_first_chunk::<SCALE_BYTES>() else { return };
+    let step = f32::from_bits(u32::from(u16::from_le_bytes(*scale)) << 16) * (1.0 / STEPS);
+    for (value, &byte) in values.iter_mut().zip(bytes) {
+        *value = f32::from(byte as i8) * step;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn round_trip(values: &[f32]) -> Vec<f32> {
+        let (mut bytes, mut decoded) = (vec![0; RowPrecision::Int8.bytes(values.len())], values.to_vec());
+        RowPrecision::Int8.encode(values, &mut bytes);
+        decoded.fill(7.0);
+        RowPrecision::Int8.decode(&bytes, &mut decoded);
+        decoded
+    }
+
+    #[test]
+    fn int8_is_within_half_a_step_of_its_own_run_at_any_length_and_size() {
+        for length in [1, 31, 32, 33, 64, 95] {
+            for size in [0.0, 1e-25, 1.0, 3e25] {
+                let value = |at: usize| (at * 37 % 23) as f32 - 12.3;
+                let values: Vec<f32> =
+                    (0..length).map(|at| value(at) * size * (1 + at / RUN * 99) as f32).collect();
+                for (run, decoded) in values.chunks(RUN).zip(round_trip(&values).chunks(RUN)) {
+                    let bound = run.iter().fold(0.0, |largest, value| value.abs().max(largest)) / 251.0;
+                    assert!(
+                        run.iter().zip(decoded).all(|(a, b)| (a - b).abs() <= bound),
+                        "{run:?} {decoded:?}"
+                    );
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn int8_hides_no_value_that_is_not_finite() {
+        for bad in [f32::NAN, f32::from_bits(u32::MAX), f32::INFINITY, f32::NEG_INFINITY] {
+            for at in [3, 35] {
+                let mut values = [0.5; 40];
+                values[at] = bad;
+                assert!(!round_trip(&values)[at].is_finite());
+            }
+        }
+    }
+}
