@@ -24,8 +24,8 @@ and 0.94 s among 32. Whole training steps did not follow that order: see [real-m
 ## Direct or two hops
 
 Two hops send 1.87 times the bytes at 128 hosts, in 21 messages instead of 127. With the VMs' figures and 8 MiB a host
-the two cost the same near 300 hosts (arithmetic, not a measurement). `auto` switches earlier, above 160, so that no
-host holds hundreds of links. It looks at the size alone, because members must agree without talking.
+the two cost the same near 300 hosts (arithmetic, not a measurement). `auto` switched above 160 at first. Whole steps
+put the crossing between 32 and 127 ([waves.md](waves.md)), so it now switches above 64. It looks at the size alone, because members must agree without talking.
 `TRIMTAB_EXCHANGE=direct|two-hop` forces either. A relay forwards slices of what it received, so it copies nothing.
 
 Any size has a grid: the members of a short last row borrow relays from different full rows. I first claimed that no

@@ -59,8 +59,7 @@ yet each waited 150–170 ms a step: in any one phase somebody is a few percent 
 
 So steering's rounds, which I had feared, cost next to nothing here; the long phases do. Hiding them needs a second,
 independent stream of work. Halves of the batch are not independent: a block of an expert's queue mixes rows from many
-hosts, and a pack holds every slice. Starting on blocks whose rows have all arrived would hide part of three of these
-waits on few hosts. I did not build it.
+hosts, and a pack holds every slice. That was true only of the units as I had cut them: see [waves.md](waves.md).
 
 ## A regression that only another processor showed
 
