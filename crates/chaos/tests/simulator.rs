@@ -89,3 +89,14 @@ fn a_repeated_row_is_caught() {
     // The runtime's own ledger refuses every such step, so the job fails and no client sees a wrong one.
     assert_caught(Bug::RepeatedRow, Promise::Finishes);
 }
+
+#[test]
+fn a_leader_that_trusts_an_old_store_is_caught() {
+    // The complaint is that a paused job was revived.
+    assert_caught(Bug::TrustsAnOldStore, Promise::Recovers);
+}
+
+#[test]
+fn a_leader_that_trusts_an_old_lease_is_caught() {
+    assert_caught(Bug::TrustsAnOldLease, Promise::NeverGoesBack);
+}

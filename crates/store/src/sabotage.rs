@@ -17,6 +17,10 @@ pub enum Bug {
     ControllerNotRestored,
     /// An expert processes one row twice.
     RepeatedRow,
+    /// Editions of the register that are newer than the store's are ignored.
+    TrustsAnOldStore,
+    /// A leader that was frozen answers at once, if the store still has its lease.
+    TrustsAnOldLease,
 }
 
 #[cfg(feature = "sabotage")]

@@ -71,6 +71,8 @@ pub enum Fault {
     StoreErasedAndHostDead,
     /// The job is paused; then the store is rolled back to before that, while the hosts that have its card are dead.
     StoreForgetsAPause,
+    /// The leader is frozen while another takes over, and wakes to a store that has gone back to its own lease.
+    StoreForgetsALeader,
     /// The job's owner pauses it.
     JobPaused,
     /// A host is drained, and then taken away with its disk.
@@ -79,7 +81,7 @@ pub enum Fault {
 
 impl Fault {
     /// Every fault.
-    pub const ALL: [Self; 36] = [
+    pub const ALL: [Self; 37] = [
         Self::KillIn(Phase::Counts),
         Self::KillIn(Phase::Dispatch),
         Self::KillIn(Phase::Combine),
@@ -114,6 +116,7 @@ impl Fault {
         Self::AllCopiesAway,
         Self::StoreErasedAndHostDead,
         Self::StoreForgetsAPause,
+        Self::StoreForgetsALeader,
         Self::JobPaused,
         Self::HostDrained,
     ];
@@ -138,7 +141,11 @@ impl Fault {
     pub fn erases_store(self) -> bool {
         matches!(
             self,
-            Self::StoreLost | Self::StoreRolledBack | Self::StoreErasedAndHostDead | Self::StoreForgetsAPause
+            Self::StoreLost
+                | Self::StoreRolledBack
+                | Self::StoreErasedAndHostDead
+                | Self::StoreForgetsAPause
+                | Self::StoreForgetsALeader
         )
     }
 }
@@ -215,6 +222,7 @@ impl<T: Testbed> Nemesis<'_, T> {
             Fault::AllCopiesAway => self.take_all_copies_away(),
             Fault::StoreErasedAndHostDead => self.erase_store_and_kill(host),
             Fault::StoreForgetsAPause => self.forget_a_pause(),
+            Fault::StoreForgetsALeader => self.forget_a_leader(leader),
             Fault::JobPaused => self.pause().map(|(remedy, _)| remedy),
             Fault::HostDrained => self.drain_and_remove(host),
         }

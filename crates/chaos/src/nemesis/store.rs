@@ -75,6 +75,19 @@ impl<T: Testbed> Nemesis<'_, T> {
         Some(remedy)
     }
 
+    pub(super) fn forget_a_leader(&mut self, leader: Node) -> Option<Remedy> {
+        let members: Vec<Node> = self.bed.layout().store().collect();
+        self.bed.witness().newest().filter(|_| !self.bed.witness().has_seen_the_end())?;
+        self.strike(&[leader], Blow::Freeze);
+        let (disks, then) = self.age_a_copy(&members);
+        let missed = !self.can_be_noticed(&then);
+        if !missed {
+            self.put_back(&members, disks);
+        }
+        self.bed.revive(leader);
+        Some(Remedy { missed, ..Remedy::default() })
+    }
+
     /// Copies the disks of `members`, and lets the job move on.
     fn age_a_copy(&mut self, members: &[Node]) -> (Vec<Files>, Edition) {
         self.strike(members, Blow::Freeze);

@@ -100,7 +100,13 @@ impl Workspace {
     /// Starts a command, and gives what it prints under `--json` as that comes.
     pub fn start(&self, line: &str) -> (Background, impl Iterator<Item = Value> + use<>) {
         let mut command = self.command(PROGRAM, &format!("{line} --json"));
-        let mut child = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        fs::create_dir_all(self.path("commands/logs")).unwrap();
+        let log = fs::File::options()
+            .create(true)
+            .append(true)
+            .open(self.path("commands/logs/stderr.log"))
+            .unwrap();
+        let mut child = command.stdout(Stdio::piped()).stderr(log).spawn().unwrap();
         let lines = BufReader::new(child.stdout.take().unwrap()).lines();
         let (sender, records) = std::sync::mpsc::sync_channel(1 << 16);
         std::thread::spawn(move || lines.map_while(Result::ok).try_for_each(|line| sender.send(line)));

@@ -41,6 +41,27 @@ impl Lease {
     }
 }
 
+/// How the lease has been kept, by its holder's clock.
+#[derive(Clone, Copy)]
+pub(super) struct Tenure {
+    /// When the last renewal that succeeded was sent.
+    renewed_at: Instant,
+    /// How often it stood still for so long that a rival may have led meanwhile. The store would show that,
+    /// unless it has gone back since.
+    pub past_lapses: u64,
+}
+
+impl Tenure {
+    pub fn begin() -> Self {
+        Self { renewed_at: Instant::now(), past_lapses: 0 }
+    }
+
+    /// Counting one that is under way.
+    pub fn lapses(&self) -> u64 {
+        self.past_lapses + u64::from(self.renewed_at.elapsed() >= LAPSE)
+    }
+}
+
 /// Returns once this server has the lease.
 pub(super) async fn win(config: &CoordinatorConfig, term_id: u128, role: &watch::Sender<Role>) -> Lease {
     let mine =
@@ -67,16 +88,21 @@ pub(super) async fn win(config: &CoordinatorConfig, term_id: u128, role: &watch:
 }
 
 /// Renews the lease for as long as it can, and says why it stopped.
-pub(super) async fn hold(config: &CoordinatorConfig, mut lease: Lease) -> String {
+pub(super) async fn hold(
+    config: &CoordinatorConfig,
+    mut lease: Lease,
+    tenure: &watch::Sender<Tenure>,
+) -> String {
     let mut renewed_at = Instant::now();
     loop {
         sleep(RENEWAL).await;
-        let next = Lease { beat: lease.beat + 1, ..lease.clone() };
+        let (next, sent_at) = (Lease { beat: lease.beat + 1, ..lease.clone() }, Instant::now());
         match swap_surely(&*config.records, KEY, Some(&lease.encode()), &next.encode(), renewed_at).await {
             Ok(true) => (lease, renewed_at) = (next, Instant::now()),
             Ok(false) => return "another server has the lease, or the store has gone back".into(),
             Err(error) => return error.to_string(),
         }
+        tenure.send_modify(|tenure| *tenure = Tenure { renewed_at: sent_at, past_lapses: tenure.lapses() });
     }
 }
 

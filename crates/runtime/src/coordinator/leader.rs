@@ -11,7 +11,10 @@ use tokio::{
     time::{Instant, timeout},
 };
 use trimtab_job::Job;
-use trimtab_store::{HostId, JobId};
+use trimtab_store::{
+    HostId, JobId,
+    sabotage::{Bug, planted},
+};
 
 use super::{
     Card, HostView, JobView, Wish, election,
@@ -66,7 +69,14 @@ impl Leader {
     /// Succeeds only if no other server had taken over before this call.
     pub async fn confirm(&self) -> Result<(), LeaderError> {
         let held = election::is_held(&*self.term.config.records, self.term.id).await;
-        if held == Ok(true) && !self.term.over.is_cancelled() { Ok(()) } else { Err(LeaderError::Deposed) }
+        let is_unbroken = self.term.tenure.borrow().lapses()
+            == self.term.state.lock().register.cleared_lapses
+            || planted(Bug::TrustsAnOldLease);
+        if held == Ok(true) && is_unbroken && !self.term.over.is_cancelled() {
+            Ok(())
+        } else {
+            Err(LeaderError::Deposed)
+        }
     }
 
     /// Fires whenever a view may have changed.

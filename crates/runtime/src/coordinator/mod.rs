@@ -113,10 +113,11 @@ pub async fn serve(config: CoordinatorConfig, mut acceptor: Acceptor, role: watc
         };
         role.send_replace(Role::Electing);
         tracing::info!(server = config.server_id, "leading");
+        let (tenure, kept) = watch::channel(election::Tenure::begin());
         tokio::select! {
             biased;
-            why = election::hold(&config, lease) => tracing::warn!("no longer leading: {why}"),
-            why = term::lead(&config, term_id, &memory, &mut acceptor, &role) => tracing::warn!("starting afresh: {why}"),
+            why = election::hold(&config, lease, &tenure) => tracing::warn!("no longer leading: {why}"),
+            why = term::lead(&config, term_id, &memory, kept, &mut acceptor, &role) => tracing::warn!("starting afresh: {why}"),
         }
         role.send_replace(Role::Electing);
         tokio::time::sleep(election::POLL).await;

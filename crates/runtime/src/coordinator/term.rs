@@ -17,6 +17,7 @@ use trimtab_store::{HostId, JobId, files::FileClient};
 use super::{
     CoordinatorConfig, Leader, Policy, Role,
     blame::Verdict,
+    election::Tenure,
     jobs::{self, JobEntry},
     keeper::Keeper,
     reading::SegmentCache,
@@ -87,6 +88,7 @@ pub(super) struct Term {
     /// Likewise the register.
     pub stored_register: tokio::sync::Mutex<Option<Vec<u8>>>,
     pub memory: Memory,
+    pub tenure: watch::Receiver<Tenure>,
     /// Shared by the imports that are under way.
     pub imports: Arc<tokio::sync::RwLock<()>>,
     pub segments: SegmentCache,
@@ -122,6 +124,7 @@ pub(super) async fn lead(
     config: &Arc<CoordinatorConfig>,
     id: u128,
     memory: &Memory,
+    tenure: watch::Receiver<Tenure>,
     acceptor: &mut Acceptor,
     role: &watch::Sender<Role>,
 ) -> Deposed {
@@ -152,6 +155,7 @@ pub(super) async fn lead(
         stored_roster: stored_roster.into(),
         stored_register: stored_register.into(),
         memory: memory.clone(),
+        tenure,
         imports: Arc::default(),
         segments: SegmentCache::default(),
         recomputing: tokio::sync::Mutex::default(),
@@ -163,8 +167,14 @@ pub(super) async fn lead(
         roster::await_hosts(&term).await;
         let mut keeper = Keeper::new(term.clone());
         keeper.reconcile().await?;
+        register::publish(&term).await?;
         role.send_replace(Role::Leading(Leader::new(term.clone())));
-        futures::try_join!(schedule::run(&term), keeper.run(), roster::remember(&term))
+        futures::try_join!(
+            schedule::run(&term),
+            keeper.run(),
+            roster::remember(&term),
+            register::clear_lapses(&term)
+        )
     };
     tokio::select! {
         biased;

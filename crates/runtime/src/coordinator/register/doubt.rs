@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use trimtab_store::{
     HostId, JobId,
     files::Kind,
+    sabotage::{Bug, planted},
     saved::{adoptable, proven_step},
 };
 
@@ -37,6 +38,9 @@ impl State {
     pub(super) fn learn_from(&mut self, edition: Edition) {
         self.register.accounts.merge(&edition.accounts);
         let known = self.register.head.number;
+        if planted(Bug::TrustsAnOldStore) {
+            return;
+        }
         if edition.number > known {
             tracing::warn!(
                 "the record store was lost or has gone back, from edition {} to {known}",
@@ -96,7 +100,9 @@ pub(in crate::coordinator) fn vouch(term: &Term, survey: &Survey) {
 fn find_quorum(state: &mut State, survey: &Survey, expected_hosts: usize, absent: usize) -> bool {
     let (register, hosts) = (&state.register, &state.hosts);
     let head = &register.head;
-    if let Some(unread) = survey.files(&folio()).rfind(|file| file.step > head.number) {
+    if let Some(unread) =
+        survey.files(&folio()).rfind(|file| file.step > head.number && !planted(Bug::TrustsAnOldStore))
+    {
         if absent > 0 || !survey.holders(unread).intact.is_empty() {
             return false;
         }

@@ -22,6 +22,8 @@ pub(in crate::coordinator) fn folio() -> JobId {
 pub(in crate::coordinator) struct Edition {
     /// 0 before the first.
     pub number: u64,
+    /// Its writer, so that every term makes an edition.
+    pub term_id: u128,
     /// The hosts that were present, and so were sent this edition.
     pub present: BTreeSet<HostId>,
     pub away: BTreeSet<HostId>,

@@ -40,7 +40,7 @@ use trimtab_store::{
     files::FileId,
     records::{Records, RecordsError},
 };
-pub(super) use upkeep::{examine, tend};
+pub(super) use upkeep::{clear_lapses, examine, tend};
 
 use super::{
     election::swap_surely,
@@ -87,6 +87,8 @@ pub(super) struct Register {
     pub has_quorum: bool,
     /// Whether the store has lost changes, and the jobs at rest are not yet known to be rebuilt.
     is_rewound: bool,
+    /// The lapses of the lease in which the hosts say that nobody else has led.
+    pub cleared_lapses: u64,
     /// Whether `head` is known to be on the hosts' disks.
     is_spread: bool,
     /// The editions on the disks that have nothing more to tell.
@@ -170,7 +172,7 @@ async fn write(term: &Term, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
         let state = term.state.lock();
         let Register { head, has_quorum, is_spread, is_rewound, .. } = &state.register;
         (
-            Stored { edition: state.draft(), is_rewound: *is_rewound },
+            Stored { edition: state.draft(term.id), is_rewound: *is_rewound },
             head.present.clone(),
             *has_quorum,
             *is_spread,
@@ -225,7 +227,7 @@ async fn write(term: &Term, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
 
 impl State {
     /// The pool as it is now, under the number of the newest edition.
-    fn draft(&self) -> Edition {
+    fn draft(&self, term_id: u128) -> Edition {
         let Register { head, runs, accounts, imports, is_rewound, .. } = &self.register;
         let (present, away) = self.hosts.keys().cloned().partition(|id| self.hosts[id].session.is_some());
         let mut running = runs.clone();
@@ -236,7 +238,7 @@ impl State {
         // Records that may be behind must not pass for the truth.
         let resting = if *is_rewound { head.resting } else { Some(self.hash_of_resting_jobs()) };
         let (accounts, imports) = (accounts.clone(), imports.clone());
-        Edition { number: head.number, present, away, running, resting, accounts, imports }
+        Edition { number: head.number, term_id, present, away, running, resting, accounts, imports }
     }
 
     fn hash_of_resting_jobs(&self) -> blake3::Hash {

@@ -2,7 +2,7 @@
 //!
 //! Invariant: an edition leaves a disk only once it has been read, and that disk holds a later one.
 
-use std::sync::Arc;
+use std::{convert::Infallible, sync::Arc};
 
 use futures::future::join_all;
 use trimtab_store::files::FileId;
@@ -17,6 +17,25 @@ use crate::coordinator::{
 pub(in crate::coordinator) async fn examine(term: &Term, survey: &Survey) {
     let number = term.state.lock().register.head.number;
     read(term, survey, |file| file.step >= number).await;
+}
+
+/// After each lapse of the lease, ends the term unless half the hosts show that no other has begun.
+pub(in crate::coordinator) async fn clear_lapses(term: &Term) -> Result<Infallible, Deposed> {
+    let mut tenure = term.tenure.clone();
+    loop {
+        let cleared = term.state.lock().register.cleared_lapses;
+        let lapses =
+            tenure.wait_for(|tenure| tenure.past_lapses > cleared).await.map_err(|_| Deposed)?.past_lapses;
+        let survey = Survey::take(term, Some(&folio())).await;
+        let register = &mut term.state.lock().register;
+        let Edition { number, present, .. } = &register.head;
+        let is_foreign = |file: &FileId| file.step >= *number && !register.read.contains(file);
+        let heard = present.iter().filter(|id| survey.host(id).is_some()).count();
+        if 2 * heard < present.len() || survey.files(&folio()).any(is_foreign) {
+            return Err(term.depose());
+        }
+        register.cleared_lapses = lapses;
+    }
 }
 
 /// Learns from the `wanted` editions that have not been read yet, oldest first.
