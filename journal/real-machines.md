@@ -48,10 +48,40 @@ Above 256 machines this network opens a path on first use, and a few took longer
   added, and then failed the next. The first step took 11 epochs and over a minute. Now a job grows only after its epoch has saved
   a step, and the wait is 2 s for each host of the job, since a retry costs them all and one host adds little. In the one run
   since, no link failed at the start, so the gain is not measured.
-- **Losing one machine changes everybody's peers.** Ranks are the sorted list of hosts, so one gap shifts the whole grid,
-  and each attempt opens thousands of new paths. Recovery took 31 s, and over 37 s. Ranks should keep their seats, with the last
-  one moved into a gap, and a link that has never been up should get longer while both ends still answer the leader. **Not
-  built**, and the reason that 1,000 machines have not been tried.
+- **Losing one machine changed everybody's peers.** Ranks were the sorted list of hosts, so one gap shifted the whole grid,
+  and each attempt opened thousands of new paths. Recovery took 31 s, and over 37 s.
+
+## Keeping the peers
+
+I thought that stable ranks would do. Counting says that they do only at lucky sizes, since the grid's width and the
+butterfly's radices were chosen anew for each size. Pairs that are new after a loss, by a model of the schedules:
+
+| Hosts | Pairs, about | Sorted ranks | Last rank into the gap | And a fixed shape (kept) |
+|---|---|---|---|---|
+| 290 | 5,000 | 3,426 | 3,113 | 257 |
+| 299 | 5,000 | 1,742 | 48 | 259 |
+| 1,000 | 31,000–35,000 | 8,244 | 66 | 126 |
+
+- **Seats.** A host tells a new leader its last rank, so the store need not hold 1,000 names in every commit.
+- **The shape.** The grid's width is a power of two, the butterfly is always base 4, and partners for saving differ by a
+  power of two. A short last block has stand-ins, which costs up to one more hop a round. The width still doubles
+  between 128 and 129 hosts, and between 512 and 513; crossing there opens many paths.
+- **Pieces.** A home is `piece % hosts`, so most move when a host is lost. Homes that move little would have to stay even
+  in every layer too, and take a table. Instead each piece is read where it lies, and one all-to-all takes it home.
+- **First contact** gets 6 s more for every 64 hosts. A peer that was linked in the last 15 s gets nothing more, so a cut is found as
+  fast as before. All links open at once, and are pinged every 10 s, lest the early ones go cold while the last is awaited.
+
+On 290 machines, with all of it at once (`20122db`), no epoch failed but by a planted fault:
+
+| | Before, on 300 | Now |
+|---|---|---|
+| Submission to the first step, all paths new | over a minute in one run of two | 5.6 s |
+| A machine destroyed: from the step before to the step after | 31 s; over 37 s | 9.8, 8.9 and 9.4 s, of which 4 are the silence |
+| The leader frozen, to the first step computed under the next | not tried | 10.9 s |
+
+No first contact can have taken 6 s that day, so the longer patience has only been used in the simulator, and I cannot say
+how the gain divides among the other changes. A step took 2.37 s in two waves, and 2.84 s in one (60 and 22 steps).
+These runs' digests were not compared with a clean run's. Those of 180 processes in two hops, with one killed and taken back, equal one host's.
 
 ## An option for 1,000
 

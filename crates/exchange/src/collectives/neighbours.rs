@@ -32,7 +32,7 @@ mod tests {
 
     #[test]
     fn one_member_more_or_less_changes_few_pairs() {
-        for size in (162..330).chain(509..513).chain([577, 769, 961, 962]).chain(990..1027) {
+        for size in (130..330).chain(509..513).chain([577, 769, 961, 962]).chain(990..1027) {
             let (larger, smaller) = (pairs(size), pairs(size - 1));
             assert!(larger.iter().all(|&(rank, peer)| larger.contains(&(peer, rank))), "size {size}");
             let changed = larger.symmetric_difference(&smaller).count();
