@@ -38,8 +38,8 @@ MODELS = {
 
 @pytest.fixture(scope="module")
 def oracle():
-    """The path of the built program."""
-    command = "cargo build -p trimtab-runtime --example oracle --message-format json".split()
+    """The path of the built program. `--workspace` gives it the features of `cargo test`, whose build it shares."""
+    command = "cargo build --workspace --example oracle --message-format json".split()
     messages = subprocess.run(command, cwd=ROOT, check=True, stdout=subprocess.PIPE, text=True).stdout
     return next(filter(None, (json.loads(line).get("executable") for line in messages.splitlines())))
 
