@@ -110,6 +110,13 @@ finish() {
     [[ $verdict == passed ]]
 }
 
+# An interrupt lets tests stop their clusters. `unshare` ignores it, so a kill follows.
+stop_all() {
+    kill -INT -- "${running[@]/#/-}" 2>/dev/null || return 0
+    sleep 3
+    kill -KILL -- "${running[@]/#/-}" 2>/dev/null || true
+}
+
 parts=() wanted=()
 for part in "$@"; do
     [[ -v needs[$part] ]] || { echo "usage: ./test.sh [PART]...   where the parts are: ${all_parts[*]}" >&2; exit 2; }
@@ -124,7 +131,7 @@ need "${wanted[@]}"
 
 declare -A running=()
 work=$(mktemp -d)
-trap 'kill -- "${running[@]/#/-}" 2>/dev/null || true' EXIT
+trap stop_all EXIT
 if [[ ${wanted[*]} == *python3* ]]; then
     make_venv
     start pip
