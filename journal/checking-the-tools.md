@@ -1,0 +1,38 @@
+# Checking the tools that check
+
+## A fresh machine
+
+The README's two commands were run in a new clone with an empty home directory, and with etcd, protoc, Chromium, Slurm,
+promtool and every Python package hidden by a private mount namespace. On 4 cores of a Zen 5 VM, the quick start took
+259 s, nearly all of it compiling. `./test.sh` installed all that it needed and passed in 1,592 s, sharing those cores
+with other builds.
+
+## The time of `./test.sh`
+
+**Problem.** One part after another, it took 1,041 s on 32 cores, most of which were idle: the fault round mostly waits.
+
+| Option | |
+|---|---|
+| A target folder for each part, all at once | Not built: it compiles the dependencies four times, which a 2-core machine cannot afford |
+| All at once in one folder | Not built: each build replaces `target/debug/trimtab`, under tests that are starting it |
+| **Build in turn, run side by side** | The two parts that want other features take a copy of the program, and go first |
+
+No test's limits, timing, workload or seeds changed. With all five parts forced to overlap on 4 cores, and the
+dependencies built, the whole took 774 s and every fault test passed. The time on 32 cores is not measured here.
+
+**What I missed at first.** The Python oracle test ran `cargo build -p`, whose features differ from the workspace's, so it
+compiled everything a third time: 384 s, counting its wait for cargo's lock. And an interrupt left the fault round running,
+because `unshare` ignores it.
+
+## The timeline
+
+`TRIMTAB_TRACE` was valid JSON, and had never been opened. Perfetto (v52) **dropped 453 of its 2,703 laps**. A lap's start was
+worked out from two readings of the clock, so neighbours overlapped by a microsecond or so, and Perfetto discards a slice that
+overlaps another without nesting in it. A lap now starts no earlier than the last one ended. A check of the format would
+not have found this, so the test opens the real page and reads back its error counters.
+
+## Resolving 2% on a machine that drifts
+
+Runs of one build, taken in turn, differed by 10 to 18%, so three rounds said nothing of what saving costs. `--side-by-side`
+runs the contenders at the same moment, which is meant to cancel drift, and swaps their cores each round, which cancels a
+slow core. The standard error is taken over whole swaps, and is printed so that nobody need trust the method.
