@@ -36,6 +36,8 @@ const DISK_PATIENCE: Duration = Duration::from_secs(20);
 const SCRUB_PAUSE: Duration = Duration::from_secs(10);
 /// About a hundredth of a core, and a day for a terabyte.
 const SCRUB_BYTES_PER_S: f64 = 12e6;
+/// The allocator keeps what each thread has freed, and reads land on many threads, so whole files would add up.
+const CHECK_BYTES_AT_ONCE: u64 = 256 << 10;
 const PARTIAL_SUFFIX: &str = ".partial";
 
 /// Why a shelf could not do what was asked.
@@ -132,10 +134,10 @@ impl Shelf {
 
     /// Reads a whole file back from the disk, and marks it if it is damaged.
     pub async fn check(&self, id: &FileId) -> Result<(), ShelfError> {
-        let verdict = match self.read(id, 0..id.bytes).await {
-            Ok(bytes) => File::checked(id, bytes).map(drop).ok_or(ShelfError::Damaged),
+        let verdict = match self.hash(id).await {
+            Ok(hash) if hash == id.hash() => Ok(()),
             Err(ShelfError::Absent) => Err(ShelfError::Absent),
-            Err(_) => Err(ShelfError::Damaged),
+            _ => Err(ShelfError::Damaged),
         };
         let mut damaged = self.0.damaged.lock();
         if verdict != Err(ShelfError::Damaged) {
@@ -144,6 +146,19 @@ impl Shelf {
             tracing::warn!(host = %self.0.host, file = %id, "damaged file; it will be repaired from a copy");
         }
         verdict
+    }
+
+    async fn hash(&self, id: &FileId) -> Result<blake3::Hash, ShelfError> {
+        let mut hasher = blake3::Hasher::new();
+        for start in (0..id.bytes.max(1)).step_by(CHECK_BYTES_AT_ONCE as usize) {
+            let range = start..id.bytes.min(start.saturating_add(CHECK_BYTES_AT_ONCE));
+            let bytes = self.read(id, range.clone()).await?;
+            if start + (bytes.len() as u64) < range.end {
+                return Err(ShelfError::Damaged);
+            }
+            hasher.update(&bytes);
+        }
+        Ok(hasher.finalize())
     }
 
     /// Removes a file, if it is here.
@@ -240,5 +255,18 @@ mod tests {
         assert_eq!(damage().await, [false]);
         std::fs::remove_dir_all(&path).unwrap();
         assert!(damage().await.is_empty());
+    }
+
+    #[tokio::test]
+    async fn a_large_file_is_checked_to_its_last_byte() {
+        let folder = tempfile::tempdir().unwrap();
+        let shelf = Shelf::new("h0".parse().unwrap(), Arc::new(LocalDisk::new(folder.path().into())));
+        let mut bytes = vec![7; 2 * CHECK_BYTES_AT_ONCE as usize + 1];
+        let file = File::new("j".parse().unwrap(), 1, 1, Kind::Records, bytes.clone().into());
+        shelf.put(&file).await.unwrap();
+        assert_eq!(shelf.check(file.id()).await, Ok(()));
+        *bytes.last_mut().unwrap() ^= 1;
+        std::fs::write(folder.path().join(file.id().to_string()), bytes).unwrap();
+        assert_eq!(shelf.check(file.id()).await, Err(ShelfError::Damaged));
     }
 }
