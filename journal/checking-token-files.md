@@ -37,3 +37,9 @@ Any host must find any sequence without a shared cursor, so the step number is t
 - **Shuffling** is a keyed permutation computed one index at a time, so it takes no memory.
 - **The held-out twentieth** is stripes through the file, found by arithmetic. The last twentieth
   would have been a single directory of the kernel's source, or the dictionary's last letters.
+
+## What a pool checks at submission
+
+A pool reads a data set whole only up to 2^30 tokens. That is a courtesy, not the guard: a test binds a job, changes its data
+unseen, and no step is saved. What a larger set can hide is a forgery, in which somebody who may write the data also recomputes its
+page checksums. `trimtab data verify` finds that.

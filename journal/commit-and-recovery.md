@@ -71,7 +71,7 @@ the job would otherwise stall.
 - **"Adopting an uncommitted step is harmless."** For the bits, yes. But the audit paused a job at step 16, lost the
   store, and found it paused at 17. A stopped job's card now says where it stopped.
 - **"A leader that has waited three seconds for hosts may answer."** With an old store and every host down, it showed
-  step 8 of a job that had reached 23. It now says nothing of a job until a disk that could know better has been heard.
+  step 8 of a job that had reached 23. It now says nothing of a job until a disk that could know better has been heard. Which disks those are is in [an-old-store.md](an-old-store.md).
 - **Neighbours as partners.** The first copysets paired h0 with h1. Cutting off four of sixteen machines then took
   both copies of a manifest, and the job stalled for the 14 s of the partition: right, but needless. Partners are now
   half the job apart, so cutting off any run of neighbours leaves a copy of everything.
@@ -87,4 +87,11 @@ the job would otherwise stall.
   the same job too. So each manifest names its job's fingerprint, and a stranger stalls and says why.
 - **"A host is drained when no wanted file is short of copies."** With a manifest's holders away its shards are not
   known to be wanted, and a host that held them was declared free to go. Copying them blindly would blur the evidence
-  that a rebuild reads, so the host now stays draining. Files of a job whose card is away too are still not counted.
+  that a rebuild reads, so the host now stays draining.
+  So does a host with files of an unknown job, while that job may yet turn up.
+- **"Files with no record and no card are garbage."** They may be all that is left of a job whose store and cards were lost, and
+  submitting it again takes them up. No waiting period makes it safe to remove them. The one harmless source is a restore from the
+  archive that was cut short, so a restore now first puts its id in the register, and only those ids are swept.
+- **"A hash of the job file names the job."** It was a hash of the TOML with every default written out, so the first new key would have
+  stranded every saved job. Leaving out all defaults would do the same when a default changed. Now the first version's keys always
+  count and later ones only away from their defaults, and a test pins the fingerprint of a saved card.

@@ -59,9 +59,9 @@ Each change was reviewed by the runtime's author, and changed no limit, timing, 
 ## What no test demands
 
 If the store goes back while every host that knows the newest step is away, and the present hosts hold the old step,
-nothing that is left can know better. The nemesis keeps those two faults apart. We let them overlap once, for 2,000 seeds
+nothing that was left could know better, and the nemesis kept those two faults apart. We let them overlap once, for 2,000 seeds
 and before the last three fixes: in 3, `status` went back for a while. Every job still finished, with the right digests and
-no record changed.
+no record changed. Since then hosts keep a register, and the two faults overlap: [an-old-store.md](an-old-store.md).
 
 Also untested: the simulator has at most 9 hosts and no HTTP API; its fastest jobs end before their faults do, which then
 fall on a finished job; and the real runner cannot lose unsynced writes. For real machines see
@@ -76,6 +76,8 @@ fall on a finished job; and the real runner cannot lose unsynced writes. For rea
 | No fencing | 16 | `NeverGoesBack`: the record went from epoch 3, step 5 to epoch 2, step 2 |
 | Controller state not restored | 0 | `SameAsCleanRun`, at the first step after a recovery |
 | A repeated row | 0 | The runtime refuses the step itself, so the job fails: `Finishes` |
+| An old store is trusted | 30 | A paused job runs again |
+| An old lease is trusted | 4 | `NeverGoesBack`: step 12 after step 24 |
 
 ## Results
 

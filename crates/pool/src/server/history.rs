@@ -142,7 +142,7 @@ pub(super) async fn drops(
     Query(DropsQuery { from_step, to_step, skip }): Query<DropsQuery>,
 ) -> Reply<DropsPage> {
     let leader = server.leader()?;
-    let JobView { id, saved_step, .. } = find_own(&leader, &caller, &job)?;
+    let JobView { id, saved_step, .. } = leader.status(&find_own(&leader, &caller, &job)?.id)?;
     if from_step == 0 || from_step > to_step {
         return Err(ApiError::invalid("`from_step` must be from 1 to `to_step`"));
     }

@@ -11,10 +11,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 use trimtab_job::Job;
-use trimtab_store::{
-    HostId, JobId,
-    sabotage::{Bug, planted},
-};
+use trimtab_store::{HostId, JobId};
 
 use super::{
     Card, HostView, JobView, Wish, election,
@@ -69,10 +66,7 @@ impl Leader {
     /// Succeeds only if no other server had taken over before this call.
     pub async fn confirm(&self) -> Result<(), LeaderError> {
         let held = election::is_held(&*self.term.config.records, self.term.id).await;
-        let is_unbroken = self.term.tenure.borrow().lapses()
-            == self.term.state.lock().register.cleared_lapses
-            || planted(Bug::TrustsAnOldLease);
-        if held == Ok(true) && is_unbroken && !self.term.over.is_cancelled() {
+        if held == Ok(true) && !self.term.has_lapsed() && !self.term.over.is_cancelled() {
             Ok(())
         } else {
             Err(LeaderError::Deposed)

@@ -169,17 +169,13 @@ pub(super) async fn lead(
         keeper.reconcile().await?;
         register::publish(&term).await?;
         role.send_replace(Role::Leading(Leader::new(term.clone())));
-        futures::try_join!(
-            schedule::run(&term),
-            keeper.run(),
-            roster::remember(&term),
-            register::clear_lapses(&term)
-        )
+        futures::try_join!(schedule::run(&term), keeper.run(), roster::remember(&term))
     };
     tokio::select! {
         biased;
         () = term.over.cancelled() => {}
         () = admit(&term, acceptor) => {}
+        _ = register::clear_lapses(&term) => {}
         _ = work => {}
     }
     Deposed

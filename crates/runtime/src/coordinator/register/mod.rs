@@ -39,11 +39,12 @@ use trimtab_store::{
     HostId, JobId,
     files::FileId,
     records::{Records, RecordsError},
+    sabotage::{Bug, planted},
 };
 pub(super) use upkeep::{clear_lapses, examine, tend};
 
 use super::{
-    election::swap_surely,
+    election::{POLL, swap_surely},
     survey::Survey,
     term::{Deposed, State, Term},
 };
@@ -88,7 +89,7 @@ pub(super) struct Register {
     /// Whether the store has lost changes, and the jobs at rest are not yet known to be rebuilt.
     is_rewound: bool,
     /// The lapses of the lease in which the hosts say that nobody else has led.
-    pub cleared_lapses: u64,
+    cleared_lapses: u64,
     /// Whether `head` is known to be on the hosts' disks.
     is_spread: bool,
     /// The editions on the disks that have nothing more to tell.
@@ -168,6 +169,10 @@ pub(super) async fn publish(term: &Arc<Term>) -> Result<(), Deposed> {
 
 async fn write(term: &Term, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
     let mut stored = term.stored_register.lock().await;
+    // A lapse is judged by the hosts of the edition before it. The wait ends with that verdict, or with the term.
+    while term.has_lapsed() {
+        sleep(POLL).await;
+    }
     let (mut next, voters, has_quorum, is_spread) = {
         let state = term.state.lock();
         let Register { head, has_quorum, is_spread, is_rewound, .. } = &state.register;
@@ -223,6 +228,14 @@ async fn write(term: &Term, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
     let _ = safe.send(());
     puts.count().await;
     Ok(())
+}
+
+impl Term {
+    /// Whether another server may have led since this term began, for all that is known yet.
+    pub(super) fn has_lapsed(&self) -> bool {
+        let lapses = self.tenure.borrow().lapses();
+        lapses != self.state.lock().register.cleared_lapses && !planted(Bug::TrustsAnOldLease)
+    }
 }
 
 impl State {

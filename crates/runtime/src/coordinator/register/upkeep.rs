@@ -2,10 +2,10 @@
 //!
 //! Invariant: an edition leaves a disk only once it has been read, and that disk holds a later one.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
 
 use futures::future::join_all;
-use trimtab_store::files::FileId;
+use trimtab_store::{HostId, files::FileId};
 
 use super::{Edition, folio, publish};
 use crate::coordinator::{
@@ -28,10 +28,12 @@ pub(in crate::coordinator) async fn clear_lapses(term: &Term) -> Result<Infallib
             tenure.wait_for(|tenure| tenure.past_lapses > cleared).await.map_err(|_| Deposed)?.past_lapses;
         let survey = Survey::take(term, Some(&folio())).await;
         let register = &mut term.state.lock().register;
-        let Edition { number, present, .. } = &register.head;
+        let Edition { number, present, away, .. } = &register.head;
         let is_foreign = |file: &FileId| file.step >= *number && !register.read.contains(file);
-        let heard = present.iter().filter(|id| survey.host(id).is_some()).count();
-        if 2 * heard < present.len() || survey.files(&folio()).any(is_foreign) {
+        let heard = |hosts: &BTreeSet<HostId>| hosts.iter().filter(|id| survey.host(id).is_some()).count();
+        let has_quorum = !present.is_empty() && 2 * heard(present) >= present.len()
+            || 2 * (heard(present) + heard(away)) >= present.len() + away.len();
+        if !has_quorum || survey.files(&folio()).any(is_foreign) {
             return Err(term.depose());
         }
         register.cleared_lapses = lapses;

@@ -1,0 +1,56 @@
+# Noticing an old store
+
+**The problem.** Only the hosts that held a job could show that the store had forgotten something of it. With those away, an old store
+looked current: `status` went back, and a paused or cancelled job ran again. Users were in the store alone, so an old one revived revoked
+tokens and an empty one lost them all. The fault tests kept "the store forgets" apart from "hosts are away".
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A new leader waits for all hosts but one | Safe whenever copies are, but two dead hosts of a thousand would stop the pool at its next change of leader. |
+| A mark of the store's revision, sent with heartbeats | It lags, so an order could be confirmed and known to nobody. On disk it costs every host an `fsync` for each step of any job. |
+| Nine chosen witnesses | A fixed cost, but a lost store has lost their names, and losing 30% of the hosts takes five of nine one time in ten. |
+| Confirm nothing without most hosts | Closes the gap wholly, and stops every job when one rack of two fails. |
+| **A register on all hosts, written when anything but a running job's step changes** | Nothing for each step. One small file for each host, for each order or epoch. |
+
+An *edition* of the register lists the hosts, the users, where each running job's manifests go, and one hash of all other jobs. It is swapped
+into the store, and then written to every present host. An order is confirmed, and an epoch's first step committed, once most have it; the
+hosts load and compute meanwhile. Servers remember the newest edition too.
+
+A new leader hears half the hosts. If none has a later edition, the jobs at rest are current, and a running job is once a host that keeps its
+manifests has spoken. If one has, the leader rebuilds from the disks until the hash matches, or at most one host is absent. The hash is what
+lets it go on while hosts that held nothing are away. `drain --forget` is the override: nobody waits for a forgotten host.
+
+Tokens are only ever added and revoked, so any two editions merge, and a revocation wins.
+
+## What remains impossible
+
+A leader is deceived only if **every server and host that it hears has missed all that the store lost, and those hosts are at least half** of
+the hosts that the old store lists, as present or at all. For that, half the hosts must have been away together while the rest carried on, the store must
+go back to before they left, and the two halves must change places. What the leader then sees is exactly what it would see had the other half
+simply died. So no rule avoids this and also carries on without half the hosts, and we chose to carry on. When a host that knows better returns,
+its cards, later steps and revocations are taken up; steps that were computed twice meanwhile have the same bits and another `saved_at`.
+
+Three smaller cases are as blind:
+
+- An old *disk* counts as a host that missed everything. An empty one has no vote.
+- An empty store names no hosts, so a leader that hears only empty disks sees a new pool. `--expect-hosts` keeps it from denying jobs.
+- What is confirmed while no host can write is in the store alone.
+
+**The price.** A leader that takes over with more than half the hosts away now waits, though its store is almost surely current. `queue` still
+lists a running job whose manifests' hosts are away, as stalled, with a step that is only a lower bound.
+
+## What the simulator found
+
+With the two faults overlapping freely, and a new one that kills exactly the hosts that hold a pause, 10 of 4,600 seeds failed. We read six
+of them, and each was the impossible case. The nemesis now leaves out just that case, judged by the editions on the disks and never on a
+whole cluster, and the other four pass with that.
+
+**A wrong guess:** "only a *new* leader can be deceived". In harsh seed 1,000,551 a leader was frozen, another led, and the store went back to
+the first one's lease. It woke, found its lease intact, and showed step 19 after step 22. A leader whose lease has stood still for 4 s by its own
+clock now answers only once half the hosts show that no other term has written an edition. Ending its term instead would have been simpler,
+but would end every epoch each time the server is starved. The first fix was not enough (seeds 1,000,069 and 1,000,814): the woken leader wrote an
+edition with no host present, and half of none agreed with it.
