@@ -1,7 +1,9 @@
 //! Nanoseconds a token in each pass, on one core, with no routing decisions and no exchange.
 //!
-//! `cargo bench -p trimtab-model -- [tide|tide-128|tide-1000|large|vocab-150k] [bf16|f32]`. `TRIMTAB_SIMD` picks
+//! `cargo bench -p trimtab-model -- [tide|tide-128|tide-1000|large|vocab-32k|vocab-150k] [bf16|f32]`. `TRIMTAB_SIMD` picks
 //! the path.
+
+use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 use trimtab_model::{
@@ -10,6 +12,7 @@ use trimtab_model::{
 use trimtab_numerics::{Path, Random};
 
 const TOKENS: f64 = 65_536.0;
+const PASS_TIME: Duration = Duration::from_secs(2);
 const PACK_TOKENS: usize = 1024;
 const BLOCK_ROWS: usize = 512;
 
@@ -20,6 +23,7 @@ fn main() {
         ("tide-128", ModelConfig { experts: 512, ..tide }, 1024),
         ("tide-1000", ModelConfig { experts: 4000, ..tide }, 1024),
         ("large", ModelConfig { hidden: 256, heads: 4, layers: 4, top_k: 4, seq_len: 512, ..tide }, 1024),
+        ("vocab-32k", ModelConfig { hidden: 256, heads: 4, ..tide }, 32_000),
         ("vocab-150k", tide.clone(), 150_000),
     ];
     let (name, config, vocab) =
@@ -42,7 +46,10 @@ fn time(name: &str, calls_per_token: f64, mut pass: impl FnMut()) -> f64 {
         let spent = clock_gettime(ClockId::ThreadCPUTime) - start;
         (spent.tv_sec as f64 * 1e9 + spent.tv_nsec as f64) * calls_per_token
     };
-    let nanoseconds = (0..(TOKENS * calls_per_token) as usize).map(timed).fold(f64::INFINITY, f64::min);
+    let start = Instant::now();
+    let calls =
+        (0..(TOKENS * calls_per_token) as usize).take_while(|&call| call < 3 || start.elapsed() < PASS_TIME);
+    let nanoseconds = calls.map(timed).fold(f64::INFINITY, f64::min);
     println!("{nanoseconds:8.0} {name}");
     nanoseconds
 }

@@ -1,17 +1,25 @@
 //! The last norm, the projection to the vocabulary and cross-entropy, fused with their backward pass.
 //!
-//! Logits exist for one tile of rows at a time, so a large vocabulary costs `TILE_ROWS` rows of memory, not a pack's.
+//! Logits exist for one *band* of rows at a time, so their memory is bounded. Sums go tile by tile in the order of the
+//! rows, so the size of a band changes no bit.
 
 use std::f32::consts::LOG2_E;
+use std::ops::Range;
 
 use trimtab_numerics::{LANES, Matrix, Vector, View, ViewMut, dispatch, math, tiles};
 
 use super::{Factors, norm, softmax};
+use crate::gradient::Sums;
 use crate::{DenseWeights, Model, OutOfRange};
 
 const TILE_ROWS: usize = 64;
 /// Words of the vocabulary whose gradient is packed and used while it is in the cache.
 const CHUNK_WORDS: usize = 128;
+/// Words whose weights stay in the cache while a band's tiles are projected on them.
+const PROJECTED_WORDS: usize = 512;
+const CACHED_WEIGHTS: usize = 1 << 18;
+/// 128 MB, give or take a tile.
+const BAND_LOGITS_MAX: usize = 32 << 20;
 
 #[derive(Default)]
 pub(super) struct Scratch {
@@ -33,51 +41,81 @@ impl Model {
         gradient: &mut [i64],
         scratch: &mut super::Scratch,
     ) -> Result<i64, OutOfRange> {
-        let (products, hidden, mut loss) = (self.products, self.config.hidden, 0);
+        let (hidden, band_rows, mut loss) = (self.config.hidden, self.band_rows(targets.len()), 0);
         assert_eq!(stream.len(), targets.len() * hidden);
-        let Scratch { factors, normed, logits, d_normed, d_weight, d_norm_weight } = &mut scratch.head;
-        let (mut d_weight, mut d_norm_weight) =
-            (d_weight.shaped(self.vocab, hidden), d_norm_weight.zeroed(1, hidden));
-        for (tile, (rows, targets)) in
-            stream.chunks_mut(TILE_ROWS * hidden).zip(targets.chunks(TILE_ROWS)).enumerate()
-        {
-            let (mut normed, mut logits) =
-                (normed.shaped(targets.len(), hidden), logits.shaped(targets.len(), self.vocab));
-            self.project(weights, rows, normed.view_mut(), logits.view_mut(), factors);
-            loss += self.cross_entropy(logits.view_mut(), targets)?;
-            let (inputs, mut d_normed) =
-                (factors.inputs.pack(products, normed.view()), d_normed.shaped(targets.len(), hidden));
-            for words in tiles(self.vocab, CHUNK_WORDS) {
-                let d_logits =
-                    factors.left.pack_both(products, logits.columns(words.clone()), &mut factors.d_outputs);
-                products.accumulate(
-                    d_logits,
-                    weights.head.backward.rows(words.clone()),
-                    d_normed.view_mut(),
-                    words.start > 0,
-                );
-                products.accumulate(
-                    factors.d_outputs.transposed(),
-                    inputs,
-                    d_weight.rows_mut(words),
-                    tile > 0,
-                );
-            }
+        let (mut sums, head) = (self.dense_sums(gradient, targets.len()), &mut scratch.head);
+        head.d_norm_weight.zeroed(1, hidden);
+        for band in tiles(targets.len(), band_rows) {
+            let rows = &mut stream[band.start * hidden..band.end * hidden];
+            let mut logits = head.logits.shaped(band.len(), self.vocab);
+            self.project(
+                weights,
+                rows,
+                head.normed.shaped(band.len(), hidden),
+                logits.view_mut(),
+                &mut head.factors,
+            );
+            loss += self.cross_entropy(logits, &targets[band.clone()])?;
+            let last = band.end == targets.len();
+            self.project_backward(weights, band.len(), band.start == 0, last.then_some(&mut sums), head)?;
+
             let (norm_weight, d_rows) =
                 (weights.row_at(self.offsets.head_norm), scratch.d_normed.flat(rows.len()));
+            let (d_normed, mut d_norm_weight) =
+                (head.d_normed.shaped(band.len(), hidden), head.d_norm_weight.shaped(1, hidden));
             d_rows.fill(0.0);
             dispatch!(
                 self.path(),
                 norm::backward(norm_weight, rows, d_normed.view(), d_rows, d_norm_weight.row_mut(0))
             );
             rows.copy_from_slice(d_rows);
-        }
-        if !targets.is_empty() {
-            let mut sums = self.dense_sums(gradient, targets.len());
-            sums.add(self.offsets.head, d_weight.view())?;
-            sums.add(self.offsets.head_norm, d_norm_weight.view())?;
+            if last {
+                sums.add(self.offsets.head_norm, d_norm_weight.view())?;
+            }
         }
         Ok(loss)
+    }
+
+    /// From a band's `normed` and `logits`, which hold their gradient, writes `d_normed` and adds to `d_weight`.
+    /// The last band is given `sums`, and moves each chunk of `d_weight` there while it is in the cache.
+    fn project_backward(
+        &self,
+        weights: &DenseWeights,
+        rows: usize,
+        first: bool,
+        mut sums: Option<&mut Sums>,
+        Scratch { factors, normed, logits, d_normed, d_weight, .. }: &mut Scratch,
+    ) -> Result<(), OutOfRange> {
+        let (products, hidden, only_band) = (self.products, self.config.hidden, first && sums.is_some());
+        let (d_logits, mut d_normed) = (logits.shaped(rows, self.vocab), d_normed.shaped(rows, hidden));
+        let mut d_weight = d_weight.shaped(if only_band { CHUNK_WORDS } else { self.vocab }, hidden);
+        factors.inputs.pack(products, normed.shaped(rows, hidden).view());
+        for words in tiles(self.vocab, CHUNK_WORDS) {
+            let mut d_weight = d_weight.rows_mut(if only_band { 0..words.len() } else { words.clone() });
+            let (head, d_logits) =
+                (weights.head.backward.rows(words.clone()), d_logits.columns(words.clone()));
+            for tile in tiles(rows, TILE_ROWS) {
+                let left =
+                    factors.left.pack_both(products, d_logits.rows(tile.clone()), &mut factors.d_outputs);
+                products.accumulate(left, head, d_normed.rows_mut(tile.clone()), words.start > 0);
+                let (resume, inputs) = (!first || tile.start > 0, factors.inputs.rows(tile));
+                products.accumulate(factors.d_outputs.transposed(), inputs, d_weight.view_mut(), resume);
+            }
+            if let Some(sums) = &mut sums {
+                sums.add(self.offsets.head + words.start * hidden, d_weight.view())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// How many of `rows` to take at once. While the weights fit in the cache, the logits should too. Beyond that
+    /// each band reads the weights from memory, so the bands are few.
+    fn band_rows(&self, rows: usize) -> usize {
+        if self.vocab * self.config.hidden <= CACHED_WEIGHTS {
+            return TILE_ROWS;
+        }
+        let bands = (rows * self.vocab).div_ceil(BAND_LOGITS_MAX).max(1);
+        rows.div_ceil(bands).max(1).next_multiple_of(TILE_ROWS)
     }
 
     /// Writes the fixed-point sum of losses of each sequence, for evaluation.
@@ -96,7 +134,8 @@ impl Model {
             stream.chunks(seq_len * hidden).zip(targets.chunks(seq_len)).zip(losses)
         {
             *loss = 0;
-            for (rows, targets) in rows.chunks(TILE_ROWS * hidden).zip(targets.chunks(TILE_ROWS)) {
+            let band_rows = self.band_rows(seq_len);
+            for (rows, targets) in rows.chunks(band_rows * hidden).zip(targets.chunks(band_rows)) {
                 let mut logits = logits.shaped(targets.len(), self.vocab);
                 self.project(weights, rows, normed.shaped(targets.len(), hidden), logits.view_mut(), factors);
                 *loss += self.cross_entropy(logits, targets)?;
@@ -125,18 +164,31 @@ impl Model {
         weights: &DenseWeights,
         rows: &[f32],
         mut normed: ViewMut,
-        logits: ViewMut,
+        mut logits: ViewMut,
         factors: &mut Factors,
     ) {
         dispatch!(
             self.path(),
             norm::forward(weights.row_at(self.offsets.head_norm), rows, normed.view_mut())
         );
-        weights.head.apply(self.products, normed.view(), logits, factors);
+        factors.left.pack(self.products, normed.view());
+        for words in tiles(self.vocab, PROJECTED_WORDS) {
+            for tile in tiles(normed.height(), TILE_ROWS) {
+                let (left, head) =
+                    (factors.left.rows(tile.clone()), weights.head.forward.columns(words.clone()));
+                self.products.multiply(left, head, logits.part_mut(tile, words.clone()));
+            }
+        }
     }
 
     /// Turns `logits` into their gradient, and returns the sum of losses. Each token is a unit of its own.
     fn cross_entropy(&self, mut logits: ViewMut, targets: &[u32]) -> Result<i64, OutOfRange> {
+        let tile =
+            |rows: Range<usize>| self.cross_entropy_of_tile(logits.rows_mut(rows.clone()), &targets[rows]);
+        tiles(targets.len(), TILE_ROWS).map(tile).sum()
+    }
+
+    fn cross_entropy_of_tile(&self, mut logits: ViewMut, targets: &[u32]) -> Result<i64, OutOfRange> {
         let (mut losses, mut sums) = ([0.0; TILE_ROWS], [0; TILE_ROWS]);
         for (row, (target, loss)) in targets.iter().zip(&mut losses).enumerate() {
             *loss = dispatch!(
