@@ -53,7 +53,11 @@ Attention goes the other way: its queries, keys, values and result take 512 byte
 
 **The router's backward pass is sparse**, so thousands of experts cost one product, not three. Only `aux` pays for all three.
 
-**The head holds 64 rows of logits.** With 150,000 words that is 38 MB, and products are still 69% of the time.
+**The head takes its rows in bands.** At first it held 64 rows of logits, which suits 1,024 words. With 32,000 words and hidden 256,
+each 64 rows then read 32 MB of weights and rewrote 32 MB of their gradient. A band is now up to 128 MB of logits, and the
+words are the outer loop, with the same bits. The pass fell from 360 to 186 µs a token, and from 461 to 313 with 150,000 words; a
+step of 16,384 tokens on 8 hosts from 1.56 and 1.72 s to 1.15 and 1.20. Computing the logits twice would need no such memory, for a
+fourth product; I did not build it.
 
 **Tile sizes hardly matter.** Halving or doubling one mostly moved its pass by a few percent. I kept two gains: 128 rows in an
 expert's tile (1–9%) and 128 words of depth on AVX-512 (0–6%). Query tiles of 64 for long sequences showed no gain and were

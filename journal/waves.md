@@ -59,5 +59,5 @@ That points to giving each run of about 32 hosts its own copy of the experts, so
 `ep_size` does. For tide-128 it would add 14 MB a host of weights and gradients and save the second hop's 45 MB. It pays only
 where an expert is small beside the rows that it gets in a step. **Not built.**
 
-**Kept:** two waves from 65,536 tokens a step. They take most of the gain on one machine and are no worse across many. The
-threshold is a judgement, not a measurement.
+**Kept:** two waves from 65,536 tokens a step. They take most of the gain on one machine and are no worse across many. On 8 hosts,
+one run each, a second wave took a step of 32,768 tokens from 132 to 136 ms, and one of 65,536 from 197 to 188.
