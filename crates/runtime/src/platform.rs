@@ -22,6 +22,8 @@ pub struct Platform {
     pub unix_time_s: fn() -> f64,
     /// The processor time that this process has used. Likewise only shown.
     pub processor_time: fn() -> Duration,
+    /// Has the allocator give back the memory that it keeps for reuse.
+    pub release_memory: fn(),
 }
 
 /// Why work on a compute thread came to nothing.
@@ -44,6 +46,7 @@ impl Platform {
         compute_nice: 0,
         unix_time_s: || SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64(),
         processor_time: || clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default(),
+        release_memory: || (),
     };
 
     /// Runs `work`, which may compute for long between awaits. Dropping this ends it at its next one.

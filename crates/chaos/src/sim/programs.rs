@@ -22,6 +22,7 @@ const PLATFORM: Platform = Platform {
     compute_nice: 0,
     unix_time_s: || running().map_or(0.0, |life| life.world.now_s()),
     processor_time: Default::default,
+    release_memory: || (),
 };
 
 fn endpoint(network: SimNetwork) -> Endpoint {

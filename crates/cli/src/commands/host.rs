@@ -95,7 +95,7 @@ async fn serve(args: Args) -> Outcome {
     tracing::info!(threads = info.threads, "host {} listens on {address}", info.peer.id);
     timeline::name_process(info.peer.id.as_str());
     let disk = Arc::new(LocalDisk::new(args.daemon.dir));
-    let platform = Platform { compute_nice: args.nice, ..Platform::REAL };
+    let platform = Platform { compute_nice: args.nice, release_memory: memory::release, ..Platform::REAL };
     host::serve(HostConfig { info, servers: args.servers, endpoint, disk, platform }, acceptor).await;
     Ok(())
 }

@@ -19,6 +19,13 @@ pub fn keep_between_steps() {
     unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, PURGE_DELAY_MS) }
 }
 
+/// Gives back what [`keep_between_steps`] has kept.
+#[allow(unsafe_code)]
+pub fn release() {
+    // SAFETY: this takes no pointer, touches only memory that is free, and may be called from any thread.
+    unsafe { libmimalloc_sys::mi_collect(true) }
+}
+
 /// Huge pages add about 40 MiB to a host, which a thousand hosts on one machine cannot spare.
 pub fn avoid_huge_pages_if_scarce(memory_bytes: u64) {
     const SCARCE_BYTES: u64 = 512 << 20;

@@ -30,6 +30,10 @@ use crate::{
     train::{self, HostReport, StepOutput, StepSummary},
 };
 
+/// Buffers of ever new sizes, such as history's, pile up in an allocator that keeps freed memory. Counted in steps,
+/// since a step pays to get its own back.
+const RELEASE_MEMORY_EVERY_STEPS: u64 = 256;
+
 /// One host's word that its part of a step is durable.
 #[derive(Serialize, Deserialize)]
 struct Acknowledgement {
@@ -89,6 +93,9 @@ impl<'a> Saver<'a> {
 
     /// Removes what no saved or pinned step needs any more. The keeper clears whatever this misses.
     pub async fn collect(&mut self, receipt: &Receipt) {
+        if receipt.step.is_multiple_of(RELEASE_MEMORY_EVERY_STEPS) {
+            (self.host.config.platform.release_memory)();
+        }
         let expired = self.retention.expire(receipt.step, &receipt.pinned);
         if !expired.is_empty() {
             join_all(

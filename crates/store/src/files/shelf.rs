@@ -36,7 +36,7 @@ const DISK_PATIENCE: Duration = Duration::from_secs(20);
 const SCRUB_PAUSE: Duration = Duration::from_secs(10);
 /// About a hundredth of a core, and a day for a terabyte.
 const SCRUB_BYTES_PER_S: f64 = 12e6;
-/// The allocator keeps what each thread has freed, and reads land on many threads, so whole files would add up.
+/// A file may be gigabytes, and the memory beside it is the job's.
 const CHECK_BYTES_AT_ONCE: u64 = 256 << 10;
 const PARTIAL_SUFFIX: &str = ".partial";
 
