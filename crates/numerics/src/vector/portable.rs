@@ -57,6 +57,30 @@ fn word(low: f32, high: f32) -> f32 {
     f32::from_bits(low.to_bits() & 0xffff | high.to_bits() << 16)
 }
 
+/// Left to the compiler, this runs several times slower than the instructions that every such processor has.
+#[inline(always)]
+#[allow(unsafe_code, unreachable_code)]
+fn add_four_word_products(sums: [i32; 4], a: [i32; 4], b: [i32; 4]) -> [i32; 4] {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 processor has SSE2.
+    return must_cast(unsafe {
+        use std::arch::x86_64::{_mm_add_epi32, _mm_madd_epi16};
+        _mm_add_epi32(must_cast(sums), _mm_madd_epi16(must_cast(a), must_cast(b)))
+    });
+    #[cfg(all(target_arch = "aarch64", target_feature = "neon"))]
+    // SAFETY: the target has NEON, and the transmutes are between four `i32` and a vector of them.
+    return unsafe {
+        use std::arch::aarch64::{int32x4_t, vmlal_s16, vmovn_s32, vshrn_n_s32};
+        let [sums, a, b]: [int32x4_t; 3] = std::mem::transmute([sums, a, b]);
+        let low = vmlal_s16(sums, vmovn_s32(a), vmovn_s32(b));
+        std::mem::transmute::<int32x4_t, [i32; 4]>(vmlal_s16(low, vshrn_n_s32::<16>(a), vshrn_n_s32::<16>(b)))
+    };
+    std::array::from_fn(|lane| {
+        let (low, high) = ((a[lane] << 16 >> 16) * (b[lane] << 16 >> 16), (a[lane] >> 16) * (b[lane] >> 16));
+        sums[lane].wrapping_add(low).wrapping_add(high)
+    })
+}
+
 impl Vector for Portable {
     const MANY_REGISTERS: bool = false;
 
@@ -165,12 +189,9 @@ impl Vector for Portable {
 
     #[inline(always)]
     fn add_word_products(self, a: Self, b: Self) -> Self {
-        let mut sums: [i32; LANES] = must_cast(self.0);
-        let (a, b): ([i32; LANES], [i32; LANES]) = (must_cast(a.0), must_cast(b.0));
-        for lane in 0..LANES {
-            let (low, high) =
-                ((a[lane] << 16 >> 16) * (b[lane] << 16 >> 16), (a[lane] >> 16) * (b[lane] >> 16));
-            sums[lane] = sums[lane].wrapping_add(low.wrapping_add(high));
+        let [mut sums, a, b]: [[[i32; 4]; LANES / 4]; 3] = must_cast([self.0, a.0, b.0]);
+        for quarter in 0..LANES / 4 {
+            sums[quarter] = add_four_word_products(sums[quarter], a[quarter], b[quarter]);
         }
         Self(must_cast(sums))
     }
