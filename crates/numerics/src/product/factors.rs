@@ -53,6 +53,16 @@ impl Shape {
     }
 
     #[inline(always)]
+    pub fn scales_and_offsets<'a>(
+        &self,
+        scales: &'a mut [f32],
+        span: usize,
+        first: usize,
+    ) -> (&'a mut [f32], &'a mut [f32]) {
+        scales[self.scale_of(span, first)..].split_at_mut(self.scales_to_offsets)
+    }
+
+    #[inline(always)]
     fn scales(&self) -> usize {
         self.scale_of(self.depth.div_ceil(SPAN), 0)
     }

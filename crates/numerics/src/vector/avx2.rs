@@ -293,7 +293,7 @@ impl Vector for Avx2 {
     }
 
     #[inline(always)]
-    fn sums<const INTEGERS: bool>(rows: [Self; LANES]) -> Self {
+    fn sums<const INTEGERS: bool>(rows: &[Self; LANES]) -> Self {
         Self(eight_sums::<INTEGERS>(&rows[..8]), eight_sums::<INTEGERS>(&rows[8..]))
     }
 }

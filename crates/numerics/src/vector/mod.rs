@@ -103,8 +103,8 @@ pub trait Vector:
 
     /// Lane `i` is `rows[i].sum()`, for a fraction of the cost, or else the sum of its lanes as `INTEGERS`.
     #[inline(always)]
-    fn sums<const INTEGERS: bool>(rows: [Self; LANES]) -> Self {
-        let eight: [Self; 8] = fold::<Self, INTEGERS, 8>(&rows);
+    fn sums<const INTEGERS: bool>(rows: &[Self; LANES]) -> Self {
+        let eight: [Self; 8] = fold::<Self, INTEGERS, 8>(rows);
         fold::<Self, INTEGERS, 1>(&fold::<Self, INTEGERS, 2>(&fold::<Self, INTEGERS, 4>(&eight)))[0]
     }
 

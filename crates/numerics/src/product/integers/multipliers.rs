@@ -6,7 +6,7 @@
 #![allow(unsafe_code, clippy::undocumented_unsafe_blocks)]
 
 use super::kernel;
-use crate::path::{self, Instructions, Portable};
+use crate::path::{self, Portable};
 use crate::product::factors::Factor;
 use crate::{Path, Vector, ViewMut};
 
@@ -42,13 +42,13 @@ pub fn multiply(path: Path, left: Factor, right: Factor, out: ViewMut, resume: b
     }
     match path.instructions() {
         #[cfg(target_arch = "x86_64")]
-        Instructions::Avx2 => unsafe { path::x86::with_avx2(by!(path::x86::Avx2)) },
+        path::Instructions::Avx2 => unsafe { path::x86::with_avx2(by!(path::x86::Avx2)) },
         #[cfg(target_arch = "x86_64")]
-        Instructions::Avx512 => unsafe { path::x86::with_avx512(by!(path::x86::Avx512)) },
+        path::Instructions::Avx512 => unsafe { path::x86::with_avx512(by!(path::x86::Avx512)) },
         #[cfg(target_arch = "x86_64")]
-        Instructions::Avx512Vnni => unsafe { path::x86::with_avx512_vnni(by!(x86::Vnni)) },
+        path::Instructions::Avx512Vnni => unsafe { path::x86::with_avx512_vnni(by!(x86::Vnni)) },
         #[cfg(target_arch = "x86_64")]
-        Instructions::Avx512Bf16 => unsafe { path::x86::with_avx512_vnni(by!(x86::CrossedVnni)) },
+        path::Instructions::Avx512Bf16 => unsafe { path::x86::with_avx512_vnni(by!(x86::CrossedVnni)) },
         _ => path::run_portable(by!(Portable)),
     }
 }

@@ -1,7 +1,5 @@
 //! The loops that scale a matrix, round it to integers and lay it out as a factor.
 
-use std::ops::Range;
-
 use super::{HALF, SPAN, SPAN_WORDS};
 use crate::product::factors::PANEL;
 use crate::product::format::RUN;
@@ -25,93 +23,83 @@ fn choose_scales<V: Vector>(squares: V, scales: &mut [f32]) -> V {
 }
 
 #[inline(always)]
-fn round<V: Vector>(values: V, per_scale: V) -> V {
-    values.mul_add(per_scale, V::splat(SHIFTER))
+fn round<V: Vector>(line: &[f32; LANES], per_scale: V) -> V {
+    V::load(line).mul_add(per_scale, V::splat(SHIFTER))
 }
 
-/// One span of sixteen rows. A whole one is read in place, and any other from a copy padded with zeros.
-struct Strip<'a> {
-    values: &'a [f32],
-    stride: usize,
-    per_scales: [f32; LANES],
+/// Packs *strips*, which are one span of sixteen rows. Its room is cleared once for all of them.
+struct Strips<V> {
+    /// For each row, lanes that are yet to be added up.
+    terms: [V; LANES],
+    /// A copy of a strip that is not whole, padded with zeros.
+    padded: Option<[[f32; SPAN]; LANES]>,
 }
 
-type Padded = Option<[[f32; SPAN]; LANES]>;
-
-impl<'a> Strip<'a> {
+impl<V: Vector> Strips<V> {
     #[inline(always)]
-    fn measure<V: Vector>(
-        matrix: &'a View,
-        rows: Range<usize>,
-        span: Range<usize>,
-        padded: &'a mut Padded,
-        scales: &mut [f32],
-    ) -> Self {
-        let (values, stride) = if rows.len() == LANES && span.len() == SPAN {
-            (&matrix.values[rows.start * matrix.stride + span.start..], matrix.stride)
-        } else {
-            let padded = padded.insert([[0.0; SPAN]; LANES]);
-            for (row, copy) in rows.zip(&mut *padded) {
-                copy[..span.len()].copy_from_slice(&matrix.row(row)[span.clone()]);
-            }
-            (padded.as_flattened(), SPAN)
-        };
-        let mut strip =
-            Self { values: &values[..(LANES - 1) * stride + SPAN], stride, per_scales: [0.0; LANES] };
-        let mut squares = [V::splat(LEAST_SQUARES); LANES];
-        for (row, sum) in squares.iter_mut().enumerate() {
-            for at in (0..SPAN).step_by(LANES) {
-                let values = V::read(strip.row(row), at);
-                *sum = values.mul_add(values, *sum);
-            }
-        }
-        choose_scales(V::sums::<false>(squares), scales).store(&mut strip.per_scales);
-        strip
+    fn new() -> Self {
+        Self { terms: [V::splat(0.0); LANES], padded: None }
     }
 
+    /// Writes row after row of words.
     #[inline(always)]
     #[allow(unsafe_code)]
-    fn row(&self, row: usize) -> &[f32; SPAN] {
-        assert!(row < LANES);
-        // SAFETY: `measure` cut `values` at the end of the last row.
-        unsafe { &*self.values.as_ptr().add(row * self.stride).cast() }
-    }
-
-    /// The words of each half of a row.
-    #[inline(always)]
-    fn words<V: Vector>(&self, row: usize) -> [V; 2] {
-        let (values, per_scale) = (self.row(row), V::splat(self.per_scales[row]));
-        let mut rounded = [per_scale; SPAN / LANES];
-        for (index, vector) in rounded.iter_mut().enumerate() {
-            *vector = round(V::read(values, index * LANES), per_scale);
+    fn pack(&mut self, part: View, words: &mut [f32], (scales, offsets): (&mut [f32], &mut [f32])) {
+        let strip = padded_to::<V, _, _>(part, &mut self.padded);
+        let (values, words) =
+            (&strip.values[..(LANES - 1) * strip.stride + SPAN], &mut words[..LANES * SPAN_WORDS]);
+        // SAFETY: it is called for sixteen rows, at whose end `values` was just cut.
+        let lines = |row: usize| -> &[[f32; LANES]; SPAN / LANES] {
+            unsafe { &*values.as_ptr().add(row * strip.stride).cast() }
+        };
+        for (row, term) in self.terms.iter_mut().enumerate() {
+            *term = V::splat(LEAST_SQUARES);
+            for line in lines(row) {
+                *term = V::load(line).mul_add(V::load(line), *term);
+            }
         }
-        [rounded[0].words_along(rounded[1]), rounded[2].words_along(rounded[3])]
-    }
-
-    /// Writes the rows' words and their offsets.
-    #[inline(always)]
-    fn round<V: Vector>(&self, words: &mut [f32], offsets: &mut [f32]) {
-        let (words, mut products) = (&mut words[..LANES * SPAN_WORDS], [V::splat(0.0); LANES]);
-        for (row, product) in products.iter_mut().enumerate() {
-            let [first, second] = self.words::<V>(row);
+        let mut per_scales = [0.0; LANES];
+        choose_scales(V::sums::<false>(&self.terms), scales).store(&mut per_scales);
+        for (row, term) in self.terms.iter_mut().enumerate() {
+            let ([a, b, c, d], per_scale) = (lines(row), V::splat(per_scales[row]));
+            let first = round(a, per_scale).words_along(round(b, per_scale));
+            let second = round(c, per_scale).words_along(round(d, per_scale));
             first.write(words, row * SPAN_WORDS);
             second.write(words, row * SPAN_WORDS + HALF);
-            *product = V::splat(0.0).add_word_products(first, second);
+            *term = V::splat(0.0).add_word_products(first, second);
         }
-        V::sums::<true>(products).negate_integers().write(&mut offsets[..LANES], 0);
+        V::sums::<true>(&self.terms).negate_integers().write(&mut offsets[..LANES], 0);
     }
+}
+
+/// `part` itself if it has this shape, or else a copy in `room`.
+#[inline(always)]
+fn padded_to<'a, V: Vector, const HEIGHT: usize, const WIDTH: usize>(
+    part: View<'a>,
+    room: &'a mut Option<[[f32; WIDTH]; HEIGHT]>,
+) -> View<'a> {
+    if (part.height(), part.width()) == (HEIGHT, WIDTH) {
+        return part;
+    }
+    let copy = room.get_or_insert_with(|| [[0.0; WIDTH]; HEIGHT]);
+    for (row, copy) in copy.iter_mut().enumerate() {
+        for at in (0..WIDTH).step_by(LANES) {
+            V::read(row_or_empty(&part, row), at).write(copy, at);
+        }
+    }
+    View::new(copy.as_flattened(), WIDTH)
 }
 
 #[inline(always)]
 pub fn pack_left<V: Vector>(matrix: View, Place { words, scales, shape }: Place) {
-    let mut padded = None;
+    let mut strips = Strips::<V>::new();
     for rows in tiles(matrix.height(), LANES) {
         for (span, depth) in tiles(matrix.width(), SPAN).enumerate() {
-            let scales = &mut scales[shape.scale_of(span, rows.start)..];
-            let strip = Strip::measure::<V>(&matrix, rows.clone(), depth, &mut padded, scales);
-            strip.round::<V>(
-                &mut words[span * shape.span_step + rows.start * SPAN_WORDS..],
-                &mut scales[shape.scales_to_offsets..],
+            let words = &mut words[span * shape.span_step + rows.start * SPAN_WORDS..];
+            strips.pack(
+                matrix.part(rows.clone(), depth),
+                words,
+                shape.scales_and_offsets(scales, span, rows.start),
             );
         }
     }
@@ -119,22 +107,21 @@ pub fn pack_left<V: Vector>(matrix: View, Place { words, scales, shape }: Place)
 
 #[inline(always)]
 pub fn pack_transposed<V: Vector>(matrix: View, Place { words, scales, shape }: Place) {
-    let mut padded = None;
+    let (mut strips, mut by_rows) = (Strips::<V>::new(), [0.0; LANES * SPAN_WORDS]);
     for rows in tiles(matrix.height(), LANES) {
         for (span, depth) in tiles(matrix.width(), SPAN).enumerate() {
-            let scales = &mut scales[shape.scale_of(span, rows.start)..];
-            let strip = Strip::measure::<V>(&matrix, rows.clone(), depth, &mut padded, scales);
-            let mut by_rows = [0.0; LANES * SPAN_WORDS];
-            strip.round::<V>(&mut by_rows, &mut scales[shape.scales_to_offsets..]);
+            strips.pack(
+                matrix.part(rows.clone(), depth),
+                &mut by_rows,
+                shape.scales_and_offsets(scales, span, rows.start),
+            );
+            let words = &mut words[shape.start_of(rows.start) + span * shape.span_step..];
             for word in [0, HALF] {
                 let mut square = [V::splat(0.0); LANES];
                 for (row, vector) in square.iter_mut().enumerate() {
                     *vector = V::read(&by_rows, row * SPAN_WORDS + word);
                 }
-                write_transposed(
-                    square,
-                    &mut words[shape.start_of(rows.start) + span * shape.span_step + word * PANEL..],
-                );
+                write_transposed(square, &mut words[word * PANEL..]);
             }
         }
     }
@@ -146,18 +133,8 @@ pub fn pack_right<V: Vector>(matrix: View, Place { words, scales, shape }: Place
     for (span, depth) in tiles(matrix.height(), SPAN).enumerate() {
         for columns in tiles(matrix.width(), RUN) {
             let words = &mut words[shape.start_of(columns.start) + span * shape.span_step..];
-            let (scales, offsets) =
-                scales[shape.scale_of(span, columns.start)..].split_at_mut(shape.scales_to_offsets);
-            let mut part = matrix.part(depth.clone(), columns);
-            if (part.height(), part.width()) != (SPAN, RUN) {
-                let padded = padded.insert([[0.0; RUN]; SPAN]);
-                for (row, copy) in padded.iter_mut().enumerate() {
-                    for at in [0, LANES] {
-                        V::read(row_or_empty(&part, row), at).write(copy, at);
-                    }
-                }
-                part = View::new(padded.as_flattened(), RUN);
-            }
+            let (scales, offsets) = shape.scales_and_offsets(scales, span, columns.start);
+            let part = padded_to::<V, SPAN, RUN>(matrix.part(depth.clone(), columns), &mut padded);
             pack_columns::<V>(part, words, scales, offsets);
         }
     }
@@ -190,7 +167,7 @@ fn pack_columns<V: Vector>(part: View, words: &mut [f32], scales: &mut [f32], of
         for side in 0..2 {
             let mut halves = [V::splat(0.0); 2];
             for (half, word) in [first, first + HALF].into_iter().enumerate() {
-                let (even, odd) = (V::load(line(2 * word, side)), V::load(line(2 * word + 1, side)));
+                let (even, odd) = (line(2 * word, side), line(2 * word + 1, side));
                 halves[half] = round(even, per_scales[side]).words_across(round(odd, per_scales[side]));
                 halves[half].write(words, word * PANEL + side * LANES);
             }
