@@ -7,7 +7,7 @@
 use super::multipliers::Multiplier;
 use super::{HALF, SPAN_WORDS};
 use crate::product::factors::{Factor, PANEL};
-use crate::{LANES, Vector, ViewMut, tiles};
+use crate::{LANES, Vector, ViewMut, for_lanes, tiles};
 
 const ROWS: usize = 4;
 
@@ -87,34 +87,80 @@ impl Block<'_> {
         assert!(self.left.holds(height.next_multiple_of(ROWS), ROW_STEP, self.words, WORD_STEP));
         assert!(self.right.holds(width.next_multiple_of(tile_width), 1, self.words, PANEL));
         assert!((height - 1) * stride + width <= out.values.len());
-        let (whole_rows, whole_columns) = match self.words {
-            SPAN_WORDS => (height / ROWS, width / tile_width),
-            _ => (0, 0),
-        };
-        for column in (0..whole_columns).map(|tile| tile * tile_width) {
-            for row in (0..whole_rows).map(|tile| tile * ROWS) {
+        let (whole_height, whole_width) = (height / ROWS * ROWS, width / tile_width * tile_width);
+        for column in (0..whole_width).step_by(tile_width) {
+            for row in (0..whole_height).step_by(ROWS) {
                 // SAFETY: the assertions cover every tile of the factors, and this one lies wholly within `out`.
                 unsafe {
-                    let sums = self.whole_span::<M, VECTORS, ROW_STEP, WORD_STEP>(row, column);
+                    let corner = out.values.as_mut_ptr().add(row * stride + column);
                     self.finish(
-                        sums,
+                        self.sums::<M, VECTORS, ROW_STEP, WORD_STEP>(row, column),
                         row,
                         column,
-                        out.values.as_mut_ptr().add(row * stride + column),
+                        corner,
                         stride,
                     );
                 }
             }
         }
-        for rows in tiles(height, ROWS).skip(if whole_columns * tile_width == width { whole_rows } else { 0 })
-        {
-            for columns in tiles(width, tile_width).skip(if rows.len() == ROWS { whole_columns } else { 0 }) {
-                let (row, column) = (rows.start, columns.start);
-                // SAFETY: the assertions cover every tile of the factors.
-                let sums = unsafe { self.any_span::<M, VECTORS, ROW_STEP, WORD_STEP>(row, column) };
-                self.finish_part(sums, row, column, out.part_mut(rows.clone(), columns));
+        if (whole_height, whole_width) == (height, width) {
+            return;
+        }
+        // A tile that overhangs `out` is finished in a spare one.
+        let mut spare = [[[0.0; LANES]; VECTORS]; ROWS];
+        let mut spare = ViewMut::new(spare.as_flattened_mut().as_flattened_mut(), tile_width);
+        for rows in tiles(height, ROWS) {
+            let first = if rows.len() == ROWS { whole_width } else { 0 };
+            for column in (first..width).step_by(tile_width) {
+                let mut out = out.part_mut(rows.clone(), column..width.min(column + tile_width));
+                for row in 0..if self.resume { rows.len() } else { 0 } {
+                    for_lanes!(out.width(), |at| M::V::read(out.row(row), at).write(spare.row_mut(row), at));
+                }
+                // SAFETY: the assertions cover every tile of the factors, and `spare` is a whole one.
+                unsafe {
+                    let sums = self.sums::<M, VECTORS, ROW_STEP, WORD_STEP>(rows.start, column);
+                    self.finish(sums, rows.start, column, spare.values.as_mut_ptr(), tile_width);
+                }
+                for row in 0..rows.len() {
+                    for_lanes!(out.width(), |at| M::V::read(spare.row(row), at).write(out.row_mut(row), at));
+                }
             }
         }
+    }
+
+    /// Only a whole span has offsets, so a shorter one goes word by word.
+    ///
+    /// # Safety
+    ///
+    /// The factors hold the tile at `row` and `column`.
+    #[inline(always)]
+    unsafe fn sums<M: Multiplier, const VECTORS: usize, const ROW_STEP: usize, const WORD_STEP: usize>(
+        &self,
+        row: usize,
+        column: usize,
+    ) -> [[M::V; VECTORS]; ROWS] {
+        if self.words == SPAN_WORDS {
+            // SAFETY: the caller's promise.
+            return unsafe { self.whole_span::<M, VECTORS, ROW_STEP, WORD_STEP>(row, column) };
+        }
+        let mut sums = [[M::V::splat(0.0); VECTORS]; ROWS];
+        // SAFETY: the caller's promise.
+        unsafe {
+            for word in 0..self.words {
+                let mut b = [M::V::splat(0.0); VECTORS];
+                for j in 0..VECTORS {
+                    b[j] = load(self.right.words, word * PANEL + column + j * LANES);
+                }
+                for i in 0..ROWS {
+                    let a = splat(self.left.words, (row + i) * ROW_STEP + word * WORD_STEP);
+                    for j in 0..VECTORS {
+                        sums[i][j] = M::add(sums[i][j], a, b[j]);
+                    }
+                }
+                std::hint::black_box(());
+            }
+        }
+        sums
     }
 
     /// # Safety
@@ -158,33 +204,9 @@ impl Block<'_> {
                         };
                     }
                 }
+                // AVX2 has no register to spare for starting the next word's loads early.
                 std::hint::black_box(());
             }
-        }
-        sums
-    }
-
-    /// # Safety
-    ///
-    /// The factors hold the tile at `row` and `column`.
-    #[inline(always)]
-    unsafe fn any_span<M: Multiplier, const VECTORS: usize, const ROW_STEP: usize, const WORD_STEP: usize>(
-        &self,
-        row: usize,
-        column: usize,
-    ) -> [[M::V; VECTORS]; ROWS] {
-        let mut sums = [[M::V::splat(0.0); VECTORS]; ROWS];
-        for word in 0..self.words {
-            for i in 0..ROWS {
-                for j in 0..VECTORS {
-                    // SAFETY: the caller's promise.
-                    sums[i][j] = unsafe {
-                        let a = splat(self.left.words, (row + i) * ROW_STEP + word * WORD_STEP);
-                        M::add(sums[i][j], a, load(self.right.words, word * PANEL + column + j * LANES))
-                    };
-                }
-            }
-            std::hint::black_box(());
         }
         sums
     }
@@ -225,25 +247,6 @@ impl Block<'_> {
                         (sums[i][j] * scales[j]).store(line(i, j));
                     }
                 }
-            }
-        }
-    }
-
-    /// As [`Self::finish`], for as much of the tile as `out` has room for.
-    #[inline(always)]
-    fn finish_part<V: Vector, const VECTORS: usize>(
-        &self,
-        sums: [[V; VECTORS]; ROWS],
-        row: usize,
-        column: usize,
-        mut out: ViewMut,
-    ) {
-        for i in 0..out.height() {
-            let out = out.row_mut(i);
-            for j in 0..out.len().div_ceil(LANES) {
-                let sum = sums[i][j].integers_as_floats() * V::splat(self.left.scales[row + i]);
-                let (scale, at) = (V::read(self.right.scales, column + j * LANES), j * LANES);
-                if self.resume { sum.mul_add(scale, V::read(out, at)) } else { sum * scale }.write(out, at);
             }
         }
     }

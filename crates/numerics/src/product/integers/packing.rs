@@ -31,60 +31,90 @@ fn round<V: Vector>(line: &[f32; LANES], per_scale: V) -> V {
 struct Strips<V> {
     /// For each row, lanes that are yet to be added up.
     terms: [V; LANES],
-    /// A copy of a strip that is not whole, padded with zeros.
-    padded: Option<[[f32; SPAN]; LANES]>,
+    /// Copies of a strip that ends within its first run, or within its second.
+    narrow: Option<[[f32; RUN]; LANES]>,
+    wide: Option<[[f32; SPAN]; LANES]>,
 }
 
 impl<V: Vector> Strips<V> {
     #[inline(always)]
     fn new() -> Self {
-        Self { terms: [V::splat(0.0); LANES], padded: None }
+        Self { terms: [V::splat(0.0); LANES], narrow: None, wide: None }
     }
 
     /// Writes row after row of words.
     #[inline(always)]
-    #[allow(unsafe_code)]
     fn pack(&mut self, part: View, words: &mut [f32], (scales, offsets): (&mut [f32], &mut [f32])) {
-        let strip = padded_to::<V, _, _>(part, &mut self.padded);
-        let (values, words) =
-            (&strip.values[..(LANES - 1) * strip.stride + SPAN], &mut words[..LANES * SPAN_WORDS]);
-        // SAFETY: it is called for sixteen rows, at whose end `values` was just cut.
-        let lines = |row: usize| -> &[[f32; LANES]; SPAN / LANES] {
-            unsafe { &*values.as_ptr().add(row * strip.stride).cast() }
-        };
-        for (row, term) in self.terms.iter_mut().enumerate() {
-            *term = V::splat(LEAST_SQUARES);
-            for line in lines(row) {
-                *term = V::load(line).mul_add(V::load(line), *term);
-            }
+        let terms = &mut self.terms;
+        if part.width() <= RUN {
+            pack_rows::<V, 1>(
+                padded_to::<V, _, _>(part, part.height(), &mut self.narrow),
+                terms,
+                words,
+                scales,
+            );
+        } else {
+            pack_rows::<V, 2>(
+                padded_to::<V, _, _>(part, part.height(), &mut self.wide),
+                terms,
+                words,
+                scales,
+            );
+            V::sums::<true>(terms).negate_integers().write(&mut offsets[..LANES], 0);
         }
-        let mut per_scales = [0.0; LANES];
-        choose_scales(V::sums::<false>(&self.terms), scales).store(&mut per_scales);
-        for (row, term) in self.terms.iter_mut().enumerate() {
-            let ([a, b, c, d], per_scale) = (lines(row), V::splat(per_scales[row]));
-            let first = round(a, per_scale).words_along(round(b, per_scale));
-            let second = round(c, per_scale).words_along(round(d, per_scale));
-            first.write(words, row * SPAN_WORDS);
-            second.write(words, row * SPAN_WORDS + HALF);
-            *term = V::splat(0.0).add_word_products(first, second);
-        }
-        V::sums::<true>(&self.terms).negate_integers().write(&mut offsets[..LANES], 0);
     }
 }
 
-/// `part` itself if it has this shape, or else a copy in `room`.
+/// A strip of whole runs. If there are two, it leaves the products of each row's halves in `terms`.
 #[inline(always)]
-fn padded_to<'a, V: Vector, const HEIGHT: usize, const WIDTH: usize>(
+#[allow(unsafe_code)]
+fn pack_rows<V: Vector, const RUNS: usize>(
+    strip: View,
+    terms: &mut [V; LANES],
+    words: &mut [f32],
+    scales: &mut [f32],
+) {
+    let (height, words) = (strip.height().min(LANES), &mut words[..LANES * SPAN_WORDS]);
+    let values = &strip.values[..(height - 1) * strip.stride + RUNS * RUN];
+    // SAFETY: it is called for `height` rows, at whose end `values` was just cut.
+    let runs = |row: usize| -> &[[[f32; LANES]; 2]; RUNS] {
+        unsafe { &*values.as_ptr().add(row * strip.stride).cast() }
+    };
+    for (row, term) in terms.iter_mut().enumerate() {
+        *term = V::splat(LEAST_SQUARES);
+        if row < height {
+            for line in runs(row).as_flattened() {
+                *term = V::load(line).mul_add(V::load(line), *term);
+            }
+        }
+    }
+    let mut per_scales = [0.0; LANES];
+    choose_scales(V::sums::<false>(terms), scales).store(&mut per_scales);
+    for row in 0..height {
+        let (per_scale, mut halves) = (V::splat(per_scales[row]), [V::splat(0.0); 2]);
+        for (half, [first, next]) in runs(row).iter().enumerate() {
+            halves[half] = round(first, per_scale).words_along(round(next, per_scale));
+            halves[half].write(words, row * SPAN_WORDS + half * HALF);
+        }
+        terms[row] = V::splat(0.0).add_word_products(halves[0], halves[1]);
+    }
+}
+
+/// `part` itself if it is `height` by `WIDTH`, or else a copy in `room`, padded with zeros.
+#[inline(always)]
+fn padded_to<'a, V: Vector, const MOST_ROWS: usize, const WIDTH: usize>(
     part: View<'a>,
-    room: &'a mut Option<[[f32; WIDTH]; HEIGHT]>,
+    height: usize,
+    room: &'a mut Option<[[f32; WIDTH]; MOST_ROWS]>,
 ) -> View<'a> {
-    if (part.height(), part.width()) == (HEIGHT, WIDTH) {
+    if (part.height(), part.width()) == (height, WIDTH) {
         return part;
     }
-    let copy = room.get_or_insert_with(|| [[0.0; WIDTH]; HEIGHT]);
+    let copy = &mut room.get_or_insert_with(|| [[0.0; WIDTH]; MOST_ROWS])[..height];
     for (row, copy) in copy.iter_mut().enumerate() {
+        let row = row_or_empty(&part, row);
         for at in (0..WIDTH).step_by(LANES) {
-            V::read(row_or_empty(&part, row), at).write(copy, at);
+            V::read(row, at).write(copy, at);
         }
     }
     View::new(copy.as_flattened(), WIDTH)
@@ -110,13 +140,14 @@ pub fn pack_transposed<V: Vector>(matrix: View, Place { words, scales, shape }: 
     let (mut strips, mut by_rows) = (Strips::<V>::new(), [0.0; LANES * SPAN_WORDS]);
     for rows in tiles(matrix.height(), LANES) {
         for (span, depth) in tiles(matrix.width(), SPAN).enumerate() {
+            let word_count = depth.len().div_ceil(2);
             strips.pack(
                 matrix.part(rows.clone(), depth),
                 &mut by_rows,
                 shape.scales_and_offsets(scales, span, rows.start),
             );
             let words = &mut words[shape.start_of(rows.start) + span * shape.span_step..];
-            for word in [0, HALF] {
+            for word in (0..word_count).step_by(LANES) {
                 let mut square = [V::splat(0.0); LANES];
                 for (row, vector) in square.iter_mut().enumerate() {
                     *vector = V::read(&by_rows, row * SPAN_WORDS + word);
@@ -134,23 +165,34 @@ pub fn pack_right<V: Vector>(matrix: View, Place { words, scales, shape }: Place
         for columns in tiles(matrix.width(), RUN) {
             let words = &mut words[shape.start_of(columns.start) + span * shape.span_step..];
             let (scales, offsets) = shape.scales_and_offsets(scales, span, columns.start);
-            let part = padded_to::<V, SPAN, RUN>(matrix.part(depth.clone(), columns), &mut padded);
-            pack_columns::<V>(part, words, scales, offsets);
+            let height = depth.len().next_multiple_of(2);
+            let part = padded_to::<V, SPAN, RUN>(matrix.part(depth.clone(), columns), height, &mut padded);
+            // The usual case gets a copy of the loops that knows their length.
+            match height / 2 {
+                SPAN_WORDS => pack_columns::<V>(part, SPAN_WORDS, words, scales, offsets),
+                pairs => pack_columns::<V>(part, pairs, words, scales, offsets),
+            }
         }
     }
 }
 
-/// A whole span of a whole run of columns.
+/// One span, of so many `pairs` of rows, of a whole run of columns.
 #[inline(always)]
 #[allow(unsafe_code, clippy::needless_range_loop)]
-fn pack_columns<V: Vector>(part: View, words: &mut [f32], scales: &mut [f32], offsets: &mut [f32]) {
+fn pack_columns<V: Vector>(
+    part: View,
+    pairs: usize,
+    words: &mut [f32],
+    scales: &mut [f32],
+    offsets: &mut [f32],
+) {
     let (values, words) =
-        (&part.values[..(SPAN - 1) * part.stride + RUN], &mut words[..(SPAN_WORDS - 1) * PANEL + RUN]);
-    // SAFETY: it is called for the rows of a span and the two sides of a run, at whose end `values` was just cut.
+        (&part.values[..(2 * pairs - 1) * part.stride + RUN], &mut words[..(SPAN_WORDS - 1) * PANEL + RUN]);
+    // SAFETY: it is called for `2 * pairs` rows and the two sides of a run, at whose end `values` was just cut.
     let line =
         |row: usize, side: usize| unsafe { &*values.as_ptr().add(row * part.stride + side * LANES).cast() };
     let mut squares = [[V::splat(LEAST_SQUARES); 2]; 2];
-    for word in 0..SPAN_WORDS {
+    for word in 0..pairs {
         for odd in 0..2 {
             for side in 0..2 {
                 let values = V::load(line(2 * word + odd, side));
@@ -163,10 +205,13 @@ fn pack_columns<V: Vector>(part: View, words: &mut [f32], scales: &mut [f32], of
         choose_scales(squares[1][0] + squares[1][1], &mut scales[LANES..]),
     ];
     let mut products = [V::splat(0.0); 2];
-    for first in 0..HALF {
+    for first in 0..pairs.min(HALF) {
         for side in 0..2 {
             let mut halves = [V::splat(0.0); 2];
             for (half, word) in [first, first + HALF].into_iter().enumerate() {
+                if word >= pairs {
+                    break;
+                }
                 let (even, odd) = (line(2 * word, side), line(2 * word + 1, side));
                 halves[half] = round(even, per_scales[side]).words_across(round(odd, per_scales[side]));
                 halves[half].write(words, word * PANEL + side * LANES);
