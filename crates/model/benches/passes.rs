@@ -84,7 +84,8 @@ fn passes(model: &Model, vocab: usize) -> f64 {
     }) + time("router scores", each_layer, || {
         pack.chunks(128 * hidden)
             .for_each(|rows| model.router_scores(weights, 0, rows, &mut all_scores, scratch));
-    }) + time("loading an expert, twice a block", 2.0 * each_block, || {
+    }) + time("loading an expert, twice a block", each_block, || {
+        model.load_expert_forward(&parameters, &mut expert);
         model.load_expert(&parameters, &mut expert)
     }) + time("experts forward", each_block, || {
         model.expert_forward(&expert, block, &mut outputs[..block.len()], scratch)

@@ -16,9 +16,14 @@ pub(crate) struct Linear {
 impl Linear {
     /// Takes an `[outputs, inputs]` matrix from the start of `parameters`.
     fn load(&mut self, products: Products, parameters: &[f32], outputs: usize, inputs: usize) {
-        let matrix = View::new(&parameters[..outputs * inputs], inputs);
-        self.forward.pack_transposed(products, matrix);
-        self.backward.pack(products, matrix);
+        self.load_forward(products, parameters, outputs, inputs);
+        self.backward.pack(products, View::new(&parameters[..outputs * inputs], inputs));
+    }
+
+    /// Leaves `backward` empty, so that no product can use an earlier matrix.
+    fn load_forward(&mut self, products: Products, parameters: &[f32], outputs: usize, inputs: usize) {
+        self.forward.pack_transposed(products, View::new(&parameters[..outputs * inputs], inputs));
+        self.backward.reshape(products, 0, 0);
     }
 }
 
@@ -33,11 +38,25 @@ pub struct ExpertWeights {
 }
 
 impl ExpertWeights {
-    fn load(&mut self, products: Products, parameters: &[f32], hidden: usize, width: usize) {
+    /// Each matrix, with its parameters and its numbers of outputs and inputs.
+    fn matrices<'a>(
+        &mut self,
+        parameters: &'a [f32],
+        hidden: usize,
+        width: usize,
+    ) -> [(&mut Linear, &'a [f32], usize, usize); 3] {
         self.width = width;
-        self.gate.load(products, parameters, width, hidden);
-        self.up.load(products, &parameters[width * hidden..], width, hidden);
-        self.down.load(products, &parameters[2 * width * hidden..], hidden, width);
+        [
+            (&mut self.gate, parameters, width, hidden),
+            (&mut self.up, &parameters[width * hidden..], width, hidden),
+            (&mut self.down, &parameters[2 * width * hidden..], hidden, width),
+        ]
+    }
+
+    fn load(&mut self, products: Products, parameters: &[f32], hidden: usize, width: usize) {
+        for (linear, parameters, outputs, inputs) in self.matrices(parameters, hidden, width) {
+            linear.load(products, parameters, outputs, inputs);
+        }
     }
 }
 
@@ -92,5 +111,14 @@ impl Model {
     pub fn load_expert(&self, parameters: &[f32], weights: &mut ExpertWeights) {
         assert_eq!(parameters.len(), self.expert_layout().parameters());
         weights.load(self.products, parameters, self.config.hidden, self.config.expert_width);
+    }
+
+    /// As [`Self::load_expert`], for [`Self::expert_forward`] alone.
+    pub fn load_expert_forward(&self, parameters: &[f32], weights: &mut ExpertWeights) {
+        assert_eq!(parameters.len(), self.expert_layout().parameters());
+        let matrices = weights.matrices(parameters, self.config.hidden, self.config.expert_width);
+        for (linear, parameters, outputs, inputs) in matrices {
+            linear.load_forward(self.products, parameters, outputs, inputs);
+        }
     }
 }

@@ -54,7 +54,7 @@ impl Wave<'_> {
             |expert| &self.trainer.state.experts[&self.trainer.pieces.of_expert(layer, expert)].weights[..];
         let forward = |worker: &mut Worker, task: Task| {
             let Kernels { model, format, .. } = kernels;
-            model.load_expert(task.weights, &mut worker.expert);
+            model.load_expert_forward(task.weights, &mut worker.expert);
             for (inputs, replies) in
                 inputs[task.slots].chunks(block_rows).zip(task.replies.chunks_mut(block_rows))
             {

@@ -76,8 +76,8 @@ fn pack_rows<V: Vector, const RUNS: usize>(
 ) {
     let (height, words) = (strip.height().min(LANES), &mut words[..LANES * SPAN_WORDS]);
     let values = &strip.values[..(height - 1) * strip.stride + RUNS * RUN];
-    // SAFETY: it is called for `height` rows, at whose end `values` was just cut.
     let runs = |row: usize| -> &[[[f32; LANES]; 2]; RUNS] {
+        // SAFETY: it is called for `height` rows, at whose end `values` was just cut.
         unsafe { &*values.as_ptr().add(row * strip.stride).cast() }
     };
     for (row, term) in terms.iter_mut().enumerate() {
