@@ -24,6 +24,9 @@ dependencies built, the whole took 774 s and every fault test passed. The time o
 compiled everything a third time: 384 s, counting its wait for cargo's lock. And an interrupt left the fault round running,
 because `unshare` ignores it.
 
+**What the load found.** In a second such run the embedded store once refused to reopen. Its lock was released by closing
+the file, which does nothing while a child that another thread is starting still shares it. It is now unlocked outright.
+
 ## The timeline
 
 `TRIMTAB_TRACE` was valid JSON, and had never been opened. Perfetto (v52) **dropped 453 of its 2,703 laps**. A lap's start was

@@ -34,7 +34,7 @@ impl Embedded {
         let lock = File::create(folder.join("lock")).map_err(|error| failed(error.to_string()))?;
         lock.try_lock()
             .map_err(|_| failed("another server has it open; several servers need etcd".into()))?;
-        let mut database = Database { folder: folder.to_owned(), connection: None, _lock: lock };
+        let mut database = Database { folder: folder.to_owned(), connection: None, lock };
         database.run(|_| Ok(())).map_err(|fault| failed(fault.to_string()))?;
         Ok(Self { database: Arc::new(Mutex::new(database)) })
     }
@@ -115,7 +115,15 @@ struct Database {
     folder: PathBuf,
     /// `None` after any fault, so that the next call checks the whole file again.
     connection: Option<Connection>,
-    _lock: File,
+    lock: File,
+}
+
+impl Drop for Database {
+    fn drop(&mut self) {
+        self.connection = None;
+        // Closing would not do: a child that is being started shares the file, and so the lock, until its exec.
+        let _ = self.lock.unlock();
+    }
 }
 
 impl Database {
@@ -216,4 +224,19 @@ fn checked(row: &Row) -> Result<(String, Entry), Fault> {
 
 fn checksum(key: &str, value: &[u8]) -> [u8; 32] {
     blake3::keyed_hash(blake3::hash(key.as_bytes()).as_bytes(), value).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_closed_store_opens_again_while_a_child_still_shares_its_lock_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Embedded::open(folder.path()).unwrap();
+        let _inherited = store.database.try_lock().unwrap().lock.try_clone().unwrap();
+        assert!(Embedded::open(folder.path()).is_err());
+        drop(store);
+        Embedded::open(folder.path()).unwrap();
+    }
 }
