@@ -80,9 +80,7 @@ benchmark on every path.
   A barrier between words fixed it in all three builds that I checked (17c7c7b).
 - Left to vectorise the fixed-point conversion, the compiler cut sixteen lanes into odd pieces. It is now explicit.
 
-## Not tried
+## Since then
 
-On AVX2, products are over 80% of the passes and close to the FMA limit. 16-bit integer factors
-with a scale for each block would be exact in any order, and AVX2 and Intel's VNNI multiply them at up to twice the FMA rate
-(`vpdpwssd` measured the same rate as `vdpbf16ps` here). It would change every digest and needs its own study of the loss. A scale
-shared along the keys would also let later tokens touch an earlier one's bits, so attention would have to stay as it is.
+These figures are for bfloat16 factors. On AVX2 they left products at over 80% of the passes and close to the FMA limit, so the
+default is now [16-bit integers](integer-products.md).

@@ -68,6 +68,7 @@ The signs differ, and every difference is well below the spread between seeds. T
 out a cost of about 0.01, which is why five more were made. Over all eight it is +0.002.
 
 Weights, moments, sums, norms, softmaxes and gates stay f32, and `exchange.precision = "f32"` rounds nothing.
+Products with weights have since moved to [16-bit integers](integer-products.md); this section is `numerics.factors = "bf16"`, and attention.
 
 ## Against transformers
 
