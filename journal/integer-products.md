@@ -16,7 +16,7 @@ Bare loops in assembly, GFLOP/s, best of 100.
 |---|---|---|---|---|
 | FMA | 104 | 98 | 126 | |
 | `vdpbf16ps` | | | | 518 |
-| `vpmaddwd` and `vpaddd` | 166 | 139 | 212 | 436 |
+| `vpmaddwd` and `vpaddd` | 166 | 149 | 212 | 436 |
 | `vpdpwssd` | | | | 515 |
 | Winograd's form | **186** | 130 | **238** | 614 |
 | Winograd's form mixed with plain products | 174 | 144 | 228 | **667** |
