@@ -21,7 +21,7 @@ into the store, and then written to every present host. An order is confirmed, a
 hosts load and compute meanwhile. Servers remember the newest edition too.
 
 A new leader hears half the hosts. If none has a later edition, the jobs at rest are current, and a running job is once a host that keeps its
-manifests has spoken. If one has, the leader rebuilds from the disks until the hash matches, or at most one host is absent. The hash is what
+manifests has spoken. If one has, the leader rebuilds from the disks until the hash matches, or at most one host is absent or empty. The hash is what
 lets it go on while hosts that held nothing are away. `drain --forget` is the override: nobody waits for a forgotten host.
 
 Tokens are only ever added and revoked, so any two editions merge, and a revocation wins.
@@ -54,3 +54,6 @@ the first one's lease. It woke, found its lease intact, and showed step 19 after
 clock now answers only once half the hosts show that no other term has written an edition. Ending its term instead would have been simpler,
 but would end every epoch each time the server is starved. The first fix was not enough (seeds 1,000,069 and 1,000,814): the woken leader wrote an
 edition with no host present, and half of none agreed with it.
+
+**Another:** "one absent host hides nothing". It does if the other copy was just wiped (seed 1,975) or is damaged (1,479). A host that is found
+empty now counts as a second absentee, and the name of a card that cannot be read keeps its job in doubt.

@@ -10,9 +10,9 @@ use trimtab_store::sabotage::{Bug, plant};
 
 const SEEDS: u64 = 100;
 /// Seeds that once failed, or that fail when a fix is taken out. `journal/fault-testing.md` tells their stories.
-const REGRESSIONS: [u64; 16] = [
-    20, 24, 53, 91, 910, 940, 2389, 4307, 7390, 24_747, 1_000_069, 1_000_247, 1_000_814, 1_009_114,
-    1_009_560, 1_010_989,
+const REGRESSIONS: [u64; 18] = [
+    20, 24, 53, 91, 910, 940, 1479, 1975, 2389, 4307, 7390, 24_747, 1_000_069, 1_000_247, 1_000_814,
+    1_009_114, 1_009_560, 1_010_989,
 ];
 /// A planted bug must show within this many seeds.
 const SEEDS_TO_CATCH: u64 = 300;

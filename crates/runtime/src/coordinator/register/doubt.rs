@@ -3,7 +3,8 @@
 //! - An edition is the newest once half its hosts have none later, since the next went to most of them.
 //! - The jobs at rest are current if the store has that edition, or else once their hash is the edition's.
 //! - A running job is current once one of its scribes shows no later step.
-//! - Failing those, one absent host cannot hide anything that has two copies. Forgotten hosts are not waited for.
+//! - Failing those, one absent host cannot hide anything that has two copies, unless another has lost its disk.
+//! - Forgotten hosts are not waited for.
 
 use std::collections::BTreeSet;
 
@@ -14,9 +15,10 @@ use trimtab_store::{
     saved::{adoptable, proven_step},
 };
 
-use super::{Edition, Run, folio};
+use super::{Edition, Register, Run, folio};
 use crate::coordinator::{
     jobs::JobRecord,
+    restore::newer_cards,
     survey::Survey,
     term::{State, Term},
 };
@@ -75,18 +77,30 @@ pub(in crate::coordinator) fn vouch(term: &Term, survey: &Survey) {
     let absent: BTreeSet<HostId> =
         state.hosts.keys().filter(|id| survey.host(id).is_none()).cloned().collect();
     state.knows_every_job |= term.config.expected_hosts < state.hosts.len() + 2;
+    let Register { head, emptied, .. } = &mut state.register;
+    let (voters, known) = (voters(survey), head.present.iter().chain(&head.away));
+    emptied.extend(known.filter(|id| survey.host(id).is_some() && !voters.contains(id)).cloned());
+    let hides_nothing = absent.is_empty() || absent.union(emptied).count() < 2;
+    // Its name is proof enough of a card, while a good copy may yet be read.
+    let lacks_a_card = |id: &JobId, record: Option<&JobRecord>| {
+        newer_cards(id, record, survey)
+            .iter()
+            .any(|card| !absent.is_empty() || !survey.holders(card).intact.is_empty())
+    };
     if !state.register.has_quorum && !find_quorum(state, survey, term.config.expected_hosts, absent.len()) {
         return;
     }
     if state.register.is_rewound {
         let is_rebuilt = state.register.head.resting == Some(state.hash_of_resting_jobs())
             && state.register.runs.keys().all(|id| state.jobs.contains_key(id));
-        state.register.is_rewound = !is_rebuilt && absent.len() >= 2;
+        let lacks_a_job = survey.jobs.keys().any(|id| !state.jobs.contains_key(id) && lacks_a_card(id, None));
+        state.register.is_rewound = !is_rebuilt && (!hides_nothing || lacks_a_job);
     }
     let (register, mut changed) = (&state.register, false);
     for (id, entry) in state.jobs.iter_mut().filter(|(_, entry)| !entry.live.vouched) {
         entry.live.vouched = match register.runs.get(id) {
-            Some(run) => is_current(id, &entry.record, run, survey, &absent),
+            _ if lacks_a_card(id, Some(&entry.record)) => false,
+            Some(run) => is_current(id, &entry.record, run, survey, &absent, hides_nothing),
             None => !register.is_rewound,
         };
         changed |= entry.live.vouched;
@@ -110,9 +124,7 @@ fn find_quorum(state: &mut State, survey: &Survey, expected_hosts: usize, absent
         state.learn_from(Edition { number: unread.step, resting: None, ..head.clone() });
         return find_quorum(state, survey, expected_hosts, absent);
     }
-    // An empty disk has no vote.
-    let holders = survey.files(&folio()).flat_map(|file| survey.holders(file).intact);
-    let voters: BTreeSet<&HostId> = holders.map(|host| &survey.hosts[host].peer.id).collect();
+    let voters = voters(survey);
     let half_of = |all: Vec<&HostId>| {
         !all.is_empty() && 2 * all.iter().filter(|id| voters.contains(*id)).count() >= all.len()
     };
@@ -129,8 +141,21 @@ fn find_quorum(state: &mut State, survey: &Survey, expected_hosts: usize, absent
     has_quorum
 }
 
+/// The hosts that hold an edition. An empty disk has no vote.
+fn voters(survey: &Survey) -> BTreeSet<&HostId> {
+    let holders = survey.files(&folio()).flat_map(|file| survey.holders(file).intact);
+    holders.map(|host| &survey.hosts[host].peer.id).collect()
+}
+
 /// Whether a job that was running can have saved no step past `record`.
-fn is_current(id: &JobId, record: &JobRecord, run: &Run, survey: &Survey, absent: &BTreeSet<HostId>) -> bool {
+fn is_current(
+    id: &JobId,
+    record: &JobRecord,
+    run: &Run,
+    survey: &Survey,
+    absent: &BTreeSet<HostId>,
+    hides_nothing: bool,
+) -> bool {
     let step = record.saved_step();
     if record.card.version < run.card_version || step < run.saved_step {
         return absent.is_empty();
@@ -140,7 +165,7 @@ fn is_current(id: &JobId, record: &JobRecord, run: &Run, survey: &Survey, absent
     // A scribe without a manifest may have lost its disk, so it proves nothing alone.
     let scribes_spoke = holders.iter().any(|&host| run.scribes.contains(&survey.hosts[host].peer.id))
         || run.scribes.iter().all(|scribe| !absent.contains(scribe));
-    if absent.len() < 2 {
+    if hides_nothing {
         return scribes_spoke || !holders.is_empty() || step == 0;
     }
     scribes_spoke

@@ -92,6 +92,8 @@ pub(super) struct Register {
     cleared_lapses: u64,
     /// Whether `head` is known to be on the hosts' disks.
     is_spread: bool,
+    /// The hosts that this term has found with no edition, though the pool knew them.
+    emptied: BTreeSet<HostId>,
     /// The editions on the disks that have nothing more to tell.
     read: BTreeSet<FileId>,
 }
