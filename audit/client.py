@@ -8,10 +8,13 @@ import http.client
 import json
 import os
 import random
+import re
 import ssl
 import subprocess
 import time
+import urllib.request
 from collections import Counter
+from contextlib import suppress
 
 from common import Log, fingerprint
 
@@ -50,6 +53,15 @@ class Client:
         while (reply := self.call(*request, **labels))[0] in NO_ANSWER and time.time() < deadline:
             time.sleep(0.3)
         return reply
+
+    def scrape(self):
+        """Notes the saved steps that `/metrics` shows, if it answers."""
+        url, headers = f"https://{random.choice(self.servers)}:7400/metrics", {"Authorization": f"Bearer {self.tokens['admin']}"}
+        sent = time.time()
+        with suppress(OSError, http.client.HTTPException):
+            page = urllib.request.urlopen(urllib.request.Request(url, headers=headers), timeout=5, context=self.trust).read().decode()
+            shown = re.findall(r'^trimtab_job_saved_step{.*\bid="([^"]+)".*} (\S+)', page, re.MULTILINE)
+            self.log.note("metrics", sent=sent, steps={job: int(float(step)) for job, step in shown})
 
     def summary(self, answer):
         match answer:

@@ -11,7 +11,8 @@ import time
 import tomllib
 from pathlib import Path
 
-JOB_FILES = {path.stem: path for path in sorted((Path(__file__).parent / "jobs").glob("*.toml"))}
+WORKLOAD = os.environ.get("AUDIT_WORKLOAD", "second")
+JOB_FILES = {path.stem: path for path in sorted((Path(__file__).parent / "jobs" / WORKLOAD).glob("*.toml"))}
 SPECS = {name: tomllib.loads(path.read_text()) for name, path in JOB_FILES.items()}
 LONG_JOBS = ["wide", "lossy", "triple"]
 

@@ -12,7 +12,7 @@ import sys
 import time
 from pathlib import Path
 
-from common import Log
+from common import WORKLOAD, Log
 from machine import Machine
 from prepare import prepare
 
@@ -84,6 +84,15 @@ def timetable(controls, hosts, log):
     yield 212; log.note("outage"); each(controls, "wipe:etcd", "start:etcd"); log.note("outage-over")
     yield 235; each(hosts[7:8], "rot", "kill", "start")
     yield 255
+    if WORKLOAD == "second":
+        each(controls, "snapshot:etcd")
+        yield 270; log.note("outage"); each(controls, "roll_back:etcd", "start:etcd"); log.note("outage-over")
+        yield 290; each(controls, "snapshot:etcd"); each(hosts[8:9], "kill")
+        yield 305; log.note("outage"); each(hosts + controls, "kill"); each(hosts, "census"); each(controls, "roll_back:etcd")
+        yield 308; each(controls + hosts[8:11], "start")
+        yield 328; each(hosts, "start"); log.note("outage-over")
+        yield 350; each(hosts[9:10], "rot", "kill", "start")
+        yield 370
 
 
 def record(folder, program):

@@ -1,6 +1,6 @@
 """Makes the folder that every machine of an audit needs, at the same path: program, data, keys and `pool.json`.
 
-The data is a character map, locale definitions and Tcl: repetitive, unlike each other, and used by no other test.
+Each workload's sources are repetitive, unlike each other, and used by no other test.
 """
 
 import argparse
@@ -10,7 +10,16 @@ import shutil
 import subprocess
 from pathlib import Path
 
-SOURCES = ["charmap=/usr/share/i18n/charmaps/GB18030.gz", "locales=/usr/share/i18n/locales", "tcl=/usr/share/tcltk"]
+from common import WORKLOAD
+
+VOCABULARY = {"first": 256, "second": 320}[WORKLOAD]
+SOURCES = {
+    "first": ["charmap=/usr/share/i18n/charmaps/GB18030.gz", "locales=/usr/share/i18n/locales", "tcl=/usr/share/tcltk"],
+    "second": [
+        "unicode=/usr/share/perl/5.36.0/unicore", "mime=/usr/share/mime/application",
+        "keyboards=/usr/share/X11/xkb/symbols", "certificates=/usr/share/ca-certificates",
+    ],
+}[WORKLOAD]
 
 
 def prepare(folder, program, controls, hosts):
@@ -21,7 +30,7 @@ def prepare(folder, program, controls, hosts):
     sources = [f"--source={source}" for source in SOURCES]
     certify = Path(__file__).parent.parent / "examples/make-certificates.sh"
     for command in (
-        [folder / "trimtab", "data", "prepare", folder / "data", "--vocab=256", *sources],
+        [folder / "trimtab", "data", "prepare", folder / "data", f"--vocab={VOCABULARY}", *sources],
         [certify, folder, ",".join(["pool", *controls])],
     ):
         subprocess.run(command, check=True, capture_output=True)

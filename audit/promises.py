@@ -29,6 +29,14 @@ def never_goes_back(history):
             yield whole and bool(steps or history.known(call["job"], call["sent"]) < first), f"{call['path']} gave {steps[:9]}"
 
 
+def metrics_show_saved_steps(history):
+    """No older than what was known before, and no newer than the first status that was asked for afterwards."""
+    for line in history.lines["metrics"]:
+        for job, step in line["steps"].items():
+            later = (status["saved_step"] for call, status in history.statuses if call["sent"] > line["at"] and status["id"] == job)
+            yield history.known(job, line["sent"]) <= step <= next(later), f"/metrics showed {job} at {step} at {line['at']:.1f}"
+
+
 def never_changes(history):
     for line in history.lines["step"]:
         record = line["record"]
@@ -196,7 +204,7 @@ def requests_repeat_safely(history):
         if call["method"] != "GET" and not call.get("forbidden"):
             gone = call["method"] == "DELETE" and call["code"] == 404
             cancelled = call["code"] == 409 and call["at"] > history.lines["load-ended"][0]["at"]
-            held = call["code"] in (200, 204, 401, *NO_ANSWER) or gone or cancelled
+            held = call["code"] in (200, 204, *NO_ANSWER) or gone or cancelled
             yield held, f"{call['method']} {call['path']} gave {call['code']} {call.get('answer')}"
     submitted = {call["job"] for call in history.calls if (call["method"], call["path"]) == ("POST", "jobs")}
     yield submitted == set(history.jobs), f"submitted {sorted(submitted)}, but the pool has {history.jobs}"
@@ -206,6 +214,12 @@ def strangers_are_refused(history):
     for call in history.calls:
         if call.get("forbidden") and call["code"] not in NO_ANSWER:
             yield call["code"] in (401, 403, 404), f"{call['user']} got {call['code']} for {call['method']} {call['path']}"
+
+
+def users_are_remembered(history):
+    for call in history.calls:
+        if call["user"] != "admin" and not call.get("forbidden") and call["code"] not in NO_ANSWER:
+            yield call["code"] not in (401, 403), f"{call['user']} got {call['code']} for {call['path']} at {call['at']:.1f}"
 
 
 def finishes(history):
@@ -224,5 +238,5 @@ def finishes(history):
 PROMISES = [
     enough_copies, never_goes_back, never_changes, nothing_confirmed_is_lost, followers_see_each_step_once, books_balance,
     drops_match_ledger, same_as_one_host, hosts_level, recovers, pause_and_cancel_hold, requests_repeat_safely,
-    strangers_are_refused, finishes,
+    strangers_are_refused, users_are_remembered, metrics_show_saved_steps, finishes,
 ]

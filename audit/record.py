@@ -23,21 +23,16 @@ OWNERS = {"wide": "ada", "lossy": "bo", "triple": "cy", "short": "di"}
 class Load(Client):
     def __init__(self, pool, record):
         super().__init__(pool, record)
-        self.stop, self.jobs, self.newest, self.secrets = threading.Event(), [], {}, {}
-        self.ledgers_read = []
+        self.stop, self.jobs, self.newest = threading.Event(), [], {}
+        self.ledgers_read, self.revoked = [], []
 
     def enrol(self, user):
-        secret = self.secrets.setdefault(user, secrets.token_hex(32))
-        code, answer = self.insist("admin", "POST", "users", {"user": user, "secret": secret})
+        code, answer = self.insist("admin", "POST", "users", {"user": user, "secret": secrets.token_hex(32)})
         if code < 300:
             self.tokens[user] = answer["token"]
 
     def as_owner(self, job, method, path, body=None):
-        """Users are added again if the store has lost them, as the documents say to."""
-        user = OWNERS[shape(job)]
-        while (reply := self.insist(user, method, path, body, job=job))[0] == 401:
-            self.enrol(user)
-        return reply
+        return self.insist(OWNERS[shape(job)], method, path, body, job=job)
 
     def submit(self, job):
         text = JOB_FILES[shape(job)].read_text().replace('"data"', f'"{self.pool}/data"')
@@ -93,11 +88,22 @@ class Load(Client):
                 self.call(user, "POST", "jobs/wide/cancel", forbidden=True)
                 self.call(user, "GET", "users", forbidden=True)
                 if self.insist("admin", "DELETE", f"users/{user}")[0] < 300:
+                    self.revoked.append(user)
                     for server in self.servers:
                         self.call(user, "GET", "jobs", server=server, forbidden=True)
             self.call("stranger", "GET", "jobs", forbidden=True)
             if self.stop.wait(3):
                 return
+
+    def try_old_tokens(self):
+        """A store that goes back in time would bring the latest of them back to life."""
+        while not self.stop.wait(1):
+            for user in self.revoked[-8:]:
+                self.call(user, "GET", "jobs", forbidden=True)
+
+    def read_metrics(self):
+        while not self.stop.wait(1):
+            self.scrape()
 
     def look_back(self, job, deadline):
         """The pool has until the deadline to mend its copies. Every try is noted."""
@@ -123,6 +129,7 @@ class Load(Client):
             self.submit(job)
         followers = [spawn(self.follow, job) for job in LONG_JOBS]
         tasks = [spawn(task) for task in (self.read_ledgers, self.run_short_jobs, self.pause_and_resume, self.trespass)]
+        tasks += [spawn(self.try_old_tokens), spawn(self.read_metrics)]
         tasks += [spawn(self.read, server) for server in self.servers]
         self.stop.wait()
         self.log.note("load-ended")
@@ -135,6 +142,8 @@ class Load(Client):
             self.look_back(job, deadline)
         for job, step in self.ledgers_read[::5]:
             self.read_ledger(self.insist, job, step)
+        for user in self.revoked:
+            self.insist(user, "GET", "jobs", forbidden=True)
         self.insist("admin", "GET", "hosts")
         self.insist("admin", "GET", "jobs")
         self.log.note("finished")

@@ -59,6 +59,8 @@ LIES = [
     ("pause_and_cancel_hold", lambda lines: add(last(lines, "call", path="jobs/triple/cancel", code=200)["statuses"][0], "saved_step", -1)),
     ("requests_repeat_safely", lambda lines: last(lines, "call", method="POST", path="jobs").update(code=500)),
     ("strangers_are_refused", lambda lines: last(lines, "call", user="stranger").update(code=200)),
+    ("users_are_remembered", lambda lines: last(lines, "call", user="bo").update(code=401)),
+    ("metrics_show_saved_steps", lambda lines: add(next(line["steps"] for line in lines if line["kind"] == "metrics" and "wide" in line["steps"]), "wide", 9999)),
     ("finishes", lambda lines: last(lines, "verify").update(code=1)),
 ]
 

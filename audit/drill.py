@@ -1,0 +1,42 @@
+"""Promises that a random load would seldom meet, each set up on purpose in a fresh local cluster.
+
+A drill yields `(held, what)` as the checks of promises.py do. One that raises has broken.
+"""
+
+import argparse
+import sys
+import tempfile
+import traceback
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from drills import commands, hosts, store
+from drills.cluster import Cluster
+
+
+def run(pool, drill):
+    name, verdicts = drill.__name__, []
+    with tempfile.TemporaryDirectory() as folder:
+        cluster = Cluster(pool, Path(folder), "etcd" if "etcd" in name else "embedded", 2 if "small_pool" in name else 5)
+        try:
+            for verdict in drill(cluster):
+                verdicts.append(verdict)
+        except Exception:
+            verdicts.append((False, traceback.format_exc()))
+        finally:
+            cluster("cluster", "down")
+        if not (kept := all(held for held, _ in verdicts)):
+            (cluster.dir / "logs").rename(tempfile.mkdtemp(prefix=f"{name}-logs-"))
+    print("\n".join(f"{name:27} {'held' if held else 'BROKEN':7} {what}" for held, what in verdicts), flush=True)
+    return kept
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("pool", type=Path, help="the folder from prepare.py")
+    parser.add_argument("--only", default="", help="a part of the drills' names")
+    parser.add_argument("--parallel", type=int, default=1)
+    options = parser.parse_args()
+    chosen = [drill for drill in store.DRILLS + hosts.DRILLS + commands.DRILLS if options.only in drill.__name__]
+    with ThreadPoolExecutor(options.parallel) as workers:
+        sys.exit(not all(list(workers.map(lambda drill: run(options.pool.resolve(), drill), chosen))))

@@ -1,0 +1,200 @@
+"""The record store is lost, or goes back in time."""
+
+import signal
+import time
+
+from .cluster import HOSTS, brief, paused_at
+
+
+def store_is_lost(cluster):
+    """A pause meets a step that is written but not yet committed only now and then, so many jobs are paused."""
+    for job in ("cancelled", "deleted", *(f"paused{number}" for number in range(16))):
+        cluster.submit(job, "steps=5000")
+        paused_at(cluster, job, 3)
+    cluster.submit("waiting", "hosts=9", "min_hosts=9")
+    for order in (("cancel", "cancelled"), ("cancel", "deleted"), ("delete", "deleted")):
+        cluster(*order)
+    before = brief(cluster("queue")[1])
+    cluster.kill("s0")
+    cluster.replace_disk("s0")
+    cluster.start("s0")
+    after = brief(cluster("queue")[1])
+    yield after == before, f"the first queue after the store is lost is the last before: {sorted(before.items() ^ after.items())}"
+
+
+def server_returns_first(cluster, old, bystanders=False):
+    """The server has an old or empty disk, and the hosts that know better are back only 20 s later.
+
+    Bystanders are hosts that never ran the job. They come back with the server.
+    """
+    cluster.submit("job", "steps=5000", f"hosts={2 if bystanders else 5}")
+    first = paused_at(cluster, "job", 3)
+    if old:
+        cluster.snapshot("s0")
+    cluster("resume", "job")
+    before = paused_at(cluster, "job", first["saved_step"] + 10)
+    team = {host for step in cluster("steps", "job")[1] for host in step["layers"][0]["host_load"]} if bystanders else HOSTS
+    cluster.kill("s0", *HOSTS)
+    cluster.replace_disk("s0")
+    cluster.start("s0", *(host for host in HOSTS if host not in team))
+    code, shown = cluster("status", "job", timeout=20)
+    yield code in (None, 1) or brief(shown) == brief([before]), f"no answer rather than a stale one: {brief([before])}, then exit {code} {brief(shown)}"
+    cluster.start(*team)
+    after = cluster.until("job", lambda status: status["saved_step"] >= before["saved_step"])
+    yield after.get("digest") == before["digest"], "the saved step is back once the hosts are"
+
+
+def old_server_returns_first(cluster):
+    return server_returns_first(cluster, old=True)
+
+
+def empty_server_returns_first(cluster):
+    return server_returns_first(cluster, old=False)
+
+
+def old_server_and_bystanders(cluster):
+    return server_returns_first(cluster, old=True, bystanders=True)
+
+
+def empty_server_and_bystanders(cluster):
+    return server_returns_first(cluster, old=False, bystanders=True)
+
+
+def etcd_member_forgets(cluster, old):
+    """Only e0 and e1 know of a user. Then e0 is away, e1 has forgotten, and e1 with e2 would be a majority."""
+    if old:
+        cluster.snapshot("e1")
+    cluster.kill("e2")
+    yield cluster("user", "add", "ada")[0] == 0, "two members are enough"
+    cluster.kill("e0", "e1")
+    cluster.replace_disk("e1")
+    cluster.start("e1", "e2")
+    for returning in (None, "e0"):
+        if returning:
+            cluster.start(returning)
+        code, users = cluster("user", "list", timeout=60 if returning else 25)
+        knows = any(user["user"] == "ada" for user in users)
+        yield knows or (not returning and code != 0), f"with {returning or 'nobody'} back who knows: exit {code}, {users}"
+
+
+def old_etcd_member(cluster):
+    return etcd_member_forgets(cluster, old=True)
+
+
+def empty_etcd_member(cluster):
+    return etcd_member_forgets(cluster, old=False)
+
+
+def outdate_the_store(cluster, stores, ignorant):
+    """Gives orders of every kind that the snapshots of `stores` and the `ignorant` hosts never hear of, and kills the pool at once."""
+    tokens = {user: cluster("user", "add", user)[1][0]["token"] for user in ("kept", "revoked")}
+    for job in ("cancelled", "deleted", "advanced"):
+        cluster.submit(job, "steps=5000")
+        paused_at(cluster, job, 3)
+    for name in stores:
+        cluster.signal(signal.SIGSTOP, name)
+        cluster.snapshot(name)
+        cluster.signal(signal.SIGCONT, name)
+    cluster.up(5)
+    cluster("resume", "advanced")
+    step = paused_at(cluster, "advanced", cluster("status", "advanced")[1][0]["saved_step"] + 5)["saved_step"]
+    cluster.kill(*ignorant)
+    cluster.submit("new", "hosts=9", "min_hosts=9")
+    for order in (("pause", "new"), ("cancel", "cancelled"), ("cancel", "deleted"), ("delete", "deleted")):
+        assert cluster(*order)[0] == 0, order
+    tokens["added"] = cluster("user", "add", "added")[1][0]["token"]
+    queue = brief(cluster("queue")[1])
+    assert queue["advanced"][1] == step and cluster.ask(cluster.layout["token"], "users/revoked", "DELETE", timeout=30)[0] == 200
+    cluster.kill(*(name for name in cluster.processes if name not in ignorant))
+    return tokens, queue
+
+
+def watch(cluster, tokens, queue, seconds, enough=None):
+    """Asks as each user, again and again. Returns the wrong answers, and how many were right."""
+    wrong, right, deadline = set(), 0, time.time() + seconds
+    while time.time() < deadline and right != enough:
+        for user, token in {**tokens, "admin": cluster.layout["token"]}.items():
+            code, answer = cluster.ask(token, "jobs")
+            if code == 401 if user == "revoked" else code == 200 and brief(answer) == queue:
+                right += 1
+            elif code not in (0, 429, 503):
+                wrong.add(f"{user}: {code} {answer and sorted(brief(answer).items() ^ queue.items())}")
+            if right == enough:
+                break
+        time.sleep(0.1)
+    return sorted(wrong), right
+
+
+def orders_outlive(cluster, old, stores=("s0",)):
+    """Two hosts of five miss the orders, and come back first. The rest follow one by one. Then the store is lost again."""
+    tokens, queue = outdate_the_store(cluster, stores if old else (), HOSTS[:2])
+    for name in stores:
+        cluster.replace_disk(name)
+    cluster.start(*(name for name in cluster.processes if name not in HOSTS[2:]))
+    for returning, seconds in ((None, 25), ("h2", 12), ("h3", 6)):
+        cluster.start(*filter(None, [returning]))
+        wrong, right = watch(cluster, tokens, queue, seconds)
+        yield not wrong, f"with {returning or 'only the ignorant'} back, no stale job, user or token: {right} right, {wrong}"
+    cluster.start("h4")
+    wrong, right = watch(cluster, tokens, queue, 45, enough=40)
+    yield not wrong and right == 40, f"with all back, every order stands: {right} right, {wrong}"
+    cluster.kill(*stores)
+    for name in stores:
+        cluster.replace_disk(name)
+    cluster.start(*stores)
+    wrong, right = watch(cluster, tokens, queue, 60, enough=40)
+    yield not wrong and right == 40, f"and after the store is lost once more: {right} right, {wrong}"
+
+
+def orders_outlive_old_store(cluster):
+    return orders_outlive(cluster, old=True)
+
+
+def orders_outlive_empty_store(cluster):
+    return orders_outlive(cluster, old=False)
+
+
+def orders_outlive_old_etcd(cluster):
+    return orders_outlive(cluster, old=True, stores=("e0", "e1", "e2"))
+
+
+def orders_outlive_empty_etcd(cluster):
+    return orders_outlive(cluster, old=False, stores=("e0", "e1", "e2"))
+
+
+def orders_outlive_small_pool(cluster):
+    """The old store is from a time when the two ignorant hosts were the whole pool."""
+    return orders_outlive(cluster, old=True)
+
+
+def two_etcd_disks_are_lost(cluster):
+    token = cluster("user", "add", "ada")[1][0]["token"]
+    cluster.submit("job", "steps=5000")
+    queue = brief([paused_at(cluster, "job", 3)])
+    cluster.kill("e0", "e1", "e2")
+    for name in ("e0", "e2"):
+        cluster.replace_disk(name)
+    cluster.start("e0", "e1", "e2")
+    wrong, right = watch(cluster, {"ada": token}, queue, 60, enough=10)
+    yield not wrong and right == 10, f"the third founds the cluster anew: {right} right, {wrong}"
+
+
+def hosts_are_forgotten(cluster):
+    """The leader is lost together with most hosts, and those are gone for good."""
+    token = cluster("user", "add", "ada")[1][0]["token"]
+    cluster.kill("s0", *HOSTS[:3])
+    cluster.start("s0")
+    wrong, right = watch(cluster, {"ada": token}, {}, 15)
+    yield not wrong and not right, f"the next leader waits: {right} answers, {wrong}"
+    codes = [cluster("drain", host, "--forget")[0] for host in HOSTS[:3]]
+    yield codes == [0, 0, 0], f"the administrator can forget them meanwhile: {codes}"
+    cluster.submit("job", "steps=5")
+    yield cluster.until("job", lambda status: status["state"] == "done").get("saved_step") == 5, "and the pool trains again"
+    yield cluster.ask(token, "jobs")[0] == 200, "with its users"
+
+
+DRILLS = [
+    store_is_lost, old_server_returns_first, empty_server_returns_first, old_server_and_bystanders, empty_server_and_bystanders,
+    old_etcd_member, empty_etcd_member, two_etcd_disks_are_lost, orders_outlive_old_store, orders_outlive_empty_store,
+    orders_outlive_old_etcd, orders_outlive_empty_etcd, orders_outlive_small_pool, hosts_are_forgotten,
+]
