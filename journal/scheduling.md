@@ -60,6 +60,7 @@ Only the last two count as outages, until some job saves a step again; killed pr
 
 `status` has little slack: 37 processes share 8 cores, and each request reads the store twice, for the token and to confirm that the server still leads.
 Skipping the second read would let a leader that was frozen show a client an older step. In the runs that name a commit, the command makes its two requests side by side. That gained nothing measurable.
+Since tokens moved into the [register](an-old-store.md), a request reads the store once. The trial has not been run since.
 
 ## 100,000 steps
 
@@ -83,6 +84,18 @@ We ran it again at `3d86541`, with mimalloc keeping freed memory for a minute, o
 were as above, and the restart took 0.41, 0.33 and 0.42 s, so the rise above was probably the machine's load. The largest host went from 51 MiB to 220 MiB by
 step 70,000, had 214 at 80,000, fell to 118 in the pause, and had 170 at the end; the server stayed under 25. So memory looks bounded, but is not flat for the
 first 60,000 steps. Merging a segment allocated twice what it needed, which we fixed afterwards and have not measured.
+
+**The cause** is the allocator, which we had told to keep freed memory for a minute. With a job whose records are larger, after 9,000 steps the largest host had
+72 MiB, and 18 MiB when freed memory went back at once (`MIMALLOC_PURGE_DELAY=0`). We then blamed the scrubber, which read whole files on many threads; reading
+256 KiB at a time gained nothing (71 MiB). A short delay would make large jobs fault their parcels back in at every step, so a host now has the allocator give
+memory back every 256 steps. The soak again, in the development profile, on a memory file system and four busy cores:
+
+| Step | 10,000 | 20,000 | 30,000 | 50,000 | 70,000 | 100,000 |
+|---|---:|---:|---:|---:|---:|---:|
+| Before, MiB (restarted at 5,000 and 10,000) | 31 | 44 | 49 | 88 | | |
+| After, MiB (restarted at 10,000 and 20,000) | 17 | 22 | 19 | 24 | 22 | 28 |
+
+That is not quite flat: it crept by about 1 MiB in 10,000 steps, and we have not shown where that ends.
 
 ## What fuzzing and the security tests found
 
