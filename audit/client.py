@@ -59,9 +59,8 @@ class Client:
         url, headers = f"https://{random.choice(self.servers)}:7400/metrics", {"Authorization": f"Bearer {self.tokens['admin']}"}
         sent = time.time()
         with suppress(OSError, http.client.HTTPException):
-            page = urllib.request.urlopen(urllib.request.Request(url, headers=headers), timeout=5, context=self.trust).read().decode()
-            shown = re.findall(r'^trimtab_job_saved_step{.*\bid="([^"]+)".*} (\S+)', page, re.MULTILINE)
-            self.log.note("metrics", sent=sent, steps={job: int(float(step)) for job, step in shown})
+            page = urllib.request.urlopen(urllib.request.Request(url, headers=headers), timeout=5, context=self.trust).read()
+            self.log.note("metrics", sent=sent, steps=steps_in_metrics(page))
 
     def summary(self, answer):
         match answer:
@@ -103,3 +102,8 @@ def ledger(drops):
         "unexplained": sum(not drop["reason"] for drop in drops),
         "mark": fingerprint(sorted(assignments)),
     }
+
+
+def steps_in_metrics(page):
+    shown = re.findall(r'^trimtab_job_saved_step{.*\bid="([^"]+)".*} (\S+)', page.decode(), re.MULTILINE)
+    return {job: int(float(step)) for job, step in shown}

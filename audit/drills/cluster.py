@@ -10,7 +10,9 @@ import tempfile
 import time
 import urllib.error
 import urllib.request
+from contextlib import suppress
 
+from client import steps_in_metrics
 from common import JOB_FILES
 
 
@@ -45,6 +47,16 @@ class Cluster:
             return error.code, None
         except OSError:
             return 0, None
+
+    def saved_steps(self, job):
+        """What the queue, the job's status and `/metrics` each give as its saved step, of those that answer."""
+        token = self.layout["token"]
+        statuses = [*(self.ask(token, "jobs")[1] or []), *filter(None, [self.ask(token, f"jobs/{job}")[1]])]
+        steps = {status["saved_step"] for status in statuses if status["id"] == job}
+        with suppress(OSError):
+            request = urllib.request.Request(f"{self.layout['url']}/metrics", headers={"Authorization": f"Bearer {token}"})
+            steps |= set(steps_in_metrics(urllib.request.urlopen(request, timeout=3).read()).values())
+        return steps
 
     def submit(self, job, *settings):
         settings = [f"--set={setting}" for setting in (f"data.path={self.pool}/data", "hosts=5", *settings)]

@@ -60,6 +60,29 @@ def empty_server_and_bystanders(cluster):
     return server_returns_first(cluster, old=False, bystanders=True)
 
 
+def old_store_and_one_witness(cluster):
+    """The hosts that come back know that the store is old, but never ran the job, and so cannot say how far it got."""
+    cluster.submit("job", "steps=5000", "hosts=2")
+    first = cluster.until("job", lambda status: status["saved_step"] >= 3)
+    cluster.signal(signal.SIGSTOP, "s0")
+    cluster.snapshot("s0")
+    cluster.signal(signal.SIGCONT, "s0")
+    cluster("user", "add", "ada")
+    shown = cluster.until("job", lambda status: status["saved_step"] >= first["saved_step"] + 40)["saved_step"]
+    team = {host for step in cluster("steps", "job")[1] for host in step["layers"][0]["host_load"]}
+    cluster.kill("s0", *HOSTS)
+    cluster.replace_disk("s0")
+    cluster.start("s0")
+    for returning in ([host for host in HOSTS if host not in team], sorted(team)[:1], sorted(team)[1:]):
+        cluster.start(*returning)
+        seen, deadline = set(), time.time() + 15
+        while time.time() < deadline:
+            seen |= cluster.saved_steps("job")
+            time.sleep(0.2)
+        yield min(seen, default=shown) >= shown, f"with {returning} back, no route shows less than step {shown}: {min(seen, default=None)}"
+    yield bool(seen), "it answers once all are back"
+
+
 def etcd_member_forgets(cluster, old):
     """Only e0 and e1 know of a user. Then e0 is away, e1 has forgotten, and e1 with e2 would be a majority."""
     if old:
@@ -195,6 +218,6 @@ def hosts_are_forgotten(cluster):
 
 DRILLS = [
     store_is_lost, old_server_returns_first, empty_server_returns_first, old_server_and_bystanders, empty_server_and_bystanders,
-    old_etcd_member, empty_etcd_member, two_etcd_disks_are_lost, orders_outlive_old_store, orders_outlive_empty_store,
-    orders_outlive_old_etcd, orders_outlive_empty_etcd, orders_outlive_small_pool, hosts_are_forgotten,
+    old_store_and_one_witness, old_etcd_member, empty_etcd_member, two_etcd_disks_are_lost, orders_outlive_old_store,
+    orders_outlive_empty_store, orders_outlive_old_etcd, orders_outlive_empty_etcd, orders_outlive_small_pool, hosts_are_forgotten,
 ]
