@@ -83,6 +83,12 @@ def old_store_and_one_witness(cluster):
     yield bool(seen), "it answers once all are back"
 
 
+def etcd_kept_all(cluster):
+    """Users outlive the store, so only the servers' logs tell etcd's memory from the hosts'."""
+    logs = "".join(path.read_text() for path in (cluster.dir / "logs").glob("s?.log"))
+    return "leading" in logs and "gone back" not in logs, "no server had to mend the store"
+
+
 def etcd_member_forgets(cluster, old):
     """Only e0 and e1 know of a user. Then e0 is away, e1 has forgotten, and e1 with e2 would be a majority."""
     if old:
@@ -98,6 +104,7 @@ def etcd_member_forgets(cluster, old):
         code, users = cluster("user", "list", timeout=60 if returning else 25)
         knows = any(user["user"] == "ada" for user in users)
         yield knows or (not returning and code != 0), f"with {returning or 'nobody'} back who knows: exit {code}, {users}"
+    yield etcd_kept_all(cluster)
 
 
 def old_etcd_member(cluster):
@@ -194,12 +201,14 @@ def two_etcd_disks_are_lost(cluster):
     token = cluster("user", "add", "ada")[1][0]["token"]
     cluster.submit("job", "steps=5000")
     queue = brief([paused_at(cluster, "job", 3)])
+    time.sleep(2)  # Until the third member has it too.
     cluster.kill("e0", "e1", "e2")
     for name in ("e0", "e2"):
         cluster.replace_disk(name)
     cluster.start("e0", "e1", "e2")
     wrong, right = watch(cluster, {"ada": token}, queue, 60, enough=10)
     yield not wrong and right == 10, f"the third founds the cluster anew: {right} right, {wrong}"
+    yield etcd_kept_all(cluster)
 
 
 def hosts_are_forgotten(cluster):
