@@ -57,3 +57,8 @@ edition with no host present, and half of none agreed with it.
 
 **Another:** "one absent host hides nothing". It does if the other copy was just wiped (seed 1,975) or is damaged (1,479). A host that is found
 empty now counts as a second absentee, and the name of a card that cannot be read keeps its job in doubt.
+
+**Still open: seed 4,097 fails.** A job was submitted while one host of three was up, so it was in the store and on that one disk. The disk was
+destroyed before repair had run, the store was lost 2.5 s later, and the job was gone. Either a submission must wait for all its copies, which
+would refuse jobs to a pool that is short of hosts, or the nemesis must count the store as a card's last copy. Neither has been done.
+At `c5910af` and just after it, that is the only failure in seeds 0 to 4,999 and 500 harsh ones.
