@@ -95,3 +95,10 @@ the job would otherwise stall.
 - **"A hash of the job file names the job."** It was a hash of the TOML with every default written out, so the first new key would have
   stranded every saved job. Leaving out all defaults would do the same when a default changed. Now the first version's keys always
   count and later ones only away from their defaults, and a test pins the fingerprint of a saved card.
+
+## A disk that hangs
+
+The audit froze one host's file system, and the job stood still for 43 s. A write was given 20 s and a second for each megabyte,
+and clearing away its fragment was then given 20 s more. Shorter limits would have taken a slow disk with large shards for a dead one, for
+ever. So a real disk is now judged by progress, a megabyte at a time, and is given up after 18 s without any. While that call
+still hangs, other changes fail at once; reads are still tried, since the disk may hold a last copy.

@@ -52,7 +52,7 @@ folder was restored from a backup, so `trimtab etcd` decides. `crates/cli/tests/
 | **Seal the disk with what no copy can have:** inodes, change times, the boot id | Kept. A restarted process is back in 0.7–1.1 s with its seat. Anything doubtful rejoins. |
 
 One case remains: a snapshot of the whole device, booted while the others have no majority, looks like a power cut. Then the hosts notice
-that the store has gone back, and roll the jobs forward. Changes to users in that window could be lost.
+that the store has gone back, and the jobs are rolled forward. So are users, since [an-old-store.md](an-old-store.md).
 
 ## What went wrong
 

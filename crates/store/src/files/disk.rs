@@ -7,17 +7,34 @@ use std::{
     io::{self, Read, Seek, SeekFrom, Write},
     ops::Range,
     path::{Path, PathBuf},
-    sync::Arc,
+    pin::pin,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rustix::fs::{OFlags, fcntl_setfl};
+use tokio::time::timeout;
 
 /// What direct writes must be multiples of, in memory and on disk.
 const DIRECT_ALIGNMENT: usize = 4096;
 /// One direct write. Smaller files go through the cache.
 const DIRECT_BYTES: usize = 1 << 20;
+/// What goes through the cache is synced this often, so that no single call is long on a slow disk.
+const UNSYNCED_BYTES_MAX: usize = 4 << 20;
+const READ_BYTES_AT_ONCE: u64 = 1 << 20;
+/// Leaves a job time to go on without this disk within 30 s.
+const STALL_MAX: Duration = Duration::from_secs(18);
+/// Counted in ticks, so that a process that was frozen does not blame its disk.
+const STALL_TICK: Duration = Duration::from_millis(500);
+
+/// Counts the parts of one operation that are done.
+type Progress = AtomicU64;
 
 /// The operations that saving needs from a disk.
 #[async_trait]
@@ -43,21 +60,55 @@ pub trait Disk: Send + Sync {
 /// A folder of this machine. It is made again if it vanishes, so a wiped disk is just an empty one.
 pub struct LocalDisk {
     folder: Arc<Path>,
+    /// Alive until the last change that was given up returns.
+    hung: Mutex<Weak<Progress>>,
 }
 
 impl LocalDisk {
     /// Uses `folder`, which need not exist yet.
     pub fn new(folder: PathBuf) -> Self {
-        Self { folder: folder.into() }
+        Self { folder: folder.into(), hung: Mutex::default() }
     }
 
-    async fn blocking<T: Send + 'static>(
+    /// Runs `work`, which only reads.
+    async fn look<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+        work: impl FnOnce(&Path, &Progress) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let folder = self.folder.clone();
-        tokio::task::spawn_blocking(move || create_durably(&folder).and_then(|()| work(&folder))).await?
+        self.run(Arc::default(), work).await
     }
+
+    /// Runs `work`, unless an earlier change still hangs: waiting for each in turn would hold up a job for minutes.
+    async fn change(
+        &self,
+        work: impl FnOnce(&Path, &Progress) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        if self.hung.lock().strong_count() > 0 {
+            return Err(no_answer());
+        }
+        let progress = Arc::new(Progress::default());
+        let outcome = self.run(progress.clone(), work).await;
+        if outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
+            *self.hung.lock() = Arc::downgrade(&progress);
+        }
+        outcome
+    }
+
+    async fn run<T: Send + 'static>(
+        &self,
+        progress: Arc<Progress>,
+        work: impl FnOnce(&Path, &Progress) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (folder, counted) = (self.folder.clone(), progress.clone());
+        let task = tokio::task::spawn_blocking(move || {
+            create_durably(&folder).and_then(|()| work(&folder, &counted))
+        });
+        while_it_advances(&progress, async { task.await? }).await
+    }
+}
+
+fn no_answer() -> io::Error {
+    io::Error::new(io::ErrorKind::TimedOut, "it does not answer")
 }
 
 fn create_durably(folder: &Path) -> io::Result<()> {
@@ -75,19 +126,44 @@ fn create_durably(folder: &Path) -> io::Result<()> {
     })
 }
 
+/// Waits for `work`, unless `progress` stands still for [`STALL_MAX`]. A slow disk is thus told from a hung one
+/// in the same time, whatever the size of the file.
+async fn while_it_advances<T>(
+    progress: &Progress,
+    work: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    let (mut work, mut seen, mut still) = (pin!(work), 0, Duration::ZERO);
+    while still < STALL_MAX {
+        if let Ok(outcome) = timeout(STALL_TICK, &mut work).await {
+            return outcome;
+        }
+        let now = progress.load(Relaxed);
+        still = if std::mem::replace(&mut seen, now) == now { still + STALL_TICK } else { Duration::ZERO };
+    }
+    Err(no_answer())
+}
+
 /// Shards bypass the page cache where they can: nearly all are removed unread two steps later, and finding
 /// fresh pages for them took a twelfth of a virtual machine's processor time.
-fn write_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+fn write_file(path: &Path, bytes: &[u8], progress: &Progress) -> io::Result<()> {
     if bytes.len() >= DIRECT_BYTES {
-        match write_directly(path, bytes) {
+        match write_directly(path, bytes, progress) {
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => {} // not on this file system
             outcome => return outcome,
         }
     }
-    fs::write(path, bytes)
+    let mut file = fs::File::create(path)?;
+    for (index, chunk) in bytes.chunks(UNSYNCED_BYTES_MAX).enumerate() {
+        if index > 0 {
+            file.sync_data()?;
+        }
+        file.write_all(chunk)?;
+        progress.fetch_add(1, Relaxed);
+    }
+    Ok(())
 }
 
-fn write_directly(path: &Path, bytes: &[u8]) -> io::Result<()> {
+fn write_directly(path: &Path, bytes: &[u8], progress: &Progress) -> io::Result<()> {
     let mut file = fs::File::create(path)?;
     let (blocks, tail) = bytes.split_at(bytes.len() - bytes.len() % DIRECT_ALIGNMENT);
     let mut memory = vec![0u8; DIRECT_BYTES + DIRECT_ALIGNMENT];
@@ -97,6 +173,7 @@ fn write_directly(path: &Path, bytes: &[u8]) -> io::Result<()> {
         let aligned = &mut memory[padding..][..chunk.len()];
         aligned.copy_from_slice(chunk);
         file.write_all(aligned)?;
+        progress.fetch_add(1, Relaxed);
     }
     fcntl_setfl(&file, OFlags::empty())?;
     file.write_all(tail)
@@ -106,31 +183,34 @@ fn write_directly(path: &Path, bytes: &[u8]) -> io::Result<()> {
 impl Disk for LocalDisk {
     async fn write(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         let name = name.to_owned();
-        self.blocking(move |folder| write_file(&folder.join(name), &bytes)).await
+        self.change(move |folder, progress| write_file(&folder.join(name), &bytes, progress)).await
     }
 
     async fn sync(&self, name: &str) -> io::Result<()> {
         let name = name.to_owned();
-        self.blocking(move |folder| fs::File::open(folder.join(name))?.sync_data()).await
+        self.change(move |folder, _| fs::File::open(folder.join(name))?.sync_data()).await
     }
 
     async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let (from, to) = (from.to_owned(), to.to_owned());
-        self.blocking(move |folder| fs::rename(folder.join(from), folder.join(to))).await
+        self.change(move |folder, _| fs::rename(folder.join(from), folder.join(to))).await
     }
 
     async fn sync_folder(&self) -> io::Result<()> {
-        self.blocking(|folder| fs::File::open(folder)?.sync_all()).await
+        self.change(|folder, _| fs::File::open(folder)?.sync_all()).await
     }
 
     async fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
         let name = name.to_owned();
-        self.blocking(move |folder| {
+        self.look(move |folder, progress| {
             let mut file = fs::File::open(folder.join(name))?;
             let length = range.end.min(file.metadata()?.len()).saturating_sub(range.start);
             let mut bytes = Vec::with_capacity(length as usize);
             file.seek(SeekFrom::Start(range.start))?;
-            file.take(length).read_to_end(&mut bytes)?;
+            let mut rest = file.take(length);
+            while rest.by_ref().take(READ_BYTES_AT_ONCE).read_to_end(&mut bytes)? > 0 {
+                progress.fetch_add(1, Relaxed);
+            }
             Ok(bytes.into())
         })
         .await
@@ -138,11 +218,11 @@ impl Disk for LocalDisk {
 
     async fn remove(&self, name: &str) -> io::Result<()> {
         let name = name.to_owned();
-        self.blocking(move |folder| fs::remove_file(folder.join(name))).await
+        self.change(move |folder, _| fs::remove_file(folder.join(name))).await
     }
 
     async fn list(&self) -> io::Result<Vec<(String, u64)>> {
-        self.blocking(|folder| {
+        self.look(|folder, _| {
             let mut files = Vec::new();
             for entry in fs::read_dir(folder)? {
                 let entry = entry?;
@@ -157,7 +237,7 @@ impl Disk for LocalDisk {
     }
 
     async fn free_bytes(&self) -> io::Result<u64> {
-        self.blocking(|folder| {
+        self.look(|folder, _| {
             let space = rustix::fs::statvfs(folder)?;
             Ok(space.f_bavail.saturating_mul(space.f_frsize))
         })
@@ -168,6 +248,45 @@ impl Disk for LocalDisk {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_disk_is_waited_for_and_a_hung_one_is_not() {
+        let (progress, start) = (Progress::default(), tokio::time::Instant::now());
+        let slow_then_hung = async {
+            for _ in 0..10 {
+                tokio::time::sleep(STALL_MAX / 2).await;
+                progress.fetch_add(1, Relaxed);
+            }
+            std::future::pending::<io::Result<()>>().await
+        };
+        let error = while_it_advances(&progress, slow_then_hung).await.unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::TimedOut);
+        assert!((6 * STALL_MAX..=6 * STALL_MAX + STALL_TICK).contains(&start.elapsed()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn while_a_change_hangs_others_fail_at_once_and_reads_go_on() {
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, (release, released)) =
+            (LocalDisk::new(folder.path().to_owned()), std::sync::mpsc::channel::<()>());
+        // A blocked thread keeps the paused clock from moving by itself.
+        let hang = disk.change(move |_, _| released.recv().map_err(io::Error::other));
+        let wind_the_clock = async {
+            loop {
+                tokio::time::advance(STALL_TICK).await;
+            }
+        };
+        tokio::select! {
+            outcome = hang => assert!(outcome.is_err()),
+            () = wind_the_clock => {}
+        }
+        assert!(disk.write("file", Bytes::new()).await.is_err());
+        assert!(disk.list().await.unwrap().is_empty());
+        release.send(()).unwrap();
+        while disk.write("file", Bytes::new()).await.is_err() {
+            tokio::task::yield_now().await;
+        }
+    }
 
     #[tokio::test]
     async fn files_of_any_length_read_back_as_written() {

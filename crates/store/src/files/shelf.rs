@@ -32,7 +32,9 @@ use crate::{
 };
 
 /// A disk that takes longer than this, plus a second for each megabyte, is taken to have hung.
+/// A real one also fails sooner if it makes no progress at all.
 const DISK_PATIENCE: Duration = Duration::from_secs(20);
+const CLEAN_UP_PATIENCE: Duration = Duration::from_secs(1);
 const SCRUB_PAUSE: Duration = Duration::from_secs(10);
 /// About a hundredth of a core, and a day for a terabyte.
 const SCRUB_BYTES_PER_S: f64 = 12e6;
@@ -116,8 +118,8 @@ impl Shelf {
             disk.sync_folder().await
         });
         if let Err(error) = written.await {
-            // On a full disk the fragment holds the very space that is needed.
-            let _ = patiently(0, disk.remove(&partial)).await;
+            // On a full disk the fragment holds the very space that is needed. A hung one is not waited for twice.
+            let _ = timeout(CLEAN_UP_PATIENCE, disk.remove(&partial)).await;
             return Err(match error {
                 ShelfError::Absent => ShelfError::Disk("its folder vanished".into()),
                 other => other,
