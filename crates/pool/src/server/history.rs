@@ -107,7 +107,7 @@ pub(super) async fn steps(
     let wait = Duration::from_millis(query.wait_ms.unwrap_or(0).min(WAIT_MS_MAX).into());
     let _ = timeout(wait, news(&leader, &asked, after)).await;
 
-    let view = leader.job(&asked.id)?;
+    let view = leader.status(&asked.id)?;
     let limit = steps_per_page(&view).min(query.limit.map_or(usize::MAX, |limit| limit as usize));
     // Followers are served from memory, and must not queue behind readers of old history.
     let is_heavy = view.saved_step.saturating_sub(after) > RECENT_STEPS as u64;

@@ -73,8 +73,7 @@ pub(crate) fn find_own(leader: &Leader, caller: &User, job: &str) -> Result<JobV
 #[utoipa::path(get, path = "/v1/jobs", operation_id = "queue", responses((status = OK, body = Vec<JobStatus>)))]
 pub(super) async fn list(State(server): State<Server>, _: User) -> Reply<Vec<JobStatus>> {
     let leader = server.leader()?;
-    leader.check_informed()?;
-    let mut jobs: Vec<JobStatus> = leader.jobs().iter().map(JobStatus::from).collect();
+    let mut jobs: Vec<JobStatus> = leader.queue()?.iter().map(JobStatus::from).collect();
     jobs.sort_by(|one, other| one.submitted_at.total_cmp(&other.submitted_at));
     Ok(Json(jobs))
 }

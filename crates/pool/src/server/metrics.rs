@@ -68,7 +68,7 @@ pub(super) async fn metrics(
     let is_shown = |job: &&JobView| {
         let is_active = matches!(job.state, JobState::Running | JobState::Stalled);
         let lacks_copies = job.copies.as_ref().is_some_and(|copies| copies.files_short > 0);
-        (is_active || lacks_copies) && caller.must_own(&job.card.user).is_ok()
+        (is_active || lacks_copies) && job.is_current && caller.must_own(&job.card.user).is_ok()
     };
     let text = scrape
         .add_pool(&jobs, &leader.hosts())

@@ -83,7 +83,7 @@ impl Leader {
         self.term.over.cancelled().await;
     }
 
-    /// Every job that is not deleted, by id.
+    /// Every job that is not deleted, by id, current or not.
     pub fn jobs(&self) -> Vec<JobView> {
         let state = self.term.state.lock();
         let trainers = view::trainers(&state);
@@ -104,13 +104,25 @@ impl Leader {
     /// only a lower bound, and the client may have seen a later step: better no answer than that one.
     pub fn status(&self, id: &JobId) -> Result<JobView, LeaderError> {
         let view = self.job(id).or_else(|unknown| self.check_no_job_is_hidden().and(Err(unknown)))?;
-        self.check_vouched(id)?;
-        if view.saved_step > 0 && view.digest.is_none() {
-            return Err(LeaderError::Unavailable(
-                view.reason.unwrap_or("the job's record is being rebuilt".into()),
-            ));
-        }
+        self.check_current(&view)?;
         Ok(view)
+    }
+
+    /// The [`Self::status`] of every job, or no answer: a list that left one out would say that it was lost.
+    pub fn queue(&self) -> Result<Vec<JobView>, LeaderError> {
+        self.check_informed()?;
+        let views = self.jobs();
+        views.iter().try_for_each(|view| self.check_current(view))?;
+        Ok(views)
+    }
+
+    fn check_current(&self, view: &JobView) -> Result<(), LeaderError> {
+        if view.is_current {
+            return Ok(());
+        }
+        self.check_vouched(&view.id)?;
+        let rebuilding = || format!("the record of job {} is being rebuilt", view.id);
+        Err(LeaderError::Unavailable(view.reason.clone().unwrap_or_else(rebuilding)))
     }
 
     /// Fails until enough hosts have been heard. Before that the store may be empty or old unnoticed.

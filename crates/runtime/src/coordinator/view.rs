@@ -83,6 +83,8 @@ pub struct JobView {
     pub reason: Option<String>,
     /// Its newest saved step; 0 if none.
     pub saved_step: u64,
+    /// Whether no later step or order can have been confirmed. If not, a client must not be shown this view.
+    pub is_current: bool,
     /// That step's digest.
     pub digest: Option<String>,
     /// How many epochs it has had.
@@ -168,6 +170,7 @@ pub(super) fn job(id: &JobId, entry: &JobEntry, trainers: &BTreeSet<&HostId>) ->
         state,
         reason,
         saved_step: record.saved_step().max(live.proven_step),
+        is_current: live.vouched && live.proven_step <= record.saved_step(),
         digest: current.map(|saved| saved.digest.clone()),
         epoch: record.epoch,
         hosts: if record.wants_hosts() { live.grant.clone() } else { Vec::new() },

@@ -44,6 +44,28 @@ async fn hosts_that_never_held_a_cancelled_job_keep_an_old_store_from_reviving_i
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_queue_is_withheld_while_a_job_may_have_saved_more() {
+    let mut cluster = Cluster::new();
+    let mut job = cluster.job(0);
+    (job.spec.steps, job.spec.hosts) = (1_000_000, Some(2));
+    let leader = cluster.start("store", &ALL).await;
+    leader.submit(&id(), "ada", job).await.unwrap();
+    job_when(&leader, |job| job.saved_step > 2).await;
+    cluster.stop().await;
+    let has_a_manifest =
+        |host| cluster.files(host).iter().any(|path| path.to_string_lossy().contains(".manifest"));
+    let (scribes, others): (Vec<usize>, Vec<usize>) = ALL.iter().partition(|&&host| has_a_manifest(host));
+
+    let leader = cluster.restart_from("store", &others).await;
+    until(async || leader.check_informed().is_ok()).await;
+    assert!(is_withheld(leader.queue()) && !leader.jobs()[0].is_current);
+    for host in scribes {
+        cluster.start_host(host).await;
+    }
+    until(async || leader.queue().is_ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_leader_waits_for_half_the_hosts_unless_they_are_forgotten() {
     let mut cluster = Cluster::new();
     cluster.start("store", &ALL).await.submit(&id(), "ada", cluster.job(0)).await.unwrap();
