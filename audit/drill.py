@@ -10,7 +10,7 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from drills import commands, hosts, store
+from drills import commands, hosts, shares, store
 from drills.cluster import Cluster
 
 
@@ -37,6 +37,6 @@ if __name__ == "__main__":
     parser.add_argument("--only", default="", help="a part of the drills' names")
     parser.add_argument("--parallel", type=int, default=1)
     options = parser.parse_args()
-    chosen = [drill for drill in store.DRILLS + hosts.DRILLS + commands.DRILLS if options.only in drill.__name__]
+    chosen = [drill for drill in store.DRILLS + hosts.DRILLS + shares.DRILLS + commands.DRILLS if options.only in drill.__name__]
     with ThreadPoolExecutor(options.parallel) as workers:
         sys.exit(not all(list(workers.map(lambda drill: run(options.pool.resolve(), drill), chosen))))

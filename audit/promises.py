@@ -108,6 +108,16 @@ def drops_match_ledger(history):
             yield same and ledger["by_expert"] == due and ledger["repeats"] == ledger["unexplained"] == 0, call["path"]
 
 
+def mixtures_are_quotas(history):
+    """Each source is within two sequences of its share, in every step."""
+    phases, slack = SPECS["wide"]["data"]["mixture"], 2 * SPECS["wide"]["model"]["seq_len"]
+    for record in history.records("wide"):
+        weights = [phase["weights"] for phase in phases if phase["from_step"] <= record["step"]][-1]
+        due = {source: record["tokens"] * weight / sum(weights.values()) for source, weight in weights.items()}
+        got = {source: counts["tokens"] for source, counts in record["sources"].items()}
+        yield all(abs(got.get(source, 0) - due.get(source, 0)) < slack for source in {*got, *due}), f"wide step {record['step']}: {got}"
+
+
 def busiest_hosts(records, layer):
     """For each window, the most that a host processed, over the summed means of the steps that it took part in."""
     loads, means = Counter(), Counter()
@@ -237,6 +247,6 @@ def finishes(history):
 
 PROMISES = [
     enough_copies, never_goes_back, never_changes, nothing_confirmed_is_lost, followers_see_each_step_once, books_balance,
-    drops_match_ledger, same_as_one_host, hosts_level, recovers, pause_and_cancel_hold, requests_repeat_safely,
-    strangers_are_refused, users_are_remembered, metrics_show_saved_steps, finishes,
+    drops_match_ledger, mixtures_are_quotas, same_as_one_host, hosts_level, recovers, pause_and_cancel_hold,
+    requests_repeat_safely, strangers_are_refused, users_are_remembered, metrics_show_saved_steps, finishes,
 ]

@@ -54,6 +54,7 @@ LIES = [
     ("drops_match_ledger", lambda lines: add(next(line for line in lines if "ledger" in line)["ledger"], "repeats", 1)),
     ("same_as_one_host", lambda lines: add(record(lines), "digest", "0")),
     ("same_as_one_host", lambda lines: add(last(lines, "outputs"), "weights", "0")),
+    ("mixtures_are_quotas", lambda lines: add(next(iter(last(lines, "step", job="wide")["record"]["sources"].values())), "tokens", 128)),
     ("hosts_level", overload_a_host),
     ("recovers", stall),
     ("pause_and_cancel_hold", lambda lines: add(last(lines, "call", path="jobs/triple/cancel", code=200)["statuses"][0], "saved_step", -1)),
