@@ -7,11 +7,13 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
 use trimtab_data::Dataset;
 use trimtab_job::{Job, JobSpec};
 use trimtab_pool::Client;
 use trimtab_pool::api::{JobState, JobStatus, Submission};
+use trimtab_runtime::train::NUMERICS_VERSION;
 
 use super::client::{Answered, JobFile, until_done};
 use crate::cluster::{Door, Folder, Layout, Lifetime, LocalSettings, Running, Settings, write_private};
@@ -30,6 +32,15 @@ pub struct Args {
     dir: Option<PathBuf>,
     #[command(flatten)]
     cluster: LocalSettings,
+}
+
+/// What a folder remembers of its job.
+#[derive(Serialize, Deserialize)]
+struct Recorded {
+    #[serde(flatten)]
+    job: Job,
+    /// Version 1 did not say.
+    numerics: Option<u32>,
 }
 
 pub async fn run(args: Args, output: Output) -> Outcome {
@@ -90,8 +101,18 @@ fn load(file: &JobFile) -> Outcome<Job> {
 }
 
 fn check_same_job(folder: &Folder, job: &Job) -> Outcome {
-    let saved = fs::read(folder.job()).ok().and_then(|text| serde_json::from_slice::<Job>(&text).ok());
-    match saved.filter(|saved| saved.fingerprint() != job.fingerprint()) {
+    let saved = fs::read(folder.job()).ok().and_then(|text| serde_json::from_slice::<Recorded>(&text).ok());
+    if let Some(numerics) = saved.as_ref().map(|saved| saved.numerics.unwrap_or(1))
+        && numerics != NUMERICS_VERSION
+    {
+        return Err(Failure::bad_input(format!(
+            "{} was saved with arithmetic version {numerics} and this trimtab has {NUMERICS_VERSION}, which gives \
+             other bits; go on with the trimtab that saved it, or give another --dir. To keep its weights, \
+             `trimtab export` them and name them under [init]",
+            folder.path().display()
+        )));
+    }
+    match saved.map(|saved| saved.job).filter(|saved| saved.fingerprint() != job.fingerprint()) {
         None => Ok(()),
         Some(saved) => Err(Failure::bad_input(format!(
             "{} holds a different job: {}. Undo the change to resume it, or give another --dir",
@@ -143,7 +164,8 @@ async fn train(cluster: &mut Running, door: Door, job: &Job, output: Output) -> 
 async fn submit(client: &Client, folder: &Folder, job: &Job) -> Outcome<JobStatus> {
     // Written first, so that no crash leaves a job in the folder unrecorded.
     let is_first = !folder.job().exists();
-    write_private(&folder.job(), serde_json::to_vec(job)?)?;
+    let recorded = Recorded { job: job.clone(), numerics: Some(NUMERICS_VERSION) };
+    write_private(&folder.job(), serde_json::to_vec(&recorded)?)?;
     let id = format!("run-{:.10}", job.fingerprint().to_hex());
     match client.submit(Submission { id: Some(id), job_file: job.spec.to_toml() }).await {
         Ok(status) if status.state == JobState::Paused => client.resume(&status.id).await,

@@ -124,3 +124,15 @@ fn an_interrupted_job_is_not_shown_as_about_to_run() {
     command.0.wait().unwrap();
     assert!(says_stopped("status small --dir run") && says_stopped("queue --dir run"));
 }
+
+#[test]
+fn a_folder_saved_with_other_arithmetic_is_refused() {
+    let workspace = Workspace::new();
+    workspace.run("run job.toml --dir run --hosts 2");
+    // The first version recorded the job alone.
+    let path = workspace.path("run/control/job.json");
+    let job: trimtab_job::Job = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    std::fs::write(&path, serde_json::to_vec(&job).unwrap()).unwrap();
+    let refused = workspace.try_run("run job.toml --dir run --hosts 2");
+    assert!(refused.status == Some(2) && refused.stderr.contains("arithmetic version 1"), "{refused:?}");
+}
