@@ -33,7 +33,10 @@ impl Leader {
     pub async fn begin_import(&self, id: &JobId) -> Result<Importing, LeaderError> {
         let importing = Importing(self.term.imports.clone().read_owned().await);
         self.check_may_change(id)?;
-        self.term.state.lock().register.imports.insert(id.clone());
+        // Files that are there already may be later than the archive's, and the sweep could not tell them apart.
+        if Survey::take(&self.term, Some(id)).await.jobs.is_empty() {
+            self.term.state.lock().register.imports.insert(id.clone());
+        }
         register::publish(&self.term).await?;
         Ok(importing)
     }

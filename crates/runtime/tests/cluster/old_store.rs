@@ -113,3 +113,18 @@ async fn only_what_an_import_has_left_is_collected_without_a_card() {
     until(async || (0..2).all(|host| cluster.files(host).len() < 2)).await;
     assert_eq!(cluster.files(0), [cluster.disk(0).join(stray.id().to_string())]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_import_that_is_cut_short_spares_what_was_there_before_it() {
+    let mut cluster = Cluster::new();
+    let leader = cluster.start("store", &[0, 1, 2]).await;
+    // The last of a job whose store and cards were lost, and later than its archive.
+    let precious = File::new(id(), 9, 1, Kind::Shard, "weights".into());
+    leader.import_file(&precious, 3).await.unwrap();
+    drop(leader.begin_import(&id()).await.unwrap());
+
+    // A drain ends only after a pass of the keeper.
+    leader.drain(&"h2".parse().unwrap(), true).await.unwrap();
+    until(async || leader.hosts()[2].state == HostState::Drained).await;
+    assert_eq!(cluster.files(0), [cluster.disk(0).join(precious.id().to_string())]);
+}
