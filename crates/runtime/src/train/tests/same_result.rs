@@ -6,17 +6,20 @@ use trimtab_numerics::Path;
 
 use super::*;
 
-/// The state after the last step of [`JOB`]. If this must change, raise [`NUMERICS_VERSION`] with it.
-const GOLDEN: (u32, &str) = (2, "f712730b057b83bf");
+/// The state after the last step of [`JOB`], in one wave and in two. If this must change, raise
+/// [`NUMERICS_VERSION`] with it.
+const GOLDEN: (u32, [&str; 2]) = (2, ["19c8d039745449de", "f712730b057b83bf"]);
 
 #[tokio::test]
 async fn golden_digest() {
-    let fixture = Fixture::new(&[]);
-    let mut cluster = fixture.start(3, 1, None).await;
-    for _ in 1..fixture.job.spec.steps {
-        cluster.step().await.unwrap();
+    for (waves, digest) in ["exchange.waves=1", "exchange.waves=2"].into_iter().zip(GOLDEN.1) {
+        let fixture = Fixture::new(&[waves]);
+        let mut cluster = fixture.start(3, 1, None).await;
+        for _ in 1..fixture.job.spec.steps {
+            cluster.step().await.unwrap();
+        }
+        assert_eq!((NUMERICS_VERSION, &*cluster.step().await.unwrap().state_digest()), (GOLDEN.0, digest));
     }
-    assert_eq!((NUMERICS_VERSION, &*cluster.step().await.unwrap().state_digest()), GOLDEN);
 }
 
 /// A process chooses its path once, so each gets a process of its own.
