@@ -62,3 +62,12 @@ empty now counts as a second absentee, and the name of a card that cannot be rea
 destroyed before repair had run, the store was lost 2.5 s later, and the job was gone. Either a submission must wait for all its copies, which
 would refuse jobs to a pool that is short of hosts, or the nemesis must count the store as a card's last copy. Neither has been done.
 At `c5910af` and just after it, that is the only failure in seeds 0 to 4,999 and 500 harsh ones.
+
+**Hosts that left for good** were in no test, though an elastic pool always lists some. With nine such names in the store, 1 seed of 150 stalled for
+ever: a leader fell while a step's manifest had landed and its history had not, and that looks just like a committed step whose history is on
+absent hosts. The manifest is now written after the history, which costs each commit one more write in a row.
+
+Seed 1,009,114 then showed two things. A leader vouched for a job by a survey whose hosts had died before it could adopt their step; hosts lost
+since a survey now count as absent. And the nemesis, once the job had ended, took every copy of the last step away before the store that had forgotten
+that one commit was rebuilt. That is one more blind case: it looks just like a step that was never committed, which must be recomputed and not
+awaited. Where faults come one at a time, the nemesis now demands the rebuilt store first.

@@ -47,6 +47,9 @@ A seed is tied to the code and to the list of faults, which has grown since. So 
 the seeds after "now" failed without their fix, as did those of the last four rows just before it. For seed 53's bug, 8,000 seeds found no replacement, so that
 fix has no test that is known to fail without it.
 
+Two more faults and a fifth variant later, a review took five of these fixes out again, and the seeds caught none: each now drew another
+scenario. They keep their old lists since (`Scenario::among`), and with those caught three. Those for seeds 7390 and 24,747 hang on timing that has changed.
+
 ## Bugs found in the tests
 
 Each change was reviewed by the runtime's author, and changed no limit, timing, workload or seed.

@@ -5,15 +5,16 @@ use std::sync::LazyLock;
 use rayon::prelude::*;
 use tracing_subscriber::filter::Targets;
 use trimtab_chaos::history::Promise;
+use trimtab_chaos::nemesis::Fault;
 use trimtab_chaos::sim::{Outcome, Scenario, Simulator};
 use trimtab_store::sabotage::{Bug, plant};
 
 const SEEDS: u64 = 100;
 /// Seeds that once failed, or that fail when a fix is taken out. `journal/fault-testing.md` tells their stories.
-const REGRESSIONS: [u64; 18] = [
-    20, 24, 53, 91, 910, 940, 1479, 1975, 2389, 4307, 7390, 24_747, 1_000_069, 1_000_247, 1_000_814,
-    1_009_114, 1_009_560, 1_010_989,
-];
+const REGRESSIONS: [u64; 4] = [1479, 1975, 1_000_069, 1_000_814];
+/// Likewise, from when there were fewer faults and variants.
+const FIRST_REGRESSIONS: [u64; 14] =
+    [20, 24, 53, 91, 910, 940, 2389, 4307, 7390, 24_747, 1_000_247, 1_009_114, 1_009_560, 1_010_989];
 /// A planted bug must show within this many seeds.
 const SEEDS_TO_CATCH: u64 = 300;
 
@@ -50,6 +51,37 @@ fn hosts_whose_first_contact_outlasts_a_silence_train_and_recover() {
         scenario.weather.first_contact_ms = 6500;
         assert_eq!(SIMULATOR.run_scenario(seed, &scenario, &Targets::new()).violations, [], "seed {seed}");
     }
+}
+
+/// Only a store that forgets, or disks that do, may make a leader wait for hosts that held nothing.
+#[test]
+fn hosts_that_left_for_good_hold_nothing_up() {
+    let forgets = |fault: &Fault| fault.erases_store() || *fault == Fault::DisksDestroyed;
+    let nothing_forgets = |seed: &u64| !Scenario::of(*seed).faults.iter().any(forgets);
+    // In the last, a leader falls while a step's history is being written.
+    let seeds: Vec<u64> = (0..).filter(nothing_forgets).take(30).chain([187]).collect();
+    LazyLock::force(&SIMULATOR);
+    let run = |seed| {
+        let scenario = Scenario { gone_hosts: 9, ..Scenario::of(seed) };
+        (seed, SIMULATOR.run_scenario(seed, &scenario, &Targets::new()).violations)
+    };
+    let failed: Vec<_> = seeds.into_par_iter().map(run).filter(|(_, broken)| !broken.is_empty()).collect();
+    assert_eq!(failed, []);
+}
+
+/// A longer list of faults or variants gives a seed another scenario, so these keep the lists that they were found with.
+#[test]
+fn the_first_regressions_pass_in_their_own_scenarios() {
+    let is_later = |fault: &Fault| matches!(fault, Fault::StoreForgetsAPause | Fault::StoreForgetsALeader);
+    let faults: Vec<Fault> = Fault::ALL.into_iter().filter(|fault| !is_later(fault)).collect();
+    assert_eq!(faults.len(), 35, "name every new fault above");
+    LazyLock::force(&SIMULATOR);
+    let run = |seed| {
+        (seed, SIMULATOR.run_scenario(seed, &Scenario::among(seed, &faults, 4), &Targets::new()).violations)
+    };
+    let failed: Vec<_> =
+        FIRST_REGRESSIONS.into_par_iter().map(run).filter(|(_, broken)| !broken.is_empty()).collect();
+    assert_eq!(failed, []);
 }
 
 fn assert_caught(bug: Bug, promise: Promise) {

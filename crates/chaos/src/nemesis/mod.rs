@@ -89,6 +89,10 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
             self.note(fault, &remedy, recovery_s);
             self.undo(remedy);
             self.demand_progress(&format!("after {fault:?}"))?;
+            // A job that has ended makes no progress, so nothing else would show that its record is back.
+            if fault.erases_store() && self.bed.witness().has_seen_the_end() {
+                self.demand_answers()?;
+            }
             self.demand_health()?;
         }
         Ok(())

@@ -3,7 +3,7 @@
 //! It also sees what no client can. At the very instant of each swap, it checks that the job's record moves
 //! forward, and that the step is on enough disks in a form that would outlast a loss of power.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 
@@ -73,6 +73,13 @@ impl Cluster {
         }
         world.roll(|dice| dice.shuffled(layout.all())).into_iter().for_each(|node| cluster.revive(node));
         cluster
+    }
+
+    /// Has the store list hosts that do not exist. Call it before any time passes.
+    pub fn list_gone_hosts(&mut self, count: usize) {
+        let roster: BTreeMap<String, bool> = (0..count).map(|host| (format!("gone{host}"), false)).collect();
+        let record = serde_json::to_vec(&roster).expect("plain data always encodes");
+        self.store.lock().table.extend((count > 0).then(|| ("hosts".into(), record.into())));
     }
 
     fn boot(&self, node: Node) -> Process {

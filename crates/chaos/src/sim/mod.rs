@@ -137,6 +137,7 @@ fn play(seed: u64, scenario: &Scenario, job: Job, log: &Targets) -> (Outcome, Ve
     tracing::info!("{scenario:?}");
 
     let mut cluster = Cluster::start(&world, scenario.layout, scenario.weather, errand.clone(), aim);
+    cluster.list_gone_hosts(scenario.gone_hosts);
     let mut landed = Vec::new();
     let verdict =
         catch_unwind(AssertUnwindSafe(|| attack(&mut cluster, seed, scenario, &errand, &mut landed)));

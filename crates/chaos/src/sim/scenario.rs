@@ -62,6 +62,8 @@ pub struct Scenario {
     pub hosts_wanted: usize,
     /// Whether a second job competes for the hosts.
     pub has_rival: bool,
+    /// Hosts that the pool lists and that never come back, as after the end of an allocation.
+    pub gone_hosts: usize,
     /// Whether faults overlap. If not, the job must go on within 30 s of each.
     pub storm: bool,
     /// The faults, in order.
@@ -71,7 +73,12 @@ pub struct Scenario {
 impl Scenario {
     /// The scenario of `seed`.
     pub fn of(seed: u64) -> Self {
-        let scenario = Self::ordinary(seed);
+        Self::among(seed, &Fault::ALL, VARIANTS.len())
+    }
+
+    /// The scenario that `seed` stood for when there were only these `faults`, and so many `variants`.
+    pub fn among(seed: u64, faults: &[Fault], variants: usize) -> Self {
+        let scenario = Self::ordinary(seed, faults, variants);
         if seed < FIRST_GALE { scenario } else { scenario.into_gale(&mut Dice::new(seed, "gale")) }
     }
 
@@ -85,7 +92,7 @@ impl Scenario {
         self
     }
 
-    fn ordinary(seed: u64) -> Self {
+    fn ordinary(seed: u64, faults: &[Fault], variants: usize) -> Self {
         let dice = &mut Dice::new(seed, "scenario");
         let (copies, storm) = (dice.pick(&[2, 2, 2, 3]), !dice.one_in(3));
         let host_count = copies + 1 + dice.index(3);
@@ -98,12 +105,12 @@ impl Scenario {
             phase_ms_max: dice.pick(&[20, 150, 300]),
             squalls: storm && dice.one_in(2),
         };
-        let mut kinds = dice.shuffled(Fault::ALL);
-        kinds.truncate(dice.pick(&[2, 4, 8, Fault::ALL.len()]));
+        let mut kinds = dice.shuffled(faults.iter().copied());
+        kinds.truncate(dice.pick(&[2, 4, 8, faults.len()]));
         Self {
             layout: Layout { host_count, server_count: 2 + dice.index(2), store_count: 1, racks, copies },
             weather,
-            variant: dice.index(VARIANTS.len()),
+            variant: dice.index(variants),
             hosts_wanted: if storm {
                 host_count - dice.index(3).min(host_count - copies)
             } else {
@@ -112,6 +119,7 @@ impl Scenario {
             storm,
             faults: (0..dice.within(if storm { 3..=14 } else { 1..=3 })).map(|_| dice.pick(&kinds)).collect(),
             has_rival: storm && dice.one_in(4),
+            gone_hosts: 0,
         }
     }
 
@@ -130,6 +138,7 @@ impl Scenario {
             variant,
             hosts_wanted: 1,
             has_rival: false,
+            gone_hosts: 0,
             storm: false,
             faults: Vec::new(),
         }

@@ -103,6 +103,11 @@ impl Survey {
         self.hosts.binary_search_by(|host| host.peer.id.cmp(id)).ok().map(|index| &self.hosts[index])
     }
 
+    /// Whether the host answered, and has not been lost since.
+    pub fn still_has(&self, id: &HostId) -> bool {
+        self.host(id).is_some_and(|host| !host.gone.is_cancelled())
+    }
+
     /// Every file of `job` that some disk lists, oldest first.
     pub fn files(&self, job: &JobId) -> impl DoubleEndedIterator<Item = &FileId> + Clone + use<'_> {
         self.jobs.get(job).into_iter().flat_map(BTreeMap::keys)

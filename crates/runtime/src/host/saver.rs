@@ -135,7 +135,10 @@ impl<'a> Saver<'a> {
         record.saved_at = (self.host.config.platform.unix_time_s)();
         let entry = self.scribe.as_mut().expect("only rank 0 gathers").write(record, &ledger, shards)?;
 
-        try_join_all([&entry.records, &entry.ledgers, &entry.manifest].map(|file| self.put(file))).await?;
+        // The manifest comes last: beside one whose history is missing, a new leader cannot tell an unfinished step
+        // from a committed one that absent hosts hold, and must wait for hosts that may be gone for good.
+        try_join_all([&entry.records, &entry.ledgers].map(|file| self.put(file))).await?;
+        self.put(&entry.manifest).await?;
         self.retire_state(&entry.manifest);
         for file in entry.absorbed {
             self.retention.retire(file, step - 1);

@@ -74,8 +74,8 @@ impl State {
 /// Notes what a survey of all jobs bears out, once the records have been caught up with it.
 pub(in crate::coordinator) fn vouch(term: &Term, survey: &Survey) {
     let state = &mut *term.state.lock();
-    let absent: BTreeSet<HostId> =
-        state.hosts.keys().filter(|id| survey.host(id).is_none()).cloned().collect();
+    // Catching up reads from the hosts again, so it may have missed what one that was lost meanwhile had listed.
+    let absent: BTreeSet<HostId> = state.hosts.keys().filter(|id| !survey.still_has(id)).cloned().collect();
     state.knows_every_job |= term.config.expected_hosts < state.hosts.len() + 2;
     let Register { head, emptied, .. } = &mut state.register;
     let (voters, known) = (voters(survey), head.present.iter().chain(&head.away));
