@@ -40,8 +40,8 @@ Three smaller cases are as blind:
 - An empty store names no hosts, so a leader that hears only empty disks sees a new pool. `--expect-hosts` keeps it from denying jobs.
 - What is confirmed while no host can write is in the store alone.
 
-**The price.** A leader that takes over with more than half the hosts away now waits, though its store is almost surely current. `queue` still
-lists a running job whose manifests' hosts are away, as stalled, with a step that is only a lower bound.
+**The price.** A leader that takes over with more than half the hosts away now waits, though its store is almost surely current. And while the
+hosts with a running job's manifests are away from a new leader, `queue` answers nobody: its step would be only a lower bound.
 
 ## What the simulator found
 
@@ -58,16 +58,10 @@ edition with no host present, and half of none agreed with it.
 **Another:** "one absent host hides nothing". It does if the other copy was just wiped (seed 1,975) or is damaged (1,479). A host that is found
 empty now counts as a second absentee, and the name of a card that cannot be read keeps its job in doubt.
 
-**Still open: seed 4,097 fails.** A job was submitted while one host of three was up, so it was in the store and on that one disk. The disk was
-destroyed before repair had run, the store was lost 2.5 s later, and the job was gone. Either a submission must wait for all its copies, which
-would refuse jobs to a pool that is short of hosts, or the nemesis must count the store as a card's last copy. Neither has been done.
-At `c5910af` and just after it, that is the only failure in seeds 0 to 4,999 and 500 harsh ones.
+**Seed 4,097 lost a job.** It was submitted while one host of three was up, so it was in the store and on that one disk. A second host came,
+but the keeper had not yet run when the first disk was destroyed, and then its survey waited for that dead host until the store was lost too.
+Making a submission wait for its copies would refuse jobs to a pool that is short of hosts. Instead a card that lacks copies is now written the
+moment that a host joins. Until one does, the store and that disk are its two copies.
 
-**Hosts that left for good** were in no test, though an elastic pool always lists some. With nine such names in the store, 1 seed of 150 stalled for
-ever: a leader fell while a step's manifest had landed and its history had not, and that looks just like a committed step whose history is on
-absent hosts. The manifest is now written after the history, which costs each commit one more write in a row.
-
-Seed 1,009,114 then showed two things. A leader vouched for a job by a survey whose hosts had died before it could adopt their step; hosts lost
-since a survey now count as absent. And the nemesis, once the job had ended, took every copy of the last step away before the store that had forgotten
-that one commit was rebuilt. That is one more blind case: it looks just like a step that was never committed, which must be recomputed and not
-awaited. Where faults come one at a time, the nemesis now demands the rebuilt store first.
+**Seed 7,172** was the two halves changing places, with one difference: the leader could see that the store had gone back, though not how
+far. After a known loss it now needs more than half the hosts.

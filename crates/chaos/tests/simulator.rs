@@ -11,7 +11,7 @@ use trimtab_store::sabotage::{Bug, plant};
 
 const SEEDS: u64 = 100;
 /// Seeds that once failed, or that fail when a fix is taken out. `journal/fault-testing.md` tells their stories.
-const REGRESSIONS: [u64; 4] = [1479, 1975, 1_000_069, 1_000_814];
+const REGRESSIONS: [u64; 6] = [1479, 1975, 4097, 7172, 1_000_069, 1_000_814];
 /// Likewise, from when there were fewer faults and variants.
 const FIRST_REGRESSIONS: [u64; 14] =
     [20, 24, 53, 91, 910, 940, 2389, 4307, 7390, 24_747, 1_000_247, 1_009_114, 1_009_560, 1_010_989];

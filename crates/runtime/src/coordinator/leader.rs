@@ -11,7 +11,10 @@ use tokio::{
     time::{Instant, timeout},
 };
 use trimtab_job::Job;
-use trimtab_store::{HostId, JobId};
+use trimtab_store::{
+    HostId, JobId,
+    files::{File, FileId},
+};
 
 use super::{
     Card, HostView, JobView, Wish, election,
@@ -121,8 +124,8 @@ impl Leader {
             return Ok(());
         }
         self.check_vouched(&view.id)?;
-        let rebuilding = || format!("the record of job {} is being rebuilt", view.id);
-        Err(LeaderError::Unavailable(view.reason.clone().unwrap_or_else(rebuilding)))
+        let why = view.reason.as_deref().unwrap_or("its record is being rebuilt");
+        Err(LeaderError::Unavailable(format!("job {}: {why}", view.id)))
     }
 
     /// Fails until enough hosts have been heard. Before that the store may be empty or old unnoticed.
@@ -280,15 +283,32 @@ impl Leader {
         if let Some(card) = card.filter(|_| refusal.is_none()) {
             let (file, hosts) = (card.to_file(id), Survey::of_hosts(&self.term));
             self.term.announce();
-            let _ =
-                timeout(CARD_PATIENCE, hosts.replicate(file.id(), Some(&file), card.job.spec.save.copies))
-                    .await;
+            let copies = card.job.spec.save.copies;
+            let _ = timeout(CARD_PATIENCE, hosts.replicate(file.id(), Some(&file), copies)).await;
+            if hosts.hosts.len() < copies {
+                let (term, over) = (self.term.clone(), self.term.over.clone());
+                tokio::spawn(over.run_until_cancelled_owned(copy_when_hosts_come(term, file, copies)));
+            }
             register::publish(&self.term).await?;
             schedule::reschedule(&self.term);
             self.term.repair.notify_one();
         }
         self.confirm().await?;
         refusal.map_or(Ok(()), Err)
+    }
+}
+
+/// Completes a card's copies the moment that there are hosts for them. The keeper would too, but a survey that waits
+/// for a dying host can hold it up for seconds, just when the one copy is at risk.
+async fn copy_when_hosts_come(term: Arc<Term>, card: File, copies: usize) {
+    let (mut changes, FileId { job, step: version, .. }) = (term.control.subscribe(), card.id());
+    while term.with_job(job, |entry| entry.record.card.version == *version) {
+        let hosts = Survey::of_hosts(&term);
+        let is_done = hosts.hosts.len() >= copies
+            && hosts.replicate(card.id(), Some(&card), copies).await.len() >= copies;
+        if is_done || changes.changed().await.is_err() {
+            return;
+        }
     }
 }
 
