@@ -14,7 +14,7 @@ another in its host. Faults hit hosts unevenly, so they showed up as waiting.
 |---|---|---|
 | glibc | 661,000 | 159,461 |
 | mimalloc, which purges after 1 s (`c3df090`; it also pins hosts to cores) | 238,000 | 190,539 and 199,327 |
-| mimalloc with a long purge delay (kept) | 9,000 | not timed alone |
+| mimalloc with a long purge delay (kept; 3 s since [waves](waves.md)) | 9,000 | not timed alone |
 | A pool of our own, through `Bytes::from_owner` | not built | |
 
 A pool would need no `unsafe` call to set an option, but it would have to reach into the transport's decoder and the

@@ -59,5 +59,20 @@ That points to giving each run of about 32 hosts its own copy of the experts, so
 `ep_size` does. For tide-128 it would add 14 MB a host of weights and gradients and save the second hop's 45 MB. It pays only
 where an expert is small beside the rows that it gets in a step. **Not built.**
 
-**Kept:** two waves from 65,536 tokens a step. They take most of the gain on one machine and are no worse across many. On 8 hosts,
+On 290 machines two waves took 2.37 s against 2.84 for one.
+
+**Kept:** two waves from 65,536 tokens a step, and three from 196,608 up to 2,097,152. I first chose two throughout. Then on an idle Zen 3
+three beat two in both rounds (260,000 and 229,000 tokens/s against 223,000 and 184,000, about half of it the machine's drift), and
+waited 12–16% of a step against 16–22%. Three have not been timed on separate machines, and the upper edge is a judgement. On 8 hosts,
 one run each, a second wave took a step of 32,768 tokens from 132 to 136 ms, and one of 65,536 from 197 to 188.
+
+**The price.** Smaller parcels leave more gaps in the heap, and tide-16's peak rose to 322 MB a host, past the aim of 300. The allocator kept
+freed memory for 60 s. In 44 steps of two waves on the Zen 5 (one run each):
+
+| Kept for | Peak, MB | Page faults a host | Median step, ms |
+|---|---|---|---|
+| 60 s | 316 | 67,000 | 659 |
+| 4 s | 274 | 112,000 | 675 |
+| 1 s | 254 | 238,000 | 707 |
+
+It is now 3 s. The other price is paid by a thousand processes on one machine: see [crowding.md](crowding.md).

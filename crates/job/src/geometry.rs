@@ -11,8 +11,6 @@ use crate::JobSpec;
 const PACK_TOKENS: usize = 1024;
 /// Small jobs get smaller packs, so that there are this many to share among hosts.
 const PACKS_WANTED: usize = 64;
-/// A smaller step is too short to pay for a second wave's messages and smaller blocks.
-const TWO_WAVES_FROM_TOKENS: usize = 65_536;
 const BLOCK_ROWS_MAX: usize = 512;
 const BLOCK_ROWS_MIN: usize = 4;
 /// Small jobs get smaller blocks, so that hosts can be levelled to within a few percent.
@@ -54,7 +52,7 @@ impl JobSpec {
         let groups =
             self.balance.group_tokens_wanted().map_or(1, |wanted| ((tokens + wanted / 2) / wanted).max(1));
         let pack_sequences = (PACK_TOKENS / seq_len).min(sequences / PACKS_WANTED).max(1);
-        let waves = self.exchange.waves.unwrap_or(if tokens < TWO_WAVES_FROM_TOKENS { 1 } else { 2 });
+        let waves = self.exchange.waves.unwrap_or(waves_wanted(tokens));
         let waves = waves.min(slices).min(sequences.div_ceil(pack_sequences));
         let assignments = assignments / waves;
         let by_expert =
@@ -69,6 +67,16 @@ impl JobSpec {
             group_sequences: sequences.div_ceil(groups).next_multiple_of(slices).min(sequences),
             block_rows: 1 << block_rows.ilog2(),
         }
+    }
+}
+
+/// Each wave hides more waiting and costs a set of messages. A short step cannot pay for them, and a very large one
+/// runs on so many hosts that they are dear. `journal/waves.md` has the measurements.
+fn waves_wanted(tokens: usize) -> usize {
+    match tokens {
+        0..65_536 => 1,
+        196_608..2_097_152 => 3,
+        _ => 2,
     }
 }
 

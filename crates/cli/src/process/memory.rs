@@ -8,10 +8,10 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// `mi_option_purge_delay`, which the bindings do not name. Cargo.toml pins the version that numbers it so.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
-const PURGE_DELAY_MS: std::ffi::c_long = 60_000;
+const PURGE_DELAY_MS: std::ffi::c_long = 3000;
 
-/// Keeps freed memory for longer than a step takes. Every step frees and takes again tens of megabytes of
-/// parcels, and on a virtual machine faulting them back in costs more than sending them.
+/// Keeps freed memory for a few seconds. Every step frees and takes again tens of megabytes of parcels, and on a
+/// virtual machine faulting them back in costs more than sending them. Kept longer, the gaps between them add up.
 #[allow(unsafe_code)]
 pub fn keep_between_steps() {
     // SAFETY: this stores one integer in the allocator's table of options, whose bounds it checks. It is
