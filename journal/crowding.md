@@ -19,6 +19,16 @@ The time is a narrow miss, 2.1 times. No epoch was restarted.
 Two more runs of the 1,000, with builds running beside them, took 7.6–16.4 s a step and gave the same digests. The ratio
 has not been measured on an idle machine.
 
+**With [waves](waves.md) it is a wide miss** (commit 764361f; 16 of those cores, the others busy; 6 steps, one run each; digests equal):
+
+| Waves | 128 processes | 1,000 | Ratio |
+|---|---|---|---|
+| 2, the default | 5.4 s | 18.2 s | 3.4 |
+| 1 | 5.2 s | 13.3 s | 2.6 |
+
+Cores that are never idle have no waiting to hide, and a second wave adds half a million messages. Three hops would cut a host's
+62 messages an exchange to 27, but add rounds, which is what real machines can least afford. I kept the default that suits those.
+
 ## What broke
 
 **No step was ever saved.** Four to five seconds into every epoch some host was "lost", 42 epochs in a row. The hosts' logs
