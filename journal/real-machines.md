@@ -12,10 +12,10 @@ like the thing to cut.
 | Option | Result | Kept |
 |---|---|---|
 | Shrink bf16 rows without loss: one exponent a block, three bits a value | 27% fewer bytes; 2.10 → 1.95 s on 31 machines, for 0.08 s more arithmetic | Yes, between machines; `TRIMTAB_SHRINK` overrides |
-| 8-bit rows | Not built: half the bytes, but other bits and an accuracy study | |
+| 8-bit rows | Built later: 1.59 and 1.49 s against 1.74 and 1.71 on 128 machines ([rows.md](rows.md)) | As an option |
 | CUBIC in place of BBR | 1.77 s, against 1.70 and 1.91 for BBR | No |
 | Arithmetic at the lowest priority, so that the tunnel runs first | 2.06 s against 1.95 | No |
-| Two hops on 125 machines | 2.30 s against 2.51 direct, with 1.7 times the bytes | The switch stays at 160 until more runs agree |
+| Two hops on 125 machines | 2.30 s against 2.51 direct, with 1.7 times the bytes | Yes, once [more runs](waves.md) agreed |
 
 That last row refutes the guess: far more bytes, and no slower.
 
@@ -38,7 +38,7 @@ Over a whole step the work is even: the median host computes for 0.50 s and the 
 held up at random for tens of milliseconds. Every collective waits for the worst of 128 draws, and those add up to 1.2 s.
 
 No division of work can fix a delay that is not known in advance. Slack can: two half-batches in flight, so that a host
-works on one while it waits for the other. It doubles the messages, which is why it should come with two hops. **Not built.**
+works on one while it waits for the other. It doubles the messages, which is why it should come with two hops. Built later: [waves.md](waves.md).
 
 ## Three hundred machines, and links that really fail
 
@@ -83,8 +83,36 @@ No first contact can have taken 6 s that day, so the longer patience has only be
 how the gain divides among the other changes. A step took 2.37 s in two waves, and 2.84 s in one (60 and 22 steps).
 These runs' digests were not compared with a clean run's. Those of 180 processes in two hops, with one killed and taken back, equal one host's.
 
+## 872 machines
+
+I expected about 2.5 s a step, since 299 machines had been no slower than 128. **That was wrong.** One build (`0364a96`), 512 experts:
+
+| Machines | Step | Arithmetic | Moving bytes | Idle | Bytes a host |
+|---|---|---|---|---|---|
+| 128 | 1.79 s | 0.48 s | 0.12 s | 1.15 s | 101 MB |
+| 872 | 5.86 s | 0.45 s | 0.18 s | 5.27 s | 112 MB |
+
+Not arithmetic, not bytes, and not the leader, at 4% of a core. One step took 2.6 s and another 9.7 s, on the same work, so the schedule itself
+allows at least the former. That fits the worst of 872 draws in every round. It also fits a shared network that is full, at 98 GB a step, or
+shared processors. I took neither a trace nor a floor at this size, so I cannot choose; they are the first things to run next time.
+
+Keeping the peers held: 5.6 s from submission to the first step, no failed link, and 13.3 s across a destroyed machine.
+
+**Why not 1,000, or 100 steps.** Machines are paid for while they start, and each further 128 took longer to come: 300 s at first, 490 s at the last. I
+stopped growing where six minutes were left to run in, which would have done for 100 steps at the speed that I expected.
+
+**The floor, again.** On 128 machines the step now takes 1.79 s, and that hour's floor was 2.01 s in two hops and 1.79 s direct. Much of
+the move from 2.1 times to 1.0 is the floor's: the direct exchange alone has measured 0.86, 1.18 and 1.47 s on three sets of machines, the first with a sixth fewer bytes.
+
+**`count_lag = 2`, again,** took 1.66 s against 1.79, but 1.78 against 1.74 over the first 40 steps: no clear gain. Its held-out loss was
+again the lower, 2.325 against 2.420, with the same seed on a smaller sample.
+
+**A bug that only unequal machines show.** Three machines had 12 GiB and the rest 4. The scheduler finds the fewest hosts that could hold a job, here the
+large ones, and then asks that much memory of every host. So tide-128 ran on three. These runs set `min_hosts` to get round it. **Not fixed:** the need
+should be sized for the most hosts that the job can get (`Size::of` in the pool's `policy.rs`).
+
 ## An option for 1,000
 
 With more hosts than experts, each run of about 128 hosts could borrow all experts and trade rows only among itself. By
 arithmetic that adds 5 MB a host of weights and gradients, and saves the second hop's 50 MB. The plan already lends experts by
-the block. Since 299 machines were no slower than 128, it has not yet been needed.
+the block. **Not built**, because 299 machines were no slower than 128; 872 show that it, or something like it, is needed.

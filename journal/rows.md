@@ -18,5 +18,9 @@ A scale for each run, not each row, because trained models grow a few very large
 **Speed.** On one machine tide-8 sends 284 MB a step against 504, and is no faster: 566 and 556 ms against 562 and 497, beside
 other work. I had expected 7%. What the copies save, finding the scales costs.
 
+On 128 separate machines it does pay. Four runs in turn, median of the first 40 steps: bfloat16 1.74 s, int8 1.59, bfloat16 1.71,
+int8 1.49, so about 11% less. A host sends 80 MB against 101 (shrunk) and spends 0.07 s on them against 0.13. Held-out loss after 40
+steps was 4.296 against 4.297, and the two int8 runs have the same digests.
+
 **Kept as an option.** bfloat16 stays the default: it is the documented one, and the study is too small to change it for
 everybody's models.
