@@ -108,8 +108,7 @@ the move from 2.1 times to 1.0 is the floor's: the direct exchange alone has mea
 again the lower, 2.325 against 2.420, with the same seed on a smaller sample.
 
 **A bug that only unequal machines show.** Three machines had 12 GiB and the rest 4. The scheduler finds the fewest hosts that could hold a job, here the
-large ones, and then asks that much memory of every host. So tide-128 ran on three. These runs set `min_hosts` to get round it. **Not fixed:** the need
-should be sized for the most hosts that the job can get (`Size::of` in the pool's `policy.rs`).
+large ones, and then asks that much memory of every host. So tide-128 ran on three. These runs set `min_hosts` to get round it. It is fixed since: see [scheduling.md](scheduling.md).
 
 ## An option for 1,000
 

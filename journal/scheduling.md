@@ -107,3 +107,9 @@ That is not quite flat: it crept by about 1 MiB in 10,000 steps, and we have not
 | The API, by schemathesis | 6,500 | No crash or hang. The description lacked status 415, and called unsigned numbers signed. |
 
 The test that joins with a wrong secret found that the host said nothing at all, and would have left its operator guessing. It now says why it cannot join.
+
+## Hosts of different sizes
+
+On real machines tide-128 ran on three hosts of 12 GiB while 229 of 4 GiB stood idle. A job's need for memory was that of the fewest
+hosts that could hold it, which ruled the small ones out. It is now sized for the smallest host of its widest possible run. The price is that
+such a job cannot shrink onto the large hosts alone while the small ones are busy.

@@ -46,13 +46,18 @@ fn too_small_for_its_hosts(job: &Job) -> Option<String> {
 }
 
 impl Size {
-    /// A job may not shrink so far that its share no longer fits in a host's memory.
+    /// A job may not shrink so far that its share no longer fits in a host's memory. That is the memory of the
+    /// smallest host in its widest run, or a few large hosts would keep it off many small ones.
     fn of(job: &Arc<Job>, memories: &[u64]) -> Self {
         let most = hosts_wanted(job).min(memories.len()).max(job.min_hosts());
         let fits = |&hosts: &usize| {
             memories.get(hosts - 1).is_some_and(|&memory| footprint(job, hosts).memory_bytes <= memory)
         };
-        let min_hosts = (job.min_hosts()..=most).find(fits).unwrap_or(most);
+        let fewest_like = |widest: usize| {
+            (job.min_hosts()..=widest)
+                .find(|&hosts| footprint(job, hosts).memory_bytes <= memories[widest - 1])
+        };
+        let min_hosts = (job.min_hosts()..=most).rfind(fits).and_then(fewest_like).unwrap_or(most);
         let need = Room {
             memory_bytes: footprint(job, min_hosts).memory_bytes,
             disk_bytes: footprint(job, most).disk_bytes,
@@ -125,16 +130,29 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_job_gets_no_more_hosts_than_it_can_keep_even() {
+    fn job(tokens: usize, hosts: usize) -> Job {
         let folder = tempfile::tempdir().unwrap();
         let data =
             trimtab_data::write_synthetic(&folder.path().join("data"), 256, &[("text", 40_000)]).unwrap();
-        let job = |tokens: usize, hosts: usize| {
-            let file =
-                format!("steps = 1\ntokens_per_step = {tokens}\nhosts = {hosts}\ndata.path = \"data\"");
-            Job::bind(JobSpec::parse(&file, &[]).unwrap(), &data).unwrap()
+        let file = format!("steps = 1\ntokens_per_step = {tokens}\nhosts = {hosts}\ndata.path = \"data\"");
+        Job::bind(JobSpec::parse(&file, &[]).unwrap(), &data).unwrap()
+    }
+
+    #[test]
+    fn a_few_large_hosts_do_not_keep_a_job_off_many_small_ones() {
+        let job = Arc::new(job(4_194_304, 128));
+        let [large, small, tiny] = [3, 10, 500].map(|hosts| footprint(&job, hosts).memory_bytes);
+        let size = |memories: &[&[u64]]| {
+            let size = Size::of(&job, &memories.concat());
+            (size.min_hosts, size.need.memory_bytes)
         };
+        assert_eq!(size(&[&[large; 3], &[small; 229]]), (10, small));
+        assert_eq!(size(&[&[large; 3], &[tiny; 229]]), (3, large));
+        assert_eq!(size(&[&[large; 128], &[small; 229]]), (3, large));
+    }
+
+    #[test]
+    fn a_job_gets_no_more_hosts_than_it_can_keep_even() {
         assert_eq!(hosts_wanted(&job(131_072, 300)), 128);
         assert!(too_small_for_its_hosts(&job(131_072, 300)).is_some());
         assert_eq!(hosts_wanted(&job(4_194_304, 1000)), 1000);
