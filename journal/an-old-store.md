@@ -64,4 +64,5 @@ Making a submission wait for its copies would refuse jobs to a pool that is shor
 moment that a host joins. Until one does, the store and that disk are its two copies.
 
 **Seed 7,172** was the two halves changing places, with one difference: the leader could see that the store had gone back, though not how
-far. After a known loss it now needs more than half the hosts.
+far. After a known loss it now needs more than half the hosts. At first that also made it wait for hosts that had been drained and
+stopped, which a test caught; editions now name those.

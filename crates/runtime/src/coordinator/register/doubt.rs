@@ -1,7 +1,7 @@
 //! What a term may take for current, given the editions that it has read and the hosts that have answered. Pure.
 //!
 //! - An edition is the newest once half its hosts have none later, since the next went to most of them. A store
-//!   that is known to have gone back takes more than half: the other half may have carried on without these.
+//!   that is known to have gone back takes more than half: the other half, unless drained, may have carried on.
 //! - The jobs at rest are current if the store has that edition, or else once their hash is the edition's.
 //! - A running job is current once one of its scribes shows no later step.
 //! - Failing those, one absent host cannot hide anything that has two copies, unless another has lost its disk.
@@ -127,7 +127,7 @@ fn find_quorum(state: &mut State, survey: &Survey, expected_hosts: usize, absent
     }
     let voters = voters(survey);
     let half_of = |all: Vec<&HostId>| {
-        let away = all.iter().filter(|id| survey.host(id).is_none()).count();
+        let away = all.iter().filter(|id| survey.host(id).is_none() && !head.draining.contains(*id)).count();
         !all.is_empty()
             && 2 * all.iter().filter(|id| voters.contains(*id)).count() >= all.len()
             && (!register.is_rewound || 2 * away < all.len())

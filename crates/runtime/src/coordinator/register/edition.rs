@@ -27,6 +27,9 @@ pub(in crate::coordinator) struct Edition {
     /// The hosts that were present, and so were sent this edition.
     pub present: BTreeSet<HostId>,
     pub away: BTreeSet<HostId>,
+    /// Those of either kind that train nothing.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub draining: BTreeSet<HostId>,
     /// The jobs that may save steps without a new edition.
     pub running: BTreeMap<JobId, Run>,
     /// The [`hash_of`] all other jobs; `None` if that is not known.

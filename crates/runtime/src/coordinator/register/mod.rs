@@ -245,6 +245,8 @@ impl State {
     fn draft(&self, term_id: u128) -> Edition {
         let Register { head, runs, accounts, imports, is_rewound, .. } = &self.register;
         let (present, away) = self.hosts.keys().cloned().partition(|id| self.hosts[id].session.is_some());
+        let draining =
+            self.hosts.iter().filter(|(_, host)| host.draining).map(|(id, _)| id.clone()).collect();
         let mut running = runs.clone();
         for (id, run) in &mut running {
             let version = self.jobs.get(id).map_or(0, |entry| entry.record.card.version);
@@ -253,7 +255,7 @@ impl State {
         // Records that may be behind must not pass for the truth.
         let resting = if *is_rewound { head.resting } else { Some(self.hash_of_resting_jobs()) };
         let (accounts, imports) = (accounts.clone(), imports.clone());
-        Edition { number: head.number, term_id, present, away, running, resting, accounts, imports }
+        Edition { number: head.number, term_id, present, away, draining, running, resting, accounts, imports }
     }
 
     fn hash_of_resting_jobs(&self) -> blake3::Hash {
