@@ -5,6 +5,8 @@ from collections import Counter
 
 from common import JOB_FILES
 
+from .cluster import HOSTS
+
 
 def enrol(cluster, *users):
     return [cluster("user", "add", user)[1][0]["token"] for user in users]
@@ -47,4 +49,19 @@ def nobody_starves(cluster):
     yield cluster.until("small", lambda status: status["saved_step"] > step)["saved_step"] > step, "and gives it back"
 
 
-DRILLS = [priority_is_private, nobody_starves]
+def unequal_memory(cluster):
+    """The job would fit on the two large hosts alone, and fits on the small ones only if it has more."""
+    settings = ["steps=3", "tokens_per_step=655360"]
+    cluster.kill(*HOSTS)
+    for host in HOSTS:
+        argv = cluster.processes[host]["argv"]
+        argv[argv.index("--memory-mib") + 1] = str(16384 if host in HOSTS[:2] else 900)
+    cluster.start(*HOSTS)
+    time.sleep(3)
+    cluster.submit("job", *settings)
+    cluster.until("job", lambda status: status["state"] == "done")
+    teams = [len(step["layers"][0]["host_load"]) for step in cluster("steps", "job")[1]]
+    yield teams == [5, 5, 5], f"a job alone in the pool gets the small hosts too: {teams}"
+
+
+DRILLS = [priority_is_private, nobody_starves, unequal_memory]
