@@ -184,9 +184,12 @@ def enough_copies(history):
         for job in history.jobs:
             shown, due, every = history.known(job, at), setting(job, "save", "copies", 2), setting(job, "save", "keep_every", 0)
             if shown > 0:
-                # A step's files may go only once two later steps are saved; until then no other step stands in for it.
+                # A step's shards may go only once two later steps are saved; until then no other step stands in for it.
                 overtaken = any(file[::2] == (job, "manifest") and file[1] >= shown + 2 for file in files.values())
                 found = fewest(job, lambda step: step == shown or overtaken and step > shown, list)
+                # But the next step's records and ledgers absorb its own, once that is saved, perhaps before any client has looked.
+                if history.steps[job].get(shown + 1, {}).get("saved_at", math.inf) < at:
+                    found = max(found, min(fewest(job, lambda step: step == shown, shards), fewest(job, lambda step: step == shown + 1, list)))
                 yield found >= due, f"{job} step {shown} had {found} of {due} copies at {at:.1f}"
             for kept in range(every, shown, every) if every else []:
                 found = fewest(job, lambda step: step == kept, shards)

@@ -24,11 +24,11 @@ def add(mapping, key, amount):
     mapping[key] += amount
 
 
-def lose_a_shard(lines):
-    """Leaves one copy of one shard of the newest step of `lossy`, in the last census."""
+def lose_a_copy(lines, kind):
+    """Leaves one copy of one file of the newest step of `lossy`, in the last census."""
     files = [(disk, file) for disk in History(lines).censuses()[-1] for file in disk["files"]]
     step = record(lines)["step"]
-    digest = next(file[3] for _, file in files if file[:3] == ["lossy", step, "shard"])
+    digest = next(file[3] for _, file in files if file[:3] == ["lossy", step, kind])
     for disk, file in [(disk, file) for disk, file in files if file[3] == digest][1:]:
         disk["files"].remove(file)
 
@@ -44,7 +44,8 @@ def stall(lines):
 
 
 LIES = [
-    ("enough_copies", lose_a_shard),
+    ("enough_copies", lambda lines: lose_a_copy(lines, "shard")),
+    ("enough_copies", lambda lines: lose_a_copy(lines, "records")),
     ("never_goes_back", lambda lines: add(last(lines, "call", path="jobs", code=200)["statuses"][0], "saved_step", -1)),
     ("never_changes", lambda lines: lines.append({**last(lines, "step", job="lossy"), "record": {**record(lines), "saved_at": 0}})),
     ("nothing_confirmed_is_lost", lambda lines: last(lines, "listing")["steps"].pop()),
