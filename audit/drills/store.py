@@ -1,5 +1,6 @@
 """The record store is lost, or goes back in time."""
 
+import re
 import signal
 import time
 
@@ -86,7 +87,7 @@ def old_store_and_one_witness(cluster):
 def etcd_kept_all(cluster):
     """Users outlive the store, so only the servers' logs tell etcd's memory from the hosts'."""
     logs = "".join(path.read_text() for path in (cluster.dir / "logs").glob("s?.log"))
-    return "leading" in logs and "gone back" not in logs, "no server had to mend the store"
+    return "leading" in logs and not re.search("record store (was lost or )?has gone back", logs), "no server had to mend the store"
 
 
 def etcd_member_forgets(cluster, old):
@@ -174,6 +175,8 @@ def orders_outlive(cluster, old, stores=("s0",)):
     cluster.start(*stores)
     wrong, right = watch(cluster, tokens, queue, 60, enough=40)
     yield not wrong and right == 40, f"and after the store is lost once more: {right} right, {wrong}"
+    if "e0" in stores:
+        yield not etcd_kept_all(cluster)[0], "the servers' logs tell of it"
 
 
 def orders_outlive_old_store(cluster):
