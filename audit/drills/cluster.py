@@ -80,7 +80,8 @@ class Cluster:
         """`enter` is a command that runs its arguments."""
         for name in names:
             process = self.processes[name]
-            process["pid"] = subprocess.Popen([*enter, *process["argv"], *flags], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL).pid
+            with open(self.dir / "logs" / f"{name}.log", "ab") as log:
+                process["pid"] = subprocess.Popen([*enter, *process["argv"], *flags], stdout=log, stderr=log).pid
 
     def snapshot(self, name):
         shutil.copytree(self.processes[name]["dir"], self.folder / name)
