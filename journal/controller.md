@@ -54,6 +54,25 @@ Percent dropped at capacity factor 1.25. Columns give experts and tokens a step.
 - **Margins, not counts, by default.** The `counts` nudge remains, because its message is one number an expert.
   See the results for what it costs.
 
+## Groups and the loss
+
+On 128 machines `count_lag = 2` twice ended with a held-out loss 3–4% below the default's, with one seed. With 512 experts and a
+million tokens a step (`bench/records/groups-loss.jsonl`):
+
+| Seed | Held-out loss at step 160: default | `count_lag = 2` | Groups with no lag | Training loss at step 110, lag over default |
+|---|---|---|---|---|
+| 1 | 2.619 | 2.537 | 2.529 | +0.9% |
+| 2 | 2.595 | 2.559 | 2.567 | +0.9% |
+| 3 | 2.598 | 2.567 | not run | +0.8% |
+
+So it is the groups, not the lag, and that seed flattered them: the gain is 1.2 to 3.1%. Before the data shifts, groups train
+about 1% *worse*, and they drop 0.03–0.06% against 0.002% or less. Held-out loss lies 0.14–0.15 above the training loss under the
+default and 0.10–0.11 with groups, so much of the gain may be in how well the saved bias, or the model, takes routing without steering. The
+cause is not known, and the default stays.
+
+Groups have a cost of their own when each spans many hosts. All of a group's hosts send each other their counts, unpacked, after each slice, which by
+my reading is why 512 small hosts sent 36 GB a step against 8.
+
 ## Speed
 
 Nanoseconds a token and layer for top-2 with dither and margins, on a shared Zen 5 core

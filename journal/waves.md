@@ -63,7 +63,8 @@ On 290 machines two waves took 2.37 s against 2.84 for one.
 
 **Kept:** two waves from 65,536 tokens a step, and three from 196,608 up to 2,097,152. I first chose two throughout. Then on an idle Zen 3
 three beat two in both rounds (260,000 and 229,000 tokens/s against 223,000 and 184,000, about half of it the machine's drift), and
-waited 12–16% of a step against 16–22%. Three have not been timed on separate machines, and the upper edge is a judgement. On 8 hosts,
+waited 12–16% of a step against 16–22%. A third round put them level (203,000 and 205,000), and four waves waited least, at 8–14%.
+Three have not been timed on separate machines, and the upper edge is a judgement. On 8 hosts,
 one run each, a second wave took a step of 32,768 tokens from 132 to 136 ms, and one of 65,536 from 197 to 188.
 
 **The price.** Smaller parcels leave more gaps in the heap, and tide-16's peak rose to 322 MB a host, past the aim of 300. The allocator kept
