@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use futures::future::join_all;
-use trimtab_exchange::{Lane, Mesh, MeshErrorKind, MeshOptions, Route};
+use trimtab_exchange::{Lane, Mesh, MeshErrorKind, MeshOptions, Route, Summing};
 
 const SIZES: [usize; 13] = [1, 2, 3, 4, 5, 7, 8, 11, 13, 17, 23, 32, 67];
 
@@ -65,6 +65,25 @@ async fn a_scan_is_right_however_short_the_last_block_and_keeps_to_the_links_ope
             assert_eq!(mesh.links(), opened, "size {size}");
         }))
         .await;
+    }
+}
+
+#[tokio::test]
+async fn heads_sum_and_scan_in_few_messages_and_keep_to_the_links_opened_ahead() {
+    let options = MeshOptions { route: Route::TwoHop, summing: Summing::Heads, ..MeshOptions::default() };
+    for size in (1..=40).chain([65, 127, 128, 129, 145, 257, 273]) {
+        let sent = join_all(Mesh::in_process(size, options).await.iter().map(async |mesh| {
+            mesh.open_links();
+            let (mut lane, opened) = (mesh.lane(0), mesh.links());
+            let mut values = vector(lane.rank(), 3);
+            let scan = lane.scan(&values).await.unwrap();
+            assert_eq!((scan.before, scan.total), (sum_of(lane.rank(), 3), sum_of(size, 3)), "size {size}");
+            lane.all_reduce(&mut values).await.unwrap();
+            assert_eq!((values, mesh.links()), (sum_of(size, 3), opened), "size {size}");
+            lane.stats().messages_sent as usize
+        }))
+        .await;
+        assert!(size < 65 || sent.iter().sum::<usize>() < 2 * 3 * size, "size {size}");
     }
 }
 

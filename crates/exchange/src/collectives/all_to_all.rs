@@ -31,14 +31,6 @@ pub enum Route {
 }
 
 impl Route {
-    /// The route that `TRIMTAB_EXCHANGE` names, or `Auto`. Set it on every host or on none.
-    pub fn from_environment() -> Self {
-        let Ok(name) = std::env::var("TRIMTAB_EXCHANGE") else { return Self::Auto };
-        name.parse()
-            .inspect_err(|error| tracing::warn!("ignoring TRIMTAB_EXCHANGE: {error}"))
-            .unwrap_or_default()
-    }
-
     pub(super) fn is_direct(self, size: usize) -> bool {
         self == Self::Direct || (self == Self::Auto && size <= DIRECT_SIZE_MAX)
     }

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::Route;
-use super::butterfly::{self, Round};
+use super::butterfly::Round;
+use super::{Route, Summing};
 use crate::mesh::{Member, Message};
 use crate::{Mesh, MeshError, MeshErrorKind, MeshOptions};
 
@@ -56,7 +56,7 @@ impl Lane {
         supervisor: Option<Arc<AbortOnDropHandle<()>>>,
     ) -> Self {
         Self {
-            butterfly: butterfly::rounds(member.rank, member.size).into(),
+            butterfly: member.options.summing.rounds(member.rank, member.size).into(),
             member,
             index,
             running: None,
@@ -109,6 +109,10 @@ impl Lane {
 
     pub(super) fn route(&self) -> Route {
         self.member.options.route
+    }
+
+    pub(super) fn summing(&self) -> Summing {
+        self.member.options.summing
     }
 
     pub(super) fn shrinks(&self) -> bool {
@@ -203,8 +207,9 @@ impl Lane {
         operation.await.map_err(|kind| self.member.fail(MeshError { peer, kind }))
     }
 
-    /// Members that disagree on the collective, or on shrinking, find out from the first message.
+    /// Members that disagree on the collective, on heads or on shrinking, find out from the first message.
     fn tag(&self) -> u8 {
-        self.running.expect("rounds happen between begin and end") as u8 | u8::from(self.shrinks()) << 7
+        let collective = self.running.expect("rounds happen between begin and end") as u8;
+        collective | u8::from(self.summing() == Summing::Heads) << 6 | u8::from(self.shrinks()) << 7
     }
 }

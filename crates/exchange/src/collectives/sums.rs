@@ -1,7 +1,7 @@
 //! Sums of integer vectors across members. Addition wraps, so it is exact in any order.
 //!
-//! Short vectors go whole through the butterfly. Long ones are cut into shares over the grid, so that each
-//! member sends about twice the vector in all, whatever the size of the mesh.
+//! Short vectors go whole through the butterfly, perhaps by way of `heads`. Long ones are cut into shares over
+//! the grid, so that each member sends about twice the vector in all, whatever the size of the mesh.
 
 use std::ops::Range;
 
@@ -52,6 +52,42 @@ impl Lane {
 
     /// `total` starts as this member's values, and `before` as zeros.
     async fn sum_whole(
+        &mut self,
+        total: &mut [i64],
+        mut before: Option<&mut [i64]>,
+    ) -> Result<(), MeshError> {
+        let run = self.summing().run_of(self.rank(), self.size());
+        let (head, followers) = (run.start, run.start + 1..run.end);
+        if self.rank() != head {
+            self.send(head, vec![pack(total)]).await?;
+            let answer = self.receive(head, 1 + usize::from(before.is_some())).await?;
+            self.copy(head, &answer[0], total)?;
+            return before.map_or(Ok(()), |before| self.copy(head, &answer[1], before));
+        }
+
+        // For a scan: what each follower has before it within the run.
+        let mut prefixes = Vec::new();
+        for follower in followers.clone() {
+            prefixes.extend(before.is_some().then(|| total.to_vec()));
+            let addend = self.receive(follower, 1).await?;
+            self.add(follower, &addend[0], total)?;
+        }
+        self.sum_among_heads(total, before.as_deref_mut()).await?;
+        let mut packed_total = None;
+        for (index, follower) in followers.enumerate() {
+            let mut answer = vec![packed_total.get_or_insert_with(|| pack(total)).clone()];
+            if let Some(before_run) = before.as_deref() {
+                let prefix = &mut prefixes[index];
+                prefix.iter_mut().zip(before_run).for_each(|(sum, more)| *sum = sum.wrapping_add(*more));
+                answer.push(pack(prefix));
+            }
+            self.send(follower, answer).await?;
+        }
+        Ok(())
+    }
+
+    /// The butterfly. `total` starts as the sum of this head's run.
+    async fn sum_among_heads(
         &mut self,
         total: &mut [i64],
         mut before: Option<&mut [i64]>,

@@ -15,6 +15,8 @@ mod pump;
 mod supervisor;
 mod switchboard;
 
+use std::fmt::Display;
+use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,7 +28,11 @@ pub(crate) use member::Member;
 pub use switchboard::Switchboard;
 
 use crate::collectives::neighbours;
-use crate::{Endpoint, InMemory, Lane, Route, Secret};
+use crate::{Endpoint, InMemory, Lane, Route, Secret, Summing};
+
+/// More members than this on one machine surely share cores. Then what counts is the messages of all of them
+/// together, and not the longest chain.
+const UNCROWDED_SIZE_MAX: usize = 256;
 
 /// Settings that all the members of a mesh must share.
 #[derive(Clone, Copy, Debug)]
@@ -35,8 +41,10 @@ pub struct MeshOptions {
     pub silence: Duration,
     /// How long to wait for a peer whose process answers but has not joined the mesh yet.
     pub join_patience: Duration,
-    /// How an all-to-all travels. The default is [`Route::from_environment`].
+    /// How an all-to-all travels. The default is `TRIMTAB_EXCHANGE`, if that is set.
     pub route: Route,
+    /// How short vectors are summed. The default is `TRIMTAB_SUMS`, if that is set.
+    pub summing: Summing,
     /// Whether an all-to-all shrinks bf16 rows, without loss. `None`: only if the members are on several
     /// machines. The default is `TRIMTAB_SHRINK`, `true` or `false`, if that is set.
     pub shrink_rows: Option<bool>,
@@ -47,10 +55,31 @@ impl Default for MeshOptions {
         Self {
             silence: Duration::from_secs(6),
             join_patience: Duration::from_secs(30),
-            route: Route::from_environment(),
-            shrink_rows: std::env::var("TRIMTAB_SHRINK").ok().and_then(|value| value.parse().ok()),
+            route: from_environment("TRIMTAB_EXCHANGE").unwrap_or_default(),
+            summing: from_environment("TRIMTAB_SUMS").unwrap_or_default(),
+            shrink_rows: from_environment("TRIMTAB_SHRINK"),
         }
     }
+}
+
+impl MeshOptions {
+    /// Settles what was left open. It goes by the addresses alone, so members agree without talking.
+    fn settled_for(mut self, addresses: &[String]) -> Self {
+        let machine = |rank: usize| addresses[rank].rsplit_once(':').map(|(machine, _port)| machine);
+        let spans_machines = (0..addresses.len()).any(|rank| machine(rank) != machine(0));
+        let crowded = !spans_machines && addresses.len() > UNCROWDED_SIZE_MAX;
+        self.shrink_rows.get_or_insert(spans_machines);
+        if crowded && self.summing == Summing::Auto {
+            self.summing = Summing::Heads;
+        }
+        self
+    }
+}
+
+/// Such a variable must be set on every host or on none.
+fn from_environment<Setting: FromStr<Err: Display>>(variable: &str) -> Option<Setting> {
+    let setting = std::env::var(variable).ok()?.parse();
+    setting.inspect_err(|error| tracing::warn!("ignoring {variable}: {error}")).ok()
 }
 
 /// The first thing that went wrong in a mesh, as this member saw it.
@@ -101,9 +130,7 @@ impl Mesh {
         options: MeshOptions,
     ) -> Self {
         assert!(rank < addresses.len(), "rank {rank} is outside a mesh of {}", addresses.len());
-        let machine = |rank: usize| addresses[rank].rsplit_once(':').map(|(machine, _port)| machine);
-        let spans_machines = (0..addresses.len()).any(|rank| machine(rank) != machine(0));
-        let options = MeshOptions { shrink_rows: options.shrink_rows.or(Some(spans_machines)), ..options };
+        let options = options.settled_for(&addresses);
         let member = Arc::new(Member::new(rank, addresses.len(), options));
         let caller = establish::Caller::new(
             endpoint.clone(),
