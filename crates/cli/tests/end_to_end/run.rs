@@ -61,6 +61,18 @@ fn after_sigkill_of_every_process_it_resumes_to_the_clean_digests() {
 }
 
 #[test]
+fn a_job_begun_on_three_hosts_resumes_on_one() {
+    let workspace = Workspace::new();
+    let expected = workspace.solo_digests("--set steps=200");
+    let line = "run job.toml --dir run --set steps=200 --hosts";
+    let (mut command, mut records) = workspace.start(&format!("{line} 3"));
+    records.next().unwrap();
+    signal(command.0.id(), Signal::INT);
+    command.0.wait().unwrap();
+    assert_eq!(digests(&workspace.run(&format!("{line} 1"))), expected);
+}
+
+#[test]
 fn each_record_is_printed_once_while_the_server_and_hosts_are_killed() {
     let workspace = Workspace::new();
     let expected = workspace.solo_digests("--set steps=300");

@@ -50,7 +50,9 @@ pub(super) async fn admit(
         Job::bind(spec, &data).map_err(ApiError::invalid)
     };
     let job = on_disk(server, bind).await?;
-    if job.spec.save.copies < 2 && leader.hosts().len() > 1 {
+    // A host that is away may come back, but one that only serves its disk takes no copy of a new step.
+    let may_train = |host: &&HostView| host.info.as_ref().is_none_or(|info| info.threads > 0);
+    if job.spec.save.copies < 2 && leader.hosts().iter().filter(may_train).count() > 1 {
         return Err(ApiError::invalid(
             "`save.copies` is 1: set it to 2 or more, since this pool has the hosts",
         ));
