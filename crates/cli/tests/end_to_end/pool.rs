@@ -120,6 +120,41 @@ fn a_job_goes_on_in_a_new_pool_from_its_archive() {
 }
 
 #[test]
+fn a_job_starts_from_the_very_step_that_it_names() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("submit job.toml --id first --set save.keep_every=6 --dir pool");
+    workspace.run("export first halfway --step 6 --dir pool");
+    // Other weights of the same job file and step, as an older arithmetic would have left them.
+    let data = trimtab_data::Dataset::open(workspace.path("data")).unwrap();
+    let spec = trimtab_job::JobSpec::read(&workspace.path("job.toml"), &[]).unwrap();
+    let fingerprint = trimtab_job::Job::bind(spec, &data).unwrap().fingerprint();
+    workspace.run(&format!("export first data/init/{:.16}-step-6 --dir pool", fingerprint.to_hex()));
+
+    let from = |step| format!("submit job.toml --set init.job=first --set init.step={step} --dir pool");
+    assert_eq!(digests(&workspace.run(&from(6))), workspace.solo_digests("--set init.path=halfway"));
+    for (step, why) in [(5, "not kept"), (13, "not saved")] {
+        let ended = workspace.try_run(&from(step));
+        assert!(ended.status == Some(2) && ended.stderr.contains(why), "{ended:?}");
+    }
+}
+
+#[test]
+fn a_job_is_not_taken_for_archived_because_another_of_its_id_is() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir old --hosts 2 --archive archive");
+    workspace.run("submit job.toml --id twin --dir old");
+    workspace.run("archive twin --dir old");
+    workspace.run("cluster down --dir old");
+
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.run("submit job.toml --id twin --set steps=5 --dir pool");
+    wait_until("the server to say that the job is not archived", || {
+        fs::read_to_string(workspace.path("pool/logs/s0.log")).unwrap().contains("holds a different job")
+    });
+}
+
+#[test]
 fn submitting_twice_queues_once_and_what_cannot_fit_is_refused() {
     let workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 2");

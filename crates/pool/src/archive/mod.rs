@@ -73,11 +73,7 @@ impl Archive {
     /// Brings the archive up to the job's newest saved step, with its kept steps and all its history.
     pub(crate) async fn store(&self, leader: &Leader, id: &JobId) -> Result<Archived, ArchiveError> {
         let (card, saved) = (leader.job(id)?.card, leader.open(id, None).await?);
-        if self.newest_index(id).await?.is_some_and(|index| !is_same_job(&index.card, &card)) {
-            return Err(
-                LeaderError::Conflict(format!("the archive holds a different job with the id {id}")).into()
-            );
-        }
+        self.newest_step(id, &card).await?;
         let (named, present) = (files_of(&saved).await?, self.files(id).await?);
         let missing: Vec<FileId> = named.difference(&present).cloned().collect();
         let (step, copied_bytes) = (saved.manifest().step, missing.iter().map(|file| file.bytes).sum());
@@ -121,6 +117,15 @@ impl Archive {
             .iter()
             .filter_map(|object| object.location.filename()?.strip_suffix(".json")?.parse().ok())
             .collect())
+    }
+
+    /// How far the archive has this job; 0 if not at all. Fails if another pool's job has taken its id.
+    async fn newest_step(&self, id: &JobId, card: &Card) -> Result<u64, ArchiveError> {
+        if self.newest_index(id).await?.is_some_and(|index| !is_same_job(&index.card, card)) {
+            let taken = format!("the archive holds a different job with the id {id}");
+            return Err(LeaderError::Conflict(taken).into());
+        }
+        Ok(self.steps(id).await?.last().copied().unwrap_or(0))
     }
 
     async fn newest_index(&self, id: &JobId) -> Result<Option<Index>, ArchiveError> {

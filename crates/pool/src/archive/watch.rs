@@ -37,7 +37,7 @@ impl Archive {
         let due = if job.state.has_ended() { job.saved_step } else { last_kept };
         if *archived < due {
             // Another server may have got further.
-            *archived = self.steps(&job.id).await?.last().copied().unwrap_or(0);
+            *archived = self.newest_step(&job.id, &job.card).await?;
         }
         if *archived < due {
             *archived = self.store(leader, &job.id).await?.step;

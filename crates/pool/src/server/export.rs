@@ -16,7 +16,7 @@ use futures::{StreamExt, TryStreamExt, future};
 use tokio::io::AsyncWriteExt;
 use trimtab_data::{Dataset, StagedFolder};
 use trimtab_job::{InitConfig, Job};
-use trimtab_runtime::coordinator::{Leader, SavedStep};
+use trimtab_runtime::coordinator::{JobView, Leader, SavedStep};
 use trimtab_runtime::train::{Pieces, exported_bytes};
 use trimtab_weights::{ExportFile, config_json, safetensors_header, tokenizer_config_json};
 
@@ -126,10 +126,8 @@ pub(super) async fn resolve_init(
     let (Some(job), Some(step)) = (init.job.take(), init.step.take()) else { return Ok(()) };
     let blame = |error: ApiError| ApiError::new(error.status, format!("`init.job`: {error}"));
     let source = find_own(leader, caller, &job).map_err(blame)?;
-    // The same job file gives the same weights, so a folder of this name is never out of date.
-    let folder = data_folder
-        .join(INIT_FOLDER)
-        .join(format!("{:.16}-step-{step}", source.card.job.fingerprint().to_hex()));
+    let name = init_folder_name(leader, &source, step).await.map_err(blame)?;
+    let folder = data_folder.join(INIT_FOLDER).join(name);
     if !tokio::fs::try_exists(&folder).await.unwrap_or(false) {
         let saved = leader.open(&source.id, Some(step)).await.map_err(|error| blame(error.into()))?;
         // Detached, so that a large model is there for the client's next try if this one times out.
@@ -141,6 +139,19 @@ pub(super) async fn resolve_init(
     }
     init.path = Some(folder);
     Ok(())
+}
+
+/// Named by the step's digest, since another version of the arithmetic gives the same job other weights; and by
+/// the job file, since every user sees digests and should not be able to guess the name.
+async fn init_folder_name(leader: &Leader, source: &JobView, step: u64) -> Result<String, ApiError> {
+    let record = leader.steps(&source.id, step, 1).await?.pop().ok_or_else(|| {
+        ApiError::not_found(format!(
+            "step {step} is not saved; job {} has saved {}",
+            source.id, source.saved_step
+        ))
+    })?;
+    let name = blake3::keyed_hash(source.card.job.fingerprint().as_bytes(), record.digest.as_bytes());
+    Ok(format!("{:.16}-step-{step}", name.to_hex()))
 }
 
 async fn write_folder(saved: Arc<SavedStep>, folder: PathBuf) -> Result<(), ApiError> {
