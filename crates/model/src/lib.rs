@@ -25,6 +25,8 @@ mod layers;
 mod layout;
 mod model;
 mod optimizer;
+#[cfg(test)]
+mod same_bits;
 mod weights;
 
 pub use config::{ConfigError, ModelConfig, OptimizerConfig};

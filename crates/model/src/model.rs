@@ -39,13 +39,6 @@ impl Model {
         }
     }
 
-    /// The same model on other instructions than [`Path::chosen`]. Weights must be loaded again.
-    #[must_use]
-    pub fn on_path(mut self, path: Path) -> Self {
-        self.products.path = path;
-        self
-    }
-
     /// The sizes.
     pub fn config(&self) -> &ModelConfig {
         &self.config

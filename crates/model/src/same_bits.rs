@@ -1,8 +1,9 @@
 //! Rule 1 for the passes: neither the path, nor what a scratch held before, nor a row's neighbours change a bit.
 
-use trimtab_model::Precision::{Bf16, F32, Int16};
-use trimtab_model::*;
 use trimtab_numerics::{Path, Random};
+
+use crate::Precision::{Bf16, F32, Int16};
+use crate::*;
 
 const VOCAB: usize = 203;
 const SEQUENCES: usize = 3;
@@ -23,6 +24,11 @@ fn odd_sizes() -> ModelConfig {
 
 fn model(config: &ModelConfig, precision: Precision) -> Model {
     Model::new(config, VOCAB, (SEQUENCES * config.seq_len) as u64, precision)
+}
+
+fn on_path(mut model: Model, path: Path) -> Model {
+    model.products.path = path;
+    model
 }
 
 fn draws(count: usize, bound: usize) -> Vec<u32> {
@@ -99,7 +105,7 @@ fn every_path_gives_the_same_bits_whatever_the_scratch_held() {
                 step(&large_integers, vec![f32::NAN; large.dense_layout().parameters()], true, &mut used)
                     .unwrap_err();
                 let found =
-                    step(&model(&config, precision).on_path(path), dense.clone(), aux, &mut used).unwrap();
+                    step(&on_path(model(&config, precision), path), dense.clone(), aux, &mut used).unwrap();
                 assert!(found == expected, "{path}, {precision:?}, {config:?}");
             }
         }
