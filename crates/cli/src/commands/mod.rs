@@ -20,17 +20,11 @@ use crate::output::Output;
 pub enum Command {
     /// Train one job on a local cluster; run it again to resume
     Run(run::Args),
-
-    // Data and weights.
     /// Prepare or check training data
     #[command(subcommand)]
     Data(data::Command),
-
-    // Jobs in a pool.
     #[command(flatten)]
     Client(client::Command),
-
-    // Processes.
     /// Start or stop a pool of hosts that many jobs can share
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -50,14 +44,8 @@ impl Command {
     pub fn run(self, output: Output) -> Outcome {
         match self {
             Self::Run(args) => block_on(run::run(args, output)),
-
-            // Data and weights.
             Self::Data(command) => data::run(command, output),
-
-            // Jobs in a pool.
             Self::Client(command) => block_on(command.run(output)),
-
-            // Processes.
             Self::Cluster(command) => block_on(command.run(output)),
             Self::Server(args) => server::run(args),
             Self::Host(args) => host::run(args),

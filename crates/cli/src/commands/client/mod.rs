@@ -48,7 +48,7 @@ pub enum Command {
     Verify(Target),
     /// Hold a job at its saved step, and free its hosts
     Pause(Target),
-    /// Queue a paused job again
+    /// Queue a paused or failed job again
     Resume(Target),
     /// Stop a job for good; its saved steps remain
     Cancel(Target),
