@@ -1,6 +1,6 @@
-//! Each expert's queue over the global batch, and where it is cut off.
+//! Each expert's queues, and where they are cut off.
 //!
-//! A queue holds an expert's assignments in canonical order: (slice, sequence, position, choice).
+//! An expert takes assignments from the global batch in canonical order: (slice, sequence, position, choice).
 //! A place depends only on what comes before it, so neither the number of hosts nor a later token
 //! can change who is dropped.
 
@@ -34,44 +34,50 @@ pub fn drop_warning(config: &BalanceConfig, dropped_share: f64) -> Option<String
     ))
 }
 
-/// One host's view of every expert's queue in one layer of one wave.
+/// One host's view of every queue in one layer of one wave. Queue `zone * experts + expert` holds the
+/// assignments that one zone of the batch makes to one expert.
 #[derive(Clone, Debug)]
 pub struct Queues {
-    room: Vec<u64>,
+    /// By expert.
     demand: Vec<u64>,
+    /// By queue. Whoever is dropped is last in canonical order, so the kept places are a queue's first.
     kept: Vec<u64>,
-    /// `[slice][expert]`: the place that this host's next assignment takes.
+    /// `[slice][queue]`: the place that this host's next assignment takes.
     next_place: Vec<u64>,
 }
 
 impl Queues {
-    /// Lays out the queues from a scan of `[slice][expert]` counts: `before` sums the hosts that
+    /// Lays out the queues from a scan of `[slice][zone][expert]` counts: `before` sums the hosts that
     /// hold earlier sequences than this one, and `totals` sums all hosts. `earlier` is each expert's
     /// demand in the step's earlier waves, which have first claim on `capacity`.
-    pub fn new(before: &[i64], totals: &[i64], earlier: &[u64], capacity: u64) -> Self {
-        let experts = earlier.len();
-        assert!(before.len() == totals.len() && totals.len().is_multiple_of(experts));
-        let mut demand = vec![0; experts];
+    pub fn new(before: &[i64], totals: &[i64], zones: usize, earlier: &[u64], capacity: u64) -> Self {
+        let (experts, queues) = (earlier.len(), zones * earlier.len());
+        assert!(before.len() == totals.len() && totals.len().is_multiple_of(queues));
+        let mut room: Vec<u64> = earlier.iter().map(|&earlier| capacity.saturating_sub(earlier)).collect();
+        let (mut demand, mut kept) = (vec![0; experts], vec![0; queues]);
         let mut next_place = Vec::with_capacity(totals.len());
-        for (before, totals) in before.chunks(experts).zip(totals.chunks(experts)) {
-            for ((queued, &before), &total) in demand.iter_mut().zip(before).zip(totals) {
-                next_place.push(*queued + before as u64);
-                *queued += total as u64;
+        let runs = before.chunks(experts).zip(totals.chunks(experts));
+        for (zone, (before, totals)) in (0..zones).cycle().zip(runs) {
+            for (expert, kept) in kept[zone * experts..][..experts].iter_mut().enumerate() {
+                let total = totals[expert] as u64;
+                let taken = total.min(room[expert]);
+                next_place.push(*kept + before[expert] as u64);
+                demand[expert] += total;
+                room[expert] -= taken;
+                *kept += taken;
             }
         }
-        let room: Vec<u64> = earlier.iter().map(|&earlier| capacity.saturating_sub(earlier)).collect();
-        let kept = demand.iter().zip(&room).map(|(&demand, &room)| demand.min(room)).collect();
-        Self { room, demand, kept, next_place }
+        Self { demand, kept, next_place }
     }
 
-    /// The place of this host's next assignment to `expert` in `slice`, or `None` if it is dropped.
+    /// The place of this host's next assignment to `queue` in `slice`, or `None` if it is dropped.
     /// Within a slice, call it in canonical order.
     #[inline]
-    pub fn take_place(&mut self, slice: usize, expert: u32) -> Option<u64> {
-        let next = &mut self.next_place[slice * self.demand.len() + expert as usize];
+    pub fn take_place(&mut self, slice: usize, queue: usize) -> Option<u64> {
+        let next = &mut self.next_place[slice * self.kept.len() + queue];
         let place = *next;
         *next += 1;
-        (place < self.room[expert as usize]).then_some(place)
+        (place < self.kept[queue]).then_some(place)
     }
 
     /// Each expert's assignments before capacity.
@@ -79,13 +85,13 @@ impl Queues {
         &self.demand
     }
 
-    /// Each expert's assignments within capacity.
+    /// Each queue's assignments within capacity.
     pub fn kept(&self) -> &[u64] {
         &self.kept
     }
 
     /// Assignments dropped over all hosts.
     pub fn dropped(&self) -> u64 {
-        self.demand.iter().zip(&self.kept).map(|(demand, kept)| demand - kept).sum()
+        self.demand.iter().sum::<u64>() - self.kept.iter().sum::<u64>()
     }
 }

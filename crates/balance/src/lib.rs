@@ -25,5 +25,5 @@ pub use capacity::{DROP_SHARE_WARNED, Queues, capacity, drop_warning};
 pub use config::*;
 pub use control::{Controller, Shape, StateError, Steering};
 pub use ledger::{Books, DropReason, DropRecord, LedgerError, Tally, decode_drops, encode_drops};
-pub use plan::{Plan, Portion};
+pub use plan::{Plan, Portion, can_plan_apart};
 pub use select::top_k;

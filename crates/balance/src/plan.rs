@@ -1,11 +1,11 @@
-//! Which host computes which blocks of each expert's queue.
+//! Which host computes which blocks of each queue. A *queue* is one expert's rows from one zone of a wave.
 //!
 //! Every host derives the same plan from the same counts, with no talk. A plan holds that:
-//! - an expert's portions tile its kept places in order, and are cut only between blocks, so the
+//! - a queue's portions tile its kept places in order, and are cut only between blocks, so the
 //!   plan cannot change a sum;
-//! - a host has at most one portion of an expert, and never both lends and borrows;
+//! - a host has at most one portion of a queue, and never both lends and borrows;
 //! - no host ends more than 3% or one block, whichever is more, above its target, and none above
-//!   1.25 times the mean so long as a block is at most a quarter of the mean.
+//!   1.25 times the job's mean so long as these hosts' own mean is a block below that.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -15,62 +15,68 @@ use std::ops::Range;
 const TOLERANCE_PERCENT: u64 = 3;
 /// The most that a fast host is given, in percent of the mean.
 const CEILING_PERCENT: u64 = 125;
+/// Above this percentage of the job's mean, some hosts gain more by sharing with all than by keeping apart.
+const APART_PERCENT_MAX: u64 = 110;
 
-/// A run of one expert's queue, and the host that computes it.
+/// A run of one queue, and the host that computes it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Portion {
-    /// The expert.
-    pub expert: u32,
-    /// The rank that computes it. If that is not the expert's home, it borrows the weights.
+    /// The queue's number.
+    pub queue: u32,
+    /// The rank that computes it. If that is not the queue's home, it borrows the weights.
     pub host: u32,
-    /// Places in the expert's queue. Never empty, and starts at a multiple of the block size.
+    /// Places in the queue. Never empty, and starts at a multiple of the block size.
     pub places: Range<u64>,
 }
 
 /// The division of one layer's expert work among the hosts, for one step.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Plan {
-    /// Sorted by expert, then place.
+    /// Sorted by queue, then place.
     portions: Vec<Portion>,
-    /// Expert `e` has `portions[expert_starts[e]..expert_starts[e + 1]]`.
-    expert_starts: Vec<usize>,
-    /// Indices of portions, sorted by host, then expert.
+    /// Queue `q` has `portions[queue_starts[q]..queue_starts[q + 1]]`.
+    queue_starts: Vec<usize>,
+    /// Indices of portions, sorted by host, then queue.
     by_host: Vec<usize>,
     loads: Vec<u64>,
 }
 
 impl Plan {
-    /// Plans `kept[e]` rows for each expert `e`, whose weights live on rank `homes[e]`.
+    /// Plans `kept[q]` rows for each queue `q`, whose weights live on rank `homes[q]`.
     ///
-    /// `speeds` has one for each host, in any unit and free of noise. Without `spill`, all work stays at home.
-    pub fn new(kept: &[u64], block_rows: u64, homes: &[u32], speeds: &[u32], spill: bool) -> Self {
+    /// `speeds` has one for each host, in any unit and free of noise. These hosts may be only some of the job's,
+    /// over all of which the mean load is `job_mean_rows`. Without `spill`, all work stays at home.
+    pub fn new(
+        kept: &[u64],
+        block_rows: u64,
+        homes: &[u32],
+        speeds: &[u32],
+        job_mean_rows: u64,
+        spill: bool,
+    ) -> Self {
         assert!(kept.len() == homes.len() && block_rows > 0 && !speeds.is_empty());
         let mut draft = Draft::all_at_home(kept, block_rows, homes, speeds.len());
         if spill {
-            draft.level(&targets(kept.iter().sum(), block_rows, speeds));
+            draft.level(&targets(kept.iter().sum(), block_rows, speeds, job_mean_rows));
         }
         let Draft { at_home, lent: mut portions, loads, .. } = draft;
         let home_portions = (0..).zip(homes).zip(at_home).filter(|&(_, rows)| rows > 0);
-        portions.extend(home_portions.map(|((expert, &host), rows)| Portion {
-            expert,
-            host,
-            places: 0..rows,
-        }));
-        portions.sort_unstable_by_key(|portion| (portion.expert, portion.places.start));
-        let expert_starts = (0..=kept.len())
-            .map(|e| portions.partition_point(|portion| (portion.expert as usize) < e))
+        portions.extend(home_portions.map(|((queue, &host), rows)| Portion { queue, host, places: 0..rows }));
+        portions.sort_unstable_by_key(|portion| (portion.queue, portion.places.start));
+        let queue_starts = (0..=kept.len())
+            .map(|q| portions.partition_point(|portion| (portion.queue as usize) < q))
             .collect();
         let mut by_host: Vec<usize> = (0..portions.len()).collect();
         by_host.sort_by_key(|&index| portions[index].host);
-        Self { portions, expert_starts, by_host, loads }
+        Self { portions, queue_starts, by_host, loads }
     }
 
-    /// An expert's portions, in the order of its queue.
-    pub fn of_expert(&self, expert: u32) -> &[Portion] {
-        &self.portions[self.expert_starts[expert as usize]..self.expert_starts[expert as usize + 1]]
+    /// A queue's portions, in order.
+    pub fn of_queue(&self, queue: u32) -> &[Portion] {
+        &self.portions[self.queue_starts[queue as usize]..self.queue_starts[queue as usize + 1]]
     }
 
-    /// A host's portions, in the order of their experts.
+    /// A host's portions, in the order of their queues.
     pub fn of_host(&self, host: u32) -> impl Iterator<Item = &Portion> {
         let first = self.by_host.partition_point(|&index| self.portions[index].host < host);
         let from_first = self.by_host[first..].iter().map(|&index| &self.portions[index]);
@@ -83,11 +89,17 @@ impl Plan {
     }
 }
 
+/// Whether hosts whose mean load is `mean_rows` can be planned by themselves, in a job whose mean is `job_mean_rows`.
+pub fn can_plan_apart(mean_rows: u64, job_mean_rows: u64, block_rows: u64) -> bool {
+    mean_rows * 100 <= job_mean_rows * APART_PERCENT_MAX
+        && (mean_rows + block_rows) * 100 <= job_mean_rows * CEILING_PERCENT
+}
+
 /// The rows that each host should compute: in proportion to its speed, as far as the ceiling allows.
 /// They add up to at least `rows`.
-fn targets(rows: u64, block_rows: u64, speeds: &[u32]) -> Vec<u64> {
+fn targets(rows: u64, block_rows: u64, speeds: &[u32], job_mean_rows: u64) -> Vec<u64> {
     let hosts = speeds.len() as u64;
-    let ceiling = rows * CEILING_PERCENT / (100 * hosts);
+    let ceiling = job_mean_rows * CEILING_PERCENT / 100;
     let ceiling = ceiling.saturating_sub(block_rows).min(ceiling * 100 / (100 + TOLERANCE_PERCENT));
     let ceiling = ceiling.max(rows.div_ceil(hosts));
     let speed = |host: usize| u128::from(speeds[host].max(1));
@@ -118,15 +130,15 @@ impl Draft {
     fn all_at_home(kept: &[u64], block_rows: u64, homes: &[u32], hosts: usize) -> Self {
         let mut residents = vec![Vec::new(); hosts];
         let mut loads = vec![0; hosts];
-        for ((expert, &home), rows) in (0..).zip(homes).zip(kept) {
-            residents[home as usize].push(expert);
+        for ((queue, &home), rows) in (0..).zip(homes).zip(kept) {
+            residents[home as usize].push(queue);
             loads[home as usize] += rows;
         }
         Self { block_rows, at_home: kept.to_vec(), residents, lent: Vec::new(), loads }
     }
 
     /// Pairs the host most over its target with the one most under, and moves as much of the
-    /// former's largest expert as fits: large moves keep the borrowed experts few.
+    /// former's largest queue as fits: large moves keep the borrowed experts few.
     fn level(&mut self, targets: &[u64]) {
         let limit = |host: usize| targets[host] + targets[host] * TOLERANCE_PERCENT / 100;
         let hosts = 0..targets.len();
@@ -137,22 +149,21 @@ impl Draft {
             under.map(|host| (targets[host] - self.loads[host], host)).collect();
 
         while let (Some((excess, lender)), Some(&(room, borrower))) = (lenders.pop(), borrowers.peek()) {
-            let largest = |&&expert: &&u32| (self.at_home[expert as usize], Reverse(expert));
-            let expert =
-                *self.residents[lender].iter().max_by_key(largest).expect("its load is its experts'");
-            let end = self.at_home[expert as usize];
+            let largest = |&&queue: &&u32| (self.at_home[queue as usize], Reverse(queue));
+            let queue = *self.residents[lender].iter().max_by_key(largest).expect("its load is its queues'");
+            let end = self.at_home[queue as usize];
             let room_to_limit = limit(borrower) - self.loads[borrower];
             let start = self.cut(end, excess, room, room_to_limit);
             if start == end {
                 continue;
             }
             borrowers.pop();
-            self.lend(lender, Portion { expert, host: borrower as u32, places: start..end });
+            self.lend(lender, Portion { queue, host: borrower as u32, places: start..end });
             if self.loads[lender] > limit(lender) {
                 lenders.push((self.loads[lender] - targets[lender], lender));
             }
-            // A borrower with room left got all that this expert or this lender could usefully
-            // give, so it never gets a second portion of the expert.
+            // A borrower with room left got all that this queue or this lender could usefully
+            // give, so it never gets a second portion of the queue.
             if self.loads[borrower] < targets[borrower] {
                 borrowers.push((targets[borrower] - self.loads[borrower], borrower));
             }
@@ -170,7 +181,7 @@ impl Draft {
 
     fn lend(&mut self, lender: usize, portion: Portion) {
         let rows = portion.places.end - portion.places.start;
-        self.at_home[portion.expert as usize] -= rows;
+        self.at_home[portion.queue as usize] -= rows;
         self.loads[lender] -= rows;
         self.loads[portion.host as usize] += rows;
         self.lent.push(portion);

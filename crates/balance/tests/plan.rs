@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use proptest::prelude::*;
-use trimtab_balance::Plan;
+use trimtab_balance::{Plan, can_plan_apart};
 
 #[derive(Debug)]
 struct Case {
@@ -20,7 +20,7 @@ impl Case {
     }
 
     fn plan(&self, spill: bool) -> Plan {
-        Plan::new(&self.kept, self.block_rows, &self.homes, &self.speeds, spill)
+        Plan::new(&self.kept, self.block_rows, &self.homes, &self.speeds, self.mean() as u64, spill)
     }
 
     fn mean(&self) -> f64 {
@@ -29,8 +29,8 @@ impl Case {
 
     /// The (expert, host) pairs whose weights must travel.
     fn borrowed(&self, plan: &Plan) -> Vec<(u32, u32)> {
-        let portions = (0..self.kept.len() as u32).flat_map(|expert| plan.of_expert(expert));
-        portions.filter(|p| p.host != self.homes[p.expert as usize]).map(|p| (p.expert, p.host)).collect()
+        let portions = (0..self.kept.len() as u32).flat_map(|expert| plan.of_queue(expert));
+        portions.filter(|p| p.host != self.homes[p.queue as usize]).map(|p| (p.queue, p.host)).collect()
     }
 }
 
@@ -54,7 +54,7 @@ proptest! {
         let plan = case.plan(spill);
         for (expert, &kept) in (0..).zip(&case.kept) {
             let (mut next, mut hosts) = (0, BTreeSet::new());
-            for portion in plan.of_expert(expert) {
+            for portion in plan.of_queue(expert) {
                 prop_assert!(portion.places.start == next && next % case.block_rows == 0);
                 prop_assert!(!portion.places.is_empty() && hosts.insert(portion.host));
                 next = portion.places.end;
@@ -78,6 +78,18 @@ proptest! {
     fn no_speeds_push_a_host_past_the_ceiling(case in cases(0..200u32)) {
         let bound = (1.25 * case.mean()).max(case.mean().ceil() + case.block_rows as f64);
         prop_assert!(busiest(&case.plan(true)) <= bound);
+    }
+
+    #[test]
+    fn hosts_planned_apart_stay_under_the_ceiling_of_the_whole_job(
+        case in cases(0..200u32),
+        job_mean_percent in 80..130u64,
+    ) {
+        let job_mean = case.mean() as u64 * job_mean_percent / 100;
+        if can_plan_apart(case.mean().ceil() as u64, job_mean, case.block_rows) {
+            let plan = Plan::new(&case.kept, case.block_rows, &case.homes, &case.speeds, job_mean, true);
+            prop_assert!(busiest(&plan) <= 1.25 * job_mean as f64);
+        }
     }
 
     #[test]

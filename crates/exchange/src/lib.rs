@@ -22,7 +22,7 @@ mod collectives;
 mod mesh;
 mod transport;
 
-pub use collectives::{Lane, LaneStats, Route, RowShape, Scan, Summing};
+pub use collectives::{Lane, LaneStats, Route, RowShape, Scan, Summing, add_packed, pack};
 pub use mesh::{Mesh, MeshError, MeshErrorKind, MeshOptions, Switchboard};
 pub use transport::{
     Acceptor, BadSecret, Connection, ConnectionError, Endpoint, InMemory, Listener, Network,

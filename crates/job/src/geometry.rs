@@ -19,6 +19,9 @@ const BLOCKS_WANTED: usize = 512;
 const BLOCKS_PER_EXPERT_WANTED: usize = 4;
 /// ...but not below this, where converting a block's gradient costs as much as computing it.
 const BLOCK_ROWS_EFFICIENT: usize = 64;
+const ZONE_TOKENS_MIN: usize = 786_432;
+/// An expert's weights and gradient take as many bytes as the four journeys of 3.4 rows for each unit of its width.
+const ZONE_ROWS_PER_EXPERT_WIDTH_MIN: usize = 12;
 
 /// How a job's batch is cut. A token's index is `sequence * seq_len + position`, and canonical
 /// order is (slice, sequence, position, choice).
@@ -33,12 +36,14 @@ pub struct Geometry {
     /// Parts of the batch that visit the experts separately; at most `slices`, and at most the packs. Packs are
     /// dealt round the waves, and each wave has a run of the slices.
     pub waves: usize,
+    /// Equal runs of packs, each with queues of its own at the experts. A power of two, and at most the packs.
+    pub zones: usize,
     /// Consecutive sequences whose dense gradients are summed together. The last pack may be short.
     pub pack_sequences: usize,
     /// Consecutive sequences that steer together. The last group may be short; the others have a
     /// multiple of `slices`.
     pub group_sequences: usize,
-    /// Consecutive places of an expert's queue in one wave, whose gradients are summed together.
+    /// Consecutive places of an expert's queue in one wave and zone, whose gradients are summed together.
     pub block_rows: usize,
 }
 
@@ -53,7 +58,9 @@ impl JobSpec {
             self.balance.group_tokens_wanted().map_or(1, |wanted| ((tokens + wanted / 2) / wanted).max(1));
         let pack_sequences = (PACK_TOKENS / seq_len).min(sequences / PACKS_WANTED).max(1);
         let waves = self.exchange.waves.unwrap_or(waves_wanted(tokens));
-        let waves = waves.min(slices).min(sequences.div_ceil(pack_sequences));
+        let packs = sequences.div_ceil(pack_sequences);
+        let waves = waves.min(slices).min(packs);
+        let zones = self.exchange.zones.unwrap_or(self.zones_wanted()).min(packs);
         let assignments = assignments / waves;
         let by_expert =
             (assignments / self.model.experts / BLOCKS_PER_EXPERT_WANTED).max(BLOCK_ROWS_EFFICIENT);
@@ -63,10 +70,20 @@ impl JobSpec {
             seq_len,
             slices,
             waves,
+            zones: 1 << zones.ilog2(),
             pack_sequences,
             group_sequences: sequences.div_ceil(groups).next_multiple_of(slices).min(sequences),
             block_rows: 1 << block_rows.ilog2(),
         }
+    }
+
+    /// A zone should fill a few dozen hosts, and send each expert far more bytes of rows than the expert has of
+    /// weights and gradients. `journal/zones.md` has the measurements.
+    fn zones_wanted(&self) -> usize {
+        let by_tokens = self.tokens_per_step / ZONE_TOKENS_MIN;
+        let rows_each = self.tokens_per_step * self.model.top_k / self.model.experts;
+        let by_bytes = rows_each / (ZONE_ROWS_PER_EXPERT_WIDTH_MIN * self.model.expert_width);
+        by_tokens.min(by_bytes).clamp(1, Geometry::ZONES_MAX)
     }
 }
 
@@ -83,6 +100,8 @@ fn waves_wanted(tokens: usize) -> usize {
 impl Geometry {
     /// The most waves that a job may ask for.
     pub const WAVES_MAX: usize = 4;
+    /// The most zones that a job may ask for.
+    pub const ZONES_MAX: usize = 64;
 
     /// Tokens in a step.
     pub fn tokens(&self) -> usize {
@@ -105,6 +124,16 @@ impl Geometry {
     /// The slices of a wave, which come after all those of earlier waves.
     pub fn slices_in(&self, wave: usize) -> Range<usize> {
         wave * self.slices / self.waves..(wave + 1) * self.slices / self.waves
+    }
+
+    /// The zone that holds a sequence.
+    pub fn zone_of(&self, sequence: usize) -> usize {
+        ((sequence / self.pack_sequences + 1) * self.zones - 1) / self.packs()
+    }
+
+    /// The packs of a run of zones.
+    pub fn packs_in(&self, zones: Range<usize>) -> Range<usize> {
+        zones.start * self.packs() / self.zones..zones.end * self.packs() / self.zones
     }
 
     /// Packs in a step.

@@ -15,7 +15,7 @@ const EVAL_TOKENS_MAX: u64 = 1 << 30;
 const NAME_BYTES_MAX: usize = 64;
 /// Every step's record and manifest list each expert of each layer.
 const EXPERTS_IN_ALL_LAYERS_MAX: u64 = 1 << 20;
-/// Every host scans a count for each slice and expert.
+/// Every host scans a count for each slice, zone and expert.
 const COUNTS_PER_LAYER_MAX: u64 = 1 << 22;
 /// An expert travels whole, with its optimizer state.
 const EXPERT_PARAMETERS_MAX: u64 = 1 << 26;
@@ -40,6 +40,7 @@ impl JobSpec {
             within(key, hosts.unwrap_or(1) as u64, 1..=HOSTS_MAX)?;
         }
         within("exchange.waves", self.exchange.waves.unwrap_or(1) as u64, 1..=Geometry::WAVES_MAX as u64)?;
+        self.check_zones()?;
         self.check_batch()?;
         self.check_model_size(0)
     }
@@ -59,6 +60,17 @@ impl JobSpec {
         Err(JobError::key("name", problem))
     }
 
+    fn check_zones(&self) -> Result<(), JobError> {
+        within("exchange.district_hosts", self.exchange.district_hosts.unwrap_or(1) as u64, 1..=HOSTS_MAX)?;
+        match self.exchange.zones {
+            Some(zones) if !zones.is_power_of_two() || zones > Geometry::ZONES_MAX => Err(JobError::key(
+                "exchange.zones",
+                format!("is {zones}: set it to a power of two, from 1 to {}", Geometry::ZONES_MAX),
+            )),
+            _ => Ok(()),
+        }
+    }
+
     fn check_batch(&self) -> Result<(), JobError> {
         let (tokens, seq_len) = (self.tokens_per_step as u64, self.model.seq_len as u64);
         within("tokens_per_step", tokens, seq_len..=ASSIGNMENTS_PER_STEP_MAX / self.model.top_k as u64)?;
@@ -68,8 +80,9 @@ impl JobSpec {
                 format!("is {tokens}: make it a multiple of model.seq_len ({seq_len}), such as {nearest}");
             return Err(JobError::key("tokens_per_step", problem));
         }
-        let counts = self.geometry().slices as u64 * self.model.experts as u64;
-        at_most("balance.slices", "times model.experts", counts, COUNTS_PER_LAYER_MAX)
+        let Geometry { slices, zones, .. } = self.geometry();
+        let counts = (slices * zones) as u64 * self.model.experts as u64;
+        at_most("balance.slices", "times exchange.zones times model.experts", counts, COUNTS_PER_LAYER_MAX)
     }
 
     pub(crate) fn check_model_size(&self, vocab: usize) -> Result<(), JobError> {

@@ -85,6 +85,7 @@ impl JobSpec {
             ..self.clone()
         };
         spec.balance.spill = true;
+        spec.exchange.district_hosts = None;
         spec.paths_mut().for_each(|(_, path)| path.clear());
         spec
     }
@@ -115,6 +116,10 @@ pub struct ExchangeConfig {
     pub precision: RowPrecision,
     /// Parts of the batch that are under way at once, so that one computes while another's rows travel.
     pub waves: Option<usize>,
+    /// Runs of the batch whose rows never share a block, so that each can stay among a part of the hosts.
+    pub zones: Option<usize>,
+    /// The fewest hosts that keep the rows of some zones among themselves. Never changes the result.
+    pub district_hosts: Option<usize>,
 }
 
 /// The `[numerics]` section.

@@ -24,12 +24,19 @@ data.mixture = [{ from_step = 1, weights = { a = 0.9, b = 0.1 } }, { from_step =
 "#;
 
 /// Settings that change the result. Each has a clean run of its own.
-pub const VARIANTS: [&[&str]; 5] = [
+pub const VARIANTS: [&[&str]; 6] = [
     &[],
     &["balance.count_lag=[1, 2]", "balance.group_tokens=64"],
     &["balance.controller=\"pid\"", "exchange.precision=\"f32\""],
     &["model.layers=2", "model.top_k=1", "model.experts=3"],
     &["exchange.waves=2", "model.layers=2", "balance.slices=4", "tokens_per_step=256"],
+    &[
+        "exchange.zones=4",
+        "exchange.district_hosts=1",
+        "exchange.waves=2",
+        "model.layers=2",
+        "tokens_per_step=256",
+    ],
 ];
 
 /// How kind the network and the disks are between faults.

@@ -8,10 +8,10 @@ use std::str::FromStr;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Lane;
 use super::grid::Grid;
 use super::lane::Collective;
 use super::shrink::{RowShape, expand, shrink};
+use super::{Lane, neighbours};
 use crate::MeshError;
 
 /// The largest mesh in which [`Route::Auto`] links everybody to everybody.
@@ -66,8 +66,32 @@ impl Lane {
         Ok(incoming)
     }
 
-    /// An all-to-all of bf16 rows, which are shrunk without loss if the mesh spans machines.
-    pub async fn all_to_all_rows(
+    /// An all-to-all among the members whose ranks differ from this one's by a multiple of `stride`, with a part for
+    /// each in order. If they are bf16 `rows`, they are shrunk without loss where the mesh spans machines.
+    pub async fn all_to_all_among(
+        &mut self,
+        stride: usize,
+        parts: Vec<Bytes>,
+        rows: Option<RowShape>,
+    ) -> Result<Vec<Bytes>, MeshError> {
+        self.stride = stride;
+        let incoming = match rows {
+            Some(shape) => self.all_to_all_rows(parts, shape).await,
+            None => self.all_to_all(parts).await,
+        };
+        self.stride = 1;
+        incoming
+    }
+
+    /// Starts to open the links that [`Self::all_to_all_among`] will need.
+    pub fn open_links_among(&mut self, stride: usize) {
+        self.stride = stride;
+        let peers = neighbours(self.rank(), self.size(), self.route());
+        self.open_links(peers.into_iter().map(|peer| self.mesh_rank(peer)));
+        self.stride = 1;
+    }
+
+    async fn all_to_all_rows(
         &mut self,
         mut parts: Vec<Bytes>,
         shape: RowShape,

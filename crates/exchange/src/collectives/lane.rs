@@ -19,6 +19,8 @@ use crate::{Mesh, MeshError, MeshErrorKind, MeshOptions};
 pub struct Lane {
     member: Arc<Member>,
     index: usize,
+    /// Above 1 only during [`Lane::all_to_all_among`], when ranks and size are those of a part of the mesh.
+    pub(super) stride: usize,
     pub(super) butterfly: Arc<[Round]>,
     running: Option<Collective>,
     unflushed_peers: BTreeSet<usize>,
@@ -59,6 +61,7 @@ impl Lane {
             butterfly: member.options.summing.rounds(member.rank, member.size).into(),
             member,
             index,
+            stride: 1,
             running: None,
             unflushed_peers: BTreeSet::new(),
             stats: LaneStats::default(),
@@ -84,12 +87,12 @@ impl Lane {
 
     /// This member's place, from 0.
     pub fn rank(&self) -> usize {
-        self.member.rank
+        self.member.rank / self.stride
     }
 
     /// How many members there are.
     pub fn size(&self) -> usize {
-        self.member.size
+        (self.member.size - self.member.rank % self.stride).div_ceil(self.stride)
     }
 
     /// Running totals; subtract two to measure a step.
@@ -105,6 +108,16 @@ impl Lane {
         let incoming = self.swap(outgoing, &peers).await?;
         self.end().await?;
         Ok(incoming)
+    }
+
+    /// Starts to open the links to `peers`, as [`Mesh::open_links`] does for those of the collectives.
+    pub fn open_links(&self, peers: impl IntoIterator<Item = usize>) {
+        self.member.open_links(peers);
+    }
+
+    /// The rank in the whole mesh of a peer in the running collective.
+    pub(super) fn mesh_rank(&self, peer: usize) -> usize {
+        peer * self.stride + self.member.rank % self.stride
     }
 
     pub(super) fn route(&self) -> Route {
@@ -179,14 +192,15 @@ impl Lane {
         let message = Message { tag: self.tag(), parts };
         self.stats.messages_sent += 1;
         self.stats.bytes_sent += message.bytes() as u64;
+        let peer = self.mesh_rank(peer);
         self.unflushed_peers.insert(peer);
         let link = self.member.link(peer)?;
         self.block_on(peer, link.send(self.index, message)).await
     }
 
     pub(super) async fn receive(&mut self, peer: usize, parts: usize) -> Result<Vec<Bytes>, MeshError> {
-        let link = self.member.link(peer)?;
-        let message = self.block_on(peer, link.receive(self.index)).await?;
+        let link = self.member.link(self.mesh_rank(peer))?;
+        let message = self.block_on(link.peer, link.receive(self.index)).await?;
         if message.tag != self.tag() || message.parts.len() != parts {
             return Err(self.blame(peer));
         }
@@ -196,7 +210,7 @@ impl Lane {
 
     /// Fails the mesh because `peer` broke the protocol.
     pub(super) fn blame(&self, peer: usize) -> MeshError {
-        self.member.fail(MeshError { peer, kind: MeshErrorKind::Protocol })
+        self.member.fail(MeshError { peer: self.mesh_rank(peer), kind: MeshErrorKind::Protocol })
     }
 
     async fn block_on<T>(

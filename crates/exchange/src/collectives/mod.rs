@@ -18,5 +18,6 @@ pub use all_to_all::Route;
 pub use heads::Summing;
 pub use lane::{Lane, LaneStats};
 pub(crate) use neighbours::neighbours;
+pub use packing::{add_packed, pack};
 pub use shrink::RowShape;
 pub use sums::Scan;

@@ -11,7 +11,8 @@ use bytes::Bytes;
 const RUN: usize = 32;
 const WORD: usize = size_of::<i64>();
 
-pub(super) fn pack(values: &[i64]) -> Bytes {
+/// Integers in as few bytes as they need.
+pub fn pack(values: &[i64]) -> Bytes {
     let mut packed = Vec::with_capacity((values.len() + 2) * WORD + values.len().div_ceil(RUN));
     packed.extend((values.len() as u64).to_le_bytes());
     let mut scratch = [0; RUN * WORD];
@@ -27,6 +28,11 @@ pub(super) fn pack(values: &[i64]) -> Bytes {
     }
     packed.extend([0; WORD]);
     packed.into()
+}
+
+/// Adds what [`pack`] made to `sums`; `None` unless it holds exactly as many.
+pub fn add_packed(packed: &[u8], sums: &mut [i64]) -> Option<()> {
+    unpack(packed, sums, i64::wrapping_add)
 }
 
 /// Sets each of `values` to `merge(value, packed value)`; `None` unless `packed` holds exactly as many.

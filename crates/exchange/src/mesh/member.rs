@@ -46,6 +46,12 @@ impl Member {
         Ok(link.clone())
     }
 
+    /// Starts to open the links to `peers`, and has them pinged when idle.
+    pub fn open_links(&self, peers: impl IntoIterator<Item = usize>) {
+        // A mesh that has failed says so to its lanes.
+        peers.into_iter().map_while(|peer| self.link(peer).ok()).for_each(|link| link.keep_warm());
+    }
+
     /// Fails the mesh, and returns its first failure, which may be an earlier one.
     pub fn fail(&self, error: MeshError) -> MeshError {
         let mut state = self.state.lock();

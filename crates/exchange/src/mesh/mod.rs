@@ -117,7 +117,7 @@ pub struct Mesh {
 
 impl Mesh {
     /// How many lanes a mesh has.
-    pub const LANES: usize = 5;
+    pub const LANES: usize = 6;
 
     /// Takes place `rank` among the processes listening at `addresses`. Returns at once: members may join
     /// in any order. `id` must never have been used for another mesh.
@@ -177,11 +177,7 @@ impl Mesh {
     /// wait for its own slowest first contact. These links are pinged when idle, or a long wait for one of them,
     /// or a long step, would let the network forget the paths of all the others.
     pub fn open_links(&self) {
-        for peer in neighbours(self.member.rank, self.member.size, self.member.options.route) {
-            // A mesh that has failed says so to its lanes.
-            let Ok(link) = self.member.link(peer) else { return };
-            link.keep_warm();
-        }
+        self.member.open_links(neighbours(self.member.rank, self.member.size, self.member.options.route));
     }
 
     /// How many peers this member has needed a link to.

@@ -26,9 +26,9 @@ use crate::{
     train::{StepOutput, TrainError, Trainer},
 };
 
-/// The trainer takes one lane for each wave, from this one on.
+/// The trainer takes its lanes from this one on.
 const TRAIN_LANE: usize = 0;
-const SAVE_LANE: usize = trimtab_job::Geometry::WAVES_MAX;
+const SAVE_LANE: usize = crate::train::LANES;
 /// One step being saved, and the next being computed.
 const UNSAVED_STEPS_MAX: usize = 2;
 const READS_AT_ONCE: usize = 4;

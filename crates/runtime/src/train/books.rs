@@ -32,6 +32,8 @@ pub struct HostReport {
     pub(super) step: u64,
     /// By layer. `dropped` is left empty, for the records to fill.
     pub(super) books: Vec<Books>,
+    /// By layer: the rows that it computed with borrowed weights.
+    pub(super) spilled: Vec<u64>,
     /// The encoded records of this host's dropped assignments.
     pub(super) drops: Bytes,
     pub(super) sources: Vec<SourceRecord>,
@@ -46,6 +48,7 @@ pub struct HostReport {
 pub(super) struct Ledger {
     step: u64,
     pub books: Vec<Books>,
+    pub spilled: Vec<u64>,
     pub drops: Vec<DropRecord>,
     pub sources: Vec<SourceRecord>,
 }
@@ -53,7 +56,13 @@ pub(super) struct Ledger {
 impl Ledger {
     pub fn new(step: u64, layers: usize, sources: usize) -> Self {
         let sources = vec![SourceRecord::default(); sources];
-        Self { step, books: vec![Books::default(); layers], drops: Vec::new(), sources }
+        Self {
+            step,
+            books: vec![Books::default(); layers],
+            spilled: vec![0; layers],
+            drops: Vec::new(),
+            sources,
+        }
     }
 
     /// Enters where the tokens of `packs` came from.
@@ -113,6 +122,7 @@ pub fn close_books(
         let assignments = job.spec.tokens_per_step as u64 * job.spec.model.top_k as u64;
         check_layer(layer, figures, assignments, &reports, &drops)
             .map_err(|problem| TrainError::Refused(format!("in layer {layer}, {problem}")))?;
+        figures.spilled = reports.iter().filter_map(|report| report.spilled.get(layer)).sum();
         figures.host_load = by_name(host_ids, reports.iter().map(|it| it.books[layer].forward.count as u64));
     }
     if let Some(rank) = reports.iter().position(|report| report.replica_hash != reports[0].replica_hash) {

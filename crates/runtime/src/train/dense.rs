@@ -5,6 +5,7 @@ use trimtab_data::DataError;
 use trimtab_model::RoutedGradient;
 
 use super::TrainError;
+use super::courier::Copies;
 use super::dispatch::{Outbound, Schedule};
 use super::packs::{Pack, PackLayer, WithRows, with_assignments};
 use super::rows::tag;
@@ -54,14 +55,14 @@ impl Wave<'_> {
         &mut self,
         schedule: &Schedule,
         outbound: &Outbound,
+        copies: &Copies,
     ) -> Vec<Vec<u8>> {
         let (layer, format, top_k) =
             (schedule.layer, self.trainer.kernels.format, self.trainer.job.spec.model.top_k);
         let mut trailers: Vec<Vec<&[u8]>> =
             outbound.slots.iter().map(|slots| vec![bytemuck::cast_slice(slots)]).collect();
-        for portion in schedule.lent_by(self.trainer.rank) {
-            let expert = &self.trainer.state.experts[&self.trainer.pieces.of_expert(layer, portion.expert)];
-            trailers[portion.host as usize].push(bytemuck::cast_slice(&expert.weights));
+        for (expert, borrower) in schedule.lent() {
+            trailers[borrower].push(bytemuck::cast_slice(self.trainer.stewarded(copies, layer, expert)));
         }
         let mut parcels =
             outbound.seating.blank_parcels(|peer| trailers[peer].iter().map(|part| part.len()).sum());

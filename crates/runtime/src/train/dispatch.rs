@@ -7,25 +7,34 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use trimtab_balance::{Plan, Portion, Queues};
+use trimtab_balance::{Plan, Portion, Queues, can_plan_apart};
 use trimtab_job::Geometry;
 
-use super::TrainError;
+use super::districts::Districts;
 use super::packs::Pack;
 use super::record::LayerRecord;
 use super::rows::{Seating, cut_trailer, wrong_size};
+use super::wave::Wave;
+use super::{TrainError, Trainer};
 
 const SLOT_BYTES: usize = size_of::<u32>();
 
-/// What every host knows of a layer once the counts are in.
+/// What every host of a district knows of a layer once the counts are in. It names hosts by their places, and
+/// numbers the queues from the district's first.
 pub(super) struct Schedule {
     pub layer: usize,
+    /// Rows stay within these: the job's, or all hosts as one if that would leave some district too much work.
+    pub districts: Districts,
+    /// This host's.
+    place: usize,
     /// The wave's first slice, from which `queues` counts them.
-    pub first_slice: usize,
-    pub queues: Queues,
-    pub plan: Plan,
-    /// The home of each expert.
-    pub homes: Vec<u32>,
+    first_slice: usize,
+    /// The district's first queue among all the wave's.
+    first_queue: usize,
+    queues: Queues,
+    plan: Plan,
+    /// The steward of each queue's expert.
+    stewards: Vec<u32>,
 }
 
 /// A host as the sender of its own tokens' rows.
@@ -51,44 +60,83 @@ pub(super) struct Inbound {
 pub(super) struct LocalPortion {
     pub expert: u32,
     pub slots: Range<usize>,
-    /// The expert's weights, if its home is elsewhere.
-    pub borrowed: Option<Vec<f32>>,
+    pub borrowed: Option<Loan>,
 }
 
-/// This host's assignments in one layer, for the `slices` of a wave: `[slice][expert]`.
-pub(super) fn count(
-    packs: &[Pack],
-    layer: usize,
-    geometry: &Geometry,
-    slices: &Range<usize>,
-    experts: usize,
-) -> Vec<i64> {
-    let mut counts = vec![0; slices.len() * experts];
-    for pack in packs {
-        let by_sequence = pack.layers[layer].experts.chunks(pack.assignments() / pack.sequences.len());
-        for (sequence, chosen) in pack.sequences.clone().zip(by_sequence) {
-            let counts = &mut counts[(geometry.slice_of(sequence) - slices.start) * experts..][..experts];
-            chosen.iter().for_each(|&expert| counts[expert as usize] += 1);
-        }
+/// An expert that another host of the district stewards.
+pub(super) struct Loan {
+    pub steward: usize,
+    pub weights: Vec<f32>,
+}
+
+impl Inbound {
+    /// Rows that this host computes with borrowed weights.
+    pub fn spilled_rows(&self) -> u64 {
+        self.portions.iter().filter(|it| it.borrowed.is_some()).map(|it| it.slots.len() as u64).sum()
     }
-    counts
+}
+
+impl Wave<'_> {
+    /// This host's assignments in one layer: `[slice][zone][expert]`.
+    pub(super) fn count(&self, layer: usize) -> Vec<i64> {
+        let (geometry, experts) = (&self.division.geometry, self.trainer.job.spec.model.experts);
+        let slices = geometry.slices_in(self.number);
+        let mut counts = vec![0; slices.len() * geometry.zones * experts];
+        for pack in self.packs.iter() {
+            let by_sequence = pack.layers[layer].experts.chunks(pack.assignments() / pack.sequences.len());
+            for (sequence, chosen) in pack.sequences.clone().zip(by_sequence) {
+                let run = (geometry.slice_of(sequence) - slices.start) * geometry.zones
+                    + geometry.zone_of(sequence);
+                let counts = &mut counts[run * experts..][..experts];
+                chosen.iter().for_each(|&expert| counts[expert as usize] += 1);
+            }
+        }
+        counts
+    }
+
+    /// Plans the work of this host's district.
+    pub(super) fn plan(&self, layer: usize, queues: Queues, spill: bool) -> Schedule {
+        let (Trainer { pieces, rank, hosts, pace, .. }, geometry) = (self.trainer, &self.division.geometry);
+        let (experts, block_rows) = (queues.demand().len(), geometry.block_rows as u64);
+        let queues_of = |districts: Districts, district| {
+            let zones = districts.zones(district, geometry.zones);
+            zones.start * experts..zones.end * experts
+        };
+        let job_mean_rows = queues.kept().iter().sum::<u64>() / *hosts as u64;
+
+        // Later zones lose more to capacity, and few hosts make unequal districts.
+        let wanted = self.division.districts;
+        let can_keep_apart = (0..wanted.count).all(|district| {
+            let rows: u64 = queues.kept()[queues_of(wanted, district)].iter().sum();
+            can_plan_apart(rows.div_ceil(wanted.ranks(district).len() as u64), job_mean_rows, block_rows)
+        });
+        let districts = if can_keep_apart { wanted } else { Districts::whole(*hosts) };
+
+        let (district, shares) = (districts.of(*rank), pace.block_shares());
+        let shares: Vec<u32> = districts.ranks(district).map(|rank| shares[rank]).collect();
+        let steward = |home| districts.place(districts.steward(district, home)) as u32;
+        let mine = queues_of(districts, district);
+        let stewards = Vec::from_iter(pieces.homes(layer, *hosts).map(steward)).repeat(mine.len() / experts);
+        let plan =
+            Plan::new(&queues.kept()[mine.clone()], block_rows, &stewards, &shares, job_mean_rows, spill);
+        let (place, first_slice) = (districts.place(*rank), geometry.slices_in(self.number).start);
+        Schedule { layer, districts, place, first_slice, first_queue: mine.start, queues, plan, stewards }
+    }
 }
 
 impl Schedule {
-    /// The portions of `rank`'s experts that other hosts compute, in the order of their experts.
-    pub fn lent_by(&self, rank: usize) -> Vec<&Portion> {
-        let at_home = (0..).zip(&self.homes).filter(|&(_, &home)| home as usize == rank);
-        let portions = at_home.flat_map(|(expert, _)| self.plan.of_expert(expert));
-        portions.filter(|portion| portion.host as usize != rank).collect()
+    /// The experts that this host lends, each with the place of its borrower, in the order of their queues.
+    pub fn lent(&self) -> Vec<(u32, usize)> {
+        let stewarded = (0..).zip(&self.stewards).filter(|&(_, &steward)| steward as usize == self.place);
+        let portions = stewarded.flat_map(|(queue, _)| self.plan.of_queue(queue));
+        let lent = portions.filter(|portion| portion.host as usize != self.place);
+        lent.map(|portion| (self.expert(portion), portion.host as usize)).collect()
     }
 
     /// Adds what this wave's counts tell to the layer's record.
     pub fn add_figures(&self, record: &mut LayerRecord) {
-        let portions = (0..self.homes.len() as u32).flat_map(|expert| self.plan.of_expert(expert));
-        let lent = portions.filter(|portion| portion.host != self.homes[portion.expert as usize]);
         record.demand.iter_mut().zip(self.queues.demand()).for_each(|(sum, demand)| *sum += demand);
         record.dropped += self.queues.dropped();
-        record.spilled += lent.map(rows).sum::<u64>();
     }
 
     /// Gives each of this host's assignments its place in its expert's queue, and so its seat or its drop.
@@ -107,9 +155,12 @@ impl Schedule {
             let by_sequence = pack.layers[self.layer].experts.chunks(per_sequence);
             for (sequence, chosen) in pack.sequences.clone().zip(by_sequence) {
                 let slice = geometry.slice_of(sequence) - self.first_slice;
+                let zone_queues = geometry.zone_of(sequence) * self.queues.demand().len();
                 for &expert in chosen {
-                    if let Some(place) = self.queues.take_place(slice, expert) {
-                        let to = destinations[expert as usize].iter().find(|to| place < to.places.end);
+                    let queue = zone_queues + expert as usize;
+                    if let Some(place) = self.queues.take_place(slice, queue) {
+                        let to =
+                            destinations[queue - self.first_queue].iter().find(|to| place < to.places.end);
                         let to = to.expect("portions cover every kept place");
                         by_peer[to.host].push(index);
                         slots[to.host].push((to.first_slot + place - to.places.start) as u32);
@@ -123,26 +174,25 @@ impl Schedule {
         Outbound { seating: Seating { by_peer, rows: assignments, row_bytes }, slots, dropped }
     }
 
-    /// Opens the dispatch parcels that `rank` received. Fails unless they fill each of its slots exactly once.
+    /// Opens the dispatch parcels that this host received. Fails unless they fill each of its slots exactly once.
     pub fn receive(
         &self,
-        rank: usize,
         mut parcels: Vec<Bytes>,
         row_bytes: usize,
         expert_parameters: usize,
     ) -> Result<Inbound, TrainError> {
         let mut portions = Vec::new();
         let mut slots = 0;
-        for portion in self.plan.of_host(rank as u32) {
+        for portion in self.plan.of_host(self.place as u32) {
             let first = slots;
             slots += rows(portion) as usize;
-            portions.push(LocalPortion { expert: portion.expert, slots: first..slots, borrowed: None });
+            portions.push(LocalPortion { expert: self.expert(portion), slots: first..slots, borrowed: None });
         }
         for portion in portions.iter_mut().rev() {
-            let home = self.homes[portion.expert as usize] as usize;
-            if home != rank {
-                let weights = cut_trailer(&mut parcels, home, expert_parameters * size_of::<f32>())?;
-                portion.borrowed = Some(bytemuck::pod_collect_to_vec(&weights));
+            let steward = self.stewards[portion.expert as usize] as usize;
+            if steward != self.place {
+                let weights = cut_trailer(&mut parcels, steward, expert_parameters * size_of::<f32>())?;
+                portion.borrowed = Some(Loan { steward, weights: bytemuck::pod_collect_to_vec(&weights) });
             }
         }
         let mut by_peer: Vec<Vec<u32>> = Vec::with_capacity(parcels.len());
@@ -155,13 +205,17 @@ impl Schedule {
         }
         if !fill_exactly(&by_peer, slots) {
             let problem =
-                format!("rows for layer {} were lost or repeated on the way to rank {rank}", self.layer);
+                format!("rows for layer {} were lost or repeated on the way to their experts", self.layer);
             return Err(TrainError::Refused(problem));
         }
         Ok(Inbound { seating: Seating { by_peer, rows: slots, row_bytes }, portions, parcels })
     }
 
-    /// For each expert, where each of its portions goes.
+    fn expert(&self, portion: &Portion) -> u32 {
+        portion.queue % self.queues.demand().len() as u32
+    }
+
+    /// For each queue, where each of its portions goes.
     fn destinations(&self) -> Vec<Vec<Destination>> {
         let mut slots_used = vec![0; self.plan.loads().len()];
         let mut destination = |portion: &Portion| {
@@ -170,8 +224,8 @@ impl Schedule {
             slots_used[host] += rows(portion);
             Destination { host, places: portion.places.clone(), first_slot }
         };
-        let experts = 0..self.homes.len() as u32;
-        experts.map(|expert| self.plan.of_expert(expert).iter().map(&mut destination).collect()).collect()
+        let queues = 0..self.stewards.len() as u32;
+        queues.map(|queue| self.plan.of_queue(queue).iter().map(&mut destination).collect()).collect()
     }
 }
 

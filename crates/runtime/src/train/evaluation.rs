@@ -7,6 +7,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use trimtab_job::Geometry;
 
+use super::districts::Districts;
 use super::packs::{Division, Pack};
 use super::step::Limits;
 use super::stopwatch::Phase;
@@ -30,8 +31,9 @@ impl Trainer {
         let (sample, round) = (self.heldout.sequences(), sequences.max(ROUND_TOKENS_MIN / seq_len));
         let halves = Mutex::new(vec![[0i64; 2]; self.source_names.len()]);
         for first in (0..sample).step_by(round) {
-            let geometry = Geometry { sequences: round.min(sample - first), slices: waves, ..self.geometry };
-            let division = Division::new(geometry, &self.pace.pack_shares());
+            let geometry =
+                Geometry { sequences: round.min(sample - first), slices: waves, zones: 1, ..self.geometry };
+            let division = Division::new(geometry, Districts::whole(self.hosts), &self.pace.pack_shares());
             let mut tracks = std::mem::take(&mut self.tracks);
             try_join_all(self.waves(&mut tracks, &division).map(|wave| wave.evaluate(first, &halves)))
                 .await?;
@@ -62,7 +64,7 @@ impl Wave<'_> {
             self.attend(layer).await;
             self.route_with_saved_bias(layer).await;
             let schedule = self.schedule(layer, &no_earlier_demand, NO_DROPS).await?;
-            self.visit_experts(schedule).await?;
+            self.visit_experts(schedule, Default::default()).await?;
         }
         let score = |worker: &mut Worker, pack: &Pack| {
             let mut losses = vec![0; pack.sequences.len()];

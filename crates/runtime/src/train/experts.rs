@@ -2,7 +2,7 @@
 //!
 //! The ledger's tallies are taken here, from the tags of the rows that really went through an expert.
 
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -11,6 +11,7 @@ use trimtab_balance::Tally;
 use trimtab_model::{AdamW, hugging_face};
 use trimtab_store::sabotage::{Bug, planted};
 
+use super::courier::Copies;
 use super::dispatch::{Inbound, Schedule};
 use super::pieces::Piece;
 use super::rows::{RowFormat, cut_trailer, tag};
@@ -24,7 +25,7 @@ use super::{TrainError, Trainer};
 /// Rows in a task, about. Each task arranges its expert's weights once.
 const TASK_ROWS: usize = 2048;
 
-/// The summed gradients of a host's own experts, by piece number.
+/// The summed gradients of the experts that a host stewards, by piece number.
 pub(super) type ExpertGradients = BTreeMap<u32, Vec<i64>>;
 
 /// Whole blocks of one portion, and the rows that answer them.
@@ -42,6 +43,7 @@ impl Wave<'_> {
         &mut self,
         layer: usize,
         inbound: &Inbound,
+        copies: &Copies,
     ) -> Result<(Vec<Vec<u8>>, Tally), TrainError> {
         let mut inputs = inbound.seating.rows(&inbound.parcels)?;
         if planted(Bug::RepeatedRow) && inputs.len() > 1 {
@@ -50,8 +52,7 @@ impl Wave<'_> {
         let mut parcels = inbound.seating.blank_parcels(|_| 0);
         let mut replies = inbound.seating.rows_mut(&mut parcels);
         let (kernels, block_rows) = (&self.trainer.kernels, self.trainer.geometry.block_rows);
-        let own =
-            |expert| &self.trainer.state.experts[&self.trainer.pieces.of_expert(layer, expert)].weights[..];
+        let own = |expert| self.trainer.stewarded(copies, layer, expert);
         let forward = |worker: &mut Worker, task: Task| {
             let Kernels { model, format, .. } = kernels;
             model.load_expert_forward(task.weights, &mut worker.expert);
@@ -78,25 +79,27 @@ impl Wave<'_> {
     /// tally of the rows processed. Its own experts' gradients are added to `gradients`.
     pub(super) async fn experts_backward(
         &mut self,
-        schedule: &Schedule,
+        layer: usize,
         inbound: Inbound,
+        copies: &Copies,
         d_outputs: Vec<Bytes>,
         gradients: &Mutex<ExpertGradients>,
     ) -> Result<(Vec<Vec<u8>>, Tally), TrainError> {
-        let (layer, parameters) = (schedule.layer, self.trainer.kernels.model.expert_layout().parameters());
-        let home = |expert: u32| schedule.homes[expert as usize] as usize;
+        let (pieces, parameters) =
+            (self.trainer.pieces, self.trainer.kernels.model.expert_layout().parameters());
         let (inputs, d_outputs) =
             (inbound.seating.rows(&inbound.parcels)?, inbound.seating.rows(&d_outputs)?);
-        let borrowed_from =
-            |peer| inbound.portions.iter().filter(move |it| it.borrowed.is_some() && home(it.expert) == peer);
+        let loans = || inbound.portions.iter().flat_map(|portion| &portion.borrowed);
+        let borrowed_from = |peer| loans().filter(move |loan| loan.steward == peer);
         let mut parcels =
             inbound.seating.blank_parcels(|peer| borrowed_from(peer).count() * parameters * size_of::<i64>());
         let mut replies = inbound.seating.rows_mut(&mut parcels);
 
-        let sums: Vec<_> = inbound.portions.iter().map(|_| Mutex::new(vec![0; parameters])).collect();
+        let zeros = || vec![0; parameters];
+        let borrowed_sums: Vec<Option<Mutex<Vec<i64>>>> =
+            inbound.portions.iter().map(|it| it.borrowed.as_ref().map(|_| Mutex::new(zeros()))).collect();
         let (kernels, block_rows) = (&self.trainer.kernels, self.trainer.geometry.block_rows);
-        let own =
-            |expert| &self.trainer.state.experts[&self.trainer.pieces.of_expert(layer, expert)].weights[..];
+        let own = |expert| self.trainer.stewarded(copies, layer, expert);
         let backward = |worker: &mut Worker, task: Task| {
             let Kernels { model, format, .. } = kernels;
             model.load_expert(task.weights, &mut worker.expert);
@@ -112,16 +115,16 @@ impl Wave<'_> {
                 worker.note(Site::Expert { layer, expert: task.expert }, outcome);
                 reply(format, worker, replies);
             }
-            drain_words(&mut sums[task.portion].lock(), &mut worker.expert_gradient);
+            let (piece, part) = (pieces.of_expert(layer, task.expert), &mut worker.expert_gradient);
+            match &borrowed_sums[task.portion] {
+                Some(sum) => drain_words(&mut sum.lock(), part),
+                None => drain_words(gradients.lock().entry(piece).or_insert_with(zeros), part),
+            }
         };
         self.turn.compute(Phase::Experts, tasks(&inbound, block_rows, own, &mut replies), backward).await;
 
-        for (portion, sum) in inbound.portions.iter().zip(sums.into_iter().map(Mutex::into_inner)) {
-            if portion.borrowed.is_some() {
-                parcels[home(portion.expert)].extend_from_slice(bytemuck::cast_slice(&sum));
-            } else {
-                add_gradient(gradients, self.trainer.pieces.of_expert(layer, portion.expert), sum);
-            }
+        for (loan, sum) in loans().zip(borrowed_sums.into_iter().flatten()) {
+            parcels[loan.steward].extend_from_slice(bytemuck::cast_slice(&sum.into_inner()));
         }
         Ok((parcels, self.take_processed()))
     }
@@ -134,10 +137,10 @@ impl Wave<'_> {
         gradients: &Mutex<ExpertGradients>,
     ) -> Result<(), TrainError> {
         let parameters = self.trainer.kernels.model.expert_layout().parameters();
-        for portion in schedule.lent_by(self.trainer.rank).into_iter().rev() {
-            let theirs = cut_trailer(parcels, portion.host as usize, parameters * size_of::<i64>())?;
-            let piece = self.trainer.pieces.of_expert(schedule.layer, portion.expert);
-            add_gradient(gradients, piece, words(&theirs).collect());
+        for (expert, borrower) in schedule.lent().into_iter().rev() {
+            let theirs = cut_trailer(parcels, borrower, parameters * size_of::<i64>())?;
+            let piece = self.trainer.pieces.of_expert(schedule.layer, expert);
+            add_words(gradients.lock().entry(piece).or_insert_with(|| vec![0; parameters]), words(&theirs));
         }
         Ok(())
     }
@@ -154,6 +157,12 @@ impl Wave<'_> {
 }
 
 impl Trainer {
+    /// The weights of an expert that this host stewards.
+    pub(super) fn stewarded<'a>(&'a self, copies: &'a Copies, layer: usize, expert: u32) -> &'a [f32] {
+        let piece = self.pieces.of_expert(layer, expert);
+        copies.get(&piece).unwrap_or_else(|| &self.state.experts[&piece].weights)
+    }
+
     /// Updates this host's experts, and returns the first tensor that is no longer finite, with its piece.
     pub(super) async fn update_experts(
         &mut self,
@@ -175,14 +184,7 @@ impl Trainer {
     }
 }
 
-fn add_gradient(gradients: &Mutex<ExpertGradients>, piece: u32, gradient: Vec<i64>) {
-    match gradients.lock().entry(piece) {
-        Entry::Vacant(none) => drop(none.insert(gradient)),
-        Entry::Occupied(mut sum) => add_words(sum.get_mut(), gradient),
-    }
-}
-
-/// Cuts a host's portions into tasks. `own` gives the weights of an expert that lives here.
+/// Cuts a host's portions into tasks. `own` gives the weights of an expert that it stewards.
 fn tasks<'a, 'parcel>(
     inbound: &'a Inbound,
     block_rows: usize,
@@ -192,7 +194,7 @@ fn tasks<'a, 'parcel>(
     let task_rows = TASK_ROWS.next_multiple_of(block_rows);
     let mut tasks = Vec::new();
     for (index, portion) in inbound.portions.iter().enumerate() {
-        let weights = portion.borrowed.as_deref().unwrap_or_else(|| own(portion.expert));
+        let weights = portion.borrowed.as_ref().map_or_else(|| own(portion.expert), |loan| &loan.weights);
         for start in portion.slots.clone().step_by(task_rows) {
             let slots = start..portion.slots.end.min(start + task_rows);
             let replies = replies.split_off_mut(..slots.len()).expect("a reply for each slot");

@@ -4,12 +4,15 @@ use serde::{Deserialize, Serialize};
 use trimtab_job::Job;
 use trimtab_model::Layout;
 
+use super::districts::Zoning;
 use super::state::SAVED_BYTES_PER_PARAMETER;
 
 /// The program, its sockets and one thread's scratch.
 const BASE_MEMORY_BYTES: u64 = 32 << 20;
 /// f32 vectors of width `hidden` that a layer keeps for each token until its backward pass.
 const TAPE_VECTORS: u64 = 8;
+/// A copy of a weight, its gradient, and that on the wire.
+const STEWARDED_BYTES_PER_PARAMETER: u64 = 4 + 8 + 8;
 /// The saved step, and the two that may be on their way.
 const STEPS_HELD: u64 = 3;
 
@@ -43,6 +46,8 @@ pub fn footprint(job: &Job, hosts: usize) -> Footprint {
     let trained_bytes = (SAVED_BYTES_PER_PARAMETER + size_of::<i64>()) as u64;
     // Dense weights are also arranged for the kernels, and their gradient is buffered for the all-reduce.
     let weight_bytes = (2 * dense + at_home) * trained_bytes + 2 * copies * saved_bytes;
+    let other_districts = Zoning::of(spec).districts(hosts as usize).count as u64 - 1;
+    let weight_bytes = weight_bytes + other_districts * at_home * STEWARDED_BYTES_PER_PARAMETER;
 
     let tokens =
         (geometry.packs() as u64).div_ceil(hosts) * (geometry.pack_sequences * geometry.seq_len) as u64;

@@ -9,10 +9,12 @@
 
 mod baton;
 mod books;
+mod courier;
 mod crew;
 mod deal;
 mod dense;
 mod dispatch;
+mod districts;
 mod error;
 mod evaluation;
 mod experts;
@@ -47,6 +49,9 @@ pub use stopwatch::TIMELINE_TARGET;
 pub use trainer::Trainer;
 pub use transfer::exported_bytes;
 pub use trimtab_balance::{DropReason, DropRecord};
+
+/// A trainer takes a mesh's first lanes: one for each wave, and one for the courier.
+pub const LANES: usize = trimtab_job::Geometry::WAVES_MAX + 1;
 
 /// Goes up whenever the same job would give other bits. State saved under another version is not resumed.
 pub const NUMERICS_VERSION: u32 = 2;

@@ -1,7 +1,7 @@
 //! A host's part of the batch: a contiguous run of packs, which may be empty, dealt round the waves.
 //!
-//! Ranks hold runs in the order of the batch, so a scan over ranks follows canonical order. An *assignment*
-//! is one choice of one token, numbered `token * top_k + choice` over the whole batch.
+//! Within a zone, ranks hold runs in the order of the batch, so a scan over ranks follows canonical order. An
+//! *assignment* is one choice of one token, numbered `token * top_k + choice` over the whole batch.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -9,38 +9,49 @@ use trimtab_data::DataError;
 use trimtab_job::Geometry;
 use trimtab_model::{ModelConfig, Tape};
 
+use super::districts::Districts;
+
 /// Which host holds which packs of one batch.
 pub(super) struct Division {
     pub geometry: Geometry,
-    /// Rank `r` holds the packs `starts[r]..starts[r + 1]`.
+    pub districts: Districts,
+    /// The rank at position `p` holds the packs `starts[p]..starts[p + 1]`.
     starts: Vec<usize>,
 }
 
 impl Division {
-    /// `shares` is by rank.
-    pub fn new(geometry: Geometry, shares: &[u32]) -> Self {
-        let total: usize = shares.iter().map(|&share| share as usize).sum();
-        let ends = shares.iter().scan(0, |so_far, &share| {
-            *so_far += share as usize;
-            Some((*so_far * geometry.packs() + total / 2) / total)
-        });
-        Self { geometry, starts: std::iter::once(0).chain(ends).collect() }
+    /// Divides each district's zones among its hosts. `shares` is by rank.
+    pub fn new(geometry: Geometry, districts: Districts, shares: &[u32]) -> Self {
+        let mut starts = vec![0];
+        for district in 0..districts.count {
+            let packs = geometry.packs_in(districts.zones(district, geometry.zones));
+            let shares = districts.ranks(district).map(|rank| shares[rank] as usize);
+            let total: usize = shares.clone().sum();
+            starts.extend(shares.scan(0, |so_far, share| {
+                *so_far += share;
+                Some(packs.start + (*so_far * packs.len() + total / 2) / total)
+            }));
+        }
+        Self { geometry, districts, starts }
     }
 
     pub fn packs_of(&self, rank: usize) -> Range<usize> {
-        self.starts[rank]..self.starts[rank + 1]
+        let position = self.districts.position(rank);
+        self.starts[position]..self.starts[position + 1]
     }
 
     pub fn sequences_of(&self, rank: usize) -> Range<usize> {
-        self.geometry.pack(self.starts[rank]).start..self.geometry.pack(self.starts[rank + 1]).start
+        let packs = self.packs_of(rank);
+        self.geometry.pack(packs.start).start..self.geometry.pack(packs.end).start
     }
 
     /// The ranks that hold any of `sequences`, which must not be empty.
     pub fn holders(&self, sequences: Range<usize>) -> impl Iterator<Item = usize> {
-        let holder = |sequence: usize| {
+        let position = |sequence: usize| {
             self.starts.partition_point(|&start| start <= sequence / self.geometry.pack_sequences) - 1
         };
-        RangeInclusive::new(holder(sequences.start), holder(sequences.end - 1))
+        RangeInclusive::new(position(sequences.start), position(sequences.end - 1))
+            .map(|position| self.districts.rank_at(position))
             .filter(|&rank| !self.packs_of(rank).is_empty())
     }
 }

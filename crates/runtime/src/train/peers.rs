@@ -3,6 +3,8 @@
 use bytes::Bytes;
 use trimtab_exchange::{Lane, MeshError, RowShape, Scan};
 
+use super::districts::Districts;
+
 pub(super) struct Peers {
     lane: Lane,
     bf16_rows: Option<RowShape>,
@@ -25,14 +27,16 @@ impl Peers {
         self.lane.stats().bytes_sent
     }
 
-    pub async fn all_to_all(&mut self, parcels: Vec<Vec<u8>>) -> Result<Vec<Bytes>, MeshError> {
+    /// Trades a parcel with each host of this host's district, by place.
+    pub async fn all_to_all(
+        &mut self,
+        districts: Districts,
+        parcels: Vec<Vec<u8>>,
+    ) -> Result<Vec<Bytes>, MeshError> {
         #[cfg(test)]
         let parcels = self.tamper.apply(parcels);
         let parcels = parcels.into_iter().map(Bytes::from).collect();
-        match self.bf16_rows {
-            Some(shape) => self.lane.all_to_all_rows(parcels, shape).await,
-            None => self.lane.all_to_all(parcels).await,
-        }
+        self.lane.all_to_all_among(districts.count, parcels, self.bf16_rows).await
     }
 
     pub async fn all_reduce(&mut self, words: &mut [i64]) -> Result<(), MeshError> {

@@ -8,6 +8,8 @@ use std::ops::Range;
 use trimtab_job::Job;
 use trimtab_model::Layout;
 
+use super::districts::Zoning;
+
 /// Dense weights in one piece: small enough that every host saves a like part of them.
 const CHUNK_PARAMETERS: usize = 1 << 14;
 
@@ -17,6 +19,7 @@ pub struct Pieces {
     layers: usize,
     experts: usize,
     dense_parameters: usize,
+    zoning: Zoning,
 }
 
 /// What a piece holds.
@@ -34,7 +37,7 @@ impl Pieces {
     pub fn of(job: &Job) -> Self {
         let model = &job.spec.model;
         let dense_parameters = Layout::of_dense(model, job.vocab).parameters();
-        Self { layers: model.layers, experts: model.experts, dense_parameters }
+        Self { layers: model.layers, experts: model.experts, dense_parameters, zoning: Zoning::of(&job.spec) }
     }
 
     /// Pieces are numbered from 0 up to this.
@@ -44,9 +47,10 @@ impl Pieces {
 
     /// The rank that saves `piece`, and holds it if it is an expert.
     ///
-    /// Dealing pieces round the hosts gives the odd experts of each layer to different hosts.
+    /// Dealing pieces round the hosts gives the odd experts of each layer to different hosts. Dealing them
+    /// district after district gives every place an equal share to steward, even with more hosts than experts.
     pub fn home(&self, piece: u32, hosts: usize) -> usize {
-        piece as usize % hosts
+        self.zoning.districts(hosts).rank_at(piece as usize % hosts)
     }
 
     /// A name for messages.
@@ -77,14 +81,13 @@ impl Pieces {
 
     /// The pieces whose home is `rank`, in order.
     pub(super) fn at(self, rank: usize, hosts: usize) -> impl Iterator<Item = (u32, Piece)> {
-        (rank as u32..).step_by(hosts).map_while(move |number| Some((number, self.get(number)?)))
+        let first = self.zoning.districts(hosts).position(rank) as u32;
+        (first..).step_by(hosts).map_while(move |number| Some((number, self.get(number)?)))
     }
 
     /// The home of each expert of a layer.
-    pub(super) fn homes(&self, layer: usize, hosts: usize) -> Vec<u32> {
-        (0..self.experts as u32)
-            .map(|expert| self.home(self.of_expert(layer, expert), hosts) as u32)
-            .collect()
+    pub(super) fn homes(&self, layer: usize, hosts: usize) -> impl Iterator<Item = usize> {
+        (0..self.experts as u32).map(move |expert| self.home(self.of_expert(layer, expert), hosts))
     }
 
     fn dense_chunks(&self) -> usize {

@@ -83,7 +83,7 @@ pub struct LayerRecord {
     pub host_load: BTreeMap<String, u64>,
     /// Assignments that the router would not have made without the bias.
     pub overridden: u64,
-    /// Assignments processed away from their expert's home.
+    /// Assignments processed away from their expert's home, and from its copy in their district.
     pub spilled: u64,
     /// Each expert's saved bias in ten-thousandths, rounded: for plots. An export has the exact values.
     pub bias_e4: Vec<i32>,

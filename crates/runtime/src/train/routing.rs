@@ -4,15 +4,15 @@
 //! statistics after each slice and make the same nudge. Scores are computed a sequence at a time, and only
 //! those of the chosen experts are kept.
 
-use bytes::Bytes;
 use trimtab_balance::{Steering, top_k};
+use trimtab_exchange::{add_packed, pack};
 
 use super::packs::{Division, Pack, PackLayer};
 use super::rows::wrong_size;
 use super::stopwatch::Phase;
 use super::trainer::Kernels;
 use super::wave::Wave;
-use super::worker::{Statistics, Worker, add_words, drain_words, reset_words, words};
+use super::worker::{Statistics, Worker, drain_words, reset_words};
 use super::{TrainError, Trainer};
 
 /// A group that this host takes part in.
@@ -132,17 +132,15 @@ impl Wave<'_> {
             // Runs of sequences are contiguous, so two hosts share at most one group.
             let (mut shared, mut outgoing) = (Vec::new(), Vec::new());
             for (index, (group, mine)) in groups.iter().zip(sums.chunks(slice_words)).enumerate() {
-                let mine = Bytes::copy_from_slice(bytemuck::cast_slice(mine));
+                let mine = pack(mine);
                 shared.extend(group.partners.iter().map(|&partner| (partner, index)));
                 outgoing.extend(group.partners.iter().map(|&partner| (partner, mine.clone())));
             }
             for ((partner, index), theirs) in
                 shared.into_iter().zip(self.turn.wait(self.peers.exchange_with(outgoing)).await?)
             {
-                if theirs.len() != slice_words * size_of::<i64>() {
-                    return Err(wrong_size(partner));
-                }
-                add_words(&mut sums[index * slice_words..][..slice_words], words(&theirs));
+                add_packed(&theirs, &mut sums[index * slice_words..][..slice_words])
+                    .ok_or_else(|| wrong_size(partner))?;
             }
         }
         self.turn.enter(Phase::Steering);

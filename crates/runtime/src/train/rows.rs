@@ -122,5 +122,5 @@ pub(super) fn cut_trailer(parcels: &mut [Bytes], peer: usize, bytes: usize) -> R
 }
 
 pub(super) fn wrong_size(peer: usize) -> TrainError {
-    TrainError::Refused(format!("rank {peer} sent more or fewer rows than its counts announced"))
+    TrainError::Refused(format!("peer {peer} of an exchange sent more or less than the counts announced"))
 }

@@ -4,16 +4,18 @@
 //! [`close_books`](super::close_books) has passed it and the saver has committed it.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
-use trimtab_balance::{Plan, Queues, Tally, capacity, encode_drops};
+use trimtab_balance::{Queues, Tally, capacity, encode_drops};
 use trimtab_model::AdamW;
 
 use super::baton::Baton;
 use super::books::{HostReport, Ledger, StepSummary, by_name};
-use super::dispatch::{Inbound, Outbound, Schedule, count};
+use super::courier::{Copies, Courier, Depot};
+use super::dispatch::{Inbound, Outbound, Schedule};
 use super::experts::ExpertGradients;
 use super::packs::Division;
 use super::record::{LayerRecord, StepRecord};
@@ -49,6 +51,7 @@ pub(super) struct Limits {
 /// What the waves of a step add up on this host.
 pub(super) struct Sums {
     pub layers: Vec<Baton<Routed>>,
+    depots: Vec<Depot>,
     pub ledger: Mutex<Ledger>,
     expert_gradients: Mutex<ExpertGradients>,
 }
@@ -56,6 +59,7 @@ pub(super) struct Sums {
 /// A wave's forward visit to one layer's experts, which its backward pass retraces.
 pub(super) struct Visit {
     schedule: Schedule,
+    copies: Arc<Copies>,
     outbound: Outbound,
     inbound: Inbound,
     /// The experts' outputs for this host's tokens.
@@ -71,11 +75,14 @@ impl Trainer {
         let bytes_sent_before = self.bytes_sent();
         self.watch.restart(Phase::Dense);
 
-        // This host's share of the batch goes up and down the layers, in waves side by side.
-        let division = Division::new(self.geometry, &self.pace.pack_shares());
+        // This host's share of the batch goes up and down the layers, in waves side by side. Beside them the courier
+        // takes experts to the other districts, if there are any, and brings their gradients home.
+        let division = Division::new(self.geometry, self.districts, &self.pace.pack_shares());
         let (sums, mut tracks) = (self.zeroed_sums(&division), std::mem::take(&mut self.tracks));
-        try_join_all(self.waves(&mut tracks, &division).map(|wave| wave.train(&sums))).await?;
-        self.tracks = tracks;
+        let mut courier = self.courier.take().expect("a trainer is spent after a step that did not end");
+        let waves = try_join_all(self.waves(&mut tracks, &division).map(|wave| wave.train(&sums)));
+        try_join(courier.run(self, &sums.depots, &sums.expert_gradients), waves).await?;
+        (self.tracks, self.courier) = (tracks, Some(courier));
 
         // One all-reduce, after which every host makes the same update to all that is replicated.
         let (ledger, expert_gradients) = (sums.ledger.into_inner(), sums.expert_gradients.into_inner());
@@ -149,10 +156,12 @@ impl Wave<'_> {
         schedule.add_figures(&mut routed.record);
         drop(routed);
 
-        let visit = self.visit_experts(schedule).await?;
+        let copies = self.turn.wait(sums.depots[layer].copies()).await;
+        let visit = self.visit_experts(schedule, copies).await?;
         let mut ledger = sums.ledger.lock();
         ledger.enter_routed(&self.trainer.job.spec.model, self.packs, layer, &visit.outbound.dropped);
         ledger.books[layer].forward.merge(visit.processed);
+        ledger.spilled[layer] += visit.inbound.spilled_rows();
         Ok(visit)
     }
 
@@ -163,48 +172,53 @@ impl Wave<'_> {
         earlier: &[u64],
         limits: Limits,
     ) -> Result<Schedule, TrainError> {
-        let (Trainer { pieces, hosts, pace, .. }, geometry) = (self.trainer, &self.division.geometry);
-        let slices = geometry.slices_in(self.number);
-        let counts = count(self.packs, layer, geometry, &slices, earlier.len());
+        let counts = self.count(layer);
         let scan = self.turn.wait(self.peers.scan(&counts)).await?;
         self.turn.enter(Phase::Steering);
-        let queues = Queues::new(&scan.before, &scan.total, earlier, limits.capacity);
-        let homes = pieces.homes(layer, *hosts);
-        let plan =
-            Plan::new(queues.kept(), geometry.block_rows as u64, &homes, &pace.block_shares(), limits.spill);
-        Ok(Schedule { layer, first_slice: slices.start, queues, plan, homes })
+        let zones = self.division.geometry.zones;
+        Ok(self.plan(
+            layer,
+            Queues::new(&scan.before, &scan.total, zones, earlier, limits.capacity),
+            limits.spill,
+        ))
     }
 
     /// Then rows, with the weights of any expert that is lent. What comes back is added to the stream.
-    pub(super) async fn visit_experts(&mut self, mut schedule: Schedule) -> Result<Visit, TrainError> {
-        let (Trainer { kernels, rank, .. }, layer) = (self.trainer, schedule.layer);
+    pub(super) async fn visit_experts(
+        &mut self,
+        mut schedule: Schedule,
+        copies: Arc<Copies>,
+    ) -> Result<Visit, TrainError> {
+        let (kernels, layer, districts) = (&self.trainer.kernels, schedule.layer, schedule.districts);
         let (row_bytes, parameters) = (kernels.format.bytes(), kernels.model.expert_layout().parameters());
         self.announce("dispatch");
         self.turn.enter(Phase::Exchange);
         let outbound = schedule.seat(self.packs, &self.division.geometry, row_bytes);
-        let parcels = self.dispatch_parcels(&schedule, &outbound).await;
-        let parcels = self.turn.wait(self.peers.all_to_all(parcels)).await?;
-        let inbound = schedule.receive(*rank, parcels, row_bytes, parameters)?;
+        let parcels = self.dispatch_parcels(&schedule, &outbound, &copies).await;
+        let parcels = self.turn.wait(self.peers.all_to_all(districts, parcels)).await?;
+        let inbound = schedule.receive(parcels, row_bytes, parameters)?;
 
-        let (outputs, processed) = self.experts_forward(layer, &inbound).await?;
+        let (outputs, processed) = self.experts_forward(layer, &inbound, &copies).await?;
         self.announce("combine");
-        let outputs = self.turn.wait(self.peers.all_to_all(outputs)).await?;
+        let outputs = self.turn.wait(self.peers.all_to_all(districts, outputs)).await?;
         self.combine(layer, &outbound, &outputs).await?;
-        Ok(Visit { schedule, outbound, inbound, outputs, processed })
+        Ok(Visit { schedule, copies, outbound, inbound, outputs, processed })
     }
 
     /// Retraces a visit, and then the layer's attention.
     async fn layer_backward(&mut self, visit: Visit, sums: &Sums) -> Result<(), TrainError> {
-        let Visit { schedule, outbound, inbound, outputs, .. } = visit;
-        let (Trainer { state, geometry, .. }, layer) = (self.trainer, schedule.layer);
+        let Visit { schedule, copies, outbound, inbound, outputs, .. } = visit;
+        let (Trainer { state, geometry, .. }, layer, districts) =
+            (self.trainer, schedule.layer, schedule.districts);
         let d_outputs = self.combine_backward(layer, &outbound, outputs).await?;
-        let d_outputs = self.turn.wait(self.peers.all_to_all(d_outputs)).await?;
+        let d_outputs = self.turn.wait(self.peers.all_to_all(districts, d_outputs)).await?;
 
         let (d_inputs, processed) =
-            self.experts_backward(&schedule, inbound, d_outputs, &sums.expert_gradients).await?;
+            self.experts_backward(layer, inbound, &copies, d_outputs, &sums.expert_gradients).await?;
         sums.ledger.lock().books[layer].backward.merge(processed);
-        let mut d_inputs = self.turn.wait(self.peers.all_to_all(d_inputs)).await?;
+        let mut d_inputs = self.turn.wait(self.peers.all_to_all(districts, d_inputs)).await?;
         self.collect_lent_gradients(&schedule, &mut d_inputs, &sums.expert_gradients)?;
+        sums.depots[layer].note_wave_done();
 
         // The controller's coefficients are for the mean loss, and the model's gradients are of the sum.
         let all_routed = self.turn.wait(sums.layers[layer].take(geometry.waves)).await;
@@ -226,7 +240,13 @@ impl Trainer {
             reset_words(&mut worker.dense_gradient, self.kernels.model.dense_layout().parameters());
         }
         let ledger = Ledger::new(self.state.step + 1, self.job.spec.model.layers, self.source_names.len());
-        Sums { layers: self.batons(division), ledger: Mutex::new(ledger), expert_gradients: Mutex::default() }
+        let depots = (0..self.job.spec.model.layers).map(|_| Depot::new(self.districts)).collect();
+        Sums {
+            layers: self.batons(division),
+            depots,
+            ledger: Mutex::new(ledger),
+            expert_gradients: Mutex::default(),
+        }
     }
 
     /// Updates dense weights, controllers and speeds, and completes each layer's figures.
@@ -261,12 +281,21 @@ impl Trainer {
         bytes_sent: u64,
     ) -> StepOutput {
         self.watch.enter(Phase::Saving);
-        let (step, Ledger { books, drops, sources, .. }) = (record.step, ledger);
+        let (step, Ledger { books, spilled, drops, sources, .. }) = (record.step, ledger);
         let (pieces, bytes) = self.state.encode(self.pieces, self.rank, self.hosts);
         let (drops, replica_hash) = (encode_drops(drops).into(), self.state.replica_hash());
         let seconds = self.watch.take();
-        let report =
-            HostReport { step, books, drops, sources, replica_hash, not_finite, seconds, bytes_sent };
+        let report = HostReport {
+            step,
+            books,
+            spilled,
+            drops,
+            sources,
+            replica_hash,
+            not_finite,
+            seconds,
+            bytes_sent,
+        };
         let summary = StepSummary {
             record,
             source_names: self.source_names.clone(),
@@ -277,6 +306,7 @@ impl Trainer {
 
     /// A running total.
     fn bytes_sent(&self) -> u64 {
-        self.tracks.iter().map(|track| track.peers.bytes_sent()).sum()
+        let waves = self.tracks.iter().map(|track| track.peers.bytes_sent());
+        waves.chain(self.courier.as_ref().map(Courier::bytes_sent)).sum()
     }
 }

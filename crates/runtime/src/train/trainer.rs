@@ -9,9 +9,10 @@ use trimtab_exchange::Lane;
 use trimtab_job::{Geometry, Job};
 use trimtab_model::{DenseWeights, Model};
 
-use super::TrainError;
+use super::courier::Courier;
 use super::crew::Crew;
 use super::deal::deal;
+use super::districts::{Districts, Zoning};
 use super::pace::Pace;
 use super::peers::Peers;
 use super::pieces::Pieces;
@@ -21,6 +22,7 @@ use super::stopwatch::{Phase, Stopwatch};
 use super::transfer::import;
 use super::wave::Track;
 use super::worker::Worker;
+use super::{LANES, TrainError};
 
 /// One rank of a job's training. All ranks of a mesh start together and take each step together.
 ///
@@ -31,6 +33,7 @@ pub struct Trainer {
     pub(super) geometry: Geometry,
     pub(super) rank: usize,
     pub(super) hosts: usize,
+    pub(super) districts: Districts,
     pub(super) pieces: Pieces,
     pub(super) batches: Batches,
     pub(super) heldout: Heldout,
@@ -40,6 +43,8 @@ pub struct Trainer {
     pub(super) kernels: Kernels,
     /// One for each wave. What concerns the whole batch goes over the first.
     pub(super) tracks: Vec<Track>,
+    /// Away during a step.
+    pub(super) courier: Option<Courier>,
     pub(super) crew: Crew<Worker>,
     pub(super) watch: Stopwatch,
     pub(super) pace: Pace,
@@ -55,7 +60,7 @@ pub(super) struct Kernels {
 
 impl Trainer {
     /// `saved` is the step to go on from, with some of its pieces; each must be given to one rank, whichever.
-    /// `None` starts from `[init]` or the seed. `lane` is a mesh's lane 0; each further wave takes the next.
+    /// `None` starts from `[init]` or the seed. `lane` is a mesh's lane 0; the trainer takes [`LANES`].
     pub async fn start(
         job: Arc<Job>,
         data: Arc<Dataset>,
@@ -64,6 +69,9 @@ impl Trainer {
         saved: Option<(u64, Vec<(u32, Bytes)>)>,
     ) -> Result<Self, TrainError> {
         let (spec, precision) = (&job.spec, job.spec.exchange.precision);
+        let districts = Zoning::of(spec).districts(lane.size());
+        lane.open_links_among(districts.count);
+        let courier = Some(Courier::new(lane.sibling(LANES - 1), districts));
         let batches = job.batches(data.clone())?;
         let model = Model::new(&spec.model, job.vocab, spec.tokens_per_step as u64, spec.factors());
         let state = match (saved, &spec.init) {
@@ -81,6 +89,8 @@ impl Trainer {
             geometry,
             rank,
             hosts,
+            districts,
+            courier,
             pieces: Pieces::of(&job),
             batches,
             source_names: data.source_names().into_iter().map(str::to_owned).collect(),

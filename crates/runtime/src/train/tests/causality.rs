@@ -19,7 +19,7 @@ struct Fate {
 /// The next step's forward pass, with the token at index `changed` replaced. Gives each token's fate.
 async fn forward(trainer: &mut Trainer, changed: Option<usize>) -> Vec<Fate> {
     let (model, geometry) = (trainer.job.spec.model.clone(), trainer.geometry);
-    let division = Division::new(geometry, &trainer.pace.pack_shares());
+    let division = Division::new(geometry, trainer.districts, &trainer.pace.pack_shares());
     let mut tracks = std::mem::take(&mut trainer.tracks);
     let read = |sequence, tokens: &mut [u32]| {
         let source = trainer.batches.read(trainer.state.step + 1, sequence, tokens);

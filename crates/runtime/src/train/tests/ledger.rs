@@ -54,7 +54,12 @@ async fn a_replica_that_has_drifted_gets_the_step_refused() {
 
 #[tokio::test]
 async fn drops_equal_an_independent_recount() {
-    let fixture = Fixture::new(&["eval.every=100"]);
+    for zones in ["exchange.zones=1", "exchange.zones=4"] {
+        recount_drops(&Fixture::new(&["eval.every=100", "exchange.district_hosts=2", zones])).await;
+    }
+}
+
+async fn recount_drops(fixture: &Fixture) {
     let (geometry, capacity) = (fixture.job.geometry(), (1800 * 2usize).div_ceil(7));
     let mut cluster = fixture.start(5, 1, None).await;
     for step in 1..=3 {

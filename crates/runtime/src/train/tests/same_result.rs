@@ -81,6 +81,46 @@ async fn with_every_controller_and_lag_across_restarts_on_other_hosts() {
 }
 
 #[tokio::test]
+async fn in_any_districts_across_restarts_on_other_hosts() {
+    let jobs: [&[&str]; 4] = [
+        &["exchange.zones=4", "balance.capacity_factor=1.25"],
+        &["exchange.zones=8", "model.experts=37", "balance.count_lag=1", "balance.group_tokens=400"],
+        // Later zones lose so much to capacity that districts must often share their work.
+        &["exchange.zones=4", "balance.controller='none'", "balance.capacity_factor=0.6"],
+        &["exchange.zones=64", "exchange.waves=3", "model.experts=3", "eval.every=1"],
+    ];
+    for overrides in jobs {
+        let oracle = Fixture::new(overrides).digests(1).await;
+        for district_hosts in ["exchange.district_hosts=1", "exchange.district_hosts=6"] {
+            let (fixture, mut saved) = (Fixture::new(&[overrides, &[district_hosts]].concat()), None);
+            for (hosts, expected) in [8, 25, 13, 24].into_iter().zip(&oracle) {
+                let step = fixture.start(hosts, 1, saved.as_ref()).await.step().await.unwrap();
+                assert_eq!(&step.digest(), expected, "{overrides:?}, {district_hosts}, on {hosts} hosts");
+                assert!(
+                    step.record.busiest_host() <= 1.25,
+                    "{overrides:?}, {district_hosts}, on {hosts} hosts"
+                );
+                saved = Some(step);
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn districts_keep_their_rows() {
+    for (district_hosts, rows_travel) in
+        [("exchange.district_hosts=1", false), ("exchange.district_hosts=4", true)]
+    {
+        let keys = ["exchange.zones=4", "balance.capacity_factor=inf", "eval.every=100", district_hosts];
+        let mut cluster = Fixture::new(&keys).start(4, 1, None).await;
+        cluster.step().await.unwrap();
+        // The second wave's lane carries its rows, and a little for its counts.
+        let (sent_bytes, row_bytes) = (cluster.trainers[1].tracks[1].peers.bytes_sent(), 8 * 450 * 44);
+        assert_eq!(sent_bytes > row_bytes / 2, rows_travel, "{sent_bytes} bytes with {district_hosts}");
+    }
+}
+
+#[tokio::test]
 async fn without_spill_and_with_threads() {
     let (spilling, staying) = (Fixture::new(&[]), Fixture::new(&["balance.spill=false"]));
     for (fixture, spills) in [(&spilling, true), (&staying, false)] {
