@@ -43,14 +43,27 @@ impl Lane {
 
     /// Sums `values` over the lower ranks and over all ranks, in as many rounds as one short all-reduce.
     pub async fn scan(&mut self, values: &[i64]) -> Result<Scan, MeshError> {
+        self.scan_and_reduce(values, &mut []).await
+    }
+
+    /// A scan of `values` and an all-reduce of `others`, in the same rounds unless those are long.
+    pub async fn scan_and_reduce(
+        &mut self,
+        values: &[i64],
+        mut others: &mut [i64],
+    ) -> Result<Scan, MeshError> {
+        if others.len() > SHORT_VALUES_MAX {
+            self.all_reduce(std::mem::take(&mut others)).await?;
+        }
         self.begin(Collective::Scan)?;
-        let mut scan = Scan { before: vec![0; values.len()], total: values.to_vec() };
+        let mut scan = Scan { before: vec![0; values.len()], total: [values, others].concat() };
         self.sum_whole(&mut scan.total, Some(&mut scan.before)).await?;
         self.end().await?;
+        others.copy_from_slice(&scan.total.split_off(values.len()));
         Ok(scan)
     }
 
-    /// `total` starts as this member's values, and `before` as zeros.
+    /// `total` starts as this member's values, and `before` as zeros, for as many of the first as are scanned.
     async fn sum_whole(
         &mut self,
         total: &mut [i64],
@@ -68,7 +81,7 @@ impl Lane {
         // For a scan: what each follower has before it within the run.
         let mut prefixes = Vec::new();
         for follower in followers.clone() {
-            prefixes.extend(before.is_some().then(|| total.to_vec()));
+            prefixes.extend(before.as_ref().map(|before| total[..before.len()].to_vec()));
             let addend = self.receive(follower, 1).await?;
             self.add(follower, &addend[0], total)?;
         }
@@ -102,10 +115,11 @@ impl Lane {
                 self.swap(to_each(hands_to, total), &[]).await?;
             }
             for (&peer, subtotal) in peers.iter().zip(self.swap(to_each(peers, total), peers).await?) {
+                // What a lower peer adds to the total, it adds to the prefix too.
+                let before = before.as_deref_mut().filter(|_| peer < rank).unwrap_or_default();
+                before.iter_mut().zip(&*total).for_each(|(sum, old)| *sum = sum.wrapping_sub(*old));
                 self.add(peer, &subtotal, total)?;
-                if let Some(before) = before.as_deref_mut().filter(|_| peer < rank) {
-                    self.add(peer, &subtotal, before)?;
-                }
+                before.iter_mut().zip(&*total).for_each(|(sum, new)| *sum = sum.wrapping_add(*new));
             }
         }
         Ok(())

@@ -63,7 +63,7 @@ impl Wave<'_> {
         for layer in 0..model.config().layers {
             self.attend(layer).await;
             self.route_with_saved_bias(layer).await;
-            let schedule = self.schedule(layer, &no_earlier_demand, NO_DROPS).await?;
+            let schedule = self.schedule(layer, &no_earlier_demand, NO_DROPS, &mut []).await?;
             self.visit_experts(schedule, Default::default()).await?;
         }
         let score = |worker: &mut Worker, pack: &Pack| {

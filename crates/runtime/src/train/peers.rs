@@ -43,8 +43,8 @@ impl Peers {
         self.lane.all_reduce(words).await
     }
 
-    pub async fn scan(&mut self, counts: &[i64]) -> Result<Scan, MeshError> {
-        self.lane.scan(counts).await
+    pub async fn scan(&mut self, counts: &[i64], statistics: &mut [i64]) -> Result<Scan, MeshError> {
+        self.lane.scan_and_reduce(counts, statistics).await
     }
 
     pub async fn exchange_with(&mut self, outgoing: Vec<(usize, Bytes)>) -> Result<Vec<Bytes>, MeshError> {

@@ -4,6 +4,8 @@
 //! statistics after each slice and make the same nudge. Scores are computed a sequence at a time, and only
 //! those of the chosen experts are kept.
 
+use std::cell::LazyCell;
+
 use trimtab_balance::{Steering, top_k};
 use trimtab_exchange::{add_packed, pack};
 
@@ -71,7 +73,10 @@ impl Trainer {
 
 impl Wave<'_> {
     /// Routes the wave's tokens, going on from where earlier waves left `groups`.
-    pub(super) async fn steer(&mut self, layer: usize, groups: &mut Groups) -> Result<(), TrainError> {
+    ///
+    /// Returns this host's statistics of the last slice, if they are still to be summed over all hosts. They can then
+    /// travel with the counts, which saves a round.
+    pub(super) async fn steer(&mut self, layer: usize, groups: &mut Groups) -> Result<Vec<i64>, TrainError> {
         let (geometry, kernels) = (self.division.geometry, &self.trainer.kernels);
         let slice_words = self.trainer.state.controllers[layer].slice_words();
         for slice in geometry.slices_in(self.number) {
@@ -94,11 +99,21 @@ impl Wave<'_> {
                 }
             };
             self.turn.hurry(Phase::Routing, packs.collect(), route).await;
-            if slice_words > 0 {
-                self.nudge(layer, &mut groups.groups, slice_words).await?;
+            if slice_words == 0 {
+                continue;
             }
+            let mut sums = self.take_statistics(layer, groups.groups.len() * slice_words);
+            if geometry.groups() > 1 {
+                self.sum_in_groups(&groups.groups, &mut sums, slice_words).await?;
+            } else if slice + 1 < geometry.slices_in(self.number).end {
+                self.turn.wait(self.peers.all_reduce(&mut sums)).await?;
+            } else {
+                return Ok(sums);
+            }
+            self.turn.enter(Phase::Steering);
+            groups.nudge(&sums);
         }
-        Ok(())
+        Ok(Vec::new())
     }
 
     /// Routes the wave's tokens as an exported model would, and tells the controller nothing.
@@ -114,38 +129,45 @@ impl Wave<'_> {
         self.turn.compute(Phase::Routing, self.packs.iter_mut().collect(), route).await;
     }
 
-    /// Sums each group's statistics of the slice just routed over its hosts, and nudges its bias.
-    async fn nudge(
+    /// This host's statistics of the slice just routed, group after group.
+    fn take_statistics(&self, layer: usize, words: usize) -> Vec<i64> {
+        let mut sums = vec![0; words];
+        for mut worker in self.trainer.crew.scratches() {
+            drain_words(&mut sums, &mut worker.statistics[layer].slice);
+        }
+        sums
+    }
+
+    /// Adds to each group's statistics those of its other hosts.
+    async fn sum_in_groups(
         &mut self,
-        layer: usize,
-        groups: &mut [Group],
+        groups: &[Group],
+        sums: &mut [i64],
         slice_words: usize,
     ) -> Result<(), TrainError> {
-        let mut sums = vec![0; groups.len() * slice_words];
-        self.trainer
-            .crew
-            .scratches()
-            .for_each(|mut worker| drain_words(&mut sums, &mut worker.statistics[layer].slice));
-        if self.division.geometry.groups() == 1 {
-            self.turn.wait(self.peers.all_reduce(&mut sums)).await?;
-        } else {
-            // Runs of sequences are contiguous, so two hosts share at most one group.
-            let (mut shared, mut outgoing) = (Vec::new(), Vec::new());
-            for (index, (group, mine)) in groups.iter().zip(sums.chunks(slice_words)).enumerate() {
-                let mine = pack(mine);
-                shared.extend(group.partners.iter().map(|&partner| (partner, index)));
-                outgoing.extend(group.partners.iter().map(|&partner| (partner, mine.clone())));
-            }
-            for ((partner, index), theirs) in
-                shared.into_iter().zip(self.turn.wait(self.peers.exchange_with(outgoing)).await?)
-            {
-                add_packed(&theirs, &mut sums[index * slice_words..][..slice_words])
-                    .ok_or_else(|| wrong_size(partner))?;
-            }
+        // Runs of sequences are contiguous, so two hosts share at most one group.
+        let (mut shared, mut outgoing) = (Vec::new(), Vec::new());
+        for (index, (group, mine)) in groups.iter().zip(sums.chunks(slice_words)).enumerate() {
+            let mine = LazyCell::new(|| pack(mine));
+            shared.extend(group.partners.iter().map(|&partner| (partner, index)));
+            outgoing.extend(group.partners.iter().map(|&partner| (partner, (*mine).clone())));
         }
-        self.turn.enter(Phase::Steering);
-        groups.iter_mut().zip(sums.chunks(slice_words)).for_each(|(group, sum)| group.steering.nudge(sum));
+        let incoming = self.turn.wait(self.peers.exchange_with(outgoing)).await?;
+        for ((partner, index), theirs) in shared.into_iter().zip(incoming) {
+            let sum = &mut sums[index * slice_words..][..slice_words];
+            add_packed(&theirs, sum).ok_or_else(|| wrong_size(partner))?;
+        }
         Ok(())
+    }
+}
+
+impl Groups {
+    /// Corrects each group's bias by its summed statistics of one slice, if there are any.
+    pub fn nudge(&mut self, sums: &[i64]) {
+        if let Some(slice_words) = sums.len().checked_div(self.groups.len()).filter(|&words| words > 0) {
+            let each = self.groups.iter_mut().zip(sums.chunks(slice_words));
+            each.for_each(|(group, sum)| group.steering.nudge(sum));
+        }
     }
 }
 

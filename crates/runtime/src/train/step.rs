@@ -151,8 +151,9 @@ impl Wave<'_> {
         // Earlier waves steer first, and have first claim on capacity.
         let mut routed = self.turn.wait(sums.layers[layer].take(self.number)).await;
         self.announce("counts");
-        self.steer(layer, &mut routed.groups).await?;
-        let schedule = self.schedule(layer, &routed.record.demand, limits).await?;
+        let mut last_slice = self.steer(layer, &mut routed.groups).await?;
+        let schedule = self.schedule(layer, &routed.record.demand, limits, &mut last_slice).await?;
+        routed.groups.nudge(&last_slice);
         schedule.add_figures(&mut routed.record);
         drop(routed);
 
@@ -166,14 +167,16 @@ impl Wave<'_> {
     }
 
     /// Counts first. From them, and the demand of `earlier` waves, every host derives the same drops and plan.
+    /// `statistics` are summed over the hosts in the same round.
     pub(super) async fn schedule(
         &mut self,
         layer: usize,
         earlier: &[u64],
         limits: Limits,
+        statistics: &mut [i64],
     ) -> Result<Schedule, TrainError> {
         let counts = self.count(layer);
-        let scan = self.turn.wait(self.peers.scan(&counts)).await?;
+        let scan = self.turn.wait(self.peers.scan(&counts, statistics)).await?;
         self.turn.enter(Phase::Steering);
         let zones = self.division.geometry.zones;
         Ok(self.plan(
