@@ -24,13 +24,29 @@ fn run(seed: u64) -> Outcome {
     SIMULATOR.run(seed, &Targets::new())
 }
 
+/// The scenario that `seed` stood for before sentries. Seeds that were chosen for what they met keep to it.
+fn before_sentries(seed: u64) -> Scenario {
+    Scenario::among(seed, &faults_before_sentries(), 5)
+}
+
+fn faults_before_sentries() -> Vec<Fault> {
+    let faults: Vec<Fault> =
+        Fault::ALL.into_iter().filter(|fault| *fault != Fault::LeaderLinkCutOneWay).collect();
+    assert_eq!(faults.len(), 37, "name every new fault above");
+    faults
+}
+
+fn assert_all_pass(seeds: impl IntoParallelIterator<Item = u64>, scenario: impl Fn(u64) -> Scenario + Sync) {
+    LazyLock::force(&SIMULATOR);
+    let run = |seed| (seed, SIMULATOR.run_scenario(seed, &scenario(seed), &Targets::new()).violations);
+    let failed: Vec<_> = seeds.into_par_iter().map(run).filter(|(_, broken)| !broken.is_empty()).collect();
+    assert_eq!(failed, []);
+}
+
 #[test]
 fn a_fixed_share_of_seeds_passes() {
-    LazyLock::force(&SIMULATOR);
-    let seeds = (0..SEEDS).into_par_iter().chain(REGRESSIONS);
-    let failed: Vec<_> =
-        seeds.map(|seed| (seed, run(seed).violations)).filter(|(_, broken)| !broken.is_empty()).collect();
-    assert_eq!(failed, []);
+    assert_all_pass(0..SEEDS, Scenario::of);
+    assert_all_pass(REGRESSIONS, before_sentries);
 }
 
 #[test]
@@ -45,43 +61,47 @@ fn a_seed_replays_exactly_with_other_data_folders_and_neighbours() {
 
 #[test]
 fn hosts_whose_first_contact_outlasts_a_silence_train_and_recover() {
-    for seed in (0..).filter(|&seed| !Scenario::of(seed).storm && Scenario::of(seed).variant == 0).take(3) {
-        let mut scenario = Scenario::of(seed);
-        (scenario.layout.host_count, scenario.hosts_wanted) = (16, 16);
-        scenario.weather.first_contact_ms = 6500;
-        assert_eq!(SIMULATOR.run_scenario(seed, &scenario, &Targets::new()).violations, [], "seed {seed}");
+    for seed in
+        (0..).filter(|&seed| !before_sentries(seed).storm && before_sentries(seed).variant == 0).take(3)
+    {
+        assert_all_pass([seed], |seed| slow_to_meet(before_sentries(seed)));
     }
+}
+
+fn slow_to_meet(mut scenario: Scenario) -> Scenario {
+    (scenario.layout.host_count, scenario.hosts_wanted) = (16, 16);
+    scenario.weather.first_contact_ms = 6500;
+    scenario
+}
+
+/// Wards also take longer than a silence to reach their sentries.
+#[test]
+fn a_pool_with_sentries_finds_what_falls_silent() {
+    use Fault::*;
+    let silent = [HostFrozen, CoordinatorFrozen, HostIsolatedOneWay, LeaderLinkCutOneWay, Split];
+    assert_all_pass(0..2 * silent.len() as u64, |seed| {
+        let mut scenario = Scenario::among(seed, &[silent[seed as usize / 2]], 1);
+        scenario.layout.sentries = 1;
+        slow_to_meet(scenario)
+    });
 }
 
 /// Only a store that forgets, or disks that do, may make a leader wait for hosts that held nothing.
 #[test]
 fn hosts_that_left_for_good_hold_nothing_up() {
     let forgets = |fault: &Fault| fault.erases_store() || *fault == Fault::DisksDestroyed;
-    let nothing_forgets = |seed: &u64| !Scenario::of(*seed).faults.iter().any(forgets);
+    let nothing_forgets = |seed: &u64| !before_sentries(*seed).faults.iter().any(forgets);
     // In the last, a leader falls while a step's history is being written.
     let seeds: Vec<u64> = (0..).filter(nothing_forgets).take(30).chain([187]).collect();
-    LazyLock::force(&SIMULATOR);
-    let run = |seed| {
-        let scenario = Scenario { gone_hosts: 9, ..Scenario::of(seed) };
-        (seed, SIMULATOR.run_scenario(seed, &scenario, &Targets::new()).violations)
-    };
-    let failed: Vec<_> = seeds.into_par_iter().map(run).filter(|(_, broken)| !broken.is_empty()).collect();
-    assert_eq!(failed, []);
+    assert_all_pass(seeds, |seed| Scenario { gone_hosts: 9, ..before_sentries(seed) });
 }
 
 /// A longer list of faults or variants gives a seed another scenario, so these keep the lists that they were found with.
 #[test]
 fn the_first_regressions_pass_in_their_own_scenarios() {
-    let is_later = |fault: &Fault| matches!(fault, Fault::StoreForgetsAPause | Fault::StoreForgetsALeader);
-    let faults: Vec<Fault> = Fault::ALL.into_iter().filter(|fault| !is_later(fault)).collect();
-    assert_eq!(faults.len(), 35, "name every new fault above");
-    LazyLock::force(&SIMULATOR);
-    let run = |seed| {
-        (seed, SIMULATOR.run_scenario(seed, &Scenario::among(seed, &faults, 4), &Targets::new()).violations)
-    };
-    let failed: Vec<_> =
-        FIRST_REGRESSIONS.into_par_iter().map(run).filter(|(_, broken)| !broken.is_empty()).collect();
-    assert_eq!(failed, []);
+    let mut faults = faults_before_sentries();
+    faults.retain(|fault| !matches!(fault, Fault::StoreForgetsAPause | Fault::StoreForgetsALeader));
+    assert_all_pass(FIRST_REGRESSIONS, |seed| Scenario::among(seed, &faults, 4));
 }
 
 fn assert_caught(bug: Bug, promise: Promise) {

@@ -10,6 +10,7 @@
 //! can run all of it.
 
 pub mod coordinator;
+mod heartbeat;
 pub mod host;
 mod platform;
 mod protocol;

@@ -10,8 +10,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc;
-use trimtab_exchange::{MeshOptions, Sender};
+use trimtab_exchange::MeshOptions;
 use trimtab_job::Job;
 use trimtab_store::{
     HostId, JobId,
@@ -19,8 +18,6 @@ use trimtab_store::{
     saved::{Manifest, Piece},
 };
 
-/// Each side sends something this often within a host's `silence`, from a task that never computes.
-const BEATS_PER_SILENCE: u32 = 8;
 pub(crate) const MESSAGE_BYTES_MAX: usize = 256 << 20;
 /// Messages that may wait for a connection. A peer that lets more pile up is cut off.
 pub(crate) const OUTBOX_MESSAGES: usize = 64;
@@ -36,7 +33,7 @@ pub struct HostInfo {
     pub memory_bytes: u64,
     /// The threads that it computes with. With none it only serves its files.
     pub threads: usize,
-    /// It and the leader hang up on each other after hearing nothing for this long.
+    /// It and the leader hang up on each other after hearing nothing of each other for this long.
     pub silence: Duration,
 }
 
@@ -89,6 +86,23 @@ pub(crate) enum Order {
     Stop(EpochId),
     /// To rank 0, which tells the others.
     Committed(EpochId, Receipt),
+    Post(Post),
+}
+
+/// A host's part in the heartbeats of a large pool.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Post {
+    /// Vouch for these hosts to the leader, and for the leader to them.
+    Sentry(Vec<Ticket>),
+    /// Show `ticket` to the host at this address, with every beat.
+    Ward { sentry: Arc<str>, ticket: Ticket },
+}
+
+/// Names one connection to one leader, so that a sentry never vouches for an earlier or a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Ticket {
+    pub term: u128,
+    pub session: u64,
 }
 
 /// From a host to the leader.
@@ -165,22 +179,4 @@ pub(crate) enum Fault {
     /// A check failed, or the step panicked.
     #[error("the step was refused: {0}")]
     Refused(String),
-}
-
-/// Sends `outbox` in order, and `None` as a heartbeat when it is idle. Ends when either end does.
-pub(crate) async fn send_with_beats<T: Serialize + Sync>(
-    mut sender: Sender,
-    mut outbox: mpsc::Receiver<T>,
-    silence: Duration,
-) {
-    loop {
-        let message = match tokio::time::timeout(silence / BEATS_PER_SILENCE, outbox.recv()).await {
-            Ok(None) => return,
-            Ok(message) => message,
-            Err(_idle) => None,
-        };
-        if sender.send(&message, Bytes::new()).await.is_err() {
-            return;
-        }
-    }
 }

@@ -41,6 +41,8 @@ pub enum Fault {
     Split,
     /// One healthy host cannot send to another.
     LinkCutOneWay,
+    /// A host cannot send to the leading server, or the reverse, and nothing else is cut.
+    LeaderLinkCutOneWay,
     /// One member of the store is killed.
     StoreMemberKilled,
     /// One member of the store comes back with an empty disk.
@@ -81,7 +83,7 @@ pub enum Fault {
 
 impl Fault {
     /// Every fault.
-    pub const ALL: [Self; 37] = [
+    pub const ALL: [Self; 38] = [
         Self::KillIn(Phase::Counts),
         Self::KillIn(Phase::Dispatch),
         Self::KillIn(Phase::Combine),
@@ -101,6 +103,7 @@ impl Fault {
         Self::LeaderIsolated,
         Self::Split,
         Self::LinkCutOneWay,
+        Self::LeaderLinkCutOneWay,
         Self::StoreMemberKilled,
         Self::StoreMemberWiped,
         Self::StoreMemberOld,
@@ -193,6 +196,10 @@ impl<T: Testbed> Nemesis<'_, T> {
                 Some(self.cut(both_ways(side, other)))
             }
             Fault::LinkCutOneWay => Some(self.cut(vec![(host, hosts[1])])),
+            Fault::LeaderLinkCutOneWay => {
+                let pair = self.dice.pick(&[(host, leader), (leader, host)]);
+                Some(self.cut(vec![pair]))
+            }
             Fault::StoreMemberKilled => self.spare_member().map(|member| self.strike(&[member], Blow::Kill)),
             Fault::StoreMemberWiped | Fault::StoreMemberOld => {
                 let member = self.spare_member()?;

@@ -134,6 +134,11 @@ impl Receiver {
         self.patience = patience;
     }
 
+    /// When the last byte came, if a receive was cancelled in the middle of a message.
+    pub fn partly_heard_at(&self) -> Option<Instant> {
+        self.waiting_since.filter(|_| self.decoder.is_inside_frame())
+    }
+
     pub(crate) fn report_to(&mut self, activity: Arc<Activity>) {
         self.activity = activity;
     }

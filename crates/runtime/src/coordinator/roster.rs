@@ -23,14 +23,14 @@ use trimtab_store::{
 
 use super::{
     election::swap_surely,
+    sentries::Posting,
     standing::Standing,
     term::{Deposed, Term},
 };
 use crate::{
     HostInfo,
-    protocol::{
-        EpochId, Greeting, Hello, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Report, Seat, send_with_beats,
-    },
+    heartbeat::{Heard, Heart},
+    protocol::{EpochId, Greeting, Hello, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Report, Seat},
     train::NUMERICS_VERSION,
 };
 
@@ -57,6 +57,8 @@ pub(super) struct Session {
     pub number: u64,
     pub info: HostInfo,
     pub gone: CancellationToken,
+    pub heart: Arc<Heart>,
+    pub posting: Posting,
     /// The epoch that it was last told to start, and where that epoch's reports go.
     pub epoch: Option<(EpochId, mpsc::Sender<(HostId, Report)>)>,
     orders: mpsc::Sender<Order>,
@@ -79,13 +81,12 @@ pub(super) async fn attend(term: Arc<Term>, connection: Connection) {
     let Ok((Hello { numerics, info, seat }, _)) = receiver.receive(MESSAGE_BYTES_MAX).await else { return };
     let silence = info.silence;
     sender.set_patience(Some(silence));
-    receiver.set_patience(Some(silence));
     let greeting = greet(&term, numerics, &info.peer);
     if sender.send(&greeting, Bytes::new()).await.is_err() || greeting.is_err() {
         return;
     }
 
-    let (id, gone) = (info.peer.id.clone(), CancellationToken::new());
+    let (id, gone, heart) = (info.peer.id.clone(), CancellationToken::new(), Heart::new(silence));
     let (orders, outbox) = mpsc::channel(OUTBOX_MESSAGES);
     let number = {
         let mut state = term.state.lock();
@@ -94,7 +95,16 @@ pub(super) async fn attend(term: Arc<Term>, connection: Connection) {
         let host = state.hosts.entry(id.clone()).or_default();
         let old = host.session.take().inspect(|old| old.gone.cancel());
         let displaced = old.map(|old| old.info.peer.address).filter(|address| *address != info.peer.address);
-        host.session = Some(Session { number, info, gone: gone.clone(), epoch: None, orders, displaced });
+        host.session = Some(Session {
+            number,
+            info,
+            gone: gone.clone(),
+            heart: heart.clone(),
+            posting: Posting::default(),
+            epoch: None,
+            orders,
+            displaced,
+        });
         host.standing.arrived(Instant::now());
         host.seat = host.seat.take().or(seat);
         number
@@ -106,8 +116,8 @@ pub(super) async fn attend(term: Arc<Term>, connection: Connection) {
     tokio::select! {
         biased;
         () = gone.cancelled() => {}
-        () = send_with_beats(sender, outbox, silence) => {}
-        () = relay_reports(&term, &id, receiver) => {}
+        () = heart.send(sender, outbox) => {}
+        () = listen(&term, &id, &heart, receiver) => {}
     }
     gone.cancel();
     if let Some(host) = term.state.lock().hosts.get_mut(&id) {
@@ -135,14 +145,22 @@ fn greet(term: &Term, numerics: u32, peer: &Peer) -> Greeting {
     }
 }
 
-async fn relay_reports(term: &Term, id: &HostId, mut receiver: Receiver) {
-    while let Ok((message, _)) = receiver.receive::<Option<(EpochId, Report)>>(MESSAGE_BYTES_MAX).await {
-        let Some((epoch, report)) = message else { continue };
-        let state = term.state.lock();
-        let current = state.hosts.get(id).and_then(|host| host.session.as_ref()?.epoch.as_ref());
-        if let Some((_, inbox)) = current.filter(|(current, _)| *current == epoch) {
-            // The inbox has room for all that an epoch's hosts can say. It is closed once the epoch ends.
-            let _ = inbox.try_send((id.clone(), report));
+async fn listen(term: &Term, id: &HostId, heart: &Heart, mut receiver: Receiver) {
+    while let Some(heard) = heart.receive::<(EpochId, Report)>(&mut receiver).await {
+        let (state, now) = (term.state.lock(), Instant::now());
+        let Some(session) = state.hosts.get(id).and_then(|host| host.session.as_ref()) else { return };
+        match heard {
+            Heard::Message((epoch, report)) => {
+                if let Some((_, inbox)) = session.epoch.as_ref().filter(|(current, _)| *current == epoch) {
+                    // The inbox has room for all that an epoch's hosts can say. It is closed once the epoch ends.
+                    let _ = inbox.try_send((id.clone(), report));
+                }
+            }
+            Heard::Roll(roll) => {
+                let wards =
+                    roll.iter().filter_map(|(ward, age)| Some((session.posting.wards.get(ward)?, *age)));
+                wards.for_each(|(ward, age)| ward.vouch(now, age));
+            }
         }
     }
 }

@@ -23,7 +23,7 @@ use super::{
     reading::SegmentCache,
     register::{self, Memory, Register},
     roster::{self, HostEntry},
-    schedule,
+    schedule, sentries,
 };
 
 /// How long a job keeps off a host that it was told to avoid.
@@ -175,6 +175,7 @@ pub(super) async fn lead(
         biased;
         () = term.over.cancelled() => {}
         () = admit(&term, acceptor) => {}
+        _ = sentries::run(&term) => {}
         _ = register::clear_lapses(&term) => {}
         _ = work => {}
     }

@@ -10,6 +10,7 @@ mod epoch;
 mod retention;
 mod saver;
 mod scribe;
+mod watch;
 
 use std::{
     sync::{Arc, Weak},
@@ -29,12 +30,11 @@ use trimtab_exchange::ConnectionError::{NotTrimtab, Version, WrongSecret};
 use trimtab_exchange::{Acceptor, Endpoint, Purpose, Receiver, Sender, Switchboard};
 use trimtab_store::files::{self, Disk, FileClient, Shelf};
 
+use self::watch::{Lookout, Watch};
 use crate::{
     HostInfo, Platform,
-    protocol::{
-        EpochId, Greeting, Hello, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Receipt, Report, Seat,
-        send_with_beats,
-    },
+    heartbeat::{Heard, Heart},
+    protocol::{EpochId, Greeting, Hello, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Receipt, Report, Seat},
     train::NUMERICS_VERSION,
     watchdog::Watchdog,
 };
@@ -63,6 +63,8 @@ struct Host {
     switchboard: Switchboard,
     /// Alive while the compute thread of an earlier epoch still hangs.
     hung: Mutex<Weak<Watchdog>>,
+    /// Alive while there is a leader.
+    lookout: Mutex<Weak<Lookout>>,
 }
 
 /// The epoch in hand. Dropping it ends the work.
@@ -77,7 +79,13 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
     assert!(!config.servers.is_empty(), "a host needs the address of a server");
     let shelf = Shelf::new(config.info.peer.id.clone(), config.disk.clone());
     let files = FileClient::new(config.endpoint.clone(), Some(shelf.clone()));
-    let host = Arc::new(Host { config, files, switchboard: Switchboard::default(), hung: Mutex::default() });
+    let host = Arc::new(Host {
+        config,
+        files,
+        switchboard: Switchboard::default(),
+        hung: Mutex::default(),
+        lookout: Mutex::default(),
+    });
     let follow = async {
         let mut seat = None;
         loop {
@@ -87,10 +95,11 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
                 host.config.servers.iter().map(|server| Box::pin(call_until_welcome(&host, server, &hello)));
             let ((sender, receiver), ..) = select_all(calls).await;
             let (reports, outbox) = mpsc::channel(OUTBOX_MESSAGES);
+            let heart = Heart::new(host.config.info.silence);
             tokio::select! {
                 biased;
-                () = send_with_beats(sender, outbox, host.config.info.silence) => {}
-                () = obey(&host, receiver, reports, &mut seat) => {}
+                () = heart.send(sender, outbox) => {}
+                () = obey(&host, &heart, receiver, reports, &mut seat) => {}
             }
             tracing::info!(host = %host.config.info.peer.id, "lost the leading server; looking for one");
         }
@@ -106,9 +115,17 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
 async fn accept(host: &Host, shelf: &Shelf, mut acceptor: Acceptor) {
     let mut services = JoinSet::new();
     loop {
-        match acceptor.next().await {
+        let call = acceptor.next().await;
+        while services.try_join_next().is_some() {}
+        match call {
+            (Purpose::Watch, connection) => {
+                services.spawn(watch::answer(
+                    host.lookout.lock().clone(),
+                    connection,
+                    host.config.info.silence,
+                ));
+            }
             (Purpose::Files, connection) => {
-                while services.try_join_next().is_some() {}
                 services.spawn(files::serve(connection, shelf.clone(), host.files.clone()));
             }
             (Purpose::Control, _) => {}
@@ -151,15 +168,17 @@ async fn call_until_welcome(host: &Host, server: &str, hello: &Hello) -> (Sender
 /// Carries out the leader's orders until it falls silent.
 async fn obey(
     host: &Arc<Host>,
+    heart: &Arc<Heart>,
     mut receiver: Receiver,
     reports: mpsc::Sender<(EpochId, Report)>,
     seat: &mut Option<Seat>,
 ) {
     let mut current: Option<Current> = None;
-    while let Ok((order, _)) = receiver.receive::<Option<Order>>(MESSAGE_BYTES_MAX).await {
+    let mut watch = Watch::new(host, heart.clone());
+    while let Some(Heard::Message(order)) = heart.receive(&mut receiver).await {
         match order {
-            None => {}
-            Some(Order::Start(assignment)) => {
+            Order::Post(post) => watch.take_up(host, post),
+            Order::Start(assignment) => {
                 let id = assignment.epoch.clone();
                 *seat = Some(Seat { epoch: id.clone(), rank: assignment.rank });
                 // One step at most awaits its commit.
@@ -168,8 +187,8 @@ async fn obey(
                 let work = tokio::spawn(epoch::run(host.clone(), *assignment, line));
                 current = Some(Current { id, receipts, _work: AbortOnDropHandle::new(work) });
             }
-            Some(Order::Stop(id)) => drop(current.take_if(|current| current.id == id)),
-            Some(Order::Committed(id, receipt)) => {
+            Order::Stop(id) => drop(current.take_if(|current| current.id == id)),
+            Order::Committed(id, receipt) => {
                 if let Some(current) = current.as_ref().filter(|current| current.id == id) {
                     let _ = current.receipts.try_send(receipt);
                 }
