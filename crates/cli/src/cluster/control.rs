@@ -32,7 +32,7 @@ const CLIENTS_GRACE: Duration = Duration::from_secs(5);
 /// The sole right to start, stop or join a folder's cluster, until it is dropped.
 pub struct Door {
     folder: Folder,
-    _lock: File,
+    lock: File,
 }
 
 impl Door {
@@ -55,7 +55,7 @@ impl Door {
     pub(super) fn try_open(folder: &Folder) -> std::io::Result<Option<Self>> {
         let lock = File::create(folder.control("door"))?;
         match lock.try_lock() {
-            Ok(()) => Ok(Some(Self { folder: folder.clone(), _lock: lock })),
+            Ok(()) => Ok(Some(Self { folder: folder.clone(), lock })),
             Err(TryLockError::WouldBlock) => Ok(None),
             Err(TryLockError::Error(error)) => Err(error),
         }
@@ -104,7 +104,8 @@ impl Door {
             .args(["cluster", "supervise", "--dir"])
             .arg(folder.path())
             .current_dir("/")
-            .stdin(Stdio::null())
+            // It holds the door too until it has taken its part, in case this command is killed meanwhile.
+            .stdin(self.lock.try_clone()?)
             .stdout(Stdio::null())
             .stderr(folder.open_log("supervisor")?)
             .spawn()?;

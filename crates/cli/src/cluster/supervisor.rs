@@ -36,6 +36,8 @@ pub async fn supervise(folder: Folder) -> Outcome {
     raise_open_file_limit();
     let (mut stop, mut reload) = (signal(SignalKind::terminate())?, signal(SignalKind::hangup())?);
     let _claim = Claim::take(&folder.supervisor(), "")?;
+    // That was the door, lent by the command that started us.
+    rustix::stdio::dup2_stdin(std::fs::File::open("/dev/null")?)?;
     let mut supervisor = Supervisor::new(folder)?;
     let mut outcome = supervisor.lay_out();
     while outcome.is_ok() && !supervisor.is_unwanted() {
