@@ -68,8 +68,9 @@ class Client:
                 return {"statuses": [status], "steps": [self.sighting(job, step) for step in steps]}
             case {"saved_step": _}:
                 return {"statuses": [answer]}
-            case [{"saved_step": _}, *_]:
-                return {"statuses": answer}
+            case [{"submitted_at": _}, *_]:
+                unconfirmed = [job["id"] for job in answer if "saved_step" not in job]
+                return {"statuses": [job for job in answer if "saved_step" in job], "unconfirmed": unconfirmed}
             case {"drops": list(drops), "next": None}:
                 return {"ledger": ledger(drops)}
             case {"token": _}:

@@ -50,7 +50,7 @@ def never_changes(history):
 def nothing_confirmed_is_lost(history):
     for call in history.calls:
         if call["code"] == 200 and (call["method"], call["path"]) == ("GET", "jobs"):
-            listed = {status["id"] for status in call.get("statuses", [])}
+            listed = {status["id"] for status in call.get("statuses", [])} | set(call.get("unconfirmed", []))
             missing = [job for job in history.jobs if job not in listed and history.known(job, call["sent"]) >= 0]
             yield not missing, f"the queue lacked {missing} at {call['at']:.1f}"
         elif "job" in call and history.known(call["job"], call["sent"]) >= 0:

@@ -22,7 +22,8 @@ hosts load and compute meanwhile. Servers remember the newest edition too.
 
 A new leader hears half the hosts. If none has a later edition, the jobs at rest are current, and a running job is once a host that keeps its
 manifests has spoken. If one has, the leader rebuilds from the disks until the hash matches, or at most one host is absent or empty. The hash is what
-lets it go on while hosts that held nothing are away. `drain --forget` is the override: nobody waits for a forgotten host.
+lets it go on while hosts that held nothing are away. `drain --forget` is the override: nobody waits for a forgotten host. No edition can be written
+without a quorum, so until then the store's list of hosts remembers whom to forget; a new leader once took them back from the old edition.
 
 Tokens are only ever added and revoked, so any two editions merge, and a revocation wins.
 
@@ -41,7 +42,8 @@ Three smaller cases are as blind:
 - What is confirmed while no host can write is in the store alone.
 
 **The price.** A leader that takes over with more than half the hosts away now waits, though its store is almost surely current. And while the
-hosts with a running job's manifests are away from a new leader, `queue` answers nobody: its step would be only a lower bound.
+hosts with a running job's manifests are away from a new leader, that job has no status: its step would be only a lower bound. At first `queue` then
+answered nobody. It now lists the job as `unconfirmed`, with no step at all, since a zero or a bound would be read as a step.
 
 ## What the simulator found
 

@@ -52,7 +52,7 @@ class Cluster:
         """What the queue, the job's status and `/metrics` each give as its saved step, of those that answer."""
         token = self.layout["token"]
         statuses = [*(self.ask(token, "jobs")[1] or []), *filter(None, [self.ask(token, f"jobs/{job}")[1]])]
-        steps = {status["saved_step"] for status in statuses if status["id"] == job}
+        steps = {status["saved_step"] for status in statuses if status["id"] == job and "saved_step" in status}
         with suppress(OSError):
             request = urllib.request.Request(f"{self.layout['url']}/metrics", headers={"Authorization": f"Bearer {token}"})
             steps |= set(steps_in_metrics(urllib.request.urlopen(request, timeout=3).read()).values())
@@ -102,7 +102,7 @@ def paused_at(cluster, job, step):
 
 
 def brief(statuses):
-    return {status["id"]: (status["state"], status["saved_step"], status["digest"]) for status in statuses}
+    return {status["id"]: (status["state"], status.get("saved_step"), status.get("digest")) for status in statuses}
 
 
 def one_host(cluster, steps, *settings, job="short"):

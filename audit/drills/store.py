@@ -140,6 +140,12 @@ def outdate_the_store(cluster, stores, ignorant):
     return tokens, queue
 
 
+def only_withholds(answer, queue):
+    """Whether every job is listed, either as it is or with no step and no state."""
+    shown = brief(answer)
+    return shown.keys() == queue.keys() and all(shown[job] in (queue[job], ("unconfirmed", None, None)) for job in queue)
+
+
 def watch(cluster, tokens, queue, seconds, enough=None):
     """Asks as each user, again and again. Returns the wrong answers, and how many were right."""
     wrong, right, deadline = set(), 0, time.time() + seconds
@@ -148,7 +154,7 @@ def watch(cluster, tokens, queue, seconds, enough=None):
             code, answer = cluster.ask(token, "jobs")
             if code == 401 if user == "revoked" else code == 200 and brief(answer) == queue:
                 right += 1
-            elif code not in (0, 429, 503):
+            elif code not in (0, 429, 503) and not (code == 200 and user != "revoked" and only_withholds(answer, queue)):
                 wrong.add(f"{user}: {code} {answer and sorted(brief(answer).items() ^ queue.items())}")
             if right == enough:
                 break

@@ -106,7 +106,12 @@ class Trial:
                 job.steps = trimtab("steps", job.id, env=self.admin)
 
     def queue(self):
-        return trimtab("queue", env=self.admin)
+        """Asks until the leader can confirm every job."""
+        while True:
+            jobs = trimtab("queue", env=self.admin)
+            if all(job["state"] != "unconfirmed" for job in jobs):
+                return jobs
+            time.sleep(0.1)
 
     def sleep_until(self, seconds):
         time.sleep(max(0, self.start + seconds - time.time()))

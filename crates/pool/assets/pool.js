@@ -5,7 +5,7 @@ import { badge, element, jobLink, show, table, tile } from "./dom.js";
 import * as format from "./format.js";
 
 const ENDED_SHOWN = 100;
-const STATE_ORDER = ["stalled", "running", "queued", "paused"];
+const STATE_ORDER = ["unconfirmed", "stalled", "running", "queued", "paused"];
 
 const inState = (items, ...states) => items.filter((item) => states.includes(item.state));
 
@@ -14,12 +14,13 @@ const JOB_COLUMNS = {
   User: (job) => job.user,
   State: (job) => badge(job.state),
   "Saved steps": (job) =>
+    job.steps &&
     element(
       "div.row",
       element("progress", { max: job.steps, value: job.saved_step }),
       `${format.count(job.saved_step)} / ${format.count(job.steps)}`,
     ),
-  Hosts: (job) => `${job.hosts.length} / ${job.hosts_wanted}`,
+  Hosts: (job) => job.hosts && `${job.hosts.length} / ${job.hosts_wanted}`,
   Priority: (job) => job.priority,
   Submitted: (job) => format.clock(job.submitted_at),
   Reason: (job) => job.reason,
@@ -42,7 +43,7 @@ export function queuePage(main) {
   main.append(element("h1", "Queue"), tiles, active, ended);
   async function refresh() {
     const [jobs, hosts] = await Promise.all([get(["jobs"]), get(["hosts"])]);
-    const [running, stalled] = [inState(jobs, "running"), inState(jobs, "stalled")];
+    const [running, stalled] = [inState(jobs, "running"), inState(jobs, "stalled", "unconfirmed")];
     const users = new Set(running.map((job) => job.user));
     const live = hosts.length - inState(hosts, "down").length;
     show(

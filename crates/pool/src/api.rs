@@ -36,6 +36,33 @@ pub struct JobStatus {
     pub submitted_at: f64,
 }
 
+/// A job in the queue.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged)]
+pub enum QueueEntry {
+    /// As is usual.
+    Confirmed(JobStatus),
+    /// Its status would be refused.
+    Unconfirmed(UnconfirmedJob),
+}
+
+/// A job that may have saved more steps, or taken more orders, than the leader can find. So it has no `saved_step`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct UnconfirmedJob {
+    /// Unique in the pool.
+    pub id: String,
+    /// From the job file.
+    pub name: String,
+    /// Who submitted it.
+    pub user: String,
+    /// Always `unconfirmed`.
+    pub state: String,
+    /// What is missing, and what to do.
+    pub reason: String,
+    /// Unix time in seconds.
+    pub submitted_at: f64,
+}
+
 /// What the owner of a job may see beyond its line in the queue.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct JobReport {

@@ -75,6 +75,25 @@ fn a_job_that_is_shrunk_grown_preempted_paused_and_drained_keeps_its_digests() {
 }
 
 #[test]
+fn a_job_that_cannot_be_confirmed_is_listed_beside_the_others_without_a_step() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 6 --no-restart");
+    workspace.ask("submit job.toml --no-wait --id waiting --set min_hosts=99 --hosts 99");
+    workspace.ask(&format!("submit job.toml --no-wait {ENDLESS} --id running --hosts 2"));
+    let (trainers, server) = (workspace.saves_on("running", 2), workspace.process("pool", "s0"));
+    server.kill();
+    trainers.iter().for_each(|host| workspace.process("pool", host).kill());
+    let _server = server.start_by_hand(&workspace);
+
+    let queue = workspace.run("queue --dir pool");
+    assert_eq!((&queue[0]["state"], &queue[0]["saved_step"]), (&"queued".into(), &0.into()));
+    assert_eq!((&queue[1]["state"], queue[1].get("saved_step")), (&"unconfirmed".into(), None));
+    assert!(queue[1]["reason"].as_str().unwrap().contains("--forget"));
+    assert_eq!(workspace.run(&format!("drain {} --forget --dir pool", trainers.join(" "))).len(), 2);
+    assert_eq!(workspace.run("hosts --dir pool").len(), 4);
+}
+
+#[test]
 fn a_job_goes_on_in_a_new_pool_from_its_archive() {
     let workspace = Workspace::new();
     let job = "job.toml --set steps=20000 --set save.keep_every=5 --set balance.capacity_factor=1.0";

@@ -16,8 +16,8 @@ use trimtab_weights::ExportFile;
 use self::transport::{Call, Transport};
 use crate::api::{
     Archived, Credentials, DropsPage, DropsQuery, EXPORTED_STEP_HEADER, Estimate, ExportQuery, HostStatus,
-    JobReport, JobStatus, NewUser, RestoreQuery, Role, StepsPage, StepsQuery, Submission, Ticket, User,
-    Verification,
+    JobReport, JobStatus, NewUser, QueueEntry, RestoreQuery, Role, StepsPage, StepsQuery, Submission, Ticket,
+    User, Verification,
 };
 use crate::token::{Token, random_hex};
 
@@ -79,7 +79,7 @@ impl Client {
     }
 
     /// Every job, oldest first.
-    pub async fn queue(&self) -> Answer<Vec<JobStatus>> {
+    pub async fn queue(&self) -> Answer<Vec<QueueEntry>> {
         self.ask(Method::GET, &["jobs"], QUICK).await
     }
 

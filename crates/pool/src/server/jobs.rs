@@ -9,7 +9,7 @@ use trimtab_store::JobId;
 use super::Server;
 use super::admission::admit;
 use super::error::{ApiError, Body, Path, Reply};
-use crate::api::{Estimate, JobState, JobStatus, Submission, User};
+use crate::api::{Estimate, JobState, JobStatus, QueueEntry, Submission, UnconfirmedJob, User};
 use crate::client::fresh_job_id;
 
 /// Bounds the store, and the work of a round of scheduling, against a script that has run away.
@@ -70,12 +70,20 @@ pub(crate) fn find_own(leader: &Leader, caller: &User, job: &str) -> Result<JobV
 }
 
 /// List every job, oldest first
-#[utoipa::path(get, path = "/v1/jobs", operation_id = "queue", responses((status = OK, body = Vec<JobStatus>)))]
-pub(super) async fn list(State(server): State<Server>, _: User) -> Reply<Vec<JobStatus>> {
+#[utoipa::path(get, path = "/v1/jobs", operation_id = "queue", responses((status = OK, body = Vec<QueueEntry>)))]
+pub(super) async fn list(State(server): State<Server>, _: User) -> Reply<Vec<QueueEntry>> {
     let leader = server.leader()?;
-    let mut jobs: Vec<JobStatus> = leader.queue()?.iter().map(JobStatus::from).collect();
-    jobs.sort_by(|one, other| one.submitted_at.total_cmp(&other.submitted_at));
-    Ok(Json(jobs))
+    let mut views = leader.queue()?;
+    views.sort_by(|one, other| one.card.submitted_at.total_cmp(&other.card.submitted_at));
+    let entry = |view: &JobView| match leader.check_current(view) {
+        Ok(()) => QueueEntry::Confirmed(view.into()),
+        Err(why) => {
+            let JobStatus { id, name, user, submitted_at, .. } = view.into();
+            let (state, reason) = ("unconfirmed".into(), why.to_string());
+            QueueEntry::Unconfirmed(UnconfirmedJob { id, name, user, state, reason, submitted_at })
+        }
+    };
+    Ok(Json(views.iter().map(entry).collect()))
 }
 
 /// Queue a job

@@ -271,26 +271,35 @@ pub(super) async fn confirm_last_writes(term: &Term) -> Result<(), Deposed> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use trimtab_job::JobSpec;
     use trimtab_store::saved::adoptable;
 
     use super::*;
 
-    #[test]
-    fn a_rebuilt_record_stops_where_the_pause_did() {
+    /// The card of a job of 99 steps, with these further settings.
+    pub fn card(settings: &str) -> Card {
         let folder = tempfile::tempdir().unwrap();
         let data =
             trimtab_data::write_synthetic(&folder.path().join("data"), 256, &[("text", 40_000)]).unwrap();
-        let job = Job::bind(JobSpec::parse("steps = 99\ndata.path = 'data'", &[]).unwrap(), &data).unwrap();
-        let card = Card {
+        let job = Job::bind(
+            JobSpec::parse(&format!("steps = 99\ndata.path = 'data'\n{settings}"), &[]).unwrap(),
+            &data,
+        )
+        .unwrap();
+        Card {
             user: "ada".into(),
             job: job.into(),
             submitted_at: 0.0,
             wish: Wish::Run,
             version: 1,
             halt: None,
-        };
+        }
+    }
+
+    #[test]
+    fn a_rebuilt_record_stops_where_the_pause_did() {
+        let card = card("");
         let disks = [16, 17]
             .map(|step| File::new("j".parse().unwrap(), step, 3, Kind::Manifest, "".into()).id().clone());
         let saved = Some(Saved { manifest: disks[0].clone(), digest: "sixteen".into() });

@@ -111,15 +111,17 @@ impl Leader {
         Ok(view)
     }
 
-    /// The [`Self::status`] of every job, or no answer: a list that left one out would say that it was lost.
+    /// Every job, or no answer: a list that left one out would say that it was lost. Of a job that is not
+    /// current, the step and the state must not be shown.
     pub fn queue(&self) -> Result<Vec<JobView>, LeaderError> {
         self.check_informed()?;
         let views = self.jobs();
-        views.iter().try_for_each(|view| self.check_current(view))?;
-        Ok(views)
+        // A loss may have come to light meanwhile.
+        self.check_informed().map(|()| views)
     }
 
-    fn check_current(&self, view: &JobView) -> Result<(), LeaderError> {
+    /// Fails, with the reason, unless a client may rely on the view's step and state.
+    pub fn check_current(&self, view: &JobView) -> Result<(), LeaderError> {
         if view.is_current {
             return Ok(());
         }
@@ -242,12 +244,17 @@ impl Leader {
     pub async fn forget(&self, id: &HostId) -> Result<(), LeaderError> {
         {
             let mut state = self.term.state.lock();
-            if state.hosts.get(id).ok_or_else(|| no_such_host(id))?.session.is_some() {
+            let host = state.hosts.get(id);
+            if host.is_none() && !state.forgotten.contains(id) {
+                return Err(no_such_host(id));
+            }
+            if host.is_some_and(|host| host.session.is_some()) {
                 return Err(LeaderError::Conflict(format!(
                     "host {id} is still running; drain it and stop it first"
                 )));
             }
             state.hosts.remove(id);
+            state.forgotten.insert(id.clone());
         }
         self.publish_roster().await
     }
@@ -314,7 +321,7 @@ async fn copy_when_hosts_come(term: Arc<Term>, card: File, copies: usize) {
 
 fn awaiting(why: &str) -> LeaderError {
     LeaderError::Unavailable(format!(
-        "{why}; start the hosts that `trimtab hosts` shows as down, or `trimtab drain HOST --forget` those that are gone \
+        "{why}; start the hosts that `trimtab hosts` shows as down, or `trimtab drain HOST... --forget` those that are gone \
          for good"
     ))
 }

@@ -84,3 +84,26 @@ impl<'a> Needs<'a> {
         self.unread.contains(&file.step) || self.unread.contains(&self.record.saved_step())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use trimtab_store::files::File;
+
+    use super::{super::jobs::tests::card, *};
+
+    /// Its copies are for good, though no manifest lists it as kept until the next step is saved.
+    #[test]
+    fn the_newest_step_of_a_fast_job_is_repaired_only_if_it_will_be_kept() {
+        let record = JobRecord::new(card("save.keep_every = 5"));
+        let file = |step, kind| File::new("j".parse().unwrap(), step, 1, kind, "".into()).id().clone();
+        let card = file(1, Kind::Card);
+        for (step, fleeting) in [(4, true), (5, false)] {
+            let shards = vec![Shard { file: file(step, Kind::Shard), pieces: Vec::new() }];
+            let manifest = Manifest { step, shards, ..Manifest::before_first_step(0, blake3::hash(b"")) };
+            let manifests = vec![(file(step, Kind::Manifest), Some(manifest.into()))];
+            let needs = Needs::new(&record, &card, &manifests, true);
+            let found: Vec<bool> = needs.wanted.iter().map(|wanted| wanted.fleeting).collect();
+            assert_eq!(found, [false, fleeting, fleeting], "card, manifest and shard at step {step}");
+        }
+    }
+}

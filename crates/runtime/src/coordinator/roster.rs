@@ -4,7 +4,8 @@
 //! - A host is present exactly while its session lives. A new connection under the same id ends the
 //!   old session, so a restart is never mistaken for continuity. If the old one then calls again, two
 //!   processes share the id, and it is refused.
-//! - The store remembers only which hosts exist and which are draining.
+//! - The store remembers only which hosts exist, which are draining, and which are forgotten while the register
+//!   still lists them.
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
@@ -25,7 +26,7 @@ use super::{
     election::swap_surely,
     sentries::Posting,
     standing::Standing,
-    term::{Deposed, Term},
+    term::{Deposed, State, Term},
 };
 use crate::{
     HostInfo,
@@ -92,6 +93,7 @@ pub(super) async fn attend(term: Arc<Term>, connection: Connection) {
         let mut state = term.state.lock();
         state.sessions += 1;
         let number = state.sessions;
+        state.forgotten.remove(&id);
         let host = state.hosts.entry(id.clone()).or_default();
         let old = host.session.take().inspect(|old| old.gone.cancel());
         let displaced = old.map(|old| old.info.peer.address).filter(|address| *address != info.peer.address);
@@ -189,16 +191,29 @@ pub(super) async fn await_hosts(term: &Term) {
     }
 }
 
-/// The known hosts, and the record that listed them.
-pub(super) async fn load(
-    records: &dyn Records,
-) -> Result<(BTreeMap<HostId, HostEntry>, Option<Vec<u8>>), RecordsError> {
+/// The store's record: whether each host is draining, or `None` if it is forgotten.
+type Listing = BTreeMap<HostId, Option<bool>>;
+
+/// Reads the store's record into `state`, and returns it as it was stored.
+pub(super) async fn load(records: &dyn Records, state: &mut State) -> Result<Option<Vec<u8>>, RecordsError> {
     let stored = records.get(KEY).await?;
-    let draining: BTreeMap<HostId, bool> =
+    let listing: Listing =
         stored.as_ref().and_then(|bytes| serde_json::from_slice(bytes).ok()).unwrap_or_default();
-    let hosts =
-        draining.into_iter().map(|(id, draining)| (id, HostEntry { draining, ..HostEntry::default() }));
-    Ok((hosts.collect(), stored))
+    for (id, draining) in listing {
+        match draining {
+            Some(draining) => drop(state.hosts.insert(id, HostEntry { draining, ..HostEntry::default() })),
+            None => drop(state.forgotten.insert(id)),
+        }
+    }
+    Ok(stored)
+}
+
+impl State {
+    fn listing(&self) -> Listing {
+        let known = self.hosts.iter().map(|(id, host)| (id.clone(), Some(host.draining)));
+        let forgotten = self.forgotten.iter().filter(|id| self.register.may_list(id));
+        known.chain(forgotten.map(|id| (id.clone(), None))).collect()
+    }
 }
 
 /// Keeps the store's list of hosts current.
@@ -215,10 +230,9 @@ pub(super) async fn store(term: &Arc<Term>) -> Result<(), Deposed> {
     // In a task of its own, for the same reason as a job's swap.
     let write = tokio::spawn(async move {
         let mut stored = term.stored_roster.lock().await;
-        let draining: BTreeMap<HostId, bool> =
-            term.state.lock().hosts.iter().map(|(id, host)| (id.clone(), host.draining)).collect();
-        let new = serde_json::to_vec(&draining).expect("plain data always encodes");
-        if stored.as_ref() == Some(&new) || stored.is_none() && draining.is_empty() {
+        let listing = term.state.lock().listing();
+        let new = serde_json::to_vec(&listing).expect("plain data always encodes");
+        if stored.as_ref() == Some(&new) || stored.is_none() && listing.is_empty() {
             return Ok(());
         }
         match swap_surely(&*term.config.records, KEY, stored.as_deref(), &new, Instant::now()).await {

@@ -6,7 +6,11 @@
 //!   reads everything again.
 //! - The lock on the state is never held across an await.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tokio::{sync::watch, task::JoinSet, time::Instant};
@@ -36,6 +40,8 @@ pub(super) struct Deposed;
 
 pub(super) struct State {
     pub hosts: BTreeMap<HostId, HostEntry>,
+    /// Those that an administrator has given up. No edition of the register brings them back.
+    pub forgotten: BTreeSet<HostId>,
     pub jobs: BTreeMap<JobId, JobEntry>,
     pub policy: Box<dyn Policy>,
     /// Counts the hosts' connections, to tell a host that has come back from one that never left.
@@ -128,16 +134,18 @@ pub(super) async fn lead(
     acceptor: &mut Acceptor,
     role: &watch::Sender<Role>,
 ) -> Deposed {
-    let loaded = futures::try_join!(jobs::load(&*config.records), roster::load(&*config.records));
-    let Ok((jobs, (hosts, stored_roster))) = loaded else { return Deposed };
     let mut state = State {
-        hosts,
-        jobs,
+        hosts: BTreeMap::new(),
+        forgotten: BTreeSet::new(),
+        jobs: BTreeMap::new(),
         policy: (config.policy)(),
         sessions: 0,
         register: Register::default(),
         knows_every_job: config.expected_hosts < 2,
     };
+    let loaded = futures::try_join!(jobs::load(&*config.records), roster::load(&*config.records, &mut state));
+    let Ok((jobs, stored_roster)) = loaded else { return Deposed };
+    state.jobs = jobs;
     let Ok(stored_register) = register::load(&*config.records, memory, &mut state).await else {
         return Deposed;
     };

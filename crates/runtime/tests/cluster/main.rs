@@ -22,7 +22,7 @@ use trimtab_runtime::{
 use trimtab_store::{
     JobId,
     files::{LocalDisk, Peer},
-    records::Embedded,
+    records::{Embedded, Records},
 };
 
 const STEPS: u64 = 12;
@@ -70,10 +70,13 @@ impl Cluster {
     /// Likewise, with the store that is in the folder of this name.
     async fn start(&mut self, store: &str, hosts: &[usize]) -> Leader {
         self.stop().await;
+        self.start_on(Arc::new(Embedded::open(&self.folder.path().join(store)).unwrap()), hosts).await
+    }
+
+    async fn start_on(&mut self, records: Arc<dyn Records>, hosts: &[usize]) -> Leader {
         self.starts += 1;
         let acceptor = self.endpoint.listen("127.0.0.1:0").await.unwrap();
         self.server_address = acceptor.address().to_owned();
-        let store = self.folder.path().join(store);
         let config = CoordinatorConfig {
             server_id: "s0".into(),
             api_url: String::new(),
@@ -82,7 +85,7 @@ impl Cluster {
             sentries: CoordinatorConfig::DEFAULT_SENTRIES,
             trains: true,
             memory_bytes: u64::MAX,
-            records: Arc::new(Embedded::open(&store).unwrap()),
+            records,
             endpoint: self.endpoint.clone(),
             policy: Box::new(|| Box::new(EveryHost)),
             platform: Platform::REAL,

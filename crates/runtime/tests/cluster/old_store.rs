@@ -1,7 +1,13 @@
 //! A store that comes back old or empty, while the hosts that know better are away.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use async_trait::async_trait;
 use trimtab_runtime::coordinator::{Account, LeaderError};
-use trimtab_store::files::{File, Kind};
+use trimtab_store::{
+    files::{File, Kind},
+    records::{Entry, RecordsError},
+};
 
 use super::*;
 
@@ -44,7 +50,7 @@ async fn hosts_that_never_held_a_cancelled_job_keep_an_old_store_from_reviving_i
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_queue_is_withheld_while_a_job_may_have_saved_more() {
+async fn a_job_that_may_have_saved_more_is_listed_and_has_no_status() {
     let mut cluster = Cluster::new();
     let mut job = cluster.job(0);
     (job.spec.steps, job.spec.hosts) = (1_000_000, Some(2));
@@ -58,11 +64,13 @@ async fn the_queue_is_withheld_while_a_job_may_have_saved_more() {
 
     let leader = cluster.restart_from("store", &others).await;
     until(async || leader.check_informed().is_ok()).await;
-    assert!(is_withheld(leader.queue()) && !leader.jobs()[0].is_current);
+    assert!(
+        is_withheld(leader.status(&id())) && is_withheld(leader.check_current(&leader.queue().unwrap()[0]))
+    );
     for host in scribes {
         cluster.start_host(host).await;
     }
-    until(async || leader.queue().is_ok()).await;
+    until(async || leader.status(&id()).is_ok()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -75,6 +83,76 @@ async fn a_leader_waits_for_half_the_hosts_unless_they_are_forgotten() {
         leader.forget(&host.parse().unwrap()).await.unwrap();
     }
     until(async || leader.check_informed().is_ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_stays_forgotten_under_the_next_leader() {
+    let mut cluster = Cluster::new();
+    cluster.start("store", &ALL).await.submit(&id(), "ada", cluster.job(0)).await.unwrap();
+    let leader = cluster.restart_from("store", &[0, 1]).await;
+    leader.forget(&"h4".parse().unwrap()).await.unwrap();
+    assert!(is_withheld(leader.check_informed()));
+
+    let leader = cluster.restart_from(&format!("store-again{}", cluster.starts - 1), &[0, 1]).await;
+    assert!(leader.hosts().iter().all(|host| host.id.as_str() != "h4"));
+    for host in ["h4", "h5"] {
+        leader.forget(&host.parse().unwrap()).await.unwrap();
+    }
+    until(async || leader.check_informed().is_ok()).await;
+}
+
+/// Confirms the first pause of a job and does not keep it, like a store that goes back by that one write.
+struct LosesAPause(Embedded, AtomicBool);
+
+fn is_pause(record: Option<&[u8]>) -> bool {
+    record.is_some_and(|record| String::from_utf8_lossy(record).contains(r#""wish":"Pause""#))
+}
+
+#[async_trait]
+impl Records for LosesAPause {
+    async fn get(&self, key: &str) -> Result<Option<Entry>, RecordsError> {
+        self.0.get(key).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<(String, Entry)>, RecordsError> {
+        self.0.list(prefix).await
+    }
+
+    async fn swap(&self, key: &str, old: Option<&[u8]>, new: Option<&[u8]>) -> Result<bool, RecordsError> {
+        Ok(is_pause(new) && !self.1.swap(true, Relaxed) || self.0.swap(key, old, new).await?)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_last_write_that_the_store_lost_is_made_again() {
+    let mut cluster = Cluster::new();
+    let mut job = cluster.job(0);
+    job.spec.min_hosts = Some(99);
+    let store =
+        Arc::new(LosesAPause(Embedded::open(&cluster.folder.path().join("store")).unwrap(), false.into()));
+    let leader = cluster.start_on(store.clone(), &[0, 1]).await;
+    leader.submit(&id(), "ada", job).await.unwrap();
+    leader.wish(&id(), Wish::Pause).await.unwrap();
+    assert!(store.1.load(Relaxed));
+    until(async || is_pause(store.get("jobs/job").await.unwrap().as_deref())).await;
+}
+
+/// The other copy was on a disk that was wiped and has been given the register since, so that it looks whole.
+#[tokio::test(flavor = "multi_thread")]
+async fn one_absent_host_is_awaited_if_the_jobs_do_not_add_up_without_it() {
+    let mut cluster = Cluster::new();
+    let mut job = cluster.job(0);
+    job.spec.min_hosts = Some(99);
+    cluster.start("store", &[0, 1, 2]).await.submit(&id(), "ada", job).await.unwrap();
+    cluster.stop().await;
+    let absent = (0..3).find(|&host| !cluster.files(host).is_empty()).unwrap();
+    let others: Vec<usize> = (0..3).filter(|&host| host != absent).collect();
+    others.iter().flat_map(|&host| cluster.files(host)).for_each(|path| std::fs::remove_file(path).unwrap());
+
+    let leader = cluster.start_without_store(&others).await;
+    assert!(is_withheld(leader.queue()));
+    cluster.start_host(absent).await;
+    until(async || leader.status(&id()).is_ok()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use indicatif::HumanBytes;
 use serde_json::json;
+use trimtab_pool::Client;
 use trimtab_pool::api::{HostState, HostStatus};
 
 use super::table::columns;
@@ -40,17 +41,18 @@ fn row(host: HostStatus) -> [String; 9] {
 
 #[derive(clap::Args)]
 pub struct DrainArgs {
-    /// The host's id, as `trimtab hosts` shows it
-    host: String,
+    /// The hosts' ids, as `trimtab hosts` shows them
+    #[arg(required = true, value_name = "HOST")]
+    hosts: Vec<String>,
     #[command(flatten)]
     pool: Pool,
-    /// Return at once, rather than when the host may be stopped
+    /// Return at once, rather than when the hosts may be stopped
     #[arg(long)]
     no_wait: bool,
-    /// Take the host back into the pool
+    /// Take the hosts back into the pool
     #[arg(long)]
     undo: bool,
-    /// The host is gone for good: stop listing it and waiting for it
+    /// The hosts are gone for good: stop listing them and waiting for them
     #[arg(long, conflicts_with = "undo")]
     forget: bool,
 }
@@ -58,32 +60,42 @@ pub struct DrainArgs {
 pub async fn drain(args: DrainArgs, output: Output) -> Outcome {
     let session = args.pool.connect().await?;
     if args.forget {
-        session.client.forget_host(&args.host).await.answered()?;
-        return output.result(
-            &json!({ "id": args.host, "forgotten": true }),
-            format_args!("{} is forgotten", args.host),
-        );
-    }
-    let mut host = session.client.drain(&args.host, !args.undo).await.answered()?;
-    if !args.undo && !args.no_wait {
-        output.note(format_args!(
-            "moving work and copies off {}; that needs enough other hosts to take them",
-            host.id
-        ));
-        while host.state == HostState::Draining {
-            tokio::time::sleep(POLL_INTERVAL).await;
-            let found =
-                session.client.hosts().await.answered()?.into_iter().find(|host| host.id == args.host);
-            host = found
-                .ok_or_else(|| Failure::other(format!("the pool no longer knows host {}", args.host)))?;
+        for id in &args.hosts {
+            session.client.forget_host(id).await.answered()?;
+            output.result(&json!({ "id": id, "forgotten": true }), format_args!("{id} is forgotten"))?;
         }
-        if host.state != HostState::Drained {
-            return Err(Failure::other(format!(
-                "{} is {}, so its copies cannot be moved; keep its disk",
-                host.id, host.state
-            )));
-        }
+        return Ok(());
     }
-    let advice = if host.state == HostState::Drained { "; it may be stopped" } else { "" };
-    output.result(&host, format_args!("{} is {}{advice}", host.id, host.state))
+    // All are told first, so that no copy moves to a host that is about to leave too.
+    let mut hosts = Vec::new();
+    for id in &args.hosts {
+        hosts.push(session.client.drain(id, !args.undo).await.answered()?);
+    }
+    for mut host in hosts {
+        if !args.undo && !args.no_wait {
+            output.note(format_args!(
+                "moving work and copies off {}; that needs enough other hosts to take them",
+                host.id
+            ));
+            host = await_drained(&session.client, host).await?;
+        }
+        let advice = if host.state == HostState::Drained { "; it may be stopped" } else { "" };
+        output.result(&host, format_args!("{} is {}{advice}", host.id, host.state))?;
+    }
+    Ok(())
+}
+
+async fn await_drained(client: &Client, mut host: HostStatus) -> Outcome<HostStatus> {
+    while host.state == HostState::Draining {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let found = client.hosts().await.answered()?.into_iter().find(|found| found.id == host.id);
+        host = found.ok_or_else(|| Failure::other(format!("the pool no longer knows host {}", host.id)))?;
+    }
+    if host.state != HostState::Drained {
+        return Err(Failure::other(format!(
+            "{} is {}, so its copies cannot be moved; keep its disk",
+            host.id, host.state
+        )));
+    }
+    Ok(host)
 }

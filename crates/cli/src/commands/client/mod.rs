@@ -60,7 +60,7 @@ pub enum Command {
     Restore(archive::RestoreArgs),
     /// List the pool's hosts
     Hosts(Pool),
-    /// Move work and copies off a host, so that it can leave
+    /// Move work and copies off hosts, so that they can leave
     Drain(hosts::DrainArgs),
     /// Add, list and revoke users
     User(user::Args),

@@ -1,6 +1,7 @@
 //! `trimtab queue`: the pool's jobs.
 
-use trimtab_pool::api::JobStatus;
+use trimtab_pool::api::QueueEntry::{Confirmed, Unconfirmed};
+use trimtab_pool::api::{JobStatus, UnconfirmedJob};
 
 use super::table::columns;
 use super::{Answered, Pool, note_if_stopped};
@@ -24,15 +25,24 @@ pub struct Args {
 
 pub async fn run(args: Args, output: Output) -> Outcome {
     let session = args.pool.connect().await?;
-    let mut jobs = session.client.queue().await.answered()?;
-    jobs.retain(|job| args.user.as_ref().is_none_or(|user| *user == job.user));
-    note_if_stopped(&session, &jobs, output);
-    if output.json {
-        return jobs.iter().try_for_each(|job| output.result(job, ""));
+    let mut entries = session.client.queue().await.answered()?;
+    entries.retain(|(Confirmed(JobStatus { user, .. }) | Unconfirmed(UnconfirmedJob { user, .. }))| {
+        args.user.as_ref().is_none_or(|wanted| wanted == user)
+    });
+    let (mut jobs, mut unconfirmed) = (Vec::new(), Vec::new());
+    for entry in &entries {
+        match entry {
+            Confirmed(job) => jobs.push(job),
+            Unconfirmed(job) => unconfirmed.push(unconfirmed_row(job.clone())),
+        }
     }
-    let (ended, live): (Vec<_>, Vec<_>) = jobs.iter().partition(|job| job.state.has_ended());
+    note_if_stopped(&session, jobs.iter().copied(), output);
+    if output.json {
+        return entries.iter().try_for_each(|entry| output.result(entry, ""));
+    }
+    let (ended, live): (Vec<_>, Vec<_>) = jobs.into_iter().partition(|job| job.state.has_ended());
     let hidden = if args.all { 0 } else { ended.len().saturating_sub(ENDED_SHOWN) };
-    let rows = ended.into_iter().skip(hidden).chain(live).map(row);
+    let rows = ended.into_iter().skip(hidden).chain(live).map(row).chain(unconfirmed);
     output.text(columns(["ID", "NAME", "USER", "STATE", "STEP", "HOSTS", "PRIORITY", "REASON"], rows))?;
     if hidden > 0 {
         output.note(format_args!("and {hidden} older jobs that have ended; --all shows them"));
@@ -51,4 +61,8 @@ fn row(job: &JobStatus) -> [String; 8] {
         job.priority.to_string(),
         job.reason.clone().unwrap_or_default(),
     ]
+}
+
+fn unconfirmed_row(job: UnconfirmedJob) -> [String; 8] {
+    [job.id, job.name, job.user, job.state, "?".into(), "-".into(), "-".into(), job.reason]
 }

@@ -4,7 +4,7 @@
 //!   that is known to have gone back takes more than half: the other half, unless drained, may have carried on.
 //! - The jobs at rest are current if the store has that edition, or else once their hash is the edition's.
 //! - A running job is current once one of its scribes shows no later step.
-//! - Failing those, one absent host cannot hide anything that has two copies, unless another has lost its disk.
+//! - Where no edition says otherwise, one absent host cannot hide anything that has two copies, unless another has lost its disk.
 //! - Forgotten hosts are not waited for.
 
 use std::collections::BTreeSet;
@@ -27,7 +27,7 @@ use crate::coordinator::{
 impl State {
     /// Makes `edition` the newest that is known.
     pub(super) fn take_up(&mut self, edition: Edition) {
-        for id in edition.present.iter().chain(&edition.away) {
+        for id in edition.present.iter().chain(&edition.away).filter(|id| !self.forgotten.contains(id)) {
             self.hosts.entry(id.clone()).or_default();
         }
         let register = &mut self.register;
@@ -95,7 +95,9 @@ pub(in crate::coordinator) fn vouch(term: &Term, survey: &Survey) {
         let is_rebuilt = state.register.head.resting == Some(state.hash_of_resting_jobs())
             && state.register.runs.keys().all(|id| state.jobs.contains_key(id));
         let lacks_a_job = survey.jobs.keys().any(|id| !state.jobs.contains_key(id) && lacks_a_card(id, None));
-        state.register.is_rewound = !is_rebuilt && (!hides_nothing || lacks_a_job);
+        // A hash that differs shows that something is hidden after all, as when a copy was lost and not yet replaced.
+        let may_be_hidden = !hides_nothing || state.register.head.resting.is_some() && !absent.is_empty();
+        state.register.is_rewound = !is_rebuilt && (may_be_hidden || lacks_a_job);
     }
     let (register, mut changed) = (&state.register, false);
     for (id, entry) in state.jobs.iter_mut().filter(|(_, entry)| !entry.live.vouched) {

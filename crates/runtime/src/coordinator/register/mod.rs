@@ -103,6 +103,11 @@ impl Register {
     pub fn is_settled(&self) -> bool {
         self.has_quorum && !self.is_rewound
     }
+
+    /// Whether the newest edition may name this host.
+    pub fn may_list(&self, id: &HostId) -> bool {
+        !self.has_quorum || self.head.present.contains(id) || self.head.away.contains(id)
+    }
 }
 
 /// Reads the store's record into `state`, and returns it as it was stored.
