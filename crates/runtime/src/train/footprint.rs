@@ -21,10 +21,6 @@ const STEPS_HELD: u64 = 3;
 pub struct Footprint {
     /// Trained weights in the whole model.
     pub parameters: u64,
-    /// Those of them that one token uses.
-    pub active_parameters: u64,
-    /// One copy of one saved step, over all hosts.
-    pub state_bytes: u64,
     /// A host's peak memory.
     pub memory_bytes: u64,
     /// A host's disk, with the copies that it keeps for others and the steps kept for export.
@@ -57,8 +53,6 @@ pub fn footprint(job: &Job, hosts: usize) -> Footprint {
     let kept_steps = spec.steps.checked_div(spec.save.keep_every).unwrap_or(0);
     Footprint {
         parameters,
-        active_parameters: dense + layers * top_k * expert,
-        state_bytes: parameters * SAVED_BYTES_PER_PARAMETER as u64,
         memory_bytes: BASE_MEMORY_BYTES + weight_bytes + tokens * token_bytes,
         disk_bytes: (copies * saved_bytes).saturating_mul(STEPS_HELD + kept_steps),
     }
