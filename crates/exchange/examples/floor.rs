@@ -29,7 +29,7 @@ struct Options {
     addresses: Vec<String>,
     #[arg(long)]
     size: Option<usize>,
-    /// Any of auto, direct and two-hop; each is measured in turn.
+    /// Any of auto, direct, two-hop and hubs; each is measured in turn.
     #[arg(long, value_delimiter = ',', default_value = "auto")]
     routes: Vec<Route>,
     #[arg(long)]

@@ -38,9 +38,9 @@ async fn check_all_to_all(lane: &mut Lane) {
 }
 
 #[tokio::test]
-async fn all_to_all_delivers_the_same_by_either_route() {
+async fn all_to_all_delivers_the_same_by_every_route() {
     for size in SIZES {
-        for route in [Route::Direct, Route::TwoHop] {
+        for route in [Route::Direct, Route::TwoHop, Route::Hubs] {
             let meshes = meshes(size, route).await;
             join_all(meshes.iter().map(async |mesh| {
                 let mut lane = mesh.lane(0);
@@ -84,6 +84,48 @@ async fn heads_sum_and_scan_in_few_messages_and_keep_to_the_links_opened_ahead()
         }))
         .await;
         assert!(size < 65 || sent.iter().sum::<usize>() < 2 * 3 * size, "size {size}");
+    }
+}
+
+#[tokio::test]
+async fn parts_of_a_mesh_trade_apart_by_every_route_and_keep_to_the_links_opened_ahead() {
+    for (size, stride) in [(2, 2), (9, 1), (17, 2), (35, 4), (67, 4), (70, 8)] {
+        for route in [Route::Direct, Route::TwoHop, Route::Hubs] {
+            join_all(meshes(size, route).await.iter().map(async |mesh| {
+                let mut lane = mesh.lane(0);
+                lane.open_links_among(stride);
+                let (rank, opened) = (lane.rank(), mesh.links());
+                let among = (rank % stride..size).step_by(stride);
+                let outgoing = among.clone().map(|to| part(rank, to)).collect();
+                let incoming = lane.all_to_all_among(stride, outgoing, None).await.unwrap();
+                assert!(incoming.into_iter().eq(among.map(|from| part(from, rank))), "{route:?} at {size}");
+                assert_eq!(mesh.links(), opened, "{route:?} at {size}");
+            }))
+            .await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn hubs_take_few_messages_and_are_chosen_for_hundreds_on_one_machine() {
+    let forced = (1..=20).chain([33, 65, 129]).map(|size| (size, Route::Hubs));
+    for (size, route) in forced.chain([(257, Route::Auto), (273, Route::Auto)]) {
+        let total = sum_of(size, 17_000);
+        let sent = join_all(meshes(size, route).await.iter().map(async |mesh| {
+            mesh.open_links();
+            let (mut lane, opened) = (mesh.lane(0), mesh.links());
+            check_all_to_all(&mut lane).await;
+            let mut values = vector(lane.rank(), total.len());
+            lane.all_reduce(&mut values).await.unwrap();
+            assert!(values == total, "size {size}");
+            let sent = lane.stats().messages_sent as usize;
+            assert_eq!(lane.scan(&[1]).await.unwrap().before, [lane.rank() as i64]);
+            lane.all_gather(Bytes::new()).await.unwrap();
+            assert_eq!(mesh.links(), opened, "size {size}");
+            sent
+        }))
+        .await;
+        assert!(sent.iter().sum::<usize>() <= (9 + 3) * size, "size {size}");
     }
 }
 

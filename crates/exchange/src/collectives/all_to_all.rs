@@ -1,17 +1,19 @@
 //! Every member sends different bytes to every member.
 //!
 //! Directly, that is `size - 1` messages from each. Over the grid it is about `2 √size`, but most bytes
-//! travel twice. `journal/exchange.md` has the measurements behind the choice.
+//! travel twice. Through hubs they also travel twice, in nine messages a member, but the hubs do half of all the
+//! work. `journal/exchange.md` and `journal/crowding.md` have the measurements behind the choice.
 
 use std::str::FromStr;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::Lane;
 use super::grid::Grid;
 use super::lane::Collective;
+use super::neighbours::all_to_all_peers;
 use super::shrink::{RowShape, expand, shrink};
-use super::{Lane, neighbours};
 use crate::MeshError;
 
 /// The largest mesh in which [`Route::Auto`] links everybody to everybody.
@@ -21,18 +23,28 @@ const DIRECT_SIZE_MAX: usize = 64;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Route {
-    /// Direct in small meshes, two hops in large ones.
+    /// Direct in small meshes, two hops in large ones, and through hubs where hundreds share a machine.
     #[default]
     Auto,
     /// One message to every peer.
     Direct,
     /// Along a row of the grid, then along a column.
     TwoHop,
+    /// Through a few members that relay for all. Every sum, however long, then goes through heads.
+    Hubs,
 }
 
 impl Route {
     pub(super) fn is_direct(self, size: usize) -> bool {
         self == Self::Direct || (self == Self::Auto && size <= DIRECT_SIZE_MAX)
+    }
+
+    pub(super) fn grid(self, size: usize) -> Grid {
+        match self {
+            _ if self.is_direct(size) => Grid::flat(size),
+            Self::Hubs => Grid::with_hubs(size),
+            _ => Grid::square(size),
+        }
     }
 }
 
@@ -44,7 +56,8 @@ impl FromStr for Route {
             "auto" => Ok(Self::Auto),
             "direct" => Ok(Self::Direct),
             "two-hop" => Ok(Self::TwoHop),
-            _ => Err(format!("`{name}` is not a route; use auto, direct or two-hop")),
+            "hubs" => Ok(Self::Hubs),
+            _ => Err(format!("`{name}` is not a route; use auto, direct, two-hop or hubs")),
         }
     }
 }
@@ -59,7 +72,8 @@ impl Lane {
             let everyone: Vec<usize> = (0..self.size()).collect();
             self.swap(outgoing.into_iter().enumerate().collect(), &everyone).await?
         } else {
-            self.begin(Collective::TwoHopAllToAll)?;
+            let has_hubs = self.route() == Route::Hubs;
+            self.begin(if has_hubs { Collective::HubAllToAll } else { Collective::TwoHopAllToAll })?;
             self.two_hops(outgoing).await?
         };
         self.end().await?;
@@ -86,7 +100,7 @@ impl Lane {
     /// Starts to open the links that [`Self::all_to_all_among`] will need.
     pub fn open_links_among(&mut self, stride: usize) {
         self.stride = stride;
-        let peers = neighbours(self.rank(), self.size(), self.route());
+        let peers = all_to_all_peers(self.rank(), self.size(), self.route());
         self.open_links(peers.into_iter().map(|peer| self.mesh_rank(peer)));
         self.stride = 1;
     }
@@ -112,8 +126,8 @@ impl Lane {
 
     async fn two_hops(&mut self, mut outgoing: Vec<Bytes>) -> Result<Vec<Bytes>, MeshError> {
         use std::mem::take;
-        let (rank, grid) = (self.rank(), Grid::square(self.size()));
-        let my_column = grid.column(grid.column_of(rank));
+        let (rank, grid) = (self.rank(), self.route().grid(self.size()));
+        let (served, relays) = (grid.served_by(rank), grid.relays_in(grid.column_of(rank)));
 
         let along_row = (0..grid.columns).map(|column| {
             (
@@ -121,17 +135,16 @@ impl Lane {
                 grid.column(column).iter().map(|&to| take(&mut outgoing[to])).collect(),
             )
         });
-        let mut held = self.round(along_row.collect(), &grid.sources(rank), |_| my_column.len()).await?;
+        let mut held = self.round(along_row.collect(), &grid.sources(rank), |_| served.len()).await?;
 
-        let along_column = my_column
+        let along_column = served
             .iter()
             .enumerate()
             .map(|(row, &to)| (to, held.iter_mut().map(|parts| take(&mut parts[row])).collect()));
-        let relayed =
-            self.round(along_column.collect(), &my_column, |relay| grid.sources(relay).len()).await?;
+        let relayed = self.round(along_column.collect(), &relays, |relay| grid.sources(relay).len()).await?;
 
         let mut incoming = vec![Bytes::new(); self.size()];
-        for (&relay, parts) in my_column.iter().zip(relayed) {
+        for (&relay, parts) in relays.iter().zip(relayed) {
             for (source, part) in grid.sources(relay).into_iter().zip(parts) {
                 incoming[source] = part;
             }

@@ -43,6 +43,7 @@ pub struct LaneStats {
 pub(super) enum Collective {
     DirectAllToAll,
     TwoHopAllToAll,
+    HubAllToAll,
     ShortSum,
     LongSum,
     Scan,

@@ -7,11 +7,11 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::Lane;
 use super::butterfly::Round;
 use super::grid::Grid;
 use super::lane::Collective;
 use super::packing::{pack, unpack};
+use super::{Lane, Route};
 use crate::MeshError;
 
 /// Above this, the butterfly's extra bytes cost more than the grid's extra messages.
@@ -31,7 +31,8 @@ pub struct Scan {
 impl Lane {
     /// Replaces `values` with their sum over all members, who must give equally many.
     pub async fn all_reduce(&mut self, values: &mut [i64]) -> Result<(), MeshError> {
-        if values.len() <= SHORT_VALUES_MAX {
+        // Shares spread a sum's bytes evenly, which gains nothing where members share cores.
+        if values.len() <= SHORT_VALUES_MAX || self.route() == Route::Hubs {
             self.begin(Collective::ShortSum)?;
             self.sum_whole(values, None).await?;
         } else {

@@ -29,6 +29,12 @@ impl Node {
     }
 }
 
+/// The parent and the children of `rank`.
+pub(super) fn peers(rank: usize, size: usize) -> impl Iterator<Item = usize> {
+    let Node { parent, children } = Node::new(rank, size);
+    children.into_iter().map(|(child, _)| child).chain(parent)
+}
+
 impl Lane {
     /// Returns every member's `part` at rank 0, in order of rank, and `None` elsewhere.
     pub async fn gather(&mut self, part: Bytes) -> Result<Option<Vec<Bytes>>, MeshError> {

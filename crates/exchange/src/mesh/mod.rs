@@ -69,7 +69,10 @@ impl MeshOptions {
         let spans_machines = (0..addresses.len()).any(|rank| machine(rank) != machine(0));
         let crowded = !spans_machines && addresses.len() > UNCROWDED_SIZE_MAX;
         self.shrink_rows.get_or_insert(spans_machines);
-        if crowded && self.summing == Summing::Auto {
+        if crowded && self.route == Route::Auto {
+            self.route = Route::Hubs;
+        }
+        if self.route == Route::Hubs || (crowded && self.summing == Summing::Auto) {
             self.summing = Summing::Heads;
         }
         self
