@@ -76,6 +76,7 @@ class Run:
             "peak_memory_mb": round(self.peak_memory_bytes / 1e6),
             "first_step_s": round(self.records[0]["saved_at"] - self.launched_at, 2),
             "loss": round(last["loss"], 4),
+            "heldout_loss": round(last["heldout_loss"], 4),
             "step_ms": {part: round(1e3 * value, 1) for part, value in seconds.items()},
             "digest": last["digest"][:12],
         }

@@ -58,7 +58,7 @@ def peers_python():
 
 
 def write_batches(job, path):
-    """The job's own batches, for the peers to train on."""
+    """The job's own batches and held-out sample, for the peers."""
     with open(path, "wb") as out:
         example = ["cargo", "run", "--release", "--quiet", "-p", "trimtab-job", "--example", "batches"]
         call(*example, "--", job.file, *job.overrides, stdout=out)

@@ -83,7 +83,8 @@ def main():
             module.compile(dynamic=False)
     params = dict(model.named_parameters())
     dense = [w for name, w in params.items() if ".experts." not in name]
-    optimizer = torch.optim.AdamW(params.values(), common.LR, weight_decay=0.01, fused=True)
+    experts = [w for name, w in params.items() if ".experts." in name]
+    optimizer = common.adamw(params.values())
 
     def step_fn(batches):
         total = 0.0
@@ -92,11 +93,14 @@ def main():
             (loss / HOSTS).backward()
             total += loss.item()
         routed = torch.stack([moe.routed for moe in model.moe])
-        flat = torch.cat([w.grad.flatten() for w in dense] + [routed.flatten().float()])
+        expert_squares = nn.utils.get_total_norm([w.grad for w in experts]).square()
+        flat = torch.cat([w.grad.flatten() for w in dense] + [routed.flatten().float(), expert_squares[None]])
         dist.all_reduce(flat)
-        *grads, loads = flat.split([w.numel() for w in dense] + [routed.numel()])
+        *grads, loads, expert_squares = flat.split([w.numel() for w in dense] + [routed.numel(), 1])
         for w, grad in zip(dense, grads):
             w.grad = grad.view_as(w)
+        norm = (nn.utils.get_total_norm(grads).square() + expert_squares[0]).sqrt()
+        nn.utils.clip_grads_with_norm_(params.values(), common.OPTIMIZER["clip_norm"], norm)
         optimizer.step()
         optimizer.zero_grad()
         for moe, load in zip(model.moe, loads.view_as(routed)):
@@ -104,7 +108,7 @@ def main():
             moe.routed.zero_()
         return total, routed, 0
 
-    common.report(common.train(args, optimizer, step_fn))
+    common.report(common.train(args, model, optimizer, step_fn))
 
 
 if __name__ == "__main__":

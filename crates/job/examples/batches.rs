@@ -2,7 +2,8 @@
 //!
 //! `cargo run --release --example batches -- JOB.toml [KEY=VALUE]... > batches.bin`
 //!
-//! The output is `[steps, sequences, seq_len + 1]` in little-endian u32.
+//! The output is `[steps, sequences, seq_len + 1]` in little-endian u32. The held-out sample follows: each of its
+//! sequences comes after an f32, its weight in the last step's held-out loss.
 
 use std::error::Error;
 use std::io::{BufWriter, Write};
@@ -18,7 +19,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let spec = JobSpec::read(Path::new(file), overrides)?;
     let data = Arc::new(Dataset::open(&spec.data.path)?);
     let job = Job::bind(spec, &data)?;
-    let (batches, geometry) = (job.batches(data)?, job.geometry());
+    let (batches, geometry) = (job.batches(data.clone())?, job.geometry());
     let mut out = BufWriter::new(std::io::stdout().lock());
     let mut tokens = vec![0; geometry.seq_len + 1];
     for step in 1..=job.spec.steps {
@@ -26,6 +27,13 @@ fn main() -> Result<(), Box<dyn Error>> {
             batches.read(step, sequence, &mut tokens)?;
             tokens.iter().try_for_each(|token| out.write_all(&token.to_le_bytes()))?;
         }
+    }
+    let (heldout, weights) = (job.heldout(data), batches.weights(job.spec.steps));
+    for sequence in 0..heldout.sequences() {
+        let source = heldout.read(sequence, &mut tokens)?;
+        let weight = weights[source] / heldout.sequences_of(source) as f64;
+        out.write_all(&(weight as f32).to_le_bytes())?;
+        tokens.iter().try_for_each(|token| out.write_all(&token.to_le_bytes()))?;
     }
     Ok(out.flush()?)
 }
