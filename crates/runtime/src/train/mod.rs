@@ -54,4 +54,4 @@ pub use trimtab_balance::{DropReason, DropRecord};
 pub const LANES: usize = trimtab_job::Geometry::WAVES_MAX + 1;
 
 /// Goes up whenever the same job would give other bits. State saved under another version is not resumed.
-pub const NUMERICS_VERSION: u32 = 2;
+pub const NUMERICS_VERSION: u32 = 3;

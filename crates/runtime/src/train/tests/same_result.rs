@@ -8,7 +8,7 @@ use super::*;
 
 /// The state after the last step of [`JOB`], in one wave and in two. If this must change, raise
 /// [`NUMERICS_VERSION`] with it.
-const GOLDEN: (u32, [&str; 2]) = (2, ["19c8d039745449de", "f712730b057b83bf"]);
+const GOLDEN: (u32, [&str; 2]) = (3, ["19c8d039745449de", "f712730b057b83bf"]);
 
 #[tokio::test]
 async fn golden_digest() {
