@@ -1,6 +1,6 @@
 # Fault testing
 
-The fault tests were written by someone who had not written the runtime, from the promises in the brief.
+The fault tests were written by someone who had not written the runtime, from its promises.
 [docs/testing.md](../docs/testing.md) says what they check and how to run them.
 
 ## Decisions

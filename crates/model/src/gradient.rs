@@ -9,7 +9,7 @@ use crate::{Layout, Model};
 /// It is a small number, so that hosts can agree on one through an all-reduce. [`Model::describe`] names it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct OutOfRange {
-    /// In `1..Model::range_codes()`.
+    /// Above 0.
     pub code: u32,
 }
 
@@ -57,11 +57,6 @@ impl Sums<'_> {
 }
 
 impl Model {
-    /// One more than the largest code of an [`OutOfRange`].
-    pub fn range_codes(&self) -> u32 {
-        self.first_expert_code() + self.expert_layout().tensors().len() as u32
-    }
-
     /// What was out of range, such as "the gradient of lm_head.weight".
     pub fn describe(&self, error: OutOfRange) -> String {
         let tensor = |layout: &Layout, first_code| {

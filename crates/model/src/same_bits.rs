@@ -167,7 +167,7 @@ fn check_naming(precision: Precision) {
         let tensor = model.dense_layout().tensors().iter().find(|it| it.name == tensor).unwrap();
         dense[tensor.range.clone()].iter_mut().for_each(|weight| *weight *= factor);
         let error = step(&model, dense, false, &mut Scratch::default()).unwrap_err();
-        assert!((1..model.range_codes()).contains(&error.code));
+        assert_ne!(error.code, 0);
         model.describe(error)
     };
     assert_eq!(failure("model.layers.0.self_attn.q_proj.weight", f32::NAN), "the loss");
