@@ -21,7 +21,6 @@ from workspace import BENCH, scratch
 WARMUP_STEPS = 2
 TOKENS_PER_HOST = 32_768
 EXPERTS_PER_HOST = 4
-FIRST_PEER_PORT = 29_500  # Peers on other cores get other ports, and with them other shared memory.
 
 
 @dataclass(frozen=True)
@@ -131,7 +130,8 @@ def run_peer(python, script, job, vocab, batches, hosts, cores):
     """
     ranks = max(count for count in range(1, len(cores) + 1) if hosts % count == 0)
     launcher = ["-m", "torch.distributed.run", "--nproc-per-node", ranks]
-    launcher += ["--master-addr", "127.0.0.1", "--master-port", FIRST_PEER_PORT + cores[0]]
+    # Any free port. Peers that run at once get other ports, and with them other shared memory.
+    launcher += ["--rdzv-backend", "c10d", "--rdzv-endpoint", "127.0.0.1:0", "--local-addr", "127.0.0.1"]
     command = [python, *launcher, *script.split(), "--data", batches, "--warmup", WARMUP_STEPS]
     return peer_output(command, cores, PEER_JOB=json.dumps({**job.keys(), "vocab": vocab}))
 

@@ -3,17 +3,28 @@
 #
 #   bench/suite.sh                  all of it, then the summary
 #   bench/suite.sh prepare 1 2      some parts; each takes under ten minutes
+#   SMALL=1 bench/suite.sh          the same commands at a toy size and one at a time, on any 4 cores: a check of the scripts
 #
 # To fit the hour, a part runs up to three benchmarks at once, on cores of their own and with like beside like.
 # Run a line's command alone to time it on an idle machine. BASELINE names a build of the baseline commit.
 set -euo pipefail
 cd "$(dirname "$0")"
 mkdir -p ../target/bench
-records=${RECORDS:-$PWD/../target/bench/records.jsonl}
+records=${RECORDS:-$PWD/../target/bench/records${SMALL:+-small}.jsonl}
 started=()
 
 start() { "$@" & started+=($!); }
-on() { start taskset --cpu-list "$1" "./$2" "${@:3}" --records "$records"; }
+
+on() {
+    local cores=$1 command=("./$2" "${@:3}" --records "$records")
+    if [[ -z ${SMALL:-} ]]; then
+        start taskset --cpu-list "$cores" "${command[@]}"
+    elif [[ $2 == run.py ]]; then
+        "${command[@]}" --hosts 2 --steps 3 --repeats 1 --set tokens_per_step=16384 --set eval.tokens=4096
+    else
+        "${command[@]}" --hosts 2 --steps 5
+    fi
+}
 
 finish() {
     local process status=0
