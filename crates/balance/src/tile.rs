@@ -3,7 +3,7 @@
 //! With tokens in a vector's lanes, routing needs no branch and no operation across lanes, and is
 //! as fast for 4 experts as for 4,000.
 
-use trimtab_numerics::{LANES, Vector};
+use trimtab_numerics::{LANES, Vector, transpose_square};
 
 /// Tokens in a tile: as many as one 512-bit register has bytes.
 pub(crate) const TILE_ROWS: usize = 64;
@@ -23,20 +23,9 @@ pub(crate) fn transpose<V: Vector>(scores: &[f32], columns: &mut [Column<f32>]) 
             for (row, vector) in square.iter_mut().enumerate() {
                 *vector = V::read(rows, row * experts + first_expert);
             }
-            let square = shuffle(shuffle(shuffle(shuffle(square))));
-            for (column, vector) in columns[first_expert..].iter_mut().zip(square) {
+            for (column, vector) in columns[first_expert..].iter_mut().zip(transpose_square(square)) {
                 vector.write(column, first_row);
             }
         }
     }
-}
-
-/// A perfect shuffle of all 256 values. Four of them swap a value's row with its lane.
-#[inline(always)]
-fn shuffle<V: Vector>(square: [V; LANES]) -> [V; LANES] {
-    let mut shuffled = square;
-    for pair in 0..LANES / 2 {
-        [shuffled[2 * pair], shuffled[2 * pair + 1]] = square[pair].zip(square[pair + LANES / 2]);
-    }
-    shuffled
 }

@@ -25,4 +25,4 @@ pub use prefetch::prefetch;
 pub use product::{Left, LeftView, Products, Right, RightView, Rounding};
 pub use random::Random;
 pub use row_precision::RowPrecision;
-pub use vector::{LANES, Vector, add_scaled, dot, scale};
+pub use vector::{LANES, Vector, add_scaled, dot, scale, transpose_square};

@@ -34,11 +34,6 @@ impl Random {
         ((u128::from(self.bits(index)) * u128::from(bound)) >> 64) as u64
     }
 
-    /// Uniform in `[0, 1)`.
-    pub fn uniform(self, index: u64) -> f64 {
-        (self.bits(index) >> 11) as f64 / (1u64 << 53) as f64
-    }
-
     /// Standard normal, by Box and Muller's transform.
     pub fn normal(self, index: u64) -> f64 {
         let (bits, span) = (self.bits(index), (1u64 << 32) as f64);

@@ -4,7 +4,7 @@ use super::factors::{PANEL, Shape};
 use super::format::{Format, RUN, with_format};
 use super::{Products, Rounding, integers};
 use crate::path::inlined;
-use crate::{LANES, Vector, View, dispatch};
+use crate::{LANES, Vector, View, dispatch, transpose_square};
 
 /// Where a factor's words go.
 pub(super) struct Place<'a> {
@@ -135,19 +135,9 @@ fn by_squares<F: Format>(format: F, matrix: View, Place { words, shape, .. }: Pl
 /// Writes the columns of `square` as rows of a panel.
 #[inline(always)]
 pub(super) fn write_transposed<V: Vector>(square: [V; LANES], panel: &mut [f32]) {
-    // Four perfect shuffles transpose a square of sixteen.
-    let square = shuffle(shuffle(shuffle(shuffle(square))));
+    let square = transpose_square(square);
     let panel = &mut panel[..(LANES - 1) * PANEL + LANES];
     for (row, vector) in square.iter().enumerate() {
         vector.write(panel, row * PANEL);
     }
-}
-
-#[inline(always)]
-fn shuffle<V: Vector>(square: [V; LANES]) -> [V; LANES] {
-    let mut shuffled = square;
-    for row in 0..LANES / 2 {
-        [shuffled[2 * row], shuffled[2 * row + 1]] = square[row].zip(square[row + LANES / 2]);
-    }
-    shuffled
 }

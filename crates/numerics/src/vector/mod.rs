@@ -176,6 +176,21 @@ fn exp2_factors<V: Vector>(power: V) -> (V, V) {
     (fraction, shifted.low_bits_as_exponent())
 }
 
+/// Swaps each value's row with its lane, by four perfect shuffles of all 256.
+#[inline(always)]
+pub fn transpose_square<V: Vector>(square: [V; LANES]) -> [V; LANES] {
+    shuffle(shuffle(shuffle(shuffle(square))))
+}
+
+#[inline(always)]
+fn shuffle<V: Vector>(square: [V; LANES]) -> [V; LANES] {
+    let mut shuffled = square;
+    for row in 0..LANES / 2 {
+        [shuffled[2 * row], shuffled[2 * row + 1]] = square[row].zip(square[row + LANES / 2]);
+    }
+    shuffled
+}
+
 /// The sum of `a[i] * b[i]`: fused along each lane, then by the tree of [`Vector::sum`].
 #[inline(always)]
 pub fn dot<V: Vector>(a: &[f32], b: &[f32]) -> f32 {
