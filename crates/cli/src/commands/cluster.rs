@@ -56,6 +56,10 @@ async fn up(folder: Folder, settings: Settings, output: Output) -> Outcome {
             "{dir} is in use by `trimtab run`; stop that, or give another --dir"
         )));
     }
+    if let (Some(archive), None) = (Layout::read(&folder)?.settings.archive, &settings.archive) {
+        output
+            .note(format_args!("warning: jobs will no longer be archived; add --archive {archive} to go on"));
+    }
     let is_new = running.is_none() || !door.grow(&layout)?;
     let mut cluster = match running {
         Some(running) if !is_new => running,
