@@ -94,6 +94,28 @@ fn a_job_that_cannot_be_confirmed_is_listed_beside_the_others_without_a_step() {
 }
 
 #[test]
+fn the_figures_of_status_follow_the_job_and_are_read_from_the_hosts_only_once() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --no-restart");
+    workspace.ask(&format!("submit job.toml --no-wait {ENDLESS} --id long"));
+    let last_step = || workspace.ask("status long")["recent"]["to_step"].as_u64();
+    let mut step = 0;
+    for _ in 0..2 {
+        workspace.ask("resume long");
+        wait_until("a later step", || workspace.saved_step("long") > step);
+        step = workspace.ask("pause long")["saved_step"].as_u64().unwrap();
+        wait_until("the figures of that step", || last_step() == Some(step));
+    }
+
+    let server = workspace.process("pool", "s0");
+    server.kill();
+    let _server = server.start_by_hand(&workspace);
+    wait_until("the figures from the hosts", || last_step() == Some(step));
+    ["h0", "h1"].iter().for_each(|host| workspace.process("pool", host).kill());
+    assert_eq!(last_step(), Some(step));
+}
+
+#[test]
 fn a_job_goes_on_in_a_new_pool_from_its_archive() {
     let workspace = Workspace::new();
     let job = "job.toml --set steps=20000 --set save.keep_every=5 --set balance.capacity_factor=1.0";
@@ -171,6 +193,15 @@ fn a_job_is_not_taken_for_archived_because_another_of_its_id_is() {
     wait_until("the server to say that the job is not archived", || {
         fs::read_to_string(workspace.path("pool/logs/s0.log")).unwrap().contains("holds a different job")
     });
+}
+
+#[test]
+fn a_pool_that_is_started_again_without_its_archive_says_so() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    let warns = |line| workspace.try_run(line).stderr.contains("no longer be archived");
+    assert!(!warns("cluster up --dir pool --hosts 3 --archive archive"));
+    assert!(warns("cluster up --dir pool --hosts 3"));
 }
 
 #[test]

@@ -13,7 +13,7 @@ use super::Server;
 use super::error::{ApiError, Path, Query, Reply};
 use super::jobs::find_own;
 use super::recent::summarize;
-use crate::api::{DropsPage, DropsQuery, JobReport, StepRecord, StepsPage, StepsQuery, User};
+use crate::api::{DropsPage, DropsQuery, JobReport, Recent, StepRecord, StepsPage, StepsQuery, User};
 
 const WAIT_MS_MAX: u32 = 10_000;
 /// Every job's commits wake every follower, so each looks only this often.
@@ -59,19 +59,11 @@ pub(super) async fn report(
         let _ = timeout(RECENT_PATIENCE, first_look_at_the_disks(&leader)).await;
     }
     let view = leader.job(&id)?;
-    let count = RECENT_STEPS.min(steps_per_page(&view));
-    let first = view.saved_step.saturating_sub(count as u64) + 1;
-    let records = timeout(RECENT_PATIENCE, read_steps(&leader, &view, first, count)).await;
-
     let (spec, mut warnings) = (&view.card.job.spec, Vec::new());
-    let recent = match records.unwrap_or_else(|_| Err(ApiError::unavailable("the hosts are slow to answer")))
-    {
-        Ok(records) => summarize(&records),
-        Err(error) => {
-            warnings.push(format!("no figures for the last steps: {error}"));
-            None
-        }
-    };
+    let recent = recent_figures(&server, &leader, &view).await.unwrap_or_else(|error| {
+        warnings.push(format!("no figures for the last steps: {error}"));
+        None
+    });
     warnings.extend(recent.as_ref().and_then(|recent| drop_warning(&spec.balance, recent.dropped_share)));
     Ok(Json(JobReport {
         job_file: spec.to_toml(),
@@ -80,6 +72,21 @@ pub(super) async fn report(
         recoveries: view.recoveries,
         warnings,
     }))
+}
+
+async fn recent_figures(
+    server: &Server,
+    leader: &Leader,
+    view: &JobView,
+) -> Result<Option<Recent>, ApiError> {
+    if let Some(recent) = server.recent.get(view) {
+        return Ok(Some(recent));
+    }
+    let count = RECENT_STEPS.min(steps_per_page(view));
+    let first = view.saved_step.saturating_sub(count as u64) + 1;
+    let records = timeout(RECENT_PATIENCE, read_steps(leader, view, first, count)).await;
+    let records = records.map_err(|_| ApiError::unavailable("the hosts are slow to answer"))??;
+    Ok(summarize(&records).inspect(|recent| server.recent.insert(view, recent)))
 }
 
 /// A server that has just begun to lead knows nothing yet of any job's copies.

@@ -86,6 +86,7 @@ pub(crate) struct Server {
     exports: Arc<Semaphore>,
     long_tasks: Arc<LongTasks>,
     summaries: Arc<dashboard::Summaries>,
+    recent: Arc<recent::RecentCache>,
 }
 
 impl Server {
@@ -129,6 +130,7 @@ pub async fn serve(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(),
         exports: Arc::new(Semaphore::new(EXPORTS_MAX)),
         long_tasks: Arc::default(),
         summaries: Arc::default(),
+        recent: Arc::default(),
     };
     let _following = AbortOnDropHandle::new(tokio::spawn(dashboard::keep_current(server.clone())));
     let listener =

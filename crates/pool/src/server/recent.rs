@@ -1,8 +1,42 @@
-//! Figures over a run of step records.
+//! Figures over a job's last saved steps.
 
 use std::collections::BTreeMap;
 
+use parking_lot::Mutex;
+use trimtab_runtime::coordinator::JobView;
+use trimtab_store::JobId;
+
 use crate::api::{Recent, StepRecord};
+
+const CACHED_JOBS_MAX: usize = 4096;
+
+/// The figures last worked out for each job. A leader has only the records that it committed itself in memory, and
+/// to read any other it must first ask every host where it is.
+#[derive(Default)]
+pub(super) struct RecentCache(Mutex<BTreeMap<JobId, Cached>>);
+
+struct Cached {
+    /// Tells a job from a deleted one that had its id.
+    submitted_at: f64,
+    recent: Recent,
+}
+
+impl RecentCache {
+    /// `None` unless they reach the job's newest saved step.
+    pub(super) fn get(&self, view: &JobView) -> Option<Recent> {
+        let jobs = self.0.lock();
+        let Cached { submitted_at, recent } = jobs.get(&view.id)?;
+        (*submitted_at == view.card.submitted_at && recent.to_step == view.saved_step).then(|| recent.clone())
+    }
+
+    pub(super) fn insert(&self, view: &JobView, recent: &Recent) {
+        let mut jobs = self.0.lock();
+        if jobs.len() >= CACHED_JOBS_MAX && !jobs.contains_key(&view.id) {
+            jobs.pop_first();
+        }
+        jobs.insert(view.id.clone(), Cached { submitted_at: view.card.submitted_at, recent: recent.clone() });
+    }
+}
 
 /// `None` if there are no records.
 pub(super) fn summarize(records: &[StepRecord]) -> Option<Recent> {
