@@ -21,7 +21,7 @@ fn the_units_of_a_job_change_only_with_the_numerics_version() {
     }
     assert_eq!(
         (NUMERICS_VERSION, &hasher.finalize().to_hex()[..16]),
-        (2, "cf003d77b5899056"),
+        (3, "cf003d77b5899056"),
         "if any job now gets other bits, raise NUMERICS_VERSION, or its saved steps would be resumed with them"
     );
 }
