@@ -60,6 +60,10 @@ edition with no host present, and half of none agreed with it.
 **Another:** "one absent host hides nothing". It does if the other copy was just wiped (seed 1,975) or is damaged (1,479). A host that is found
 empty now counts as a second absentee, and the name of a card that cannot be read keeps its job in doubt.
 
+**And a third time** (seed 116, once the list of faults had grown). A wiped host that has been sent an edition since looks whole. With the other copy's
+host dead and the store lost, a job at step 6 began again from 0. The hash of the jobs at rest did not match, but one absentee was excused. A hash
+that differs now keeps the leader waiting for any absent host. The price is a needless wait if the store is lost between a card and its edition, with a host down.
+
 **Seed 4,097 lost a job.** It was submitted while one host of three was up, so it was in the store and on that one disk. A second host came,
 but the keeper had not yet run when the first disk was destroyed, and then its survey waited for that dead host until the store was lost too.
 Making a submission wait for its copies would refuse jobs to a pool that is short of hosts. Instead a card that lacks copies is now written the

@@ -48,7 +48,14 @@ the seeds after "now" failed without their fix, as did those of the last four ro
 fix has no test that is known to fail without it.
 
 Two more faults and a fifth variant later, a review took five of these fixes out again, and the seeds caught none: each now drew another
-scenario. They keep their old lists since (`Scenario::among`), and with those caught three. Those for seeds 7390 and 24,747 hang on timing that has changed.
+scenario. They keep their old lists since (`Scenario::among`), and with those caught three. Those for seeds 7390 and 24,747 hang on timing that has changed,
+so each now has a test that needs no seed and fails without its fix: `a_last_write_that_the_store_lost_is_made_again`, and
+`the_newest_step_of_a_fast_job_is_repaired_only_if_it_will_be_kept`.
+
+**One failure in 372** of `after_sigkill_of_every_process…` left no log. Reading found a race that would give it. If `run` is killed just after it has
+spawned its supervisor, the next `run` may look before that one has signed in, and spawn a second; the loser exits after 2 s and takes the command
+with it. Holding the first supervisor at its start gave that failure in both of two tries, and in neither once the supervisor inherits the folder's lock until it has
+signed in. Whether it was *the* failure cannot be known.
 
 ## Bugs found in the tests
 

@@ -53,7 +53,8 @@ def usage(pid, control_port=None):
 
 def rates(leader, host_pid):
     port = int(leader["address"].rsplit(":")[1]) + 1
-    before, since = usage(leader["pid"], port) + usage(host_pid), time.time()
+    # A reading may take seconds, so both ends of the window are timed at its start.
+    since, before = time.time(), usage(leader["pid"], port) + usage(host_pid)
     time.sleep(WINDOW_S)
     seconds, after = time.time() - since, usage(leader["pid"], port) + usage(host_pid)
     names = ["leader_cores", "leader_messages_per_s", "leader_control_messages_per_s", "host_cores", "host_messages_per_s"]
