@@ -72,3 +72,6 @@ moment that a host joins. Until one does, the store and that disk are its two co
 **Seed 7,172** was the two halves changing places, with one difference: the leader could see that the store had gone back, though not how
 far. After a known loss it now needs more than half the hosts. At first that also made it wait for hosts that had been drained and
 stopped, which a test caught; editions now name those.
+
+**Seed 2,137** was the same with failing disks: a pause reached two of the four present hosts, those two were killed, and a fifth that had been away
+made up the majority. After a known loss, more than half of the edition's *own* hosts must now be heard. That narrows the blind case and does not close it.

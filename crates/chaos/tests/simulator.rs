@@ -11,7 +11,9 @@ use trimtab_store::sabotage::{Bug, plant};
 
 const SEEDS: u64 = 100;
 /// Seeds that once failed, or that fail when a fix is taken out. `journal/fault-testing.md` tells their stories.
-const REGRESSIONS: [u64; 6] = [1479, 1975, 4097, 7172, 1_000_069, 1_000_814];
+const REGRESSIONS: [u64; 2] = [116, 2137];
+/// Likewise, from before sentries.
+const SECOND_REGRESSIONS: [u64; 6] = [1479, 1975, 4097, 7172, 1_000_069, 1_000_814];
 /// Likewise, from when there were fewer faults and variants.
 const FIRST_REGRESSIONS: [u64; 14] =
     [20, 24, 53, 91, 910, 940, 2389, 4307, 7390, 24_747, 1_000_247, 1_009_114, 1_009_560, 1_010_989];
@@ -45,8 +47,8 @@ fn assert_all_pass(seeds: impl IntoParallelIterator<Item = u64>, scenario: impl 
 
 #[test]
 fn a_fixed_share_of_seeds_passes() {
-    assert_all_pass(0..SEEDS, Scenario::of);
-    assert_all_pass(REGRESSIONS, before_sentries);
+    assert_all_pass((0..SEEDS).into_par_iter().chain(REGRESSIONS), Scenario::of);
+    assert_all_pass(SECOND_REGRESSIONS, before_sentries);
 }
 
 #[test]

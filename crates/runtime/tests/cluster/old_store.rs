@@ -101,6 +101,18 @@ async fn a_host_stays_forgotten_under_the_next_leader() {
     until(async || leader.check_informed().is_ok()).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_loss_a_host_that_was_away_cannot_speak_for_those_that_were_not() {
+    let mut cluster = Cluster::new();
+    cluster.start("store", &ALL[..5]).await.submit(&id(), "ada", cluster.job(0)).await.unwrap();
+    cluster.restart_from("store", &[1, 2, 3, 4]).await;
+    // An edition is safe on most hosts, so one of these has it.
+    let leader = cluster.start_without_store(&[0, 1, 2]).await;
+    assert!(is_withheld(leader.accounts()));
+    cluster.start_host(3).await;
+    until(async || leader.accounts().is_ok()).await;
+}
+
 /// Confirms the first pause of a job and does not keep it, like a store that goes back by that one write.
 struct LosesAPause(Embedded, AtomicBool);
 

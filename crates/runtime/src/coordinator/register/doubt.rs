@@ -2,6 +2,7 @@
 //!
 //! - An edition is the newest once half its hosts have none later, since the next went to most of them. A store
 //!   that is known to have gone back takes more than half: the other half, unless drained, may have carried on.
+//!   Hosts that were away at the time cannot make up that number.
 //! - The jobs at rest are current if the store has that edition, or else once their hash is the edition's.
 //! - A running job is current once one of its scribes shows no later step.
 //! - Where no edition says otherwise, one absent host cannot hide anything that has two copies, unless another has lost its disk.
@@ -128,19 +129,21 @@ fn find_quorum(state: &mut State, survey: &Survey, expected_hosts: usize, absent
         return find_quorum(state, survey, expected_hosts, absent);
     }
     let voters = voters(survey);
-    let half_of = |all: Vec<&HostId>| {
-        let away = all.iter().filter(|id| survey.host(id).is_none() && !head.draining.contains(*id)).count();
-        !all.is_empty()
-            && 2 * all.iter().filter(|id| voters.contains(*id)).count() >= all.len()
-            && (!register.is_rewound || 2 * away < all.len())
+    let half_vote = |all: &[&HostId]| {
+        !all.is_empty() && 2 * all.iter().filter(|id| voters.contains(*id)).count() >= all.len()
+    };
+    let half_are_away = |all: &[&HostId]| {
+        let away = all.iter().filter(|id| survey.host(id).is_none() && !head.draining.contains(**id)).count();
+        away > 0 && 2 * away >= all.len()
+    };
+    let all: Vec<&HostId> = hosts.keys().collect();
+    let present_then: Vec<&HostId> = head.present.iter().filter(|id| hosts.contains_key(id)).collect();
+    let half_of = |group: &[&HostId]| {
+        half_vote(group) && !(register.is_rewound && (half_are_away(group) || half_are_away(&present_then)))
     };
     let has_quorum = match head.number {
         0 => !survey.hosts.is_empty() || hosts.len().max(expected_hosts) == 0,
-        _ => {
-            absent == 0
-                || half_of(head.present.iter().filter(|id| hosts.contains_key(id)).collect())
-                || half_of(hosts.keys().collect())
-        }
+        _ => absent == 0 || half_of(&present_then) || half_of(&all),
     };
     let is_spread = 2 * survey.holders(head.to_file().id()).intact.len() > hosts.len();
     (state.register.has_quorum, state.register.is_spread) = (has_quorum, is_spread);
