@@ -139,9 +139,8 @@ pub(super) struct JobEntry {
 pub(super) struct Live {
     /// Held while the job's saved state is being compared with the disks, and while an epoch runs.
     pub turn: Arc<tokio::sync::Mutex<()>>,
-    /// The hosts that it should be running on, sorted, and since when.
+    /// The hosts that it should be running on, sorted.
     pub grant: Vec<HostId>,
-    pub granted_at: Option<Instant>,
     /// The scheduler's reason for giving it less than it wants.
     pub note: Option<String>,
     /// Whether a task is forming epochs for it.

@@ -41,8 +41,6 @@ pub struct Claim {
     pub saved_step: u64,
     /// The offered hosts that it has now, sorted.
     pub held: Vec<HostId>,
-    /// When its hosts last changed, on the clock of `decide`; `None` if never in this term.
-    pub changed_at: Option<Duration>,
     /// Hosts that it cannot use.
     pub avoid: Vec<HostId>,
 }
@@ -105,7 +103,7 @@ pub(super) fn reschedule(term: &Term) {
     let state = &mut *term.state.lock();
     let offers = offers(state, now);
     let mut free: BTreeSet<&HostId> = offers.iter().map(|offer| &offer.id).collect();
-    let claims = claims(state, &free, term.began, now);
+    let claims = claims(state, &free, now);
     let mut grants = state.policy.decide(now - term.began, &claims, &offers);
 
     let mut changed = false;
@@ -121,7 +119,7 @@ pub(super) fn reschedule(term: &Term) {
         // Hosts that keep coming back must not end each epoch before it has saved a step.
         let only_grows = entry.live.grant.iter().all(|host| hosts.binary_search(host).is_ok());
         if hosts != entry.live.grant && !(only_grows && entry.live.awaits_first_step) {
-            (entry.live.grant, entry.live.granted_at, changed) = (hosts, Some(now), true);
+            (entry.live.grant, changed) = (hosts, true);
         }
     }
     if changed {
@@ -151,7 +149,7 @@ pub(super) fn offers(state: &State, now: Instant) -> Vec<Offer> {
     offers
 }
 
-fn claims(state: &mut State, offered: &BTreeSet<&HostId>, began: Instant, now: Instant) -> Vec<Claim> {
+fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<Claim> {
     let mut claims = Vec::new();
     for (id, entry) in &mut state.jobs {
         let (record, live) = (&entry.record, &mut entry.live);
@@ -165,7 +163,6 @@ fn claims(state: &mut State, offered: &BTreeSet<&HostId>, began: Instant, now: I
                 submitted_at: record.card.submitted_at,
                 saved_step: record.saved_step(),
                 held: live.grant.iter().filter(usable).cloned().collect(),
-                changed_at: live.granted_at.map(|at| at - began),
                 avoid: live.avoid.keys().cloned().collect(),
             });
         }
