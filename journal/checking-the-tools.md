@@ -39,3 +39,14 @@ not have found this, so the test opens the real page and reads back its error co
 Runs of one build, taken in turn, differed by 10 to 18%, so three rounds said nothing of what saving costs. `--side-by-side`
 runs the contenders at the same moment, which is meant to cancel drift, and swaps their cores each round, which cancels a
 slow core. The standard error is taken over whole swaps, and is printed so that nobody need trust the method.
+
+## A change of bits that no test saw
+
+The golden digest is of one small job, but the units of a job (waves, zones, packs, blocks) follow from its size. Twice a default changed for large jobs
+alone, for three waves and for zones, and `NUMERICS_VERSION` stayed: a saved job would have resumed into other bits without a word. A golden digest for each
+size would take minutes, so `crates/runtime/tests/units.rs` pins the units themselves, for 544 job files, beside the version.
+
+## The benchmark suite
+
+`bench/suite.sh` takes an hour of 32 cores, so it had only ever been run in parts. `SMALL=1` runs the same commands at a toy size. That showed that the peers' fixed
+port can be taken, which failed a part; they now take any free one. It does not try the parts' running at once, each on its own cores.

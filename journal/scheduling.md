@@ -60,7 +60,19 @@ Only the last two count as outages, until some job saves a step again; killed pr
 
 `status` has little slack: 37 processes share 8 cores, and each request reads the store twice, for the token and to confirm that the server still leads.
 Skipping the second read would let a leader that was frozen show a client an older step. In the runs that name a commit, the command makes its two requests side by side. That gained nothing measurable.
-Since tokens moved into the [register](an-old-store.md), a request reads the store once. The trial has not been run since.
+Since tokens moved into the [register](an-old-store.md), a request reads the store once. The trial has not been run to its end since.
+
+One cost was hidden in the trial's own faults. A leader has in memory only the records that it committed, so after each outage every `status` of an older
+job asked all 32 hosts where its records lie. The server now keeps each job's figures until its next step. Medians for 20 finished jobs on 32 idle
+hosts; the two rows are of different builds on a busy machine, so compare along them:
+
+| | The leader that ran the job | The next leader, first time | Again |
+|---|---:|---:|---:|
+| Before | 17 ms | 35 ms | 32 ms |
+| With the figures kept | 10 ms | 21 ms | 11 ms |
+
+The first call still pays, and those are more than one in a hundred of the trial's, so its 99th percentile may gain little. Trying the hosts of the keeper's
+last survey before asking all would cure those too; it is not built.
 
 ## 100,000 steps
 

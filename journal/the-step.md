@@ -29,5 +29,5 @@ rather than one of the NaNs that follow.
 **Pieces are dealt round the hosts** (`piece % hosts`), not cut into runs. With runs, the same hosts would hold the odd
 expert of every layer. The price is that nearly every expert moves when a host is lost: 5 MB a host in tide.
 
-**Left undone.** The last slice's statistics could ride in the final all-reduce, which saves 2 of a step's 27
-collectives: about 11 ms of two seconds or more on 128 machines, where a small all-reduce measured 5.5 ms.
+**The last slice's statistics** at first had a round of their own, though nothing in the wave waits for them. They now travel with the scan of
+the counts (`74426dc`).
