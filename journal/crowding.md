@@ -8,7 +8,20 @@ trimtab run bench/tide.toml --set data.path=DATA --set model.experts=512 --set t
     --set steps=7 --hosts 1000 --threads 1
 ```
 
-**Result** (commit 5310701; 32 cores, with other low-priority work on about half of them). All seven digests are equal.
+**Result: met, at 1.5 times** (commit b77bf25; 16 cores of a 32-core machine whose other half was busy; 8 steps; runs in turn).
+Every digest is equal. It has not been measured on an idle machine, or on 32 cores, where the hubs below have more cores to keep fed.
+
+| Median step | 128 processes | 1,000 | Ratio |
+|---|---|---|---|
+| First pair | 6.22 s | 9.65 s | 1.55 |
+| Second | 6.30 s | 9.14 s | 1.45 |
+| Third | 6.38 s | 9.85 s | 1.54 |
+
+The machine was slower that day than for the older figures, in which 128 processes took 5.4 s. Against those it would be 1.8.
+
+## Two misses first
+
+**In one wave** (commit 5310701; 32 cores, with other low-priority work on about half of them). All seven digests are equal.
 The time is a narrow miss, 2.1 times. No epoch was restarted.
 
 | Processes | Start to step 1 | Steps 2–7, median (range) | Busiest host | Memory |
@@ -26,8 +39,46 @@ has not been measured on an idle machine.
 | 2, the default | 5.4 s | 18.2 s | 3.4 |
 | 1 | 5.2 s | 13.3 s | 2.6 |
 
-Cores that are never idle have no waiting to hide, and a second wave adds half a million messages. Three hops would cut a host's
-62 messages an exchange to 27, but add rounds, which is what real machines can least afford. I kept the default that suits those.
+Cores that are never idle have no waiting to hide, and a second wave adds half a million messages.
+
+## Hubs and heads
+
+A profile of that build gave the I/O threads half of the machine: 1.5 million messages a step at about 85 µs each. No function
+stood out, and trivial ones such as `clock_gettime` ranked high: it is the price of waking a cold process. So I cut messages,
+and left the transport alone.
+
+Where hosts share cores only the *total* work counts, so an even spread of it, which the grid and the butterfly buy with many
+messages, is worth nothing. I had planned three hops: 27 messages an exchange in place of 62, at three times the bytes. Letting
+**eight hubs** relay for everybody takes 9 messages, and still only twice the bytes. Likewise **heads** add up each run of 32 ranks:
+about 2 messages a host for a sum, in place of 15 for a short one and 124 for the dense gradient. Both are chosen when more than
+256 hosts have one machine's address, which every member can see for itself. Three hops were never built.
+
+Median step of 1,000 processes, one run of 4 to 6 steps each unless a range is given. The same setting varies by a tenth from run to run.
+
+| | All hosts trade rows | In four [districts](zones.md) |
+|---|---|---|
+| Two hops, butterfly | 15.9 s | 12.7 s |
+| Two hops, heads for short sums | 15.9 s | 11.1 s |
+| 4 hubs, heads for all sums | 11.6 s | 10.6 s |
+| **8 hubs** | 11.5 s | 8.2–11.1 s (six runs) |
+| 16 hubs | 10.8 s | 10.2 s |
+| 128 processes, for comparison | 6.7 s | 5.9–6.4 s |
+
+The number of hubs hardly matters; eight in each of four districts is one for each of 32 cores. At the threshold nothing is lost:
+260 processes take 6.36 s with hubs and 6.56 s without. At 128 nothing is gained (5.98 s; 5.92 with heads; 5.93 with hubs), and a
+machine might well have 128 cores, which a few hubs could not feed. Killing a hub among 270 processes made that step take
+14.5 s and the next 9.9, against about 7, and changed no digest.
+
+Tried, and not kept:
+
+- *Keeping freed memory for 20 s*, since a step outlasts the allocator's 3 s. Page faults fell from 6.5% of the profile to 4%, and the
+  step from 11.5 to 11.1 s, which is within the noise. It cost 7 GB.
+- *Ignoring measured speeds.* Here they mostly measure the scheduler, and range from 0.6 to 1.9. Once blocks follow them the busiest
+  host has 1.24 times the mean, against 1.12 without. Short runs seemed to slow down as that set in, but over 13 steps it was 9.4 s
+  with speeds and 9.9 s without. I had guessed wrong, and a special case was not worth it.
+
+What is left, in core-seconds a step at 128 and at 1,000 (one profile each): training threads 78 and 102, I/O threads 16 and 51.
+The 1,000 send 24 GB where the 128, whose districts are small enough to trade directly, send 11.
 
 ## What broke
 
@@ -47,12 +98,7 @@ The runs above have both. I did not try the longer silence alone.
 **Memory.** With 200 such hosts, each had 114 MiB resident, which at 1,000 would have filled the machine. About 40 MiB of it was the
 rounding of transparent huge pages (75 MiB without). A host that has under 512 MiB to itself now turns them off.
 
-## Where the rest goes
-
-At 1,000 hosts a step is about 900,000 messages, by count of the schedule. In a profile the hosts' I/O threads had 33% of the
-machine and their training threads 43%; no one function of the I/O threads had over 3.2%, so it is the price of waking a cold
-process for each message. `SCHED_BATCH`, to wake less often, gave 7.2–10.3 s a step, which is within this machine's noise. The next thing to
-try is a tree for the short sums when hosts share cores: it has 2·N messages against the butterfly's 16·N, in more rounds.
+**Waking less often.** `SCHED_BATCH` gave 7.2–10.3 s a step against 8.1–9.7, which is within this machine's noise.
 
 **A limit that showed on the way.** With 131,072 tokens on 300 hosts, a host's share is 874 rows, and whole blocks could not be
 dealt evenly: the busiest host had 1.35–1.44 times the mean. At 8,400 rows a host it had 1.06.

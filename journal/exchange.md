@@ -28,6 +28,8 @@ the two cost the same near 300 hosts (arithmetic, not a measurement). `auto` swi
 put the crossing between 32 and 127 ([waves.md](waves.md)), so it now switches above 64. It looks at the size alone, because members must agree without talking.
 `TRIMTAB_EXCHANGE=direct|two-hop` forces either. A relay forwards slices of what it received, so it copies nothing.
 
+A third route, `hubs`, is for hundreds of hosts on one machine: see [crowding.md](crowding.md).
+
 Any size has a grid: the members of a short last row borrow relays from different full rows. I first claimed that no
 relay then serves more than one outsider; the test over all sizes found two, at size 5.
 
@@ -37,6 +39,10 @@ relay then serves more than one outsider; the test over all sizes found two, at 
   messages, the cheapest for 128 hosts is 4·4·4·2 (4 rounds, 10 messages, against 7 and 7). The radices come from that
   cost model, not from a race. The same pass gives the exclusive scan for free. The radices were at first chosen for each
   size; they are now always 4, so that a lost host changes few pairs ([real-machines.md](real-machines.md)).
+- **Heads.** With `TRIMTAB_SUMS=heads`, each row of the grid gives its values to its first member, and only those run the butterfly.
+  At 128 hosts that is still four one-way trips, in 320 messages instead of 1,280, over pairs that the grid already has. Heads do not
+  rotate: one sends 13 messages where every member of the full butterfly sends 10. On one machine it made no difference at 128 processes
+  (5.92 s a step against 5.98), and took 1,000 from 12.7 to 11.1 s, so it is the default there above 256 ([crowding.md](crowding.md)).
 - **Long vectors** are cut into shares over the grid: twice the vector in bytes, four rounds. A ring sends the same bytes
   in 2·N rounds, which is 250 ms of latency alone at 128 hosts. Recursive halving sends the whole vector twice more when N
   is not a power of two, and N = 127 is exactly what a lost host leaves.
