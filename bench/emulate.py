@@ -41,6 +41,7 @@ def arguments():
     add("--link-mb-s", type=float, default=150, help="what a host can send")
     add("--stall-ms", type=float, default=30, help="the mean length of a stall")
     add("--stalls-per-s", type=float, default=1, help="for each host")
+    add("--slow-hosts", type=int, default=0, help="how many hosts run at half speed")
     add("--program", type=Path, metavar="TRIMTAB", help="time this build, in place of the checkout's")
     add("--data", type=Path, help="a prepared data set with tide's sources, in place of data/reference")
     return parser.parse_args()
@@ -56,7 +57,7 @@ def add_namespace(stack, name):
     shell(f"ip -n {name} link set lo up")
 
 
-def add_machine(stack, number, slowness, link_mb_s):
+def add_machine(stack, number, cores, link_mb_s):
     """Returns its address, and the words that run a command on it."""
     name, address, group = f"{NAME}-{number}", f"10.200.{number}.2", CPU_GROUPS / f"{NAME}-{number}"
     add_namespace(stack, name)
@@ -64,11 +65,11 @@ def add_machine(stack, number, slowness, link_mb_s):
     shell(f"ip -n {NAME} address add 10.200.{number}.1/24 dev to{number}")
     for setting in (f"address add {address}/24 dev link", "link set dev link up", f"route add default via 10.200.{number}.1"):
         shell(f"ip -n {name} {setting}")
-    shell(f"tc -n {name} qdisc add dev link root tbf rate {int(link_mb_s * 1e6 / slowness)}bps burst 256k limit 64m")
+    shell(f"tc -n {name} qdisc add dev link root tbf rate {int(link_mb_s * 1e6)}bps burst 256k limit 64m")
     group.mkdir()
     stack.callback(group.rmdir)
     (group / "cpu.cfs_period_us").write_text(str(CPU_PERIOD_US))
-    (group / "cpu.cfs_quota_us").write_text(str(int(CPU_PERIOD_US / slowness)))
+    (group / "cpu.cfs_quota_us").write_text(str(int(CPU_PERIOD_US * cores)))
     return address, ["sh", "-c", f'echo $$ > {group}/cgroup.procs && exec "$@"', "sh", "ip", "netns", "exec", name]
 
 
@@ -103,7 +104,8 @@ def start_pool(stack, options, program, data, slowness):
     launch(stack, "ip", "netns", "exec", NAME, program, *server, "--data-root", data)
     hosts = []
     for number in range(options.hosts):
-        address, on_machine = add_machine(stack, number, slowness, options.link_mb_s)
+        cores = (0.5 if number < options.slow_hosts else 1) / slowness
+        address, on_machine = add_machine(stack, number, cores, options.link_mb_s / slowness)
         host = ["host", "--id", f"h{number:03}", "--dir", folder / str(number), "--threads", 1, "--rack", number]
         host += ["--servers", f"{ROUTER_ADDRESS}:7401", "--listen", f"{address}:7402", "--silence", int(4 * slowness)]
         hosts.append(launch(stack, *on_machine, program, *host))
@@ -127,9 +129,10 @@ def main():
     # The last step includes an evaluation.
     records = [record for record in map(json.loads, output.splitlines()) if "layers" in record][WARMUP_STEPS - 1 : -1]
     gaps = [(after["saved_at"] - before["saved_at"]) / slowness for before, after in zip(records, records[1:])]
-    setting = {key: getattr(options, key) for key in ("hosts", "set", "link_mb_s", "stall_ms", "stalls_per_s")}
+    setting = {key: getattr(options, key) for key in ("hosts", "set", "link_mb_s", "stall_ms", "stalls_per_s", "slow_hosts")}
     figures = {
         "step_s": round(statistics.median(gaps), 3),
+        "steps_s": [round(gap, 2) for gap in gaps],
         "waiting_s": round(statistics.median(record["seconds"]["waiting"] for record in records) / slowness, 3),
         "sent_mb": round(records[-1]["bytes_sent"] / options.hosts / 1e6),
         "digest": records[-1]["digest"][:12],
