@@ -114,4 +114,5 @@ large ones, and then asks that much memory of every host. So tide-128 ran on thr
 
 With more hosts than experts, each run of about 128 hosts could borrow all experts and trade rows only among itself. By
 arithmetic that adds 5 MB a host of weights and gradients, and saves the second hop's 50 MB. The plan already lends experts by
-the block. **Not built**, because 299 machines were no slower than 128; 872 show that it, or something like it, is needed.
+the block. I put it off because 299 machines were no slower than 128. 872 showed that to be wrong, and it is now built, with groups of about 32:
+[zones.md](zones.md).

@@ -57,7 +57,7 @@ help, or fewer hosts in a round.
 
 That points to giving each run of about 32 hosts its own copy of the experts, so that rows stay among them, as DeepSpeed's
 `ep_size` does. For tide-128 it would add 14 MB a host of weights and gradients and save the second hop's 45 MB. It pays only
-where an expert is small beside the rows that it gets in a step. **Not built.**
+where an expert is small beside the rows that it gets in a step. Built later: [zones.md](zones.md).
 
 On 290 machines two waves took 2.37 s against 2.84 for one.
 

@@ -22,6 +22,8 @@ as before: only the edges of blocks move. After five steps of tide-128 the loss,
 - **Districts are ranks modulo their number, not runs of ranks.** With runs, a lost host moves half the edges and gives most hosts new
   peers, which is what once cost 31 s on 300 machines. Now only the last rank moves. The price is that ranks no longer follow the
   order of the batch, so the scan has counts for each zone: four times the words at 128 hosts, most of them zeros that pack to nothing.
+  Where the number of districts halves (below 768, 384, 192, 96 and 48 hosts, if the job has that many zones), one loss does open many
+  paths, as it does where the grid halves its width. What that costs on real machines is not measured.
 - **Homes are dealt district after district.** Dealt by rank, 512 experts on 1,000 hosts would all have been at the first half of the
   places, and each district would have lent half its work.
 - **Weights and gradients have a lane of their own**, and go layer by layer beside the waves. Only the first layer's gradients are waited
