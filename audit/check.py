@@ -1,10 +1,11 @@
 """Holds a record against every promise. It exits with 1 if one is broken, or had nothing to be checked on."""
 
 import argparse
+import statistics
 import sys
 from collections import Counter
 
-from common import LONG_JOBS, SPECS, load
+from common import AIMED, LONG_JOBS, SPECS, load
 from history import History
 from promises import PROMISES, busiest_hosts, stalls
 
@@ -44,6 +45,17 @@ def describe(history):
         )
 
 
+def describe_faults(history):
+    """For `wide`, the longest wait from one saved step to the next that began between a fault and the next."""
+    records, faults = history.records("wide"), history.lines["fault"]
+    waits = [(after["saved_at"] - before["saved_at"], before["saved_at"], after) for before, after in zip(records, records[1:])]
+    print(f"a step of wide takes {statistics.median(wait[0] for wait in waits):.2f} s at the median")
+    for fault, following in zip(faults, [*faults[1:], *history.lines["load-ended"]]):
+        near = [wait for wait in waits if fault["at"] < wait[2]["saved_at"] and wait[1] < max(fault["at"], following["at"] - 3)]
+        seconds, _, step = max(near, key=lambda wait: wait[0], default=(0, 0, None))
+        print(f"{fault['what']:44}", f"{seconds:5.1f} s, to step {step['step']} on {len(step['layers'][0]['host_load'])} hosts" if step else "no step followed")
+
+
 def judge(history):
     kept = True
     for promise in PROMISES:
@@ -63,4 +75,6 @@ if __name__ == "__main__":
     history = History(load(*parser.parse_args().folders))
     kept = judge(history)
     describe(history)
+    if AIMED:
+        describe_faults(history)
     sys.exit(not kept)

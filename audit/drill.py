@@ -4,13 +4,14 @@ A drill yields `(held, what)` as the checks of promises.py do. One that raises h
 """
 
 import argparse
+import re
 import sys
 import tempfile
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from drills import commands, hosts, shares, store
+from drills import commands, hosts, shares, size, store
 from drills.cluster import Cluster
 
 
@@ -34,9 +35,11 @@ def run(pool, drill):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("pool", type=Path, help="the folder from prepare.py")
-    parser.add_argument("--only", default="", help="a part of the drills' names")
+    parser.add_argument("--only", default="", help="a pattern for the drills' names")
     parser.add_argument("--parallel", type=int, default=1)
     options = parser.parse_args()
-    chosen = [drill for drill in store.DRILLS + hosts.DRILLS + shares.DRILLS + commands.DRILLS if options.only in drill.__name__]
-    with ThreadPoolExecutor(options.parallel) as workers:
-        sys.exit(not all(list(workers.map(lambda drill: run(options.pool.resolve(), drill), chosen))))
+    kept = []
+    for drills, parallel in ((store.DRILLS + hosts.DRILLS + shares.DRILLS + commands.DRILLS + size.DRILLS, options.parallel), (size.ALONE, 1)):
+        with ThreadPoolExecutor(parallel) as workers:
+            kept += workers.map(lambda drill: run(options.pool.resolve(), drill), [drill for drill in drills if re.search(options.only, drill.__name__)])
+    sys.exit(not all(kept))

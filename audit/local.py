@@ -1,8 +1,9 @@
-"""Records a whole audit on one machine: twelve hosts, three servers and three etcd members, under a fixed timetable.
+"""Records a whole audit on one machine: hosts, three servers and three etcd members, under a fixed timetable.
 
 It runs in namespaces of its own, so no packet, mount or process outlives it. Each "machine" has its own network
-stack and a small tmpfs. Lost hosts and cut links stay so for over 30 s, so that recovery cannot wait for the healing.
+stack and a small disk. Lost hosts and cut links stay so for over 30 s, so that recovery cannot wait for the healing.
 The timetable never destroys a last copy. Where it takes away more than a pool can run without, it notes an outage.
+This one is for the first two workloads; aimed.py has the others.
 """
 
 import argparse
@@ -12,19 +13,19 @@ import sys
 import time
 from pathlib import Path
 
-from common import WORKLOAD, Log
+from aimed import TIMETABLES
+from common import AIMED, HOST_COUNT, WORKLOAD, Log
 from machine import Machine
+from power import PoweredMachine, shell
 from prepare import prepare
 
 CONTROLS = [f"10.9.0.{10 + index}" for index in range(3)]
-HOSTS = [f"10.9.0.{100 + index}" for index in range(12)]
-
-
-def shell(commands):
-    subprocess.run(commands, shell=True, check=True)
+HOSTS = [f"10.9.0.{100 + index}" for index in range(HOST_COUNT)]
 
 
 def build(folder, address):
+    if AIMED:
+        return PoweredMachine(folder, address, 128 if WORKLOAD == "large" and address in HOSTS else 600)
     disk, port = folder / "disks" / address, "port" + address.split(".")[-1]
     shell(f"""set -e; mkdir -p {disk}; mount -t tmpfs -o size=600m disk {disk}; ip netns add {address}
         ip link add {port} type veth peer name eth0 netns {address}; ip link set {port} master switch up
@@ -99,6 +100,8 @@ def record(folder, program):
     prepare(folder / "pool", program, CONTROLS, HOSTS)
     shell("""set -e; mkdir -p /run/netns; mount -t tmpfs netns /run/netns; ip link set lo up
         ip link add switch type bridge; ip addr add 10.9.0.1/24 dev switch; ip link set switch up""")
+    if AIMED:
+        shell(f"set -e; mount --make-rshared /; mkdir {folder}/images; mount -t tmpfs images {folder}/images")
     controls, hosts = ([build(folder, address) for address in group] for group in (CONTROLS, HOSTS))
     for machine in controls + hosts:
         machine.do("start")
@@ -106,7 +109,7 @@ def record(folder, program):
         time.sleep(0.5)
     load = subprocess.Popen([sys.executable, Path(__file__).with_name("record.py"), folder / "pool", folder / "record"])
     began = time.time()
-    for second in timetable(controls, hosts, Log(folder / "record", "timetable")):
+    for second in TIMETABLES.get(WORKLOAD, timetable)(controls, hosts, Log(folder / "record", "timetable")):
         time.sleep(max(0, began + second - time.time()))
     load.terminate()
     load.wait()

@@ -16,7 +16,7 @@ import urllib.request
 from contextlib import suppress
 from pathlib import Path
 
-from common import Log
+from common import RACKS, SENTRIES, Log
 from disks import inventory
 
 
@@ -28,6 +28,9 @@ class Machine:
         self.controls, self.hosts = layout["controls"], layout["hosts"]
         self.roles = ["host"] if address in self.hosts else ["etcd", "server"]
         self.log = Log(record, address)
+        if address in self.hosts:
+            index = self.hosts.index(address)
+            self.name, self.rack = f"h{index}", RACKS and f"r{index % RACKS}"
 
     def do(self, action, *roles):
         """The role `leader` means the server, if it leads. No role means all of them."""
@@ -49,8 +52,8 @@ class Machine:
             return ",".join(pattern.format(address, index=index) for index, address in enumerate(self.controls))
 
         if role == "host":
-            name = f"h{self.hosts.index(self.address)}"
-            return {"id": name, "servers": every("{}:7401"), "listen": "0.0.0.0:7402", "advertise": f"{self.address}:7402", "threads": 1}
+            ports = {"servers": every("{}:7401"), "listen": "0.0.0.0:7402", "advertise": f"{self.address}:7402"}
+            return {"id": self.name, **ports, "threads": 1, "rack": self.rack}
         index, pool = self.controls.index(self.address), self.pool
         certificate, key, authority = pool / "pool.pem", pool / "pool-key.pem", pool / "ca.pem"
         store = {"etcd-ca": authority, "etcd-certificate": certificate, "etcd-key": key}
@@ -59,7 +62,7 @@ class Machine:
         return {
             "id": f"s{index}", "listen": "0.0.0.0:7401", "api": "0.0.0.0:7400", "advertise-api": f"{self.address}:7400",
             "store": every("https://{}:7410"), "data-root": pool / "data", "token-file": pool / "token",
-            "tls-certificate": certificate, "tls-key": key, "tls-ca": authority, **store,
+            "tls-certificate": certificate, "tls-key": key, "tls-ca": authority, "sentries": SENTRIES, **store,
         }
 
     def pid(self, role):
@@ -75,7 +78,7 @@ class Machine:
         if self.pid(role):
             return
         flags = {"dir": self.disk / role, "secret-file": self.pool / "secret", **self.flags(role)}
-        command = [*self.enter, self.pool / "trimtab", role, *(f"--{name}={value}" for name, value in flags.items())]
+        command = [*self.enter, self.pool / "trimtab", role, *(f"--{name}={value}" for name, value in flags.items() if value)]
         environment = {**os.environ, "PATH": f"{self.pool}:{os.environ['PATH']}"}
         with open(self.record / f"{self.address}.{role}.log", "ab") as output:
             process = subprocess.Popen(command, env=environment, stdin=subprocess.DEVNULL, stdout=output, stderr=output, process_group=0)

@@ -1,6 +1,6 @@
 """Makes the folder that every machine of an audit needs, at the same path: program, data, keys and `pool.json`.
 
-Each workload's sources are repetitive, unlike each other, and used by no other test.
+The sources are repetitive, unlike each other, and used by no other test.
 """
 
 import argparse
@@ -12,14 +12,14 @@ from pathlib import Path
 
 from common import WORKLOAD
 
-VOCABULARY = {"first": 256, "second": 320}[WORKLOAD]
+VOCABULARY = 256 if WORKLOAD == "first" else 320
 SOURCES = {
     "first": ["charmap=/usr/share/i18n/charmaps/GB18030.gz", "locales=/usr/share/i18n/locales", "tcl=/usr/share/tcltk"],
     "second": [
         "unicode=/usr/share/perl/5.36.0/unicore", "mime=/usr/share/mime/application",
         "keyboards=/usr/share/X11/xkb/symbols", "certificates=/usr/share/ca-certificates",
     ],
-}[WORKLOAD]
+}["first" if WORKLOAD == "first" else "second"]
 
 
 def prepare(folder, program, controls, hosts):

@@ -9,9 +9,13 @@ import math
 from collections import Counter, defaultdict
 
 from client import NO_ANSWER
-from common import LONG_JOBS, SPECS, fingerprint, result, shape
+from common import AIMED, HOST_COUNT, LONG_JOBS, SENTRIES, SPECS, fingerprint, result, shape
 
 BUSIEST_HOST, WINDOW, RECOVERY_SECONDS = 1.3, 100, 30
+# The documents' 4 s of silence, and the 2 s for which a sentry's news may be old.
+NOTICE_SECONDS = 4 + 2
+# How long the hosts are watched after a fault. No timetable does anything else to them meanwhile.
+WATCH_SECONDS = 11
 
 
 def setting(job, section, key, default):
@@ -50,7 +54,7 @@ def never_changes(history):
 def nothing_confirmed_is_lost(history):
     for call in history.calls:
         if call["code"] == 200 and (call["method"], call["path"]) == ("GET", "jobs"):
-            listed = {status["id"] for status in call.get("statuses", [])} | set(call.get("unconfirmed", []))
+            listed = {job["id"] for job in call.get("statuses", []) + call.get("unconfirmed", [])}
             missing = [job for job in history.jobs if job not in listed and history.known(job, call["sent"]) >= 0]
             yield not missing, f"the queue lacked {missing} at {call['at']:.1f}"
         elif "job" in call and history.known(call["job"], call["sent"]) >= 0:
@@ -59,6 +63,19 @@ def nothing_confirmed_is_lost(history):
     for job in history.jobs:
         shown = [[record["step"], fingerprint(record)] for record in history.records(job)]
         yield listings.get(job) == shown and len(shown) == history.known(job), f"the last listing of {job} is not what was shown"
+
+
+def unconfirmed_shows_nothing(history):
+    """A job is listed without its step only as `unconfirmed`, with a reason and nothing that may be old, and not once all hosts are back."""
+    queues = [call for call in history.calls if "unconfirmed" in call]
+    for call in queues:
+        for job in call["unconfirmed"]:
+            bare = job.keys() == {"id", "name", "user", "submitted_at", "state", "reason"}
+            yield bare and job["state"] == "unconfirmed" and bool(job["reason"]), f"the queue listed {job}"
+    for _, status in history.statuses:
+        if status["state"] == "unconfirmed":
+            yield False, f"an unconfirmed job was shown with a step: {status}"
+    yield not queues[-1]["unconfirmed"], f"{queues[-1]['unconfirmed']} stayed unconfirmed"
 
 
 def followers_see_each_step_once(history):
@@ -243,13 +260,56 @@ def finishes(history):
         yield last[job]["state"] == ("cancelled" if job in LONG_JOBS else "done"), f"{job} ended {last[job]['state']}"
         yield verified.get(job, {}).get("code") == 0, f"verify: {verified.get(job)}"
     for call in history.calls:
-        if call["path"] == "hosts" and call["code"] == 200:
+        if call["path"] == "hosts" and call["code"] == 200 and not call.get("watching"):
             back = {host["id"] for host in call["answer"] if host["state"] == "idle"}
             yield len(back) == len(history.censuses()[-1]), f"only {sorted(back)} were taken back"
+
+
+def rolls(history, begin, end):
+    """Each list of the hosts that was asked for and given in that time."""
+    for call in history.calls:
+        if call.get("watching") and call["code"] == 200 and begin <= call["sent"] and call["at"] <= end:
+            yield call["at"], {host["id"]: host for host in call["answer"]}
+
+
+def sentries_are_few(history):
+    """At the last look before each fault that is aimed at a host."""
+    due = max(SENTRIES or 32, math.ceil(math.sqrt(HOST_COUNT)))
+    for fault in history.lines["fault"]:
+        if fault["silent"]:
+            at, hosts = list(rolls(history, 0, fault["at"]))[-1]
+            sentries = {host["sentry"] for host in hosts.values() if host["state"] != "down"} - {None}
+            direct = {name for name, host in hosts.items() if host["state"] != "down" and not host["sentry"]}
+            yield 0 < len(sentries) and len(direct) <= due, f"the leader heard {len(direct)} hosts, {len(sentries)} of them sentries, at {at:.1f}"
+
+
+def sentries_drop_nobody_else(history):
+    for fault in history.lines["fault"]:
+        for at, hosts in rolls(history, fault["at"], fault["at"] + WATCH_SECONDS) if fault["spared"] else []:
+            dropped = [name for name in fault["spared"] if hosts[name]["state"] == "down"]
+            yield not dropped, f"{at - fault['at']:.1f} s after {fault['what']}, {dropped} were down"
+
+
+def silence_is_noticed(history):
+    for fault in history.lines["fault"]:
+        if fault["silent"]:
+            looks = list(rolls(history, fault["at"] + NOTICE_SECONDS, fault["at"] + WATCH_SECONDS))
+            yield bool(looks), f"no list of hosts was given after {fault['what']}"
+            for at, hosts in looks:
+                missed = [name for name in fault["silent"] if hosts[name]["state"] != "down"]
+                yield not missed, f"{at - fault['at']:.1f} s after {fault['what']}, {missed} were not down"
+
+
+def power_cuts_are_real(history):
+    """A check of the audit itself."""
+    for cut in history.lines["power-cut"]:
+        yield cut["synced"] and not cut["unsynced"], f"the canaries of {cut}"
 
 
 PROMISES = [
     enough_copies, never_goes_back, never_changes, nothing_confirmed_is_lost, followers_see_each_step_once, books_balance,
     drops_match_ledger, mixtures_are_quotas, same_as_one_host, hosts_level, recovers, pause_and_cancel_hold,
     requests_repeat_safely, strangers_are_refused, users_are_remembered, metrics_show_saved_steps, finishes,
+    unconfirmed_shows_nothing,
+    *([sentries_are_few, sentries_drop_nobody_else, silence_is_noticed, power_cuts_are_real] if AIMED else []),
 ]

@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 
 from client import Client
-from common import JOB_FILES, LONG_JOBS, fingerprint, shape
+from common import AIMED, JOB_FILES, LONG_JOBS, fingerprint, shape
 
 OWNERS = {"wide": "ada", "lossy": "bo", "triple": "cy", "short": "di"}
 
@@ -105,6 +105,10 @@ class Load(Client):
         while not self.stop.wait(1):
             self.scrape()
 
+    def watch_hosts(self):
+        while not self.stop.wait(0.3):
+            self.call("admin", "GET", "hosts", timeout=2, watching=True)
+
     def look_back(self, job, deadline):
         """The pool has until the deadline to mend its copies. Every try is noted."""
         while True:
@@ -131,6 +135,7 @@ class Load(Client):
         tasks = [spawn(task) for task in (self.read_ledgers, self.run_short_jobs, self.pause_and_resume, self.trespass)]
         tasks += [spawn(self.try_old_tokens), spawn(self.read_metrics)]
         tasks += [spawn(self.read, server) for server in self.servers]
+        tasks += [spawn(self.watch_hosts)] if AIMED else []
         self.stop.wait()
         self.log.note("load-ended")
         for job in LONG_JOBS:

@@ -8,7 +8,7 @@ import pickle
 import sys
 
 import promises
-from common import load
+from common import AIMED, load
 from history import History
 
 
@@ -43,6 +43,21 @@ def stall(lines):
     add(last(lines, "load-ended"), "at", 3600)
 
 
+def misreport(lines, part, **fields):
+    """Changes the hosts that play a part in the first fault, in every list."""
+    names = next(line for line in lines if line["kind"] == "fault")[part] if part else None
+    for line in lines:
+        for host in line["answer"] if line.get("watching") and line["code"] == 200 else []:
+            if names is None or host["id"] in names:
+                host.update(fields)
+
+
+def withhold(lines, **fields):
+    queue = next(line for line in lines if line.get("statuses") and "unconfirmed" in line)
+    job = {key: queue["statuses"][0][key] for key in ("id", "name", "user", "submitted_at")}
+    queue["unconfirmed"].append({**job, "state": "unconfirmed", "reason": "hosts are away", **fields})
+
+
 LIES = [
     ("enough_copies", lambda lines: lose_a_copy(lines, "shard")),
     ("enough_copies", lambda lines: lose_a_copy(lines, "records")),
@@ -64,7 +79,16 @@ LIES = [
     ("users_are_remembered", lambda lines: last(lines, "call", user="bo").update(code=401)),
     ("metrics_show_saved_steps", lambda lines: add(next(line["steps"] for line in lines if line["kind"] == "metrics" and "wide" in line["steps"]), "wide", 9999)),
     ("finishes", lambda lines: last(lines, "verify").update(code=1)),
+    ("unconfirmed_shows_nothing", lambda lines: withhold(lines, state="running")),
+    ("unconfirmed_shows_nothing", lambda lines: withhold(lines, digest="0")),
 ]
+if AIMED:
+    LIES += [
+        ("sentries_are_few", lambda lines: misreport(lines, None, sentry=None)),
+        ("sentries_drop_nobody_else", lambda lines: misreport(lines, "spared", state="down")),
+        ("silence_is_noticed", lambda lines: misreport(lines, "silent", state="busy")),
+        ("power_cuts_are_real", lambda lines: last(lines, "power-cut").update(unsynced=True)),
+    ]
 
 
 def breaches(name, lines):

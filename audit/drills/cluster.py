@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -54,9 +55,15 @@ class Cluster:
         statuses = [*(self.ask(token, "jobs")[1] or []), *filter(None, [self.ask(token, f"jobs/{job}")[1]])]
         steps = {status["saved_step"] for status in statuses if status["id"] == job and "saved_step" in status}
         with suppress(OSError):
-            request = urllib.request.Request(f"{self.layout['url']}/metrics", headers={"Authorization": f"Bearer {token}"})
-            steps |= set(steps_in_metrics(urllib.request.urlopen(request, timeout=3).read()).values())
+            steps |= set(steps_in_metrics(self.metrics()).values())
         return steps
+
+    def metrics(self):
+        request = urllib.request.Request(f"{self.layout['url']}/metrics", headers={"Authorization": f"Bearer {self.layout['token']}"})
+        return urllib.request.urlopen(request, timeout=3).read()
+
+    def epoch(self, job):
+        return int(re.search(rf'^trimtab_job_epoch{{id="{job}".*}} (\d+)', self.metrics().decode(), re.MULTILINE)[1])
 
     def submit(self, job, *settings):
         settings = [f"--set={setting}" for setting in (f"data.path={self.pool}/data", "hosts=5", *settings)]
@@ -102,7 +109,12 @@ def paused_at(cluster, job, step):
 
 
 def brief(statuses):
-    return {status["id"]: (status["state"], status.get("saved_step"), status.get("digest")) for status in statuses}
+    """Only an unconfirmed job may lack its step."""
+    return {
+        status["id"]: (status["state"], status.get("saved_step"), status.get("digest")) if status["state"] == "unconfirmed"
+        else (status["state"], status["saved_step"], status["digest"])
+        for status in statuses
+    }
 
 
 def one_host(cluster, steps, *settings, job="short"):

@@ -7,6 +7,10 @@ import time
 from .cluster import HOSTS, brief, paused_at
 
 
+def confirmed(queue):
+    return all(state != "unconfirmed" for state, _, _ in queue.values())
+
+
 def store_is_lost(cluster):
     """A pause meets a step that is written but not yet committed only now and then, so many jobs are paused."""
     for job in ("cancelled", "deleted", *(f"paused{number}" for number in range(16))):
@@ -20,7 +24,7 @@ def store_is_lost(cluster):
     cluster.replace_disk("s0")
     cluster.start("s0")
     after = brief(cluster("queue")[1])
-    yield after == before, f"the first queue after the store is lost is the last before: {sorted(before.items() ^ after.items())}"
+    yield after == before and confirmed(before), f"the first queue after the store is lost is the last before: {sorted(before.items() ^ after.items())}"
 
 
 def server_returns_first(cluster, old, bystanders=False):
@@ -135,7 +139,7 @@ def outdate_the_store(cluster, stores, ignorant):
         assert cluster(*order)[0] == 0, order
     tokens["added"] = cluster("user", "add", "added")[1][0]["token"]
     queue = brief(cluster("queue")[1])
-    assert queue["advanced"][1] == step and cluster.ask(cluster.layout["token"], "users/revoked", "DELETE", timeout=30)[0] == 200
+    assert confirmed(queue) and queue["advanced"][1] == step and cluster.ask(cluster.layout["token"], "users/revoked", "DELETE", timeout=30)[0] == 200
     cluster.kill(*(name for name in cluster.processes if name not in ignorant))
     return tokens, queue
 
@@ -234,8 +238,53 @@ def hosts_are_forgotten(cluster):
     yield cluster.ask(token, "jobs")[0] == 200, "with its users"
 
 
+def one_job_is_unconfirmed(cluster):
+    """The store goes back, and only the hosts that ran one of two jobs stay away."""
+    token = cluster.layout["token"]
+    cluster.submit("away", "steps=50000", "hosts=2")
+    cluster.until("away", lambda status: status["saved_step"] >= 3)
+    cluster.submit("here", "steps=5", "hosts=2")
+    here = cluster.until("here", lambda status: status["state"] == "done")
+    cluster.signal(signal.SIGSTOP, "s0")
+    cluster.snapshot("s0")
+    cluster.signal(signal.SIGCONT, "s0")
+    cluster("user", "add", "ada")
+    first = cluster("status", "away")[1][0]
+    shown = cluster.until("away", lambda status: status["saved_step"] >= first["saved_step"] + 40)["saved_step"]
+    team = {host for step in cluster("steps", "away")[1] for host in step["layers"][0]["host_load"]}
+    cluster.kill("s0", *HOSTS)
+    cluster.replace_disk("s0")
+    cluster.start("s0", *(host for host in HOSTS if host not in team))
+    queue = {job["id"]: job for job in cluster("queue")[1]}
+    away = queue.get("away", {})
+    bare = away.keys() == {"id", "name", "user", "submitted_at", "state", "reason"}
+    yield bare and away["state"] == "unconfirmed", f"the queue lists it bare: {away}"
+    yield "here" in queue and brief([queue["here"]]) == brief([here]), f"and the other as it was: {queue.get('here')}"
+    codes = [cluster.ask(token, f"jobs/away{route}", timeout=30)[0] for route in ("", "/steps", "/report", "/timeline")]
+    yield codes == [503] * 4 and b'id="away"' not in cluster.metrics(), f"its own routes give {codes}, and /metrics leaves it out"
+    cluster.start(*team)
+    yield cluster.until("away", lambda status: True).get("saved_step", 0) >= shown, "it is confirmed once they are back"
+
+
+def many_hosts_leave(cluster):
+    """Drained together, then forgotten together. Neither a new leader nor an empty store brings them back, or waits for them."""
+    cluster.submit("job", "steps=12")
+    done = cluster.until("job", lambda status: status["state"] == "done")
+    yield cluster("drain", *HOSTS[:3])[0] == 0, "three hosts of five are drained at once"
+    cluster.kill(*HOSTS[:3])
+    yield cluster("drain", *HOSTS[:3], "--forget")[0] == 0, "and forgotten at once"
+    for disk in ("its own", "an empty"):
+        cluster.kill("s0")
+        if disk == "an empty":
+            cluster.replace_disk("s0")
+        cluster.start("s0")
+        queue, hosts = brief(cluster("queue")[1]), [host["id"] for host in cluster("hosts")[1]]
+        yield queue == brief([done]) and hosts == HOSTS[3:] and cluster("verify", "job")[0] == 0, f"a leader with {disk} store lists {hosts}, and the job is whole"
+
+
 DRILLS = [
     store_is_lost, old_server_returns_first, empty_server_returns_first, old_server_and_bystanders, empty_server_and_bystanders,
     old_store_and_one_witness, old_etcd_member, empty_etcd_member, two_etcd_disks_are_lost, orders_outlive_old_store,
     orders_outlive_empty_store, orders_outlive_old_etcd, orders_outlive_empty_etcd, orders_outlive_small_pool, hosts_are_forgotten,
+    one_job_is_unconfirmed, many_hosts_leave,
 ]

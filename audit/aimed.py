@@ -1,0 +1,120 @@
+"""The timetables of the pools that have sentries, districts and power switches. Each acts, and yields the second at which to go on.
+
+Victims are chosen by the part that `trimtab hosts` gives them at that moment. Each `fault` in the record names the hosts that
+must be found `silent`, and those that must be `spared`. As in local.py, what may take every copy away is an outage.
+"""
+
+from collections import Counter
+
+from client import Client
+from power import at_once, power_off, power_on, shell
+
+
+class Aim:
+    def __init__(self, controls, hosts, log):
+        self.controls, self.hosts, self.log = controls, hosts, log
+        self.client, self.named = Client(hosts[0].pool, hosts[0].record), {host.name: host for host in hosts}
+
+    def roll(self):
+        code, hosts = self.client.insist("admin", "GET", "hosts", watching=True)
+        return [host for host in hosts if host["state"] != "down"] if code == 200 else []
+
+    def sentry(self):
+        """The sentry with the most wards, in `wide` if there is one, and those wards."""
+        roll = self.roll()
+        wards = Counter(host["sentry"] for host in roll)
+        name = max(roll, key=lambda host: (wards[host["id"]] > 0, host["job"] == "wide", wards[host["id"]]))["id"]
+        return self.named[name], [self.named[host["id"]] for host in roll if host["sentry"] == name]
+
+    def ward(self):
+        return self.named[max(self.roll(), key=lambda host: (bool(host["sentry"]), host["job"] == "wide"))["id"]]
+
+    def leader(self):
+        self.roll()
+        return next(machine for machine in self.controls if machine.leads())
+
+    def fault(self, what, silent=(), spared=()):
+        self.log.note("fault", what=what, silent=[host.name for host in silent], spared=[host.name for host in spared])
+
+    def each(self, machines, *actions):
+        for action in actions:
+            for machine in machines:
+                machine.do(*action.split(":"))
+
+    def cut(self, machine, others):
+        """Both ways, and without a word."""
+        for sender, receivers in [(machine, others), *((other, [machine]) for other in others)]:
+            sender.configure(f"neigh replace {receiver.address} lladdr 02:00:00:00:00:01 dev eth0" for receiver in receivers)
+
+    def heal(self):
+        at_once(lambda machine: machine.learn_neighbours(), self.controls + self.hosts)
+
+    def plug(self, machines, switch):
+        shell("ip -batch - <<END\n" + "".join(f"link set {machine.port} master {switch}\n" for machine in machines) + "END")
+
+    def black_out(self, what, machines):
+        self.log.note("outage")
+        self.fault(what)
+        power_off(machines)
+        if self.hosts[0] in machines:
+            self.each(self.hosts, "census")
+
+    def restore(self, machines):
+        power_on(machines)
+        self.log.note("outage-over")
+
+
+def third(controls, hosts, log):
+    aim, pool = Aim(controls, hosts, log), controls + hosts
+    each, fault = aim.each, aim.fault
+    yield 10; each(hosts, "freeze", "census", "thaw")
+    yield 18; frozen, wards = aim.sentry(); each([frozen], "freeze"); fault("a sentry freezes", [frozen], wards)
+    yield 31; dark, wards = aim.sentry(); power_off([dark]); fault("a sentry loses power", [dark], wards)
+    yield 44; sentry, wards = aim.sentry(); aim.cut(sentry, wards); fault("a sentry is cut from its wards", [], [sentry, *wards])
+    yield 64; each([frozen], "thaw"); power_on([dark])
+    yield 77; aim.heal()
+    yield 84; sentry, wards = aim.sentry(); aim.cut(sentry, [aim.leader()]); fault("a sentry is cut from the leader", [sentry], wards)
+    yield 98; aim.cut(aim.ward(), [aim.leader()]); fault("a ward is cut from the leader")
+    yield 131; aim.heal()
+    yield 138; each(hosts, "freeze", "census", "thaw")
+    yield 146; sentry, wards = aim.sentry(); group = [sentry, *wards]; others = [aim.named[host["id"]] for host in aim.roll()]
+    log.note("outage"); each(group, "freeze"); fault("a sentry freezes with its wards", group, [host for host in others if host not in group])
+    yield 158; each(group, "thaw"); log.note("outage-over")
+    yield 172; dark, _ = aim.sentry(); each([aim.leader()], "freeze:server"); power_off([dark]); fault("the leader freezes and a sentry loses power")
+    yield 205; each(controls, "thaw:server"); power_on([dark])
+    yield 212; leader = aim.leader(); power_off([leader]); fault("the leader's machine loses power")
+    yield 226; dark = aim.ward(); power_off([dark]); fault("a ward loses power", [dark])
+    yield 244; power_on([leader])
+    yield 258; power_on([dark])
+    yield 266; aim.black_out("all hosts lose power", hosts)
+    yield 272; aim.restore(hosts)
+    yield 292; aim.black_out("the whole pool loses power", pool)
+    yield 298; aim.restore(pool)
+    yield 320; dark, wards = aim.sentry(); power_off([dark]); dark.replace_disk(); fault("a sentry is destroyed", [dark], wards)
+    yield 334; aim.black_out("all servers and etcd members lose power", controls)
+    yield 338; aim.restore(controls)
+    yield 356; power_on([dark])
+    yield 366; aim.black_out("the whole pool loses power again", pool)
+    yield 372; aim.restore(pool)
+    yield 405
+
+
+def large(controls, hosts, log):
+    aim, pool = Aim(controls, hosts, log), controls + hosts
+    each, fault = aim.each, aim.fault
+    rack = [host for host in hosts if host.rack == "r1"]
+    yield 40; gone, wards = aim.sentry(); power_off([gone]); gone.replace_disk(); fault("a sentry is destroyed", [gone], wards)
+    yield 75; dark = aim.ward(); power_off([dark]); fault("a ward loses power", [dark])
+    yield 108; power_on([dark, gone]); fault("both come back, one with an empty disk")
+    yield 135; shell("ip link add island up type bridge"); aim.plug(rack, "island"); fault(f"a rack of {len(rack)} is cut off", rack)
+    yield 170; aim.plug(rack, "switch"); fault("the rack comes back")
+    yield 205; each([aim.leader()], "freeze:server"); fault("the leader freezes")
+    yield 240; each(controls, "thaw:server"); fault("it thaws")
+    yield 255; frozen, wards = aim.sentry(); each([frozen], "freeze"); fault("a sentry freezes", [frozen], wards)
+    yield 288; each([frozen], "thaw"); fault("it thaws")
+    yield 305; aim.black_out("the whole pool loses power", pool)
+    yield 315; aim.restore(pool)
+    yield 375
+
+
+TIMETABLES = {"third": third, "large": large}

@@ -1,0 +1,99 @@
+"""A machine whose power can be cut: what it had not synced is lost, its connections fall silent, and it boots under a new id.
+
+Its disk is ext4 on a loop device, shut down without a flush of data or journal. Two canaries are written before each cut,
+one synced and one not, so that the record shows whether the cut was real. Mounts must be shared, or the other machines'
+views of this disk would keep it alive.
+"""
+
+import fcntl
+import os
+import struct
+import subprocess
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+from machine import Machine
+
+EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
+
+
+def shell(commands):
+    subprocess.run(commands, shell=True, check=True)
+
+
+def hardware_address(address):
+    return f"02:00:00:00:01:{int(address.split('.')[-1]):02x}"
+
+
+class PoweredMachine(Machine):
+    def __init__(self, folder, address, disk_mib):
+        self.image, self.boot_id = folder / "images" / address, folder / "images" / f"{address}.boot"
+        self.port, self.disk_mib = "port" + address.split(".")[-1], disk_mib
+        boot = f'mount --bind {self.boot_id} /proc/sys/kernel/random/boot_id && exec "$@"'
+        enter = ["ip", "netns", "exec", address, "sh", "-c", boot, "sh"]
+        super().__init__(folder / "pool", address, folder / "disks" / address, folder / "record", enter)
+        self.disk.mkdir(parents=True)
+        self.format()
+        self.boot()
+
+    def format(self):
+        shell(f"rm -f {self.image}; truncate -s {self.disk_mib}M {self.image}; mkfs.ext4 -q -b 4096 -m 0 {self.image}")
+        self.mount()
+
+    def mount(self):
+        """Without the flushes by which ext4 forgives a missing fsync."""
+        shell(f"mount -o loop,noauto_da_alloc,commit=600 {self.image} {self.disk}")
+
+    def boot(self):
+        self.boot_id.write_text(f"{uuid.uuid4()}\n")
+        address = self.address
+        shell(f"""set -e; ip netns add {address}
+            ip link add {self.port} type veth peer name eth0 address {hardware_address(address)} netns {address}
+            ip link set {self.port} master switch up""")
+        self.configure([f"addr add {address}/24 dev eth0", "link set eth0 up", "link set lo up"])
+        self.learn_neighbours()
+
+    def configure(self, commands):
+        subprocess.run(["ip", "-n", self.address, "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+    def learn_neighbours(self):
+        """With no ARP, nothing tells a sender that a machine is off."""
+        self.configure(f"neigh replace {peer} lladdr {hardware_address(peer)} dev eth0" for peer in self.controls + self.hosts)
+
+    def stop_the_disk(self):
+        self.canary = uuid.uuid4().hex
+        with open(self.disk / "synced", "w") as file:
+            print(self.canary, end="", file=file, flush=True)
+            os.fsync(file.fileno())
+        (self.disk / "unsynced").write_text(self.canary)
+        self.do("freeze")
+        folder = os.open(self.disk, os.O_RDONLY)
+        fcntl.ioctl(folder, EXT4_IOC_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
+        os.close(folder)
+
+    def go_dark(self):
+        shell(f"ip link del {self.port}")
+        self.do("kill")
+        shell(f"ip netns del {self.address}; until umount {self.disk} 2>/dev/null; do sleep 0.05; done")
+        self.mount()
+        kept = {name: (path := self.disk / name).exists() and path.read_text() == self.canary for name in ("synced", "unsynced")}
+        self.log.note("power-cut", machine=self.address, **kept)
+
+    def replace_disk(self):
+        shell(f"umount {self.disk}")
+        self.format()
+
+
+def at_once(action, machines):
+    with ThreadPoolExecutor(len(machines)) as workers:
+        list(workers.map(action, machines))
+
+
+def power_off(machines):
+    at_once(PoweredMachine.stop_the_disk, machines)
+    at_once(PoweredMachine.go_dark, machines)
+
+
+def power_on(machines):
+    at_once(PoweredMachine.boot, machines)
+    at_once(lambda machine: machine.do("start"), machines)
