@@ -4,6 +4,8 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::Value;
+use trimtab_store::files::{File, FileId};
+use trimtab_store::saved::Manifest;
 
 use crate::support::{Workspace, digests, signal, wait_until};
 
@@ -193,6 +195,60 @@ fn a_job_is_not_taken_for_archived_because_another_of_its_id_is() {
     wait_until("the server to say that the job is not archived", || {
         fs::read_to_string(workspace.path("pool/logs/s0.log")).unwrap().contains("holds a different job")
     });
+}
+
+#[test]
+fn the_same_job_file_under_another_arithmetic_is_another_job_to_the_archive() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.run("submit job.toml --id twin --dir pool");
+    wait_until("the job to be archived", || {
+        fs::read_to_string(workspace.path("pool/logs/s0.log")).unwrap().contains("archived step 12")
+    });
+    workspace.ask("restore twin");
+
+    let (index_path, files) =
+        (workspace.path("archive/twin/000000012.json"), workspace.path("archive/twin/files"));
+    let mut index: serde_json::Value = serde_json::from_slice(&fs::read(&index_path).unwrap()).unwrap();
+    let name = FileId::parse(index["manifest"].as_str().unwrap()).unwrap();
+    let file = File::checked(&name, fs::read(files.join(name.to_string())).unwrap().into()).unwrap();
+    let mut manifest = Manifest::from_file(&file).unwrap();
+    manifest.numerics -= 1;
+    let older = manifest.to_file(name.job, name.epoch);
+    fs::write(files.join(older.id().to_string()), older.bytes()).unwrap();
+    index["manifest"] = older.id().to_string().into();
+    fs::write(&index_path, index.to_string()).unwrap();
+
+    for (command, why) in [("archive", "holds a different job"), ("restore", "has been used")] {
+        let ended = workspace.try_run(&format!("{command} twin --dir pool"));
+        assert!(ended.status == Some(2) && ended.stderr.contains(why), "{ended:?}");
+    }
+    assert_eq!(fs::read_to_string(&index_path).unwrap(), index.to_string());
+}
+
+#[test]
+fn archived_files_that_rot_are_replaced_when_asked_and_unasked() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.run("submit job.toml --id old --dir pool");
+    workspace.ask("archive old");
+    assert_eq!(workspace.ask("archive old")["copied_bytes"], 0);
+    let paths = fs::read_dir(workspace.path("archive/old/files")).unwrap().map(|file| file.unwrap().path());
+    let is_whole =
+        |path: &std::path::PathBuf| FileId::parse(&path.file_name().unwrap().to_string_lossy()).is_some();
+    let files: Vec<_> = paths.filter(is_whole).map(|path| (fs::read(&path).unwrap(), path)).collect();
+    let rot = || files.iter().for_each(|(bytes, path)| fs::write(path, vec![1; bytes.len()]).unwrap());
+    let are_intact = || files.iter().all(|(bytes, path)| fs::read(path).unwrap() == *bytes);
+
+    rot();
+    workspace.ask("archive old");
+    assert!(!files.is_empty() && are_intact());
+
+    workspace.run("cluster down --dir pool");
+    rot();
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    wait_until("the files to be replaced unasked", are_intact);
+    assert_eq!(workspace.ask("restore old --id again")["digest"], workspace.ask("status old")["digest"]);
 }
 
 #[test]

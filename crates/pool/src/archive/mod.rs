@@ -9,7 +9,9 @@
 //! - An index is written after every file that it leads to, so the newest index can always be restored.
 //! - Only what a newer index has left behind is removed, so a slow writer cannot harm a faster one.
 //! - Nothing read back is believed unless it matches the hash in its name.
+//! - What one job has archived is never replaced by another that has the same id.
 
+mod check;
 mod restore;
 mod watch;
 
@@ -23,11 +25,12 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
-use trimtab_runtime::coordinator::{Card, Leader, LeaderError, SavedStep};
+use trimtab_runtime::coordinator::{Card, JobView, Leader, LeaderError, SavedStep};
 use trimtab_store::JobId;
-use trimtab_store::files::FileId;
+use trimtab_store::files::{File, FileId};
 use trimtab_store::saved::{Manifest, ManifestError};
 
+use self::check::Pace;
 use crate::api::Archived;
 
 const FILES_AT_ONCE: usize = 4;
@@ -51,6 +54,12 @@ struct Index {
     manifest: String,
 }
 
+impl Index {
+    fn manifest_id(&self) -> Result<FileId, ArchiveError> {
+        FileId::parse(&self.manifest).ok_or_else(|| ArchiveError::Damaged(self.manifest.clone()))
+    }
+}
+
 /// Cheap to clone.
 #[derive(Clone)]
 pub(crate) struct Archive(Arc<dyn ObjectStore>);
@@ -71,16 +80,28 @@ impl Archive {
     }
 
     /// Brings the archive up to the job's newest saved step, with its kept steps and all its history.
+    /// Reads back what is there already, and replaces what is damaged.
     pub(crate) async fn store(&self, leader: &Leader, id: &JobId) -> Result<Archived, ArchiveError> {
-        let (card, saved) = (leader.job(id)?.card, leader.open(id, None).await?);
-        self.newest_step(id, &card).await?;
+        self.update(leader, id, &self.damaged_files(id, Pace::Full).await?).await
+    }
+
+    /// Copies the files that the archive lacks, and those of `damaged`. The others are taken on trust.
+    async fn update(
+        &self,
+        leader: &Leader,
+        id: &JobId,
+        damaged: &BTreeSet<FileId>,
+    ) -> Result<Archived, ArchiveError> {
+        let (job, saved) = (leader.job(id)?, leader.open(id, None).await?);
+        self.newest_step(leader, &job).await?;
         let (named, present) = (files_of(&saved).await?, self.files(id).await?);
-        let missing: Vec<FileId> = named.difference(&present).cloned().collect();
+        let missing: Vec<FileId> =
+            named.iter().filter(|file| !present.contains(file) || damaged.contains(file)).cloned().collect();
         let (step, copied_bytes) = (saved.manifest().step, missing.iter().map(|file| file.bytes).sum());
         let copies: Vec<_> = missing.iter().map(|file| self.copy_out(&saved, file)).collect();
         stream::iter(copies).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
 
-        let index = Index { card, manifest: saved.manifest_id().to_string() };
+        let index = Index { card: job.card, manifest: saved.manifest_id().to_string() };
         let index = serde_json::to_vec_pretty(&index).expect("plain data always encodes");
         self.0.put(&index_path(id, step), index.into()).await?;
 
@@ -99,6 +120,15 @@ impl Archive {
     async fn copy_out(&self, saved: &SavedStep, file: &FileId) -> Result<(), ArchiveError> {
         self.0.put(&file_path(file), saved.file(file).await?.bytes().clone().into()).await?;
         Ok(())
+    }
+
+    async fn read(&self, id: &FileId) -> Result<File, ArchiveError> {
+        let object = self.0.get(&file_path(id)).await?;
+        let damaged = || ArchiveError::Damaged(id.to_string());
+        if object.meta.size != id.bytes {
+            return Err(damaged());
+        }
+        File::checked(id, object.bytes().await?).ok_or_else(damaged)
     }
 
     async fn files(&self, id: &JobId) -> Result<BTreeSet<FileId>, ArchiveError> {
@@ -120,8 +150,11 @@ impl Archive {
     }
 
     /// How far the archive has this job; 0 if not at all. Fails if another pool's job has taken its id.
-    async fn newest_step(&self, id: &JobId, card: &Card) -> Result<u64, ArchiveError> {
-        if self.newest_index(id).await?.is_some_and(|index| !is_same_job(&index.card, card)) {
+    async fn newest_step(&self, leader: &Leader, job: &JobView) -> Result<u64, ArchiveError> {
+        let id = &job.id;
+        if let Some(index) = self.newest_index(id).await?
+            && !self.is_same_job(leader, job, &index).await?
+        {
             let taken = format!("the archive holds a different job with the id {id}");
             return Err(LeaderError::Conflict(taken).into());
         }
@@ -135,10 +168,21 @@ impl Archive {
         let bytes = self.0.get(&path).await?.bytes().await?;
         serde_json::from_slice(&bytes).map_err(|error| ArchiveError::Damaged(format!("{path} ({error})")))
     }
-}
 
-fn is_same_job(one: &Card, other: &Card) -> bool {
-    one.user == other.user && one.job.fingerprint() == other.job.fingerprint()
+    /// One job file gives other weights under another arithmetic, which only the manifests name.
+    async fn is_same_job(&self, leader: &Leader, job: &JobView, index: &Index) -> Result<bool, ArchiveError> {
+        if job.card.user != index.card.user || job.card.job.fingerprint() != index.card.job.fingerprint() {
+            return Ok(false);
+        }
+        let archived = match self.read(&index.manifest_id()?).await {
+            // Nothing can be restored without it, and to refuse would prevent its repair.
+            Err(ArchiveError::Damaged(_) | ArchiveError::Store(object_store::Error::NotFound { .. })) => {
+                return Ok(true);
+            }
+            file => Manifest::from_file(&file?)?,
+        };
+        Ok(archived.numerics == leader.open(&job.id, None).await?.manifest().numerics)
+    }
 }
 
 async fn files_of(saved: &SavedStep) -> Result<BTreeSet<FileId>, ArchiveError> {

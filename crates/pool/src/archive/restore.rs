@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::ObjectStoreExt;
 use trimtab_runtime::coordinator::{Card, JobView, Leader, LeaderError, Wish};
 use trimtab_store::JobId;
 use trimtab_store::files::{File, FileId};
 use trimtab_store::saved::Manifest;
 
-use super::{Archive, ArchiveError, FILES_AT_ONCE, file_path, is_same_job};
+use super::{Archive, ArchiveError, FILES_AT_ONCE};
 
 impl Archive {
     /// Adds the archived job to the pool as `id`. If it is unfinished it is paused, since its data may
@@ -23,16 +22,18 @@ impl Archive {
         let index = self.newest_index(archived).await?;
         let index = index
             .ok_or_else(|| LeaderError::NotFound(format!("the archive has no job with the id {archived}")))?;
-        let name = FileId::parse(&index.manifest).ok_or(ArchiveError::Damaged(index.manifest))?;
+        let name = index.manifest_id()?;
         if !leader.is_unused(id) {
             // An earlier try may have got through.
-            let done = leader
-                .job(id)
-                .ok()
-                .filter(|job| is_same_job(&job.card, &index.card) && job.saved_step >= name.step);
+            if let Ok(job) = leader.job(id)
+                && job.saved_step >= name.step
+                && self.is_same_job(leader, &job, &index).await?
+            {
+                return Ok(job);
+            }
             let taken =
                 format!("the id {id} has been used in this pool; restore the job under another, with --id");
-            return Ok(done.ok_or(LeaderError::Conflict(taken))?);
+            return Err(LeaderError::Conflict(taken).into());
         }
 
         let _importing = leader.begin_import(id).await?;
@@ -54,15 +55,6 @@ impl Archive {
         Ok(leader
             .import(Card { wish: Wish::Pause, version: 1, halt: None, ..index.card }, &name, &manifest)
             .await?)
-    }
-
-    async fn read(&self, id: &FileId) -> Result<File, ArchiveError> {
-        let object = self.0.get(&file_path(id)).await?;
-        let damaged = || ArchiveError::Damaged(id.to_string());
-        if object.meta.size != id.bytes {
-            return Err(damaged());
-        }
-        File::checked(id, object.bytes().await?).ok_or_else(damaged)
     }
 }
 

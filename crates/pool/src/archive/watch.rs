@@ -1,19 +1,35 @@
-//! Archiving without being asked: after each kept step, and when a job ends.
+//! Archiving without being asked: after each kept step, when a job ends, and when a check finds damage.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::Instant;
 use trimtab_runtime::coordinator::{JobView, Leader, Role};
+use trimtab_store::JobId;
+use trimtab_store::files::FileId;
 
-use super::{Archive, ArchiveError};
+use super::{Archive, ArchiveError, Pace};
 
 const PASS_EVERY: Duration = Duration::from_secs(2);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(30);
+/// Rare, since S3 charges for what is read.
+const CHECK_EVERY: Duration = Duration::from_secs(7 * 24 * 3600);
+const CHECK_AGAIN_AFTER_FAILURE: Duration = Duration::from_secs(3600);
+
+/// The damaged files of each job that has been checked and not updated since. An update is due even if there
+/// are none, since only it notices files that are gone.
+type Findings = Mutex<BTreeMap<JobId, BTreeSet<FileId>>>;
 
 impl Archive {
-    /// Keeps the archive current whenever this server leads. Training never waits for it.
+    /// Keeps the archive current and intact whenever this server leads. Training never waits for it.
     pub(crate) async fn keep_current(&self, role: watch::Receiver<Role>) {
+        let findings = Findings::default();
+        tokio::join!(self.keep_updating(&role, &findings), self.keep_checking(&role, &findings));
+    }
+
+    async fn keep_updating(&self, role: &watch::Receiver<Role>, findings: &Findings) {
         let mut archived_steps = BTreeMap::new();
         loop {
             let mut pause = PASS_EVERY;
@@ -21,8 +37,10 @@ impl Archive {
             if let Role::Leading(leader) = role {
                 for job in leader.jobs() {
                     let archived = archived_steps.entry(job.id.clone()).or_insert(0);
-                    if let Err(error) = self.catch_up(&leader, &job, archived).await {
+                    let damaged = findings.lock().remove(&job.id);
+                    if let Err(error) = self.catch_up(&leader, &job, archived, damaged.as_ref()).await {
                         tracing::warn!(job = %job.id, "not archived: {error}");
+                        findings.lock().extend(damaged.map(|damaged| (job.id, damaged)));
                         pause = PAUSE_AFTER_FAILURE;
                     }
                 }
@@ -31,17 +49,51 @@ impl Archive {
         }
     }
 
-    async fn catch_up(&self, leader: &Leader, job: &JobView, archived: &mut u64) -> Result<(), ArchiveError> {
+    async fn catch_up(
+        &self,
+        leader: &Leader,
+        job: &JobView,
+        archived: &mut u64,
+        damaged: Option<&BTreeSet<FileId>>,
+    ) -> Result<(), ArchiveError> {
         let keep_every = job.card.job.spec.save.keep_every;
         let last_kept = job.saved_step.checked_div(keep_every).map_or(0, |count| count * keep_every);
         let due = if job.state.has_ended() { job.saved_step } else { last_kept };
         if *archived < due {
             // Another server may have got further.
-            *archived = self.newest_step(&job.id, &job.card).await?;
+            *archived = self.newest_step(leader, job).await?;
         }
-        if *archived < due {
-            *archived = self.store(leader, &job.id).await?.step;
+        if *archived < due || damaged.is_some() {
+            *archived = self.update(leader, &job.id, damaged.unwrap_or(&BTreeSet::new())).await?.step;
             tracing::info!(job = %job.id, "archived step {archived}");
+        }
+        Ok(())
+    }
+
+    async fn keep_checking(&self, role: &watch::Receiver<Role>, findings: &Findings) {
+        let mut due_at: BTreeMap<JobId, Instant> = BTreeMap::new();
+        loop {
+            let jobs = match &*role.borrow() {
+                Role::Leading(leader) => leader.jobs(),
+                _ => Vec::new(),
+            };
+            let is_due = |job: &JobView| due_at.get(&job.id).is_none_or(|due| *due <= Instant::now());
+            let Some(job) = jobs.into_iter().find(|job| job.saved_step > 0 && is_due(job)) else {
+                tokio::time::sleep(PASS_EVERY).await;
+                continue;
+            };
+            let outcome = self.check(&job.id, findings).await;
+            let outcome =
+                outcome.inspect_err(|error| tracing::warn!(job = %job.id, "archive not checked: {error}"));
+            due_at
+                .insert(job.id, Instant::now() + outcome.map_or(CHECK_AGAIN_AFTER_FAILURE, |()| CHECK_EVERY));
+        }
+    }
+
+    async fn check(&self, id: &JobId, findings: &Findings) -> Result<(), ArchiveError> {
+        if !self.steps(id).await?.is_empty() {
+            let damaged = self.damaged_files(id, Pace::Gentle).await?;
+            findings.lock().insert(id.clone(), damaged);
         }
         Ok(())
     }

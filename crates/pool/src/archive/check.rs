@@ -1,0 +1,50 @@
+//! Finding archived files that have rotted, while the pool can still replace them.
+//!
+//! Invariant: nobody waits for the reading that is done unasked, so it goes one file at a time and is paced.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use trimtab_store::JobId;
+use trimtab_store::files::FileId;
+
+use super::{Archive, ArchiveError, FILES_AT_ONCE};
+
+const GENTLE_BYTES_PER_SECOND: f64 = 4e6;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Pace {
+    Full,
+    Gentle,
+}
+
+impl Archive {
+    /// The job's files that have the right size and the wrong content.
+    pub(super) async fn damaged_files(
+        &self,
+        id: &JobId,
+        pace: Pace,
+    ) -> Result<BTreeSet<FileId>, ArchiveError> {
+        let checks: Vec<_> =
+            self.files(id).await?.into_iter().map(|file| self.if_damaged(file, pace)).collect();
+        let at_once = if pace == Pace::Full { FILES_AT_ONCE } else { 1 };
+        let found: Vec<_> = stream::iter(checks).buffer_unordered(at_once).try_collect().await?;
+        Ok(found.into_iter().flatten().collect())
+    }
+
+    async fn if_damaged(&self, file: FileId, pace: Pace) -> Result<Option<FileId>, ArchiveError> {
+        if pace == Pace::Gentle {
+            tokio::time::sleep(Duration::from_secs_f64(file.bytes as f64 / GENTLE_BYTES_PER_SECOND)).await;
+        }
+        match self.read(&file).await {
+            // A newer step may have replaced it since it was listed.
+            Ok(_) | Err(ArchiveError::Store(object_store::Error::NotFound { .. })) => Ok(None),
+            Err(ArchiveError::Damaged(_)) => {
+                tracing::warn!("the archive's copy of {file} is damaged");
+                Ok(Some(file))
+            }
+            Err(error) => Err(error),
+        }
+    }
+}
