@@ -65,10 +65,29 @@ million tokens a step (`bench/records/groups-loss.jsonl`):
 | 2 | 2.595 | 2.559 | 2.567 | +0.9% |
 | 3 | 2.598 | 2.567 | not run | +0.8% |
 
-So it is the groups, not the lag, and that seed flattered them: the gain is 1.2 to 3.1%. Before the data shifts, groups train
-about 1% *worse*, and they drop 0.03–0.06% against 0.002% or less. Held-out loss lies 0.14–0.15 above the training loss under the
-default and 0.10–0.11 with groups, so much of the gain may be in how well the saved bias, or the model, takes routing without steering. The
-cause is not known, and the default stays.
+So it is the groups, not the lag, and that seed flattered them: the gain is 1.2 to 3.1%. Before the data shifts their *training* loss is
+about 1% worse, and they drop 0.03–0.06% against 0.002% or less. In the step of the shift the default's loss leaps to 3.86–3.93, and theirs to 3.44–3.51.
+
+To tell weights from routing, a smaller job (128 experts, 131,072 tokens, groups of 8,192) was exported at steps 110 and 160, and run
+again with `optimizer.lr = 0` on the second mixture. Means of two seeds, which agree within 0.02 (`bench/records/groups-rerouting.jsonl`):
+
+| Loss of frozen weights, routed by | the saved bias | steering | steering in groups |
+|---|---|---|---|
+| Step 160, trained by default | 2.862 | 2.864 | 2.929 |
+| Step 160, trained in groups | 2.854 | 2.856 | 2.893 |
+| Step 110, before the shift, trained by default | 3.482 | **3.794** | 3.835 |
+| Step 110, trained in groups | 3.480 | **3.664** | 3.688 |
+
+- **Evaluation is not at fault,** which was the first guess. The saved bias and steering differ by 0.002 on the same batches.
+- **Groups only seem to train worse.** A bias read off a few sequences wanders, which adds 0.04 to the loss that they report.
+- **Experts trained under a wandering bias mind less when it moves.** On the new mixture the old bias gives some experts 8 to 12 times their
+  share, under either. Levelling that costs the default's weights 0.31, and the groups' 0.18.
+- **More dither does not buy the same,** which was the second guess. At 4 and 12 times as much the leap stayed (3.88 and 3.85, against 3.84
+  by default and 3.70 in groups), and the held-out loss rose by 0.2% and 0.4%. One seed.
+
+In this smaller job groups end only 0.1–0.3% ahead, so that the same mechanism gives the 1–3% at 512 experts is inferred, from the like leap. The
+default stays, for its fewer drops and bytes. A job with hundreds of experts and an abrupt change of mixture may do better with
+`balance.group_tokens = 32768`. Not tried: seeded noise on each slice's bias, which might give the tolerance without the groups.
 
 Groups have a cost of their own when each spans many hosts. All of a group's hosts send each other their counts, unpacked, after each slice, which by
 my reading is why 512 small hosts sent 36 GB a step against 8.
