@@ -20,15 +20,11 @@ from contenders import Job, run_peer, run_trimtab
 
 NO_DECAY = "optimizer.decay_share=0"
 TORCH_DEFAULTS = NO_DECAY, "optimizer.betas=[0.9,0.999]", "optimizer.clip_norm=1e9"
-NO_DROPS = "balance.capacity_factor=inf"
 # The peer's command, or None for trimtab; and changes to the job.
 VARIANTS = {
     "trimtab": (None, ()),
     "trimtab-no-decay": (None, (NO_DECAY,)),
     "trimtab-torch-defaults": (None, TORCH_DEFAULTS),
-    "trimtab-f32": (None, ("exchange.precision='f32'",)),
-    "trimtab-aux": (None, ("balance.controller='aux'", NO_DROPS)),
-    "trimtab-unbalanced": (None, ("balance.controller='none'", NO_DROPS)),
     "deepspeed": ("deepspeed_moe.py", ()),
     "deepspeed-torch-defaults": ("deepspeed_moe.py", TORCH_DEFAULTS),
     "deepspeed-small-router": ("deepspeed_moe.py --router-std 0.02", ()),
