@@ -23,7 +23,8 @@ def grow(cluster, *flags):
 
 
 def sentries(cluster):
-    return {host["id"]: host["sentry"] for host in cluster("hosts")[1] if host["state"] != "down"}
+    """Of the hosts that the leader hears. A drained one that is lost stays `drained`, but has no address."""
+    return {host["id"]: host["sentry"] for host in cluster("hosts")[1] if host["state"] != "down" and host["address"]}
 
 
 def sentries_are_counted(cluster):
@@ -81,9 +82,9 @@ def bytes_between(cluster):
     names = {str(process["pid"]): name for name, process in cluster.processes.items()}
     table = subprocess.check_output(["ss", "-tinpHO", "state", "established"], text=True)
     sockets = [row for row in re.findall(r"(\S+) +(\S+) +users:\S*pid=(\d+).* bytes_acked:(\d+)", table) if row[2] in names]
-    owners, sent = {local: names[pid] for local, _, pid, _ in sockets}, Counter()
-    for _, peer, pid, count in sockets:
-        sent[names[pid], owners.get(peer)] += int(count)
+    owners, sent = {(local, peer): names[pid] for local, peer, pid, _ in sockets}, Counter()
+    for local, peer, pid, count in sockets:
+        sent[names[pid], owners.get((peer, local))] += int(count)
     return sent
 
 
