@@ -40,14 +40,15 @@ With like optimizers 0.5% is left of the 2.3–2.7%, and that goes when the rout
 |---|---|---|---|---|
 | tide-8, all 160 steps, **one seed** | 2.939 | 2.884 | 6.7% | +1.9% |
 | 400 steps of 16,384 tokens, seven seeds | 2.774 | 2.745 | 5.9% | **+1.0% ± 0.4** (from −0.3 to +2.2) |
-| The same, DeepSpeed with our router: 0.02 and sigmoid | 2.770 | 2.823 | 14% | −1.9% ± 0.5 (six of the seeds) |
+| The same, DeepSpeed with our router: 0.02 and sigmoid | 2.774 | 2.827 | 14% | −1.9% ± 0.4 |
 
 Seeds pair the batches, not the weights. So for each token trained, DeepSpeed with its own router does about 1% better, although it drops 6% of
 assignments. Given the router that our model prescribes, it does about 2% worse than trimtab and drops 14%.
 
 That points to the router, softmax or its start, and away from the runtime: our gradients are tested against transformers', integer
 products [cost nothing](integer-products.md), and `steer` is within 0.5% of [the other bias rules and ahead of `aux`](../docs/balance.md#held-out-loss).
-It is not proof. The last row's drops harm it too, and its balance loss was not tuned again for sigmoids.
+It is not proof. With seed 5 alone, DeepSpeed went from 2.736 to 2.759 with our initial weights, and to 2.817 with sigmoids too; trimtab had 2.793.
+The last row's drops harm it too, and its balance loss was not tuned again for sigmoids.
 
 ## What was decided
 
