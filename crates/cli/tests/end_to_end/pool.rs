@@ -91,6 +91,15 @@ fn a_job_that_cannot_be_confirmed_is_listed_beside_the_others_without_a_step() {
     assert_eq!((&queue[0]["state"], &queue[0]["saved_step"]), (&"queued".into(), &0.into()));
     assert_eq!((&queue[1]["state"], queue[1].get("saved_step")), (&"unconfirmed".into(), None));
     assert!(queue[1]["reason"].as_str().unwrap().contains("--forget"));
+    let cluster: serde_json::Value =
+        serde_json::from_slice(&fs::read(workspace.path("pool/cluster.json")).unwrap()).unwrap();
+    let [token, url] = [&cluster["token"], &cluster["urls"][0]].map(|text| text.as_str().unwrap());
+    for (job, status) in [("waiting", "200"), ("running", "503")] {
+        let request = format!(
+            "-s --noproxy * -o report -w %{{http_code}} --oauth2-bearer {token} {url}/v1/jobs/{job}/report"
+        );
+        assert_eq!(workspace.command("curl", &request).output().unwrap().stdout, status.as_bytes(), "{job}");
+    }
     assert_eq!(workspace.run(&format!("drain {} --forget --dir pool", trainers.join(" "))).len(), 2);
     assert_eq!(workspace.run("hosts --dir pool").len(), 4);
 }

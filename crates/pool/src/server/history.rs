@@ -58,7 +58,7 @@ pub(super) async fn report(
     if copies.is_none() {
         let _ = timeout(RECENT_PATIENCE, first_look_at_the_disks(&leader)).await;
     }
-    let view = leader.job(&id)?;
+    let view = leader.status(&id)?;
     let (spec, mut warnings) = (&view.card.job.spec, Vec::new());
     let recent = recent_figures(&server, &leader, &view).await.unwrap_or_else(|error| {
         warnings.push(format!("no figures for the last steps: {error}"));

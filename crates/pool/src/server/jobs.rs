@@ -105,6 +105,7 @@ pub(super) async fn submit(
     }
     let view = leader.submit(&id, &caller.user, job).await?;
     tracing::info!(by = caller.user, job = %id, "submitted");
+    leader.check_current(&view)?;
     Ok(Json((&view).into()))
 }
 
@@ -168,7 +169,7 @@ async fn change(server: &Server, caller: &User, job: &str, wish: Wish) -> Reply<
     }
     leader.wish(&id, wish.clone()).await?;
     tracing::info!(by = caller.user, job = %id, ?wish, "changed");
-    Ok(Json((&leader.job(&id)?).into()))
+    Ok(Json((&leader.status(&id)?).into()))
 }
 
 /// Forget a job that has ended, and free its space
