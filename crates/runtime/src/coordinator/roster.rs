@@ -39,6 +39,7 @@ const KEY: &str = "hosts";
 /// A new leader stops waiting for hosts once none has come for this long.
 const ARRIVAL_PATIENCE: Duration = Duration::from_secs(3);
 const ARRIVAL_WAIT_MAX: Duration = Duration::from_secs(60);
+const GRAINS_PER_SILENCE: u32 = 32;
 const REMEMBER_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -159,9 +160,14 @@ async fn listen(term: &Term, id: &HostId, heart: &Heart, mut receiver: Receiver)
                 }
             }
             Heard::Roll(roll) => {
-                let wards =
-                    roll.iter().filter_map(|(ward, age)| Some((session.posting.wards.get(ward)?, *age)));
-                wards.for_each(|(ward, age)| ward.vouch(now, age));
+                // Rounded down to a common grid, so that the wards' timers go off together and not one a millisecond.
+                let grain = session.info.silence / GRAINS_PER_SILENCE;
+                for (ward, age) in roll {
+                    if let Some(heart) = session.posting.wards.get(&ward) {
+                        let grains = (now - term.began).saturating_sub(age).div_duration_f64(grain).floor();
+                        heart.vouch(term.began + grain.mul_f64(grains));
+                    }
+                }
             }
         }
     }

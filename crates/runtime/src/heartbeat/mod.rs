@@ -65,11 +65,9 @@ impl Heart {
         self.pulse.lock().heard_at()
     }
 
-    /// Takes a sentry's word that the other end was alive `age` before `at`.
-    pub fn vouch(&self, at: Instant, age: Duration) {
-        if let Some(alive_at) = at.checked_sub(age) {
-            self.pulse.lock().vouch(alive_at, Instant::now());
-        }
+    /// Takes a sentry's word that the other end was alive then.
+    pub fn vouch(&self, alive_at: Instant) {
+        self.pulse.lock().vouch(alive_at, Instant::now());
     }
 
     /// Ends the connection within a silence unless it works, whatever a sentry says.

@@ -104,7 +104,10 @@ async fn report(endpoint: Endpoint, sentry: Arc<str>, ticket: Ticket, leader: Ar
         loop {
             let asked_at = Instant::now();
             sender.send(&ticket, Bytes::new()).await?;
-            leader.vouch(asked_at, receiver.receive(WORD_BYTES_MAX).await?.0);
+            let (age, _) = receiver.receive(WORD_BYTES_MAX).await?;
+            if let Some(alive_at) = asked_at.checked_sub(age) {
+                leader.vouch(alive_at);
+            }
             sleep_until(asked_at + silence / BEATS_PER_SILENCE).await;
         }
     };
