@@ -22,6 +22,19 @@ impl Cluster {
         assert!(std::process::Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
         self.start(&copy, hosts).await
     }
+
+    /// Waits until each of `hosts` has an edition in which just they are present.
+    async fn await_edition(&self, hosts: &[usize]) {
+        let names: Vec<String> = hosts.iter().map(|host| format!("h{host}")).collect();
+        let present = format!(r#""present":{}"#, serde_json::json!(names));
+        let has_it = |host: &usize| {
+            let files = std::fs::read_dir(self.disk(*host)).into_iter().flatten().flatten();
+            let whole =
+                files.map(|file| file.path()).filter(|path| !path.to_string_lossy().ends_with(".partial"));
+            whole.filter_map(|path| std::fs::read_to_string(path).ok()).any(|text| text.contains(&present))
+        };
+        until(async || hosts.iter().all(has_it)).await;
+    }
 }
 
 fn is_withheld<T>(answer: Result<T, LeaderError>) -> bool {
@@ -104,9 +117,11 @@ async fn a_host_stays_forgotten_under_the_next_leader() {
 #[tokio::test(flavor = "multi_thread")]
 async fn after_a_loss_a_host_that_was_away_cannot_speak_for_those_that_were_not() {
     let mut cluster = Cluster::new();
-    cluster.start("store", &ALL[..5]).await.submit(&id(), "ada", cluster.job(0)).await.unwrap();
-    cluster.restart_from("store", &[1, 2, 3, 4]).await;
-    // An edition is safe on most hosts, so one of these has it.
+    cluster.start("store", &ALL[..5]).await;
+    cluster.await_edition(&ALL[..5]).await;
+    cluster.restart_from("store", &ALL[1..5]).await;
+    cluster.await_edition(&ALL[1..5]).await;
+
     let leader = cluster.start_without_store(&[0, 1, 2]).await;
     assert!(is_withheld(leader.accounts()));
     cluster.start_host(3).await;
