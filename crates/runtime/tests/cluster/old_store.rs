@@ -19,7 +19,7 @@ impl Cluster {
         self.stop().await;
         let copy = format!("{store}-again{}", self.starts);
         let [from, to] = [store, &copy].map(|name| self.folder.path().join(name));
-        // A last write may still be under way, and rename a file from under `cp`.
+        // The stopped store may still be closing, and take a file from under `cp`.
         until(async || {
             let _ = std::fs::remove_dir_all(&to);
             std::process::Command::new("cp").arg("-a").args([&from, &to]).status().unwrap().success()
