@@ -25,7 +25,7 @@ HOSTS = [f"10.9.0.{100 + index}" for index in range(HOST_COUNT)]
 
 def build(folder, address):
     if AIMED:
-        return PoweredMachine(folder, address, 128 if WORKLOAD == "large" and address in HOSTS else 600)
+        return PoweredMachine(folder, address, 400 if WORKLOAD == "large" and address in HOSTS else 600)
     disk, port = folder / "disks" / address, "port" + address.split(".")[-1]
     shell(f"""set -e; mkdir -p {disk}; mount -t tmpfs -o size=600m disk {disk}; ip netns add {address}
         ip link add {port} type veth peer name eth0 netns {address}; ip link set {port} master switch up

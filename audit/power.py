@@ -9,6 +9,7 @@ import fcntl
 import os
 import struct
 import subprocess
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
@@ -75,9 +76,15 @@ class PoweredMachine(Machine):
         shell(f"ip link del {self.port}")
         self.do("kill")
         shell(f"ip netns del {self.address}; until umount {self.disk} 2>/dev/null; do sleep 0.05; done")
+        self.await_release()
         self.mount()
         kept = {name: (path := self.disk / name).exists() and path.read_text() == self.canary for name in ("synced", "unsynced")}
         self.log.note("power-cut", machine=self.address, **kept)
+
+    def await_release(self):
+        """A dying process of another machine may hold the dead file system a moment longer, and a mount would then get that one."""
+        while subprocess.check_output(["losetup", "--associated", self.image]):
+            time.sleep(0.05)
 
     def replace_disk(self):
         shell(f"umount {self.disk}")
