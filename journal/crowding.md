@@ -8,16 +8,17 @@ trimtab run bench/tide.toml --set data.path=DATA --set model.experts=512 --set t
     --set steps=7 --hosts 1000 --threads 1
 ```
 
-**Result: met, at 1.5 times** (commit b77bf25; 16 cores of a 32-core machine whose other half was busy; 8 steps; runs in turn).
-Every digest is equal. It has not been measured on an idle machine, or on 32 cores, where the hubs below have more cores to keep fed.
+**Result: met, at 1.2 to 1.3 times** on an idle machine with 32 virtual cores (commit a15de83; 6 steps), and at 1.5 times on 16 cores
+of a faster one whose other half was busy (b77bf25; 8 steps). The runs took turns, and every digest is equal.
 
-| Median step | 128 processes | 1,000 | Ratio |
-|---|---|---|---|
-| First pair | 6.22 s | 9.65 s | 1.55 |
-| Second | 6.30 s | 9.14 s | 1.45 |
-| Third | 6.38 s | 9.85 s | 1.54 |
+| Median step | Idle: 128 processes | 1,000 | Ratio | Half busy: 128 | 1,000 | Ratio |
+|---|---|---|---|---|---|---|
+| First pair | 8.04 s | 9.67 s | 1.20 | 6.22 s | 9.65 s | 1.55 |
+| Second | 6.45 s | 8.57 s | 1.33 | 6.30 s | 9.14 s | 1.45 |
+| Third | 6.24 s | 8.19 s | 1.31 | 6.38 s | 9.85 s | 1.54 |
 
-The machine was slower that day than for the older figures, in which 128 processes took 5.4 s. Against those it would be 1.8.
+The idle machine was slow during its first pair. The slowest of its runs of 1,000 over the fastest of 128 is 1.55. The busy one was slower
+that day than for the older figures, in which 128 processes took 5.4 s; against those it would be 1.8.
 
 ## Two misses first
 
@@ -29,8 +30,7 @@ The time is a narrow miss, 2.1 times. No epoch was restarted.
 | 128 | 7.3 s | 4.2 s (4.0–4.3) | 1.03× | about 27 GB |
 | 1,000 | 15.8 s | 8.8 s (8.1–9.7) | 1.06× | about 60 GB |
 
-Two more runs of the 1,000, with builds running beside them, took 7.6–16.4 s a step and gave the same digests. The ratio
-has not been measured on an idle machine.
+Two more runs of the 1,000, with builds running beside them, took 7.6–16.4 s a step and gave the same digests.
 
 **With [waves](waves.md) it is a wide miss** (commit 764361f; 16 of those cores, the others busy; 6 steps, one run each; digests equal):
 

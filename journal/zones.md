@@ -55,6 +55,17 @@ tide-128 on an idle Zen 3 with 32 cores; before (`00477e2`) and after (`a78f0b4`
 The last two rows are within that machine's drift: dense work, whose code is the same, moved as much. In the last, time in experts over time in dense work
 was 1.37–1.48 before and 1.43–1.45 after, so the shorter queues cost nothing that I can see. Memory did not grow at 128 hosts (247–254 MB against 261–273).
 
+**One host at half speed**, among 128 emulated ones with no stalls and fast links (`a15de83`, an idle machine, one run of 14 steps each).
+Work moves only within its district, which is enough, but the pace takes about eight steps to settle. The digests are equal.
+
+| Mean step | All hosts alike | One at half speed | Cost |
+|---|---|---|---|
+| Steps 3 and 4 | 2.09 s | 3.00 s | 43% |
+| Steps 5 to 8 | 2.13 s | 2.40 s | 12% |
+| Steps 9 to 13 | 2.11 s | 2.10 s | **none seen**, against an aim of 15% |
+
+Runs of one setting differed by up to 9% above, so a cost of a few percent would not show.
+
 ## Not measured, and one warning
 
 **Districts have not run on 128 real machines, or on more.** The race was scripted, but the machines failed to start, and the attempt used up
