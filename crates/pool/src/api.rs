@@ -55,12 +55,20 @@ pub struct UnconfirmedJob {
     pub name: String,
     /// Who submitted it.
     pub user: String,
-    /// Always `unconfirmed`.
-    pub state: String,
+    /// Tells it from a [`JobStatus`].
+    pub state: UnconfirmedState,
     /// What is missing, and what to do.
     pub reason: String,
     /// Unix time in seconds.
     pub submitted_at: f64,
+}
+
+/// The one state of an [`UnconfirmedJob`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum UnconfirmedState {
+    /// See its reason.
+    Unconfirmed,
 }
 
 /// What the owner of a job may see beyond its line in the queue.

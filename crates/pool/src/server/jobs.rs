@@ -9,7 +9,9 @@ use trimtab_store::JobId;
 use super::Server;
 use super::admission::admit;
 use super::error::{ApiError, Body, Path, Reply};
-use crate::api::{Estimate, JobState, JobStatus, QueueEntry, Submission, UnconfirmedJob, User};
+use crate::api::{
+    Estimate, JobState, JobStatus, QueueEntry, Submission, UnconfirmedJob, UnconfirmedState, User,
+};
 use crate::client::fresh_job_id;
 
 /// Bounds the store, and the work of a round of scheduling, against a script that has run away.
@@ -79,7 +81,7 @@ pub(super) async fn list(State(server): State<Server>, _: User) -> Reply<Vec<Que
         Ok(()) => QueueEntry::Confirmed(view.into()),
         Err(why) => {
             let JobStatus { id, name, user, submitted_at, .. } = view.into();
-            let (state, reason) = ("unconfirmed".into(), why.to_string());
+            let (state, reason) = (UnconfirmedState::Unconfirmed, why.to_string());
             QueueEntry::Unconfirmed(UnconfirmedJob { id, name, user, state, reason, submitted_at })
         }
     };

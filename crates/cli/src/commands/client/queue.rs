@@ -64,5 +64,5 @@ fn row(job: &JobStatus) -> [String; 8] {
 }
 
 fn unconfirmed_row(job: UnconfirmedJob) -> [String; 8] {
-    [job.id, job.name, job.user, job.state, "?".into(), "-".into(), "-".into(), job.reason]
+    [job.id, job.name, job.user, "unconfirmed".into(), "?".into(), "-".into(), "-".into(), job.reason]
 }
