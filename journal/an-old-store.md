@@ -24,6 +24,7 @@ A new leader hears half the hosts. If none has a later edition, the jobs at rest
 manifests has spoken. If one has, the leader rebuilds from the disks until the hash matches, or at most one host is absent or empty. The hash is what
 lets it go on while hosts that held nothing are away. `drain --forget` is the override: nobody waits for a forgotten host. No edition can be written
 without a quorum, so until then the store's list of hosts remembers whom to forget; a new leader once took them back from the old edition.
+The list notes the newest edition at the time, lest an old copy of it forget again a host that has since come back.
 
 Tokens are only ever added and revoked, so any two editions merge, and a revocation wins.
 

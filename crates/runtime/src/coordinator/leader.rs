@@ -245,7 +245,7 @@ impl Leader {
         {
             let mut state = self.term.state.lock();
             let host = state.hosts.get(id);
-            if host.is_none() && !state.forgotten.contains(id) {
+            if host.is_none() && !state.forgotten.contains_key(id) {
                 return Err(no_such_host(id));
             }
             if host.is_some_and(|host| host.session.is_some()) {
@@ -254,7 +254,8 @@ impl Leader {
                 )));
             }
             state.hosts.remove(id);
-            state.forgotten.insert(id.clone());
+            let edition = state.register.number();
+            state.forgotten.insert(id.clone(), edition);
         }
         self.publish_roster().await
     }

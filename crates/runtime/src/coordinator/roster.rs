@@ -10,6 +10,7 @@
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep, timeout_at},
@@ -197,18 +198,27 @@ pub(super) async fn await_hosts(term: &Term) {
     }
 }
 
-/// The store's record: whether each host is draining, or `None` if it is forgotten.
-type Listing = BTreeMap<HostId, Option<bool>>;
+/// The store's record.
+type Listing = BTreeMap<HostId, Listed>;
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Listed {
+    Draining(bool),
+    ForgottenAtEdition(u64),
+}
 
 /// Reads the store's record into `state`, and returns it as it was stored.
 pub(super) async fn load(records: &dyn Records, state: &mut State) -> Result<Option<Vec<u8>>, RecordsError> {
     let stored = records.get(KEY).await?;
     let listing: Listing =
         stored.as_ref().and_then(|bytes| serde_json::from_slice(bytes).ok()).unwrap_or_default();
-    for (id, draining) in listing {
-        match draining {
-            Some(draining) => drop(state.hosts.insert(id, HostEntry { draining, ..HostEntry::default() })),
-            None => drop(state.forgotten.insert(id)),
+    for (id, listed) in listing {
+        match listed {
+            Listed::Draining(draining) => {
+                drop(state.hosts.insert(id, HostEntry { draining, ..HostEntry::default() }))
+            }
+            Listed::ForgottenAtEdition(number) => drop(state.forgotten.insert(id, number)),
         }
     }
     Ok(stored)
@@ -216,9 +226,9 @@ pub(super) async fn load(records: &dyn Records, state: &mut State) -> Result<Opt
 
 impl State {
     fn listing(&self) -> Listing {
-        let known = self.hosts.iter().map(|(id, host)| (id.clone(), Some(host.draining)));
-        let forgotten = self.forgotten.iter().filter(|id| self.register.may_list(id));
-        known.chain(forgotten.map(|id| (id.clone(), None))).collect()
+        let known = self.hosts.iter().map(|(id, host)| (id.clone(), Listed::Draining(host.draining)));
+        let forgotten = self.forgotten.iter().filter(|(id, _)| self.register.may_list(id));
+        known.chain(forgotten.map(|(id, &number)| (id.clone(), Listed::ForgottenAtEdition(number)))).collect()
     }
 }
 

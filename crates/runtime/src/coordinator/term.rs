@@ -6,11 +6,7 @@
 //!   reads everything again.
 //! - The lock on the state is never held across an await.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::{sync::watch, task::JoinSet, time::Instant};
@@ -40,8 +36,9 @@ pub(super) struct Deposed;
 
 pub(super) struct State {
     pub hosts: BTreeMap<HostId, HostEntry>,
-    /// Those that an administrator has given up. No edition of the register brings them back.
-    pub forgotten: BTreeSet<HostId>,
+    /// Those that an administrator has given up.
+    /// Each has the number of the newest edition at the time. A later one that names the host shows that it came back.
+    pub forgotten: BTreeMap<HostId, u64>,
     pub jobs: BTreeMap<JobId, JobEntry>,
     pub policy: Box<dyn Policy>,
     /// Counts the hosts' connections, to tell a host that has come back from one that never left.
@@ -136,7 +133,7 @@ pub(super) async fn lead(
 ) -> Deposed {
     let mut state = State {
         hosts: BTreeMap::new(),
-        forgotten: BTreeSet::new(),
+        forgotten: BTreeMap::new(),
         jobs: BTreeMap::new(),
         policy: (config.policy)(),
         sessions: 0,

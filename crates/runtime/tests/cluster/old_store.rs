@@ -120,6 +120,23 @@ async fn a_host_stays_forgotten_under_the_next_leader() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_old_store_cannot_forget_again_a_host_that_came_back() {
+    let mut cluster = Cluster::new();
+    cluster.start("store", &ALL).await.submit(&id(), "ada", cluster.job(0)).await.unwrap();
+    let leader = cluster.restart_from("store", &[0, 1]).await;
+    leader.forget(&"h4".parse().unwrap()).await.unwrap();
+    let old_store = format!("store-again{}", cluster.starts - 1);
+    let knows_it = |leader: &Leader| leader.hosts().iter().any(|host| host.id.as_str() == "h4");
+
+    let leader = cluster.restart_from(&old_store, &ALL).await;
+    until(async || knows_it(&leader)).await;
+    until(async || leader.submit(&"later".parse().unwrap(), "ada", cluster.job(0)).await.is_ok()).await;
+
+    let leader = cluster.restart_from(&old_store, &[0, 1, 2, 3]).await;
+    until(async || knows_it(&leader)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn after_a_loss_a_host_that_was_away_cannot_speak_for_those_that_were_not() {
     let mut cluster = Cluster::new();
     cluster.start("store", &ALL[..5]).await;

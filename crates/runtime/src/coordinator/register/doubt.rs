@@ -6,7 +6,7 @@
 //! - The jobs at rest are current if the store has that edition, or else once their hash is the edition's.
 //! - A running job is current once one of its scribes shows no later step.
 //! - Where no edition says otherwise, one absent host cannot hide anything that has two copies, unless another has lost its disk.
-//! - Forgotten hosts are not waited for.
+//! - Forgotten hosts are not waited for, unless an edition shows that they have been back since.
 
 use std::collections::BTreeSet;
 
@@ -28,8 +28,11 @@ use crate::coordinator::{
 impl State {
     /// Makes `edition` the newest that is known.
     pub(super) fn take_up(&mut self, edition: Edition) {
-        for id in edition.present.iter().chain(&edition.away).filter(|id| !self.forgotten.contains(id)) {
-            self.hosts.entry(id.clone()).or_default();
+        for id in edition.present.iter().chain(&edition.away) {
+            if self.forgotten.get(id).is_none_or(|&forgotten_at| forgotten_at < edition.number) {
+                self.forgotten.remove(id);
+                self.hosts.entry(id.clone()).or_default();
+            }
         }
         let register = &mut self.register;
         register.accounts.merge(&edition.accounts);

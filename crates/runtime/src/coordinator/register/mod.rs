@@ -104,6 +104,11 @@ impl Register {
         self.has_quorum && !self.is_rewound
     }
 
+    /// That of the newest edition known.
+    pub fn number(&self) -> u64 {
+        self.head.number
+    }
+
     /// Whether the newest edition may name this host.
     pub fn may_list(&self, id: &HostId) -> bool {
         !self.has_quorum || self.head.present.contains(id) || self.head.away.contains(id)
