@@ -7,6 +7,7 @@ import signal
 import subprocess
 import time
 
+from disks import NAME
 from promises import RECOVERY_SECONDS
 
 from .cluster import HOSTS, one_host
@@ -38,6 +39,23 @@ def drain_and_archive(cluster):
     yield codes == [0, 0, 0] and cluster("steps", "again")[1] == steps, f"the archive gives the same steps back: {codes}"
     yield cluster("status", "again")[1][0]["digest"] == done["digest"], "and the same digest"
     yield cluster("export", "again", cluster.folder / "model", "--step=5")[0] == 0, "and the kept steps"
+
+
+def archive_is_mended(cluster):
+    """Of the archived job's files, every other one is removed and the rest have a bit flipped."""
+    cluster.submit("job", "steps=12", "save.keep_every=5")
+    cluster.until("job", lambda status: status["state"] == "done")
+    steps = cluster("steps", "job")[1]
+    yield cluster("archive", "job")[0] == 0, "it is archived"
+    files = sorted(path for path in (cluster.folder / "archive").rglob("*") if path.is_file() and NAME.fullmatch(path.name))
+    for path in files[::2]:
+        path.unlink()
+    for path in files[1::2]:
+        content = bytearray(path.read_bytes())
+        content[len(content) // 2] ^= 1
+        path.write_bytes(content)
+    codes = [cluster(*order)[0] for order in (("archive", "job"), ("delete", "job"), ("restore", "job", "--id=again"), ("verify", "again"))]
+    yield len(files) > 1 and codes == [0] * 4 and cluster("steps", "again")[1] == steps, f"{len(files)} harmed files are replaced, and it is restored: {codes}"
 
 
 def team(step):
@@ -170,5 +188,5 @@ def rack_is_lost(cluster):
 
 DRILLS = [
     every_copy_is_away, drain_and_archive, data_hangs, data_hangs_at_rank_0, data_hangs_from_the_start, disk_hangs, data_differs,
-    host_flaps, rack_is_lost,
+    host_flaps, rack_is_lost, archive_is_mended,
 ]
