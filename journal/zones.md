@@ -66,6 +66,9 @@ Work moves only within its district, which is enough, but the pace takes about e
 
 Runs of one setting differed by up to 9% above, so a cost of a few percent would not show.
 
+All 160 steps of tide-128, on 128 processes at `546537c`, dropped 0.026% with the busiest host at 1.03x in the worst step. No step sent
+8% more bytes than the median, the shift included, so under `steer` the districts seem never to have had to share.
+
 ## Not measured, and one warning
 
 **Districts have not run on 128 real machines, or on more.** The race was scripted, but the machines failed to start, and the attempt used up
