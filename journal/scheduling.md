@@ -57,10 +57,13 @@ Only the last two count as outages, until some job saves a step again; killed pr
 | 32 cores under other work, load about 100, 1 (at `6440915`) | all | 96.1% | 0.67 s | 0.13 s | 32, 97 ms |
 | 32 cores under other work, load 200 to 600, 1 | all | 91.0% | 6.3 s | 2.8 s | 387, **2,328 ms** |
 | 32 cores, idle; commit 52e123e | all | 96.1% | 0.33 s | 0.21 s | **107 ms** |
+| 32 cores, idle, 1 (at `546537c`) | all | 96.7% | 0.22 s | 0.11 s | 11, 30 ms |
+| The same, 2 | all | 93.4% | 0.58 s | 0.10 s | 13, 34 ms |
+| The same, 3 | all | 97.5% | 0.58 s | 0.14 s | 14, 40 ms |
 
-`status` has little slack: 37 processes share 8 cores, and each request reads the store twice, for the token and to confirm that the server still leads.
+`status` had little slack: 37 processes shared 8 cores, and each request read the store twice, for the token and to confirm that the server still leads.
 Skipping the second read would let a leader that was frozen show a client an older step. In the runs that name a commit, the command makes its two requests side by side. That gained nothing measurable.
-Since tokens moved into the [register](an-old-store.md), a request reads the store once. The trial has not been run to its end since.
+Since tokens moved into the [register](an-old-store.md), a request reads the store once. The last three rows have that, and the change below.
 
 One cost was hidden in the trial's own faults. A leader has in memory only the records that it committed, so after each outage every `status` of an older
 job asked all 32 hosts where its records lie. The server now keeps each job's figures until its next step. Medians for 20 finished jobs on 32 idle
@@ -71,7 +74,7 @@ hosts; the two rows are of different builds on a busy machine, so compare along 
 | Before | 17 ms | 35 ms | 32 ms |
 | With the figures kept | 10 ms | 21 ms | 11 ms |
 
-The first call still pays, and those are more than one in a hundred of the trial's, so its 99th percentile may gain little. Trying the hosts of the keeper's
+The first call still pays. Trying the hosts of the keeper's
 last survey before asking all would cure those too; it is not built.
 
 ## 100,000 steps
