@@ -44,7 +44,7 @@ slow core. The standard error is taken over whole swaps, and is printed so that 
 
 The golden digest is of one small job, but the units of a job (waves, zones, packs, blocks) follow from its size. Twice a default changed for large jobs
 alone, for three waves and for zones, and `NUMERICS_VERSION` stayed: a saved job would have resumed into other bits without a word. A golden digest for each
-size would take minutes, so `crates/runtime/tests/units.rs` pins the units themselves, for 544 job files, beside the version.
+size would take minutes, so `crates/train/tests/units.rs` pins the units themselves, for 544 job files, beside the version.
 
 ## The benchmark suite
 

@@ -22,7 +22,7 @@ The leader trades heartbeats with 32 *sentries*, or √hosts if that is more. Ea
 connection to the leader for orders, so a crash is still seen at once. A sentry's beat to the leader says how long ago it heard each ward, and its
 answer to a ward how long ago it heard the leader.
 
-Each end of a connection follows the same [three rules](../crates/runtime/src/heartbeat/pulse.rs), and the two never agree on a mode:
+Each end of a connection follows the same [three rules](../crates/protocol/src/heartbeat/pulse.rs), and the two never agree on a mode:
 
 1. While a sentry's word is under 2 s old, be quiet, and echo what arrives. Otherwise beat, as before.
 2. Hang up after 4 s with no sign of life, first or second hand. Ages are passed on, so the hop adds no time.

@@ -47,7 +47,7 @@ Every 64 values of depth in a row or column share a scale, which makes their *le
 
 ## Speed
 
-ns a token, `cargo bench -p trimtab-model`, bfloat16 → integers. The Zen 5 was busy with other work: its figures are medians of eight
+ns a token, `cargo bench -p trimtab-engine-native`, bfloat16 → integers. The Zen 5 was busy with other work: its figures are medians of eight
 cores taking turns, and for the large model the better of two runs. **No Intel, Zen 2 or ARM processor was timed.**
 
 | | tide | 512 experts | Large |

@@ -5,7 +5,7 @@ much of its time packing, and whatever lies between products goes through memory
 
 Figures are from one core of a Zen 5 that was shared with other heavy work, and whose speed swung by a factor of two from
 second to second. Each is therefore the best of many short runs, and small choices were made by paired, interleaved runs.
-`cargo bench -p trimtab-model` prints the table of passes.
+`cargo bench -p trimtab-engine-native` prints the table of passes.
 
 ## A crate, or our own
 

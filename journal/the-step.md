@@ -1,7 +1,7 @@
 # The shape of a step
 
 **Problem.** One step must give the same bits on any hosts, threads and plan, catch any row that is lost or
-repeated, and still read from top to bottom (`crates/runtime/src/train/step.rs`). Most choices here were made by
+repeated, and still read from top to bottom (`crates/train/src/step.rs`). Most choices here were made by
 reasoning, not by building both; where there is a measurement it is given.
 
 **One seating for four exchanges.** A layer trades rows four times between the same pairs of hosts. The sender works

@@ -6,9 +6,9 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use trimtab_fuzz::{DATA, train};
 use trimtab_job::{Job, JobSpec};
-use trimtab_runtime::train::read_ledger;
-use trimtab_store::files::{File, FileId, Kind};
-use trimtab_store::saved::{Manifest, history};
+use trimtab_train::read_ledger;
+use trimtab_checkpoint::files::{File, FileId, Kind};
+use trimtab_checkpoint::saved::{Manifest, history};
 
 /// A job for each controller, and the pieces of its first step.
 static SAVED: LazyLock<[(Job, Vec<(u32, Bytes)>); 4]> = LazyLock::new(|| {

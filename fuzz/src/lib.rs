@@ -4,9 +4,9 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use trimtab_data::Dataset;
-use trimtab_exchange::Lane;
+use trimtab_collectives::Lane;
 use trimtab_job::Job;
-use trimtab_runtime::train::{StepOutput, TrainError, Trainer};
+use trimtab_train::{StepOutput, TrainError, Trainer};
 
 pub static DATA: LazyLock<Arc<Dataset>> = LazyLock::new(|| {
     let folder = format!("{}/target/data-{}", env!("CARGO_MANIFEST_DIR"), std::process::id());

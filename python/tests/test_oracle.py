@@ -1,6 +1,6 @@
 """The real trainer against transformers' stock Glm4MoeForCausalLM and torch.optim.AdamW.
 
-crates/runtime/examples/oracle.rs takes the steps on three hosts. A step's gradient is read back from AdamW's
+crates/train/examples/oracle.rs takes the steps on three hosts. A step's gradient is read back from AdamW's
 first moment, so what is checked is what the optimizer really received. Errors are relative to each tensor's norm.
 """
 

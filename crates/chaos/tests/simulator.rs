@@ -7,7 +7,7 @@ use tracing_subscriber::filter::Targets;
 use trimtab_chaos::history::Promise;
 use trimtab_chaos::nemesis::Fault;
 use trimtab_chaos::sim::{Outcome, Scenario, Simulator};
-use trimtab_store::sabotage::{Bug, plant};
+use trimtab_checkpoint::sabotage::{Bug, plant};
 
 const SEEDS: u64 = 100;
 /// Seeds that once failed, or that fail when a fix is taken out. `journal/fault-testing.md` tells their stories.

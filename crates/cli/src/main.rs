@@ -1,19 +1,12 @@
 //! The `trimtab` program: parses the command line, runs one command and turns its outcome into an exit status.
 //!
-//! - `commands`: one file for each.
-//! - `cluster`: starts and supervises the processes of a folder, here or through Slurm or Ray.
-//! - `etcd`: runs a member of the record store so that it never votes with an empty or old disk.
-//! - `process`: what any of those processes does about its parent, its memory and its place.
+//! `commands` has one file for each command.
 //!
 //! Results go to stdout and all else to stderr. Bad input ends with status 2, before anything saved is touched.
 //! However a command ends, it leaves nothing running unless it was asked to.
 
-mod cluster;
 mod commands;
-mod etcd;
-mod failure;
 mod output;
-mod process;
 mod timeline;
 
 use std::process::ExitCode;
@@ -21,8 +14,8 @@ use std::process::ExitCode;
 use clap::Parser;
 
 use crate::commands::Command;
-use crate::failure::BadInput;
 use crate::output::Output;
+use trimtab_launcher::failure::BadInput;
 
 /// Trains sparse mixture-of-experts models on many hosts, and keeps their work even.
 #[derive(Parser)]
@@ -37,7 +30,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    process::tether::accept();
+    trimtab_launcher::process::tether::accept();
     let cli = Cli::parse();
     output::log_to_stderr();
     let forced_path = trimtab_numerics::Path::forced().bad_input();

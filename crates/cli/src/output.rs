@@ -9,12 +9,7 @@ use serde::Serialize;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::prelude::*;
 
-use crate::failure::Outcome;
-
-/// Whoever was reading stdout has gone.
-#[derive(Debug, thiserror::Error)]
-#[error("stdout is closed")]
-pub struct StdoutClosed;
+use trimtab_launcher::failure::{Outcome, StdoutClosed};
 
 /// The command's way to stdout and stderr.
 #[derive(Clone, Copy)]
@@ -57,7 +52,7 @@ fn line(text: impl Display) -> Outcome {
     }
 }
 
-/// Sends `tracing` events to stderr. `TRIMTAB_LOG` filters them, as in `debug` or `trimtab_store=trace`.
+/// Sends `tracing` events to stderr. `TRIMTAB_LOG` filters them, as in `debug` or `trimtab_checkpoint=trace`.
 pub fn log_to_stderr() {
     let filter =
         EnvFilter::try_from_env("TRIMTAB_LOG").unwrap_or_else(|_| EnvFilter::new("warn,trimtab=info"));

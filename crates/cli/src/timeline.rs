@@ -16,7 +16,7 @@ use tracing::{Event, Level, Subscriber};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::layer::{Context, Layer};
 use tracing_subscriber::registry::LookupSpan;
-use trimtab_runtime::train::TIMELINE_TARGET;
+use trimtab_train::TIMELINE_TARGET;
 
 /// The layer that writes the trace, if one is asked for.
 pub fn from_environment<S: Subscriber + for<'a> LookupSpan<'a>>() -> Option<impl Layer<S>> {

@@ -55,8 +55,8 @@ impl From<trimtab_weights::FolderError> for JobError {
     }
 }
 
-impl From<trimtab_model::ConfigError> for JobError {
-    fn from(error: trimtab_model::ConfigError) -> Self {
+impl From<trimtab_engine_native::ConfigError> for JobError {
+    fn from(error: trimtab_engine_native::ConfigError) -> Self {
         Self::key(error.key, error.remedy)
     }
 }

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use trimtab_data::Dataset;
-use trimtab_model::ModelConfig;
+use trimtab_engine_native::ModelConfig;
 use trimtab_weights::ModelFolder;
 
 use crate::JobError;

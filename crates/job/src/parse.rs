@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use toml::{Table, Value};
-use trimtab_model::ModelConfig;
+use trimtab_engine_native::ModelConfig;
 
 use crate::{JobError, JobSpec};
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-pub use trimtab_runtime::coordinator::{Copies, HostState, JobState, Recovery, Verification};
-pub use trimtab_runtime::train::{DropRecord, StepRecord};
+pub use trimtab_coordinator::{Copies, HostState, JobState, Recovery, Verification};
+pub use trimtab_train::{DropRecord, StepRecord};
 use utoipa::{IntoParams, ToSchema};
 
 /// One line of the queue. Every user of the pool may see it.

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use trimtab_checkpoint::{HostId, JobId};
+use trimtab_coordinator::{Claim, Grant, Offer, Policy};
 use trimtab_job::Job;
-use trimtab_runtime::coordinator::{Claim, Grant, Offer, Policy};
-use trimtab_runtime::train::footprint;
-use trimtab_store::{HostId, JobId};
+use trimtab_train::footprint;
 
 use crate::schedule::{self, Room, Scheduler};
 

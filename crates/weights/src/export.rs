@@ -6,7 +6,7 @@
 use safetensors::Dtype;
 use safetensors::tensor::{Metadata, TensorInfo};
 use serde_json::{Value, json};
-use trimtab_model::{ModelConfig, hugging_face};
+use trimtab_engine_native::{ModelConfig, hugging_face};
 
 /// A file of an export.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

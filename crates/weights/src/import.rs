@@ -14,7 +14,7 @@ use half::{bf16, f16};
 use safetensors::Dtype;
 use safetensors::tensor::{Metadata, TensorInfo};
 use serde_json::Value;
-use trimtab_model::{ModelConfig, hugging_face};
+use trimtab_engine_native::{ModelConfig, hugging_face};
 
 use crate::{ExportFile, FolderError, TensorSum};
 

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 pub use digest::TensorSum;
 pub use export::{ExportFile, config_json, safetensors_header, tokenizer_config_json};
 pub use import::ModelFolder;
-use trimtab_model::{Layout, ModelConfig, hugging_face};
+use trimtab_engine_native::{Layout, ModelConfig, hugging_face};
 
 /// A folder that cannot be used. The message names the file and the remedy.
 #[derive(Debug, thiserror::Error)]

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use trimtab_store::JobId;
-use trimtab_store::files::{File, FileId, Kind};
-use trimtab_store::saved::Manifest;
+use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::files::{File, FileId, Kind};
+use trimtab_checkpoint::saved::Manifest;
 
 use super::testbed::Files;
 

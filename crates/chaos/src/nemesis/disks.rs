@@ -4,7 +4,7 @@
 //! one copy through no fault of the nemesis is fair game: it is unfinished, garbage, or a bug.
 
 use bytes::Bytes;
-use trimtab_store::files::{FileId, Kind};
+use trimtab_checkpoint::files::{FileId, Kind};
 
 use super::copies::intact;
 use super::testbed::{Blow, Files, Node, Order, Testbed};

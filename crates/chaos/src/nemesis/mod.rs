@@ -11,7 +11,7 @@ mod testbed;
 mod witness;
 
 use serde::{Deserialize, Serialize};
-use trimtab_store::files::{File, FileId};
+use trimtab_checkpoint::files::{File, FileId};
 
 pub use fault::Fault;
 pub use testbed::{Ambush, Blow, Files, Layout, Node, Order, Phase, Position, Testbed};

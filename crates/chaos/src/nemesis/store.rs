@@ -4,7 +4,7 @@
 //! to a time since which half the hosts have heard nothing. `journal/an-old-store.md` has the argument.
 
 use serde::Deserialize;
-use trimtab_store::files::{FileId, Kind};
+use trimtab_checkpoint::files::{FileId, Kind};
 
 use super::copies::intact;
 use super::testbed::{Blow, Files, Node, Testbed};

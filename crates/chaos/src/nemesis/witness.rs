@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use trimtab_store::JobId;
-use trimtab_store::files::{File, FileId};
+use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::files::{File, FileId};
 
 use super::copies::scarcest_file;
 use crate::history::{Observation, Seen, Status, Step};

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::process::Signal;
-use trimtab_store::files::{File, FileId};
+use trimtab_checkpoint::files::{File, FileId};
 
 use super::program::{Program, now_s, printed_steps, signal};
 use crate::history::Seen;

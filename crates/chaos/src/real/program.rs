@@ -9,8 +9,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use anyhow::{Context, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::de::DeserializeOwned;
+use trimtab_checkpoint::JobId;
 use trimtab_job::JobSpec;
-use trimtab_store::JobId;
 
 use crate::history::{Dropped, Status, Step, parse_lines};
 

@@ -4,8 +4,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use trimtab_exchange::Secret;
-use trimtab_store::records::{Etcd, EtcdMember};
+use trimtab_metastore::{Etcd, EtcdMember};
+use trimtab_net::Secret;
 
 use super::namespaces::{self, address};
 use super::program::Program;

@@ -12,9 +12,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
+use trimtab_checkpoint::{HostId, JobId};
+use trimtab_coordinator::{HostState, Leader, LeaderError, Role, Wish};
 use trimtab_job::Job;
-use trimtab_runtime::coordinator::{HostState, Leader, LeaderError, Role, Wish};
-use trimtab_store::{HostId, JobId};
 
 use super::world::Life;
 use crate::history::{Dropped, Seen, Status, Step};

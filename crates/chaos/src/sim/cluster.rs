@@ -8,7 +8,7 @@ use std::mem;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use trimtab_store::files::{File, FileId};
+use trimtab_checkpoint::files::{File, FileId};
 
 use super::client::{Client, Errand};
 use super::disk::{Drive, SimDisk};

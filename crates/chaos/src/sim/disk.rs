@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use trimtab_store::files::Disk;
+use trimtab_checkpoint::files::Disk;
 
 use super::world::Life;
 use crate::dice::Dice;

@@ -16,7 +16,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
-use trimtab_exchange::{Listener, Network, Stream};
+use trimtab_net::{Listener, Network, Stream};
 
 use super::world::{Death, Life, World};
 use crate::nemesis::Node;

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use tokio::sync::watch;
-use trimtab_exchange::{Endpoint, Secret};
-use trimtab_runtime::coordinator::{self, CoordinatorConfig, Role};
-use trimtab_runtime::host::{self, HostConfig};
-use trimtab_runtime::{HostInfo, Platform};
-use trimtab_store::files::Peer;
+use trimtab_checkpoint::files::Peer;
+use trimtab_coordinator as coordinator;
+use trimtab_coordinator::{CoordinatorConfig, Role};
+use trimtab_host as host;
+use trimtab_host::HostConfig;
+use trimtab_net::{Endpoint, Secret};
+use trimtab_protocol::{HostInfo, Platform};
 
 use super::client::Client;
 use super::disk::SimDisk;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use tokio::time::timeout;
-use trimtab_store::records::{Entry, Records, RecordsError};
+use trimtab_metastore::{Entry, Records, RecordsError};
 
 use super::network::Links;
 use super::world::Life;

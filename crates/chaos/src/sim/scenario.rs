@@ -3,7 +3,7 @@
 //! Each seed draws its faults from a random few kinds, not from all: a rare pair of faults then meets often
 //! (Groce et al., "Swarm Testing", 2012).
 
-use trimtab_runtime::coordinator::CoordinatorConfig;
+use trimtab_coordinator::CoordinatorConfig;
 
 use crate::dice::Dice;
 use crate::nemesis::{Fault, Layout};

@@ -4,9 +4,9 @@ use std::path::PathBuf;
 
 use serde_json::json;
 
-use crate::cluster::{Door, Folder, Layout, Lifetime, Settings, supervisor};
-use crate::failure::{Failure, Outcome};
 use crate::output::Output;
+use trimtab_launcher::cluster::{Door, Folder, Layout, Lifetime, Settings, supervisor};
+use trimtab_launcher::failure::{Failure, Outcome};
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -8,12 +8,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use trimtab_exchange::{Acceptor, Endpoint, Network, Secret, Tcp};
-use trimtab_store::HostId;
+use trimtab_checkpoint::HostId;
+use trimtab_net::{Acceptor, Endpoint, Network, Secret, Tcp};
 
-use crate::failure::{BadInput, Failure, Outcome};
-use crate::process::presence::Claim;
-use crate::process::{machine_name, raise_open_file_limit};
+use trimtab_launcher::failure::{BadInput, Failure, Outcome};
+use trimtab_launcher::process::presence::Claim;
+use trimtab_launcher::process::{machine_name, raise_open_file_limit};
 
 const PORT_PATIENCE: Duration = Duration::from_secs(5);
 const PORT_POLL: Duration = Duration::from_millis(10);

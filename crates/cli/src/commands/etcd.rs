@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use super::daemon::Daemon;
-use crate::cluster::EtcdTlsArgs;
-use crate::etcd::{self, Config, Member};
-use crate::failure::{Failure, Outcome};
+use trimtab_launcher::cluster::EtcdTlsArgs;
+use trimtab_launcher::etcd::{self, Config, Member};
+use trimtab_launcher::failure::{Failure, Outcome};
 
 #[derive(clap::Args)]
 #[command(

@@ -7,15 +7,16 @@ use std::time::Duration;
 
 use anyhow::Context;
 use rustix::thread::{CpuSet, sched_setaffinity};
-use trimtab_runtime::host::{self, HostConfig};
-use trimtab_runtime::{HostInfo, Platform};
-use trimtab_store::files::{LocalDisk, Peer};
+use trimtab_checkpoint::files::{LocalDisk, Peer};
+use trimtab_host as host;
+use trimtab_host::HostConfig;
+use trimtab_protocol::{HostInfo, Platform};
 
 use super::block_on;
 use super::daemon::{Daemon, check_reachable, host_and_port, listen};
-use crate::failure::{BadInput, Failure, Outcome};
-use crate::process::{machine_name, memory};
 use crate::timeline;
+use trimtab_launcher::failure::{BadInput, Failure, Outcome};
+use trimtab_launcher::process::{machine_name, memory};
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -13,8 +13,8 @@ mod server;
 
 use clap::Subcommand;
 
-use crate::failure::Outcome;
 use crate::output::Output;
+use trimtab_launcher::failure::Outcome;
 
 #[derive(Subcommand)]
 pub enum Command {

@@ -13,12 +13,14 @@ use trimtab_data::Dataset;
 use trimtab_job::{Job, JobSpec};
 use trimtab_pool::Client;
 use trimtab_pool::api::{JobState, JobStatus, Submission};
-use trimtab_runtime::train::NUMERICS_VERSION;
+use trimtab_train::NUMERICS_VERSION;
 
 use super::client::{Answered, JobFile, until_done};
-use crate::cluster::{Door, Folder, Layout, Lifetime, LocalSettings, Running, Settings, write_private};
-use crate::failure::{BadInput, Failure, Outcome};
 use crate::output::Output;
+use trimtab_launcher::cluster::{
+    Door, Folder, Layout, Lifetime, LocalSettings, Running, Settings, write_private,
+};
+use trimtab_launcher::failure::{BadInput, Failure, Outcome};
 
 /// For a job that does not say.
 const DEFAULT_HOSTS: usize = 4;

@@ -6,15 +6,16 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use tokio::sync::watch;
+use trimtab_coordinator as coordinator;
+use trimtab_coordinator::{CoordinatorConfig, Role};
+use trimtab_metastore::{Embedded, Etcd, EtcdMember, Records};
 use trimtab_pool::{ApiConfig, FairShare, ServeError, TlsFiles, Token};
-use trimtab_runtime::Platform;
-use trimtab_runtime::coordinator::{self, CoordinatorConfig, Role};
-use trimtab_store::records::{Embedded, Etcd, EtcdMember, Records};
+use trimtab_protocol::Platform;
 
 use super::daemon::{Daemon, await_port, check_reachable, host_and_port, listen};
-use crate::cluster::{ApiTlsArgs, EtcdTlsArgs, Store};
-use crate::failure::{BadInput, Failure, Outcome};
-use crate::process::memory;
+use trimtab_launcher::cluster::{ApiTlsArgs, EtcdTlsArgs, Store};
+use trimtab_launcher::failure::{BadInput, Failure, Outcome};
+use trimtab_launcher::process::memory;
 
 /// A server moves no rows. A few threads keep a large answer from delaying a commit.
 const THREADS_MAX: usize = 4;

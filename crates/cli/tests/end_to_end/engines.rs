@@ -98,7 +98,7 @@ fn ray_places_the_hosts() {
     let mut workspace = Workspace::new();
     let port = free_port();
     workspace.environment.insert("RAY_ADDRESS", format!("127.0.0.1:{port}"));
-    workspace.environment.insert("RAY_AUTH_TOKEN", trimtab_exchange::Secret::generate().expose());
+    workspace.environment.insert("RAY_AUTH_TOKEN", trimtab_net::Secret::generate().expose());
     // This keeps Ray on loopback.
     workspace.environment.insert("RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER", "0".into());
     let line = format!(

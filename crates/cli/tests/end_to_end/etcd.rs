@@ -6,7 +6,7 @@ use std::fs;
 use std::path::Path;
 
 use rustix::process::Signal;
-use trimtab_store::records::{EtcdMember, EtcdTls, Seat};
+use trimtab_metastore::{EtcdMember, EtcdTls, Seat};
 
 use crate::support::{Background, Process, Workspace, digests, signal, wait_for, wait_until};
 

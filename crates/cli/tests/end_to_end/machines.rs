@@ -44,7 +44,7 @@ fn the_systemd_units_make_a_pool_that_survives_a_lost_machine() {
     // etcd checks the address that a peer calls from, which on loopback is always 127.0.0.1.
     let names = machines.each_ref().map(|(_, ip)| format!("{ip},127.0.0.1")).join(" ");
     assert!(workspace.command(script, &format!("etc {names}")).status().unwrap().success());
-    let [secret, token] = [(); 2].map(|()| trimtab_exchange::Secret::generate().expose());
+    let [secret, token] = [(); 2].map(|()| trimtab_net::Secret::generate().expose());
     fs::write(workspace.path("etc/secret"), secret + "\n").unwrap();
     fs::write(workspace.path("etc/token"), &token).unwrap();
     let variables = BTreeMap::from([

@@ -4,8 +4,8 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::Value;
-use trimtab_store::files::{File, FileId};
-use trimtab_store::saved::Manifest;
+use trimtab_checkpoint::files::{File, FileId};
+use trimtab_checkpoint::saved::Manifest;
 
 use crate::support::{Workspace, digests, signal, wait_until};
 

@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use trimtab_store::JobId;
-use trimtab_store::files::FileId;
+use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::files::FileId;
 
 use super::{Archive, ArchiveError, FILES_AT_ONCE};
 

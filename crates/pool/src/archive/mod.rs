@@ -25,10 +25,10 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
-use trimtab_runtime::coordinator::{Card, JobView, Leader, LeaderError, SavedStep};
-use trimtab_store::JobId;
-use trimtab_store::files::{File, FileId};
-use trimtab_store::saved::{Manifest, ManifestError};
+use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::files::{File, FileId};
+use trimtab_checkpoint::saved::{Manifest, ManifestError};
+use trimtab_coordinator::{Card, JobView, Leader, LeaderError, SavedStep};
 
 use self::check::Pace;
 use crate::api::Archived;

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use trimtab_runtime::coordinator::{Card, JobView, Leader, LeaderError, Wish};
-use trimtab_store::JobId;
-use trimtab_store::files::{File, FileId};
-use trimtab_store::saved::Manifest;
+use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::files::{File, FileId};
+use trimtab_checkpoint::saved::Manifest;
+use trimtab_coordinator::{Card, JobView, Leader, LeaderError, Wish};
 
 use super::{Archive, ArchiveError, FILES_AT_ONCE};
 

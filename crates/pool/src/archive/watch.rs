@@ -6,9 +6,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
-use trimtab_runtime::coordinator::{JobView, Leader, Role};
-use trimtab_store::JobId;
-use trimtab_store::files::FileId;
+use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::files::FileId;
+use trimtab_coordinator::{JobView, Leader, Role};
 
 use super::{Archive, ArchiveError, Pace};
 

@@ -3,10 +3,10 @@
 use std::path::Path;
 
 use bytesize::ByteSize;
+use trimtab_coordinator::{HostView, Leader};
 use trimtab_data::Dataset;
 use trimtab_job::{Job, JobSpec};
-use trimtab_runtime::coordinator::{HostView, Leader};
-use trimtab_runtime::train::footprint;
+use trimtab_train::footprint;
 
 use super::Server;
 use super::error::ApiError;

@@ -2,7 +2,7 @@
 
 use axum::extract::State;
 use axum::response::Response;
-use trimtab_store::JobId;
+use trimtab_checkpoint::JobId;
 
 use super::Server;
 use super::error::{ApiError, Path, Query};

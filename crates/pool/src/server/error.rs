@@ -6,7 +6,7 @@ use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::extract::{FromRequest, FromRequestParts};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use trimtab_runtime::coordinator::LeaderError;
+use trimtab_coordinator::LeaderError;
 
 use crate::api::Problem;
 

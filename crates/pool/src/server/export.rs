@@ -14,10 +14,10 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
 use tokio::io::AsyncWriteExt;
+use trimtab_coordinator::{JobView, Leader, SavedStep};
 use trimtab_data::{Dataset, StagedFolder};
 use trimtab_job::{InitConfig, Job};
-use trimtab_runtime::coordinator::{JobView, Leader, SavedStep};
-use trimtab_runtime::train::{Pieces, exported_bytes};
+use trimtab_train::{Pieces, exported_bytes};
 use trimtab_weights::{ExportFile, config_json, safetensors_header, tokenizer_config_json};
 
 use super::Server;

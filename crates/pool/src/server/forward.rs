@@ -5,7 +5,7 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
-use trimtab_runtime::coordinator::Role;
+use trimtab_coordinator::Role;
 
 use super::Server;
 use super::error::ApiError;

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::State;
 use tokio::time::{sleep, timeout};
 use trimtab_balance::drop_warning;
-use trimtab_runtime::coordinator::{JobView, Leader};
+use trimtab_coordinator::{JobView, Leader};
 
 use super::Server;
 use super::error::{ApiError, Path, Query, Reply};

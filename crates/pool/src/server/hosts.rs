@@ -3,8 +3,8 @@
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use trimtab_runtime::coordinator::HostView;
-use trimtab_store::HostId;
+use trimtab_checkpoint::HostId;
+use trimtab_coordinator::HostView;
 
 use super::Server;
 use super::error::{ApiError, Path, Reply};

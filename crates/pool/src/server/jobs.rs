@@ -3,8 +3,8 @@
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use trimtab_runtime::coordinator::{JobView, Leader, Wish};
-use trimtab_store::JobId;
+use trimtab_checkpoint::JobId;
+use trimtab_coordinator::{JobView, Leader, Wish};
 
 use super::Server;
 use super::admission::admit;

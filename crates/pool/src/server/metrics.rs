@@ -8,7 +8,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use prometheus::{GaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
-use trimtab_runtime::coordinator::{HostView, JobView};
+use trimtab_coordinator::{HostView, JobView};
 
 use super::Server;
 use super::error::ApiError;

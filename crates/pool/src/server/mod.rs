@@ -32,7 +32,7 @@ pub use routes::openapi;
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
-use trimtab_runtime::coordinator::{Leader, Role};
+use trimtab_coordinator::{Leader, Role};
 
 use self::data_roots::DataRoots;
 use self::error::ApiError;

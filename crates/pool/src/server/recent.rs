@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use trimtab_runtime::coordinator::JobView;
-use trimtab_store::JobId;
+use trimtab_checkpoint::JobId;
+use trimtab_coordinator::JobView;
 
 use crate::api::{Recent, StepRecord};
 
@@ -105,7 +105,7 @@ fn busiest_host<'a>(steps: impl Iterator<Item = &'a BTreeMap<String, u64>>) -> f
 
 #[cfg(test)]
 mod tests {
-    use trimtab_runtime::train::{LayerRecord, SourceRecord};
+    use trimtab_train::{LayerRecord, SourceRecord};
 
     use super::*;
 

@@ -9,7 +9,7 @@ use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
-use trimtab_runtime::coordinator::Account;
+use trimtab_coordinator::Account;
 
 use super::Server;
 use super::error::{ApiError, Body, Path, Reply};

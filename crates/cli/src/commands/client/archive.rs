@@ -4,8 +4,8 @@ use indicatif::HumanBytes;
 use trimtab_pool::api::{Archived, JobState};
 
 use super::{Answered, Pool, Target};
-use crate::failure::Outcome;
 use crate::output::Output;
+use trimtab_launcher::failure::Outcome;
 
 pub async fn store(target: Target, output: Output) -> Outcome {
     let archived = target.pool.connect().await?.client.archive(&target.job).await.answered()?;

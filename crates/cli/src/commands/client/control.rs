@@ -3,8 +3,8 @@
 use serde_json::json;
 
 use super::{Answered, Target, note_if_stopped};
-use crate::failure::Outcome;
 use crate::output::Output;
+use trimtab_launcher::failure::Outcome;
 
 pub enum Change {
     Pause,

@@ -3,8 +3,8 @@
 use trimtab_pool::api::{DropRecord, DropsQuery};
 
 use super::{Answered, Target};
-use crate::failure::Outcome;
 use crate::output::Output;
+use trimtab_launcher::failure::Outcome;
 
 #[derive(clap::Args)]
 pub struct Args {

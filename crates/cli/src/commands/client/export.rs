@@ -8,8 +8,8 @@ use trimtab_pool::ClientError;
 use trimtab_weights::ExportFile;
 
 use super::{Answered, Target};
-use crate::failure::{BadInput, Outcome};
 use crate::output::Output;
+use trimtab_launcher::failure::{BadInput, Outcome};
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -12,8 +12,8 @@ use trimtab_pool::api::{JobState, JobStatus, StepRecord, StepsPage, StepsQuery};
 
 use super::Answered;
 use super::table::percent;
-use crate::failure::{Failure, Outcome};
 use crate::output::Output;
+use trimtab_launcher::failure::{Failure, Outcome};
 
 /// A job that runs for weeks should not lose its watcher to a pool's restart.
 const FOLLOWER_PATIENCE: Duration = Duration::from_secs(3600);

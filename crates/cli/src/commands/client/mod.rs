@@ -24,9 +24,9 @@ use trimtab_pool::api::JobStatus;
 use self::control::Change;
 pub use self::follow::until_done;
 pub use self::submit::JobFile;
-use crate::cluster::{self, Session};
-use crate::failure::{Failure, Outcome};
 use crate::output::Output;
+use trimtab_launcher::cluster::{self, Session};
+use trimtab_launcher::failure::{Failure, Outcome};
 
 #[derive(Subcommand)]
 pub enum Command {

@@ -5,8 +5,8 @@ use trimtab_pool::api::{JobState, StepRecord};
 use super::follow::{Feed, unfinished};
 use super::table::percent;
 use super::{Answered, Target};
-use crate::failure::Outcome;
 use crate::output::Output;
+use trimtab_launcher::failure::Outcome;
 
 const HEADING: &str = "   step     loss  held-out  dropped  busiest host  hottest expert  hosts  digest";
 

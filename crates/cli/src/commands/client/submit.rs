@@ -8,8 +8,8 @@ use trimtab_pool::api::{Estimate, HostNeeds, Submission};
 
 use super::follow::until_done;
 use super::{Answered, Pool, note_if_stopped};
-use crate::failure::{BadInput, Failure, Outcome};
 use crate::output::Output;
+use trimtab_launcher::failure::{BadInput, Failure, Outcome};
 
 /// A job file, and changes to it.
 #[derive(clap::Args)]

@@ -12,8 +12,8 @@ use trimtab_pool::tensorboard;
 
 use super::follow::Feed;
 use super::{Answered, Target};
-use crate::failure::{BadInput, Outcome};
 use crate::output::Output;
+use trimtab_launcher::failure::{BadInput, Outcome};
 
 #[derive(clap::Args)]
 pub struct Args {

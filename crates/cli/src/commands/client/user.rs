@@ -5,8 +5,8 @@ use trimtab_pool::api::Role;
 
 use super::table::columns;
 use super::{Answered, Pool};
-use crate::failure::Outcome;
 use crate::output::Output;
+use trimtab_launcher::failure::Outcome;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -3,8 +3,8 @@
 use trimtab_pool::api::Verification;
 
 use super::{Answered, Target};
-use crate::failure::{Failure, Outcome};
 use crate::output::Output;
+use trimtab_launcher::failure::{Failure, Outcome};
 
 pub async fn run(target: Target, output: Output) -> Outcome {
     let session = target.pool.connect().await?;

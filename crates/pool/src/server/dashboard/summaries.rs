@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use trimtab_runtime::coordinator::{JobView, Leader};
-use trimtab_store::JobId;
+use trimtab_checkpoint::JobId;
+use trimtab_coordinator::{JobView, Leader};
 
 use super::timeline::Summary;
 use crate::api::JobState;

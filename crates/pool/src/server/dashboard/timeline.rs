@@ -305,7 +305,7 @@ fn recovery_between(before: &StepRecord, after: &StepRecord) -> Option<Interrupt
 
 #[cfg(test)]
 mod tests {
-    use trimtab_runtime::train::{Breakdown, LayerRecord};
+    use trimtab_train::{Breakdown, LayerRecord};
 
     use super::*;
 

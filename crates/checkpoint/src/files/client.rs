@@ -1,0 +1,238 @@
+//! Reaching files on any host, this one included.
+//!
+//! Invariant: no bytes leave this module unless they match the hash that the caller asked for.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+
+use blake3::Hash;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout};
+use trimtab_net::{Endpoint, Purpose, Receiver, Sender};
+
+use super::{
+    File, FileId, Inventory, Shelf, ShelfError,
+    service::{FILE_BYTES_MAX, Reply, Request},
+};
+use crate::{HostId, JobId};
+
+/// A peer that sends nothing for this long is unreachable. A busy one sends a notice each second.
+const SILENCE: Duration = Duration::from_secs(6);
+const IDLE_LINKS_PER_PEER: usize = 4;
+/// An older link may have died unnoticed, and finding that out would cost a whole `SILENCE`.
+const IDLE_LINK_AGE_MAX: Duration = Duration::from_secs(30);
+
+/// A host, and where to reach it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Peer {
+    /// Who it is.
+    pub id: HostId,
+    /// Where it listens.
+    pub address: Arc<str>,
+}
+
+/// Why a request failed.
+#[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
+pub enum FileError {
+    /// The host did not answer.
+    #[error("host {0} cannot be reached: {1}")]
+    Unreachable(HostId, String),
+    /// The host answered, and could not do it.
+    #[error("on host {0}, {1}")]
+    Refused(HostId, ShelfError),
+    /// There was nobody to ask.
+    #[error("no live host has a copy")]
+    NoCopy,
+}
+
+struct Link {
+    sender: Sender,
+    receiver: Receiver,
+    used_at: Instant,
+}
+
+/// A client of the file service that keeps connections for reuse. Cheap to clone.
+#[derive(Clone)]
+pub struct FileClient {
+    endpoint: Endpoint,
+    own: Option<Shelf>,
+    idle: Arc<Mutex<BTreeMap<Peer, Vec<Link>>>>,
+}
+
+impl FileClient {
+    /// A client that uses `own` directly, without the network, when it is the host asked for.
+    pub fn new(endpoint: Endpoint, own: Option<Shelf>) -> Self {
+        Self { endpoint, own, idle: Arc::default() }
+    }
+
+    /// Stores a file durably on `peer`.
+    pub async fn put(&self, peer: &Peer, file: &File) -> Result<(), FileError> {
+        match self.own(peer) {
+            Some(shelf) => shelf.put(file).await.map_err(refused_by(peer)),
+            None => self.call(peer, Request::Put(file.id().clone()), file.bytes().clone()).await.map(drop),
+        }
+    }
+
+    /// Reads a whole file from the first of `holders` that has it intact.
+    pub async fn fetch(&self, id: &FileId, holders: &[Peer]) -> Result<File, FileError> {
+        self.read_first_good(id, 0..id.bytes, holders, |bytes| File::checked(id, bytes)).await
+    }
+
+    /// Reads part of a file from the first of `holders` whose copy of that part has this hash.
+    pub async fn fetch_part(
+        &self,
+        id: &FileId,
+        range: Range<u64>,
+        hash: Hash,
+        holders: &[Peer],
+    ) -> Result<Bytes, FileError> {
+        self.read_first_good(id, range, holders, |bytes| (blake3::hash(&bytes) == hash).then_some(bytes))
+            .await
+    }
+
+    /// Has `peer` reread a file from its disk.
+    pub async fn check(&self, peer: &Peer, id: &FileId) -> Result<(), FileError> {
+        self.order(peer, Request::Check(id.clone())).await
+    }
+
+    /// Has `peer` fetch a file from one of `holders` and store it durably.
+    pub async fn copy(&self, peer: &Peer, id: &FileId, holders: &[Peer]) -> Result<(), FileError> {
+        self.order(peer, Request::Copy(id.clone(), holders.to_vec())).await
+    }
+
+    /// Removes files from `peer`.
+    pub async fn remove(&self, peer: &Peer, ids: Vec<FileId>) -> Result<(), FileError> {
+        let Some(shelf) = self.own(peer) else { return self.order(peer, Request::Remove(ids)).await };
+        for id in &ids {
+            shelf.remove(id).await.map_err(refused_by(peer))?;
+        }
+        Ok(())
+    }
+
+    /// What `peer` holds of one job, or of all.
+    pub async fn inventory(&self, peer: &Peer, job: Option<&JobId>) -> Result<Inventory, FileError> {
+        match self.call(peer, Request::List(job.cloned()), Bytes::new()).await? {
+            (Reply::Listed(inventory), _) => Ok(inventory),
+            _ => Err(FileError::Unreachable(peer.id.clone(), "it answered out of turn".into())),
+        }
+    }
+
+    fn own(&self, peer: &Peer) -> Option<&Shelf> {
+        self.own.as_ref().filter(|shelf| *shelf.host() == peer.id)
+    }
+
+    async fn read_first_good<T>(
+        &self,
+        id: &FileId,
+        range: Range<u64>,
+        holders: &[Peer],
+        accept: impl Fn(Bytes) -> Option<T>,
+    ) -> Result<T, FileError> {
+        let mut failure = FileError::NoCopy;
+        for peer in holders {
+            let read = match self.own(peer) {
+                Some(shelf) => shelf.read(id, range.clone()).await.map_err(refused_by(peer)),
+                None => {
+                    let request = Request::Read(id.clone(), range.clone());
+                    self.call(peer, request, Bytes::new()).await.map(|(_, bytes)| bytes)
+                }
+            };
+            let error = match read.map(&accept) {
+                Ok(Some(value)) => return Ok(value),
+                Ok(None) => {
+                    // The holder marks the file, and repair sees the mark.
+                    let _ = self.check(peer, id).await;
+                    FileError::Refused(peer.id.clone(), ShelfError::Damaged)
+                }
+                Err(error) => error,
+            };
+            // An unreachable holder may still have the data, which is the more useful thing to know.
+            if !matches!(failure, FileError::Unreachable(..)) {
+                failure = error;
+            }
+        }
+        Err(failure)
+    }
+
+    async fn order(&self, peer: &Peer, request: Request) -> Result<(), FileError> {
+        self.call(peer, request, Bytes::new()).await.map(drop)
+    }
+
+    async fn call(&self, peer: &Peer, request: Request, payload: Bytes) -> Result<(Reply, Bytes), FileError> {
+        let unreachable = |why: String| FileError::Unreachable(peer.id.clone(), why);
+        let message = (&peer.id, request);
+        loop {
+            let idle = self.take_idle(peer);
+            let reused = idle.is_some();
+            let mut link = match idle {
+                Some(link) => link,
+                None => self.dial(peer).await.map_err(unreachable)?,
+            };
+            let asked_at = Instant::now();
+            match round_trip(&mut link, &message, payload.clone()).await {
+                Ok((Reply::WrongHost, _)) => return Err(unreachable("another host has its address".into())),
+                Ok((reply, bytes)) => {
+                    self.keep_idle(peer, link);
+                    return match reply {
+                        Reply::Failed(error) => Err(refused_by(peer)(error)),
+                        reply => Ok((reply, bytes)),
+                    };
+                }
+                Err(why) => {
+                    self.idle.lock().remove(peer);
+                    // A kept link that fails at once only shows that the peer has restarted since.
+                    if !reused || asked_at.elapsed() >= SILENCE {
+                        return Err(unreachable(why));
+                    }
+                }
+            }
+        }
+    }
+
+    async fn dial(&self, peer: &Peer) -> Result<Link, String> {
+        let dialled = timeout(SILENCE, self.endpoint.dial(&peer.address, Purpose::Files)).await;
+        let connection = dialled.map_err(|_| "no answer".to_owned())?.map_err(|error| error.to_string())?;
+        let (mut sender, mut receiver) = connection.split();
+        sender.set_patience(Some(SILENCE));
+        receiver.set_patience(Some(SILENCE));
+        Ok(Link { sender, receiver, used_at: Instant::now() })
+    }
+
+    fn take_idle(&self, peer: &Peer) -> Option<Link> {
+        let mut idle = self.idle.lock();
+        let links = idle.get_mut(peer)?;
+        links.retain(|link| link.used_at.elapsed() < IDLE_LINK_AGE_MAX);
+        links.pop()
+    }
+
+    fn keep_idle(&self, peer: &Peer, link: Link) {
+        let mut idle = self.idle.lock();
+        if !idle.contains_key(peer) {
+            idle.retain(|_, links| links.iter().any(|link| link.used_at.elapsed() < IDLE_LINK_AGE_MAX));
+        }
+        let links = idle.entry(peer.clone()).or_default();
+        if links.len() < IDLE_LINKS_PER_PEER {
+            links.push(Link { used_at: Instant::now(), ..link });
+        }
+    }
+}
+
+fn refused_by(peer: &Peer) -> impl Fn(ShelfError) -> FileError {
+    |error| FileError::Refused(peer.id.clone(), error)
+}
+
+async fn round_trip(
+    link: &mut Link,
+    message: &(&HostId, Request),
+    payload: Bytes,
+) -> Result<(Reply, Bytes), String> {
+    link.sender.send(message, payload).await.map_err(|error| error.to_string())?;
+    // The peer bounds its own waits for the disk, so its notices do end.
+    loop {
+        match link.receiver.receive(FILE_BYTES_MAX).await.map_err(|error| error.to_string())? {
+            (Reply::Working, _) => {}
+            answer => return Ok(answer),
+        }
+    }
+}

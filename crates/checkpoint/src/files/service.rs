@@ -1,0 +1,91 @@
+//! The file service of a host: one request at a time on each connection.
+//!
+//! Every request may be repeated. While one takes long the service says so, which lets a client
+//! tell a slow disk from a dead host.
+
+use std::{ops::Range, time::Duration};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trimtab_net::Connection;
+
+use super::{File, FileClient, FileId, Inventory, Peer, Shelf, ShelfError};
+use crate::{HostId, JobId};
+
+/// The largest file. Shards are cut far smaller, unless one expert alone is this large.
+pub(super) const FILE_BYTES_MAX: usize = 2 << 30;
+const WORKING_NOTICE: Duration = Duration::from_secs(1);
+/// A connection that nobody has used for this long is closed.
+const IDLE: Duration = Duration::from_secs(300);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Request {
+    /// Store the payload.
+    Put(FileId),
+    Read(FileId, Range<u64>),
+    Check(FileId),
+    Remove(Vec<FileId>),
+    List(Option<JobId>),
+    /// Fetch the file from one of these peers, and store it.
+    Copy(FileId, Vec<Peer>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Reply {
+    Working,
+    Done,
+    Listed(Inventory),
+    Failed(ShelfError),
+    /// Another host has taken over the address. A copy here would not be the copy that was planned.
+    WrongHost,
+}
+
+/// Answers requests until the connection ends.
+pub async fn serve(connection: Connection, shelf: Shelf, client: FileClient) {
+    let (mut sender, mut receiver) = connection.split();
+    receiver.set_patience(Some(IDLE));
+    while let Ok(((host, request), payload)) = receiver.receive::<(HostId, Request)>(FILE_BYTES_MAX).await {
+        let work = async {
+            if host != *shelf.host() {
+                return (Reply::WrongHost, Bytes::new());
+            }
+            let answer = answer(&shelf, &client, request, payload).await;
+            answer.unwrap_or_else(|error| (Reply::Failed(error), Bytes::new()))
+        };
+        let mut work = std::pin::pin!(work);
+        loop {
+            let finished = tokio::time::timeout(WORKING_NOTICE, &mut work).await;
+            let (reply, payload) = finished.unwrap_or((Reply::Working, Bytes::new()));
+            if sender.send(&reply, payload).await.is_err() {
+                return;
+            }
+            if !matches!(reply, Reply::Working) {
+                break;
+            }
+        }
+    }
+}
+
+async fn answer(
+    shelf: &Shelf,
+    client: &FileClient,
+    request: Request,
+    payload: Bytes,
+) -> Result<(Reply, Bytes), ShelfError> {
+    match request {
+        Request::Read(id, range) => return Ok((Reply::Done, shelf.read(&id, range).await?)),
+        Request::List(job) => return Ok((Reply::Listed(shelf.inventory(job.as_ref()).await?), Bytes::new())),
+        Request::Put(id) => shelf.put(&File::checked(&id, payload).ok_or(ShelfError::Damaged)?).await?,
+        Request::Check(id) => shelf.check(&id).await?,
+        Request::Remove(ids) => {
+            for id in &ids {
+                shelf.remove(id).await?;
+            }
+        }
+        Request::Copy(id, holders) => {
+            let file = client.fetch(&id, &holders).await.map_err(|_| ShelfError::Absent)?;
+            shelf.put(&file).await?;
+        }
+    }
+    Ok((Reply::Done, Bytes::new()))
+}

@@ -1,0 +1,220 @@
+//! A job's coordinator: it forms one epoch after another, and commits their steps.
+//!
+//! Invariant: a step is committed by swapping (epoch, step - 1) for (epoch, step, manifest), so an older
+//! epoch can commit nothing, however late it wakes.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use tokio::time::{Instant, sleep, sleep_until};
+use trimtab_checkpoint::files::FileId;
+use trimtab_checkpoint::sabotage::{Bug, planted};
+use trimtab_checkpoint::{HostId, JobId};
+
+use super::{
+    Recovery, Wish, blame,
+    epoch::{Ending, Epoch},
+    jobs::{self, JobRecord, Saved},
+    register,
+    schedule::reschedule,
+    term::{Deposed, Term},
+};
+use trimtab_protocol::{Fault, Order, Receipt, Report};
+use trimtab_train::StepRecord;
+
+/// After the first report of a fault, how long to wait for others, or for the loss that explains it.
+const REPORT_WINDOW: Duration = Duration::from_millis(500);
+const RETRY_FIRST: Duration = Duration::from_millis(25);
+const RETRY_MAX: Duration = Duration::from_secs(2);
+/// A job is called stalled once this many epochs in a row have failed without saving a step.
+const STALLED_AFTER_EPOCHS: u32 = 3;
+/// A step that fails its checks this often is no accident, and the job fails.
+const REFUSALS_MAX: u32 = 8;
+/// Speeds are noisy while an epoch warms up.
+const SPEED_SETTLES_AFTER: Duration = Duration::from_secs(20);
+const RECENT_RECORDS: usize = 128;
+const RECOVERIES_KEPT: usize = 100;
+
+struct Driver {
+    term: Arc<Term>,
+    job: JobId,
+    /// Epochs that have failed since the last saved step, and how many of those refused a step.
+    failures: u32,
+    refusals: u32,
+    /// What interrupted the job, and when, until it saves a step again.
+    interruption: Option<(String, Instant)>,
+}
+
+/// Runs `job` for as long as it has hosts.
+pub(super) async fn drive(term: Arc<Term>, job: JobId) -> Result<(), Deposed> {
+    let turn = term.with_job(&job, |entry| entry.live.turn.clone());
+    let _turn = turn.lock().await;
+    let mut driver =
+        Driver { term: term.clone(), job: job.clone(), failures: 0, refusals: 0, interruption: None };
+    loop {
+        reschedule(&term);
+        let has_hosts = term.with_job(&job, |entry| {
+            entry.live.driven = !entry.live.grant.is_empty();
+            entry.live.driven
+        });
+        if !has_hosts {
+            term.repair.notify_one();
+            return Ok(());
+        }
+        let ending = match Epoch::form(&term, &job).await? {
+            Ok(mut epoch) => {
+                // The hosts are at work meanwhile.
+                register::announce_run(&term, &job, epoch.scribes.clone()).await?;
+                let ending = driver.watch(&mut epoch).await?;
+                epoch.dismiss(&term);
+                ending
+            }
+            Err(ending) => ending,
+        };
+        driver.conclude(ending).await?;
+        sleep((RETRY_FIRST * (1 << driver.failures.min(10)) / 2).min(RETRY_MAX)).await;
+    }
+}
+
+impl Driver {
+    /// Commits the epoch's steps until something ends it.
+    async fn watch(&mut self, epoch: &mut Epoch) -> Result<Ending, Deposed> {
+        let mut changes = self.term.control.subscribe();
+        changes.mark_changed();
+        let (mut faults, mut deadline) = (Vec::new(), None);
+        loop {
+            tokio::select! {
+                biased;
+                Some((host, report)) = epoch.inbox.recv() => match report {
+                    Report::Prepared { manifest, record_json } => match serde_json::from_slice(&record_json) {
+                        Ok(record) => {
+                            if !self.commit(epoch, manifest, record).await? {
+                                return Ok(Ending::Dismissed);
+                            }
+                        }
+                        Err(error) => return Ok(Ending::Faults(vec![(host, Fault::Refused(error.to_string()))])),
+                    },
+                    Report::Failed(fault) => {
+                        faults.push((host, fault));
+                        deadline.get_or_insert(Instant::now() + REPORT_WINDOW);
+                    }
+                },
+                _ = changes.changed() => {
+                    if let Some(ending) = epoch.reason_to_end(&self.term) {
+                        return Ok(ending);
+                    }
+                }
+                () = sleep_until(deadline.unwrap_or(epoch.began)), if deadline.is_some() => {
+                    return Ok(Ending::Faults(faults));
+                }
+            }
+        }
+    }
+
+    /// The swap that makes a step exist. Says whether the epoch goes on.
+    async fn commit(&mut self, epoch: &Epoch, manifest: FileId, record: StepRecord) -> Result<bool, Deposed> {
+        let step = manifest.step;
+        let advance = |now: Option<&JobRecord>| {
+            let is_next = |now: &&JobRecord| now.epoch == epoch.id.number && now.saved_step() + 1 == step;
+            let mut next = now.filter(|now| is_next(now) || planted(Bug::NoFencing))?.clone();
+            next.saved = Some(Saved { manifest, digest: record.digest.clone() });
+            Some(next)
+        };
+        if !jobs::update(&self.term, &self.job, advance).await? {
+            return Ok(false);
+        }
+
+        let (state, now) = (&mut *self.term.state.lock(), Instant::now());
+        for id in epoch.sessions.keys() {
+            state.hosts.entry(id.clone()).and_modify(|host| host.standing.served(now));
+        }
+        if let Some(verdict) = blame::too_slow(&record).filter(|_| now - epoch.began > SPEED_SETTLES_AFTER) {
+            state.apply(&self.job, verdict);
+        }
+        let entry = state.job(&self.job);
+        (self.failures, self.refusals) = (0, 0);
+        (entry.live.trouble, entry.live.awaits_first_step) = (None, false);
+        if let Some((cause, since)) = self.interruption.take() {
+            let (at, seconds, hosts) = (record.saved_at, (now - since).as_secs_f64(), epoch.members.len());
+            push_bounded(
+                &mut entry.live.recoveries,
+                Recovery { step, at, cause, seconds, hosts },
+                RECOVERIES_KEPT,
+            );
+        }
+        push_bounded(&mut entry.live.recent, Arc::new(record), RECENT_RECORDS);
+        let (receipt, goes_on) =
+            (Receipt { step, pinned: entry.pinned_steps().collect() }, !entry.record.is_done());
+        if let Some(session) = state.hosts.get(&epoch.members[0]).and_then(|host| host.session.as_ref()) {
+            session.order(Order::Committed(epoch.id.clone(), receipt));
+        }
+        self.term.progress.send_replace(());
+        Ok(goes_on)
+    }
+
+    /// Draws the consequences of an ending, for the hosts and for the job.
+    async fn conclude(&mut self, ending: Ending) -> Result<(), Deposed> {
+        let (cause, fatal) = match ending {
+            Ending::Dismissed => return Ok(()),
+            Ending::Unformed(why) => (why, false),
+            Ending::Lost(hosts) => (self.count_losses(&hosts), false),
+            Ending::Faults(faults) => self.judge(&faults),
+        };
+        tracing::warn!(job = %self.job, "the epoch ended: {cause}");
+        self.failures += 1;
+        self.interruption.get_or_insert((cause.clone(), Instant::now()));
+        if fatal {
+            let fail = |now: Option<&JobRecord>| {
+                Some(now.filter(|now| now.wants_hosts())?.with_wish(Wish::Fail(cause)))
+            };
+            jobs::update(&self.term, &self.job, fail).await?;
+        } else if self.failures >= STALLED_AFTER_EPOCHS {
+            self.term.with_job(&self.job, |entry| entry.live.trouble = Some(cause));
+        }
+        self.term.announce();
+        Ok(())
+    }
+
+    fn count_losses(&self, lost: &[HostId]) -> String {
+        let mut state = self.term.state.lock();
+        for id in lost {
+            state.hosts.entry(id.clone()).and_modify(|host| {
+                host.standing.lost();
+                if host.session.is_some() {
+                    host.standing.arrived(Instant::now());
+                }
+            });
+        }
+        match lost {
+            [host] => format!("host {host} was lost"),
+            _ => format!("{} hosts were lost, {} among them", lost.len(), lost[0]),
+        }
+    }
+
+    /// The likeliest cause, and whether it is the end of the job.
+    fn judge(&mut self, faults: &[(HostId, Fault)]) -> (String, bool) {
+        let state = &mut *self.term.state.lock();
+        let hosts = state.jobs[&self.job].live.grant.len();
+        let offences = |id: &HostId| state.hosts.get(id).map_or(0, |host| host.standing.offences());
+        for verdict in blame::judge(faults, hosts, self.failures > 0, offences) {
+            state.apply(&self.job, verdict);
+        }
+        let weight = |(_, fault): &&(HostId, Fault)| match fault {
+            Fault::Diverged(_) => 0,
+            Fault::Closed(_) => 2,
+            _ => 1,
+        };
+        let (host, fault) = faults.iter().min_by_key(weight).expect("a report opened the window");
+        self.refusals += u32::from(matches!(fault, Fault::Refused(_)));
+        match fault {
+            Fault::Diverged(why) => (why.clone(), true),
+            _ => (format!("host {host} reports that {fault}"), self.refusals >= REFUSALS_MAX),
+        }
+    }
+}
+
+fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, length_max: usize) {
+    if queue.len() >= length_max {
+        queue.pop_front();
+    }
+    queue.push_back(item);
+}

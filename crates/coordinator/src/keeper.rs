@@ -1,0 +1,285 @@
+//! Looking after every job's files, whether it runs, waits or has finished.
+//!
+//! Invariants:
+//! - Only what [`Needs`] calls garbage is removed, which is safe however stale this leader's view is.
+//! - A surplus copy is never removed, so two leaders cannot each remove a different one.
+//! - A host is drained only once all that it holds of any job is either safe elsewhere or surely unsaved.
+//! - Steps are pinned before the survey, so a file that is missing from it is really missing.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::{StreamExt, stream};
+use tokio::time::{Instant, sleep, timeout};
+use trimtab_checkpoint::files::{File, FileId, Kind};
+use trimtab_checkpoint::saved::{Manifest, adoptable, proven_step};
+use trimtab_checkpoint::{HostId, JobId};
+
+use super::{
+    Copies, Wish,
+    import::Sweep,
+    jobs::{JobRecord, Pin, confirm_last_writes},
+    needs::{Manifests, Needs, Wanted},
+    register,
+    restore::{adopt_card, describe_loss, newer_cards, read_manifest, restore, salvage},
+    survey::Survey,
+    term::{Deposed, Term},
+};
+
+const PASS_EVERY: Duration = Duration::from_secs(10);
+const PASS_EVERY_WHILE_UNSAFE: Duration = Duration::from_secs(1);
+/// Long enough for a crashed process to come back with its disk, which spares the copying.
+const PAUSE_BEFORE_PASS: Duration = Duration::from_millis(700);
+/// A running job replaces its state sooner than repair could copy it, unless its steps take this long.
+const STATE_IS_STALE_AFTER: Duration = Duration::from_secs(5);
+/// After this long without a step a job's records are read from the disks, so old jobs cost no memory.
+const RECORDS_CACHED_FOR: Duration = Duration::from_secs(3600);
+const REPAIRS_AT_ONCE: usize = 8;
+
+/// A job as it was just before the survey.
+struct Snapshot {
+    record: JobRecord,
+    /// Whether its state is about to be replaced.
+    fleeting: bool,
+    /// Whether somebody is reading an older step.
+    in_use: bool,
+    _pin: Pin,
+}
+
+pub(super) struct Keeper {
+    term: Arc<Term>,
+    /// The manifests that the last pass read. They never change.
+    manifests: BTreeMap<FileId, Arc<Manifest>>,
+    /// Each job's saved step, and when it was first seen to be that.
+    seen: BTreeMap<JobId, (u64, Instant)>,
+}
+
+impl Keeper {
+    pub fn new(term: Arc<Term>) -> Self {
+        Self { term, manifests: BTreeMap::new(), seen: BTreeMap::new() }
+    }
+
+    /// Moves the store forward to whatever the disks prove.
+    pub async fn reconcile(&self) -> Result<(), Deposed> {
+        self.catch_up(&Survey::take(&self.term, None).await).await
+    }
+
+    pub async fn run(&mut self) -> Result<Infallible, Deposed> {
+        loop {
+            let pause = if self.pass().await? { PASS_EVERY } else { PASS_EVERY_WHILE_UNSAFE };
+            let _ = timeout(pause, self.term.repair.notified()).await;
+            sleep(PAUSE_BEFORE_PASS).await;
+        }
+    }
+
+    async fn catch_up(&self, survey: &Survey) -> Result<(), Deposed> {
+        let term = &self.term;
+        register::examine(term, survey).await;
+        let unknown: Vec<&JobId> = {
+            let state = term.state.lock();
+            survey.jobs.keys().filter(|id| !state.jobs.contains_key(id)).collect()
+        };
+        for id in unknown {
+            adopt_card(term, id, survey).await?;
+        }
+        let mut suspects = Vec::new();
+        for (id, entry) in &mut term.state.lock().jobs {
+            let (record, live) = (&entry.record, &mut entry.live);
+            live.proven_step = live.proven_step.max(proven_step(survey.files(id)));
+            let alive = record.card.wish != Wish::Delete;
+            if alive && live.proven_step > record.saved_step() {
+                // Ends a running epoch, whose driver then restores the job itself.
+                term.control.send_replace(());
+            }
+            let behind = live.proven_step > record.saved_step()
+                || !adoptable(survey.files(id), record.saved_step(), record.epoch).is_empty();
+            if alive && (behind || live.blocked.is_some())
+                || !newer_cards(id, Some(record), survey).is_empty()
+            {
+                suspects.push((id.clone(), live.turn.clone()));
+            }
+        }
+        for (id, turn) in suspects {
+            match turn.try_lock() {
+                Ok(_turn) => drop(restore(term, &id).await?),
+                Err(_driven) => adopt_card(term, &id, survey).await?,
+            }
+        }
+        register::vouch(term, survey);
+        Ok(())
+    }
+
+    /// Returns whether everything is as safe as it should be.
+    async fn pass(&mut self) -> Result<bool, Deposed> {
+        confirm_last_writes(&self.term).await?;
+        let (snapshots, mut drained) = self.snapshot();
+        let term = self.term.clone();
+        let sweep = Sweep::begin(&term);
+        let survey = Survey::take(&term, None).await;
+        self.catch_up(&survey).await?;
+        if let Some(sweep) = sweep {
+            sweep.finish(&survey).await;
+        }
+        register::tend(&self.term, &survey).await?;
+
+        let mut known = std::mem::take(&mut self.manifests);
+        let mut all_safe = self.term.state.lock().register.is_settled();
+        drained.retain(|host| survey.host(host).is_some());
+        for peer in self.unclaimed(&survey).into_iter().flat_map(|file| survey.sources(file)) {
+            drained.remove(&peer.id);
+        }
+        for (id, snapshot) in snapshots {
+            let manifests = self.read_manifests(&snapshot.record, &survey, &mut known).await;
+            let (copies, precious) = self.keep(&id, &snapshot, &manifests, &survey).await;
+            all_safe &= copies.files_short == 0 && self.term.with_job(&id, |entry| entry.live.vouched);
+            for peer in precious.iter().flat_map(|file| survey.sources(file)) {
+                drained.remove(&peer.id);
+            }
+            self.term.with_job(&id, |entry| entry.live.copies = Some(copies));
+        }
+        for (id, host) in &mut self.term.state.lock().hosts {
+            host.drained = host.draining && (drained.contains(id) || host.drained && host.session.is_none());
+            all_safe &= host.drained == host.draining || host.session.is_none();
+        }
+        self.term.progress.send_replace(());
+        Ok(all_safe)
+    }
+
+    /// The files of jobs that may yet turn up with the card of a host that is away.
+    fn unclaimed<'a>(&self, survey: &'a Survey) -> Vec<&'a FileId> {
+        let state = self.term.state.lock();
+        let may_turn_up = |id: &&JobId| {
+            !state.register.is_settled() && !state.jobs.contains_key(id) && **id != register::folio()
+        };
+        survey.jobs.keys().filter(may_turn_up).flat_map(|id| survey.files(id)).collect()
+    }
+
+    /// Pins every job. Also returns the draining hosts that no epoch is writing to.
+    fn snapshot(&mut self) -> (Vec<(JobId, Snapshot)>, BTreeSet<HostId>) {
+        let (state, now) = (&mut *self.term.state.lock(), Instant::now());
+        let mut idle: BTreeSet<HostId> =
+            state.hosts.iter().filter(|(_, host)| host.draining).map(|(id, _)| id.clone()).collect();
+        let mut snapshots = Vec::new();
+        for (id, entry) in &mut state.jobs {
+            idle.retain(|host| !entry.live.involved.contains(host));
+            let step = entry.record.saved_step();
+            let seen = self.seen.entry(id.clone()).or_insert((step, now));
+            if seen.0 != step {
+                *seen = (step, now);
+            }
+            if now - seen.1 > RECORDS_CACHED_FOR {
+                entry.live.recent.clear();
+            }
+            let in_use = entry.pinned_steps().any(|pinned| pinned < step);
+            let snapshot = Snapshot {
+                record: entry.record.clone(),
+                fleeting: !entry.live.involved.is_empty() && now - seen.1 < STATE_IS_STALE_AFTER,
+                in_use,
+                _pin: entry.pin(),
+            };
+            snapshots.push((id.clone(), snapshot));
+        }
+        (snapshots, idle)
+    }
+
+    async fn read_manifests(
+        &mut self,
+        record: &JobRecord,
+        survey: &Survey,
+        known: &mut BTreeMap<FileId, Arc<Manifest>>,
+    ) -> Manifests {
+        let newest = record.saved.as_ref().filter(|_| record.card.wish != Wish::Delete);
+        let mut manifests: Vec<_> = newest.map(|saved| (saved.manifest.clone(), None)).into_iter().collect();
+        let mut next = 0;
+        while let Some((id, _)) = manifests.get(next) {
+            let id = id.clone();
+            let manifest = match known.remove(&id) {
+                Some(manifest) => Some(manifest),
+                // Of an earlier step only the state matters, and its lists would add up quadratically.
+                None => read_manifest(survey, &id).await.ok().map(|manifest| match next {
+                    0 => Arc::new(manifest),
+                    _ => Arc::new(Manifest {
+                        records: Vec::new(),
+                        ledgers: Vec::new(),
+                        kept: Vec::new(),
+                        ..manifest
+                    }),
+                }),
+            };
+            if let Some(manifest) = manifest {
+                if next == 0 {
+                    manifests.extend(manifest.earlier().map(|earlier| (earlier.clone(), None)));
+                }
+                self.manifests.insert(id, manifest.clone());
+                manifests[next].1 = Some(manifest);
+            }
+            next += 1;
+        }
+        manifests
+    }
+
+    /// Repairs and collects one job. Returns how safe it is, and the files of which no copy can be spared.
+    async fn keep(
+        &self,
+        id: &JobId,
+        snapshot: &Snapshot,
+        manifests: &Manifests,
+        survey: &Survey,
+    ) -> (Copies, Vec<FileId>) {
+        let Snapshot { record, .. } = snapshot;
+        let (job, card) = (&record.card.job, record.card.to_file(id));
+        let wanted_copies = job.spec.save.copies;
+        let needs = Needs::new(record, card.id(), manifests, snapshot.fleeting);
+        let wanted = &needs.wanted;
+        let repairs: Vec<_> =
+            wanted.iter().map(|wanted| self.repair(wanted, &card, wanted_copies, survey)).collect();
+        let holders: Vec<Vec<usize>> = stream::iter(repairs).buffered(REPAIRS_AT_ONCE).collect().await;
+
+        if !snapshot.in_use {
+            let card_is_safe = holders[0].len() >= wanted_copies;
+            survey
+                .remove(survey.files(id).filter(|file| needs.is_garbage(file, card_is_safe)).collect())
+                .await;
+        }
+
+        let domains = |holders: &Vec<usize>| {
+            holders.iter().map(|&host| &survey.hosts[host].domain).collect::<BTreeSet<_>>().len()
+        };
+        let short = || wanted.iter().zip(&holders).filter(|(_, holders)| holders.len() < wanted_copies);
+        let gone = |wanted: &&Wanted<'_>| survey.holders(wanted.file).intact.is_empty();
+        let lost = short().filter(|(_, holders)| holders.is_empty()).map(|(wanted, _)| wanted).find(gone);
+        let copies = Copies {
+            wanted: wanted_copies,
+            fewest: holders.iter().map(Vec::len).min().unwrap_or(0),
+            fewest_domains: holders.iter().map(domains).min().unwrap_or(0),
+            files_short: short().count(),
+            lost: lost.filter(|lost| lost.file.kind != Kind::Card).map(|lost| match lost.shard {
+                Some(shard) => {
+                    describe_loss(job, lost.file.step, shard.pieces.iter().map(|piece| piece.index).collect())
+                }
+                None => format!("no present host has a good copy of {}", lost.file),
+            }),
+        };
+        let known_step =
+            self.term.with_job(id, |entry| entry.live.proven_step.max(entry.record.saved_step()));
+        let in_doubt = survey.files(id).filter(|file| needs.is_in_doubt(file, known_step));
+        (copies, short().map(|(wanted, _)| wanted.file).chain(in_doubt).cloned().collect())
+    }
+
+    async fn repair(&self, wanted: &Wanted<'_>, card: &File, copies: usize, survey: &Survey) -> Vec<usize> {
+        if wanted.fleeting {
+            return survey.lasting_holders(wanted.file);
+        }
+        let content = match wanted.shard {
+            Some(shard) if survey.holders(wanted.file).intact.is_empty() => {
+                salvage(&self.term, survey, shard).await.ok()
+            }
+            _ => (wanted.file == card.id()).then(|| card.clone()),
+        };
+        survey.replicate(wanted.file, content.as_ref(), copies).await
+    }
+}

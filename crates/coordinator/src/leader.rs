@@ -1,0 +1,330 @@
+//! The handle through which the API reaches the leading server.
+//!
+//! A change returns only once it is in the store and this server is seen still to lead. Views come
+//! from memory: call [`Leader::confirm`] *after* taking one and before showing it, and a deposed
+//! leader can never show a client the past.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
+use trimtab_checkpoint::files::{File, FileId};
+use trimtab_checkpoint::{HostId, JobId};
+use trimtab_job::Job;
+
+use super::{
+    Card, HostView, JobView, Wish, election,
+    jobs::{self, JobRecord},
+    register, roster, schedule,
+    survey::Survey,
+    term::{Deposed, Term},
+    view,
+};
+
+/// How long a client waits for a card to reach the disks. The keeper finishes what this leaves.
+const CARD_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Why a request was not carried out.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LeaderError {
+    /// The request may or may not have taken effect, and is safe to repeat.
+    #[error("this server no longer leads; try again")]
+    Deposed,
+    /// It names something that does not exist.
+    #[error("{0}")]
+    NotFound(String),
+    /// It makes no sense for the job as it is.
+    #[error("{0}")]
+    Conflict(String),
+    /// The files that it needs are on hosts that are away.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl From<Deposed> for LeaderError {
+    fn from(_: Deposed) -> Self {
+        Self::Deposed
+    }
+}
+
+pub(super) fn no_such_job(id: &JobId) -> LeaderError {
+    LeaderError::NotFound(format!("there is no job {id}; `trimtab queue` lists them"))
+}
+
+/// The leading server, for one term. Cheap to clone.
+#[derive(Clone)]
+pub struct Leader {
+    pub(super) term: Arc<Term>,
+}
+
+impl Leader {
+    pub(super) fn new(term: Arc<Term>) -> Self {
+        Self { term }
+    }
+
+    /// Succeeds only if no other server had taken over before this call.
+    pub async fn confirm(&self) -> Result<(), LeaderError> {
+        let held = election::is_held(&*self.term.config.records, self.term.id).await;
+        if held == Ok(true) && !self.term.has_lapsed() && !self.term.over.is_cancelled() {
+            Ok(())
+        } else {
+            Err(LeaderError::Deposed)
+        }
+    }
+
+    /// Fires whenever a view may have changed.
+    pub fn changes(&self) -> watch::Receiver<()> {
+        self.term.progress.subscribe()
+    }
+
+    /// Returns when the term is over.
+    pub async fn deposed(&self) {
+        self.term.over.cancelled().await;
+    }
+
+    /// Every job that is not deleted, by id, current or not.
+    pub fn jobs(&self) -> Vec<JobView> {
+        let state = self.term.state.lock();
+        let trainers = view::trainers(&state);
+        state.jobs.iter().filter_map(|(id, entry)| view::job(id, entry, &trainers)).collect()
+    }
+
+    /// One job.
+    pub fn job(&self, id: &JobId) -> Result<JobView, LeaderError> {
+        let state = self.term.state.lock();
+        state
+            .jobs
+            .get(id)
+            .and_then(|entry| view::job(id, entry, &view::trainers(&state)))
+            .ok_or_else(|| no_such_job(id))
+    }
+
+    /// One job, for a client that will rely on its saved step. While the store is behind the disks, they prove
+    /// only a lower bound, and the client may have seen a later step: better no answer than that one.
+    pub fn status(&self, id: &JobId) -> Result<JobView, LeaderError> {
+        let view = self.job(id).or_else(|unknown| self.check_no_job_is_hidden().and(Err(unknown)))?;
+        self.check_current(&view)?;
+        Ok(view)
+    }
+
+    /// Every job, or no answer: a list that left one out would say that it was lost. Of a job that is not
+    /// current, the step and the state must not be shown.
+    pub fn queue(&self) -> Result<Vec<JobView>, LeaderError> {
+        self.check_informed()?;
+        let views = self.jobs();
+        // A loss may have come to light meanwhile.
+        self.check_informed().map(|()| views)
+    }
+
+    /// Fails, with the reason, unless a client may rely on the view's step and state.
+    pub fn check_current(&self, view: &JobView) -> Result<(), LeaderError> {
+        if view.is_current {
+            return Ok(());
+        }
+        self.check_vouched(&view.id)?;
+        let why = view.reason.as_deref().unwrap_or("its record is being rebuilt");
+        Err(LeaderError::Unavailable(format!("job {}: {why}", view.id)))
+    }
+
+    /// Fails until enough hosts have been heard. Before that the store may be empty or old unnoticed.
+    pub(super) fn check_quorum(&self) -> Result<(), LeaderError> {
+        if self.term.state.lock().register.has_quorum {
+            return Ok(());
+        }
+        Err(awaiting(
+            "this server has just taken the lead, and too few hosts have reported to show that its records are current",
+        ))
+    }
+
+    /// Fails while the store may lack jobs, so that neither their list nor the lack of one may be shown.
+    pub fn check_informed(&self) -> Result<(), LeaderError> {
+        self.check_quorum()?;
+        if self.term.state.lock().register.is_settled() {
+            return Ok(());
+        }
+        Err(awaiting("the record store was lost or has gone back, and hosts that may know more are away"))
+    }
+
+    /// Fails while the job's record, or the lack of one, may be out of date.
+    fn check_vouched(&self, id: &JobId) -> Result<(), LeaderError> {
+        let job = self.term.state.lock().jobs.get(id).map(|job| (job.live.vouched, job.live.blocked.clone()));
+        let Some((false, blocked)) = job else {
+            return job.map_or_else(|| self.check_informed(), |_| Ok(()));
+        };
+        self.check_informed()?;
+        let why = blocked.map_or_else(String::new, |reason| format!(" ({reason})"));
+        Err(awaiting(&format!("the hosts that could confirm the saved step of job {id} are away{why}")))
+    }
+
+    /// Fails while a job that this server does not know may yet turn up on the disk of a host that it awaits.
+    pub fn check_no_job_is_hidden(&self) -> Result<(), LeaderError> {
+        self.check_informed()?;
+        if self.term.state.lock().knows_every_job {
+            return Ok(());
+        }
+        Err(LeaderError::Unavailable(
+            "this server knows no such job, but some of the hosts that it expects have never reported and may have \
+             it; start them, or lower --expect-hosts"
+                .into(),
+        ))
+    }
+
+    /// Every known host, by id.
+    pub fn hosts(&self) -> Vec<HostView> {
+        let now = Instant::now();
+        self.term.state.lock().hosts.iter().map(|(id, host)| view::host(id, host, now)).collect()
+    }
+
+    /// Adds a job. Repeating the call changes nothing, except that it takes up a new size, priority or
+    /// other setting that does not affect the result.
+    pub async fn submit(&self, id: &JobId, user: &str, job: Job) -> Result<JobView, LeaderError> {
+        let job = Arc::new(job);
+        self.change(id, |record| {
+            let Some(record) = record else {
+                let submitted_at = (self.term.config.platform.unix_time_s)();
+                let card = Card {
+                    user: user.to_owned(),
+                    job,
+                    submitted_at,
+                    wish: Wish::Run,
+                    version: 1,
+                    halt: None,
+                };
+                return Ok(Some(JobRecord::new(card)));
+            };
+            let card = &record.card;
+            if card.user != user || card.wish == Wish::Delete || card.job.fingerprint() != job.fingerprint() {
+                return Err(LeaderError::Conflict(format!(
+                    "the id {id} belongs to another job; submit under a new id"
+                )));
+            }
+            Ok((card.job != job).then(|| {
+                let mut next = record.with_wish(card.wish.clone());
+                next.card.job = job;
+                next
+            }))
+        })
+        .await?;
+        self.job(id)
+    }
+
+    /// Pauses, resumes, cancels or deletes a job. No step is committed after a stop has returned.
+    pub async fn wish(&self, id: &JobId, wish: Wish) -> Result<(), LeaderError> {
+        self.change(id, |record| {
+            let record = record.ok_or_else(|| no_such_job(id))?;
+            let refuse =
+                |state| Err(LeaderError::Conflict(format!("job {id} is {state}; it can only be deleted")));
+            match (&record.card.wish, &wish) {
+                (old, new) if old == new => Ok(None),
+                (Wish::Delete, _) => Err(no_such_job(id)),
+                (_, Wish::Delete) => Ok(Some(record.with_wish(wish))),
+                _ if record.is_done() => refuse("done"),
+                (Wish::Cancel, _) => refuse("cancelled"),
+                _ => Ok(Some(record.with_wish(wish))),
+            }
+        })
+        .await
+    }
+
+    /// Starts or stops moving all work and copies off a host. `hosts` shows when it is drained.
+    pub async fn drain(&self, id: &HostId, draining: bool) -> Result<(), LeaderError> {
+        {
+            let mut state = self.term.state.lock();
+            let host = state.hosts.get_mut(id).ok_or_else(|| no_such_host(id))?;
+            (host.draining, host.drained) = (draining, draining && host.drained);
+        }
+        self.publish_roster().await
+    }
+
+    /// Forgets a host that is gone for good, so that no new leader waits for it.
+    pub async fn forget(&self, id: &HostId) -> Result<(), LeaderError> {
+        {
+            let mut state = self.term.state.lock();
+            let host = state.hosts.get(id);
+            if host.is_none() && !state.forgotten.contains_key(id) {
+                return Err(no_such_host(id));
+            }
+            if host.is_some_and(|host| host.session.is_some()) {
+                return Err(LeaderError::Conflict(format!(
+                    "host {id} is still running; drain it and stop it first"
+                )));
+            }
+            state.hosts.remove(id);
+            let edition = state.register.number();
+            state.forgotten.insert(id.clone(), edition);
+        }
+        self.publish_roster().await
+    }
+
+    async fn publish_roster(&self) -> Result<(), LeaderError> {
+        self.term.announce();
+        self.term.repair.notify_one();
+        roster::store(&self.term).await?;
+        register::publish(&self.term).await?;
+        self.confirm().await
+    }
+
+    pub(super) fn check_may_change(&self, id: &JobId) -> Result<(), LeaderError> {
+        if *id == register::folio() {
+            return Err(LeaderError::Conflict(format!("the id {id} is the pool's own; choose another")));
+        }
+        self.check_vouched(id)
+    }
+
+    pub(super) async fn change(
+        &self,
+        id: &JobId,
+        decide: impl FnOnce(Option<&JobRecord>) -> Result<Option<JobRecord>, LeaderError>,
+    ) -> Result<(), LeaderError> {
+        self.check_may_change(id)?;
+        let mut refusal = None;
+        let change =
+            |record: Option<&JobRecord>| decide(record).map_err(|error| refusal = Some(error)).ok()?;
+        jobs::update(&self.term, id, change).await?;
+        // So that the change outlives even the loss of the store. If this request repeats one that was cut short,
+        // the record is as it should be and the disks may not be.
+        let card = self.term.state.lock().jobs.get(id).map(|entry| entry.record.card.clone());
+        if let Some(card) = card.filter(|_| refusal.is_none()) {
+            let (file, hosts) = (card.to_file(id), Survey::of_hosts(&self.term));
+            self.term.announce();
+            let copies = card.job.spec.save.copies;
+            let _ = timeout(CARD_PATIENCE, hosts.replicate(file.id(), Some(&file), copies)).await;
+            if hosts.hosts.len() < copies {
+                let (term, over) = (self.term.clone(), self.term.over.clone());
+                tokio::spawn(over.run_until_cancelled_owned(copy_when_hosts_come(term, file, copies)));
+            }
+            register::publish(&self.term).await?;
+            schedule::reschedule(&self.term);
+            self.term.repair.notify_one();
+        }
+        self.confirm().await?;
+        refusal.map_or(Ok(()), Err)
+    }
+}
+
+/// Completes a card's copies the moment that there are hosts for them. The keeper would too, but a survey that waits
+/// for a dying host can hold it up for seconds, just when the one copy is at risk.
+async fn copy_when_hosts_come(term: Arc<Term>, card: File, copies: usize) {
+    let (mut changes, FileId { job, step: version, .. }) = (term.control.subscribe(), card.id());
+    while term.with_job(job, |entry| entry.record.card.version == *version) {
+        let hosts = Survey::of_hosts(&term);
+        let is_done = hosts.hosts.len() >= copies
+            && hosts.replicate(card.id(), Some(&card), copies).await.len() >= copies;
+        if is_done || changes.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+fn awaiting(why: &str) -> LeaderError {
+    LeaderError::Unavailable(format!(
+        "{why}; start the hosts that `trimtab hosts` shows as down, or `trimtab drain HOST... --forget` those that are gone \
+         for good"
+    ))
+}
+
+fn no_such_host(id: &HostId) -> LeaderError {
+    LeaderError::NotFound(format!("there is no host {id}; `trimtab hosts` lists them"))
+}

@@ -1,0 +1,107 @@
+//! Which of a job's files must exist, and which may go. Pure.
+//!
+//! Invariant: only files that no present or future manifest can name are garbage: those of steps up to the
+//! saved one that its manifest does not name. That holds however stale the record is.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use trimtab_checkpoint::files::{FileId, Kind};
+use trimtab_checkpoint::saved::{Manifest, Shard};
+
+use super::{Wish, jobs::JobRecord};
+
+/// The saved step's manifest and then those of the earlier steps that stay; `None` where unreadable.
+pub(super) type Manifests = Vec<(FileId, Option<Arc<Manifest>>)>;
+
+/// One file that should exist.
+pub(super) struct Wanted<'a> {
+    pub file: &'a FileId,
+    pub shard: Option<&'a Shard>,
+    /// Whether it will be replaced sooner than it could be repaired.
+    pub fleeting: bool,
+}
+
+/// What one job needs of the disks.
+pub(super) struct Needs<'a> {
+    /// The card first, then everything that the manifests name.
+    pub wanted: Vec<Wanted<'a>>,
+    named: BTreeSet<&'a FileId>,
+    /// The steps whose manifests could not be read.
+    unread: BTreeSet<u64>,
+    record: &'a JobRecord,
+}
+
+impl<'a> Needs<'a> {
+    /// `state_is_fleeting` says that the job is saving steps in quick succession.
+    pub fn new(
+        record: &'a JobRecord,
+        card: &'a FileId,
+        manifests: &'a Manifests,
+        state_is_fleeting: bool,
+    ) -> Self {
+        let lasting = |file| Wanted { file, shard: None, fleeting: false };
+        let mut wanted = vec![lasting(card)];
+        let newest = manifests.first().and_then(|(_, manifest)| manifest.as_deref());
+        wanted.extend(newest.into_iter().flat_map(Manifest::history_files).map(lasting));
+        for (id, manifest) in manifests {
+            let fleeting = state_is_fleeting
+                && !record.card.job.spec.save.keeps(id.step)
+                && newest.is_some_and(|newest| newest.kept.binary_search(id).is_err());
+            wanted.push(Wanted { file: id, shard: None, fleeting });
+            let shards = manifest.iter().flat_map(|manifest| &manifest.shards);
+            wanted.extend(shards.map(|shard| Wanted { file: &shard.file, shard: Some(shard), fleeting }));
+        }
+        let named = wanted.iter().map(|wanted| wanted.file).collect();
+        let unread = manifests.iter().filter(|(_, read)| read.is_none()).map(|(id, _)| id.step).collect();
+        Self { wanted, named, unread, record }
+    }
+
+    /// Whether nothing will ever need `file` again. Older cards are needed until the newest is safe.
+    pub fn is_garbage(&self, file: &FileId, card_is_safe: bool) -> bool {
+        match file.kind {
+            _ if self.named.contains(file) => false,
+            Kind::Card => card_is_safe && file.step <= self.record.card.version,
+            _ if self.record.card.wish == Wish::Delete => true,
+            _ => file.step <= self.record.saved_step() && !self.unread_may_name(file),
+        }
+    }
+
+    /// Whether `file` may belong to a saved step although no manifest in hand names it, so that nothing repairs
+    /// it. The job is known to have saved `known_step`, which may be past the record.
+    pub fn is_in_doubt(&self, file: &FileId, known_step: u64) -> bool {
+        match self.record.saved_step() {
+            _ if self.named.contains(file) || file.kind == Kind::Card => false,
+            _ if self.record.card.wish == Wish::Delete => false,
+            saved_step if file.step > saved_step => known_step > saved_step,
+            _ => self.unread_may_name(file),
+        }
+    }
+
+    /// What an unreadable manifest names is unknown: for an earlier step its shards, for the newest anything.
+    fn unread_may_name(&self, file: &FileId) -> bool {
+        self.unread.contains(&file.step) || self.unread.contains(&self.record.saved_step())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trimtab_checkpoint::files::File;
+
+    use super::{super::jobs::tests::card, *};
+
+    /// Its copies are for good, though no manifest lists it as kept until the next step is saved.
+    #[test]
+    fn the_newest_step_of_a_fast_job_is_repaired_only_if_it_will_be_kept() {
+        let record = JobRecord::new(card("save.keep_every = 5"));
+        let file = |step, kind| File::new("j".parse().unwrap(), step, 1, kind, "".into()).id().clone();
+        let card = file(1, Kind::Card);
+        for (step, fleeting) in [(4, true), (5, false)] {
+            let shards = vec![Shard { file: file(step, Kind::Shard), pieces: Vec::new() }];
+            let manifest = Manifest { step, shards, ..Manifest::before_first_step(0, blake3::hash(b"")) };
+            let manifests = vec![(file(step, Kind::Manifest), Some(manifest.into()))];
+            let needs = Needs::new(&record, &card, &manifests, true);
+            let found: Vec<bool> = needs.wanted.iter().map(|wanted| wanted.fleeting).collect();
+            assert_eq!(found, [false, fleeting, fleeting], "card, manifest and shard at step {step}");
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! Reading saved steps: records, ledgers and state.
+//!
+//! Invariant: everything read here is reached from the committed manifest by hashes. Nothing of an
+//! unsaved step, and nothing that a disk has changed, can come out.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::files::{File, FileId};
+use trimtab_checkpoint::saved::{Manifest, Segment, history};
+use trimtab_job::Job;
+
+use super::{
+    Card, Leader, LeaderError, Wish,
+    jobs::Pin,
+    leader::no_such_job,
+    restore::{describe_loss, read_manifest},
+    survey::Survey,
+    term::Term,
+};
+use trimtab_train as train;
+use trimtab_train::{DropRecord, StepRecord};
+
+const CACHED_BYTES_MAX: u64 = 4 * history::SEGMENT_BYTES_MAX;
+const CACHED_SEGMENTS_MAX: usize = 64;
+
+/// The segments read last, since clients page through them.
+#[derive(Default)]
+pub(super) struct SegmentCache(Mutex<VecDeque<File>>);
+
+impl SegmentCache {
+    fn get(&self, id: &FileId) -> Option<File> {
+        self.0.lock().iter().find(|file| file.id() == id).cloned()
+    }
+
+    fn insert(&self, file: File) {
+        let mut files = self.0.lock();
+        files.push_back(file);
+        while files.len() > CACHED_SEGMENTS_MAX
+            || files.iter().map(|file| file.id().bytes).sum::<u64>() > CACHED_BYTES_MAX
+        {
+            files.pop_front();
+        }
+    }
+}
+
+/// A saved step whose files stay on the disks for as long as this lives and its server leads.
+pub struct SavedStep {
+    pub(super) term: Arc<Term>,
+    pub(super) survey: Survey,
+    card: Card,
+    id: FileId,
+    manifest: Manifest,
+    _pin: Pin,
+}
+
+impl SavedStep {
+    /// The job.
+    pub fn job(&self) -> &Arc<Job> {
+        &self.card.job
+    }
+
+    /// The name of the step's manifest.
+    pub fn manifest_id(&self) -> &FileId {
+        &self.id
+    }
+
+    /// What the step consists of.
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// One whole file of the job.
+    pub async fn file(&self, id: &FileId) -> Result<File, LeaderError> {
+        self.survey
+            .fetch(id)
+            .await
+            .map_err(|error| LeaderError::Unavailable(format!("{id} cannot be read: {error}")))
+    }
+
+    /// One piece of the state, numbered as in [`train::Pieces`].
+    pub async fn piece(&self, index: u32) -> Result<Bytes, LeaderError> {
+        self.piece_of(&self.manifest, index).await
+    }
+
+    pub(super) async fn piece_of(&self, manifest: &Manifest, index: u32) -> Result<Bytes, LeaderError> {
+        let lost = || LeaderError::Unavailable(describe_loss(self.job(), manifest.step, vec![index]));
+        let mut shards = manifest.shards.iter();
+        let found = shards
+            .find_map(|shard| Some((&shard.file, shard.pieces.iter().find(|piece| piece.index == index)?)));
+        let (file, piece) = found.ok_or_else(lost)?;
+        let sources = self.survey.sources(file);
+        self.term.files.fetch_part(file, piece.range.clone(), piece.hash, &sources).await.map_err(|_| lost())
+    }
+
+    /// The entries from `step` to the end of the segment that holds it.
+    pub(super) async fn entries(&self, segments: &[Segment], step: u64) -> Result<Vec<Bytes>, LeaderError> {
+        let unsaved = || {
+            LeaderError::NotFound(format!("step {step} is not saved; steps 1 to {} are", self.manifest.step))
+        };
+        let segment = history::find(segments, step).ok_or_else(unsaved)?;
+        let file = match self.term.segments.get(&segment.file) {
+            Some(file) => file,
+            None => self.file(&segment.file).await.inspect(|file| self.term.segments.insert(file.clone()))?,
+        };
+        let entries: Vec<Bytes> =
+            history::entries(file.bytes().clone()).skip((step - segment.first_step) as usize).collect();
+        if entries.is_empty() { Err(unsaved()) } else { Ok(entries) }
+    }
+}
+
+pub(super) fn garbled(step: u64, error: impl std::fmt::Display) -> LeaderError {
+    LeaderError::Unavailable(format!(
+        "the history of step {step} is in a format that this version cannot read: {error}"
+    ))
+}
+
+impl Leader {
+    /// Opens the newest saved step, or an earlier one whose state is still kept.
+    pub async fn open(&self, id: &JobId, step: Option<u64>) -> Result<SavedStep, LeaderError> {
+        self.status(id)?;
+        let (record, pin) = {
+            let mut state = self.term.state.lock();
+            let entry = state.jobs.get_mut(id).filter(|entry| entry.record.card.wish != Wish::Delete);
+            let entry = entry.ok_or_else(|| no_such_job(id))?;
+            if entry.live.proven_step > entry.record.saved_step() {
+                let why = entry.live.blocked.clone();
+                return Err(LeaderError::Unavailable(
+                    why.unwrap_or("the job's record is being rebuilt".into()),
+                ));
+            }
+            (entry.record.clone(), entry.pin())
+        };
+        let saved =
+            record.saved.ok_or_else(|| LeaderError::NotFound(format!("job {id} has saved no step yet")))?;
+        let survey = Survey::take(&self.term, Some(id)).await;
+        let mut id = saved.manifest;
+        let mut manifest = read_manifest(&survey, &id).await.map_err(LeaderError::Unavailable)?;
+        if let Some(step) = step.filter(|&step| step != id.step) {
+            id = manifest.earlier().find(|earlier| earlier.step == step).cloned().ok_or_else(|| {
+                let kept = manifest
+                    .kept
+                    .last()
+                    .map_or("none is".into(), |kept| format!("step {} is the last", kept.step));
+                LeaderError::NotFound(format!(
+                    "the state of step {step} is not kept: the newest saved step is {}, and of those that \
+                     save.keep_every keeps, {kept}",
+                    manifest.step
+                ))
+            })?;
+            manifest = read_manifest(&survey, &id).await.map_err(LeaderError::Unavailable)?;
+        }
+        Ok(SavedStep { term: self.term.clone(), survey, card: record.card, id, manifest, _pin: pin })
+    }
+
+    /// The records of saved steps from `first` on, in order: `limit` of them, or as many as there are.
+    pub async fn steps(
+        &self,
+        id: &JobId,
+        first: u64,
+        limit: usize,
+    ) -> Result<Vec<Arc<StepRecord>>, LeaderError> {
+        let first = first.max(1);
+        if first > self.status(id)?.saved_step {
+            return Ok(Vec::new());
+        }
+        let mut records: Vec<Arc<StepRecord>> = self.term.with_job(id, |entry| {
+            entry.live.recent.iter().skip_while(|record| record.step != first).take(limit).cloned().collect()
+        });
+        if !records.is_empty() {
+            return Ok(records);
+        }
+        let saved = self.open(id, None).await?;
+        while records.len() < limit && first + (records.len() as u64) <= saved.manifest.step {
+            let step = first + records.len() as u64;
+            for entry in
+                saved.entries(&saved.manifest.records, step).await?.iter().take(limit - records.len())
+            {
+                records.push(Arc::new(serde_json::from_slice(entry).map_err(|error| garbled(step, error))?));
+            }
+        }
+        Ok(records)
+    }
+
+    /// Every dropped assignment of each saved step from `first` on. It stops at `last`, or sooner once
+    /// it has `drops_max` in hand; a step is never cut. Also returns the last step that it covered.
+    pub async fn drops(
+        &self,
+        id: &JobId,
+        (first, last): (u64, u64),
+        drops_max: usize,
+    ) -> Result<(Vec<DropRecord>, u64), LeaderError> {
+        let saved = self.open(id, None).await?;
+        let (mut drops, mut covered) = (Vec::new(), first);
+        for (step, entry) in (first..=last).zip(saved.entries(&saved.manifest.ledgers, first).await?) {
+            drops.extend(train::read_ledger(step, &entry).map_err(|error| garbled(step, error))?);
+            covered = step;
+            if drops.len() >= drops_max {
+                break;
+            }
+        }
+        Ok((drops, covered))
+    }
+}

@@ -1,0 +1,63 @@
+//! One edition of the register, as the store and every host's disk keep it. Pure.
+//!
+//! Its size grows with the hosts, the users and the running jobs, but not with the jobs that wait or have ended.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use trimtab_checkpoint::files::{File, Kind};
+use trimtab_checkpoint::{HostId, JobId};
+
+use super::accounts::Accounts;
+use crate::jobs::JobRecord;
+
+/// The id that editions are filed under, which no job may have.
+pub(crate) fn folio() -> JobId {
+    "_pool".parse().expect("a valid id")
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Edition {
+    /// 0 before the first.
+    pub number: u64,
+    /// Its writer, so that every term makes an edition.
+    pub term_id: u128,
+    /// The hosts that were present, and so were sent this edition.
+    pub present: BTreeSet<HostId>,
+    pub away: BTreeSet<HostId>,
+    /// Those of either kind that train nothing.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub draining: BTreeSet<HostId>,
+    /// The jobs that may save steps without a new edition.
+    pub running: BTreeMap<JobId, Run>,
+    /// The [`hash_of`] all other jobs; `None` if that is not known.
+    pub resting: Option<blake3::Hash>,
+    pub accounts: Accounts,
+    /// The ids under which a restore from the archive has begun and not ended.
+    pub imports: BTreeSet<JobId>,
+}
+
+/// Where to ask how far a running job has come, and what its record has reached at least.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Run {
+    /// Each of these has the manifest of a step before that step is committed.
+    pub scribes: Vec<HostId>,
+    pub card_version: u64,
+    pub saved_step: u64,
+}
+
+impl Edition {
+    pub fn to_file(&self) -> File {
+        let bytes = serde_json::to_vec(self).expect("plain data always encodes");
+        File::new(folio(), self.number, 0, Kind::Register, bytes.into())
+    }
+}
+
+/// Equal exactly when the same jobs have the same cards and saved steps.
+pub(super) fn hash_of<'a>(jobs: impl Iterator<Item = (&'a JobId, &'a JobRecord)>) -> blake3::Hash {
+    let mut hasher = blake3::Hasher::new();
+    for (id, record) in jobs {
+        hasher.update(format!("{id} {} {}\n", record.card.version, record.saved_step()).as_bytes());
+    }
+    hasher.finalize()
+}

@@ -1,0 +1,258 @@
+//! The hosts of the pool, and the connection to each.
+//!
+//! Invariants:
+//! - A host is present exactly while its session lives. A new connection under the same id ends the
+//!   old session, so a restart is never mistaken for continuity. If the old one then calls again, two
+//!   processes share the id, and it is refused.
+//! - The store remembers only which hosts exist, which are draining, and which are forgotten while the register
+//!   still lists them.
+
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep, timeout_at},
+};
+use tokio_util::sync::CancellationToken;
+use trimtab_checkpoint::HostId;
+use trimtab_checkpoint::files::Peer;
+use trimtab_metastore::{Records, RecordsError};
+use trimtab_net::{Connection, Receiver};
+
+use super::{
+    election::swap_surely,
+    sentries::Posting,
+    standing::Standing,
+    term::{Deposed, State, Term},
+};
+use trimtab_protocol::heartbeat::{Heard, Heart};
+use trimtab_protocol::{
+    EpochId, Greeting, Hello, HostInfo, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Report, Seat,
+};
+use trimtab_train::NUMERICS_VERSION;
+
+const KEY: &str = "hosts";
+/// A new leader stops waiting for hosts once none has come for this long.
+const ARRIVAL_PATIENCE: Duration = Duration::from_secs(3);
+const ARRIVAL_WAIT_MAX: Duration = Duration::from_secs(60);
+const GRAINS_PER_SILENCE: u32 = 32;
+const REMEMBER_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct HostEntry {
+    pub session: Option<Session>,
+    pub standing: Standing,
+    pub seat: Option<Seat>,
+    pub draining: bool,
+    /// Whether the keeper has found that no file depends on this host any more.
+    pub drained: bool,
+    /// From the last survey.
+    pub free_bytes: Option<u64>,
+    pub stored_bytes: u64,
+}
+
+pub(super) struct Session {
+    pub number: u64,
+    pub info: HostInfo,
+    pub gone: CancellationToken,
+    pub heart: Arc<Heart>,
+    pub posting: Posting,
+    /// The epoch that it was last told to start, and where that epoch's reports go.
+    pub epoch: Option<(EpochId, mpsc::Sender<(HostId, Report)>)>,
+    orders: mpsc::Sender<Order>,
+    /// The other address at which this id still had a session when this one began.
+    displaced: Option<Arc<str>>,
+}
+
+impl Session {
+    /// Sends an order, or ends the session: an order is never silently lost.
+    pub fn order(&self, order: Order) {
+        if self.orders.try_send(order).is_err() {
+            self.gone.cancel();
+        }
+    }
+}
+
+/// Serves one host's connection until it ends.
+pub(super) async fn attend(term: Arc<Term>, connection: Connection) {
+    let (mut sender, mut receiver) = connection.split();
+    let Ok((Hello { numerics, info, seat }, _)) = receiver.receive(MESSAGE_BYTES_MAX).await else { return };
+    let silence = info.silence;
+    sender.set_patience(Some(silence));
+    let greeting = greet(&term, numerics, &info.peer);
+    if sender.send(&greeting, Bytes::new()).await.is_err() || greeting.is_err() {
+        return;
+    }
+
+    let (id, gone, heart) = (info.peer.id.clone(), CancellationToken::new(), Heart::new(silence));
+    let (orders, outbox) = mpsc::channel(OUTBOX_MESSAGES);
+    let number = {
+        let mut state = term.state.lock();
+        state.sessions += 1;
+        let number = state.sessions;
+        state.forgotten.remove(&id);
+        let host = state.hosts.entry(id.clone()).or_default();
+        let old = host.session.take().inspect(|old| old.gone.cancel());
+        let displaced = old.map(|old| old.info.peer.address).filter(|address| *address != info.peer.address);
+        host.session = Some(Session {
+            number,
+            info,
+            gone: gone.clone(),
+            heart: heart.clone(),
+            posting: Posting::default(),
+            epoch: None,
+            orders,
+            displaced,
+        });
+        host.standing.arrived(Instant::now());
+        host.seat = host.seat.take().or(seat);
+        number
+    };
+    tracing::debug!(host = %id, "joined");
+    term.announce();
+    term.repair.notify_one();
+
+    tokio::select! {
+        biased;
+        () = gone.cancelled() => {}
+        () = heart.send(sender, outbox) => {}
+        () = listen(&term, &id, &heart, receiver) => {}
+    }
+    gone.cancel();
+    if let Some(host) = term.state.lock().hosts.get_mut(&id) {
+        host.session.take_if(|session| session.number == number);
+    }
+    tracing::info!(host = %id, "lost");
+    term.announce();
+    term.repair.notify_one();
+}
+
+fn greet(term: &Term, numerics: u32, peer: &Peer) -> Greeting {
+    if numerics != NUMERICS_VERSION {
+        return Err(format!(
+            "it computes with arithmetic version {numerics} and the server with {NUMERICS_VERSION}, so their bits \
+             would differ; run the same version of trimtab on both"
+        ));
+    }
+    // A host that restarts elsewhere leaves nothing behind that could call again.
+    match term.state.lock().hosts.get(&peer.id).and_then(|host| host.session.as_ref()) {
+        Some(twin) if twin.displaced.as_ref() == Some(&peer.address) => Err(format!(
+            "the host at {} also calls itself {}; give each host an --id of its own",
+            twin.info.peer.address, peer.id
+        )),
+        _ => Ok(()),
+    }
+}
+
+async fn listen(term: &Term, id: &HostId, heart: &Heart, mut receiver: Receiver) {
+    while let Some(heard) = heart.receive::<(EpochId, Report)>(&mut receiver).await {
+        let (state, now) = (term.state.lock(), Instant::now());
+        let Some(session) = state.hosts.get(id).and_then(|host| host.session.as_ref()) else { return };
+        match heard {
+            Heard::Message((epoch, report)) => {
+                if let Some((_, inbox)) = session.epoch.as_ref().filter(|(current, _)| *current == epoch) {
+                    // The inbox has room for all that an epoch's hosts can say. It is closed once the epoch ends.
+                    let _ = inbox.try_send((id.clone(), report));
+                }
+            }
+            Heard::Roll(roll) => {
+                // Rounded down to a common grid, so that the wards' timers go off together and not one a millisecond.
+                let grain = session.info.silence / GRAINS_PER_SILENCE;
+                for (ward, age) in roll {
+                    if let Some(heart) = session.posting.wards.get(&ward) {
+                        let grains = (now - term.began).saturating_sub(age).div_duration_f64(grain).floor();
+                        heart.vouch(term.began + grain.mul_f64(grains));
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// Waits until every known and expected host is here, or they have stopped coming.
+pub(super) async fn await_hosts(term: &Term) {
+    let mut changes = term.control.subscribe();
+    let (mut most_present, mut last_arrival) = (0, Instant::now());
+    loop {
+        let (present, known) = {
+            let state = term.state.lock();
+            (state.hosts.values().filter(|host| host.session.is_some()).count(), state.hosts.len())
+        };
+        // A store that knew no hosts may have been lost, and then only the launcher knows how many there are.
+        let count_is_known = term.config.expected_hosts > 0 || term.stored_roster.lock().await.is_some();
+        if count_is_known && present >= known.max(term.config.expected_hosts) {
+            return;
+        }
+        if present > most_present {
+            (most_present, last_arrival) = (present, Instant::now());
+        }
+        let deadline = (last_arrival + ARRIVAL_PATIENCE).min(term.began + ARRIVAL_WAIT_MAX);
+        if timeout_at(deadline, changes.changed()).await.is_err() {
+            return;
+        }
+    }
+}
+
+/// The store's record.
+type Listing = BTreeMap<HostId, Listed>;
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Listed {
+    Draining(bool),
+    ForgottenAtEdition(u64),
+}
+
+/// Reads the store's record into `state`, and returns it as it was stored.
+pub(super) async fn load(records: &dyn Records, state: &mut State) -> Result<Option<Vec<u8>>, RecordsError> {
+    let stored = records.get(KEY).await?;
+    let listing: Listing =
+        stored.as_ref().and_then(|bytes| serde_json::from_slice(bytes).ok()).unwrap_or_default();
+    for (id, listed) in listing {
+        match listed {
+            Listed::Draining(draining) => {
+                drop(state.hosts.insert(id, HostEntry { draining, ..HostEntry::default() }))
+            }
+            Listed::ForgottenAtEdition(number) => drop(state.forgotten.insert(id, number)),
+        }
+    }
+    Ok(stored)
+}
+
+impl State {
+    fn listing(&self) -> Listing {
+        let known = self.hosts.iter().map(|(id, host)| (id.clone(), Listed::Draining(host.draining)));
+        let forgotten = self.forgotten.iter().filter(|(id, _)| self.register.may_list(id));
+        known.chain(forgotten.map(|(id, &number)| (id.clone(), Listed::ForgottenAtEdition(number)))).collect()
+    }
+}
+
+/// Keeps the store's list of hosts current.
+pub(super) async fn remember(term: &Arc<Term>) -> Result<Infallible, Deposed> {
+    loop {
+        store(term).await?;
+        sleep(REMEMBER_EVERY).await;
+    }
+}
+
+/// Writes the list of hosts to the store, if it has changed.
+pub(super) async fn store(term: &Arc<Term>) -> Result<(), Deposed> {
+    let term = term.clone();
+    // In a task of its own, for the same reason as a job's swap.
+    let write = tokio::spawn(async move {
+        let mut stored = term.stored_roster.lock().await;
+        let listing = term.state.lock().listing();
+        let new = serde_json::to_vec(&listing).expect("plain data always encodes");
+        if stored.as_ref() == Some(&new) || stored.is_none() && listing.is_empty() {
+            return Ok(());
+        }
+        match swap_surely(&*term.config.records, KEY, stored.as_deref(), &new, Instant::now()).await {
+            Ok(true) => *stored = Some(new),
+            _ => return Err(term.depose()),
+        }
+        Ok(())
+    });
+    write.await.unwrap_or(Err(Deposed))
+}

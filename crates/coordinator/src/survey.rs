@@ -1,0 +1,224 @@
+//! Asking every present host what it holds.
+//!
+//! This is the only source of locations. A host that does not answer is left out, so a survey may
+//! undercount copies, and never counts one that the disk did not list.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use trimtab_checkpoint::files::{File, FileClient, FileError, FileId, Peer};
+use trimtab_checkpoint::saved::{Site, repair_targets};
+use trimtab_checkpoint::{HostId, JobId};
+
+use super::term::Term;
+use trimtab_protocol::heartbeat::Heart;
+
+const PATIENCE: Duration = Duration::from_secs(8);
+/// A host that is already in doubt must not hold up every recovery.
+const PATIENCE_IN_DOUBT: Duration = Duration::from_secs(2);
+const CHECK_AFTER: Duration = Duration::from_millis(500);
+
+pub(super) struct Surveyed {
+    pub peer: Peer,
+    pub domain: String,
+    pub draining: bool,
+    pub doubted: bool,
+    gone: CancellationToken,
+    heart: Arc<Heart>,
+}
+
+impl Surveyed {
+    /// Awaits `request` for as long as the host is present.
+    async fn ask<T>(&self, request: impl Future<Output = T>) -> Option<T> {
+        // Its sentry cannot see a cut between it and the leader alone.
+        let check = async {
+            sleep(CHECK_AFTER).await;
+            self.heart.check();
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            answer = self.gone.run_until_cancelled(request) => answer,
+            never = check => never,
+        }
+    }
+}
+
+/// The hosts that have one file, as indices into `Survey::hosts`.
+#[derive(Clone, Default)]
+pub(super) struct Holders {
+    pub intact: Vec<usize>,
+    pub damaged: Vec<usize>,
+}
+
+pub(super) struct Survey {
+    /// The hosts that answered, sorted by id.
+    pub hosts: Vec<Surveyed>,
+    /// The hosts that are present and did not.
+    pub unanswered: Vec<HostId>,
+    pub jobs: BTreeMap<JobId, BTreeMap<FileId, Holders>>,
+    client: FileClient,
+}
+
+impl Survey {
+    /// The present hosts, without asking them anything.
+    pub fn of_hosts(term: &Term) -> Self {
+        let (state, now) = (term.state.lock(), Instant::now());
+        let hosts = state.hosts.values().filter_map(|host| {
+            let session = host.session.as_ref()?;
+            Some(Surveyed {
+                peer: session.info.peer.clone(),
+                domain: session.info.domain.clone(),
+                draining: host.draining,
+                doubted: host.standing.doubt(now).is_some(),
+                gone: session.gone.clone(),
+                heart: session.heart.clone(),
+            })
+        });
+        Self {
+            hosts: hosts.collect(),
+            unanswered: Vec::new(),
+            jobs: BTreeMap::new(),
+            client: term.files.clone(),
+        }
+    }
+
+    /// The files of one job, or of all.
+    pub async fn take(term: &Term, job: Option<&JobId>) -> Self {
+        let mut survey = Self::of_hosts(term);
+        let asked = std::mem::take(&mut survey.hosts);
+        let answers = join_all(asked.iter().map(|host| {
+            let patience = if host.doubted { PATIENCE_IN_DOUBT } else { PATIENCE };
+            host.ask(timeout(patience, term.files.inventory(&host.peer, job)))
+        }))
+        .await;
+
+        let mut state = term.state.lock();
+        for (host, answer) in asked.into_iter().zip(answers) {
+            let Some(Ok(Ok(inventory))) = answer else {
+                survey.unanswered.extend(Some(host.peer.id).filter(|_| !host.gone.is_cancelled()));
+                continue;
+            };
+            if let Some(entry) = state.hosts.get_mut(&host.peer.id) {
+                entry.free_bytes = Some(inventory.free_bytes);
+                if job.is_none() {
+                    entry.stored_bytes =
+                        inventory.files.iter().map(|held| held.id.bytes).fold(0, u64::saturating_add);
+                }
+            }
+            for held in inventory.files {
+                let holders = survey.jobs.entry(held.id.job.clone()).or_default().entry(held.id).or_default();
+                if held.damaged { &mut holders.damaged } else { &mut holders.intact }
+                    .push(survey.hosts.len());
+            }
+            survey.hosts.push(host);
+        }
+        survey
+    }
+
+    pub fn host(&self, id: &HostId) -> Option<&Surveyed> {
+        self.hosts.binary_search_by(|host| host.peer.id.cmp(id)).ok().map(|index| &self.hosts[index])
+    }
+
+    /// Whether the host answered, and has not been lost since.
+    pub fn still_has(&self, id: &HostId) -> bool {
+        self.host(id).is_some_and(|host| !host.gone.is_cancelled())
+    }
+
+    /// Every file of `job` that some disk lists, oldest first.
+    pub fn files(&self, job: &JobId) -> impl DoubleEndedIterator<Item = &FileId> + Clone + use<'_> {
+        self.jobs.get(job).into_iter().flat_map(BTreeMap::keys)
+    }
+
+    pub fn holders(&self, file: &FileId) -> Holders {
+        self.jobs.get(&file.job).and_then(|files| files.get(file)).cloned().unwrap_or_default()
+    }
+
+    /// Where to read `file`, likeliest first.
+    pub fn sources(&self, file: &FileId) -> Vec<Peer> {
+        let Holders { mut intact, damaged } = self.holders(file);
+        intact.sort_by_key(|&host| self.hosts[host].doubted);
+        intact.iter().chain(&damaged).map(|&host| self.hosts[host].peer.clone()).collect()
+    }
+
+    pub async fn fetch(&self, file: &FileId) -> Result<File, FileError> {
+        self.client.fetch(file, &self.sources(file)).await
+    }
+
+    /// The intact copies of `file` on hosts that are staying.
+    pub fn lasting_holders(&self, file: &FileId) -> Vec<usize> {
+        self.holders(file).intact.into_iter().filter(|&host| !self.hosts[host].draining).collect()
+    }
+
+    /// Brings `file` up to `copies` lasting copies as far as the hosts allow, mending damaged ones on
+    /// the way. It is copied between hosts unless its `content` is given. Returns its lasting holders.
+    pub async fn replicate(&self, file: &FileId, content: Option<&File>, copies: usize) -> Vec<usize> {
+        let Holders { intact, damaged } = self.holders(file);
+        let mut holders = self.lasting_holders(file);
+        if intact.is_empty() && content.is_none() {
+            return holders;
+        }
+        let sites: Vec<Site<'_>> = self.hosts.iter().map(|host| Site { domain: &host.domain }).collect();
+        let mut tried = Vec::new();
+        let mut targets: Vec<usize> =
+            damaged.into_iter().filter(|&host| !self.hosts[host].draining).collect();
+        loop {
+            for target in targets {
+                tried.push(target);
+                if self.write(&self.hosts[target], file, content).await {
+                    holders.push(target);
+                }
+            }
+            let open = |host: usize| !self.hosts[host].draining && !tried.contains(&host);
+            targets =
+                repair_targets(&sites, &holders, |host| open(host) && !self.hosts[host].doubted, copies);
+            if targets.is_empty() && holders.len() < copies {
+                targets = repair_targets(&sites, &holders, open, copies);
+            }
+            // When the sources are what fails, every target would.
+            if targets.is_empty() || tried.len() > 2 * copies + 2 {
+                return holders;
+            }
+        }
+    }
+
+    /// Stores `file` on `target`, and says whether that worked.
+    pub async fn write(&self, target: &Surveyed, file: &FileId, content: Option<&File>) -> bool {
+        let write = async {
+            match content {
+                Some(content) => self.client.put(&target.peer, content).await,
+                None => self.client.copy(&target.peer, file, &self.sources(file)).await,
+            }
+        };
+        let outcome = target.ask(write).await;
+        if let Some(Err(error)) = &outcome {
+            tracing::debug!(%file, "a copy failed: {error}");
+        }
+        matches!(outcome, Some(Ok(())))
+    }
+
+    /// Removes `files` wherever they are. A failure only leaves work for the next time.
+    pub async fn remove(&self, files: Vec<&FileId>) {
+        self.remove_where(files, |_, _| true).await;
+    }
+
+    /// Removes each of `files` from those of its holders on which it `may_go`.
+    pub async fn remove_where(&self, files: Vec<&FileId>, may_go: impl Fn(usize, &FileId) -> bool) {
+        let mut by_host: BTreeMap<usize, Vec<FileId>> = BTreeMap::new();
+        for file in files {
+            let Holders { intact, damaged } = self.holders(file);
+            intact
+                .into_iter()
+                .chain(damaged)
+                .filter(|&host| may_go(host, file))
+                .for_each(|host| by_host.entry(host).or_default().push(file.clone()));
+        }
+        join_all(by_host.into_iter().map(|(host, files)| {
+            let host = &self.hosts[host];
+            host.ask(self.client.remove(&host.peer, files))
+        }))
+        .await;
+    }
+}

@@ -1,0 +1,169 @@
+//! Checking a job from the disks up, trusting nothing that was remembered.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::files::FileId;
+use trimtab_checkpoint::saved::{Manifest, cut_shards, history, state_digest};
+use trimtab_collectives::Lane;
+use trimtab_data::Dataset;
+use trimtab_job::Job;
+
+use super::{Leader, LeaderError, SavedStep, reading::garbled, restore::read_manifest};
+use trimtab_train as train;
+use trimtab_train::{NUMERICS_VERSION, Pieces, StepRecord, TrainError, Trainer};
+
+const CHECKS_AT_ONCE: usize = 16;
+const PROBLEMS_MAX: usize = 100;
+
+/// What `verify` found. The job is sound if there are no problems.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Verification {
+    /// The saved step that was checked, with all history up to it.
+    pub step: u64,
+    /// The files that the job consists of.
+    pub files: usize,
+    /// The copies of them that were reread from their disks and found intact.
+    pub copies_intact: usize,
+    /// The dropped assignments that were counted in the ledgers.
+    pub drops: u64,
+    /// Whether the step was computed again from the one before, and gave the same digest.
+    pub recomputed: bool,
+    /// Why recomputing was not tried.
+    pub not_recomputed: Option<String>,
+    /// Everything that is wrong.
+    pub problems: Vec<String>,
+}
+
+impl Leader {
+    /// Rereads every copy, follows the hash chain, recounts the ledgers, and recomputes the newest step.
+    pub async fn verify(&self, id: &JobId) -> Result<Verification, LeaderError> {
+        let saved = self.open(id, None).await?;
+        let mut found = Verification { step: saved.manifest().step, ..Verification::default() };
+        check_copies(&saved, &mut found).await;
+        if let Err(error) = check_history(&saved, &mut found).await {
+            found.problems.push(error.to_string());
+        }
+        match recompute(&saved).await {
+            Ok(digest) if digest == saved.manifest().digest() => found.recomputed = true,
+            Ok(digest) => {
+                found.problems.push(format!("recomputing step {} gives the digest {digest}", found.step))
+            }
+            Err(why) => found.not_recomputed = Some(why),
+        }
+        found.problems.truncate(PROBLEMS_MAX);
+        self.term.repair.notify_one();
+        Ok(found)
+    }
+}
+
+async fn check_copies(saved: &SavedStep, found: &mut Verification) {
+    let newest = saved.manifest();
+    let mut files: Vec<FileId> = newest.shard_files().chain(newest.history_files()).cloned().collect();
+    files.push(saved.manifest_id().clone());
+    for earlier in newest.earlier().cloned().collect::<Vec<_>>() {
+        files.extend(
+            read_manifest(&saved.survey, &earlier).await.iter().flat_map(Manifest::shard_files).cloned(),
+        );
+        files.push(earlier);
+    }
+    let check = async |file: &FileId| {
+        let (mut intact, mut problems) = (0, Vec::new());
+        for peer in saved.survey.sources(file) {
+            match saved.term.files.check(&peer, file).await {
+                Ok(()) => intact += 1,
+                Err(error) => problems.push(format!("{file}: {error}")),
+            }
+        }
+        let wanted = saved.job().spec.save.copies;
+        problems.extend((intact < wanted).then(|| format!("{file} has {intact} of {wanted} copies")));
+        (intact, problems)
+    };
+    found.files = files.len();
+    let checks: Vec<_> = files.iter().map(check).collect();
+    for (intact, problems) in stream::iter(checks).buffered(CHECKS_AT_ONCE).collect::<Vec<_>>().await {
+        found.copies_intact += intact;
+        found.problems.extend(problems);
+    }
+}
+
+async fn check_history(saved: &SavedStep, found: &mut Verification) -> Result<(), LeaderError> {
+    let manifest = saved.manifest();
+    let (mut records, mut ledgers) = (Vec::new().into_iter(), Vec::new().into_iter());
+    let (mut chain, mut last_digest) = (history::CHAIN_START, String::new());
+    for step in 1..=manifest.step {
+        for (entries, segments) in [(&mut records, &manifest.records), (&mut ledgers, &manifest.ledgers)] {
+            if entries.len() == 0 {
+                *entries = saved.entries(segments, step).await?.into_iter();
+            }
+        }
+        let (record, ledger) = records.next().zip(ledgers.next()).expect("`entries` returns at least one");
+        chain = history::extend_chain(chain, &record, &ledger);
+        let record: StepRecord = serde_json::from_slice(&record).map_err(|error| garbled(step, error))?;
+        let drops = train::read_ledger(step, &ledger).map_err(|error| garbled(step, error))?;
+        if record.step != step || !books_balance(saved.job(), &record, &drops) {
+            found.problems.push(format!("the record and the ledger of step {step} do not agree"));
+        }
+        found.drops += drops.len() as u64;
+        last_digest = record.digest;
+        tokio::task::coop::consume_budget().await;
+    }
+    if chain != manifest.chain || last_digest != manifest.digest().to_string() {
+        found.problems.push("the history does not lead to the saved step: its hash chain is broken".into());
+    }
+    Ok(())
+}
+
+fn books_balance(job: &Job, record: &StepRecord, drops: &[train::DropRecord]) -> bool {
+    let routed = record.tokens * job.spec.model.top_k as u64;
+    let distinct: BTreeSet<_> = drops.iter().map(|drop| (drop.layer, drop.token, drop.expert)).collect();
+    let layer_balances = |(index, layer): (u32, &train::LayerRecord)| {
+        layer.demand.iter().sum::<u64>() == routed
+            && layer.host_load.values().sum::<u64>() + layer.dropped == routed
+            && drops.iter().filter(|drop| drop.layer == index).count() as u64 == layer.dropped
+    };
+    distinct.len() as u64 == record.dropped() && (0..).zip(&record.layers).all(layer_balances)
+}
+
+/// The digest of the saved step computed afresh in this process, or why that cannot be done.
+async fn recompute(saved: &SavedStep) -> Result<blake3::Hash, String> {
+    let (job, config, manifest) = (saved.job().clone(), &saved.term.config, saved.manifest());
+    let needed_bytes = train::footprint(&job, 1).memory_bytes;
+    if needed_bytes > config.memory_bytes {
+        return Err(format!(
+            "it needs {} MB of memory, and the server has {}",
+            needed_bytes >> 20,
+            config.memory_bytes >> 20
+        ));
+    }
+    if manifest.numerics != NUMERICS_VERSION {
+        return Err("it was computed by another version of the arithmetic".into());
+    }
+    let _alone = saved.term.recomputing.lock().await;
+    let mut before = None;
+    if let Some(previous) = &manifest.previous {
+        let previous = read_manifest(&saved.survey, previous).await?;
+        let mut pieces = Vec::new();
+        for index in 0..Pieces::of(&job).count() {
+            pieces.push((index, saved.piece_of(&previous, index).await.map_err(|error| error.to_string())?));
+        }
+        before = Some((previous.step, pieces));
+    }
+    let work = step_alone(saved.manifest_id().job.clone(), job, before);
+    config.platform.compute(work).await.map_err(|crash| crash.to_string())?.map_err(|error| error.to_string())
+}
+
+async fn step_alone(
+    id: JobId,
+    job: Arc<Job>,
+    before: Option<(u64, Vec<(u32, Bytes)>)>,
+) -> Result<blake3::Hash, TrainError> {
+    let data = Arc::new(Dataset::open(&job.spec.data.path)?);
+    let output = Trainer::start(job, data, Lane::solo(), 1, before).await?.step().await?;
+    let shards: Vec<_> =
+        cut_shards((&id, output.step, 0), &output.pieces, &output.bytes).map(|(shard, _)| shard).collect();
+    Ok(state_digest(output.step, shards.iter().flat_map(|shard| &shard.pieces)))
+}

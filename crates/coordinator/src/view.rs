@@ -1,0 +1,232 @@
+//! Jobs and hosts as clients see them. Pure, and of saved steps only.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use trimtab_checkpoint::{HostId, JobId};
+
+use super::{Card, Wish, jobs::JobEntry, roster::HostEntry, term::State};
+use trimtab_protocol::HostInfo;
+use trimtab_train::StepRecord;
+
+const UNVOUCHED: &str = "the hosts that could confirm its saved step are away, and it may have saved more; bring them \
+                         back, or forget those that are gone for good";
+
+/// Where a job stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema, strum::Display)]
+#[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "snake_case")]
+pub enum JobState {
+    /// It waits for its turn.
+    Queued,
+    /// It has hosts.
+    Running,
+    /// It wants to run and cannot, whoever else gives way.
+    Stalled,
+    /// Its owner has paused it.
+    Paused,
+    /// Its last step is saved.
+    Done,
+    /// It diverged, or its steps keep being refused.
+    Failed,
+    /// Its owner has ended it.
+    Cancelled,
+}
+
+impl JobState {
+    /// Whether the job will save no more steps by itself.
+    pub fn has_ended(self) -> bool {
+        matches!(self, Self::Done | Self::Failed | Self::Cancelled)
+    }
+}
+
+/// How safe a job's files were at the last look.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Copies {
+    /// The copies that each file should have.
+    pub wanted: usize,
+    /// The copies that the worst-off file has.
+    pub fewest: usize,
+    /// The failure domains that the worst-off file is in.
+    pub fewest_domains: usize,
+    /// How many files have too few copies.
+    pub files_short: usize,
+    /// What no present host has at all.
+    pub lost: Option<String>,
+}
+
+/// One interruption of a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Recovery {
+    /// The first step saved after it.
+    pub step: u64,
+    /// When that was, in Unix seconds.
+    pub at: f64,
+    /// What went wrong.
+    pub cause: String,
+    /// From noticing it to that step.
+    pub seconds: f64,
+    /// The hosts that the job went on with.
+    pub hosts: usize,
+}
+
+/// A job.
+#[derive(Clone, Debug)]
+pub struct JobView {
+    /// Its id.
+    pub id: JobId,
+    /// What was submitted, and by whom.
+    pub card: Card,
+    /// Where it stands.
+    pub state: JobState,
+    /// Why, wherever there is more to say.
+    pub reason: Option<String>,
+    /// Its newest saved step; 0 if none.
+    pub saved_step: u64,
+    /// Whether no later step or order can have been confirmed. If not, a client must not be shown this view.
+    pub is_current: bool,
+    /// That step's digest.
+    pub digest: Option<String>,
+    /// How many epochs it has had.
+    pub epoch: u64,
+    /// The hosts that it has.
+    pub hosts: Vec<HostId>,
+    /// The newest record, if this leader committed it.
+    pub latest: Option<Arc<StepRecord>>,
+    /// How safe its files are, once this leader has looked.
+    pub copies: Option<Copies>,
+    /// The interruptions that this leader has seen, oldest first.
+    pub recoveries: Vec<Recovery>,
+}
+
+/// Where a host stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum HostState {
+    /// Free for a job.
+    Idle,
+    /// In a job.
+    Busy,
+    /// It only serves its files.
+    Storage,
+    /// Left out for a while, unless a job cannot run without it.
+    SetAside,
+    /// Its copies are being moved away.
+    Draining,
+    /// Nothing depends on it, and it may be switched off.
+    Drained,
+    /// Not connected.
+    Down,
+}
+
+/// A host.
+#[derive(Clone, Debug)]
+pub struct HostView {
+    /// Its id.
+    pub id: HostId,
+    /// Where it stands.
+    pub state: HostState,
+    /// Why it is set aside.
+    pub reason: Option<String>,
+    /// What it said of itself, if it is connected.
+    pub info: Option<HostInfo>,
+    /// The job that it trains.
+    pub job: Option<JobId>,
+    /// The host that it trades heartbeats with, if not the leader.
+    pub sentry: Option<HostId>,
+    /// Its free disk space, once surveyed.
+    pub free_bytes: Option<u64>,
+    /// The size of its files.
+    pub stored_bytes: u64,
+}
+
+/// The hosts that could train, were there no other job.
+pub(super) fn trainers(state: &State) -> BTreeSet<&HostId> {
+    let trains = |host: &HostEntry| {
+        !host.draining && host.session.as_ref().is_some_and(|session| session.info.threads > 0)
+    };
+    state.hosts.iter().filter(|(_, host)| trains(host)).map(|(id, _)| id).collect()
+}
+
+/// `None` if the job is deleted.
+pub(super) fn job(id: &JobId, entry: &JobEntry, trainers: &BTreeSet<&HostId>) -> Option<JobView> {
+    let JobEntry { record, live, .. } = entry;
+    let lost = || live.blocked.clone().or_else(|| live.copies.as_ref()?.lost.clone());
+    let (state, reason) = match &record.card.wish {
+        Wish::Delete => return None,
+        Wish::Run if !live.vouched && !record.is_done() => {
+            (JobState::Stalled, lost().or(Some(UNVOUCHED.into())))
+        }
+        _ if record.is_done() => (JobState::Done, lost()),
+        Wish::Fail(why) => (JobState::Failed, Some(why.clone())),
+        Wish::Cancel => (JobState::Cancelled, lost()),
+        Wish::Pause => (JobState::Paused, lost()),
+        Wish::Run => standing_of_a_wanting_job(entry, trainers),
+    };
+    // A store that has gone back must not make a step that clients have seen unsaved again.
+    let current = record.saved.as_ref().filter(|saved| saved.manifest.step >= live.proven_step);
+    Some(JobView {
+        id: id.clone(),
+        card: record.card.clone(),
+        state,
+        reason,
+        saved_step: record.saved_step().max(live.proven_step),
+        is_current: live.vouched && live.proven_step <= record.saved_step(),
+        digest: current.map(|saved| saved.digest.clone()),
+        epoch: record.epoch,
+        hosts: if record.wants_hosts() { live.grant.clone() } else { Vec::new() },
+        latest: live.recent.back().filter(|latest| latest.step == record.saved_step()).cloned(),
+        copies: live.copies.clone(),
+        recoveries: live.recoveries.iter().cloned().collect(),
+    })
+}
+
+fn standing_of_a_wanting_job(entry: &JobEntry, trainers: &BTreeSet<&HostId>) -> (JobState, Option<String>) {
+    let JobEntry { record, live, .. } = entry;
+    if let Some(why) = live.blocked.as_ref().or(live.trouble.as_ref().filter(|_| !live.grant.is_empty())) {
+        return (JobState::Stalled, Some(why.clone()));
+    }
+    let refusal = live.avoid.iter().next().map(|(host, (_, why))| format!("host {host} is left out: {why}"));
+    if !live.grant.is_empty() {
+        return (JobState::Running, refusal.or_else(|| live.note.clone()));
+    }
+    let job = &record.card.job;
+    let usable = trainers.len() - live.avoid.keys().filter(|host| trainers.contains(host)).count();
+    if usable >= job.min_hosts() && trainers.len() >= job.spec.save.copies {
+        return (JobState::Queued, Some(live.note.clone().unwrap_or("it is about to be scheduled".into())));
+    }
+    let needed = job.min_hosts().max(job.spec.save.copies);
+    let too_few = format!(
+        "it needs {needed} hosts (min_hosts, save.copies) and {usable} can take it; start more hosts"
+    );
+    let state = if record.epoch > 0 { JobState::Stalled } else { JobState::Queued };
+    (state, Some(refusal.map_or(too_few.clone(), |refusal| format!("{too_few}; {refusal}"))))
+}
+
+pub(super) fn host(id: &HostId, host: &HostEntry, now: Instant) -> HostView {
+    let session = host.session.as_ref();
+    let job = session.and_then(|session| session.epoch.as_ref()).map(|(epoch, _)| epoch.job.clone());
+    let doubt =
+        host.standing.doubt(now).map(|(until, why)| format!("{why}; for {} s more", (until - now).as_secs()));
+    let state = match session {
+        _ if host.drained => HostState::Drained,
+        None => HostState::Down,
+        _ if host.draining => HostState::Draining,
+        _ if job.is_some() => HostState::Busy,
+        Some(session) if session.info.threads == 0 => HostState::Storage,
+        _ if doubt.is_some() => HostState::SetAside,
+        _ => HostState::Idle,
+    };
+    HostView {
+        id: id.clone(),
+        state,
+        reason: doubt.filter(|_| state == HostState::SetAside),
+        info: session.map(|session| session.info.clone()),
+        job,
+        sentry: session.and_then(|session| session.posting.sentry.clone()),
+        free_bytes: host.free_bytes,
+        stored_bytes: host.stored_bytes,
+    }
+}

@@ -1,0 +1,323 @@
+//! A whole cluster in one process, on real sockets and real folders, through the leader's handle.
+
+mod old_store;
+mod stuck_hosts;
+
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
+
+use tempfile::TempDir;
+use tokio::{sync::watch, time::sleep};
+use tokio_util::task::AbortOnDropHandle;
+use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::files::{LocalDisk, Peer};
+use trimtab_coordinator as coordinator;
+use trimtab_coordinator::{
+    Claim, CoordinatorConfig, Grant, HostState, JobState, JobView, Leader, Offer, Policy, Role, Wish,
+};
+use trimtab_host::HostConfig;
+use trimtab_job::{Job, JobSpec};
+use trimtab_metastore::{Embedded, Records};
+use trimtab_net::{Endpoint, Purpose, Receiver, Secret, Sender, Tcp};
+use trimtab_protocol::{HostInfo, Platform};
+use trimtab_train::NUMERICS_VERSION;
+
+const STEPS: u64 = 12;
+/// Only so that a hang fails.
+const PATIENCE: Duration = Duration::from_secs(300);
+
+struct EveryHost;
+
+impl Policy for EveryHost {
+    fn decide(&mut self, _: Duration, claims: &[Claim], offers: &[Offer]) -> BTreeMap<JobId, Grant> {
+        let hosts = offers.iter().map(|offer| offer.id.clone()).collect();
+        claims.first().map(|claim| (claim.id.clone(), Grant { hosts, reason: None })).into_iter().collect()
+    }
+}
+
+struct Cluster {
+    folder: TempDir,
+    endpoint: Endpoint,
+    processes: Vec<AbortOnDropHandle<()>>,
+    starts: u64,
+    server_address: String,
+}
+
+impl Cluster {
+    fn new() -> Self {
+        let endpoint = Endpoint::new(Arc::new(Tcp), Secret::generate(), false);
+        Self {
+            folder: tempfile::tempdir().unwrap(),
+            endpoint,
+            processes: Vec::new(),
+            starts: 0,
+            server_address: String::new(),
+        }
+    }
+
+    fn disk(&self, host: usize) -> PathBuf {
+        self.folder.path().join(format!("h{host}"))
+    }
+
+    /// Stops everything, and starts these hosts under a server whose store is empty.
+    async fn start_without_store(&mut self, hosts: &[usize]) -> Leader {
+        self.start(&format!("store{}", self.starts + 1), hosts).await
+    }
+
+    /// Likewise, with the store that is in the folder of this name.
+    async fn start(&mut self, store: &str, hosts: &[usize]) -> Leader {
+        self.stop().await;
+        self.start_on(Arc::new(Embedded::open(&self.folder.path().join(store)).unwrap()), hosts).await
+    }
+
+    async fn start_on(&mut self, records: Arc<dyn Records>, hosts: &[usize]) -> Leader {
+        self.starts += 1;
+        let acceptor = self.endpoint.listen("127.0.0.1:0").await.unwrap();
+        self.server_address = acceptor.address().to_owned();
+        let config = CoordinatorConfig {
+            server_id: "s0".into(),
+            api_url: String::new(),
+            nonce: self.starts,
+            expected_hosts: hosts.len(),
+            sentries: CoordinatorConfig::DEFAULT_SENTRIES,
+            trains: true,
+            memory_bytes: u64::MAX,
+            records,
+            endpoint: self.endpoint.clone(),
+            policy: Box::new(|| Box::new(EveryHost)),
+            platform: Platform::REAL,
+        };
+        let (role, mut roles) = watch::channel(Role::Electing);
+        self.processes.push(AbortOnDropHandle::new(tokio::spawn(coordinator::serve(config, acceptor, role))));
+        for &index in hosts {
+            self.start_host(index).await;
+        }
+        match &*roles.wait_for(|role| matches!(role, Role::Leading(_))).await.unwrap() {
+            Role::Leading(leader) => leader.clone(),
+            _ => unreachable!(),
+        }
+    }
+
+    async fn stop(&mut self) {
+        for process in self.processes.drain(..) {
+            process.abort();
+            let _ = process.await;
+        }
+    }
+
+    async fn start_host(&mut self, index: usize) {
+        self.start_odd_host(index, |_| ()).await;
+    }
+
+    async fn start_odd_host(&mut self, index: usize, change: impl FnOnce(&mut HostConfig)) {
+        let acceptor = self.endpoint.listen("127.0.0.1:0").await.unwrap();
+        let peer = Peer { id: format!("h{index}").parse().unwrap(), address: acceptor.address().into() };
+        let mut config = HostConfig {
+            info: HostInfo {
+                silence: HostInfo::DEFAULT_SILENCE,
+                peer,
+                domain: format!("rack{}", index % 2),
+                memory_bytes: u64::MAX,
+                threads: 1,
+            },
+            servers: vec![self.server_address.clone()],
+            endpoint: self.endpoint.clone(),
+            disk: Arc::new(LocalDisk::new(self.disk(index))),
+            platform: Platform::REAL,
+        };
+        change(&mut config);
+        self.processes.push(AbortOnDropHandle::new(tokio::spawn(trimtab_host::serve(config, acceptor))));
+    }
+
+    /// Says hello as a host would. The session lasts as long as the connection that this returns.
+    async fn join(&self, numerics: u32, info: HostInfo) -> Result<(Sender, Receiver), String> {
+        let connection = self.endpoint.dial(&self.server_address, Purpose::Control).await.unwrap();
+        let (mut sender, mut receiver) = connection.split();
+        sender.send(&(numerics, info, None::<()>), Default::default()).await.unwrap();
+        let (greeting, _) = receiver.receive::<Result<(), String>>(1 << 10).await.unwrap();
+        greeting.map(|()| (sender, receiver))
+    }
+
+    fn job(&self, seed: u64) -> Job {
+        let path = self.folder.path().join(format!("data{seed}"));
+        let data = trimtab_data::write_synthetic(&path, 256, &[("text", 40_000)]).unwrap();
+        let toml = format!(
+            "seed = {seed}\nsteps = {STEPS}\ntokens_per_step = 512\nsave.keep_every = 5\nbalance.capacity_factor = 1.0\n\
+             model = {{ hidden = 16, heads = 2, seq_len = 16, experts = 5, expert_width = 16 }}\ndata.path = {path:?}"
+        );
+        Job::bind(JobSpec::parse(&toml, &[]).unwrap(), &data).unwrap()
+    }
+
+    async fn train(&mut self) -> (Leader, JobView) {
+        let job = self.job(0);
+        let leader = self.start_without_store(&[0, 1, 2, 3]).await;
+        let submitting = leader.clone();
+        tokio::spawn(async move { submitting.submit(&id(), "ada", job).await }).await.unwrap().unwrap();
+        let view = job_when(&leader, |view| view.state == JobState::Done).await;
+        (leader, view)
+    }
+
+    /// The files of jobs.
+    fn files(&self, host: usize) -> Vec<PathBuf> {
+        let paths =
+            std::fs::read_dir(self.disk(host)).into_iter().flatten().map(|entry| entry.unwrap().path());
+        paths.filter(|path| !path.to_string_lossy().contains("/_pool.")).collect()
+    }
+}
+
+fn id() -> JobId {
+    "job".parse().unwrap()
+}
+
+async fn until(mut condition: impl AsyncFnMut() -> bool) {
+    let wait = async {
+        while !condition().await {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, wait).await.expect("it never happened");
+}
+
+async fn job_when(leader: &Leader, condition: impl Fn(&JobView) -> bool) -> JobView {
+    until(async || leader.job(&id()).is_ok_and(|view| condition(&view))).await;
+    leader.job(&id()).unwrap()
+}
+
+async fn problems(leader: &Leader) -> Vec<String> {
+    let leader = leader.clone();
+    let found = tokio::spawn(async move { leader.verify(&id()).await }).await.unwrap().unwrap();
+    assert!(found.recomputed && found.drops > 0, "{found:?}");
+    found.problems
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_store_is_rebuilt_and_a_lost_disk_repaired() {
+    let mut cluster = Cluster::new();
+    let (leader, before) = cluster.train().await;
+    let records = leader.steps(&id(), 1, 100).await.unwrap();
+    assert_eq!(records.len() as u64, STEPS);
+    assert_eq!(problems(&leader).await, [""; 0]);
+
+    let leader = cluster.start_without_store(&[1, 2, 3]).await;
+    assert_eq!(leader.job(&id()).unwrap().digest, before.digest);
+    assert_eq!(leader.steps(&id(), 1, 100).await.unwrap(), records);
+    until(async || problems(&leader).await.is_empty()).await;
+    assert_eq!(leader.open(&id(), Some(5)).await.unwrap().manifest().digest().to_string(), records[4].digest);
+    assert!(leader.open(&id(), Some(6)).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_copies_damaged_in_different_places_make_one_good_one() {
+    let mut cluster = Cluster::new();
+    let (leader, _) = cluster.train().await;
+    let saved = leader.open(&id(), None).await.unwrap();
+    let name = saved.manifest().shards[0].file.to_string();
+    let copies: Vec<PathBuf> =
+        (0..4).map(|host| cluster.disk(host).join(&name)).filter(|path| path.exists()).collect();
+    assert_eq!(copies.len(), 2);
+    for (path, last) in copies.iter().zip([false, true]) {
+        let mut bytes = std::fs::read(path).unwrap();
+        *if last { bytes.last_mut() } else { bytes.first_mut() }.unwrap() ^= 1;
+        std::fs::write(path, bytes).unwrap();
+    }
+    until(async || problems(&leader).await.is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drained_host_can_leave_and_a_deleted_job_frees_its_space() {
+    let mut cluster = Cluster::new();
+    let (leader, _) = cluster.train().await;
+    for host in ["h0", "h1"] {
+        leader.drain(&host.parse().unwrap(), true).await.unwrap();
+    }
+    until(async || leader.hosts().iter().filter(|host| host.state == HostState::Drained).count() == 2).await;
+
+    let leader = cluster.start_without_store(&[2, 3]).await;
+    assert_eq!(problems(&leader).await, [""; 0]);
+    leader.wish(&id(), Wish::Delete).await.unwrap();
+    until(async || cluster.files(2).len() == 1 && cluster.files(3).len() == 1).await;
+
+    // The old disks still hold the whole job, and must not bring it back.
+    assert!(cluster.start_without_store(&[0, 1, 2, 3]).await.jobs().is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_that_would_compute_other_bits_is_refused() {
+    let mut cluster = Cluster::new();
+    let leader = cluster.start_without_store(&[0]).await;
+    until(async || !leader.hosts().is_empty()).await;
+    let mut info = leader.hosts().remove(0).info.unwrap();
+    info.peer.id = "newer".parse().unwrap();
+
+    assert!(cluster.join(NUMERICS_VERSION + 1, info).await.err().unwrap().contains("bits"));
+    assert_eq!(leader.hosts().len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_is_not_drained_while_nobody_knows_which_of_its_files_matter() {
+    let mut cluster = Cluster::new();
+    let (leader, _) = cluster.train().await;
+    let manifest = leader.open(&id(), None).await.unwrap().manifest_id().to_string();
+    assert!([0, 3].iter().all(|&host| cluster.disk(host).join(&manifest).exists()));
+
+    // Host 2 has shards, and the manifest that names them is away. Host 5 has nothing, and shows that the
+    // keeper has looked.
+    let leader = cluster.start_without_store(&[1, 2, 4, 5]).await;
+    for host in ["h2", "h5"] {
+        leader.drain(&host.parse().unwrap(), true).await.unwrap();
+    }
+    let state = |name: &str| leader.hosts().iter().find(|host| host.id.as_str() == name).unwrap().state;
+    until(async || state("h5") == HostState::Drained).await;
+    assert_eq!(state("h2"), HostState::Draining);
+
+    cluster.start_host(0).await;
+    until(async || state("h2") == HostState::Drained).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_never_takes_up_the_steps_of_another_that_had_its_id() {
+    let mut cluster = Cluster::new();
+    let (_, before) = cluster.train().await;
+    // As after a restore from the archive that was cut short: files, but no card and no record.
+    let forget_the_job = async |cluster: &mut Cluster| {
+        cluster.start_without_store(&[]).await;
+        let files = (0..4).flat_map(|host| cluster.files(host));
+        files
+            .filter(|path| path.extension().unwrap() == "card")
+            .for_each(|path| std::fs::remove_file(path).unwrap());
+        cluster.start_without_store(&[0, 1, 2, 3]).await
+    };
+
+    let leader = forget_the_job(&mut cluster).await;
+    leader.submit(&id(), "ada", cluster.job(1)).await.unwrap();
+    let view = job_when(&leader, |view| matches!(view.state, JobState::Done | JobState::Stalled)).await;
+    assert_eq!(view.digest, None);
+    assert!(view.reason.unwrap().contains("another job"));
+
+    let leader = forget_the_job(&mut cluster).await;
+    leader.submit(&id(), "ada", (*before.card.job).clone()).await.unwrap();
+    assert_eq!(job_when(&leader, |view| view.state == JobState::Done).await.digest, before.digest);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_hosts_under_one_id_do_not_take_turns_for_ever() {
+    let cluster = &mut Cluster::new();
+    let leader = cluster.start_without_store(&[0]).await;
+    until(async || !leader.hosts().is_empty()).await;
+    let info = leader.hosts().remove(0).info.unwrap();
+    let join_from = async |address: &str| {
+        let peer = Peer { id: "twin".parse().unwrap(), address: address.into() };
+        let info = HostInfo { peer, silence: PATIENCE, ..info.clone() };
+        cluster.join(NUMERICS_VERSION, info).await
+    };
+    let twin_is_at = async |address: &str| {
+        let addresses = || leader.hosts().into_iter().filter_map(|host| Some(host.info?.peer.address));
+        until(async || addresses().any(|found| &*found == address)).await;
+    };
+
+    let _first = join_from("127.0.0.1:1").await.unwrap();
+    twin_is_at("127.0.0.1:1").await;
+    // So far this looks like a restart.
+    let _second = join_from("127.0.0.1:2").await.unwrap();
+    twin_is_at("127.0.0.1:2").await;
+    assert!(join_from("127.0.0.1:1").await.err().unwrap().contains("--id"));
+}

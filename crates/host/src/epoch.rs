@@ -1,0 +1,185 @@
+//! One host's part in one epoch: load the saved step, then train and save side by side.
+//!
+//! Invariants:
+//! - Starting, resuming, resizing, preemption and recovery all take this one path.
+//! - Training is never more than `UNSAVED_STEPS_MAX` ahead of the last commit.
+//! - A step that diverges is reported only after every step before it is saved.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    time::Instant,
+};
+use tokio_util::task::AbortOnDropHandle;
+use trimtab_checkpoint::files::{FileClient, FileError, Peer};
+use trimtab_collectives::{Lane, Mesh, MeshError, MeshErrorKind};
+use trimtab_data::Dataset;
+
+use super::{Host, saver::Saver};
+use trimtab_protocol::{Assignment, Crashed, EpochId, Fault, Platform, Receipt, Report, Source};
+use trimtab_train::{StepOutput, TrainError, Trainer};
+
+/// The trainer takes its lanes from this one on.
+const TRAIN_LANE: usize = 0;
+const SAVE_LANE: usize = trimtab_train::LANES;
+/// One step being saved, and the next being computed.
+const UNSAVED_STEPS_MAX: usize = 2;
+const READS_AT_ONCE: usize = 4;
+
+/// The way to the job's coordinator.
+pub(super) struct Line {
+    pub epoch: EpochId,
+    pub reports: mpsc::Sender<(EpochId, Report)>,
+    pub receipts: mpsc::Receiver<Receipt>,
+}
+
+impl Line {
+    pub async fn report(&self, report: Report) {
+        // If the leader is gone, this epoch is about to be dropped.
+        let _ = self.reports.send((self.epoch.clone(), report)).await;
+    }
+}
+
+/// A step on its way to the saver, or why it diverged. The permit is returned once it is saved.
+type Computed = (Result<StepOutput, Fault>, OwnedSemaphorePermit);
+
+/// Does this host's part, and then waits to be dropped.
+pub(super) async fn run(host: Arc<Host>, assignment: Assignment, line: Line) {
+    let (epoch, reports) = (line.epoch.clone(), line.reports.clone());
+    // Peers would notice a panic by the mesh closing, but a job on one host has none.
+    if AbortOnDropHandle::new(tokio::spawn(take_part(host, assignment, line))).await.is_err() {
+        let _ = reports.send((epoch, Report::Failed(Fault::Refused(Crashed::Panicked.to_string())))).await;
+    }
+}
+
+async fn take_part(host: Arc<Host>, assignment: Assignment, mut line: Line) {
+    let assignment = Arc::new(assignment);
+    let Assignment { mesh_id, rank, members, .. } = &*assignment;
+    let addresses = members.iter().map(|member| member.address.to_string()).collect();
+    let mesh = Mesh::join(
+        &host.config.endpoint,
+        &host.switchboard,
+        *mesh_id,
+        *rank,
+        addresses,
+        host.config.info.mesh_options(),
+    );
+    mesh.open_links();
+    if let Err(fault) = train_and_save(&host, &assignment, &mesh, &mut line).await {
+        tracing::info!(job = %assignment.epoch.job, epoch = assignment.epoch.number, "giving up the epoch: {fault}");
+        line.report(Report::Failed(fault)).await;
+    }
+    // The mesh stays until the order to stop: peers may still be reading the last receipt from it.
+    std::future::pending().await
+}
+
+async fn train_and_save(
+    host: &Arc<Host>,
+    assignment: &Arc<Assignment>,
+    mesh: &Mesh,
+    line: &mut Line,
+) -> Result<(), Fault> {
+    tracing::debug!(target: "phase", step = assignment.saved_step, phase = "recover");
+    // Another thread would most likely hang too, and each keeps its memory.
+    let hung = host.hung.lock().clone();
+    if hung.strong_count() > 0 {
+        return Err(blame(host, Crashed::Hung(hung)));
+    }
+    let pieces = load(&host.files, &assignment.sources).await?;
+
+    let (computed, mut to_save) = mpsc::channel::<Computed>(UNSAVED_STEPS_MAX);
+    let threads = host.config.info.threads;
+    let training =
+        train(assignment.clone(), mesh.lane(TRAIN_LANE), threads, host.config.platform, pieces, computed);
+    let training =
+        async { host.config.platform.compute(training).await.map_err(|crash| blame(host, crash))? };
+    let saving = async {
+        let mut saver = Saver::start(host, assignment, mesh.lane(SAVE_LANE)).await;
+        while let Some((output, permit)) = to_save.recv().await {
+            let receipt = saver.save(output?, line).await?;
+            drop(permit);
+            saver.collect(&receipt).await;
+        }
+        Ok(())
+    };
+    futures::try_join!(saving, training).map(drop)
+}
+
+async fn load(files: &FileClient, sources: &[Source]) -> Result<Vec<(u32, Bytes)>, Fault> {
+    let mut reads = Vec::new();
+    for Source { file, pieces, holders } in sources {
+        reads.extend(pieces.iter().map(|piece| async move {
+            Ok((piece.index, files.fetch_part(file, piece.range.clone(), piece.hash, holders).await?))
+        }));
+    }
+    stream::iter(reads).buffered(READS_AT_ONCE).try_collect().await.map_err(|error| match error {
+        FileError::Unreachable(host, _) => Fault::Cut(host),
+        other => Fault::Unreadable(other.to_string()),
+    })
+}
+
+async fn train(
+    assignment: Arc<Assignment>,
+    lane: Lane,
+    threads: usize,
+    platform: Platform,
+    pieces: Vec<(u32, Bytes)>,
+    computed: mpsc::Sender<Computed>,
+) -> Result<(), Fault> {
+    let Assignment { job, members, saved_step, .. } = &*assignment;
+    let fault = |error| train_fault(members, error);
+    let data = Dataset::open(&job.spec.data.path).map_err(|error| Fault::Data(error.to_string()))?;
+    let saved = (*saved_step > 0).then_some((*saved_step, pieces));
+    let mut trainer =
+        Trainer::start(job.clone(), Arc::new(data), lane, threads, saved).await.map_err(fault)?;
+    trainer.use_processor_clock(platform.processor_time);
+
+    let unsaved = Arc::new(Semaphore::new(UNSAVED_STEPS_MAX));
+    for _ in *saved_step..job.spec.steps {
+        let waiting_since = Instant::now();
+        let permit = unsaved.clone().acquire_owned().await.expect("the semaphore is never closed");
+        trainer.note_save_wait(waiting_since.elapsed());
+        let output = trainer.step().await.map_err(fault);
+        let last = match &output {
+            Ok(_) => false,
+            Err(Fault::Diverged(_)) => true,
+            Err(other) => return Err(other.clone()),
+        };
+        if computed.send((output, permit)).await.is_err() || last {
+            break;
+        }
+    }
+    Ok(())
+}
+
+fn blame(host: &Host, crash: Crashed) -> Fault {
+    let why = crash.to_string();
+    match crash {
+        Crashed::Panicked => Fault::Refused(why),
+        Crashed::Hung(thread) => {
+            *host.hung.lock() = thread;
+            Fault::Disk(host.config.info.peer.id.clone(), why)
+        }
+    }
+}
+
+pub(super) fn train_fault(members: &[Peer], error: TrainError) -> Fault {
+    match error {
+        TrainError::Mesh(error) => link_fault(members, &error),
+        TrainError::Data(_) | TrainError::Job(_) => Fault::Data(error.to_string()),
+        TrainError::Diverged { .. } => Fault::Diverged(error.to_string()),
+        TrainError::Refused(why) => Fault::Refused(why),
+        other => Fault::Refused(other.to_string()),
+    }
+}
+
+pub(super) fn link_fault(members: &[Peer], error: &MeshError) -> Fault {
+    let peer = members[error.peer].id.clone();
+    match error.kind {
+        MeshErrorKind::Silent | MeshErrorKind::Unreachable => Fault::Cut(peer),
+        MeshErrorKind::Closed | MeshErrorKind::Protocol => Fault::Closed(peer),
+    }
+}

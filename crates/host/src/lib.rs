@@ -1,0 +1,199 @@
+//! A host: it keeps files, and trains in whichever epoch the leading server gives it.
+//!
+//! Invariants:
+//! - It has no durable state but its files, and decides nothing. Whatever it misses while it is away,
+//!   it comes back with nothing to unlearn.
+//! - It works for at most one epoch, and drops it the moment that it loses the leader.
+//! - It serves its files whether or not there is a leader.
+
+mod epoch;
+mod retention;
+mod saver;
+mod scribe;
+mod watch;
+
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::future::select_all;
+use parking_lot::Mutex;
+use tokio::{
+    sync::mpsc,
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+use tokio_util::task::AbortOnDropHandle;
+use trimtab_checkpoint::files::{self, Disk, FileClient, Shelf};
+use trimtab_collectives::Switchboard;
+use trimtab_net::ConnectionError::{NotTrimtab, Version, WrongSecret};
+use trimtab_net::{Acceptor, Endpoint, Purpose, Receiver, Sender};
+
+use self::watch::{Lookout, Watch};
+use trimtab_protocol::heartbeat::{Heard, Heart};
+use trimtab_protocol::watchdog::Watchdog;
+use trimtab_protocol::{
+    EpochId, Greeting, Hello, HostInfo, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Platform, Receipt, Report,
+    Seat,
+};
+use trimtab_train::NUMERICS_VERSION;
+
+const REDIAL_FIRST: Duration = Duration::from_millis(20);
+const REDIAL_MAX: Duration = Duration::from_millis(500);
+const REDIAL_AFTER_REFUSAL: Duration = Duration::from_secs(5);
+
+/// Everything that a host is made of.
+pub struct HostConfig {
+    /// Who it is.
+    pub info: HostInfo,
+    /// The control addresses of all servers; at least one.
+    pub servers: Vec<String>,
+    /// Its network and the pool's secret.
+    pub endpoint: Endpoint,
+    /// Its disk.
+    pub disk: Arc<dyn Disk>,
+    /// Where it computes.
+    pub platform: Platform,
+}
+
+struct Host {
+    config: HostConfig,
+    files: FileClient,
+    switchboard: Switchboard,
+    /// Alive while the compute thread of an earlier epoch still hangs.
+    hung: Mutex<Weak<Watchdog>>,
+    /// Alive while there is a leader.
+    lookout: Mutex<Weak<Lookout>>,
+}
+
+/// The epoch in hand. Dropping it ends the work.
+struct Current {
+    id: EpochId,
+    receipts: mpsc::Sender<Receipt>,
+    _work: AbortOnDropHandle<()>,
+}
+
+/// Runs a host on `acceptor`, which `config.info` advertises, until the future is dropped.
+pub async fn serve(config: HostConfig, acceptor: Acceptor) {
+    assert!(!config.servers.is_empty(), "a host needs the address of a server");
+    let shelf = Shelf::new(config.info.peer.id.clone(), config.disk.clone());
+    let files = FileClient::new(config.endpoint.clone(), Some(shelf.clone()));
+    let host = Arc::new(Host {
+        config,
+        files,
+        switchboard: Switchboard::default(),
+        hung: Mutex::default(),
+        lookout: Mutex::default(),
+    });
+    let follow = async {
+        let mut seat = None;
+        loop {
+            let hello =
+                Hello { numerics: NUMERICS_VERSION, info: host.config.info.clone(), seat: seat.clone() };
+            let calls =
+                host.config.servers.iter().map(|server| Box::pin(call_until_welcome(&host, server, &hello)));
+            let ((sender, receiver), ..) = select_all(calls).await;
+            let (reports, outbox) = mpsc::channel(OUTBOX_MESSAGES);
+            let heart = Heart::new(host.config.info.silence);
+            tokio::select! {
+                biased;
+                () = heart.send(sender, outbox) => {}
+                () = obey(&host, &heart, receiver, reports, &mut seat) => {}
+            }
+            tracing::info!(host = %host.config.info.peer.id, "lost the leading server; looking for one");
+        }
+    };
+    tokio::select! {
+        biased;
+        () = follow => {}
+        () = accept(&host, &shelf, acceptor) => {}
+        () = shelf.scrub() => {}
+    }
+}
+
+async fn accept(host: &Host, shelf: &Shelf, mut acceptor: Acceptor) {
+    let mut services = JoinSet::new();
+    loop {
+        let call = acceptor.next().await;
+        while services.try_join_next().is_some() {}
+        match call {
+            (Purpose::Watch, connection) => {
+                services.spawn(watch::answer(
+                    host.lookout.lock().clone(),
+                    connection,
+                    host.config.info.silence,
+                ));
+            }
+            (Purpose::Files, connection) => {
+                services.spawn(files::serve(connection, shelf.clone(), host.files.clone()));
+            }
+            (Purpose::Control, _) => {}
+            (purpose, connection) => host.switchboard.deliver(purpose, connection),
+        }
+    }
+}
+
+/// Every server is called at once, so one that is frozen delays nothing.
+async fn call_until_welcome(host: &Host, server: &str, hello: &Hello) -> (Sender, Receiver) {
+    let silence = hello.info.silence;
+    let call = async || {
+        let (mut sender, mut receiver) = host.config.endpoint.dial(server, Purpose::Control).await?.split();
+        sender.set_patience(Some(silence));
+        receiver.set_patience(Some(silence));
+        sender.send(hello, Bytes::new()).await?;
+        let (greeting, _) = receiver.receive::<Greeting>(MESSAGE_BYTES_MAX).await?;
+        Ok::<_, trimtab_net::ConnectionError>(greeting.map(|()| (sender, receiver)))
+    };
+    let mut pause = REDIAL_FIRST;
+    loop {
+        match timeout(silence, call()).await {
+            Ok(Ok(Ok(connection))) => return connection,
+            Ok(Ok(Err(why))) => {
+                tracing::error!("{server} refuses this host: {why}");
+                sleep(REDIAL_AFTER_REFUSAL).await;
+            }
+            Ok(Err(error @ (WrongSecret | Version { .. } | NotTrimtab))) => {
+                tracing::error!("cannot join {server}: {error}");
+                sleep(REDIAL_AFTER_REFUSAL).await;
+            }
+            Ok(Err(error)) => tracing::debug!("no welcome from {server}: {error}"),
+            Err(_) => tracing::debug!("no answer from {server}"),
+        }
+        sleep(pause).await;
+        pause = (pause * 3 / 2).min(REDIAL_MAX);
+    }
+}
+
+/// Carries out the leader's orders until it falls silent.
+async fn obey(
+    host: &Arc<Host>,
+    heart: &Arc<Heart>,
+    mut receiver: Receiver,
+    reports: mpsc::Sender<(EpochId, Report)>,
+    seat: &mut Option<Seat>,
+) {
+    let mut current: Option<Current> = None;
+    let mut watch = Watch::new(host, heart.clone());
+    while let Some(Heard::Message(order)) = heart.receive(&mut receiver).await {
+        match order {
+            Order::Post(post) => watch.take_up(host, post),
+            Order::Start(assignment) => {
+                let id = assignment.epoch.clone();
+                *seat = Some(Seat { epoch: id.clone(), rank: assignment.rank });
+                // One step at most awaits its commit.
+                let (receipts, inbox) = mpsc::channel(1);
+                let line = epoch::Line { epoch: id.clone(), reports: reports.clone(), receipts: inbox };
+                let work = tokio::spawn(epoch::run(host.clone(), *assignment, line));
+                current = Some(Current { id, receipts, _work: AbortOnDropHandle::new(work) });
+            }
+            Order::Stop(id) => drop(current.take_if(|current| current.id == id)),
+            Order::Committed(id, receipt) => {
+                if let Some(current) = current.as_ref().filter(|current| current.id == id) {
+                    let _ = current.receipts.try_send(receipt);
+                }
+            }
+        }
+    }
+}

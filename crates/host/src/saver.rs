@@ -1,0 +1,187 @@
+//! Saving one step, on every host at once:
+//!
+//! 1. Each host makes its pieces durable on its whole copyset.
+//! 2. Their acknowledgements travel up a tree to rank 0.
+//! 3. Rank 0 checks the books, and makes the record, the ledger and the manifest durable.
+//! 4. The coordinator swaps the job's record. That, and nothing else, makes the step exist.
+//! 5. The receipt travels down the tree.
+//!
+//! Invariant: no file of a step is written before the receipt for the step before it has come. Every
+//! file therefore proves a commit, which is how a lost store is rebuilt.
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use trimtab_checkpoint::files::{File, FileError, ShelfError};
+use trimtab_checkpoint::sabotage::{Bug, planted};
+use trimtab_checkpoint::saved::{Shard, cut_shards};
+use trimtab_collectives::Lane;
+
+use super::{
+    Host,
+    epoch::{Line, link_fault, train_fault},
+    retention::Retention,
+    scribe::Scribe,
+};
+use trimtab_protocol::{Assignment, Fault, Receipt, Report};
+use trimtab_train as train;
+use trimtab_train::{HostReport, StepOutput, StepSummary};
+
+/// Buffers of ever new sizes, such as history's, pile up in an allocator that keeps freed memory. Counted in steps,
+/// since a step pays to get its own back.
+const RELEASE_MEMORY_EVERY_STEPS: u64 = 256;
+
+/// One host's word that its part of a step is durable.
+#[derive(Serialize, Deserialize)]
+struct Acknowledgement {
+    step: u64,
+    shards: Vec<Shard>,
+    report: HostReport,
+}
+
+pub(super) struct Saver<'a> {
+    host: &'a Host,
+    assignment: &'a Assignment,
+    lane: Lane,
+    retention: Retention,
+    /// On rank 0 alone.
+    scribe: Option<Scribe>,
+}
+
+impl<'a> Saver<'a> {
+    pub async fn start(host: &'a Host, assignment: &'a Assignment, lane: Lane) -> Self {
+        let scribe = match assignment.rank {
+            0 => Some(Scribe::resume(assignment, &host.files).await),
+            _ => None,
+        };
+        Self { host, assignment, lane, retention: Retention::default(), scribe }
+    }
+
+    /// Returns once the step is committed.
+    pub async fn save(&mut self, output: StepOutput, line: &mut Line) -> Result<Receipt, Fault> {
+        let Assignment { epoch, members, .. } = self.assignment;
+        let StepOutput { step, pieces, bytes, summary, report } = output;
+        tracing::debug!(target: "phase", step, phase = "write");
+        let mut shards = Vec::new();
+        for (shard, file) in cut_shards((&epoch.job, step, epoch.number), &pieces, &bytes) {
+            // The benchmark's build, which shows what saving costs, keeps only records and manifests.
+            if !cfg!(feature = "no-save") {
+                self.put(&file).await?;
+                self.retire_state(&file);
+            }
+            shards.push(shard);
+        }
+        drop(bytes);
+
+        let acknowledgement = encode(&Acknowledgement { step, shards, report });
+        let gathered =
+            self.lane.gather(acknowledgement).await.map_err(|error| link_fault(members, &error))?;
+        let receipt = match gathered {
+            Some(acknowledgements) => encode(&self.commit(step, summary, &acknowledgements, line).await?),
+            None => Bytes::new(),
+        };
+        let receipt: Receipt =
+            decode(&self.lane.broadcast(receipt).await.map_err(|error| link_fault(members, &error))?)?;
+        if receipt.step != step {
+            return Err(Fault::Refused(format!("step {step} got the receipt of step {}", receipt.step)));
+        }
+        Ok(receipt)
+    }
+
+    /// Removes what no saved or pinned step needs any more. The keeper clears whatever this misses.
+    pub async fn collect(&mut self, receipt: &Receipt) {
+        if receipt.step.is_multiple_of(RELEASE_MEMORY_EVERY_STEPS) {
+            (self.host.config.platform.release_memory)();
+        }
+        let expired = self.retention.expire(receipt.step, &receipt.pinned);
+        if !expired.is_empty() {
+            join_all(
+                self.assignment.copyset.iter().map(|peer| self.host.files.remove(peer, expired.clone())),
+            )
+            .await;
+        }
+    }
+
+    async fn commit(
+        &mut self,
+        step: u64,
+        summary: StepSummary,
+        acknowledgements: &[Bytes],
+        line: &mut Line,
+    ) -> Result<Receipt, Fault> {
+        let Assignment { job, members, .. } = self.assignment;
+        let (mut shards, mut reports) = (Vec::new(), Vec::new());
+        for bytes in acknowledgements {
+            let acknowledgement: Acknowledgement = decode(bytes)?;
+            if acknowledgement.step != step {
+                return Err(Fault::Refused(format!(
+                    "a host acknowledged step {}, not {step}",
+                    acknowledgement.step
+                )));
+            }
+            shards.extend(acknowledgement.shards);
+            reports.push(acknowledgement.report);
+        }
+        let ids: Vec<String> = members.iter().map(|member| member.id.to_string()).collect();
+        // This sorts every drop of the whole job, which may be millions, and heartbeats must go on meanwhile.
+        let job = job.clone();
+        let closing = async move { train::close_books(&job, summary, &ids, reports) };
+        let closed = self.host.config.platform.compute(closing).await;
+        let closed = closed.map_err(|crash| Fault::Refused(crash.to_string()))?;
+        let (mut record, ledger) = closed.map_err(|error| train_fault(members, error))?;
+        record.saved_at = (self.host.config.platform.unix_time_s)();
+        let entry = self.scribe.as_mut().expect("only rank 0 gathers").write(record, &ledger, shards)?;
+
+        // The manifest comes last: beside one whose history is missing, a new leader cannot tell an unfinished step
+        // from a committed one that absent hosts hold, and must wait for hosts that may be gone for good.
+        try_join_all([&entry.records, &entry.ledgers].map(|file| self.put(file))).await?;
+        self.put(&entry.manifest).await?;
+        self.retire_state(&entry.manifest);
+        for file in entry.absorbed {
+            self.retention.retire(file, step - 1);
+        }
+
+        tracing::debug!(target: "phase", step, phase = "commit");
+        line.report(Report::Prepared {
+            manifest: entry.manifest.id().clone(),
+            record_json: entry.record_json,
+        })
+        .await;
+        // The coordinator answers or ends the epoch, and a silent coordinator ends it too.
+        line.receipts.recv().await.ok_or_else(|| Fault::Refused("the epoch has ended".into()))
+    }
+
+    /// Shared access, so that several files can be in flight.
+    fn put<'b>(&self, file: &'b File) -> impl Future<Output = Result<(), Fault>> + use<'a, 'b> {
+        let (files, copyset) = (&self.host.files, &self.assignment.copyset);
+        let copyset = if planted(Bug::CommitBeforeSecondCopy) { &copyset[..1] } else { &copyset[..] };
+        async move {
+            try_join_all(copyset.iter().map(|peer| files.put(peer, file))).await.map(drop).map_err(|error| {
+                match error {
+                    FileError::Unreachable(host, _) => Fault::Cut(host),
+                    FileError::Refused(host, error @ ShelfError::Disk(_)) => {
+                        Fault::Disk(host, error.to_string())
+                    }
+                    other => Fault::Refused(other.to_string()),
+                }
+            })
+        }
+    }
+
+    /// A step's state outlives it by one step, so that `verify` can recompute the next from it.
+    fn retire_state(&mut self, file: &File) {
+        let step = file.id().step;
+        if !self.assignment.job.spec.save.keeps(step) {
+            self.retention.retire(file.id().clone(), step + 1);
+        }
+    }
+}
+
+fn encode(message: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(message).expect("plain data always encodes").into()
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Fault> {
+    postcard::from_bytes(bytes)
+        .map_err(|error| Fault::Refused(format!("a message about saving is garbled: {error}")))
+}

@@ -1,0 +1,218 @@
+//! Starting and stopping a cluster, when any number of commands may be after the same folder.
+//!
+//! Whoever starts, stops or joins a cluster holds the folder's door meanwhile. So a command that has the
+//! door finds the cluster either running or stopped, and it stays that way until the command lets go.
+
+use std::fs::{self, File, TryLockError};
+use std::process::{Child, Command, Stdio};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use rustix::process::Signal;
+use trimtab_net::Secret;
+use trimtab_pool::Token;
+
+use super::certificates;
+use super::engine::sweep;
+use super::folder::{Folder, create_private, write_private};
+use super::layout::{Layout, Lifetime};
+use super::processes::Role;
+use super::settings::Store;
+use crate::failure::{Failure, Outcome};
+use crate::process::presence::{self, Claim, Presence};
+use crate::process::{exists, signal};
+
+const POLL: Duration = Duration::from_millis(5);
+/// A client command holds the door while Slurm finds room for a stopped cluster's hosts.
+const DOOR_TIMEOUT: Duration = Duration::from_secs(900);
+const SUPERVISOR_STOP_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long client commands get to finish before a cluster is stopped under them.
+const CLIENTS_GRACE: Duration = Duration::from_secs(5);
+
+/// The sole right to start, stop or join a folder's cluster, until it is dropped.
+pub struct Door {
+    folder: Folder,
+    lock: File,
+}
+
+impl Door {
+    /// Waits for the door, making the folder if need be.
+    pub fn open(folder: &Folder) -> Outcome<Self> {
+        folder.create()?;
+        let deadline = Instant::now() + DOOR_TIMEOUT;
+        while Instant::now() < deadline {
+            if let Some(door) = Self::try_open(folder)? {
+                return Ok(door);
+            }
+            sleep(POLL);
+        }
+        Err(Failure::other(format!(
+            "another command is still starting or stopping {}",
+            folder.path().display()
+        )))
+    }
+
+    pub(super) fn try_open(folder: &Folder) -> std::io::Result<Option<Self>> {
+        let lock = File::create(folder.control("door"))?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Some(Self { folder: folder.clone(), lock })),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(error)) => Err(error),
+        }
+    }
+
+    /// The cluster that runs in the folder, unless it is stopped or about to be.
+    pub fn running(&self) -> Outcome<Option<Running>> {
+        let (folder, layout) = (self.folder.clone(), Layout::read(&self.folder)?);
+        let is_supervised = presence::is_taken(&folder.supervisor());
+        let server_lives = |index| presence::is_taken(&folder.presences().join(Role::Server.id(index)));
+        let is_running = match layout.lifetime {
+            Lifetime::UntilDown => is_supervised || (0..layout.count(Role::Server)).any(server_lives),
+            Lifetime::Run => is_supervised && presence::is_taken(&folder.owner()),
+            Lifetime::Visit => is_supervised,
+        };
+        Ok(is_running.then_some(Running {
+            folder,
+            layout,
+            supervisor: None,
+            is_untried: false,
+            _owner: None,
+        }))
+    }
+
+    /// Starts a cluster in place of whatever runs in the folder. It is not ready yet.
+    pub fn start(&self, layout: Layout) -> Outcome<Running> {
+        let folder = self.folder.clone();
+        self.let_clients_finish()?;
+        self.stop()?;
+        let _ = fs::remove_file(folder.listing());
+        if !folder.secret().exists() {
+            write_private(&folder.secret(), Secret::generate().expose())?;
+        }
+        if !folder.token().exists() {
+            write_private(&folder.token(), Token::generate().expose())?;
+        }
+        if layout.store() == Store::Etcd {
+            create_private(&folder.join("etcd"))?;
+            certificates::ensure(&certificates::files(&folder))?;
+        }
+        let is_untried = !folder.layout().exists();
+        layout.write(&folder)?;
+        let owner =
+            (layout.lifetime == Lifetime::Run).then(|| Claim::take(&folder.owner(), "")).transpose()?;
+        let supervisor = Command::new(std::env::current_exe()?)
+            .args(["cluster", "supervise", "--dir"])
+            .arg(folder.path())
+            .current_dir("/")
+            // It holds the door too until it has taken its part, in case this command is killed meanwhile.
+            .stdin(self.lock.try_clone()?)
+            .stdout(Stdio::null())
+            .stderr(folder.open_log("supervisor")?)
+            .spawn()?;
+        // Until it has taken its part, the next to hold the door would think that there is none.
+        while !presence::is_taken(&folder.supervisor()) && exists(supervisor.id()) {
+            sleep(POLL);
+        }
+        Ok(Running { folder, layout, supervisor: Some(supervisor), is_untried, _owner: owner })
+    }
+
+    /// Has a running cluster start the hosts that `layout` adds, and any process that is dead.
+    /// Returns `false` if it cannot, for want of a supervisor or because more than that has changed.
+    pub fn grow(&self, layout: &Layout) -> Outcome<bool> {
+        let Some(supervisor) = Presence::of(&self.folder.supervisor()) else { return Ok(false) };
+        if !Layout::read(&self.folder)?.grows_into(layout) {
+            return Ok(false);
+        }
+        supervisor_is_here(&supervisor)?;
+        layout.write(&self.folder)?;
+        signal(supervisor.pid, Signal::HUP);
+        Ok(true)
+    }
+
+    /// Waits a little for client commands that are using the cluster. No new one gets past the door.
+    pub fn let_clients_finish(&self) -> Outcome {
+        let (clients, deadline) = (self.folder.clients()?, Instant::now() + CLIENTS_GRACE);
+        while presence::is_taken(&self.folder.supervisor())
+            && clients.try_lock().is_err()
+            && Instant::now() < deadline
+        {
+            sleep(POLL);
+        }
+        Ok(())
+    }
+
+    /// Ends every process of the cluster, and returns when they are gone.
+    pub fn stop(&self) -> Outcome {
+        if let Some(supervisor) = Presence::of(&self.folder.supervisor()) {
+            supervisor_is_here(&supervisor)?;
+            signal(supervisor.pid, Signal::TERM);
+            signal(supervisor.pid, Signal::CONT);
+            let deadline = Instant::now() + SUPERVISOR_STOP_TIMEOUT;
+            while exists(supervisor.pid) && Instant::now() < deadline {
+                sleep(POLL);
+            }
+            if exists(supervisor.pid) {
+                signal(supervisor.pid, Signal::KILL);
+            }
+        }
+        sweep(&self.folder, &Layout::read(&self.folder).unwrap_or_default())
+    }
+}
+
+fn supervisor_is_here(supervisor: &Presence) -> Outcome {
+    if supervisor.is_here() {
+        return Ok(());
+    }
+    Err(Failure::bad_input(format!(
+        "this cluster was started on {}; run the command there",
+        supervisor.machine
+    )))
+}
+
+/// A cluster that has been started.
+pub struct Running {
+    pub folder: Folder,
+    pub layout: Layout,
+    /// Ours to reap, if we started it.
+    supervisor: Option<Child>,
+    /// This is the folder's first start, and no server has answered yet.
+    pub(super) is_untried: bool,
+    _owner: Option<Claim>,
+}
+
+impl Running {
+    /// Fails if the supervisor that we started has ended.
+    pub(super) fn check_supervisor(&mut self) -> Outcome {
+        match self.supervisor.as_mut().map(Child::try_wait).transpose()?.flatten() {
+            None => Ok(()),
+            Some(status) if status.success() => Err(Failure::other("the cluster was stopped")),
+            Some(status) => Err(Failure::other(format!(
+                "the cluster's supervisor ended ({status}); {}",
+                self.folder.last_words("supervisor")
+            ))),
+        }
+    }
+
+    /// Ends when the cluster that we started does, with the reason.
+    pub async fn lost(&mut self) -> Failure {
+        loop {
+            if let Err(failure) = self.check_supervisor() {
+                return failure;
+            }
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    }
+
+    /// Stops the cluster, unless another has taken its place.
+    pub fn stop(mut self, door: &Door) -> Outcome {
+        if self.check_supervisor().is_ok() || !presence::is_taken(&self.folder.supervisor()) {
+            door.stop()?;
+            if self.is_untried {
+                // Flags that never worked should not bind the next start.
+                fs::remove_file(self.folder.layout())?;
+            }
+        }
+        let _ = self.check_supervisor();
+        Ok(())
+    }
+}

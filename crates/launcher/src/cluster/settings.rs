@@ -1,0 +1,207 @@
+//! What a user may choose about a cluster. The flags are also the saved form.
+
+use std::fmt;
+use std::net::IpAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use trimtab_metastore::EtcdTls;
+
+/// The choices that `run` and `cluster up` share.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
+#[serde(default)]
+pub struct LocalSettings {
+    /// Where the queue and the commit records live: `embedded`, `etcd` (starts three members, and two
+    /// servers), or the URLs of your own etcd [default: what the folder used before, or embedded]
+    #[arg(long, value_name = "embedded|etcd|URL,...")]
+    pub store: Option<Store>,
+
+    /// Leave a process that dies dead
+    #[arg(long)]
+    pub no_restart: bool,
+
+    /// Threads that each host trains on [default: this machine's cores shared out; 1 on Slurm and Ray]
+    #[arg(long, env = "TRIMTAB_THREADS", value_name = "N")]
+    pub threads: Option<NonZeroUsize>,
+
+    /// Bind each host to one core for each of its threads, for steady benchmarks
+    #[arg(long)]
+    pub pin: bool,
+
+    /// Encrypt the traffic between hosts. They prove their membership to each other either way
+    #[arg(long)]
+    pub encrypt: bool,
+
+    /// How many hosts trade heartbeats with the leading server; the others do with one of these. It is raised
+    /// to the square root of --hosts [default: 32]
+    #[arg(long, value_name = "N")]
+    pub sentries: Option<usize>,
+
+    #[command(flatten)]
+    pub etcd_tls: EtcdTlsArgs,
+}
+
+/// Every choice about a cluster.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
+#[serde(default)]
+pub struct Settings {
+    /// How many hosts to start
+    #[arg(long, value_name = "N", value_parser = clap::builder::RangedU64ValueParser::<usize>::from(1..=10_000))]
+    pub hosts: usize,
+
+    /// What places the hosts. Servers and etcd stay on this machine
+    #[arg(long, value_enum, default_value_t)]
+    pub on: Engine,
+
+    /// Jobs may read only under these folders
+    #[arg(long = "data-root", value_name = "FOLDER")]
+    pub data_roots: Vec<PathBuf>,
+
+    /// Copy each job here after every kept step and when it ends. S3 takes the usual AWS_* variables
+    #[arg(long, value_name = "FOLDER|s3://BUCKET/PREFIX", value_parser = url_or_absolute)]
+    pub archive: Option<String>,
+
+    #[command(flatten)]
+    pub local: LocalSettings,
+
+    /// This machine's address, for hosts on other machines to reach [default: loopback]
+    #[arg(long, value_name = "IP", help_heading = "Many machines")]
+    pub address: Option<IpAddr>,
+
+    /// Keep hosts' disks under this folder of their own machines, and not in DIR. A host then always
+    /// restarts on the machine where it began
+    #[arg(long, value_name = "FOLDER", help_heading = "Many machines")]
+    pub host_disks: Option<PathBuf>,
+
+    /// One more argument for each host's srun, as in --srun-arg=--partition=cpu
+    #[arg(long = "srun-arg", value_name = "ARG", allow_hyphen_values = true, help_heading = "Many machines")]
+    pub srun_args: Vec<String>,
+
+    /// The API's port. Servers use the next three too [default: any, kept from one start to the next]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..65_532), help_heading = "Many machines")]
+    pub port: Option<u16>,
+
+    /// Serve the API and the dashboard to other machines, under this name. Needs TLS [default: loopback]
+    #[arg(long, value_name = "NAME", requires = "tls_certificate", help_heading = "Many machines")]
+    pub api_name: Option<String>,
+
+    #[command(flatten)]
+    pub tls: ApiTlsArgs,
+}
+
+/// The servers run in another working directory.
+fn url_or_absolute(place: &str) -> std::io::Result<String> {
+    Ok(if place.contains("://") { place.into() } else { std::path::absolute(place)?.display().to_string() })
+}
+
+/// What places processes on machines.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Engine {
+    /// Child processes on this machine
+    #[default]
+    Local,
+    /// One srun for each host
+    Slurm,
+    /// One task for each host, on the Ray cluster that RAY_ADDRESS names or that runs here
+    Ray,
+}
+
+/// Where the small records live.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Store {
+    #[default]
+    Embedded,
+    /// Three members that belong to the cluster.
+    Etcd,
+    /// The client URLs of an etcd that someone else runs.
+    Urls(Vec<String>),
+}
+
+impl FromStr for Store {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let is_url = |url: &str| url.starts_with("http://") || url.starts_with("https://");
+        match text {
+            "embedded" => Ok(Self::Embedded),
+            "etcd" => Ok(Self::Etcd),
+            _ if text.split(',').all(is_url) => Ok(Self::Urls(text.split(',').map(str::to_owned).collect())),
+            _ => Err("give `embedded`, `etcd`, or etcd's client URLs, as in https://a:2379,https://b:2379"),
+        }
+    }
+}
+
+impl fmt::Display for Store {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Embedded => formatter.write_str("embedded"),
+            Self::Etcd => formatter.write_str("etcd"),
+            Self::Urls(urls) => formatter.write_str(&urls.join(",")),
+        }
+    }
+}
+
+/// Certificates for etcd: all three, or none.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
+#[group(requires_all = ["etcd_ca", "etcd_certificate", "etcd_key"])]
+pub struct EtcdTlsArgs {
+    /// The authority that signed etcd's certificates (PEM)
+    #[arg(long, value_name = "FILE", help_heading = "TLS for etcd")]
+    pub etcd_ca: Option<PathBuf>,
+
+    /// The certificate to show to etcd (PEM)
+    #[arg(long, value_name = "FILE", help_heading = "TLS for etcd")]
+    pub etcd_certificate: Option<PathBuf>,
+
+    /// Its private key (PEM)
+    #[arg(long, value_name = "FILE", help_heading = "TLS for etcd")]
+    pub etcd_key: Option<PathBuf>,
+}
+
+impl EtcdTlsArgs {
+    pub fn files(&self) -> Option<EtcdTls> {
+        Some(EtcdTls {
+            authority: self.etcd_ca.clone()?,
+            certificate: self.etcd_certificate.clone()?,
+            key: self.etcd_key.clone()?,
+        })
+    }
+}
+
+/// Certificates for the API.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
+#[group(requires_all = ["tls_certificate", "tls_key"])]
+pub struct ApiTlsArgs {
+    /// The API's certificate, then any intermediate ones (PEM)
+    #[arg(long, value_name = "FILE", help_heading = "TLS for the API")]
+    pub tls_certificate: Option<PathBuf>,
+
+    /// Its private key (PEM)
+    #[arg(long, value_name = "FILE", help_heading = "TLS for the API")]
+    pub tls_key: Option<PathBuf>,
+
+    /// The authority that signed it, if that is a private one (PEM)
+    #[arg(long, value_name = "FILE", help_heading = "TLS for the API")]
+    pub tls_ca: Option<PathBuf>,
+}
+
+impl Settings {
+    /// Every path in the settings that must exist on this machine, with its flag.
+    pub fn inputs_mut(&mut self) -> Vec<(&'static str, &mut PathBuf)> {
+        let tls = &mut self.local.etcd_tls;
+        let files = [
+            ("--etcd-ca", &mut tls.etcd_ca),
+            ("--etcd-certificate", &mut tls.etcd_certificate),
+            ("--etcd-key", &mut tls.etcd_key),
+            ("--tls-certificate", &mut self.tls.tls_certificate),
+            ("--tls-key", &mut self.tls.tls_key),
+            ("--tls-ca", &mut self.tls.tls_ca),
+        ];
+        let files = files.into_iter().filter_map(|(flag, path)| Some((flag, path.as_mut()?)));
+        self.data_roots.iter_mut().map(|root| ("--data-root", root)).chain(files).collect()
+    }
+}

@@ -1,0 +1,178 @@
+//! Typed messages with a payload, over an authenticated stream.
+//!
+//! Time limits count from the last byte that moved, so a large message on a slow link never trips them.
+//! The stream closes when both halves are dropped.
+
+use std::io::{self, IoSlice};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
+use tokio::time::{Instant, timeout_at};
+
+use super::frame::{self, Decoder, STRIDE_BYTES};
+use super::{ConnectionError, Stream};
+
+const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
+/// Small frames take one system call; large ones bypass this buffer.
+const READ_AHEAD_BYTES: usize = 8 << 10;
+
+/// A stream whose other end is a member of the pool.
+pub struct Connection(Box<dyn Stream>);
+
+impl Connection {
+    pub(super) fn new(stream: Box<dyn Stream>) -> Self {
+        Self(stream)
+    }
+
+    /// The two directions, each with a patience of 30 seconds.
+    pub fn split(self) -> (Sender, Receiver) {
+        let (reader, writer) = tokio::io::split(self.0);
+        let patience = Some(DEFAULT_PATIENCE);
+        let receiver = Receiver {
+            reader: BufReader::with_capacity(READ_AHEAD_BYTES, reader),
+            decoder: Decoder::default(),
+            patience,
+            waiting_since: None,
+            activity: Arc::default(),
+        };
+        (Sender { writer, patience, torn: false }, receiver)
+    }
+}
+
+/// The sending half of a connection.
+pub struct Sender {
+    writer: WriteHalf<Box<dyn Stream>>,
+    patience: Option<Duration>,
+    /// A frame was left half written, so nothing can follow it.
+    torn: bool,
+}
+
+impl Sender {
+    /// How long a send may go without moving a byte; `None` is for ever.
+    pub fn set_patience(&mut self, patience: Option<Duration>) {
+        self.patience = patience;
+    }
+
+    /// Hands a message to the network, without copying the payload. If this is cancelled, later sends fail.
+    pub async fn send(&mut self, head: &impl Serialize, payload: Bytes) -> Result<(), ConnectionError> {
+        self.send_slices(head, &[&payload]).await
+    }
+
+    /// Like [`Sender::send`], for a payload that lies in several places.
+    pub async fn send_slices(
+        &mut self,
+        head: &impl Serialize,
+        payload: &[&[u8]],
+    ) -> Result<(), ConnectionError> {
+        let head = postcard::to_stdvec(head)?;
+        let head_bytes = u32::try_from(head.len()).map_err(|_| postcard::Error::SerializeBufferFull)?;
+        if std::mem::replace(&mut self.torn, true) {
+            return Err(ConnectionError::Closed);
+        }
+        let prefix = frame::prefix(head_bytes, payload.iter().map(|slice| slice.len() as u64).sum());
+        let mut checksum = crc32fast::Hasher::new();
+        let (mut batch, mut batch_bytes) = (vec![IoSlice::new(&prefix)], 0);
+        for chunk in [&head[..]].iter().chain(payload).flat_map(|slice| slice.chunks(STRIDE_BYTES)) {
+            if batch_bytes >= STRIDE_BYTES {
+                self.write_all(&mut batch).await?;
+                batch.clear();
+                batch_bytes = 0;
+            }
+            checksum.update(chunk);
+            batch.push(IoSlice::new(chunk));
+            batch_bytes += chunk.len();
+        }
+        let trailer = checksum.finalize().to_le_bytes();
+        batch.push(IoSlice::new(&trailer));
+        self.write_all(&mut batch).await?;
+        within(self.patience, Instant::now(), self.writer.flush()).await?;
+        self.torn = false;
+        Ok(())
+    }
+
+    /// Tells the other end that nothing more will come.
+    pub async fn finish(&mut self) -> Result<(), ConnectionError> {
+        within(self.patience, Instant::now(), self.writer.shutdown()).await
+    }
+
+    async fn write_all(&mut self, mut slices: &mut [IoSlice<'_>]) -> Result<(), ConnectionError> {
+        while !slices.is_empty() {
+            match within(self.patience, Instant::now(), self.writer.write_vectored(slices)).await? {
+                0 => return Err(ConnectionError::Closed),
+                written => IoSlice::advance_slices(&mut slices, written),
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The receiving half of a connection.
+pub struct Receiver {
+    reader: BufReader<ReadHalf<Box<dyn Stream>>>,
+    decoder: Decoder,
+    patience: Option<Duration>,
+    waiting_since: Option<Instant>,
+    activity: Arc<Activity>,
+}
+
+/// What a receiver is doing, for a watcher on another task.
+#[derive(Default)]
+pub struct Activity {
+    /// Set by every byte that arrives; the watcher clears it.
+    pub heard: AtomicBool,
+    /// Whether part of a frame has arrived and the rest has not.
+    pub inside_frame: AtomicBool,
+}
+
+impl Receiver {
+    /// How long a receive may go without a byte; `None` is for ever.
+    pub fn set_patience(&mut self, patience: Option<Duration>) {
+        self.patience = patience;
+    }
+
+    /// When the last byte came, if a receive was cancelled in the middle of a message.
+    pub fn partly_heard_at(&self) -> Option<Instant> {
+        self.waiting_since.filter(|_| self.decoder.is_inside_frame())
+    }
+
+    /// Makes this receiver record its progress in `activity`.
+    pub fn report_to(&mut self, activity: Arc<Activity>) {
+        self.activity = activity;
+    }
+
+    /// The next message, if head and payload together are within `limit_bytes`. The payload is aligned to
+    /// 8 bytes. Cancel safe: neither bytes nor the time already waited are forgotten.
+    pub async fn receive<T: DeserializeOwned>(
+        &mut self,
+        limit_bytes: usize,
+    ) -> Result<(T, Bytes), ConnectionError> {
+        loop {
+            let since = *self.waiting_since.get_or_insert_with(Instant::now);
+            let read = within(self.patience, since, self.reader.read_buf(&mut self.decoder.space())).await;
+            self.waiting_since = None;
+            if read? == 0 {
+                return Err(ConnectionError::Closed);
+            }
+            let frame = self.decoder.advance(limit_bytes)?;
+            self.activity.heard.store(true, Relaxed);
+            self.activity.inside_frame.store(self.decoder.is_inside_frame(), Relaxed);
+            if let Some(frame) = frame {
+                return Ok((postcard::from_bytes(&frame.head)?, frame.payload));
+            }
+        }
+    }
+}
+
+async fn within<T>(
+    patience: Option<Duration>,
+    since: Instant,
+    operation: impl Future<Output = io::Result<T>>,
+) -> Result<T, ConnectionError> {
+    let Some(patience) = patience else { return Ok(operation.await?) };
+    Ok(timeout_at(since + patience, operation).await.map_err(|_| ConnectionError::TimedOut(patience))??)
+}

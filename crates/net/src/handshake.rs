@@ -1,0 +1,158 @@
+//! Both ends prove that they know the pool secret before any frame is read.
+//!
+//! ```text
+//! dialler  -> greeting: magic, version, wish for encryption, fresh nonce
+//! listener -> greeting
+//!             (TLS starts here if either end wishes)
+//! dialler  -> purpose, MAC(dialler's key, both greetings, purpose)
+//! listener ->          MAC(listener's key, both greetings, purpose), or zeros to refuse
+//! ```
+//!
+//! Every message has a fixed size, so a stranger cannot make us allocate. A proof covers the checker's own
+//! nonce, so it cannot be replayed, and each direction has its own key, so it cannot be reflected. Without
+//! encryption, someone who can rewrite packets in flight can still take over a connection after this.
+
+use std::sync::OnceLock;
+
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::encryption::Encryption;
+use super::secret::random_bytes;
+use super::{Connection, ConnectionError, Secret, Stream};
+
+/// Raised whenever two releases could misread each other's messages.
+pub const PROTOCOL_VERSION: u32 = 3;
+
+const MAGIC: [u8; 8] = *b"trimtab\n";
+const GREETING_BYTES: usize = 45;
+/// Room for the longest purpose.
+const PURPOSE_BYTES: usize = 48;
+const DIALLER: &str = "trimtab dialler's proof";
+const LISTENER: &str = "trimtab listener's proof";
+
+/// What a connection is for, so that one port serves everything.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// Between a host and the leading server.
+    Control,
+    /// Requests for a host's files.
+    Files,
+    /// A link of a mesh; hand it to `Switchboard::deliver`.
+    Mesh {
+        /// Which mesh.
+        id: u128,
+        /// The dialler's rank.
+        from: usize,
+        /// The rank that the dialler means to reach.
+        to: usize,
+        /// The dialler only shows that it is waiting, and hangs up.
+        knock: bool,
+    },
+    /// Heartbeats between two hosts.
+    Watch,
+}
+
+struct Greeting([u8; GREETING_BYTES]);
+
+impl Greeting {
+    fn new(encrypt: bool) -> Self {
+        let fields = [&MAGIC[..], &PROTOCOL_VERSION.to_le_bytes(), &[u8::from(encrypt)], &random_bytes()];
+        Self(fields.concat().try_into().expect("the fields fill a greeting"))
+    }
+
+    async fn read(stream: &mut Box<dyn Stream>) -> Result<Self, ConnectionError> {
+        let mut bytes = [0; GREETING_BYTES];
+        stream.read_exact(&mut bytes).await?;
+        if bytes.starts_with(&MAGIC) { Ok(Self(bytes)) } else { Err(ConnectionError::NotTrimtab) }
+    }
+
+    fn check_version(&self) -> Result<(), ConnectionError> {
+        match u32::from_le_bytes([self.0[8], self.0[9], self.0[10], self.0[11]]) {
+            PROTOCOL_VERSION => Ok(()),
+            theirs => Err(ConnectionError::Version { ours: PROTOCOL_VERSION, theirs }),
+        }
+    }
+
+    fn wants_encryption(&self) -> bool {
+        self.0[12] != 0
+    }
+}
+
+/// One end's side of the handshake. The caller bounds the time.
+pub(super) struct Credentials {
+    secret: Secret,
+    encrypt: bool,
+    encryption: OnceLock<Encryption>,
+}
+
+impl Credentials {
+    pub fn new(secret: Secret, encrypt: bool) -> Self {
+        Self { secret, encrypt, encryption: OnceLock::new() }
+    }
+
+    pub async fn introduce(
+        &self,
+        mut stream: Box<dyn Stream>,
+        purpose: Purpose,
+    ) -> Result<Connection, ConnectionError> {
+        let ours = Greeting::new(self.encrypt);
+        write(&mut stream, &ours.0).await?;
+        let theirs = Greeting::read(&mut stream).await?;
+        theirs.check_version()?;
+        if self.encrypt || theirs.wants_encryption() {
+            stream = self.encryption().connect(stream).await?;
+        }
+
+        let mut stated = [0; PURPOSE_BYTES];
+        postcard::to_slice(&purpose, &mut stated)?;
+        let transcript = [&ours.0[..], &theirs.0, &stated].concat();
+        write(&mut stream, &[&stated[..], self.proof(DIALLER, &transcript).as_bytes()].concat()).await?;
+        if read_proof(&mut stream).await? != self.proof(LISTENER, &transcript) {
+            return Err(ConnectionError::WrongSecret);
+        }
+        Ok(Connection::new(stream))
+    }
+
+    pub async fn admit(&self, mut stream: Box<dyn Stream>) -> Result<(Purpose, Connection), ConnectionError> {
+        let theirs = Greeting::read(&mut stream).await?;
+        let ours = Greeting::new(self.encrypt);
+        // Greet even another version, so that it too can say what is wrong.
+        write(&mut stream, &ours.0).await?;
+        theirs.check_version()?;
+        if self.encrypt || theirs.wants_encryption() {
+            stream = self.encryption().accept(stream).await?;
+        }
+
+        let mut stated = [0; PURPOSE_BYTES];
+        stream.read_exact(&mut stated).await?;
+        let transcript = [&theirs.0[..], &ours.0, &stated].concat();
+        if read_proof(&mut stream).await? != self.proof(DIALLER, &transcript) {
+            write(&mut stream, &[0; blake3::OUT_LEN]).await?;
+            return Err(ConnectionError::WrongSecret);
+        }
+        let purpose = postcard::from_bytes(&stated)?;
+        write(&mut stream, self.proof(LISTENER, &transcript).as_bytes()).await?;
+        Ok((purpose, Connection::new(stream)))
+    }
+
+    /// A `blake3::Hash` compares in constant time.
+    fn proof(&self, role: &str, transcript: &[u8]) -> blake3::Hash {
+        blake3::keyed_hash(&self.secret.derive(role), transcript)
+    }
+
+    fn encryption(&self) -> &Encryption {
+        self.encryption.get_or_init(|| Encryption::new(&self.secret))
+    }
+}
+
+async fn write(stream: &mut Box<dyn Stream>, bytes: &[u8]) -> std::io::Result<()> {
+    stream.write_all(bytes).await?;
+    stream.flush().await
+}
+
+async fn read_proof(stream: &mut Box<dyn Stream>) -> std::io::Result<blake3::Hash> {
+    let mut proof = [0; blake3::OUT_LEN];
+    stream.read_exact(&mut proof).await?;
+    Ok(proof.into())
+}

@@ -1,0 +1,14 @@
+//! What hosts and the coordinator share: their messages, their heartbeats and the [`Platform`].
+//!
+//! Both reach the world only through a network, a disk, a metadata store and a [`Platform`], so that a
+//! simulator can run all of their code.
+
+#![allow(missing_docs)]
+
+pub mod heartbeat;
+mod messages;
+mod platform;
+pub mod watchdog;
+
+pub use messages::*;
+pub use platform::{Crashed, Platform};

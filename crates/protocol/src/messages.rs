@@ -1,0 +1,180 @@
+//! What a host and the leading server say to each other.
+//!
+//! Invariants:
+//! - A host works for an epoch only while the connection that assigned it lives. So a lost message
+//!   needs no repair: the connection ends, and a new epoch starts from the saved step.
+//! - No rows, counts, gradients or shards travel here. For each step the leader hears one message
+//!   from one host, and answers it.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trimtab_checkpoint::files::{FileId, Peer};
+use trimtab_checkpoint::saved::{Manifest, Piece};
+use trimtab_checkpoint::{HostId, JobId};
+use trimtab_collectives::MeshOptions;
+use trimtab_job::Job;
+
+pub const MESSAGE_BYTES_MAX: usize = 256 << 20;
+/// Messages that may wait for a connection. A peer that lets more pile up is cut off.
+pub const OUTBOX_MESSAGES: usize = 64;
+
+/// How a host introduces itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostInfo {
+    /// Its id, and the address at which others reach it.
+    pub peer: Peer,
+    /// Its rack or, failing that, its machine: hosts that may fail together.
+    pub domain: String,
+    /// The memory that a job may use on it.
+    pub memory_bytes: u64,
+    /// The threads that it computes with. With none it only serves its files.
+    pub threads: usize,
+    /// It and the leader hang up on each other after hearing nothing of each other for this long.
+    pub silence: Duration,
+}
+
+impl HostInfo {
+    /// Suits a host that has a processor to itself.
+    pub const DEFAULT_SILENCE: Duration = Duration::from_secs(4);
+
+    /// Links between hosts allow a longer silence, so that a frozen host is seen to be gone before its
+    /// peers blame their links to it.
+    pub fn mesh_options(&self) -> MeshOptions {
+        MeshOptions {
+            silence: self.silence * 3 / 2,
+            join_patience: self.silence * 15 / 2,
+            ..MeshOptions::default()
+        }
+    }
+}
+
+/// The first message of a host.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Hello {
+    pub numerics: u32,
+    pub info: HostInfo,
+    /// So that a new leader need not shuffle the ranks.
+    pub seat: Option<Seat>,
+}
+
+/// The leader's answer: a welcome, or why the host may not join. Other servers just hang up.
+pub type Greeting = Result<(), String>;
+
+/// One attempt to carry a job on, with fixed hosts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochId {
+    pub job: JobId,
+    pub number: u64,
+}
+
+/// Where a host last trained.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Seat {
+    pub epoch: EpochId,
+    pub rank: usize,
+}
+
+/// From the leader to a host.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Order {
+    /// Drop whatever you are doing, and do this.
+    Start(Box<Assignment>),
+    Stop(EpochId),
+    /// To rank 0, which tells the others.
+    Committed(EpochId, Receipt),
+    Post(Post),
+}
+
+/// A host's part in the heartbeats of a large pool.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Post {
+    /// Vouch for these hosts to the leader, and for the leader to them.
+    Sentry(Vec<Ticket>),
+    /// Show `ticket` to the host at this address, with every beat.
+    Ward { sentry: Arc<str>, ticket: Ticket },
+}
+
+/// Names one connection to one leader, so that a sentry never vouches for an earlier or a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ticket {
+    pub term: u128,
+    pub session: u64,
+}
+
+/// From a host to the leader.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Report {
+    /// From rank 0: every file of a step is durable on all of its hosts.
+    Prepared {
+        manifest: FileId,
+        record_json: Bytes,
+    },
+    Failed(Fault),
+}
+
+/// Word that a step is saved.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    pub step: u64,
+    /// Steps that somebody is reading. Their files stay.
+    pub pinned: Vec<u64>,
+}
+
+/// One host's part in an epoch.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Assignment {
+    pub epoch: EpochId,
+    /// Unlike the epoch's number, this is not repeated even after the store has gone back.
+    pub mesh_id: u128,
+    pub job: Arc<Job>,
+    pub members: Arc<[Peer]>,
+    pub rank: usize,
+    /// The hosts that keep this one's files, itself first.
+    pub copyset: Vec<Peer>,
+    /// The step to go on from; 0 for fresh weights.
+    pub saved_step: u64,
+    /// The pieces of that step which this host reads, and passes to their homes.
+    pub sources: Vec<Source>,
+    /// For rank 0 alone, which continues the history.
+    pub head: Option<Head>,
+}
+
+/// Where some saved pieces can be read.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Source {
+    pub file: FileId,
+    pub pieces: Vec<Piece>,
+    pub holders: Vec<Peer>,
+}
+
+/// The newest saved step, and where the segments are that later steps may absorb.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Head {
+    pub id: FileId,
+    pub manifest: Manifest,
+    pub open_segments: Vec<(FileId, Vec<Peer>)>,
+}
+
+/// Why a host cannot go on with an epoch.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum Fault {
+    /// Usually only an echo: the peer died, or gave up for a reason of its own.
+    #[error("{0} closed its connection")]
+    Closed(HostId),
+    #[error("{0} cannot be reached")]
+    Cut(HostId),
+    #[error("on {0}, {1}")]
+    Disk(HostId, String),
+    #[error("its copy of the data is refused: {0}")]
+    Data(String),
+    #[error("a saved piece could not be read: {0}")]
+    Unreadable(String),
+    /// The job itself is at fault, and would be on any hosts.
+    #[error("{0}")]
+    Diverged(String),
+    /// A check failed, or the step panicked.
+    #[error("the step was refused: {0}")]
+    Refused(String),
+}

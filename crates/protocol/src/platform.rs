@@ -1,0 +1,83 @@
+//! The last things that differ between a real process and a simulated one, after the network, the
+//! disk and the record store: where arithmetic runs, and the date.
+
+use std::{
+    sync::{Arc, Weak},
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use rustix::time::{ClockId, clock_gettime};
+use tokio::{runtime::Handle, sync::oneshot};
+
+use crate::watchdog::{THREAD_NAME, Watchdog};
+
+/// How this process computes and tells the date.
+#[derive(Clone, Copy, Debug)]
+pub struct Platform {
+    /// Whether arithmetic gets a thread of its own, so that heartbeats go on while it runs.
+    pub compute_thread: bool,
+    /// How far that thread lowers its priority, so that heartbeats go on even on a crowded machine.
+    pub compute_nice: u8,
+    /// Seconds since 1970. Shown to people, never used in a decision.
+    pub unix_time_s: fn() -> f64,
+    /// The processor time that this process has used. Likewise only shown.
+    pub processor_time: fn() -> Duration,
+    /// Has the allocator give back the memory that it keeps for reuse.
+    pub release_memory: fn(),
+}
+
+/// Why work on a compute thread came to nothing.
+#[derive(Debug, thiserror::Error)]
+pub enum Crashed {
+    /// Or no thread could be started for it.
+    #[error("the computation crashed; see the process's log")]
+    Panicked,
+    /// A thread cannot be killed, so it lives on, and so does this handle until its call returns.
+    #[error(
+        "the computation is blocked, probably on the file system that has the data; mend that, or restart the process"
+    )]
+    Hung(Weak<Watchdog>),
+}
+
+impl Platform {
+    /// A real process.
+    pub const REAL: Self = Self {
+        compute_thread: true,
+        compute_nice: 0,
+        unix_time_s: || SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64(),
+        processor_time: || clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default(),
+        release_memory: || (),
+    };
+
+    /// Runs `work`, which may compute for long between awaits. Dropping this ends it at its next one.
+    pub async fn compute<T: Send + 'static>(
+        self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> Result<T, Crashed> {
+        if !self.compute_thread {
+            return Ok(work.await);
+        }
+        let (mut sender, receiver) = oneshot::channel();
+        let (runtime, watchdog) = (Handle::current(), Arc::new(Watchdog::default()));
+        let watched = watchdog.clone();
+        let run = move || {
+            // On Linux this holds for the calling thread and those that it starts, not for the process.
+            if let Err(error) = rustix::process::nice(self.compute_nice.into()) {
+                tracing::warn!("cannot lower the priority of training: {error}");
+            }
+            runtime.block_on(async move {
+                tokio::select! {
+                    biased;
+                    () = sender.closed() => {}
+                    value = watched.watch(work) => drop(sender.send(value)),
+                }
+            });
+        };
+        std::thread::Builder::new().name(THREAD_NAME.into()).spawn(run).map_err(|_| Crashed::Panicked)?;
+        tokio::select! {
+            biased;
+            value = receiver => value.map_err(|_| Crashed::Panicked),
+            () = watchdog.bark() => Err(Crashed::Hung(Arc::downgrade(&watchdog))),
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Telling a computation that hangs from one that is slow.
+//!
+//! No limit on a step's length would suit every job, so the kernel is asked. A computation hangs when it is inside
+//! one call, and no compute thread has run, wanted to run or been woken for a while: a read from a dead file server,
+//! or a deadlock. Waiting for a peer is no call, and the mesh bounds it.
+
+use std::{
+    fs,
+    pin::pin,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
+
+/// What the name of every thread that computes starts with.
+pub const THREAD_NAME: &str = "compute";
+const TICK: Duration = Duration::from_secs(1);
+/// Counted in ticks, so that a process that was frozen is not taken to have hung meanwhile.
+const HUNG_AFTER_TICKS: u32 = 12;
+
+/// Counts the entries into a future and the returns from it, so it is odd during a call.
+#[derive(Debug, Default)]
+pub struct Watchdog(AtomicU64);
+
+impl Watchdog {
+    pub async fn watch<T>(&self, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        std::future::poll_fn(|context| {
+            self.0.fetch_add(1, Relaxed);
+            let outcome = work.as_mut().poll(context);
+            self.0.fetch_add(1, Relaxed);
+            outcome
+        })
+        .await
+    }
+
+    /// Returns once the watched future hangs.
+    pub async fn bark(&self) {
+        self.bark_with(TICK, switches_while_asleep).await;
+    }
+
+    async fn bark_with(&self, tick: Duration, switches_while_asleep: impl Fn() -> Option<u64>) {
+        let (mut last, mut still_ticks) = ((0, None), 0);
+        while still_ticks < HUNG_AFTER_TICKS {
+            tokio::time::sleep(tick).await;
+            let calls = self.0.load(Relaxed);
+            let is_one_long_call = calls % 2 == 1 && calls == last.0;
+            let now = (calls, is_one_long_call.then(&switches_while_asleep).flatten());
+            still_ticks = if now.1.is_some() && now == last { still_ticks + 1 } else { 0 };
+            last = now;
+        }
+    }
+}
+
+/// How often this process's compute threads have gone to sleep; `None` if one is awake, or the kernel does not say.
+fn switches_while_asleep() -> Option<u64> {
+    let threads = fs::read_dir("/proc/self/task").ok()?.flatten();
+    let statuses = threads.filter_map(|thread| fs::read_to_string(thread.path().join("status")).ok());
+    let computing =
+        statuses.filter(|status| field(status, "Name:").is_some_and(|name| name.starts_with(THREAD_NAME)));
+    computing.map(|status| switches_if_asleep(&status)).reduce(|sum, switches| Some(sum? + switches?))?
+}
+
+fn switches_if_asleep(status: &str) -> Option<u64> {
+    field(status, "State:").filter(|state| !state.starts_with('R'))?;
+    field(status, "voluntary_ctxt_switches:")?.parse().ok()
+}
+
+fn field<'a>(status: &'a str, name: &str) -> Option<&'a str> {
+    status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, mpsc};
+
+    use super::*;
+
+    /// Whether the dog barks at a thread that repeats `work` within one call, until it has been looked at often.
+    async fn barks_at(work: fn(&mpsc::Receiver<()>)) -> bool {
+        let (dog, (look, looks), (tell, told)) =
+            (Arc::new(Watchdog::default()), mpsc::channel(), mpsc::channel());
+        let (watched, (_busy, is_busy)) = (dog.clone(), mpsc::channel::<()>());
+        std::thread::spawn(move || {
+            futures::executor::block_on(watched.watch(async {
+                tell.send(fs::canonicalize("/proc/thread-self/status").unwrap()).unwrap();
+                while is_busy.try_recv() == Err(mpsc::TryRecvError::Empty) {
+                    work(&looks);
+                }
+            }));
+        });
+        let (status, (enough, mut had_enough)) = (told.recv().unwrap(), tokio::sync::watch::channel(0));
+        let sample = || {
+            enough.send_modify(|looks| *looks += 1);
+            let switches = switches_if_asleep(&fs::read_to_string(&status).unwrap());
+            look.send(()).unwrap();
+            switches
+        };
+        tokio::select! {
+            biased;
+            () = dog.bark_with(Duration::from_millis(2), sample) => true,
+            _ = had_enough.wait_for(|&looks| looks > 40 * HUNG_AFTER_TICKS) => false,
+        }
+    }
+
+    #[tokio::test]
+    async fn only_a_thread_that_neither_runs_nor_wakes_has_hung() {
+        assert!(barks_at(|_| std::thread::park()).await);
+        assert!(!barks_at(|_| std::hint::spin_loop()).await, "a huge task");
+        assert!(!barks_at(|looks| looks.recv().unwrap_or_default()).await, "a slow file server");
+    }
+}

@@ -1,0 +1,182 @@
+//! Closing a step's books: the check that stands between a computed step and a saved one.
+//!
+//! A step passes only if, in every layer, what senders routed is exactly what experts processed plus what the
+//! ledger lists as dropped, forward and backward, and if all hosts hold the same replicated state. The dropped
+//! side is tallied from the very records that are published, so the count cannot differ from them.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trimtab_balance::{Books, DropReason, DropRecord, Tally, decode_drops, encode_drops};
+use trimtab_engine_native::ModelConfig;
+use trimtab_job::Job;
+
+use super::TrainError;
+use super::packs::Pack;
+use super::record::{Breakdown, LayerRecord, SourceRecord, StepRecord};
+
+/// What all hosts know of a step, and know alike.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StepSummary {
+    /// Complete but for what only single hosts know.
+    pub(super) record: StepRecord,
+    pub(super) source_names: Vec<String>,
+    /// By rank.
+    pub(super) speeds: Vec<f64>,
+}
+
+/// What one host alone knows of a step.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HostReport {
+    pub(super) step: u64,
+    /// By layer. `dropped` is left empty, for the records to fill.
+    pub(super) books: Vec<Books>,
+    /// By layer: the rows that it computed with borrowed weights.
+    pub(super) spilled: Vec<u64>,
+    /// The encoded records of this host's dropped assignments.
+    pub(super) drops: Bytes,
+    pub(super) sources: Vec<SourceRecord>,
+    pub(super) replica_hash: blake3::Hash,
+    /// The first of this host's expert tensors that the update left not finite, with its piece.
+    pub(super) not_finite: Option<(u32, String)>,
+    pub(super) seconds: Breakdown,
+    pub(super) bytes_sent: u64,
+}
+
+/// A host's books and drops while a step is under way.
+pub(super) struct Ledger {
+    step: u64,
+    pub books: Vec<Books>,
+    pub spilled: Vec<u64>,
+    pub drops: Vec<DropRecord>,
+    pub sources: Vec<SourceRecord>,
+}
+
+impl Ledger {
+    pub fn new(step: u64, layers: usize, sources: usize) -> Self {
+        let sources = vec![SourceRecord::default(); sources];
+        Self {
+            step,
+            books: vec![Books::default(); layers],
+            spilled: vec![0; layers],
+            drops: Vec::new(),
+            sources,
+        }
+    }
+
+    /// Enters where the tokens of `packs` came from.
+    pub fn enter_sources(&mut self, config: &ModelConfig, packs: &[Pack]) {
+        for &source in packs.iter().flat_map(|pack| &pack.sources) {
+            self.sources[source].tokens += config.seq_len as u64;
+        }
+    }
+
+    /// Enters what the router chose for `packs` in `layer`, and which of those assignments were `dropped`.
+    pub fn enter_routed(
+        &mut self,
+        config: &ModelConfig,
+        packs: &[Pack],
+        layer: usize,
+        dropped: &[(u32, u32)],
+    ) {
+        let (top_k, seq_len) = (config.top_k, config.seq_len);
+        let mut routed = Tally::default();
+        for pack in packs {
+            let tokens = (pack.sequences.start * seq_len) as u64..;
+            for (token, chosen) in tokens.zip(pack.layers[layer].experts.chunks_exact(top_k)) {
+                chosen.iter().for_each(|&expert| routed.add(token, expert));
+            }
+        }
+        self.books[layer].routed.merge(routed);
+        for &(assignment, expert) in dropped {
+            let token = assignment as usize / top_k;
+            let pack = &packs[packs.partition_point(|pack| pack.first_assignment <= assignment) - 1];
+            self.sources[pack.sources[token / seq_len - pack.sequences.start]].dropped += 1;
+            let (step, layer, token) = (self.step, layer as u32, token as u64);
+            self.drops.push(DropRecord { step, layer, token, expert, reason: DropReason::Capacity });
+        }
+    }
+}
+
+/// Checks a step against every host's report, given in order of rank with the hosts' ids.
+///
+/// Returns the step's record, whose `digest` and `saved_at` are left to the saver, and its encoded ledger.
+pub fn close_books(
+    job: &Job,
+    summary: StepSummary,
+    host_ids: &[String],
+    reports: Vec<HostReport>,
+) -> Result<(StepRecord, Bytes), TrainError> {
+    let StepSummary { mut record, source_names, speeds } = summary;
+    let step = record.step;
+    let belongs = |report: &HostReport| report.step == step && report.books.len() == record.layers.len();
+    if reports.len() != speeds.len() || host_ids.len() != speeds.len() || !reports.iter().all(belongs) {
+        return Err(TrainError::Refused(format!("not every host has reported on step {step}")));
+    }
+    let mut drops = Vec::new();
+    for report in &reports {
+        drops.extend(read_ledger(step, &report.drops)?);
+    }
+    for (layer, figures) in record.layers.iter_mut().enumerate() {
+        let assignments = job.spec.tokens_per_step as u64 * job.spec.model.top_k as u64;
+        check_layer(layer, figures, assignments, &reports, &drops)
+            .map_err(|problem| TrainError::Refused(format!("in layer {layer}, {problem}")))?;
+        figures.spilled = reports.iter().filter_map(|report| report.spilled.get(layer)).sum();
+        figures.host_load = by_name(host_ids, reports.iter().map(|it| it.books[layer].forward.count as u64));
+    }
+    if let Some(rank) = reports.iter().position(|report| report.replica_hash != reports[0].replica_hash) {
+        let (first, other) = (&host_ids[0], &host_ids[rank]);
+        return Err(TrainError::Refused(format!(
+            "{first} and {other} hold different dense weights or biases"
+        )));
+    }
+    if let Some((_, tensor)) = reports.iter().filter_map(|report| report.not_finite.clone()).min() {
+        return Err(TrainError::Diverged { step, tensor });
+    }
+
+    let mut sources = vec![SourceRecord::default(); source_names.len()];
+    for (source, part) in reports.iter().flat_map(|report| report.sources.iter().enumerate()) {
+        sources[source].tokens += part.tokens;
+        sources[source].dropped += part.dropped;
+    }
+    record.sources = by_name(&source_names, sources);
+    record.host_speed =
+        by_name(host_ids, speeds.iter().map(|speed| ((speed * 100.0).round() / 100.0) as f32));
+    record.seconds = Breakdown::mean(reports.iter().map(|report| &report.seconds));
+    record.bytes_sent = reports.iter().map(|report| report.bytes_sent).sum();
+    Ok((record, encode_drops(drops).into()))
+}
+
+/// Decodes the ledger that [`close_books`] gave for `step`, in order of layer, token and expert.
+pub fn read_ledger(step: u64, bytes: &[u8]) -> Result<Vec<DropRecord>, TrainError> {
+    decode_drops(step, bytes).map_err(|error| TrainError::BadPiece(format!("in step {step}, {error}")))
+}
+
+pub(super) fn by_name<T>(names: &[String], values: impl IntoIterator<Item = T>) -> BTreeMap<String, T> {
+    names.iter().cloned().zip(values).collect()
+}
+
+fn check_layer(
+    layer: usize,
+    figures: &LayerRecord,
+    assignments: u64,
+    reports: &[HostReport],
+    drops: &[DropRecord],
+) -> Result<(), String> {
+    let mut sum = Books::default();
+    for books in reports.iter().map(|report| &report.books[layer]) {
+        sum.routed.merge(books.routed);
+        sum.forward.merge(books.forward);
+        sum.backward.merge(books.backward);
+    }
+    for drop in drops.iter().filter(|drop| drop.layer as usize == layer) {
+        sum.dropped.add(drop.token, drop.expert);
+    }
+    sum.check().map_err(|error| error.to_string())?;
+    let tallied = [sum.routed.count as u64, sum.routed.count as u64, sum.dropped.count as u64];
+    if tallied != [assignments, figures.demand.iter().sum(), figures.dropped] {
+        return Err("the ledger differs from the counts that the hosts exchanged".to_owned());
+    }
+    Ok(())
+}

@@ -1,0 +1,39 @@
+//! Why a step failed. After any error the trainer is spent: start a new one from the last saved step.
+
+use trimtab_collectives::MeshError;
+use trimtab_data::DataError;
+use trimtab_job::JobError;
+
+/// Why a trainer could not start, or a step could not be completed.
+#[derive(Debug, thiserror::Error)]
+pub enum TrainError {
+    /// Another host, or the way to it, failed.
+    #[error(transparent)]
+    Mesh(#[from] MeshError),
+    /// This host's copy of the data cannot be read.
+    #[error(transparent)]
+    Data(#[from] DataError),
+    /// This host's copy of the data, or of the initial weights, is not the job's.
+    #[error(transparent)]
+    Job(#[from] JobError),
+    /// A value left the range of exact sums. Every attempt would meet the same, so the job fails.
+    #[error(
+        "training diverged at step {step}: {tensor} is too large or not finite; lower optimizer.lr, or \
+         lengthen optimizer.warmup_steps"
+    )]
+    Diverged {
+        /// The step that cannot be saved.
+        step: u64,
+        /// What first went out of range.
+        tensor: String,
+    },
+    /// Rows were lost or repeated, or replicas disagree. The step may be tried again.
+    #[error("the step was refused: {0}")]
+    Refused(String),
+    /// Saved bytes do not fit the job.
+    #[error("the saved state cannot be used: {0}")]
+    BadPiece(String),
+    /// The operating system refused the compute threads.
+    #[error("cannot start compute threads ({0}); lower --threads")]
+    Threads(#[from] rayon::ThreadPoolBuildError),
+}
