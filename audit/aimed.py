@@ -1,10 +1,8 @@
-"""The timetables of the pools that have sentries, districts and power switches. Each acts, and yields the second at which to go on.
+"""The timetables of the pools that have districts and power switches. Each acts, and yields the second at which to go on.
 
 Victims are chosen by the part that `trimtab hosts` gives them at that moment. Each `fault` in the record names the hosts that
 must be found `silent`, and those that must be `spared`. As in local.py, what may take every copy away is an outage.
 """
-
-from collections import Counter
 
 from client import Client
 from power import at_once, power_off, power_on, shell
@@ -19,15 +17,15 @@ class Aim:
         code, hosts = self.client.insist("admin", "GET", "hosts", watching=True)
         return [host for host in hosts if host["state"] != "down"] if code == 200 else []
 
-    def sentry(self):
-        """The sentry with the most wards, in `wide` if there is one, and those wards."""
-        roll = self.roll()
-        wards = Counter(host["sentry"] for host in roll)
-        name = max(roll, key=lambda host: (wards[host["id"]] > 0, host["job"] == "wide", wards[host["id"]]))["id"]
-        return self.named[name], [self.named[host["id"]] for host in roll if host["sentry"] == name]
+    def host(self):
+        """A live host, in `wide` if there is one."""
+        return self.named[max(self.roll(), key=lambda host: host["job"] == "wide")["id"]]
 
-    def ward(self):
-        return self.named[max(self.roll(), key=lambda host: (bool(host["sentry"]), host["job"] == "wide"))["id"]]
+    def host_and_peers(self):
+        """Such a host, and four other live ones from across the pool."""
+        host = self.host()
+        others = [self.named[other["id"]] for other in self.roll() if other["id"] != host.name]
+        return host, others[len(others) // 5::len(others) // 5][:4]
 
     def leader(self):
         self.roll()
@@ -68,29 +66,29 @@ def third(controls, hosts, log):
     aim, pool = Aim(controls, hosts, log), controls + hosts
     each, fault = aim.each, aim.fault
     yield 10; each(hosts, "freeze", "census", "thaw")
-    yield 18; frozen, wards = aim.sentry(); each([frozen], "freeze"); fault("a sentry freezes", [frozen], wards)
-    yield 31; dark, wards = aim.sentry(); power_off([dark]); fault("a sentry loses power", [dark], wards)
-    yield 44; sentry, wards = aim.sentry(); aim.cut(sentry, wards); fault("a sentry is cut from its wards", [], [sentry, *wards])
+    yield 18; frozen, peers = aim.host_and_peers(); each([frozen], "freeze"); fault("a host freezes", [frozen], peers)
+    yield 31; dark, peers = aim.host_and_peers(); power_off([dark]); fault("a host loses power", [dark], peers)
+    yield 44; host, peers = aim.host_and_peers(); aim.cut(host, peers); fault("a host is cut from four peers", [], [host, *peers])
     yield 64; each([frozen], "thaw"); power_on([dark])
     yield 77; aim.heal()
-    yield 84; sentry, wards = aim.sentry(); aim.cut(sentry, [aim.leader()]); fault("a sentry is cut from the leader", [sentry], wards)
-    yield 98; aim.cut(aim.ward(), [aim.leader()]); fault("a ward is cut from the leader")
+    yield 84; host, peers = aim.host_and_peers(); aim.cut(host, [aim.leader()]); fault("a host is cut from the leader", [host], peers)
+    yield 98; host = aim.host(); aim.cut(host, [aim.leader()]); fault("another is cut from the leader", [host])
     yield 131; aim.heal()
     yield 138; each(hosts, "freeze", "census", "thaw")
-    yield 146; sentry, wards = aim.sentry(); group = [sentry, *wards]; others = [aim.named[host["id"]] for host in aim.roll()]
-    log.note("outage"); each(group, "freeze"); fault("a sentry freezes with its wards", group, [host for host in others if host not in group])
+    yield 146; host, peers = aim.host_and_peers(); group = [host, *peers]; others = [aim.named[host["id"]] for host in aim.roll()]
+    log.note("outage"); each(group, "freeze"); fault("a host freezes with four peers", group, [host for host in others if host not in group])
     yield 158; each(group, "thaw"); log.note("outage-over")
-    yield 172; dark, _ = aim.sentry(); each([aim.leader()], "freeze:server"); power_off([dark]); fault("the leader freezes and a sentry loses power")
+    yield 172; dark, _ = aim.host_and_peers(); each([aim.leader()], "freeze:server"); power_off([dark]); fault("the leader freezes and a host loses power")
     yield 205; each(controls, "thaw:server"); power_on([dark])
     yield 212; leader = aim.leader(); power_off([leader]); fault("the leader's machine loses power")
-    yield 226; dark = aim.ward(); power_off([dark]); fault("a ward loses power", [dark])
+    yield 226; dark = aim.host(); power_off([dark]); fault("another host loses power", [dark])
     yield 244; power_on([leader])
     yield 258; power_on([dark])
     yield 266; aim.black_out("all hosts lose power", hosts)
     yield 272; aim.restore(hosts)
     yield 292; aim.black_out("the whole pool loses power", pool)
     yield 298; aim.restore(pool)
-    yield 320; dark, wards = aim.sentry(); power_off([dark]); dark.replace_disk(); fault("a sentry is destroyed", [dark], wards)
+    yield 320; dark, peers = aim.host_and_peers(); power_off([dark]); dark.replace_disk(); fault("a host is destroyed", [dark], peers)
     yield 334; aim.black_out("all servers and etcd members lose power", controls)
     yield 338; aim.restore(controls)
     yield 356; power_on([dark])
@@ -103,14 +101,14 @@ def large(controls, hosts, log):
     aim, pool = Aim(controls, hosts, log), controls + hosts
     each, fault = aim.each, aim.fault
     rack = [host for host in hosts if host.rack == "r1"]
-    yield 40; gone, wards = aim.sentry(); power_off([gone]); gone.replace_disk(); fault("a sentry is destroyed", [gone], wards)
-    yield 75; dark = aim.ward(); power_off([dark]); fault("a ward loses power", [dark])
+    yield 40; gone, peers = aim.host_and_peers(); power_off([gone]); gone.replace_disk(); fault("a host is destroyed", [gone], peers)
+    yield 75; dark = aim.host(); power_off([dark]); fault("another host loses power", [dark])
     yield 108; power_on([dark, gone]); fault("both come back, one with an empty disk")
     yield 135; shell("ip link add island up type bridge"); aim.plug(rack, "island"); fault(f"a rack of {len(rack)} is cut off", rack)
     yield 170; aim.plug(rack, "switch"); fault("the rack comes back")
     yield 205; each([aim.leader()], "freeze:server"); fault("the leader freezes")
     yield 240; each(controls, "thaw:server"); fault("it thaws")
-    yield 255; frozen, wards = aim.sentry(); each([frozen], "freeze"); fault("a sentry freezes", [frozen], wards)
+    yield 255; frozen, peers = aim.host_and_peers(); each([frozen], "freeze"); fault("a host freezes", [frozen], peers)
     yield 288; each([frozen], "thaw"); fault("it thaws")
     yield 305; aim.black_out("the whole pool loses power", pool)
     yield 315; aim.restore(pool)

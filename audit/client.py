@@ -71,8 +71,8 @@ class Client:
             case [{"submitted_at": _}, *_]:
                 unconfirmed = [job for job in answer if "saved_step" not in job]
                 return {"statuses": [job for job in answer if "saved_step" in job], "unconfirmed": unconfirmed}
-            case [{"sentry": _}, *_]:
-                return {"answer": [{key: host[key] for key in ("id", "state", "reason", "job", "sentry")} for host in answer]}
+            case [{"stored_bytes": _}, *_]:
+                return {"answer": [{key: host[key] for key in ("id", "state", "reason", "job")} for host in answer]}
             case {"drops": list(drops), "next": None}:
                 return {"ledger": ledger(drops)}
             case {"token": _}:

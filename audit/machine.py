@@ -16,7 +16,7 @@ import urllib.request
 from contextlib import suppress
 from pathlib import Path
 
-from common import RACKS, SENTRIES, Log
+from common import RACKS, Log
 from disks import inventory
 
 
@@ -62,7 +62,7 @@ class Machine:
         return {
             "id": f"s{index}", "listen": "0.0.0.0:7401", "api": "0.0.0.0:7400", "advertise-api": f"{self.address}:7400",
             "store": every("https://{}:7410"), "data-root": pool / "data", "token-file": pool / "token",
-            "tls-certificate": certificate, "tls-key": key, "tls-ca": authority, "sentries": SENTRIES, **store,
+            "tls-certificate": certificate, "tls-key": key, "tls-ca": authority, **store,
         }
 
     def pid(self, role):

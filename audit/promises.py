@@ -9,10 +9,10 @@ import math
 from collections import Counter, defaultdict
 
 from client import NO_ANSWER
-from common import AIMED, HOST_COUNT, LONG_JOBS, SENTRIES, SPECS, fingerprint, result, shape
+from common import AIMED, LONG_JOBS, SPECS, fingerprint, result, shape
 
 BUSIEST_HOST, WINDOW, RECOVERY_SECONDS = 1.3, 100, 30
-# The documents' 4 s of silence, and the 2 s for which a sentry's news may be old.
+# The documents' heartbeat timeout of 4 s, and 2 s for a loaded machine to act on it.
 NOTICE_SECONDS = 4 + 2
 # How long the hosts are watched after a fault. No timetable does anything else to them meanwhile.
 WATCH_SECONDS = 11
@@ -272,18 +272,7 @@ def rolls(history, begin, end):
             yield call["at"], {host["id"]: host for host in call["answer"]}
 
 
-def sentries_are_few(history):
-    """At the last look before each fault that is aimed at a host."""
-    due = max(SENTRIES or 32, math.ceil(math.sqrt(HOST_COUNT)))
-    for fault in history.lines["fault"]:
-        if fault["silent"]:
-            at, hosts = list(rolls(history, 0, fault["at"]))[-1]
-            sentries = {host["sentry"] for host in hosts.values() if host["state"] != "down"} - {None}
-            direct = {name for name, host in hosts.items() if host["state"] != "down" and not host["sentry"]}
-            yield 0 < len(sentries) and len(direct) <= due, f"the leader heard {len(direct)} hosts, {len(sentries)} of them sentries, at {at:.1f}"
-
-
-def sentries_drop_nobody_else(history):
+def healthy_hosts_stay_up(history):
     for fault in history.lines["fault"]:
         for at, hosts in rolls(history, fault["at"], fault["at"] + WATCH_SECONDS) if fault["spared"] else []:
             dropped = [name for name in fault["spared"] if hosts[name]["state"] == "down"]
@@ -311,5 +300,5 @@ PROMISES = [
     drops_match_ledger, mixtures_are_quotas, same_as_one_host, hosts_level, recovers, pause_and_cancel_hold,
     requests_repeat_safely, strangers_are_refused, users_are_remembered, metrics_show_saved_steps, finishes,
     unconfirmed_shows_nothing,
-    *([sentries_are_few, sentries_drop_nobody_else, silence_is_noticed, power_cuts_are_real] if AIMED else []),
+    *([healthy_hosts_stay_up, silence_is_noticed, power_cuts_are_real] if AIMED else []),
 ]

@@ -45,10 +45,10 @@ def stall(lines):
 
 def misreport(lines, part, **fields):
     """Changes the hosts that play a part in the first fault, in every list."""
-    names = next(line for line in lines if line["kind"] == "fault")[part] if part else None
+    names = next(line for line in lines if line["kind"] == "fault")[part]
     for line in lines:
         for host in line["answer"] if line.get("watching") and line["code"] == 200 else []:
-            if names is None or host["id"] in names:
+            if host["id"] in names:
                 host.update(fields)
 
 
@@ -84,8 +84,7 @@ LIES = [
 ]
 if AIMED:
     LIES += [
-        ("sentries_are_few", lambda lines: misreport(lines, None, sentry=None)),
-        ("sentries_drop_nobody_else", lambda lines: misreport(lines, "spared", state="down")),
+        ("healthy_hosts_stay_up", lambda lines: misreport(lines, "spared", state="down")),
         ("silence_is_noticed", lambda lines: misreport(lines, "silent", state="busy")),
         ("power_cuts_are_real", lambda lines: last(lines, "power-cut").update(unsynced=True)),
     ]

@@ -1,5 +1,7 @@
 # Heartbeats in a large pool
 
+The mechanism described here was [later removed](removing-the-sentries.md).
+
 **The problem.** Every host traded two heartbeats a second with the leader: 4,000 messages a second for 1,000 hosts, which once
 [starved it](crowding.md). Whatever replaced them had to find a frozen host or leader in the same 4 s.
 
@@ -22,7 +24,7 @@ The leader trades heartbeats with 32 *sentries*, or √hosts if that is more. Ea
 connection to the leader for orders, so a crash is still seen at once. A sentry's beat to the leader says how long ago it heard each ward, and its
 answer to a ward how long ago it heard the leader.
 
-Each end of a connection follows the same [three rules](../crates/protocol/src/heartbeat/pulse.rs), and the two never agree on a mode:
+Each end of a connection follows the same three rules, and the two never agree on a mode:
 
 1. While a sentry's word is under 2 s old, be quiet, and echo what arrives. Otherwise beat, as before.
 2. Hang up after 4 s with no sign of life, first or second hand. Ages are passed on, so the hop adds no time.

@@ -1,4 +1,4 @@
-"""What only a large pool or job does by default, asked for in a small one: sentries, districts, hubs and heads."""
+"""What only a large pool or job does by default, asked for in a small one: districts, hubs and heads."""
 
 import os
 import re
@@ -15,65 +15,59 @@ from .hosts import ENDLESS, team, unharmed, until_team
 
 
 def grow(cluster, *flags):
-    """Sixteen hosts, with each one's sentry."""
+    """Brings the pool to sixteen hosts, and returns those that are up."""
     cluster.flags += flags
     cluster.up(16)
     time.sleep(5)
-    return sentries(cluster)
+    return live_hosts(cluster)
 
 
-def sentries(cluster):
-    """Of the hosts that the leader hears. A drained one that is lost stays `drained`, but has no address."""
-    return {host["id"]: host["sentry"] for host in cluster("hosts")[1] if host["state"] != "down" and host["address"]}
+def live_hosts(cluster):
+    """A drained host that is lost stays `drained`, but has no address."""
+    return [host["id"] for host in cluster("hosts")[1] if host["state"] != "down" and host["address"]]
 
 
-def sentries_are_counted(cluster):
+def up_restarts_only_for_new_flags(cluster):
     plain = list(cluster.flags)
-    for flags, direct in (([], 16), (["--sentries=6"], 6), (["--sentries=1"], 4), (["--sentries=10000"], 16)):
+    for flags in ([], ["--silence=6"], ["--silence=5"], ["--silence=10"]):
         before, cluster.flags = cluster.processes, list(plain)
-        named = grow(cluster, *flags)
-        heard = [host for host, sentry in named.items() if not sentry]
-        yield len(named) == 16 and len(heard) == direct and set(named.values()) <= {None, *heard}, f"with {flags}, the leader hears {len(heard)} of 16"
+        yield len(live := grow(cluster, *flags)) == 16, f"with {flags}, the leader hears {len(live)} of 16"
         kept = [cluster.processes[name]["pid"] == process["pid"] for name, process in before.items()]
         yield not any(kept) if flags else all(kept), f"and `up` restarted {kept.count(False)} of {len(kept)} processes"
 
 
-def sentries_fail_alone(cluster):
-    """A job runs on wards alone. Their sentries freeze, one and then all, and are killed; it must not even begin a new epoch."""
-    grow(cluster, "--sentries=4")
+def bystanders_fail_alone(cluster):
+    """Hosts outside a job freeze, one and then four, and are killed. The job must not even begin a new epoch."""
+    grow(cluster)
     cluster.submit("job", *ENDLESS, "hosts=4")
-    for what, count, number in (("one freezes", 1, signal.SIGSTOP), ("all freeze", 4, signal.SIGSTOP), ("all are killed", 4, signal.SIGKILL)):
-        direct = [host for host, sentry in sentries(cluster).items() if not sentry]
-        cluster("drain", *direct)
+    for what, count, number in (("one freezes", 1, signal.SIGSTOP), ("four freeze", 4, signal.SIGSTOP), ("four are killed", 4, signal.SIGKILL)):
         time.sleep(6)
-        named, wards = sentries(cluster), team(cluster("steps", "job")[1][-1])
-        victims = sorted({named[ward] for ward in wards} - {None, *wards})[:count]
+        live = live_hosts(cluster)
+        victims = sorted(set(live) - set(team(cluster("steps", "job")[1][-1])))[:count]
         epoch, step = cluster.epoch("job"), cluster("status", "job")[1][0]["saved_step"]
         cluster.signal(number, *victims)
         time.sleep(12)
-        lost, went_on = set(named) - set(sentries(cluster)), cluster("status", "job")[1][0]["saved_step"] > step
+        lost, went_on = set(live) - set(live_hosts(cluster)), cluster("status", "job")[1][0]["saved_step"] > step
         held = bool(victims) and lost == set(victims) and went_on and cluster.epoch("job") == epoch
-        yield held, f"of its sentries {what}: {victims} harmed, {sorted(lost)} dropped, epoch {epoch} then {cluster.epoch('job')}"
+        yield held, f"of the other hosts {what}: {victims} harmed, {sorted(lost)} dropped, epoch {epoch} then {cluster.epoch('job')}"
         if number == signal.SIGSTOP:
             cluster.signal(signal.SIGCONT, *victims)
             time.sleep(4)
-            cluster("drain", *direct, "--undo")
     yield from unharmed(cluster, *ENDLESS)
 
 
-def sentry_fails_with_wards(cluster):
+def four_hosts_freeze_together(cluster):
     """With copies enough to lose them all."""
-    named = grow(cluster, "--sentries=4")
-    sentry = Counter(filter(None, named.values())).most_common(1)[0][0]
-    group = [host for host in named if sentry in (host, named[host])]
+    live = grow(cluster)
+    group = live[::4]
     settings = [*ENDLESS, "tokens_per_step=32768", "exchange.zones=4"]
     cluster.submit("job", *settings, "hosts=16", "exchange.district_hosts=4", f"save.copies={len(group) + 1}")
-    yield until_team(cluster, named, 30), "all sixteen train"
+    yield until_team(cluster, live, 30), "all sixteen train"
     cluster.signal(signal.SIGSTOP, *group)
     began = time.time()
-    yield until_team(cluster, set(named) - set(group), RECOVERY_SECONDS), f"the job goes on without {group}, after {time.time() - began:.1f} s"
+    yield until_team(cluster, set(live) - set(group), RECOVERY_SECONDS), f"the job goes on without {group}, after {time.time() - began:.1f} s"
     cluster.signal(signal.SIGCONT, *group)
-    yield until_team(cluster, named, 60), "they are taken back"
+    yield until_team(cluster, live, 60), "they are taken back"
     yield from unharmed(cluster, *settings)
 
 
@@ -100,7 +94,7 @@ def rows_stay_in_districts(cluster):
             before, step = bytes_between(cluster), cluster("status", "job")[1][0]["saved_step"]
             cluster.until("job", lambda status: status["saved_step"] >= step + 3)
         sent = bytes_between(cluster) - before
-        groups = {frozenset([host, *(to for (by, to), count in sent.items() if by == host and count > max(sent.values()) / 5)]) for host in sentries(cluster)}
+        groups = {frozenset([host, *(to for (by, to), count in sent.items() if by == host and count > max(sent.values()) / 5)]) for host in live_hosts(cluster)}
         yield sorted(map(len, groups)) == sizes, f"with {asked}, rows stay within groups of {sorted(map(len, groups))}"
         cluster("pause", "job")
     steps = cluster("steps", "job")[1]
@@ -134,5 +128,5 @@ def crowded_machine(cluster):
     yield len(digests) == 8 and digests == one_host(cluster, 8, *settings, job="wide"), "300 hosts give the digests of one"
 
 
-DRILLS = [sentries_are_counted, sentries_fail_alone, sentry_fails_with_wards, rows_stay_in_districts, every_route]
+DRILLS = [up_restarts_only_for_new_flags, bystanders_fail_alone, four_hosts_freeze_together, rows_stay_in_districts, every_route]
 ALONE = [crowded_machine]

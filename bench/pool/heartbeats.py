@@ -90,15 +90,10 @@ def measure(cluster, hosts, count):
     wait_until(lambda: len(present(cluster, leader)) == count, interval=1)
     time.sleep(SETTLE_S)
 
-    def group():
-        """A sentry and then its wards, or else any hosts."""
-        sentries = {name: host.get("sentry") for name, host in present(cluster, leader).items() if name in hosts}
-        sentry = next((sentry for sentry in sentries.values() if sentry in hosts), None)
-        return [sentry] * bool(sentry) + [name for name in sentries if sentries[name] == sentry]
-
-    found = {"hosts": count, **rates(leader, hosts[group()[0]].pid)}
-    for name, victims in [("ward", slice(-1, None)), ("sentry", slice(1)), ("sentry_and_wards", slice(16))]:
-        found[f"frozen_{name}_s"] = [seconds_to_notice(cluster, leader, hosts, group()[victims]) for _ in range(3)]
+    names = sorted(hosts)
+    found = {"hosts": count, **rates(leader, hosts[names[0]].pid)}
+    for name, victims in [("host", names[:1]), ("16_hosts", names[:16])]:
+        found[f"frozen_{name}_s"] = [seconds_to_notice(cluster, leader, hosts, victims) for _ in range(3)]
     found["frozen_leader_s"] = [seconds_to_follow(cluster, count) for _ in range(3)]
     return found
 

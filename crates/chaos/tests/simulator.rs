@@ -12,7 +12,7 @@ use trimtab_checkpoint::sabotage::{Bug, plant};
 const SEEDS: u64 = 100;
 /// Seeds that once failed, or that fail when a fix is taken out. `journal/fault-testing.md` tells their stories.
 const REGRESSIONS: [u64; 2] = [116, 2137];
-/// Likewise, from before sentries.
+/// Likewise, from before `LeaderLinkCutOneWay`.
 const SECOND_REGRESSIONS: [u64; 6] = [1479, 1975, 4097, 7172, 1_000_069, 1_000_814];
 /// Likewise, from when there were fewer faults and variants.
 const FIRST_REGRESSIONS: [u64; 14] =
@@ -26,12 +26,12 @@ fn run(seed: u64) -> Outcome {
     SIMULATOR.run(seed, &Targets::new())
 }
 
-/// The scenario that `seed` stood for before sentries. Seeds that were chosen for what they met keep to it.
-fn before_sentries(seed: u64) -> Scenario {
-    Scenario::among(seed, &faults_before_sentries(), 5)
+/// The scenario that `seed` stood for before `LeaderLinkCutOneWay` was added, which some seeds depend on.
+fn before_leader_link_cuts(seed: u64) -> Scenario {
+    Scenario::among(seed, &faults_before_leader_link_cuts(), 5)
 }
 
-fn faults_before_sentries() -> Vec<Fault> {
+fn faults_before_leader_link_cuts() -> Vec<Fault> {
     let faults: Vec<Fault> =
         Fault::ALL.into_iter().filter(|fault| *fault != Fault::LeaderLinkCutOneWay).collect();
     assert_eq!(faults.len(), 37, "name every new fault above");
@@ -48,7 +48,7 @@ fn assert_all_pass(seeds: impl IntoParallelIterator<Item = u64>, scenario: impl 
 #[test]
 fn a_fixed_share_of_seeds_passes() {
     assert_all_pass((0..SEEDS).into_par_iter().chain(REGRESSIONS), Scenario::of);
-    assert_all_pass(SECOND_REGRESSIONS, before_sentries);
+    assert_all_pass(SECOND_REGRESSIONS, before_leader_link_cuts);
 }
 
 #[test]
@@ -63,10 +63,11 @@ fn a_seed_replays_exactly_with_other_data_folders_and_neighbours() {
 
 #[test]
 fn hosts_whose_first_contact_outlasts_a_silence_train_and_recover() {
-    for seed in
-        (0..).filter(|&seed| !before_sentries(seed).storm && before_sentries(seed).variant == 0).take(3)
+    for seed in (0..)
+        .filter(|&seed| !before_leader_link_cuts(seed).storm && before_leader_link_cuts(seed).variant == 0)
+        .take(3)
     {
-        assert_all_pass([seed], |seed| slow_to_meet(before_sentries(seed)));
+        assert_all_pass([seed], |seed| slow_to_meet(before_leader_link_cuts(seed)));
     }
 }
 
@@ -76,15 +77,12 @@ fn slow_to_meet(mut scenario: Scenario) -> Scenario {
     scenario
 }
 
-/// Wards also take longer than a silence to reach their sentries.
 #[test]
-fn a_pool_with_sentries_finds_what_falls_silent() {
+fn a_pool_with_slow_first_contacts_finds_what_falls_silent() {
     use Fault::*;
     let silent = [HostFrozen, CoordinatorFrozen, HostIsolatedOneWay, LeaderLinkCutOneWay, Split];
     assert_all_pass(0..2 * silent.len() as u64, |seed| {
-        let mut scenario = Scenario::among(seed, &[silent[seed as usize / 2]], 1);
-        scenario.layout.sentries = 1;
-        slow_to_meet(scenario)
+        slow_to_meet(Scenario::among(seed, &[silent[seed as usize / 2]], 1))
     });
 }
 
@@ -92,16 +90,16 @@ fn a_pool_with_sentries_finds_what_falls_silent() {
 #[test]
 fn hosts_that_left_for_good_hold_nothing_up() {
     let forgets = |fault: &Fault| fault.erases_store() || *fault == Fault::DisksDestroyed;
-    let nothing_forgets = |seed: &u64| !before_sentries(*seed).faults.iter().any(forgets);
+    let nothing_forgets = |seed: &u64| !before_leader_link_cuts(*seed).faults.iter().any(forgets);
     // In the last, a leader falls while a step's history is being written.
     let seeds: Vec<u64> = (0..).filter(nothing_forgets).take(30).chain([187]).collect();
-    assert_all_pass(seeds, |seed| Scenario { gone_hosts: 9, ..before_sentries(seed) });
+    assert_all_pass(seeds, |seed| Scenario { gone_hosts: 9, ..before_leader_link_cuts(seed) });
 }
 
 /// A longer list of faults or variants gives a seed another scenario, so these keep the lists that they were found with.
 #[test]
 fn the_first_regressions_pass_in_their_own_scenarios() {
-    let mut faults = faults_before_sentries();
+    let mut faults = faults_before_leader_link_cuts();
     faults.retain(|fault| !matches!(fault, Fault::StoreForgetsAPause | Fault::StoreForgetsALeader));
     assert_all_pass(FIRST_REGRESSIONS, |seed| Scenario::among(seed, &faults, 4));
 }

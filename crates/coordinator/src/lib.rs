@@ -10,7 +10,7 @@
 //! | File | Owns |
 //! |---|---|
 //! | `election`, `term` | which server leads, and its state while it does |
-//! | `roster`, `sentries`, `standing`, `blame` | the hosts, who watches each, and how far each is trusted |
+//! | `roster`, `standing`, `blame` | the hosts, and how far each is trusted |
 //! | `jobs`, `schedule` | the job records, and the hosts granted to each |
 //! | `register` | the users, and how a store that has gone back is found out |
 //! | `driver`, `epoch`, `seating`, `assign` | a job's epochs and commits |
@@ -33,7 +33,6 @@ mod restore;
 mod roster;
 mod schedule;
 mod seating;
-mod sentries;
 mod standing;
 mod survey;
 mod term;
@@ -67,8 +66,6 @@ pub struct CoordinatorConfig {
     pub nonce: u64,
     /// How many hosts to wait for, briefly, before the first decision; 0 if that is not known.
     pub expected_hosts: usize,
-    /// How many hosts trade heartbeats with the leader. The others do with one of those.
-    pub sentries: usize,
     /// Whether jobs get hosts. Without, the pool only answers questions and repairs.
     pub trains: bool,
     /// The memory that `verify` may use to recompute a step in this process.
@@ -81,11 +78,6 @@ pub struct CoordinatorConfig {
     pub policy: Box<dyn Fn() -> Box<dyn Policy> + Send + Sync>,
     /// Where it computes.
     pub platform: Platform,
-}
-
-impl CoordinatorConfig {
-    /// With 1,000 hosts, the leader and each sentry then hear about as many.
-    pub const DEFAULT_SENTRIES: usize = 32;
 }
 
 /// What this server is at the moment.

@@ -23,13 +23,12 @@ use trimtab_net::{Connection, Receiver};
 
 use super::{
     election::swap_surely,
-    sentries::Posting,
     standing::Standing,
     term::{Deposed, State, Term},
 };
-use trimtab_protocol::heartbeat::{Heard, Heart};
 use trimtab_protocol::{
     EpochId, Greeting, Hello, HostInfo, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Report, Seat,
+    send_with_beats,
 };
 use trimtab_train::NUMERICS_VERSION;
 
@@ -37,7 +36,6 @@ const KEY: &str = "hosts";
 /// A new leader stops waiting for hosts once none has come for this long.
 const ARRIVAL_PATIENCE: Duration = Duration::from_secs(3);
 const ARRIVAL_WAIT_MAX: Duration = Duration::from_secs(60);
-const GRAINS_PER_SILENCE: u32 = 32;
 const REMEMBER_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -57,8 +55,6 @@ pub(super) struct Session {
     pub number: u64,
     pub info: HostInfo,
     pub gone: CancellationToken,
-    pub heart: Arc<Heart>,
-    pub posting: Posting,
     /// The epoch that it was last told to start, and where that epoch's reports go.
     pub epoch: Option<(EpochId, mpsc::Sender<(HostId, Report)>)>,
     orders: mpsc::Sender<Order>,
@@ -81,12 +77,13 @@ pub(super) async fn attend(term: Arc<Term>, connection: Connection) {
     let Ok((Hello { numerics, info, seat }, _)) = receiver.receive(MESSAGE_BYTES_MAX).await else { return };
     let silence = info.silence;
     sender.set_patience(Some(silence));
+    receiver.set_patience(Some(silence));
     let greeting = greet(&term, numerics, &info.peer);
     if sender.send(&greeting, Bytes::new()).await.is_err() || greeting.is_err() {
         return;
     }
 
-    let (id, gone, heart) = (info.peer.id.clone(), CancellationToken::new(), Heart::new(silence));
+    let (id, gone) = (info.peer.id.clone(), CancellationToken::new());
     let (orders, outbox) = mpsc::channel(OUTBOX_MESSAGES);
     let number = {
         let mut state = term.state.lock();
@@ -96,16 +93,7 @@ pub(super) async fn attend(term: Arc<Term>, connection: Connection) {
         let host = state.hosts.entry(id.clone()).or_default();
         let old = host.session.take().inspect(|old| old.gone.cancel());
         let displaced = old.map(|old| old.info.peer.address).filter(|address| *address != info.peer.address);
-        host.session = Some(Session {
-            number,
-            info,
-            gone: gone.clone(),
-            heart: heart.clone(),
-            posting: Posting::default(),
-            epoch: None,
-            orders,
-            displaced,
-        });
+        host.session = Some(Session { number, info, gone: gone.clone(), epoch: None, orders, displaced });
         host.standing.arrived(Instant::now());
         host.seat = host.seat.take().or(seat);
         number
@@ -117,8 +105,8 @@ pub(super) async fn attend(term: Arc<Term>, connection: Connection) {
     tokio::select! {
         biased;
         () = gone.cancelled() => {}
-        () = heart.send(sender, outbox) => {}
-        () = listen(&term, &id, &heart, receiver) => {}
+        () = send_with_beats(sender, outbox, silence) => {}
+        () = relay_reports(&term, &id, receiver) => {}
     }
     gone.cancel();
     if let Some(host) = term.state.lock().hosts.get_mut(&id) {
@@ -146,27 +134,14 @@ fn greet(term: &Term, numerics: u32, peer: &Peer) -> Greeting {
     }
 }
 
-async fn listen(term: &Term, id: &HostId, heart: &Heart, mut receiver: Receiver) {
-    while let Some(heard) = heart.receive::<(EpochId, Report)>(&mut receiver).await {
-        let (state, now) = (term.state.lock(), Instant::now());
-        let Some(session) = state.hosts.get(id).and_then(|host| host.session.as_ref()) else { return };
-        match heard {
-            Heard::Message((epoch, report)) => {
-                if let Some((_, inbox)) = session.epoch.as_ref().filter(|(current, _)| *current == epoch) {
-                    // The inbox has room for all that an epoch's hosts can say. It is closed once the epoch ends.
-                    let _ = inbox.try_send((id.clone(), report));
-                }
-            }
-            Heard::Roll(roll) => {
-                // Rounded down to a common grid, so that the wards' timers go off together and not one a millisecond.
-                let grain = session.info.silence / GRAINS_PER_SILENCE;
-                for (ward, age) in roll {
-                    if let Some(heart) = session.posting.wards.get(&ward) {
-                        let grains = (now - term.began).saturating_sub(age).div_duration_f64(grain).floor();
-                        heart.vouch(term.began + grain.mul_f64(grains));
-                    }
-                }
-            }
+async fn relay_reports(term: &Term, id: &HostId, mut receiver: Receiver) {
+    while let Ok((message, _)) = receiver.receive::<Option<(EpochId, Report)>>(MESSAGE_BYTES_MAX).await {
+        let Some((epoch, report)) = message else { continue };
+        let state = term.state.lock();
+        let current = state.hosts.get(id).and_then(|host| host.session.as_ref()?.epoch.as_ref());
+        if let Some((_, inbox)) = current.filter(|(current, _)| *current == epoch) {
+            // The inbox has room for all that an epoch's hosts can say. It is closed once the epoch ends.
+            let _ = inbox.try_send((id.clone(), report));
         }
     }
 }

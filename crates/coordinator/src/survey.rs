@@ -3,22 +3,20 @@
 //! This is the only source of locations. A host that does not answer is left out, so a survey may
 //! undercount copies, and never counts one that the disk did not list.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::files::{File, FileClient, FileError, FileId, Peer};
 use trimtab_checkpoint::saved::{Site, repair_targets};
 use trimtab_checkpoint::{HostId, JobId};
 
 use super::term::Term;
-use trimtab_protocol::heartbeat::Heart;
 
 const PATIENCE: Duration = Duration::from_secs(8);
 /// A host that is already in doubt must not hold up every recovery.
 const PATIENCE_IN_DOUBT: Duration = Duration::from_secs(2);
-const CHECK_AFTER: Duration = Duration::from_millis(500);
 
 pub(super) struct Surveyed {
     pub peer: Peer,
@@ -26,24 +24,6 @@ pub(super) struct Surveyed {
     pub draining: bool,
     pub doubted: bool,
     gone: CancellationToken,
-    heart: Arc<Heart>,
-}
-
-impl Surveyed {
-    /// Awaits `request` for as long as the host is present.
-    async fn ask<T>(&self, request: impl Future<Output = T>) -> Option<T> {
-        // Its sentry cannot see a cut between it and the leader alone.
-        let check = async {
-            sleep(CHECK_AFTER).await;
-            self.heart.check();
-            std::future::pending().await
-        };
-        tokio::select! {
-            biased;
-            answer = self.gone.run_until_cancelled(request) => answer,
-            never = check => never,
-        }
-    }
 }
 
 /// The hosts that have one file, as indices into `Survey::hosts`.
@@ -74,7 +54,6 @@ impl Survey {
                 draining: host.draining,
                 doubted: host.standing.doubt(now).is_some(),
                 gone: session.gone.clone(),
-                heart: session.heart.clone(),
             })
         });
         Self {
@@ -91,7 +70,7 @@ impl Survey {
         let asked = std::mem::take(&mut survey.hosts);
         let answers = join_all(asked.iter().map(|host| {
             let patience = if host.doubted { PATIENCE_IN_DOUBT } else { PATIENCE };
-            host.ask(timeout(patience, term.files.inventory(&host.peer, job)))
+            host.gone.run_until_cancelled(timeout(patience, term.files.inventory(&host.peer, job)))
         }))
         .await;
 
@@ -192,7 +171,7 @@ impl Survey {
                 None => self.client.copy(&target.peer, file, &self.sources(file)).await,
             }
         };
-        let outcome = target.ask(write).await;
+        let outcome = target.gone.run_until_cancelled(write).await;
         if let Some(Err(error)) = &outcome {
             tracing::debug!(%file, "a copy failed: {error}");
         }
@@ -217,7 +196,7 @@ impl Survey {
         }
         join_all(by_host.into_iter().map(|(host, files)| {
             let host = &self.hosts[host];
-            host.ask(self.client.remove(&host.peer, files))
+            host.gone.run_until_cancelled(self.client.remove(&host.peer, files))
         }))
         .await;
     }

@@ -24,7 +24,7 @@ use super::{
     reading::SegmentCache,
     register::{self, Memory, Register},
     roster::{self, HostEntry},
-    schedule, sentries,
+    schedule,
 };
 
 /// How long a job keeps off a host that it was told to avoid.
@@ -181,7 +181,6 @@ pub(super) async fn lead(
         biased;
         () = term.over.cancelled() => {}
         () = admit(&term, acceptor) => {}
-        _ = sentries::run(&term) => {}
         _ = register::clear_lapses(&term) => {}
         _ = work => {}
     }

@@ -134,8 +134,6 @@ pub struct HostView {
     pub info: Option<HostInfo>,
     /// The job that it trains.
     pub job: Option<JobId>,
-    /// The host that it trades heartbeats with, if not the leader.
-    pub sentry: Option<HostId>,
     /// Its free disk space, once surveyed.
     pub free_bytes: Option<u64>,
     /// The size of its files.
@@ -225,7 +223,6 @@ pub(super) fn host(id: &HostId, host: &HostEntry, now: Instant) -> HostView {
         reason: doubt.filter(|_| state == HostState::SetAside),
         info: session.map(|session| session.info.clone()),
         job,
-        sentry: session.and_then(|session| session.posting.sentry.clone()),
         free_bytes: host.free_bytes,
         stored_bytes: host.stored_bytes,
     }

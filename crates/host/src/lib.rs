@@ -10,7 +10,6 @@ mod epoch;
 mod retention;
 mod saver;
 mod scribe;
-mod watch;
 
 use std::{
     sync::{Arc, Weak},
@@ -31,12 +30,10 @@ use trimtab_collectives::Switchboard;
 use trimtab_net::ConnectionError::{NotTrimtab, Version, WrongSecret};
 use trimtab_net::{Acceptor, Endpoint, Purpose, Receiver, Sender};
 
-use self::watch::{Lookout, Watch};
-use trimtab_protocol::heartbeat::{Heard, Heart};
 use trimtab_protocol::watchdog::Watchdog;
 use trimtab_protocol::{
     EpochId, Greeting, Hello, HostInfo, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Platform, Receipt, Report,
-    Seat,
+    Seat, send_with_beats,
 };
 use trimtab_train::NUMERICS_VERSION;
 
@@ -64,8 +61,6 @@ struct Host {
     switchboard: Switchboard,
     /// Alive while the compute thread of an earlier epoch still hangs.
     hung: Mutex<Weak<Watchdog>>,
-    /// Alive while there is a leader.
-    lookout: Mutex<Weak<Lookout>>,
 }
 
 /// The epoch in hand. Dropping it ends the work.
@@ -80,13 +75,7 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
     assert!(!config.servers.is_empty(), "a host needs the address of a server");
     let shelf = Shelf::new(config.info.peer.id.clone(), config.disk.clone());
     let files = FileClient::new(config.endpoint.clone(), Some(shelf.clone()));
-    let host = Arc::new(Host {
-        config,
-        files,
-        switchboard: Switchboard::default(),
-        hung: Mutex::default(),
-        lookout: Mutex::default(),
-    });
+    let host = Arc::new(Host { config, files, switchboard: Switchboard::default(), hung: Mutex::default() });
     let follow = async {
         let mut seat = None;
         loop {
@@ -96,11 +85,10 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
                 host.config.servers.iter().map(|server| Box::pin(call_until_welcome(&host, server, &hello)));
             let ((sender, receiver), ..) = select_all(calls).await;
             let (reports, outbox) = mpsc::channel(OUTBOX_MESSAGES);
-            let heart = Heart::new(host.config.info.silence);
             tokio::select! {
                 biased;
-                () = heart.send(sender, outbox) => {}
-                () = obey(&host, &heart, receiver, reports, &mut seat) => {}
+                () = send_with_beats(sender, outbox, host.config.info.silence) => {}
+                () = obey(&host, receiver, reports, &mut seat) => {}
             }
             tracing::info!(host = %host.config.info.peer.id, "lost the leading server; looking for one");
         }
@@ -116,17 +104,9 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
 async fn accept(host: &Host, shelf: &Shelf, mut acceptor: Acceptor) {
     let mut services = JoinSet::new();
     loop {
-        let call = acceptor.next().await;
-        while services.try_join_next().is_some() {}
-        match call {
-            (Purpose::Watch, connection) => {
-                services.spawn(watch::answer(
-                    host.lookout.lock().clone(),
-                    connection,
-                    host.config.info.silence,
-                ));
-            }
+        match acceptor.next().await {
             (Purpose::Files, connection) => {
+                while services.try_join_next().is_some() {}
                 services.spawn(files::serve(connection, shelf.clone(), host.files.clone()));
             }
             (Purpose::Control, _) => {}
@@ -169,17 +149,15 @@ async fn call_until_welcome(host: &Host, server: &str, hello: &Hello) -> (Sender
 /// Carries out the leader's orders until it falls silent.
 async fn obey(
     host: &Arc<Host>,
-    heart: &Arc<Heart>,
     mut receiver: Receiver,
     reports: mpsc::Sender<(EpochId, Report)>,
     seat: &mut Option<Seat>,
 ) {
     let mut current: Option<Current> = None;
-    let mut watch = Watch::new(host, heart.clone());
-    while let Some(Heard::Message(order)) = heart.receive(&mut receiver).await {
+    while let Ok((order, _)) = receiver.receive::<Option<Order>>(MESSAGE_BYTES_MAX).await {
         match order {
-            Order::Post(post) => watch.take_up(host, post),
-            Order::Start(assignment) => {
+            None => {}
+            Some(Order::Start(assignment)) => {
                 let id = assignment.epoch.clone();
                 *seat = Some(Seat { epoch: id.clone(), rank: assignment.rank });
                 // One step at most awaits its commit.
@@ -188,8 +166,8 @@ async fn obey(
                 let work = tokio::spawn(epoch::run(host.clone(), *assignment, line));
                 current = Some(Current { id, receipts, _work: AbortOnDropHandle::new(work) });
             }
-            Order::Stop(id) => drop(current.take_if(|current| current.id == id)),
-            Order::Committed(id, receipt) => {
+            Some(Order::Stop(id)) => drop(current.take_if(|current| current.id == id)),
+            Some(Order::Committed(id, receipt)) => {
                 if let Some(current) = current.as_ref().filter(|current| current.id == id) {
                     let _ = current.receipts.try_send(receipt);
                 }

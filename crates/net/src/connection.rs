@@ -135,11 +135,6 @@ impl Receiver {
         self.patience = patience;
     }
 
-    /// When the last byte came, if a receive was cancelled in the middle of a message.
-    pub fn partly_heard_at(&self) -> Option<Instant> {
-        self.waiting_since.filter(|_| self.decoder.is_inside_frame())
-    }
-
     /// Makes this receiver record its progress in `activity`.
     pub fn report_to(&mut self, activity: Arc<Activity>) {
         self.activity = activity;

@@ -22,7 +22,7 @@ use super::secret::random_bytes;
 use super::{Connection, ConnectionError, Secret, Stream};
 
 /// Raised whenever two releases could misread each other's messages.
-pub const PROTOCOL_VERSION: u32 = 3;
+pub const PROTOCOL_VERSION: u32 = 4;
 
 const MAGIC: [u8; 8] = *b"trimtab\n";
 const GREETING_BYTES: usize = 45;
@@ -49,8 +49,6 @@ pub enum Purpose {
         /// The dialler only shows that it is waiting, and hangs up.
         knock: bool,
     },
-    /// Heartbeats between two hosts.
-    Watch,
 }
 
 struct Greeting([u8; GREETING_BYTES]);

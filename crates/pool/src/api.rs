@@ -219,8 +219,6 @@ pub struct HostStatus {
     pub address: Option<String>,
     /// Its machine or rack.
     pub failure_domain: Option<String>,
-    /// The host that it trades heartbeats with, if not the leading server.
-    pub sentry: Option<String>,
     /// Memory that a job may use.
     pub memory_bytes: Option<u64>,
     /// Free space on its disk.

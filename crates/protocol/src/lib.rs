@@ -5,7 +5,6 @@
 
 #![allow(missing_docs)]
 
-pub mod heartbeat;
 mod messages;
 mod platform;
 pub mod watchdog;

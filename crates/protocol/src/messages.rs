@@ -10,11 +10,13 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
 use trimtab_checkpoint::files::{FileId, Peer};
 use trimtab_checkpoint::saved::{Manifest, Piece};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_collectives::MeshOptions;
 use trimtab_job::Job;
+use trimtab_net::Sender;
 
 pub const MESSAGE_BYTES_MAX: usize = 256 << 20;
 /// Messages that may wait for a connection. A peer that lets more pile up is cut off.
@@ -31,7 +33,7 @@ pub struct HostInfo {
     pub memory_bytes: u64,
     /// The threads that it computes with. With none it only serves its files.
     pub threads: usize,
-    /// It and the leader hang up on each other after hearing nothing of each other for this long.
+    /// It and the leader hang up on each other after hearing nothing for this long.
     pub silence: Duration,
 }
 
@@ -84,23 +86,6 @@ pub enum Order {
     Stop(EpochId),
     /// To rank 0, which tells the others.
     Committed(EpochId, Receipt),
-    Post(Post),
-}
-
-/// A host's part in the heartbeats of a large pool.
-#[derive(Debug, Serialize, Deserialize)]
-pub enum Post {
-    /// Vouch for these hosts to the leader, and for the leader to them.
-    Sentry(Vec<Ticket>),
-    /// Show `ticket` to the host at this address, with every beat.
-    Ward { sentry: Arc<str>, ticket: Ticket },
-}
-
-/// Names one connection to one leader, so that a sentry never vouches for an earlier or a later one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Ticket {
-    pub term: u128,
-    pub session: u64,
 }
 
 /// From a host to the leader.
@@ -177,4 +162,25 @@ pub enum Fault {
     /// A check failed, or the step panicked.
     #[error("the step was refused: {0}")]
     Refused(String),
+}
+
+/// Each side sends something this often within a host's `silence`, from a task that never computes.
+const BEATS_PER_SILENCE: u32 = 8;
+
+/// Sends `outbox` in order, and `None` as a heartbeat when it is idle. Ends when either end does.
+pub async fn send_with_beats<T: Serialize + Sync>(
+    mut sender: Sender,
+    mut outbox: mpsc::Receiver<T>,
+    silence: Duration,
+) {
+    loop {
+        let message = match tokio::time::timeout(silence / BEATS_PER_SILENCE, outbox.recv()).await {
+            Ok(None) => return,
+            Ok(message) => message,
+            Err(_idle) => None,
+        };
+        if sender.send(&message, Bytes::new()).await.is_err() {
+            return;
+        }
+    }
 }

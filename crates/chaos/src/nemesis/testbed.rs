@@ -28,8 +28,6 @@ pub struct Layout {
     pub racks: usize,
     /// The job's `save.copies`.
     pub copies: usize,
-    /// The servers' `--sentries`.
-    pub sentries: usize,
 }
 
 impl Layout {

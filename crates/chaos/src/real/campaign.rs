@@ -45,8 +45,7 @@ pub struct Round {
 /// Two copies or three, on racks or not, in turn.
 fn layout(seed: u64) -> Layout {
     let (host_count, racks, copies) = [(4, 1, 2), (6, 3, 2), (5, 5, 3)][seed as usize % 3];
-    let sentries = if seed % 2 == 1 { 1 } else { host_count };
-    Layout { host_count, server_count: 2, store_count: 3, racks, copies, sentries }
+    Layout { host_count, server_count: 2, store_count: 3, racks, copies }
 }
 
 fn job(data: &Path, layout: Layout) -> anyhow::Result<JobSpec> {

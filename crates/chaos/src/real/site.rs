@@ -99,7 +99,6 @@ impl Site {
             command
                 .args(["--tls-ca", "api.pem", "--store", &list(layout.store(), store_url), "--data-root"])
                 .arg(&self.data);
-            command.args(["--sentries", &layout.sentries.to_string()]);
         } else {
             let member = |member| format!("{}={}", layout.name(member), at(member, STORE_PORT));
             command.args(["etcd", "--members", &list(layout.store(), member)]);

@@ -57,7 +57,6 @@ pub async fn server(layout: Layout, network: SimNetwork, records: SimRecords, cl
         api_url: address(life.node),
         nonce: life.world.roll(|dice| dice.within(0..=1 << 62)),
         expected_hosts: life.world.roll(|dice| dice.pick(&[0, layout.host_count])),
-        sentries: layout.sentries,
         trains: true,
         memory_bytes: MEMORY_BYTES,
         records: Arc::new(records),

@@ -3,8 +3,6 @@
 //! Each seed draws its faults from a random few kinds, not from all: a rare pair of faults then meets often
 //! (Groce et al., "Swarm Testing", 2012).
 
-use trimtab_coordinator::CoordinatorConfig;
-
 use crate::dice::Dice;
 use crate::nemesis::{Fault, Layout};
 
@@ -13,9 +11,6 @@ pub const STEPS: u64 = 24;
 
 /// Seeds from here on are harsher, and take three times as long.
 const FIRST_GALE: u64 = 1_000_000;
-
-/// More sentries than there are hosts.
-const DIRECT: usize = CoordinatorConfig::DEFAULT_SENTRIES;
 
 /// A small real model, with a capacity tight enough to drop tokens and a change of data half way.
 pub const JOB: &str = r#"
@@ -83,14 +78,12 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    /// The scenario of `seed`. In half of them, most hosts are heard through sentries.
+    /// The scenario of `seed`.
     pub fn of(seed: u64) -> Self {
-        let mut scenario = Self::among(seed, &Fault::ALL, VARIANTS.len());
-        scenario.layout.sentries = Dice::new(seed, "sentries").pick(&[1, DIRECT]);
-        scenario
+        Self::among(seed, &Fault::ALL, VARIANTS.len())
     }
 
-    /// The scenario that `seed` stood for when there were only these `faults`, so many `variants`, and no sentries.
+    /// The scenario that `seed` stood for when there were only these `faults`, and so many `variants`.
     pub fn among(seed: u64, faults: &[Fault], variants: usize) -> Self {
         let scenario = Self::ordinary(seed, faults, variants);
         if seed < FIRST_GALE { scenario } else { scenario.into_gale(&mut Dice::new(seed, "gale")) }
@@ -122,14 +115,7 @@ impl Scenario {
         let mut kinds = dice.shuffled(faults.iter().copied());
         kinds.truncate(dice.pick(&[2, 4, 8, faults.len()]));
         Self {
-            layout: Layout {
-                host_count,
-                server_count: 2 + dice.index(2),
-                store_count: 1,
-                racks,
-                copies,
-                sentries: DIRECT,
-            },
+            layout: Layout { host_count, server_count: 2 + dice.index(2), store_count: 1, racks, copies },
             weather,
             variant: dice.index(variants),
             hosts_wanted: if storm {
@@ -147,14 +133,7 @@ impl Scenario {
     /// The same job on one host, with nothing going wrong.
     pub fn clean(variant: usize) -> Self {
         Self {
-            layout: Layout {
-                host_count: 1,
-                server_count: 1,
-                store_count: 1,
-                racks: 1,
-                copies: 1,
-                sentries: DIRECT,
-            },
+            layout: Layout { host_count: 1, server_count: 1, store_count: 1, racks: 1, copies: 1 },
             weather: Weather {
                 network_ms_max: 1,
                 first_contact_ms: 0,

@@ -51,10 +51,6 @@ pub struct Args {
     /// How many hosts the pool has. A new leader then knows when it has heard from them all
     #[arg(long, value_name = "N", default_value_t = 0, hide_default_value = true)]
     expect_hosts: usize,
-    /// How many hosts trade heartbeats with the leader; the others do with one of these. It is raised to the
-    /// square root of the pool's size
-    #[arg(long, value_name = "N", default_value_t = CoordinatorConfig::DEFAULT_SENTRIES)]
-    sentries: usize,
     /// Answer and repair, but give no job any hosts
     #[arg(long)]
     no_training: bool,
@@ -93,7 +89,6 @@ async fn serve(args: Args) -> Outcome {
         api_url: format!("{}://{advertised}", if tls.is_some() { "https" } else { "http" }),
         nonce: getrandom::u64()?,
         expected_hosts: args.expect_hosts,
-        sentries: args.sentries,
         trains: !args.no_training,
         // The rest is for the server's own work, and for any hosts beside it.
         memory_bytes: memory::limit_bytes() / 2,

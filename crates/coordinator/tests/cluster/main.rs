@@ -78,7 +78,6 @@ impl Cluster {
             api_url: String::new(),
             nonce: self.starts,
             expected_hosts: hosts.len(),
-            sentries: CoordinatorConfig::DEFAULT_SENTRIES,
             trains: true,
             memory_bytes: u64::MAX,
             records,

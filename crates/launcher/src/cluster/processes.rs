@@ -198,9 +198,6 @@ impl Layout {
         if let Some(place) = &self.settings.archive {
             argv.value("--archive", place);
         }
-        if let Some(count) = self.settings.local.sentries {
-            argv.value("--sentries", count);
-        }
         for root in &self.settings.data_roots {
             argv.path("--data-root", root);
         }

@@ -34,11 +34,6 @@ pub struct LocalSettings {
     #[arg(long)]
     pub encrypt: bool,
 
-    /// How many hosts trade heartbeats with the leading server; the others do with one of these. It is raised
-    /// to the square root of --hosts [default: 32]
-    #[arg(long, value_name = "N")]
-    pub sentries: Option<usize>,
-
     #[command(flatten)]
     pub etcd_tls: EtcdTlsArgs,
 }
