@@ -61,9 +61,10 @@ def same_files(first, second):
     return filecmp.cmpfiles(first, second, FILES, shallow=False)[0] == FILES
 
 
+@pytest.mark.parametrize("gate", ["softmax", "sigmoid"])
 @pytest.mark.parametrize("sizes", [{}, {"top_k": 1, "shared_experts": 2}])
-def test_transformers_gets_the_same_heldout_loss(cluster, spec, sizes):
-    keys = {"model": sizes, "eval.every": 10}
+def test_transformers_gets_the_same_heldout_loss(cluster, spec, sizes, gate):
+    keys = {"model": sizes | {"gate": gate}, "eval.every": 10}
     job, batches = cluster.submit(spec, set=keys).wait(timeout=600), trimtab.Batches(spec, keys)
     tokens, sources = map(torch.from_numpy, batches.heldout())
     for step in (10, 30):
@@ -89,15 +90,18 @@ def test_an_export_loads_whole_and_its_tokenizer_gives_the_prepared_tokens(train
     assert trimtab.Batches(keys, only_json).train(1).tokens[0].tolist() == ids[:129]
 
 
+@pytest.mark.parametrize("gate", ["softmax", "sigmoid"])
 @pytest.mark.parametrize("resaved", [False, True])
-def test_export_import_export_is_bit_identical(cluster, spec, trained, root, tmp_path, resaved):
-    source = root / "trained"
+def test_export_import_export_is_bit_identical(cluster, spec, root, tmp_path, resaved, gate):
+    spec = spec | {"model": MODEL | {"gate": gate}}
+    source = exported = root / f"{gate}-{resaved}"
+    cluster.submit(spec, set={"steps": 3}).wait(timeout=600).export(exported)
     if resaved:
         model = transformers.AutoModelForCausalLM.from_pretrained(source)
-        model.save_pretrained(source := root / "resaved", max_shard_size="100KB")
+        model.save_pretrained(source := root / f"{gate}-resaved", max_shard_size="100KB")
         assert (source / "model.safetensors.index.json").exists()
     cluster.submit(spec, hosts=2, set={**FROZEN, "init.path": source}).wait(timeout=600).export(tmp_path)
-    assert same_files(root / "trained", tmp_path)
+    assert same_files(exported, tmp_path)
 
 
 def test_a_job_starts_from_another_jobs_kept_step_on_any_number_of_hosts(cluster, spec, trained, root):

@@ -1,4 +1,4 @@
-"""The real trainer against transformers' stock Glm4MoeForCausalLM and torch.optim.AdamW.
+"""The real trainer against transformers' stock Ernie4_5_Moe and Glm4Moe classes, and torch.optim.AdamW.
 
 crates/train/examples/oracle.rs takes the steps on three hosts. A step's gradient is read back from AdamW's
 first moment, so what is checked is what the optimizer really received. Errors are relative to each tensor's norm.
@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 import torch
 from safetensors.torch import load_file
-from transformers import Glm4MoeForCausalLM
+from transformers import AutoModelForCausalLM
 
 pytestmark = pytest.mark.filterwarnings("ignore:Initializing zero-element tensors")
 
@@ -34,6 +34,9 @@ MODELS = {
     "wide": ODD | dict(hidden=160, heads=2, seq_len=150, layers=1, init_std=0.07),
     "two-positions": ODD | dict(seq_len=2),
 }
+CLASSES = {"softmax": "Ernie4_5_MoeForCausalLM", "sigmoid": "Glm4MoeForCausalLM"}
+# Ernie4_5_Moe has no heads of odd width.
+CASES = [(model, gate) for model in MODELS for gate in CLASSES if (model, gate) != ("odd-head-width", "softmax")]
 
 
 @pytest.fixture(scope="module")
@@ -61,7 +64,7 @@ class Saved:
 
     def load(self):
         """transformers' default, grouped, experts refuse widths that are not multiples of 4."""
-        model, loading = Glm4MoeForCausalLM.from_pretrained(
+        model, loading = AutoModelForCausalLM.from_pretrained(
             self.folder, experts_implementation="eager", output_loading_info=True
         )
         assert not any(loading.values()), loading
@@ -78,7 +81,7 @@ def train(oracle, folder, model, clip_norm="inf", precision="f32", balance='cont
         eval.tokens = {model["seq_len"]}
         exchange.precision = "{'f32' if precision == 'f32' else 'bf16'}"
         numerics.factors = "{precision}"
-        model = {{ {", ".join(f"{key} = {value}" for key, value in model.items())} }}
+        model = {{ {", ".join(f"{key} = {value!r}" for key, value in model.items())} }}
         balance = {{ capacity_factor = inf, {balance} }}
         [optimizer]
         lr = {LR}
@@ -113,18 +116,22 @@ def assert_close(what, ours, theirs, tolerance=TOLERANCE, noise=0.0):
     assert error <= tolerance * size + noise, f"{what}: off by {error:.3g} in {size:.3g}"
 
 
-def balance_term(logits, demand):
+def balance_term(scores, demand):
     """The `aux` rival's loss for one layer: experts times the sum of each one's share of demand and of score."""
-    scores, demand = logits.sigmoid(), torch.tensor(demand)
+    demand = torch.tensor(demand)
     return AUX_WEIGHT * len(demand) * (demand / demand.sum() * (scores / scores.sum(-1, True)).mean(0)).sum()
 
 
 def check_step(before, after, tolerance=TOLERANCE, aux=False):
     model = before.load()
-    routed = []
-    for layer in model.model.layers:
-        assert layer.mlp.gate.e_score_correction_bias.abs().min() > 0
-        layer.mlp.gate.register_forward_hook(lambda _module, _inputs, outputs: routed.append(outputs[0]))
+    routed, softmax = [], type(model).__name__ == CLASSES["softmax"]
+
+    def keep_scores(_module, _inputs, outputs):
+        routed.append(outputs[0].softmax(-1) if softmax else outputs[0].sigmoid())
+
+    for router in (layer.mlp.gate for layer in model.model.layers):
+        assert (router.moe_statics if softmax else router).e_score_correction_bias.abs().min() > 0
+        router.register_forward_hook(keep_scores)
     logits = model(after.batch[:, :-1]).logits
     loss = torch.nn.functional.cross_entropy(logits.flatten(0, 1), after.batch[:, 1:].flatten())
     demands = [layer["demand"] for layer in after.record["layers"]]
@@ -141,15 +148,17 @@ def check_step(before, after, tolerance=TOLERANCE, aux=False):
         assert_close(name, our_gradient(before, after, name), gradient, tolerance, noise)
 
 
-@pytest.mark.parametrize("model", MODELS)
-def test_logits_loss_and_every_gradient_match_transformers(oracle, tmp_path, model):
-    for before, after in train(oracle, tmp_path, MODELS[model]):
+@pytest.mark.parametrize("model, gate", CASES)
+def test_logits_loss_and_every_gradient_match_transformers(oracle, tmp_path, model, gate):
+    for before, after in train(oracle, tmp_path, MODELS[model] | dict(gate=gate)):
+        assert type(before.load()).__name__ == CLASSES[gate]
         check_step(before, after)
 
 
-def test_the_aux_rivals_gradients_match(oracle, tmp_path):
+@pytest.mark.parametrize("gate, top_k", [("sigmoid", 3), ("softmax", 3), ("softmax", 1)])
+def test_the_aux_rivals_gradients_match(oracle, tmp_path, gate, top_k):
     balance = f'controller = "aux", aux.weight = {AUX_WEIGHT}'
-    for before, after in train(oracle, tmp_path, ODD, balance=balance):
+    for before, after in train(oracle, tmp_path, ODD | dict(gate=gate, top_k=top_k), balance=balance):
         check_step(before, after, aux=True)
 
 

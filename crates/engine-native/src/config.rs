@@ -36,8 +36,30 @@ pub struct ModelConfig {
     pub expert_width: usize,
     /// Experts that every token passes through, on its own host.
     pub shared_experts: usize,
-    /// Standard deviation of the initial matrices.
+    /// How the router's logits become scores.
+    pub gate: Gate,
+    /// Standard deviation of the initial matrices, except a softmax router's.
     pub init_std: f64,
+}
+
+/// How the router's logits become scores. The choice also decides which transformers class the model is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Gate {
+    /// A softmax over all experts, as in `Ernie4_5_MoeForCausalLM`.
+    Softmax,
+    /// A sigmoid for each expert, as in `Glm4MoeForCausalLM`.
+    Sigmoid,
+}
+
+impl Gate {
+    /// The value of `model.gate` in a job file.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Softmax => "softmax",
+            Self::Sigmoid => "sigmoid",
+        }
+    }
 }
 
 impl Default for ModelConfig {
@@ -51,6 +73,7 @@ impl Default for ModelConfig {
             top_k: 2,
             expert_width: 256,
             shared_experts: 0,
+            gate: Gate::Sigmoid,
             init_std: 0.02,
         }
     }
@@ -89,6 +112,15 @@ impl ModelConfig {
             ),
         )?;
         require(
+            self.gate == Gate::Sigmoid || self.head_dim().is_multiple_of(2),
+            "model.gate",
+            format!(
+                "is softmax, whose transformers class needs heads of even width, and these are {} wide: \
+                 set it to sigmoid, or change model.heads",
+                self.head_dim()
+            ),
+        )?;
+        require(
             init_std > 0.0 && init_std.is_finite(),
             "model.init_std",
             format!("is {init_std}: set it above 0, such as 0.02"),
@@ -103,6 +135,15 @@ impl ModelConfig {
     /// The leading part of a head that RoPE turns: all of it, less the last value of an odd width.
     pub(crate) fn rotary_dim(&self) -> usize {
         self.head_dim() & !1
+    }
+
+    /// Standard deviation of the initial routers. A softmax router starts as PyTorch's linear layers do, which gives
+    /// its logits the same spread at every width. `journal/softmax-gates.md` has the measurements.
+    pub(crate) fn router_init_std(&self) -> f64 {
+        match self.gate {
+            Gate::Softmax => 1.0 / (3.0 * self.hidden as f64).sqrt(),
+            Gate::Sigmoid => self.init_std,
+        }
     }
 
     /// Shared experts act as one wide expert.

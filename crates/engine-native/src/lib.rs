@@ -1,4 +1,5 @@
-//! The mathematics of transformers' `Glm4MoeForCausalLM`, forward and backward, with AdamW.
+//! The mathematics of transformers' `Ernie4_5_MoeForCausalLM` (softmax gates) and `Glm4MoeForCausalLM` (sigmoid
+//! gates), forward and backward, with AdamW.
 //!
 //! Every pass is a pure function of one *unit*: a pack of whole sequences, or a block of one expert's rows. It
 //! takes the calling thread's [`Scratch`], and allocates nothing once that has grown. The passes of a step:
@@ -29,7 +30,7 @@ mod optimizer;
 mod same_bits;
 mod weights;
 
-pub use config::{ConfigError, ModelConfig, OptimizerConfig};
+pub use config::{ConfigError, Gate, ModelConfig, OptimizerConfig};
 pub use gradient::OutOfRange;
 pub use layers::{RoutedGradient, Scratch, Tape};
 pub use layout::{Layout, Tensor};

@@ -69,8 +69,10 @@ impl Model {
         let mut values = vec![1.0; layout.parameters()];
         for matrix in layout.tensors().iter().filter(|tensor| tensor.shape.len() == 2) {
             let random = Random::new(seed, &format!("{prefix}{}", matrix.name));
+            let is_router = matrix.name.ends_with(".mlp.gate.weight");
+            let std = if is_router { self.config.router_init_std() } else { self.config.init_std };
             for (index, value) in values[matrix.range.clone()].iter_mut().enumerate() {
-                *value = (random.normal(index as u64) * self.config.init_std) as f32;
+                *value = (random.normal(index as u64) * std) as f32;
             }
         }
         values

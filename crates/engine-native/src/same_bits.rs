@@ -18,6 +18,7 @@ fn odd_sizes() -> ModelConfig {
         top_k: 3,
         expert_width: 83,
         shared_experts: 1,
+        gate: Gate::Sigmoid,
         init_std: 0.1,
     }
 }
@@ -94,7 +95,9 @@ fn every_path_gives_the_same_bits_whatever_the_scratch_held() {
     let mut used = Scratch::default();
     let large = model(&ModelConfig { hidden: 96, seq_len: 160, ..odd_sizes() }, F32);
     let large_integers = model(large.config(), Int16);
-    for config in [odd_sizes(), ModelConfig::default(), ModelConfig { seq_len: 1, top_k: 1, ..odd_sizes() }] {
+    let softmax = ModelConfig { gate: Gate::Softmax, hidden: 66, ..odd_sizes() };
+    let top_1 = |config| ModelConfig { seq_len: 1, top_k: 1, ..config };
+    for config in [odd_sizes(), ModelConfig::default(), top_1(odd_sizes()), softmax.clone(), top_1(softmax)] {
         for (precision, aux) in [(Int16, false), (Bf16, false), (F32, false), (Int16, true), (Bf16, true)] {
             let dense = model(&config, precision).initial_dense(1);
             let expected =

@@ -51,7 +51,10 @@ impl InitConfig {
             ("shared_experts", model.shared_experts, theirs.shared_experts),
         ];
         let wrong = sizes.iter().filter(|(_, ours, theirs)| ours != theirs);
-        let remedies: Vec<_> = wrong.map(|(key, _, theirs)| format!("model.{key} = {theirs}")).collect();
+        let mut remedies: Vec<_> = wrong.map(|(key, _, theirs)| format!("model.{key} = {theirs}")).collect();
+        if model.gate != theirs.gate {
+            remedies.push(format!("model.gate = \"{}\"", theirs.gate.name()));
+        }
         if !remedies.is_empty() {
             return Err(JobError::key(
                 "init",

@@ -125,6 +125,7 @@ fn logits(job: &Job, tensors: &[NamedTensor], batch: &[Vec<u32>]) -> NamedTensor
         layout
             .tensors()
             .iter()
+            .filter(|tensor| !tensor.range.is_empty())
             .flat_map(|tensor| named[&*format!("{prefix}{}", tensor.name)])
             .copied()
             .collect()
@@ -141,7 +142,7 @@ fn logits(job: &Job, tensors: &[NamedTensor], batch: &[Vec<u32>]) -> NamedTensor
         model.layer_forward(&dense, layer, &mut stream, &mut tape, &mut scratch);
         for (normed, row) in tape.normed().chunks(config.hidden).zip(stream.chunks_mut(config.hidden)) {
             model.router_scores(&dense, layer, normed, &mut scores, &mut scratch);
-            top_k(&scores, named[&*hugging_face::bias_name(layer)], config.top_k, &mut chosen);
+            top_k(&scores, named[&*hugging_face::bias_tensor(config, layer).0], config.top_k, &mut chosen);
             for (&choice, output) in chosen.iter().zip(outputs.chunks_mut(config.hidden)) {
                 model.load_expert(
                     &flat(&hugging_face::expert_prefix(layer, choice as usize), model.expert_layout()),

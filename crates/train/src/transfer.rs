@@ -59,11 +59,8 @@ fn read_share(
     let mut state =
         State::without_experts(job, read("", &Layout::of_dense(config, job.vocab), &mut replicated)?);
     for (layer, controller) in state.controllers.iter_mut().enumerate() {
-        controller.set_bias(&folder.read(
-            &hugging_face::bias_name(layer),
-            &[config.experts],
-            &mut replicated,
-        )?);
+        let (name, shape) = hugging_face::bias_tensor(config, layer);
+        controller.set_bias(&folder.read(&name, &shape, &mut replicated)?);
     }
     let mut sum = if rank == 0 { replicated } else { TensorSum::default() };
     for (number, piece) in Pieces::of(job).at(rank, hosts) {

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 pub use digest::TensorSum;
 pub use export::{ExportFile, config_json, safetensors_header, tokenizer_config_json};
 pub use import::ModelFolder;
-use trimtab_engine_native::{Layout, ModelConfig, hugging_face};
+use trimtab_engine_native::{Gate, Layout, ModelConfig, hugging_face};
 
 /// A folder that cannot be used. The message names the file and the remedy.
 #[derive(Debug, thiserror::Error)]
@@ -40,6 +40,10 @@ pub fn tensors(config: &ModelConfig, vocab: usize) -> Vec<(String, Vec<usize>)> 
             .for_each(|expert| add(&hugging_face::expert_prefix(layer, expert), &expert_layout));
     }
     add("", &Layout::of_dense(config, vocab));
-    tensors.extend((0..config.layers).map(|layer| (hugging_face::bias_name(layer), vec![config.experts])));
+    tensors.extend((0..config.layers).map(|layer| hugging_face::bias_tensor(config, layer)));
+    if config.gate == Gate::Softmax {
+        // Without shared experts, Glm4Moe expects empty tensors for them and Ernie4_5_Moe expects none.
+        tensors.retain(|(_, shape)| !shape.contains(&0));
+    }
     tensors
 }

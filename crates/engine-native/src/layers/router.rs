@@ -1,13 +1,16 @@
-//! The router's sigmoid scores. Choosing among them is the business of `trimtab-balance`.
+//! The router's scores: a softmax or sigmoids. Choosing among them is the business of `trimtab-balance`.
 //!
 //! Only chosen scores reach the loss, so the backward pass costs `top_k` rows a token however many experts there
-//! are. The exception is the `aux` rival's balance term, which touches every score.
+//! are. That holds for a softmax too, because its denominator cancels in the gates. The exceptions touch every
+//! score: the auxiliary loss of `aux`, and a softmax with one choice, whose gate is the probability itself.
 
-use trimtab_numerics::{Matrix, Vector, View, ViewMut, add_scaled, dispatch, dot, for_lanes, tiles};
+use std::f32::consts::LOG2_E;
 
-use super::Factors;
+use trimtab_numerics::{Matrix, Vector, View, ViewMut, add_scaled, dispatch, dot, for_lanes, scale, tiles};
+
+use super::{Factors, softmax};
 use crate::gradient::Sums;
-use crate::{DenseWeights, Model, OutOfRange};
+use crate::{DenseWeights, Gate, Model, OutOfRange};
 
 const TILE_ROWS: usize = 32;
 
@@ -54,7 +57,7 @@ impl Model {
                 logits.view_mut(),
                 factors,
             );
-            dispatch!(self.path(), sigmoid(logits.view(), scores.rows_mut(rows)));
+            dispatch!(self.path(), score(self.config.gate, logits, scores.rows_mut(rows)));
         }
     }
 
@@ -76,19 +79,32 @@ impl Model {
                 && routed.d_inputs.len() == routed.experts.len() * hidden
         );
         let (normed, mut d_normed) = (View::new(normed, hidden), ViewMut::new(d_normed, hidden));
-        let Some(aux) = routed.aux else {
-            return dispatch!(self.path(), sparse_backward(weights, offset, normed, routed, d_normed, sums));
-        };
+        let gate = self.config.gate;
+        let gate_is_probability = gate == Gate::Softmax && self.config.top_k == 1;
+        if routed.aux.is_none() && !gate_is_probability {
+            return dispatch!(
+                self.path(),
+                sparse_backward(gate, weights, offset, normed, routed, d_normed, sums)
+            );
+        }
         let router = &weights.layers[layer].router;
         let mut d_weight = scratch.d_weight.zeroed(self.config.experts, hidden);
         for rows in tiles(normed.height(), TILE_ROWS) {
             let (inputs, mut logits) =
-                (normed.rows(rows.clone()), scratch.scores.shaped(rows.len(), aux.len()));
+                (normed.rows(rows.clone()), scratch.scores.shaped(rows.len(), self.config.experts));
             router.apply(self.products, inputs, logits.view_mut(), &mut scratch.factors);
-            dispatch!(self.path(), aux_backward(aux, logits.view_mut()));
+            match (gate, routed.aux) {
+                (Gate::Sigmoid, Some(aux)) => {
+                    dispatch!(self.path(), sigmoid_aux_backward(aux, logits.view_mut()))
+                }
+                _ => {
+                    let first_choice = gate_is_probability.then_some(rows.start);
+                    dispatch!(self.path(), softmax_backward(routed, first_choice, logits.view_mut()));
+                }
+            }
             for choice in rows.start * self.config.top_k..rows.end * self.config.top_k {
                 logits.row_mut(choice / self.config.top_k - rows.start)[routed.experts[choice] as usize] +=
-                    routed.d_logit(choice);
+                    routed.d_logit(gate, choice);
             }
             router.back(
                 self.products,
@@ -107,25 +123,38 @@ impl Model {
 }
 
 impl RoutedGradient<'_> {
+    /// For a softmax, this leaves out what flows through the denominator.
     #[inline(always)]
-    fn d_logit(&self, choice: usize) -> f32 {
-        self.d_scores[choice] * self.scores[choice] * (1.0 - self.scores[choice])
+    fn d_logit(&self, gate: Gate, choice: usize) -> f32 {
+        let d_log_score = self.d_scores[choice] * self.scores[choice];
+        match gate {
+            Gate::Softmax => d_log_score,
+            Gate::Sigmoid => d_log_score * (1.0 - self.scores[choice]),
+        }
     }
 }
 
 #[inline(always)]
-fn sigmoid<V: Vector>(logits: View, mut scores: ViewMut) {
+fn score<V: Vector>(gate: Gate, mut logits: ViewMut, mut scores: ViewMut) {
+    let experts = logits.width();
     for row in 0..logits.height() {
-        let (logits, scores) = (logits.row(row), &mut scores.row_mut(row)[..logits.width()]);
-        for_lanes!(logits.len(), |at| {
-            V::read(logits, at).sigmoid().write(scores, at);
-        });
+        let scores = &mut scores.row_mut(row)[..experts];
+        if gate == Gate::Softmax {
+            let (_, total) = softmax::exponentiate::<V>(logits.row_lines_mut(row), experts, LOG2_E);
+            scale::<V>(logits.row(row), 1.0 / total, scores);
+        } else {
+            let logits = logits.row(row);
+            for_lanes!(experts, |at| {
+                V::read(logits, at).sigmoid().write(scores, at);
+            });
+        }
     }
 }
 
 /// Each assignment is a unit of its own. A token chooses an expert at most once, so the range check holds.
 #[inline(always)]
 fn sparse_backward<V: Vector>(
+    gate: Gate,
     weights: &DenseWeights,
     offset: usize,
     normed: View,
@@ -141,7 +170,7 @@ fn sparse_backward<V: Vector>(
         });
         for choice in token * top_k..(token + 1) * top_k {
             let (d_logit, row_offset) =
-                (routed.d_logit(choice), offset + routed.experts[choice] as usize * hidden);
+                (routed.d_logit(gate, choice), offset + routed.experts[choice] as usize * hidden);
             add_scaled::<V>(d_normed, d_logit, weights.row_at(row_offset));
             add_scaled::<V>(d_normed, 1.0, &routed.d_inputs[choice * hidden..]);
             sums.add_token::<V>(row_offset, normed.row(token), d_logit)?;
@@ -150,9 +179,26 @@ fn sparse_backward<V: Vector>(
     Ok(())
 }
 
-/// Turns logits into the balance term's gradient with respect to them.
+/// Turns a softmax's logits into the part of their gradient that [`RoutedGradient::d_logit`] leaves out: the
+/// auxiliary loss's, and, if each row has one choice from `first_choice` on, the denominator's.
 #[inline(always)]
-fn aux_backward<V: Vector>(coefficients: &[f32], mut logits: ViewMut) {
+fn softmax_backward<V: Vector>(routed: &RoutedGradient, first_choice: Option<usize>, mut logits: ViewMut) {
+    let (experts, coefficients) = (logits.width(), routed.aux.unwrap_or_default());
+    for row in 0..logits.height() {
+        let (_, total) = softmax::exponentiate::<V>(logits.row_lines_mut(row), experts, LOG2_E);
+        let (powers, per_total) = (logits.row_mut(row), 1.0 / total);
+        let gate_term = first_choice.map_or(0.0, |first| routed.d_logit(Gate::Softmax, first + row));
+        let mean_d_score = V::splat(dot::<V>(coefficients, powers) * per_total + gate_term);
+        for_lanes!(experts, |at| {
+            let score = V::read(powers, at) * V::splat(per_total);
+            ((V::read(coefficients, at) - mean_d_score) * score).write(powers, at);
+        });
+    }
+}
+
+/// Turns logits into the auxiliary loss's gradient with respect to them.
+#[inline(always)]
+fn sigmoid_aux_backward<V: Vector>(coefficients: &[f32], mut logits: ViewMut) {
     for row in 0..logits.height() {
         let (scores, mut total) = (logits.row_mut(row), V::splat(0.0));
         for_lanes!(scores.len(), |at| {
