@@ -107,7 +107,7 @@ def start_pool(stack, options, program, data, slowness):
         cores = (0.5 if number < options.slow_hosts else 1) / slowness
         address, on_machine = add_machine(stack, number, cores, options.link_mb_s / slowness)
         host = ["host", "--id", f"h{number:03}", "--dir", folder / str(number), "--threads", 1, "--rack", number]
-        host += ["--servers", f"{ROUTER_ADDRESS}:7401", "--listen", f"{address}:7402", "--silence", int(4 * slowness)]
+        host += ["--servers", f"{ROUTER_ADDRESS}:7401", "--listen", f"{address}:7402", "--heartbeat-timeout", int(4 * slowness)]
         hosts.append(launch(stack, *on_machine, program, *host))
     return hosts
 

@@ -63,7 +63,7 @@ class Cluster:
         return urllib.request.urlopen(request, timeout=3).read()
 
     def epoch(self, job):
-        return int(re.search(rf'^trimtab_job_epoch{{id="{job}".*}} (\d+)', self.metrics().decode(), re.MULTILINE)[1])
+        return int(re.search(rf'^trimtab_job_generation{{id="{job}".*}} (\d+)', self.metrics().decode(), re.MULTILINE)[1])
 
     def submit(self, job, *settings):
         settings = [f"--set={setting}" for setting in (f"data.path={self.pool}/data", "hosts=5", *settings)]

@@ -8,13 +8,13 @@ use tokio::io::{AsyncWriteExt, copy_bidirectional};
 use tokio::time::timeout;
 use trimtab_net::{Endpoint, InMemory, Network, Purpose, Secret};
 use trimtab_fuzz::block_on;
-use trimtab_checkpoint::files::{Inventory, Peer};
+use trimtab_checkpoint::files::{DiskListing, Peer};
 use trimtab_checkpoint::saved::Manifest;
 
 const FRAME_BYTES_MAX: usize = 1 << 20;
 
 /// The richest types that travel.
-type Head = Result<(Peer, Inventory), Option<Manifest>>;
+type Head = Result<(Peer, DiskListing), Option<Manifest>>;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let [mode, bytes @ ..] = input else { return };

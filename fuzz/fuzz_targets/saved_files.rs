@@ -10,14 +10,14 @@ use trimtab_train::read_ledger;
 use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::saved::{Manifest, history};
 
-/// A job for each controller, and the pieces of its first step.
+/// A job for each controller, and the chunks of its first step.
 static SAVED: LazyLock<[(Job, Vec<(u32, Bytes)>); 4]> = LazyLock::new(|| {
     ["steer", "pid", "quantile", "sign"].map(|controller| {
         let sets = [format!("balance.controller={controller}")];
         let spec = JobSpec::parse(include_str!("../seeds/job_file/small.toml"), &sets).unwrap();
         let job = Job::bind(spec, &DATA).unwrap();
         let output = train(&job, None, 1).unwrap();
-        (job, output.pieces.into_iter().map(|(index, range)| (index, output.bytes.slice(range))).collect())
+        (job, output.chunks.into_iter().map(|(index, range)| (index, output.bytes.slice(range))).collect())
     })
 });
 
@@ -26,8 +26,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| match input {
     [1, bytes @ ..] =>
         history::entries(Bytes::copy_from_slice(bytes)).for_each(|entry| drop(read_ledger(1, &entry))),
     [2, bytes @ ..] => drop(FileId::parse(&String::from_utf8_lossy(bytes))),
-    [3, job, piece, low, high, bytes @ ..] =>
-        shard(*job, *piece, u16::from_le_bytes([*low, *high]).into(), bytes),
+    [3, job, chunk, low, high, bytes @ ..] =>
+        shard(*job, *chunk, u16::from_le_bytes([*low, *high]).into(), bytes),
     _ => {}
 });
 
@@ -39,13 +39,13 @@ fn manifest(bytes: &[u8]) {
     }
 }
 
-/// Writes `bytes` over one piece, or with none cuts it short, and trains on.
-fn shard(job: u8, piece: u8, offset: usize, bytes: &[u8]) {
-    let (job, mut pieces) = SAVED[usize::from(job) % SAVED.len()].clone();
-    let piece = usize::from(piece) % pieces.len();
-    let old = &pieces[piece].1;
+/// Writes `bytes` over one chunk, or with none cuts it short, and trains on.
+fn shard(job: u8, chunk: u8, offset: usize, bytes: &[u8]) {
+    let (job, mut chunks) = SAVED[usize::from(job) % SAVED.len()].clone();
+    let chunk = usize::from(chunk) % chunks.len();
+    let old = &chunks[chunk].1;
     let offset = offset % old.len();
     let rest = old.get(offset + bytes.len()..).filter(|_| !bytes.is_empty()).unwrap_or_default();
-    pieces[piece].1 = [&old[..offset], bytes, rest].concat().into();
-    let _refused = train(&job, Some((1, pieces)), 2);
+    chunks[chunk].1 = [&old[..offset], bytes, rest].concat().into();
+    let _refused = train(&job, Some((1, chunks)), 2);
 }

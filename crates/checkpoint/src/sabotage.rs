@@ -11,13 +11,13 @@ pub enum Bug {
     CommitBeforeSecondCopy,
     /// Files are acknowledged without being synced.
     NoFsync,
-    /// A commit overwrites the job's record, whatever epoch and step that holds.
+    /// A commit overwrites the job's record, whatever generation and step that holds.
     NoFencing,
-    /// A new epoch starts with a fresh controller.
+    /// A new generation starts with a fresh controller.
     ControllerNotRestored,
     /// An expert processes one row twice.
     RepeatedRow,
-    /// Editions of the register that are newer than the store's are ignored.
+    /// Revisions of the register that are newer than the store's are ignored.
     TrustsAnOldStore,
     /// A leader that was frozen answers at once, if the store still has its lease.
     TrustsAnOldLease,

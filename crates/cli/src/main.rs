@@ -30,7 +30,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    trimtab_launcher::process::tether::accept();
+    trimtab_launcher::process::parent_watch::accept();
     let cli = Cli::parse();
     output::log_to_stderr();
     let forced_path = trimtab_numerics::Path::forced().bad_input();

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::Parser;
-use trimtab_collectives::{Lane, Mesh, MeshOptions, Route, Switchboard};
+use trimtab_collectives::{Lane, Mesh, MeshListener, MeshOptions, Route};
 use trimtab_net::{Endpoint, Secret, Tcp};
 
 #[derive(Clone, Parser)]
@@ -98,14 +98,15 @@ async fn run(options: Options) -> Result<()> {
     let endpoint = Endpoint::new(Arc::new(Tcp), secret.parse()?, options.encrypt);
     let port = addresses[rank].rsplit(':').next().unwrap_or_default();
     let interface = if options.local.is_some() { "127.0.0.1" } else { "0.0.0.0" };
-    let switchboard = Switchboard::default();
-    tokio::spawn(switchboard.clone().serve(endpoint.listen(&format!("{interface}:{port}")).await?));
+    let mesh_listener = MeshListener::default();
+    tokio::spawn(mesh_listener.clone().serve(endpoint.listen(&format!("{interface}:{port}")).await?));
 
     for (id, &route) in (0..).zip(&options.routes) {
         // Members are started by hand, so some may be a long time coming.
         let long = Duration::from_secs(120);
-        let settings = MeshOptions { silence: long, join_patience: long, route, ..MeshOptions::default() };
-        let mesh = Mesh::join(&endpoint, &switchboard, id, rank, addresses.clone(), settings);
+        let settings =
+            MeshOptions { heartbeat_timeout: long, join_timeout: long, route, ..MeshOptions::default() };
+        let mesh = Mesh::join(&endpoint, &mesh_listener, id, rank, addresses.clone(), settings);
         let mut lane = mesh.lane(0);
         for (name, operations) in measurements(&options) {
             let (first, samples, sent_bytes) = measure(&mut lane, &operations, options.samples).await?;

@@ -2,7 +2,7 @@
 //!
 //! Two layers on top of `trimtab_net`:
 //!
-//! - `mesh`: a [`Mesh`] joins the hosts of one epoch, opens links as they are needed and watches them.
+//! - `mesh`: a [`Mesh`] joins the hosts of one generation, opens links as they are needed and watches them.
 //! - `collectives`: a [`Lane`] of a mesh runs all-to-all, all-reduce, scan, gather and broadcast.
 //!
 //! ```
@@ -20,4 +20,4 @@ mod collectives;
 mod mesh;
 
 pub use collectives::{Lane, LaneStats, Route, RowShape, Scan, Summing, add_packed, pack};
-pub use mesh::{Mesh, MeshError, MeshErrorKind, MeshOptions, Switchboard};
+pub use mesh::{Mesh, MeshError, MeshErrorKind, MeshListener, MeshOptions};

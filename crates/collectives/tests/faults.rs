@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout};
-use trimtab_collectives::{Lane, Mesh, MeshError, MeshErrorKind, MeshOptions, Switchboard};
+use trimtab_collectives::{Lane, Mesh, MeshError, MeshErrorKind, MeshListener, MeshOptions};
 use trimtab_net::{Endpoint, InMemory, Listener, Network, Secret, Stream, Tcp};
 
 const SECRET: Secret = Secret::from_bytes([1; 32]);
@@ -68,20 +68,21 @@ impl Network for Flawed {
 struct Hosts {
     endpoint: Endpoint,
     addresses: Vec<String>,
-    switchboards: Vec<Switchboard>,
+    mesh_listeners: Vec<MeshListener>,
 }
 
 impl Hosts {
     async fn listening(network: impl Network, wanted: &[&str]) -> Self {
         let endpoint = Endpoint::new(Arc::new(network), SECRET, false);
-        let (mut addresses, mut switchboards) = (Vec::new(), Vec::new());
+        let (mut addresses, mut mesh_listeners) = (Vec::new(), Vec::new());
         for address in wanted {
-            let (acceptor, switchboard) = (endpoint.listen(address).await.unwrap(), Switchboard::default());
+            let (acceptor, mesh_listener) =
+                (endpoint.listen(address).await.unwrap(), MeshListener::default());
             addresses.push(acceptor.address().to_owned());
-            tokio::spawn(switchboard.clone().serve(acceptor));
-            switchboards.push(switchboard);
+            tokio::spawn(mesh_listener.clone().serve(acceptor));
+            mesh_listeners.push(mesh_listener);
         }
-        Self { endpoint, addresses, switchboards }
+        Self { endpoint, addresses, mesh_listeners }
     }
 
     fn join(&self, rank: usize) -> Mesh {
@@ -91,7 +92,7 @@ impl Hosts {
     fn join_mesh(&self, id: u128, rank: usize) -> Mesh {
         Mesh::join(
             &self.endpoint,
-            &self.switchboards[rank],
+            &self.mesh_listeners[rank],
             id,
             rank,
             self.addresses.clone(),

@@ -1,6 +1,6 @@
-//! From what an epoch's hosts reported, to who should sit the next one out.
+//! From what a generation's hosts reported, to who should sit the next one out.
 //!
-//! A wrong verdict costs time and nothing else, so this only has to converge: whatever keeps epochs
+//! A wrong verdict costs time and nothing else, so this only has to converge: whatever keeps generations
 //! from saving steps must end up blamed on somebody.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -31,7 +31,7 @@ pub(super) enum Verdict {
 
 /// Judges `faults`, in the order in which they were reported by hosts that are all still present.
 ///
-/// `repeated` says that the epoch before also ended without saving a step. `offences` breaks ties
+/// `repeated` says that the generation before also ended without saving a step. `offences` breaks ties
 /// between the two ends of a link, so that they take turns at being left out.
 pub(super) fn judge(
     faults: &[(HostId, Fault)],

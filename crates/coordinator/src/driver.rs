@@ -1,7 +1,7 @@
-//! A job's coordinator: it forms one epoch after another, and commits their steps.
+//! A job's coordinator: it forms one generation after another, and commits their steps.
 //!
-//! Invariant: a step is committed by swapping (epoch, step - 1) for (epoch, step, manifest), so an older
-//! epoch can commit nothing, however late it wakes.
+//! Invariant: a step is committed by swapping (generation, step - 1) for (generation, step, manifest), so an older
+//! generation can commit nothing, however late it wakes.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -11,25 +11,25 @@ use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::{HostId, JobId};
 
 use super::{
-    Recovery, Wish, blame,
-    epoch::{Ending, Epoch},
+    DesiredState, Recovery, blame,
+    generation::{Ending, Generation},
     jobs::{self, JobRecord, Saved},
     register,
     schedule::reschedule,
     term::{Deposed, Term},
 };
-use trimtab_protocol::{Fault, Order, Receipt, Report};
+use trimtab_protocol::{CommitAck, Fault, Order, Report};
 use trimtab_train::StepRecord;
 
 /// After the first report of a fault, how long to wait for others, or for the loss that explains it.
 const REPORT_WINDOW: Duration = Duration::from_millis(500);
 const RETRY_FIRST: Duration = Duration::from_millis(25);
 const RETRY_MAX: Duration = Duration::from_secs(2);
-/// A job is called stalled once this many epochs in a row have failed without saving a step.
-const STALLED_AFTER_EPOCHS: u32 = 3;
+/// A job is called stalled once this many generations in a row have failed without saving a step.
+const STALLED_AFTER_GENERATIONS: u32 = 3;
 /// A step that fails its checks this often is no accident, and the job fails.
 const REFUSALS_MAX: u32 = 8;
-/// Speeds are noisy while an epoch warms up.
+/// Speeds are noisy while a generation warms up.
 const SPEED_SETTLES_AFTER: Duration = Duration::from_secs(20);
 const RECENT_RECORDS: usize = 128;
 const RECOVERIES_KEPT: usize = 100;
@@ -37,7 +37,7 @@ const RECOVERIES_KEPT: usize = 100;
 struct Driver {
     term: Arc<Term>,
     job: JobId,
-    /// Epochs that have failed since the last saved step, and how many of those refused a step.
+    /// Generations that have failed since the last saved step, and how many of those refused a step.
     failures: u32,
     refusals: u32,
     /// What interrupted the job, and when, until it saves a step again.
@@ -60,12 +60,12 @@ pub(super) async fn drive(term: Arc<Term>, job: JobId) -> Result<(), Deposed> {
             term.repair.notify_one();
             return Ok(());
         }
-        let ending = match Epoch::form(&term, &job).await? {
-            Ok(mut epoch) => {
+        let ending = match Generation::form(&term, &job).await? {
+            Ok(mut generation) => {
                 // The hosts are at work meanwhile.
-                register::announce_run(&term, &job, epoch.scribes.clone()).await?;
-                let ending = driver.watch(&mut epoch).await?;
-                epoch.dismiss(&term);
+                register::announce_run(&term, &job, generation.manifest_holders.clone()).await?;
+                let ending = driver.watch(&mut generation).await?;
+                generation.dismiss(&term);
                 ending
             }
             Err(ending) => ending,
@@ -76,18 +76,18 @@ pub(super) async fn drive(term: Arc<Term>, job: JobId) -> Result<(), Deposed> {
 }
 
 impl Driver {
-    /// Commits the epoch's steps until something ends it.
-    async fn watch(&mut self, epoch: &mut Epoch) -> Result<Ending, Deposed> {
+    /// Commits the generation's steps until something ends it.
+    async fn watch(&mut self, generation: &mut Generation) -> Result<Ending, Deposed> {
         let mut changes = self.term.control.subscribe();
         changes.mark_changed();
         let (mut faults, mut deadline) = (Vec::new(), None);
         loop {
             tokio::select! {
                 biased;
-                Some((host, report)) = epoch.inbox.recv() => match report {
+                Some((host, report)) = generation.inbox.recv() => match report {
                     Report::Prepared { manifest, record_json } => match serde_json::from_slice(&record_json) {
                         Ok(record) => {
-                            if !self.commit(epoch, manifest, record).await? {
+                            if !self.commit(generation, manifest, record).await? {
                                 return Ok(Ending::Dismissed);
                             }
                         }
@@ -99,22 +99,28 @@ impl Driver {
                     }
                 },
                 _ = changes.changed() => {
-                    if let Some(ending) = epoch.reason_to_end(&self.term) {
+                    if let Some(ending) = generation.reason_to_end(&self.term) {
                         return Ok(ending);
                     }
                 }
-                () = sleep_until(deadline.unwrap_or(epoch.began)), if deadline.is_some() => {
+                () = sleep_until(deadline.unwrap_or(generation.began)), if deadline.is_some() => {
                     return Ok(Ending::Faults(faults));
                 }
             }
         }
     }
 
-    /// The swap that makes a step exist. Says whether the epoch goes on.
-    async fn commit(&mut self, epoch: &Epoch, manifest: FileId, record: StepRecord) -> Result<bool, Deposed> {
+    /// The swap that makes a step exist. Says whether the generation goes on.
+    async fn commit(
+        &mut self,
+        generation: &Generation,
+        manifest: FileId,
+        record: StepRecord,
+    ) -> Result<bool, Deposed> {
         let step = manifest.step;
         let advance = |now: Option<&JobRecord>| {
-            let is_next = |now: &&JobRecord| now.epoch == epoch.id.number && now.saved_step() + 1 == step;
+            let is_next =
+                |now: &&JobRecord| now.generation == generation.id.number && now.saved_step() + 1 == step;
             let mut next = now.filter(|now| is_next(now) || planted(Bug::NoFencing))?.clone();
             next.saved = Some(Saved { manifest, digest: record.digest.clone() });
             Some(next)
@@ -124,17 +130,20 @@ impl Driver {
         }
 
         let (state, now) = (&mut *self.term.state.lock(), Instant::now());
-        for id in epoch.sessions.keys() {
-            state.hosts.entry(id.clone()).and_modify(|host| host.standing.served(now));
+        for id in generation.sessions.keys() {
+            state.hosts.entry(id.clone()).and_modify(|host| host.backoff.served(now));
         }
-        if let Some(verdict) = blame::too_slow(&record).filter(|_| now - epoch.began > SPEED_SETTLES_AFTER) {
+        if let Some(verdict) =
+            blame::too_slow(&record).filter(|_| now - generation.began > SPEED_SETTLES_AFTER)
+        {
             state.apply(&self.job, verdict);
         }
         let entry = state.job(&self.job);
         (self.failures, self.refusals) = (0, 0);
         (entry.live.trouble, entry.live.awaits_first_step) = (None, false);
         if let Some((cause, since)) = self.interruption.take() {
-            let (at, seconds, hosts) = (record.saved_at, (now - since).as_secs_f64(), epoch.members.len());
+            let (at, seconds, hosts) =
+                (record.saved_at, (now - since).as_secs_f64(), generation.members.len());
             push_bounded(
                 &mut entry.live.recoveries,
                 Recovery { step, at, cause, seconds, hosts },
@@ -142,10 +151,11 @@ impl Driver {
             );
         }
         push_bounded(&mut entry.live.recent, Arc::new(record), RECENT_RECORDS);
-        let (receipt, goes_on) =
-            (Receipt { step, pinned: entry.pinned_steps().collect() }, !entry.record.is_done());
-        if let Some(session) = state.hosts.get(&epoch.members[0]).and_then(|host| host.session.as_ref()) {
-            session.order(Order::Committed(epoch.id.clone(), receipt));
+        let (commit_ack, goes_on) =
+            (CommitAck { step, pinned: entry.pinned_steps().collect() }, !entry.record.is_done());
+        if let Some(session) = state.hosts.get(&generation.members[0]).and_then(|host| host.session.as_ref())
+        {
+            session.order(Order::Committed(generation.id.clone(), commit_ack));
         }
         self.term.progress.send_replace(());
         Ok(goes_on)
@@ -159,15 +169,15 @@ impl Driver {
             Ending::Lost(hosts) => (self.count_losses(&hosts), false),
             Ending::Faults(faults) => self.judge(&faults),
         };
-        tracing::warn!(job = %self.job, "the epoch ended: {cause}");
+        tracing::warn!(job = %self.job, "the generation ended: {cause}");
         self.failures += 1;
         self.interruption.get_or_insert((cause.clone(), Instant::now()));
         if fatal {
             let fail = |now: Option<&JobRecord>| {
-                Some(now.filter(|now| now.wants_hosts())?.with_wish(Wish::Fail(cause)))
+                Some(now.filter(|now| now.wants_hosts())?.with_desired_state(DesiredState::Fail(cause)))
             };
             jobs::update(&self.term, &self.job, fail).await?;
-        } else if self.failures >= STALLED_AFTER_EPOCHS {
+        } else if self.failures >= STALLED_AFTER_GENERATIONS {
             self.term.with_job(&self.job, |entry| entry.live.trouble = Some(cause));
         }
         self.term.announce();
@@ -178,9 +188,9 @@ impl Driver {
         let mut state = self.term.state.lock();
         for id in lost {
             state.hosts.entry(id.clone()).and_modify(|host| {
-                host.standing.lost();
+                host.backoff.lost();
                 if host.session.is_some() {
-                    host.standing.arrived(Instant::now());
+                    host.backoff.arrived(Instant::now());
                 }
             });
         }
@@ -194,7 +204,7 @@ impl Driver {
     fn judge(&mut self, faults: &[(HostId, Fault)]) -> (String, bool) {
         let state = &mut *self.term.state.lock();
         let hosts = state.jobs[&self.job].live.grant.len();
-        let offences = |id: &HostId| state.hosts.get(id).map_or(0, |host| host.standing.offences());
+        let offences = |id: &HostId| state.hosts.get(id).map_or(0, |host| host.backoff.offences());
         for verdict in blame::judge(faults, hosts, self.failures > 0, offences) {
             state.apply(&self.job, verdict);
         }

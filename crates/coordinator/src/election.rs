@@ -11,7 +11,7 @@ use tokio::{
     sync::watch,
     time::{Instant, sleep},
 };
-use trimtab_metastore::{Records, RecordsError};
+use trimtab_metastore::{MetaStore, MetaStoreError};
 
 use super::{CoordinatorConfig, Role};
 
@@ -21,7 +21,7 @@ const RENEWAL: Duration = Duration::from_millis(500);
 pub(super) const LAPSE: Duration = Duration::from_secs(4);
 /// A leader that cannot reach the store for this long lets go of the hosts, since another server may
 /// be able to. It is longer than an election among etcd's members.
-pub(super) const STORE_PATIENCE: Duration = Duration::from_secs(8);
+pub(super) const STORE_TIMEOUT: Duration = Duration::from_secs(8);
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Lease {
@@ -68,7 +68,7 @@ pub(super) async fn win(config: &CoordinatorConfig, term_id: u128, role: &watch:
         Lease { server_id: config.server_id.clone(), api_url: config.api_url.clone(), term_id, beat: 0 };
     let mut last_change = (None, Instant::now());
     loop {
-        if let Ok(current) = config.records.get(KEY).await {
+        if let Ok(current) = config.store.get(KEY).await {
             if current != last_change.0 {
                 last_change = (current.clone(), Instant::now());
             }
@@ -77,7 +77,7 @@ pub(super) async fn win(config: &CoordinatorConfig, term_id: u128, role: &watch:
                     role.send_replace(Role::Following { api_url: rival.api_url });
                 }
                 _ => {
-                    if config.records.swap(KEY, current.as_deref(), Some(&mine.encode())).await == Ok(true) {
+                    if config.store.swap(KEY, current.as_deref(), Some(&mine.encode())).await == Ok(true) {
                         return mine;
                     }
                 }
@@ -97,7 +97,7 @@ pub(super) async fn hold(
     loop {
         sleep(RENEWAL).await;
         let (next, sent_at) = (Lease { beat: lease.beat + 1, ..lease.clone() }, Instant::now());
-        match swap_surely(&*config.records, KEY, Some(&lease.encode()), &next.encode(), renewed_at).await {
+        match swap_surely(&*config.store, KEY, Some(&lease.encode()), &next.encode(), renewed_at).await {
             Ok(true) => (lease, renewed_at) = (next, Instant::now()),
             Ok(false) => return "another server has the lease, or the store has gone back".into(),
             Err(error) => return error.to_string(),
@@ -107,28 +107,28 @@ pub(super) async fn hold(
 }
 
 /// Whether the term held the lease at some instant during this call.
-pub(super) async fn is_held(records: &dyn Records, term_id: u128) -> Result<bool, RecordsError> {
-    Ok(Lease::decode(records.get(KEY).await?.as_deref()).is_some_and(|lease| lease.term_id == term_id))
+pub(super) async fn is_held(store: &dyn MetaStore, term_id: u128) -> Result<bool, MetaStoreError> {
+    Ok(Lease::decode(store.get(KEY).await?.as_deref()).is_some_and(|lease| lease.term_id == term_id))
 }
 
-/// A swap whose outcome is known, unless the store stays away until `STORE_PATIENCE` after `since`.
+/// A swap whose outcome is known, unless the store stays away until `STORE_TIMEOUT` after `since`.
 ///
 /// `new` must be a value that only this caller would write, since finding it counts as success.
 pub(super) async fn swap_surely(
-    records: &dyn Records,
+    store: &dyn MetaStore,
     key: &str,
     expected: Option<&[u8]>,
     new: &[u8],
     since: Instant,
-) -> Result<bool, RecordsError> {
+) -> Result<bool, MetaStoreError> {
     loop {
-        let outcome = match records.swap(key, expected, Some(new)).await {
+        let outcome = match store.swap(key, expected, Some(new)).await {
             Ok(true) => return Ok(true),
             // An earlier try that timed out may be what got there first.
-            Ok(false) => records.get(key).await.map(|current| current.as_deref() == Some(new)),
+            Ok(false) => store.get(key).await.map(|current| current.as_deref() == Some(new)),
             Err(error) => Err(error),
         };
-        if outcome.is_ok() || since.elapsed() >= STORE_PATIENCE {
+        if outcome.is_ok() || since.elapsed() >= STORE_TIMEOUT {
             return outcome;
         }
         sleep(POLL).await;

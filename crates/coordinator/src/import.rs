@@ -2,8 +2,8 @@
 //!
 //! Invariants:
 //! - The job's record appears only once every file that its manifest names has all its copies.
-//! - Files with no record and no card are removed only if the register says that an import wrote them, so that the
-//!   archive has them too. Any others may be the last of a job whose store and cards were lost, and they stay.
+//! - Files with no record and no submission are removed only if the register says that an import wrote them, so that the
+//!   archive has them too. Any others may be the last of a job whose store and submissions were lost, and they stay.
 
 use tokio::sync::{OwnedRwLockReadGuard, RwLockWriteGuard};
 use trimtab_checkpoint::JobId;
@@ -11,10 +11,10 @@ use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::saved::Manifest;
 
 use super::{
-    Card, JobView, Leader, LeaderError, election,
+    JobView, Leader, LeaderError, Submission, election,
+    inventory::Inventory,
     jobs::{JobRecord, Saved},
     register,
-    survey::Survey,
     term::{State, Term},
 };
 
@@ -32,7 +32,7 @@ impl Leader {
         let importing = Importing(self.term.imports.clone().read_owned().await);
         self.check_may_change(id)?;
         // Files that are there already may be later than the archive's, and the sweep could not tell them apart.
-        if Survey::take(&self.term, Some(id)).await.jobs.is_empty() {
+        if Inventory::take(&self.term, Some(id)).await.jobs.is_empty() {
             self.term.state.lock().register.imports.insert(id.clone());
         }
         register::publish(&self.term).await?;
@@ -41,13 +41,13 @@ impl Leader {
 
     /// Stores one file of a job that [`Leader::import`] is about to add.
     pub async fn import_file(&self, file: &File, copies: usize) -> Result<(), LeaderError> {
-        let mut survey = Survey::of_hosts(&self.term);
+        let mut inventory = Inventory::of_hosts(&self.term);
         // Copies go to the first hosts that will do, so each file starts at a host of its own.
         let first =
             u16::from_le_bytes(*file.id().hash().as_bytes().first_chunk().expect("a hash has 32 bytes"));
-        let first = usize::from(first) % survey.hosts.len().max(1);
-        survey.hosts.rotate_left(first);
-        match survey.replicate(file.id(), Some(file), copies).await.len() {
+        let first = usize::from(first) % inventory.hosts.len().max(1);
+        inventory.hosts.rotate_left(first);
+        match inventory.replicate(file.id(), Some(file), copies).await.len() {
             stored if stored < copies => Err(LeaderError::Unavailable(format!(
                 "only {stored} of {copies} hosts could store {}",
                 file.id()
@@ -59,7 +59,7 @@ impl Leader {
     /// Adds a job whose saved step is `manifest`. Every file of it must have been imported.
     pub async fn import(
         &self,
-        card: Card,
+        submission: Submission,
         name: &FileId,
         manifest: &Manifest,
     ) -> Result<JobView, LeaderError> {
@@ -68,8 +68,8 @@ impl Leader {
             if record.is_some() {
                 return Err(LeaderError::Conflict(format!("the id {id} was taken meanwhile")));
             }
-            let mut record = JobRecord::new(card);
-            record.epoch = name.epoch;
+            let mut record = JobRecord::new(submission);
+            record.generation = name.generation;
             record.saved = Some(Saved { manifest: name.clone(), digest: manifest.digest().to_string() });
             Ok(Some(record))
         })
@@ -91,8 +91,8 @@ impl<'a> Sweep<'a> {
         Some(Self { term, _no_import: term.imports.try_write().ok().filter(|_| is_due)? })
     }
 
-    /// `survey` must have been taken since the sweep began.
-    pub async fn finish(self, survey: &Survey) {
+    /// `inventory` must have been taken since the sweep began.
+    pub async fn finish(self, inventory: &Inventory) {
         let leftovers: Vec<&FileId> = {
             let State { register, jobs, hosts, .. } = &mut *self.term.state.lock();
             // Until then an import may have ended well, and the store have forgotten that.
@@ -100,14 +100,15 @@ impl<'a> Sweep<'a> {
                 return;
             }
             register.imports.retain(|id| {
-                let has_ended = jobs.contains_key(id) || survey.files(id).any(|file| file.kind == Kind::Card);
-                !has_ended && (survey.jobs.contains_key(id) || survey.hosts.len() < hosts.len())
+                let has_ended =
+                    jobs.contains_key(id) || inventory.files(id).any(|file| file.kind == Kind::Submission);
+                !has_ended && (inventory.jobs.contains_key(id) || inventory.hosts.len() < hosts.len())
             });
-            register.imports.iter().flat_map(|id| survey.files(id)).collect()
+            register.imports.iter().flat_map(|id| inventory.files(id)).collect()
         };
         // The next leader may be importing the same files.
-        if election::is_held(&*self.term.config.records, self.term.id).await == Ok(true) {
-            survey.remove(leftovers).await;
+        if election::is_held(&*self.term.config.store, self.term.id).await == Ok(true) {
+            inventory.remove(leftovers).await;
         }
     }
 }

@@ -1,10 +1,10 @@
 //! A job's record in the store, and what the leader remembers beside it.
 //!
 //! Invariants:
-//! - `epoch` and the saved step never go down.
+//! - `generation` and the saved step never go down.
 //! - Every change is one compare-and-swap, and carries the writer's term, so that no two leaders ever
 //!   write the same value.
-//! - A change of wish raises the epoch: no step is committed after a pause or a cancel has returned.
+//! - A change of desired state raises the generation: no step is committed after a pause or a cancel has returned.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -17,7 +17,7 @@ use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
-use trimtab_metastore::{Records, RecordsError};
+use trimtab_metastore::{MetaStore, MetaStoreError};
 
 use super::{
     Copies, Recovery,
@@ -30,7 +30,7 @@ const KEY_PREFIX: &str = "jobs/";
 
 /// What should become of a job.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Wish {
+pub enum DesiredState {
     /// Train it to its last step.
     Run,
     /// Keep it, and give it no hosts.
@@ -39,13 +39,13 @@ pub enum Wish {
     Cancel,
     /// It cannot go on, for this reason.
     Fail(String),
-    /// Free its space. Only the card stays, so that an old disk cannot bring the job back.
+    /// Free its space. Only the submission stays, so that an old disk cannot bring the job back.
     Delete,
 }
 
 /// What was submitted. A copy lives on the hosts' disks too, from which a lost store is rebuilt.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Card {
+pub struct Submission {
     /// Who owns the job.
     pub user: String,
     /// The job file, bound to its data.
@@ -53,26 +53,29 @@ pub struct Card {
     /// Unix time in seconds.
     pub submitted_at: f64,
     /// What should become of it.
-    pub wish: Wish,
-    /// Counts the changes of wish.
+    #[serde(rename = "wish")]
+    pub desired_state: DesiredState,
+    /// Counts the changes of desired state.
     pub version: u64,
     /// Where it stood when it was stopped; `None` while it should run.
     #[serde(default)]
-    pub halt: Option<Halt>,
+    #[serde(rename = "halt")]
+    pub stop_marker: Option<StopMarker>,
 }
 
 /// The end of a stopped job's record. A step may have been durable and not yet committed when the job was
 /// stopped, and without this a rebuilt store would take it for saved.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Halt {
-    epoch: u64,
+pub struct StopMarker {
+    #[serde(rename = "epoch")]
+    generation: u64,
     saved: Option<Saved>,
 }
 
-impl Card {
+impl Submission {
     pub(super) fn to_file(&self, id: &JobId) -> File {
         let bytes = serde_json::to_vec(self).expect("plain data always encodes");
-        File::new(id.clone(), self.version, 0, Kind::Card, bytes.into())
+        File::new(id.clone(), self.version, 0, Kind::Submission, bytes.into())
     }
 }
 
@@ -84,15 +87,17 @@ pub(super) struct Saved {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct JobRecord {
-    pub card: Card,
-    pub epoch: u64,
+    #[serde(rename = "card")]
+    pub submission: Submission,
+    #[serde(rename = "epoch")]
+    pub generation: u64,
     pub saved: Option<Saved>,
     term_id: u128,
 }
 
 impl JobRecord {
-    pub fn new(card: Card) -> Self {
-        Self { card, epoch: 0, saved: None, term_id: 0 }
+    pub fn new(submission: Submission) -> Self {
+        Self { submission, generation: 0, saved: None, term_id: 0 }
     }
 
     pub fn saved_step(&self) -> u64 {
@@ -100,27 +105,33 @@ impl JobRecord {
     }
 
     pub fn is_done(&self) -> bool {
-        self.saved_step() >= self.card.job.spec.steps
+        self.saved_step() >= self.submission.job.spec.steps
     }
 
     pub fn wants_hosts(&self) -> bool {
-        self.card.wish == Wish::Run && !self.is_done()
+        self.submission.desired_state == DesiredState::Run && !self.is_done()
     }
 
-    pub fn with_wish(&self, wish: Wish) -> Self {
-        let epoch = self.epoch + 1;
-        let halt = (wish != Wish::Run).then(|| Halt { epoch, saved: self.saved.clone() });
-        let card = Card { wish, version: self.card.version + 1, halt, ..self.card.clone() };
-        Self { card, epoch, ..self.clone() }
+    pub fn with_desired_state(&self, desired_state: DesiredState) -> Self {
+        let generation = self.generation + 1;
+        let stop_marker = (desired_state != DesiredState::Run)
+            .then(|| StopMarker { generation, saved: self.saved.clone() });
+        let submission = Submission {
+            desired_state,
+            version: self.submission.version + 1,
+            stop_marker,
+            ..self.submission.clone()
+        };
+        Self { submission, generation, ..self.clone() }
     }
 
-    /// Takes up a card from the disks, with all that it proves.
-    pub fn with_card(mut self, card: Card) -> Self {
-        if let Some(Halt { epoch, saved }) = card.halt.clone() {
-            self.epoch = self.epoch.max(epoch);
+    /// Takes up a submission from the disks, with all that it proves.
+    pub fn with_submission(mut self, submission: Submission) -> Self {
+        if let Some(StopMarker { generation, saved }) = submission.stop_marker.clone() {
+            self.generation = self.generation.max(generation);
             self.saved = saved.filter(|saved| saved.manifest.step > self.saved_step()).or(self.saved);
         }
-        Self { card, ..self }
+        Self { submission, ..self }
     }
 }
 
@@ -135,28 +146,28 @@ pub(super) struct JobEntry {
 /// What is known of a job but not stored.
 #[derive(Default)]
 pub(super) struct Live {
-    /// Held while the job's saved state is being compared with the disks, and while an epoch runs.
+    /// Held while the job's saved state is being compared with the disks, and while a generation runs.
     pub turn: Arc<tokio::sync::Mutex<()>>,
     /// The hosts that it should be running on, sorted.
     pub grant: Vec<HostId>,
     /// The scheduler's reason for giving it less than it wants.
     pub note: Option<String>,
-    /// Whether a task is forming epochs for it.
+    /// Whether a task is forming generations for it.
     pub driven: bool,
-    /// Every host that the running epoch computes on or writes to.
+    /// Every host that the running generation computes on or writes to.
     pub involved: Vec<HostId>,
-    /// Whether an epoch is running that has saved nothing yet.
+    /// Whether a generation is running that has saved nothing yet.
     pub awaits_first_step: bool,
     /// Hosts that must not run it for now, and why.
     pub avoid: BTreeMap<HostId, (Instant, String)>,
     /// Why its saved step cannot be loaded. It gets no hosts until that changes.
     pub blocked: Option<String>,
-    /// Why its epochs keep ending before they save a step.
+    /// Why its generations keep ending before they save a step.
     pub trouble: Option<String>,
     /// The newest step that the disks have proved to be committed.
     pub proven_step: u64,
     /// Whether the record is known not to have gone back. See [`super::register`].
-    pub vouched: bool,
+    pub is_current: bool,
     pub copies: Option<Copies>,
     /// The newest records, in order and with no gaps.
     pub recent: VecDeque<Arc<StepRecord>>,
@@ -183,16 +194,16 @@ impl JobEntry {
     }
 }
 
-pub(super) async fn load(records: &dyn Records) -> Result<BTreeMap<JobId, JobEntry>, RecordsError> {
+pub(super) async fn load(store: &dyn MetaStore) -> Result<BTreeMap<JobId, JobEntry>, MetaStoreError> {
     let mut jobs = BTreeMap::new();
-    for (key, stored) in records.list(KEY_PREFIX).await? {
+    for (key, stored) in store.list(KEY_PREFIX).await? {
         match (key[KEY_PREFIX.len()..].parse(), serde_json::from_slice(&stored)) {
             (Ok(id), Ok(record)) => drop(jobs.insert(id, JobEntry { record, stored, live: Live::default() })),
             _ => {
-                // Its card and manifests are on the disks, and it is rebuilt from those like any lost record.
+                // Its submission and manifests are on the disks, and it is rebuilt from those like any lost record.
                 tracing::error!("the record {key} cannot be read; setting it aside");
-                records.swap(&format!("unreadable/{key}"), None, Some(&stored)).await?;
-                records.swap(&key, Some(&stored), None).await?;
+                store.swap(&format!("unreadable/{key}"), None, Some(&stored)).await?;
+                store.swap(&key, Some(&stored), None).await?;
             }
         }
     }
@@ -220,17 +231,17 @@ pub(super) async fn update(
     let swap = tokio::spawn(async move {
         let (_gate, key) = (gate, format!("{KEY_PREFIX}{id}"));
         let expected = if planted(Bug::NoFencing) {
-            term.config.records.get(&key).await.unwrap_or(expected)
+            term.config.store.get(&key).await.unwrap_or(expected)
         } else {
             expected
         };
-        if swap_surely(&*term.config.records, &key, expected.as_deref(), &stored, Instant::now()).await
+        if swap_surely(&*term.config.store, &key, expected.as_deref(), &stored, Instant::now()).await
             != Ok(true)
         {
             return Err(term.depose());
         }
         let mut state = term.state.lock();
-        let fresh = Live { vouched: state.register.is_settled(), ..Live::default() };
+        let fresh = Live { is_current: state.register.is_settled(), ..Live::default() };
         let live = state.jobs.remove(&id).map_or(fresh, |entry| entry.live);
         state
             .jobs
@@ -255,7 +266,7 @@ pub(super) async fn confirm_last_writes(term: &Term) -> Result<(), Deposed> {
         term.state.lock().jobs.iter().filter(|(_, entry)| at_rest(entry)).map(|(id, _)| id.clone()).collect();
     for id in ids {
         let _gate = gate(term, &id).await;
-        let Ok(found) = term.config.records.get(&format!("{KEY_PREFIX}{id}")).await else { break };
+        let Ok(found) = term.config.store.get(&format!("{KEY_PREFIX}{id}")).await else { break };
         let kept = term.with_job(&id, |entry| {
             entry.live.written_at.take_if(|at| at.elapsed() > LAPSE);
             found.as_ref() == Some(&entry.stored)
@@ -274,8 +285,8 @@ pub(super) mod tests {
 
     use super::*;
 
-    /// The card of a job of 99 steps, with these further settings.
-    pub fn card(settings: &str) -> Card {
+    /// The submission of a job of 99 steps, with these further settings.
+    pub fn submission(settings: &str) -> Submission {
         let folder = tempfile::tempdir().unwrap();
         let data =
             trimtab_data::write_synthetic(&folder.path().join("data"), 256, &[("text", 40_000)]).unwrap();
@@ -284,26 +295,27 @@ pub(super) mod tests {
             &data,
         )
         .unwrap();
-        Card {
+        Submission {
             user: "ada".into(),
             job: job.into(),
             submitted_at: 0.0,
-            wish: Wish::Run,
+            desired_state: DesiredState::Run,
             version: 1,
-            halt: None,
+            stop_marker: None,
         }
     }
 
     #[test]
     fn a_rebuilt_record_stops_where_the_pause_did() {
-        let card = card("");
+        let submission = submission("");
         let disks = [16, 17]
             .map(|step| File::new("j".parse().unwrap(), step, 3, Kind::Manifest, "".into()).id().clone());
         let saved = Some(Saved { manifest: disks[0].clone(), digest: "sixteen".into() });
-        let paused = JobRecord { epoch: 3, saved, ..JobRecord::new(card.clone()) }.with_wish(Wish::Pause);
+        let paused = JobRecord { generation: 3, saved, ..JobRecord::new(submission.clone()) }
+            .with_desired_state(DesiredState::Pause);
 
-        let rebuilt = JobRecord::new(card).with_card(paused.card.clone());
+        let rebuilt = JobRecord::new(submission).with_submission(paused.submission.clone());
         assert_eq!(rebuilt, paused);
-        assert!(adoptable(disks.iter(), rebuilt.saved_step(), rebuilt.epoch).is_empty());
+        assert!(adoptable(disks.iter(), rebuilt.saved_step(), rebuilt.generation).is_empty());
     }
 }

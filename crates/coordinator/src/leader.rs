@@ -15,16 +15,16 @@ use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
 
 use super::{
-    Card, HostView, JobView, Wish, election,
+    DesiredState, HostView, JobView, Submission, election,
+    inventory::Inventory,
     jobs::{self, JobRecord},
-    register, roster, schedule,
-    survey::Survey,
+    membership, register, schedule,
     term::{Deposed, Term},
     view,
 };
 
-/// How long a client waits for a card to reach the disks. The keeper finishes what this leaves.
-const CARD_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a client waits for a submission to reach the disks. The repairer finishes what this leaves.
+const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Why a request was not carried out.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -66,7 +66,7 @@ impl Leader {
 
     /// Succeeds only if no other server had taken over before this call.
     pub async fn confirm(&self) -> Result<(), LeaderError> {
-        let held = election::is_held(&*self.term.config.records, self.term.id).await;
+        let held = election::is_held(&*self.term.config.store, self.term.id).await;
         if held == Ok(true) && !self.term.has_lapsed() && !self.term.over.is_cancelled() {
             Ok(())
         } else {
@@ -123,7 +123,7 @@ impl Leader {
         if view.is_current {
             return Ok(());
         }
-        self.check_vouched(&view.id)?;
+        self.check_known_current(&view.id)?;
         let why = view.reason.as_deref().unwrap_or("its record is being rebuilt");
         Err(LeaderError::Unavailable(format!("job {}: {why}", view.id)))
     }
@@ -144,12 +144,13 @@ impl Leader {
         if self.term.state.lock().register.is_settled() {
             return Ok(());
         }
-        Err(awaiting("the record store was lost or has gone back, and hosts that may know more are away"))
+        Err(awaiting("the metadata store was lost or has gone back, and hosts that may know more are away"))
     }
 
     /// Fails while the job's record, or the lack of one, may be out of date.
-    fn check_vouched(&self, id: &JobId) -> Result<(), LeaderError> {
-        let job = self.term.state.lock().jobs.get(id).map(|job| (job.live.vouched, job.live.blocked.clone()));
+    fn check_known_current(&self, id: &JobId) -> Result<(), LeaderError> {
+        let job =
+            self.term.state.lock().jobs.get(id).map(|job| (job.live.is_current, job.live.blocked.clone()));
         let Some((false, blocked)) = job else {
             return job.map_or_else(|| self.check_informed(), |_| Ok(()));
         };
@@ -184,25 +185,28 @@ impl Leader {
         self.change(id, |record| {
             let Some(record) = record else {
                 let submitted_at = (self.term.config.platform.unix_time_s)();
-                let card = Card {
+                let submission = Submission {
                     user: user.to_owned(),
                     job,
                     submitted_at,
-                    wish: Wish::Run,
+                    desired_state: DesiredState::Run,
                     version: 1,
-                    halt: None,
+                    stop_marker: None,
                 };
-                return Ok(Some(JobRecord::new(card)));
+                return Ok(Some(JobRecord::new(submission)));
             };
-            let card = &record.card;
-            if card.user != user || card.wish == Wish::Delete || card.job.fingerprint() != job.fingerprint() {
+            let submission = &record.submission;
+            if submission.user != user
+                || submission.desired_state == DesiredState::Delete
+                || submission.job.fingerprint() != job.fingerprint()
+            {
                 return Err(LeaderError::Conflict(format!(
                     "the id {id} belongs to another job; submit under a new id"
                 )));
             }
-            Ok((card.job != job).then(|| {
-                let mut next = record.with_wish(card.wish.clone());
-                next.card.job = job;
+            Ok((submission.job != job).then(|| {
+                let mut next = record.with_desired_state(submission.desired_state.clone());
+                next.submission.job = job;
                 next
             }))
         })
@@ -211,18 +215,18 @@ impl Leader {
     }
 
     /// Pauses, resumes, cancels or deletes a job. No step is committed after a stop has returned.
-    pub async fn wish(&self, id: &JobId, wish: Wish) -> Result<(), LeaderError> {
+    pub async fn desired_state(&self, id: &JobId, desired_state: DesiredState) -> Result<(), LeaderError> {
         self.change(id, |record| {
             let record = record.ok_or_else(|| no_such_job(id))?;
             let refuse =
                 |state| Err(LeaderError::Conflict(format!("job {id} is {state}; it can only be deleted")));
-            match (&record.card.wish, &wish) {
+            match (&record.submission.desired_state, &desired_state) {
                 (old, new) if old == new => Ok(None),
-                (Wish::Delete, _) => Err(no_such_job(id)),
-                (_, Wish::Delete) => Ok(Some(record.with_wish(wish))),
+                (DesiredState::Delete, _) => Err(no_such_job(id)),
+                (_, DesiredState::Delete) => Ok(Some(record.with_desired_state(desired_state))),
                 _ if record.is_done() => refuse("done"),
-                (Wish::Cancel, _) => refuse("cancelled"),
-                _ => Ok(Some(record.with_wish(wish))),
+                (DesiredState::Cancel, _) => refuse("cancelled"),
+                _ => Ok(Some(record.with_desired_state(desired_state))),
             }
         })
         .await
@@ -235,7 +239,7 @@ impl Leader {
             let host = state.hosts.get_mut(id).ok_or_else(|| no_such_host(id))?;
             (host.draining, host.drained) = (draining, draining && host.drained);
         }
-        self.publish_roster().await
+        self.publish_membership().await
     }
 
     /// Forgets a host that is gone for good, so that no new leader waits for it.
@@ -252,25 +256,25 @@ impl Leader {
                 )));
             }
             state.hosts.remove(id);
-            let edition = state.register.number();
-            state.forgotten.insert(id.clone(), edition);
+            let revision = state.register.number();
+            state.forgotten.insert(id.clone(), revision);
         }
-        self.publish_roster().await
+        self.publish_membership().await
     }
 
-    async fn publish_roster(&self) -> Result<(), LeaderError> {
+    async fn publish_membership(&self) -> Result<(), LeaderError> {
         self.term.announce();
         self.term.repair.notify_one();
-        roster::store(&self.term).await?;
+        membership::store(&self.term).await?;
         register::publish(&self.term).await?;
         self.confirm().await
     }
 
     pub(super) fn check_may_change(&self, id: &JobId) -> Result<(), LeaderError> {
-        if *id == register::folio() {
+        if *id == register::register_id() {
             return Err(LeaderError::Conflict(format!("the id {id} is the pool's own; choose another")));
         }
-        self.check_vouched(id)
+        self.check_known_current(id)
     }
 
     pub(super) async fn change(
@@ -285,12 +289,12 @@ impl Leader {
         jobs::update(&self.term, id, change).await?;
         // So that the change outlives even the loss of the store. If this request repeats one that was cut short,
         // the record is as it should be and the disks may not be.
-        let card = self.term.state.lock().jobs.get(id).map(|entry| entry.record.card.clone());
-        if let Some(card) = card.filter(|_| refusal.is_none()) {
-            let (file, hosts) = (card.to_file(id), Survey::of_hosts(&self.term));
+        let submission = self.term.state.lock().jobs.get(id).map(|entry| entry.record.submission.clone());
+        if let Some(submission) = submission.filter(|_| refusal.is_none()) {
+            let (file, hosts) = (submission.to_file(id), Inventory::of_hosts(&self.term));
             self.term.announce();
-            let copies = card.job.spec.save.copies;
-            let _ = timeout(CARD_PATIENCE, hosts.replicate(file.id(), Some(&file), copies)).await;
+            let copies = submission.job.spec.save.copies;
+            let _ = timeout(SUBMISSION_TIMEOUT, hosts.replicate(file.id(), Some(&file), copies)).await;
             if hosts.hosts.len() < copies {
                 let (term, over) = (self.term.clone(), self.term.over.clone());
                 tokio::spawn(over.run_until_cancelled_owned(copy_when_hosts_come(term, file, copies)));
@@ -304,14 +308,14 @@ impl Leader {
     }
 }
 
-/// Completes a card's copies the moment that there are hosts for them. The keeper would too, but a survey that waits
+/// Completes a submission's copies the moment that there are hosts for them. The repairer would too, but an inventory that waits
 /// for a dying host can hold it up for seconds, just when the one copy is at risk.
-async fn copy_when_hosts_come(term: Arc<Term>, card: File, copies: usize) {
-    let (mut changes, FileId { job, step: version, .. }) = (term.control.subscribe(), card.id());
-    while term.with_job(job, |entry| entry.record.card.version == *version) {
-        let hosts = Survey::of_hosts(&term);
+async fn copy_when_hosts_come(term: Arc<Term>, submission: File, copies: usize) {
+    let (mut changes, FileId { job, step: version, .. }) = (term.control.subscribe(), submission.id());
+    while term.with_job(job, |entry| entry.record.submission.version == *version) {
+        let hosts = Inventory::of_hosts(&term);
         let is_done = hosts.hosts.len() >= copies
-            && hosts.replicate(card.id(), Some(&card), copies).await.len() >= copies;
+            && hosts.replicate(submission.id(), Some(&submission), copies).await.len() >= copies;
         if is_done || changes.changed().await.is_err() {
             return;
         }

@@ -4,37 +4,37 @@
 //! - Safety rests on one thing: a job's record changes only by compare-and-swap from the value that
 //!   this leader last saw. Leases and timeouts decide who tries, never who is right.
 //! - All else here is soft state. It belongs to a [`term`], dies with it, and is rebuilt from the
-//!   store and from a survey of the hosts' disks.
+//!   store and from an inventory of the hosts' disks.
 //! - Nothing of a step is shown before its swap has succeeded.
 //!
 //! | File | Owns |
 //! |---|---|
 //! | `election`, `term` | which server leads, and its state while it does |
-//! | `roster`, `standing`, `blame` | the hosts, and how far each is trusted |
+//! | `membership`, `backoff`, `blame` | the hosts, and how far each is trusted |
 //! | `jobs`, `schedule` | the job records, and the hosts granted to each |
 //! | `register` | the users, and how a store that has gone back is found out |
-//! | `driver`, `epoch`, `seating`, `assign` | a job's epochs and commits |
-//! | `survey`, `restore`, `keeper`, `needs` | the files on the disks: finding, adopting, repairing, collecting |
+//! | `driver`, `generation`, `ranks`, `assign` | a job's generations and commits |
+//! | `inventory`, `restore`, `repairer`, `needs` | the files on the disks: finding, adopting, repairing, collecting |
 //! | `leader`, `view`, `reading`, `verify`, `import` | what the API sees |
 
 mod assign;
+mod backoff;
 mod blame;
 mod driver;
 mod election;
-mod epoch;
+mod generation;
 mod import;
+mod inventory;
 mod jobs;
-mod keeper;
 mod leader;
+mod membership;
 mod needs;
+mod ranks;
 mod reading;
 mod register;
+mod repairer;
 mod restore;
-mod roster;
 mod schedule;
-mod seating;
-mod standing;
-mod survey;
 mod term;
 mod verify;
 mod view;
@@ -42,13 +42,13 @@ mod view;
 use std::sync::Arc;
 
 pub use import::Importing;
-pub use jobs::{Card, Halt, Wish};
+pub use jobs::{DesiredState, StopMarker, Submission};
 pub use leader::{Leader, LeaderError};
 pub use reading::SavedStep;
 pub use register::Account;
 pub use schedule::{Claim, Grant, Offer, Policy};
 use tokio::sync::watch;
-use trimtab_metastore::Records;
+use trimtab_metastore::MetaStore;
 use trimtab_net::{Acceptor, Endpoint};
 pub use verify::Verification;
 pub use view::{Copies, HostState, HostView, JobState, JobView, Recovery};
@@ -70,8 +70,8 @@ pub struct CoordinatorConfig {
     pub trains: bool,
     /// The memory that `verify` may use to recompute a step in this process.
     pub memory_bytes: u64,
-    /// The record store.
-    pub records: Arc<dyn Records>,
+    /// The metadata store.
+    pub store: Arc<dyn MetaStore>,
     /// The network and the pool's secret.
     pub endpoint: Endpoint,
     /// Makes the scheduler, anew for each term.
@@ -109,7 +109,7 @@ pub async fn serve(config: CoordinatorConfig, mut acceptor: Acceptor, role: watc
             biased;
             lease = election::win(&config, term_id, &role) => lease,
             never = turn_away => never,
-            never = register::observe(&*config.records, &memory) => match never {},
+            never = register::observe(&*config.store, &memory) => match never {},
         };
         role.send_replace(Role::Electing);
         tracing::info!(server = config.server_id, "leading");

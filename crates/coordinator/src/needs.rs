@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::saved::{Manifest, Shard};
 
-use super::{Wish, jobs::JobRecord};
+use super::{DesiredState, jobs::JobRecord};
 
 /// The saved step's manifest and then those of the earlier steps that stay; `None` where unreadable.
 pub(super) type Manifests = Vec<(FileId, Option<Arc<Manifest>>)>;
@@ -23,7 +23,7 @@ pub(super) struct Wanted<'a> {
 
 /// What one job needs of the disks.
 pub(super) struct Needs<'a> {
-    /// The card first, then everything that the manifests name.
+    /// The submission first, then everything that the manifests name.
     pub wanted: Vec<Wanted<'a>>,
     named: BTreeSet<&'a FileId>,
     /// The steps whose manifests could not be read.
@@ -35,17 +35,17 @@ impl<'a> Needs<'a> {
     /// `state_is_fleeting` says that the job is saving steps in quick succession.
     pub fn new(
         record: &'a JobRecord,
-        card: &'a FileId,
+        submission: &'a FileId,
         manifests: &'a Manifests,
         state_is_fleeting: bool,
     ) -> Self {
         let lasting = |file| Wanted { file, shard: None, fleeting: false };
-        let mut wanted = vec![lasting(card)];
+        let mut wanted = vec![lasting(submission)];
         let newest = manifests.first().and_then(|(_, manifest)| manifest.as_deref());
         wanted.extend(newest.into_iter().flat_map(Manifest::history_files).map(lasting));
         for (id, manifest) in manifests {
             let fleeting = state_is_fleeting
-                && !record.card.job.spec.save.keeps(id.step)
+                && !record.submission.job.spec.save.keeps(id.step)
                 && newest.is_some_and(|newest| newest.kept.binary_search(id).is_err());
             wanted.push(Wanted { file: id, shard: None, fleeting });
             let shards = manifest.iter().flat_map(|manifest| &manifest.shards);
@@ -56,12 +56,12 @@ impl<'a> Needs<'a> {
         Self { wanted, named, unread, record }
     }
 
-    /// Whether nothing will ever need `file` again. Older cards are needed until the newest is safe.
-    pub fn is_garbage(&self, file: &FileId, card_is_safe: bool) -> bool {
+    /// Whether nothing will ever need `file` again. Older submissions are needed until the newest is safe.
+    pub fn is_garbage(&self, file: &FileId, submission_is_safe: bool) -> bool {
         match file.kind {
             _ if self.named.contains(file) => false,
-            Kind::Card => card_is_safe && file.step <= self.record.card.version,
-            _ if self.record.card.wish == Wish::Delete => true,
+            Kind::Submission => submission_is_safe && file.step <= self.record.submission.version,
+            _ if self.record.submission.desired_state == DesiredState::Delete => true,
             _ => file.step <= self.record.saved_step() && !self.unread_may_name(file),
         }
     }
@@ -70,8 +70,8 @@ impl<'a> Needs<'a> {
     /// it. The job is known to have saved `known_step`, which may be past the record.
     pub fn is_in_doubt(&self, file: &FileId, known_step: u64) -> bool {
         match self.record.saved_step() {
-            _ if self.named.contains(file) || file.kind == Kind::Card => false,
-            _ if self.record.card.wish == Wish::Delete => false,
+            _ if self.named.contains(file) || file.kind == Kind::Submission => false,
+            _ if self.record.submission.desired_state == DesiredState::Delete => false,
             saved_step if file.step > saved_step => known_step > saved_step,
             _ => self.unread_may_name(file),
         }
@@ -87,21 +87,21 @@ impl<'a> Needs<'a> {
 mod tests {
     use trimtab_checkpoint::files::File;
 
-    use super::{super::jobs::tests::card, *};
+    use super::{super::jobs::tests::submission, *};
 
     /// Its copies are for good, though no manifest lists it as kept until the next step is saved.
     #[test]
     fn the_newest_step_of_a_fast_job_is_repaired_only_if_it_will_be_kept() {
-        let record = JobRecord::new(card("save.keep_every = 5"));
+        let record = JobRecord::new(submission("save.keep_every = 5"));
         let file = |step, kind| File::new("j".parse().unwrap(), step, 1, kind, "".into()).id().clone();
-        let card = file(1, Kind::Card);
+        let submission = file(1, Kind::Submission);
         for (step, fleeting) in [(4, true), (5, false)] {
-            let shards = vec![Shard { file: file(step, Kind::Shard), pieces: Vec::new() }];
+            let shards = vec![Shard { file: file(step, Kind::Shard), chunks: Vec::new() }];
             let manifest = Manifest { step, shards, ..Manifest::before_first_step(0, blake3::hash(b"")) };
             let manifests = vec![(file(step, Kind::Manifest), Some(manifest.into()))];
-            let needs = Needs::new(&record, &card, &manifests, true);
+            let needs = Needs::new(&record, &submission, &manifests, true);
             let found: Vec<bool> = needs.wanted.iter().map(|wanted| wanted.fleeting).collect();
-            assert_eq!(found, [false, fleeting, fleeting], "card, manifest and shard at step {step}");
+            assert_eq!(found, [false, fleeting, fleeting], "submission, manifest and shard at step {step}");
         }
     }
 }

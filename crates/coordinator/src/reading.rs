@@ -13,11 +13,11 @@ use trimtab_checkpoint::saved::{Manifest, Segment, history};
 use trimtab_job::Job;
 
 use super::{
-    Card, Leader, LeaderError, Wish,
+    DesiredState, Leader, LeaderError, Submission,
+    inventory::Inventory,
     jobs::Pin,
     leader::no_such_job,
     restore::{describe_loss, read_manifest},
-    survey::Survey,
     term::Term,
 };
 use trimtab_train as train;
@@ -49,8 +49,8 @@ impl SegmentCache {
 /// A saved step whose files stay on the disks for as long as this lives and its server leads.
 pub struct SavedStep {
     pub(super) term: Arc<Term>,
-    pub(super) survey: Survey,
-    card: Card,
+    pub(super) inventory: Inventory,
+    submission: Submission,
     id: FileId,
     manifest: Manifest,
     _pin: Pin,
@@ -59,7 +59,7 @@ pub struct SavedStep {
 impl SavedStep {
     /// The job.
     pub fn job(&self) -> &Arc<Job> {
-        &self.card.job
+        &self.submission.job
     }
 
     /// The name of the step's manifest.
@@ -74,14 +74,14 @@ impl SavedStep {
 
     /// One whole file of the job.
     pub async fn file(&self, id: &FileId) -> Result<File, LeaderError> {
-        self.survey
+        self.inventory
             .fetch(id)
             .await
             .map_err(|error| LeaderError::Unavailable(format!("{id} cannot be read: {error}")))
     }
 
-    /// One piece of the state, numbered as in [`train::Pieces`].
-    pub async fn piece(&self, index: u32) -> Result<Bytes, LeaderError> {
+    /// One chunk of the state, numbered as in [`train::Pieces`].
+    pub async fn chunk(&self, index: u32) -> Result<Bytes, LeaderError> {
         self.piece_of(&self.manifest, index).await
     }
 
@@ -89,10 +89,10 @@ impl SavedStep {
         let lost = || LeaderError::Unavailable(describe_loss(self.job(), manifest.step, vec![index]));
         let mut shards = manifest.shards.iter();
         let found = shards
-            .find_map(|shard| Some((&shard.file, shard.pieces.iter().find(|piece| piece.index == index)?)));
-        let (file, piece) = found.ok_or_else(lost)?;
-        let sources = self.survey.sources(file);
-        self.term.files.fetch_part(file, piece.range.clone(), piece.hash, &sources).await.map_err(|_| lost())
+            .find_map(|shard| Some((&shard.file, shard.chunks.iter().find(|chunk| chunk.index == index)?)));
+        let (file, chunk) = found.ok_or_else(lost)?;
+        let sources = self.inventory.sources(file);
+        self.term.files.fetch_part(file, chunk.range.clone(), chunk.hash, &sources).await.map_err(|_| lost())
     }
 
     /// The entries from `step` to the end of the segment that holds it.
@@ -123,7 +123,10 @@ impl Leader {
         self.status(id)?;
         let (record, pin) = {
             let mut state = self.term.state.lock();
-            let entry = state.jobs.get_mut(id).filter(|entry| entry.record.card.wish != Wish::Delete);
+            let entry = state
+                .jobs
+                .get_mut(id)
+                .filter(|entry| entry.record.submission.desired_state != DesiredState::Delete);
             let entry = entry.ok_or_else(|| no_such_job(id))?;
             if entry.live.proven_step > entry.record.saved_step() {
                 let why = entry.live.blocked.clone();
@@ -135,9 +138,9 @@ impl Leader {
         };
         let saved =
             record.saved.ok_or_else(|| LeaderError::NotFound(format!("job {id} has saved no step yet")))?;
-        let survey = Survey::take(&self.term, Some(id)).await;
+        let inventory = Inventory::take(&self.term, Some(id)).await;
         let mut id = saved.manifest;
-        let mut manifest = read_manifest(&survey, &id).await.map_err(LeaderError::Unavailable)?;
+        let mut manifest = read_manifest(&inventory, &id).await.map_err(LeaderError::Unavailable)?;
         if let Some(step) = step.filter(|&step| step != id.step) {
             id = manifest.earlier().find(|earlier| earlier.step == step).cloned().ok_or_else(|| {
                 let kept = manifest
@@ -150,9 +153,16 @@ impl Leader {
                     manifest.step
                 ))
             })?;
-            manifest = read_manifest(&survey, &id).await.map_err(LeaderError::Unavailable)?;
+            manifest = read_manifest(&inventory, &id).await.map_err(LeaderError::Unavailable)?;
         }
-        Ok(SavedStep { term: self.term.clone(), survey, card: record.card, id, manifest, _pin: pin })
+        Ok(SavedStep {
+            term: self.term.clone(),
+            inventory,
+            submission: record.submission,
+            id,
+            manifest,
+            _pin: pin,
+        })
     }
 
     /// The records of saved steps from `first` on, in order: `limit` of them, or as many as there are.

@@ -111,12 +111,12 @@ pub(super) fn reschedule(term: &Term) {
         let Grant { mut hosts, reason } = grants.remove(id).unwrap_or_default();
         hosts.retain(|host| free.remove(host));
         hosts.sort();
-        let job = &entry.record.card.job;
+        let job = &entry.record.submission.job;
         if hosts.len() < job.min_hosts() || offers.len() < job.spec.save.copies {
             hosts.clear();
         }
         entry.live.note = reason;
-        // Hosts that keep coming back must not end each epoch before it has saved a step.
+        // Hosts that keep coming back must not end each generation before it has saved a step.
         let only_grows = entry.live.grant.iter().all(|host| hosts.binary_search(host).is_ok());
         if hosts != entry.live.grant && !(only_grows && entry.live.awaits_first_step) {
             (entry.live.grant, changed) = (hosts, true);
@@ -136,11 +136,12 @@ pub(super) fn offers(state: &State, now: Instant) -> Vec<Offer> {
         {
             let (domain, memory_bytes) = (session.info.domain.clone(), session.info.memory_bytes);
             let offer = Offer { id: id.clone(), domain, memory_bytes, free_bytes: host.free_bytes };
-            ranked.push((host.standing.doubt(now).map(|(until, _)| until), offer));
+            ranked.push((host.backoff.doubt(now).map(|(until, _)| until), offer));
         }
     }
     let wanting = state.jobs.values().map(|entry| &entry.record).filter(|record| record.wants_hosts());
-    let needs = wanting.map(|record| record.card.job.min_hosts().max(record.card.job.spec.save.copies));
+    let needs =
+        wanting.map(|record| record.submission.job.min_hosts().max(record.submission.job.spec.save.copies));
     let needed = needs.filter(|&need| need <= ranked.len()).max().unwrap_or(0);
     ranked.sort_by_key(|(doubted_until, _)| *doubted_until);
     ranked.truncate(ranked.partition_point(|(doubted_until, _)| doubted_until.is_none()).max(needed));
@@ -154,13 +155,13 @@ fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<C
     for (id, entry) in &mut state.jobs {
         let (record, live) = (&entry.record, &mut entry.live);
         live.avoid.retain(|_, (until, _)| now < *until);
-        if record.wants_hosts() && live.vouched && live.blocked.is_none() {
+        if record.wants_hosts() && live.is_current && live.blocked.is_none() {
             let usable = |host: &&HostId| offered.contains(host) && !live.avoid.contains_key(host);
             claims.push(Claim {
                 id: id.clone(),
-                user: record.card.user.clone(),
-                job: record.card.job.clone(),
-                submitted_at: record.card.submitted_at,
+                user: record.submission.user.clone(),
+                job: record.submission.job.clone(),
+                submitted_at: record.submission.submitted_at,
                 saved_step: record.saved_step(),
                 held: live.grant.iter().filter(usable).cloned().collect(),
                 avoid: live.avoid.keys().cloned().collect(),

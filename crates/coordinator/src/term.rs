@@ -20,10 +20,10 @@ use super::{
     blame::Verdict,
     election::Tenure,
     jobs::{self, JobEntry},
-    keeper::Keeper,
+    membership::{self, HostEntry},
     reading::SegmentCache,
     register::{self, Memory, Register},
-    roster::{self, HostEntry},
+    repairer::Repairer,
     schedule,
 };
 
@@ -32,20 +32,20 @@ const AVOID_FOR: Duration = Duration::from_secs(30);
 
 /// The term is over: the store is out of reach, or somebody else has written to it.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
-#[error("the record store is out of reach, or was changed by another server")]
+#[error("the metadata store is out of reach, or was changed by another server")]
 pub(super) struct Deposed;
 
 pub(super) struct State {
     pub hosts: BTreeMap<HostId, HostEntry>,
     /// Those that an administrator has given up.
-    /// Each has the number of the newest edition at the time. A later one that names the host shows that it came back.
+    /// Each has the number of the newest revision at the time. A later one that names the host shows that it came back.
     pub forgotten: BTreeMap<HostId, u64>,
     pub jobs: BTreeMap<JobId, JobEntry>,
     pub policy: Box<dyn Policy>,
     /// Counts the hosts' connections, to tell a host that has come back from one that never left.
     pub sessions: u64,
     pub register: Register,
-    /// Whether the hosts that this store has never known are too few to have every copy of a card.
+    /// Whether the hosts that this store has never known are too few to have every copy of a submission.
     pub knows_every_job: bool,
 }
 
@@ -55,7 +55,7 @@ impl State {
         self.jobs.get_mut(id).expect("jobs are never removed during a term")
     }
 
-    /// Carries out a verdict that an epoch of `job` has led to.
+    /// Carries out a verdict that a generation of `job` has led to.
     pub fn apply(&mut self, job: &JobId, verdict: Verdict) {
         let now = Instant::now();
         match verdict {
@@ -65,7 +65,7 @@ impl State {
             Verdict::SetAside { host: id, penalty, why } => {
                 if let Some(host) = self.hosts.get_mut(&id) {
                     tracing::warn!(host = %id, "set aside: {why}");
-                    host.standing.set_aside(now, penalty, why);
+                    host.backoff.set_aside(now, penalty, why);
                 }
             }
         }
@@ -78,17 +78,17 @@ pub(super) struct Term {
     pub began: Instant,
     pub files: FileClient,
     pub state: Mutex<State>,
-    /// Fires when hosts come or go, or wishes or grants change.
+    /// Fires when hosts come or go, or desired states or grants change.
     pub control: watch::Sender<()>,
     /// Fires when anything that a client could see changes.
     pub progress: watch::Sender<()>,
-    /// Asks the keeper to look soon.
+    /// Asks the repairer to look soon.
     pub repair: tokio::sync::Notify,
     pub over: CancellationToken,
     /// Writes to one job's record take turns. Jobs share these few gates by hash.
     pub gates: [Arc<tokio::sync::Mutex<()>>; 64],
-    /// The roster as last written to the store.
-    pub stored_roster: tokio::sync::Mutex<Option<Vec<u8>>>,
+    /// The membership as last written to the store.
+    pub stored_membership: tokio::sync::Mutex<Option<Vec<u8>>>,
     /// Likewise the register.
     pub stored_register: tokio::sync::Mutex<Option<Vec<u8>>>,
     pub memory: Memory,
@@ -141,10 +141,10 @@ pub(super) async fn lead(
         register: Register::default(),
         knows_every_job: config.expected_hosts < 2,
     };
-    let loaded = futures::try_join!(jobs::load(&*config.records), roster::load(&*config.records, &mut state));
-    let Ok((jobs, stored_roster)) = loaded else { return Deposed };
+    let loaded = futures::try_join!(jobs::load(&*config.store), membership::load(&*config.store, &mut state));
+    let Ok((jobs, stored_membership)) = loaded else { return Deposed };
     state.jobs = jobs;
-    let Ok(stored_register) = register::load(&*config.records, memory, &mut state).await else {
+    let Ok(stored_register) = register::load(&*config.store, memory, &mut state).await else {
         return Deposed;
     };
     let term = Arc::new(Term {
@@ -158,7 +158,7 @@ pub(super) async fn lead(
         repair: tokio::sync::Notify::new(),
         over: CancellationToken::new(),
         gates: std::array::from_fn(|_| Arc::default()),
-        stored_roster: stored_roster.into(),
+        stored_membership: stored_membership.into(),
         stored_register: stored_register.into(),
         memory: memory.clone(),
         tenure,
@@ -170,12 +170,12 @@ pub(super) async fn lead(
 
     let work = async {
         // A store that has gone back looks healthy until it is compared with the disks.
-        roster::await_hosts(&term).await;
-        let mut keeper = Keeper::new(term.clone());
-        keeper.reconcile().await?;
+        membership::await_hosts(&term).await;
+        let mut repairer = Repairer::new(term.clone());
+        repairer.reconcile().await?;
         register::publish(&term).await?;
         role.send_replace(Role::Leading(Leader::new(term.clone())));
-        futures::try_join!(schedule::run(&term), keeper.run(), roster::remember(&term))
+        futures::try_join!(schedule::run(&term), repairer.run(), membership::remember(&term))
     };
     tokio::select! {
         biased;
@@ -192,7 +192,7 @@ async fn admit(term: &Arc<Term>, acceptor: &mut Acceptor) {
     loop {
         if let (Purpose::Control, connection) = acceptor.next().await {
             while sessions.try_join_next().is_some() {}
-            sessions.spawn(roster::attend(term.clone(), connection));
+            sessions.spawn(membership::attend(term.clone(), connection));
         }
     }
 }

@@ -66,13 +66,13 @@ async fn check_copies(saved: &SavedStep, found: &mut Verification) {
     files.push(saved.manifest_id().clone());
     for earlier in newest.earlier().cloned().collect::<Vec<_>>() {
         files.extend(
-            read_manifest(&saved.survey, &earlier).await.iter().flat_map(Manifest::shard_files).cloned(),
+            read_manifest(&saved.inventory, &earlier).await.iter().flat_map(Manifest::shard_files).cloned(),
         );
         files.push(earlier);
     }
     let check = async |file: &FileId| {
         let (mut intact, mut problems) = (0, Vec::new());
-        for peer in saved.survey.sources(file) {
+        for peer in saved.inventory.sources(file) {
             match saved.term.files.check(&peer, file).await {
                 Ok(()) => intact += 1,
                 Err(error) => problems.push(format!("{file}: {error}")),
@@ -145,12 +145,12 @@ async fn recompute(saved: &SavedStep) -> Result<blake3::Hash, String> {
     let _alone = saved.term.recomputing.lock().await;
     let mut before = None;
     if let Some(previous) = &manifest.previous {
-        let previous = read_manifest(&saved.survey, previous).await?;
-        let mut pieces = Vec::new();
+        let previous = read_manifest(&saved.inventory, previous).await?;
+        let mut chunks = Vec::new();
         for index in 0..Pieces::of(&job).count() {
-            pieces.push((index, saved.piece_of(&previous, index).await.map_err(|error| error.to_string())?));
+            chunks.push((index, saved.piece_of(&previous, index).await.map_err(|error| error.to_string())?));
         }
-        before = Some((previous.step, pieces));
+        before = Some((previous.step, chunks));
     }
     let work = step_alone(saved.manifest_id().job.clone(), job, before);
     config.platform.compute(work).await.map_err(|crash| crash.to_string())?.map_err(|error| error.to_string())
@@ -165,5 +165,5 @@ async fn step_alone(
     let output = Trainer::start(job, data, Lane::solo(), 1, before).await?.step().await?;
     let shards: Vec<_> =
         cut_shards((&id, output.step, 0), &output.pieces, &output.bytes).map(|(shard, _)| shard).collect();
-    Ok(state_digest(output.step, shards.iter().flat_map(|shard| &shard.pieces)))
+    Ok(state_digest(output.step, shards.iter().flat_map(|shard| &shard.chunks)))
 }

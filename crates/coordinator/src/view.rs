@@ -6,11 +6,11 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
 
-use super::{Card, Wish, jobs::JobEntry, roster::HostEntry, term::State};
+use super::{DesiredState, Submission, jobs::JobEntry, membership::HostEntry, term::State};
 use trimtab_protocol::HostInfo;
 use trimtab_train::StepRecord;
 
-const UNVOUCHED: &str = "the hosts that could confirm its saved step are away, and it may have saved more; bring them \
+const NOT_KNOWN_CURRENT: &str = "the hosts that could confirm its saved step are away, and it may have saved more; bring them \
                          back, or forget those that are gone for good";
 
 /// Where a job stands.
@@ -77,7 +77,7 @@ pub struct JobView {
     /// Its id.
     pub id: JobId,
     /// What was submitted, and by whom.
-    pub card: Card,
+    pub submission: Submission,
     /// Where it stands.
     pub state: JobState,
     /// Why, wherever there is more to say.
@@ -88,8 +88,8 @@ pub struct JobView {
     pub is_current: bool,
     /// That step's digest.
     pub digest: Option<String>,
-    /// How many epochs it has had.
-    pub epoch: u64,
+    /// How many generations it has had.
+    pub generation: u64,
     /// The hosts that it has.
     pub hosts: Vec<HostId>,
     /// The newest record, if this leader committed it.
@@ -152,28 +152,28 @@ pub(super) fn trainers(state: &State) -> BTreeSet<&HostId> {
 pub(super) fn job(id: &JobId, entry: &JobEntry, trainers: &BTreeSet<&HostId>) -> Option<JobView> {
     let JobEntry { record, live, .. } = entry;
     let lost = || live.blocked.clone().or_else(|| live.copies.as_ref()?.lost.clone());
-    let (state, reason) = match &record.card.wish {
-        Wish::Delete => return None,
-        Wish::Run if !live.vouched && !record.is_done() => {
-            (JobState::Stalled, lost().or(Some(UNVOUCHED.into())))
+    let (state, reason) = match &record.submission.desired_state {
+        DesiredState::Delete => return None,
+        DesiredState::Run if !live.is_current && !record.is_done() => {
+            (JobState::Stalled, lost().or(Some(NOT_KNOWN_CURRENT.into())))
         }
         _ if record.is_done() => (JobState::Done, lost()),
-        Wish::Fail(why) => (JobState::Failed, Some(why.clone())),
-        Wish::Cancel => (JobState::Cancelled, lost()),
-        Wish::Pause => (JobState::Paused, lost()),
-        Wish::Run => standing_of_a_wanting_job(entry, trainers),
+        DesiredState::Fail(why) => (JobState::Failed, Some(why.clone())),
+        DesiredState::Cancel => (JobState::Cancelled, lost()),
+        DesiredState::Pause => (JobState::Paused, lost()),
+        DesiredState::Run => backoff_of_a_wanting_job(entry, trainers),
     };
     // A store that has gone back must not make a step that clients have seen unsaved again.
     let current = record.saved.as_ref().filter(|saved| saved.manifest.step >= live.proven_step);
     Some(JobView {
         id: id.clone(),
-        card: record.card.clone(),
+        submission: record.submission.clone(),
         state,
         reason,
         saved_step: record.saved_step().max(live.proven_step),
-        is_current: live.vouched && live.proven_step <= record.saved_step(),
+        is_current: live.is_current && live.proven_step <= record.saved_step(),
         digest: current.map(|saved| saved.digest.clone()),
-        epoch: record.epoch,
+        generation: record.generation,
         hosts: if record.wants_hosts() { live.grant.clone() } else { Vec::new() },
         latest: live.recent.back().filter(|latest| latest.step == record.saved_step()).cloned(),
         copies: live.copies.clone(),
@@ -181,7 +181,7 @@ pub(super) fn job(id: &JobId, entry: &JobEntry, trainers: &BTreeSet<&HostId>) ->
     })
 }
 
-fn standing_of_a_wanting_job(entry: &JobEntry, trainers: &BTreeSet<&HostId>) -> (JobState, Option<String>) {
+fn backoff_of_a_wanting_job(entry: &JobEntry, trainers: &BTreeSet<&HostId>) -> (JobState, Option<String>) {
     let JobEntry { record, live, .. } = entry;
     if let Some(why) = live.blocked.as_ref().or(live.trouble.as_ref().filter(|_| !live.grant.is_empty())) {
         return (JobState::Stalled, Some(why.clone()));
@@ -190,7 +190,7 @@ fn standing_of_a_wanting_job(entry: &JobEntry, trainers: &BTreeSet<&HostId>) -> 
     if !live.grant.is_empty() {
         return (JobState::Running, refusal.or_else(|| live.note.clone()));
     }
-    let job = &record.card.job;
+    let job = &record.submission.job;
     let usable = trainers.len() - live.avoid.keys().filter(|host| trainers.contains(host)).count();
     if usable >= job.min_hosts() && trainers.len() >= job.spec.save.copies {
         return (JobState::Queued, Some(live.note.clone().unwrap_or("it is about to be scheduled".into())));
@@ -199,15 +199,16 @@ fn standing_of_a_wanting_job(entry: &JobEntry, trainers: &BTreeSet<&HostId>) -> 
     let too_few = format!(
         "it needs {needed} hosts (min_hosts, save.copies) and {usable} can take it; start more hosts"
     );
-    let state = if record.epoch > 0 { JobState::Stalled } else { JobState::Queued };
+    let state = if record.generation > 0 { JobState::Stalled } else { JobState::Queued };
     (state, Some(refusal.map_or(too_few.clone(), |refusal| format!("{too_few}; {refusal}"))))
 }
 
 pub(super) fn host(id: &HostId, host: &HostEntry, now: Instant) -> HostView {
     let session = host.session.as_ref();
-    let job = session.and_then(|session| session.epoch.as_ref()).map(|(epoch, _)| epoch.job.clone());
+    let job =
+        session.and_then(|session| session.generation.as_ref()).map(|(generation, _)| generation.job.clone());
     let doubt =
-        host.standing.doubt(now).map(|(until, why)| format!("{why}; for {} s more", (until - now).as_secs()));
+        host.backoff.doubt(now).map(|(until, why)| format!("{why}; for {} s more", (until - now).as_secs()));
     let state = match session {
         _ if host.drained => HostState::Drained,
         None => HostState::Down,

@@ -1,15 +1,15 @@
-//! A host: it keeps files, and trains in whichever epoch the leading server gives it.
+//! A host: it keeps files, and trains in whichever generation the leading server gives it.
 //!
 //! Invariants:
 //! - It has no durable state but its files, and decides nothing. Whatever it misses while it is away,
 //!   it comes back with nothing to unlearn.
-//! - It works for at most one epoch, and drops it the moment that it loses the leader.
+//! - It works for at most one generation, and drops it the moment that it loses the leader.
 //! - It serves its files whether or not there is a leader.
 
-mod epoch;
+mod generation;
+mod manifest_writer;
 mod retention;
 mod saver;
-mod scribe;
 
 use std::{
     sync::{Arc, Weak},
@@ -25,15 +25,15 @@ use tokio::{
     time::{sleep, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
-use trimtab_checkpoint::files::{self, Disk, FileClient, Shelf};
-use trimtab_collectives::Switchboard;
+use trimtab_checkpoint::files::{self, BlobStore, Disk, FileClient};
+use trimtab_collectives::MeshListener;
 use trimtab_net::ConnectionError::{NotTrimtab, Version, WrongSecret};
 use trimtab_net::{Acceptor, Endpoint, Purpose, Receiver, Sender};
 
 use trimtab_protocol::watchdog::Watchdog;
 use trimtab_protocol::{
-    EpochId, Greeting, Hello, HostInfo, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Platform, Receipt, Report,
-    Seat, send_with_beats,
+    CommitAck, GenerationId, Greeting, Hello, HostInfo, LastRank, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order,
+    Platform, Report, send_with_beats,
 };
 use trimtab_train::NUMERICS_VERSION;
 
@@ -58,37 +58,41 @@ pub struct HostConfig {
 struct Host {
     config: HostConfig,
     files: FileClient,
-    switchboard: Switchboard,
-    /// Alive while the compute thread of an earlier epoch still hangs.
+    mesh_listener: MeshListener,
+    /// Alive while the compute thread of an earlier generation still hangs.
     hung: Mutex<Weak<Watchdog>>,
 }
 
-/// The epoch in hand. Dropping it ends the work.
+/// The generation in hand. Dropping it ends the work.
 struct Current {
-    id: EpochId,
-    receipts: mpsc::Sender<Receipt>,
+    id: GenerationId,
+    commit_acks: mpsc::Sender<CommitAck>,
     _work: AbortOnDropHandle<()>,
 }
 
 /// Runs a host on `acceptor`, which `config.info` advertises, until the future is dropped.
 pub async fn serve(config: HostConfig, acceptor: Acceptor) {
     assert!(!config.servers.is_empty(), "a host needs the address of a server");
-    let shelf = Shelf::new(config.info.peer.id.clone(), config.disk.clone());
-    let files = FileClient::new(config.endpoint.clone(), Some(shelf.clone()));
-    let host = Arc::new(Host { config, files, switchboard: Switchboard::default(), hung: Mutex::default() });
+    let blob_store = BlobStore::new(config.info.peer.id.clone(), config.disk.clone());
+    let files = FileClient::new(config.endpoint.clone(), Some(blob_store.clone()));
+    let host =
+        Arc::new(Host { config, files, mesh_listener: MeshListener::default(), hung: Mutex::default() });
     let follow = async {
-        let mut seat = None;
+        let mut last_rank = None;
         loop {
-            let hello =
-                Hello { numerics: NUMERICS_VERSION, info: host.config.info.clone(), seat: seat.clone() };
+            let hello = Hello {
+                numerics: NUMERICS_VERSION,
+                info: host.config.info.clone(),
+                last_rank: last_rank.clone(),
+            };
             let calls =
                 host.config.servers.iter().map(|server| Box::pin(call_until_welcome(&host, server, &hello)));
             let ((sender, receiver), ..) = select_all(calls).await;
             let (reports, outbox) = mpsc::channel(OUTBOX_MESSAGES);
             tokio::select! {
                 biased;
-                () = send_with_beats(sender, outbox, host.config.info.silence) => {}
-                () = obey(&host, receiver, reports, &mut seat) => {}
+                () = send_with_beats(sender, outbox, host.config.info.heartbeat_timeout) => {}
+                () = obey(&host, receiver, reports, &mut last_rank) => {}
             }
             tracing::info!(host = %host.config.info.peer.id, "lost the leading server; looking for one");
         }
@@ -96,39 +100,39 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
     tokio::select! {
         biased;
         () = follow => {}
-        () = accept(&host, &shelf, acceptor) => {}
-        () = shelf.scrub() => {}
+        () = accept(&host, &blob_store, acceptor) => {}
+        () = blob_store.scrub() => {}
     }
 }
 
-async fn accept(host: &Host, shelf: &Shelf, mut acceptor: Acceptor) {
+async fn accept(host: &Host, blob_store: &BlobStore, mut acceptor: Acceptor) {
     let mut services = JoinSet::new();
     loop {
         match acceptor.next().await {
             (Purpose::Files, connection) => {
                 while services.try_join_next().is_some() {}
-                services.spawn(files::serve(connection, shelf.clone(), host.files.clone()));
+                services.spawn(files::serve(connection, blob_store.clone(), host.files.clone()));
             }
             (Purpose::Control, _) => {}
-            (purpose, connection) => host.switchboard.deliver(purpose, connection),
+            (purpose, connection) => host.mesh_listener.deliver(purpose, connection),
         }
     }
 }
 
 /// Every server is called at once, so one that is frozen delays nothing.
 async fn call_until_welcome(host: &Host, server: &str, hello: &Hello) -> (Sender, Receiver) {
-    let silence = hello.info.silence;
+    let heartbeat_timeout = hello.info.heartbeat_timeout;
     let call = async || {
         let (mut sender, mut receiver) = host.config.endpoint.dial(server, Purpose::Control).await?.split();
-        sender.set_patience(Some(silence));
-        receiver.set_patience(Some(silence));
+        sender.set_timeout(Some(heartbeat_timeout));
+        receiver.set_timeout(Some(heartbeat_timeout));
         sender.send(hello, Bytes::new()).await?;
         let (greeting, _) = receiver.receive::<Greeting>(MESSAGE_BYTES_MAX).await?;
         Ok::<_, trimtab_net::ConnectionError>(greeting.map(|()| (sender, receiver)))
     };
     let mut pause = REDIAL_FIRST;
     loop {
-        match timeout(silence, call()).await {
+        match timeout(heartbeat_timeout, call()).await {
             Ok(Ok(Ok(connection))) => return connection,
             Ok(Ok(Err(why))) => {
                 tracing::error!("{server} refuses this host: {why}");
@@ -150,26 +154,27 @@ async fn call_until_welcome(host: &Host, server: &str, hello: &Hello) -> (Sender
 async fn obey(
     host: &Arc<Host>,
     mut receiver: Receiver,
-    reports: mpsc::Sender<(EpochId, Report)>,
-    seat: &mut Option<Seat>,
+    reports: mpsc::Sender<(GenerationId, Report)>,
+    last_rank: &mut Option<LastRank>,
 ) {
     let mut current: Option<Current> = None;
     while let Ok((order, _)) = receiver.receive::<Option<Order>>(MESSAGE_BYTES_MAX).await {
         match order {
             None => {}
             Some(Order::Start(assignment)) => {
-                let id = assignment.epoch.clone();
-                *seat = Some(Seat { epoch: id.clone(), rank: assignment.rank });
+                let id = assignment.generation.clone();
+                *last_rank = Some(LastRank { generation: id.clone(), rank: assignment.rank });
                 // One step at most awaits its commit.
-                let (receipts, inbox) = mpsc::channel(1);
-                let line = epoch::Line { epoch: id.clone(), reports: reports.clone(), receipts: inbox };
-                let work = tokio::spawn(epoch::run(host.clone(), *assignment, line));
-                current = Some(Current { id, receipts, _work: AbortOnDropHandle::new(work) });
+                let (commit_acks, inbox) = mpsc::channel(1);
+                let line =
+                    generation::Line { generation: id.clone(), reports: reports.clone(), commit_acks: inbox };
+                let work = tokio::spawn(generation::run(host.clone(), *assignment, line));
+                current = Some(Current { id, commit_acks, _work: AbortOnDropHandle::new(work) });
             }
             Some(Order::Stop(id)) => drop(current.take_if(|current| current.id == id)),
-            Some(Order::Committed(id, receipt)) => {
+            Some(Order::Committed(id, commit_ack)) => {
                 if let Some(current) = current.as_ref().filter(|current| current.id == id) {
-                    let _ = current.receipts.try_send(receipt);
+                    let _ = current.commit_acks.try_send(commit_ack);
                 }
             }
         }

@@ -1,29 +1,29 @@
 //! Saving one step, on every host at once:
 //!
-//! 1. Each host makes its pieces durable on its whole copyset.
+//! 1. Each host makes its chunks durable on its whole copyset.
 //! 2. Their acknowledgements travel up a tree to rank 0.
 //! 3. Rank 0 checks the books, and makes the record, the ledger and the manifest durable.
 //! 4. The coordinator swaps the job's record. That, and nothing else, makes the step exist.
-//! 5. The receipt travels down the tree.
+//! 5. The commit ack travels down the tree.
 //!
-//! Invariant: no file of a step is written before the receipt for the step before it has come. Every
+//! Invariant: no file of a step is written before the commit ack for the step before it has come. Every
 //! file therefore proves a commit, which is how a lost store is rebuilt.
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use trimtab_checkpoint::files::{File, FileError, ShelfError};
+use trimtab_checkpoint::files::{BlobStoreError, File, FileError};
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::{Shard, cut_shards};
 use trimtab_collectives::Lane;
 
 use super::{
     Host,
-    epoch::{Line, link_fault, train_fault},
+    generation::{Line, link_fault, train_fault},
+    manifest_writer::ManifestWriter,
     retention::Retention,
-    scribe::Scribe,
 };
-use trimtab_protocol::{Assignment, Fault, Receipt, Report};
+use trimtab_protocol::{Assignment, CommitAck, Fault, Report};
 use trimtab_train as train;
 use trimtab_train::{HostReport, StepOutput, StepSummary};
 
@@ -45,25 +45,25 @@ pub(super) struct Saver<'a> {
     lane: Lane,
     retention: Retention,
     /// On rank 0 alone.
-    scribe: Option<Scribe>,
+    manifest_writer: Option<ManifestWriter>,
 }
 
 impl<'a> Saver<'a> {
     pub async fn start(host: &'a Host, assignment: &'a Assignment, lane: Lane) -> Self {
-        let scribe = match assignment.rank {
-            0 => Some(Scribe::resume(assignment, &host.files).await),
+        let manifest_writer = match assignment.rank {
+            0 => Some(ManifestWriter::resume(assignment, &host.files).await),
             _ => None,
         };
-        Self { host, assignment, lane, retention: Retention::default(), scribe }
+        Self { host, assignment, lane, retention: Retention::default(), manifest_writer }
     }
 
     /// Returns once the step is committed.
-    pub async fn save(&mut self, output: StepOutput, line: &mut Line) -> Result<Receipt, Fault> {
-        let Assignment { epoch, members, .. } = self.assignment;
-        let StepOutput { step, pieces, bytes, summary, report } = output;
+    pub async fn save(&mut self, output: StepOutput, line: &mut Line) -> Result<CommitAck, Fault> {
+        let Assignment { generation, members, .. } = self.assignment;
+        let StepOutput { step, pieces: chunks, bytes, summary, report } = output;
         tracing::debug!(target: "phase", step, phase = "write");
         let mut shards = Vec::new();
-        for (shard, file) in cut_shards((&epoch.job, step, epoch.number), &pieces, &bytes) {
+        for (shard, file) in cut_shards((&generation.job, step, generation.number), &chunks, &bytes) {
             // The benchmark's build, which shows what saving costs, keeps only records and manifests.
             if !cfg!(feature = "no-save") {
                 self.put(&file).await?;
@@ -76,24 +76,27 @@ impl<'a> Saver<'a> {
         let acknowledgement = encode(&Acknowledgement { step, shards, report });
         let gathered =
             self.lane.gather(acknowledgement).await.map_err(|error| link_fault(members, &error))?;
-        let receipt = match gathered {
+        let commit_ack = match gathered {
             Some(acknowledgements) => encode(&self.commit(step, summary, &acknowledgements, line).await?),
             None => Bytes::new(),
         };
-        let receipt: Receipt =
-            decode(&self.lane.broadcast(receipt).await.map_err(|error| link_fault(members, &error))?)?;
-        if receipt.step != step {
-            return Err(Fault::Refused(format!("step {step} got the receipt of step {}", receipt.step)));
+        let commit_ack: CommitAck =
+            decode(&self.lane.broadcast(commit_ack).await.map_err(|error| link_fault(members, &error))?)?;
+        if commit_ack.step != step {
+            return Err(Fault::Refused(format!(
+                "step {step} got the commit ack of step {}",
+                commit_ack.step
+            )));
         }
-        Ok(receipt)
+        Ok(commit_ack)
     }
 
-    /// Removes what no saved or pinned step needs any more. The keeper clears whatever this misses.
-    pub async fn collect(&mut self, receipt: &Receipt) {
-        if receipt.step.is_multiple_of(RELEASE_MEMORY_EVERY_STEPS) {
+    /// Removes what no saved or pinned step needs any more. The repairer clears whatever this misses.
+    pub async fn collect(&mut self, commit_ack: &CommitAck) {
+        if commit_ack.step.is_multiple_of(RELEASE_MEMORY_EVERY_STEPS) {
             (self.host.config.platform.release_memory)();
         }
-        let expired = self.retention.expire(receipt.step, &receipt.pinned);
+        let expired = self.retention.expire(commit_ack.step, &commit_ack.pinned);
         if !expired.is_empty() {
             join_all(
                 self.assignment.copyset.iter().map(|peer| self.host.files.remove(peer, expired.clone())),
@@ -108,7 +111,7 @@ impl<'a> Saver<'a> {
         summary: StepSummary,
         acknowledgements: &[Bytes],
         line: &mut Line,
-    ) -> Result<Receipt, Fault> {
+    ) -> Result<CommitAck, Fault> {
         let Assignment { job, members, .. } = self.assignment;
         let (mut shards, mut reports) = (Vec::new(), Vec::new());
         for bytes in acknowledgements {
@@ -130,7 +133,8 @@ impl<'a> Saver<'a> {
         let closed = closed.map_err(|crash| Fault::Refused(crash.to_string()))?;
         let (mut record, ledger) = closed.map_err(|error| train_fault(members, error))?;
         record.saved_at = (self.host.config.platform.unix_time_s)();
-        let entry = self.scribe.as_mut().expect("only rank 0 gathers").write(record, &ledger, shards)?;
+        let entry =
+            self.manifest_writer.as_mut().expect("only rank 0 gathers").write(record, &ledger, shards)?;
 
         // The manifest comes last: beside one whose history is missing, a new leader cannot tell an unfinished step
         // from a committed one that absent hosts hold, and must wait for hosts that may be gone for good.
@@ -147,8 +151,8 @@ impl<'a> Saver<'a> {
             record_json: entry.record_json,
         })
         .await;
-        // The coordinator answers or ends the epoch, and a silent coordinator ends it too.
-        line.receipts.recv().await.ok_or_else(|| Fault::Refused("the epoch has ended".into()))
+        // The coordinator answers or ends the generation, and a silent coordinator ends it too.
+        line.commit_acks.recv().await.ok_or_else(|| Fault::Refused("the generation has ended".into()))
     }
 
     /// Shared access, so that several files can be in flight.
@@ -159,7 +163,7 @@ impl<'a> Saver<'a> {
             try_join_all(copyset.iter().map(|peer| files.put(peer, file))).await.map(drop).map_err(|error| {
                 match error {
                     FileError::Unreachable(host, _) => Fault::Cut(host),
-                    FileError::Refused(host, error @ ShelfError::Disk(_)) => {
+                    FileError::Refused(host, error @ BlobStoreError::Disk(_)) => {
                         Fault::Disk(host, error.to_string())
                     }
                     other => Fault::Refused(other.to_string()),

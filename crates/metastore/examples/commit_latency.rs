@@ -6,7 +6,7 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use trimtab_metastore::{Embedded, Etcd, EtcdMember, Records};
+use trimtab_metastore::{Embedded, Etcd, EtcdMember, MetaStore};
 
 const KEY: &str = "commit-latency";
 const RECORD_BYTES: usize = 2048;
@@ -16,20 +16,20 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let [_, seconds, place] = &std::env::args().collect::<Vec<_>>()[..] else {
         return Err("give SECONDS, and a FOLDER or etcd's http:// URLs".into());
     };
-    let records: Box<dyn Records> = if place.starts_with("http://") {
+    let store: Box<dyn MetaStore> = if place.starts_with("http://") {
         let members = place.split(',').map(|url| EtcdMember::new(url, None)).collect::<Result<_, _>>()?;
         Box::new(Etcd::new(members, "benchmark"))
     } else {
         Box::new(Embedded::open(Path::new(place))?)
     };
     let end = Instant::now() + Duration::from_secs(seconds.parse()?);
-    let mut held = records.get(KEY).await?;
+    let mut held = store.get(KEY).await?;
     let mut times = Vec::new();
     while Instant::now() < end {
         let (start, next) =
             (Instant::now(), times.len().to_le_bytes().repeat(RECORD_BYTES / size_of::<usize>()));
-        while records.swap(KEY, held.as_deref(), Some(&next)).await != Ok(true) {
-            held = records.get(KEY).await.unwrap_or(held);
+        while store.swap(KEY, held.as_deref(), Some(&next)).await != Ok(true) {
+            held = store.get(KEY).await.unwrap_or(held);
         }
         held = Some(next);
         times.push(start.elapsed());

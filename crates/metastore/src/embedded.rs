@@ -15,7 +15,7 @@ use async_trait::async_trait;
 use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, params};
 use tokio::sync::Mutex;
 
-use super::{Entry, Records, RecordsError};
+use super::{Entry, MetaStore, MetaStoreError};
 
 const DATABASE: &str = "records.db";
 const WRITE_AHEAD_LOG: &str = "records.db-wal";
@@ -28,8 +28,8 @@ pub struct Embedded {
 
 impl Embedded {
     /// Opens the store in `folder`, creating both if need be. Fails if another process has it open.
-    pub fn open(folder: &Path) -> Result<Self, RecordsError> {
-        let failed = |why: String| RecordsError(format!("cannot open {}: {why}", folder.display()));
+    pub fn open(folder: &Path) -> Result<Self, MetaStoreError> {
+        let failed = |why: String| MetaStoreError(format!("cannot open {}: {why}", folder.display()));
         fs::create_dir_all(folder).map_err(|error| failed(error.to_string()))?;
         let lock = File::create(folder.join("lock")).map_err(|error| failed(error.to_string()))?;
         lock.try_lock()
@@ -42,28 +42,28 @@ impl Embedded {
     async fn call<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Connection) -> Result<T, Fault> + Send + 'static,
-    ) -> Result<T, RecordsError> {
+    ) -> Result<T, MetaStoreError> {
         // Callers wait here rather than on the blocking pool, so a hung disk ties up one thread.
         let call = async {
             let mut database = Arc::clone(&self.database).lock_owned().await;
             tokio::task::spawn_blocking(move || database.run(work)).await
         };
         match tokio::time::timeout(CALL_TIMEOUT, call).await {
-            Ok(Ok(outcome)) => outcome.map_err(|fault| RecordsError(fault.to_string())),
-            Ok(Err(stopped)) => Err(RecordsError(stopped.to_string())),
-            Err(_) => Err(RecordsError(format!("its disk was silent for {CALL_TIMEOUT:?}"))),
+            Ok(Ok(outcome)) => outcome.map_err(|fault| MetaStoreError(fault.to_string())),
+            Ok(Err(stopped)) => Err(MetaStoreError(stopped.to_string())),
+            Err(_) => Err(MetaStoreError(format!("its disk was silent for {CALL_TIMEOUT:?}"))),
         }
     }
 }
 
 #[async_trait]
-impl Records for Embedded {
-    async fn get(&self, key: &str) -> Result<Option<Entry>, RecordsError> {
+impl MetaStore for Embedded {
+    async fn get(&self, key: &str) -> Result<Option<Entry>, MetaStoreError> {
         let key = key.to_owned();
         self.call(move |connection| read(connection, &key)).await
     }
 
-    async fn list(&self, prefix: &str) -> Result<Vec<(String, Entry)>, RecordsError> {
+    async fn list(&self, prefix: &str) -> Result<Vec<(String, Entry)>, MetaStoreError> {
         let prefix = prefix.to_owned();
         self.call(move |connection| scan(connection, &prefix)).await
     }
@@ -73,7 +73,7 @@ impl Records for Embedded {
         key: &str,
         expected: Option<&[u8]>,
         new: Option<&[u8]>,
-    ) -> Result<bool, RecordsError> {
+    ) -> Result<bool, MetaStoreError> {
         let (key, expected, new) = (key.to_owned(), expected.map(<[u8]>::to_vec), new.map(<[u8]>::to_vec));
         // No transaction is needed around the two statements: this is the file's only connection.
         self.call(move |connection| {
@@ -153,7 +153,7 @@ impl Database {
             }
         }
         tracing::error!(
-            "the record store is damaged ({why}); it is set aside in {} and will be rebuilt from the hosts' disks",
+            "the metadata store is damaged ({why}); it is set aside in {} and will be rebuilt from the hosts' disks",
             aside.display()
         );
         connect(&self.folder)

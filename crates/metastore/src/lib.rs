@@ -1,4 +1,4 @@
-//! The record store: a few small values that the whole pool agrees on.
+//! The metadata store: a few small values that the whole pool agrees on.
 //!
 //! Invariants, on every implementation:
 //! - Calls are linearizable, and a swap that returned `true` survives a power cut.
@@ -19,12 +19,12 @@ pub type Entry = Vec<u8>;
 
 /// A linearizable map from keys to small values.
 #[async_trait]
-pub trait Records: Send + Sync + 'static {
+pub trait MetaStore: Send + Sync + 'static {
     /// The value under `key`.
-    async fn get(&self, key: &str) -> Result<Option<Entry>, RecordsError>;
+    async fn get(&self, key: &str) -> Result<Option<Entry>, MetaStoreError>;
 
     /// Every record whose key starts with `prefix`, at one instant, in the order of the keys' bytes.
-    async fn list(&self, prefix: &str) -> Result<Vec<(String, Entry)>, RecordsError>;
+    async fn list(&self, prefix: &str) -> Result<Vec<(String, Entry)>, MetaStoreError>;
 
     /// Sets `key` to `new` if it holds `expected`, and says whether it did. `None` stands for no record.
     async fn swap(
@@ -32,10 +32,10 @@ pub trait Records: Send + Sync + 'static {
         key: &str,
         expected: Option<&[u8]>,
         new: Option<&[u8]>,
-    ) -> Result<bool, RecordsError>;
+    ) -> Result<bool, MetaStoreError>;
 }
 
 /// The store gave no answer. A swap that ends this way may have happened, or may yet: read to find out.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the record store gave no answer: {0}")]
-pub struct RecordsError(pub String);
+#[error("the metadata store gave no answer: {0}")]
+pub struct MetaStoreError(pub String);

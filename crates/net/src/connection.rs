@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout_at};
 use super::frame::{self, Decoder, STRIDE_BYTES};
 use super::{ConnectionError, Stream};
 
-const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Small frames take one system call; large ones bypass this buffer.
 const READ_AHEAD_BYTES: usize = 8 << 10;
 
@@ -29,33 +29,33 @@ impl Connection {
         Self(stream)
     }
 
-    /// The two directions, each with a patience of 30 seconds.
+    /// The two directions, each with a timeout of 30 seconds.
     pub fn split(self) -> (Sender, Receiver) {
         let (reader, writer) = tokio::io::split(self.0);
-        let patience = Some(DEFAULT_PATIENCE);
+        let timeout = Some(DEFAULT_TIMEOUT);
         let receiver = Receiver {
             reader: BufReader::with_capacity(READ_AHEAD_BYTES, reader),
             decoder: Decoder::default(),
-            patience,
+            timeout,
             waiting_since: None,
             activity: Arc::default(),
         };
-        (Sender { writer, patience, torn: false }, receiver)
+        (Sender { writer, timeout, torn: false }, receiver)
     }
 }
 
 /// The sending half of a connection.
 pub struct Sender {
     writer: WriteHalf<Box<dyn Stream>>,
-    patience: Option<Duration>,
+    timeout: Option<Duration>,
     /// A frame was left half written, so nothing can follow it.
     torn: bool,
 }
 
 impl Sender {
     /// How long a send may go without moving a byte; `None` is for ever.
-    pub fn set_patience(&mut self, patience: Option<Duration>) {
-        self.patience = patience;
+    pub fn set_timeout(&mut self, timeout: Option<Duration>) {
+        self.timeout = timeout;
     }
 
     /// Hands a message to the network, without copying the payload. If this is cancelled, later sends fail.
@@ -90,19 +90,19 @@ impl Sender {
         let trailer = checksum.finalize().to_le_bytes();
         batch.push(IoSlice::new(&trailer));
         self.write_all(&mut batch).await?;
-        within(self.patience, Instant::now(), self.writer.flush()).await?;
+        within(self.timeout, Instant::now(), self.writer.flush()).await?;
         self.torn = false;
         Ok(())
     }
 
     /// Tells the other end that nothing more will come.
     pub async fn finish(&mut self) -> Result<(), ConnectionError> {
-        within(self.patience, Instant::now(), self.writer.shutdown()).await
+        within(self.timeout, Instant::now(), self.writer.shutdown()).await
     }
 
     async fn write_all(&mut self, mut slices: &mut [IoSlice<'_>]) -> Result<(), ConnectionError> {
         while !slices.is_empty() {
-            match within(self.patience, Instant::now(), self.writer.write_vectored(slices)).await? {
+            match within(self.timeout, Instant::now(), self.writer.write_vectored(slices)).await? {
                 0 => return Err(ConnectionError::Closed),
                 written => IoSlice::advance_slices(&mut slices, written),
             }
@@ -115,7 +115,7 @@ impl Sender {
 pub struct Receiver {
     reader: BufReader<ReadHalf<Box<dyn Stream>>>,
     decoder: Decoder,
-    patience: Option<Duration>,
+    timeout: Option<Duration>,
     waiting_since: Option<Instant>,
     activity: Arc<Activity>,
 }
@@ -131,8 +131,8 @@ pub struct Activity {
 
 impl Receiver {
     /// How long a receive may go without a byte; `None` is for ever.
-    pub fn set_patience(&mut self, patience: Option<Duration>) {
-        self.patience = patience;
+    pub fn set_timeout(&mut self, timeout: Option<Duration>) {
+        self.timeout = timeout;
     }
 
     /// Makes this receiver record its progress in `activity`.
@@ -148,7 +148,7 @@ impl Receiver {
     ) -> Result<(T, Bytes), ConnectionError> {
         loop {
             let since = *self.waiting_since.get_or_insert_with(Instant::now);
-            let read = within(self.patience, since, self.reader.read_buf(&mut self.decoder.space())).await;
+            let read = within(self.timeout, since, self.reader.read_buf(&mut self.decoder.space())).await;
             self.waiting_since = None;
             if read? == 0 {
                 return Err(ConnectionError::Closed);
@@ -164,10 +164,10 @@ impl Receiver {
 }
 
 async fn within<T>(
-    patience: Option<Duration>,
+    timeout: Option<Duration>,
     since: Instant,
     operation: impl Future<Output = io::Result<T>>,
 ) -> Result<T, ConnectionError> {
-    let Some(patience) = patience else { return Ok(operation.await?) };
-    Ok(timeout_at(since + patience, operation).await.map_err(|_| ConnectionError::TimedOut(patience))??)
+    let Some(timeout) = timeout else { return Ok(operation.await?) };
+    Ok(timeout_at(since + timeout, operation).await.map_err(|_| ConnectionError::TimedOut(timeout))??)
 }

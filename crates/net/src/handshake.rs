@@ -38,7 +38,7 @@ pub enum Purpose {
     Control,
     /// Requests for a host's files.
     Files,
-    /// A link of a mesh; hand it to `Switchboard::deliver`.
+    /// A link of a mesh; hand it to `MeshListener::deliver`.
     Mesh {
         /// Which mesh.
         id: u128,

@@ -192,9 +192,9 @@ async fn a_frame_over_the_limit_is_refused_before_its_body_comes() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn patience_counts_from_the_last_byte_and_survives_cancelling() {
+async fn timeout_counts_from_the_last_byte_and_survives_cancelling() {
     let (frame, mut target, mut receiver) = frame_and_target("slow", &[5; 40], false).await;
-    receiver.set_patience(Some(Duration::from_secs(3)));
+    receiver.set_timeout(Some(Duration::from_secs(3)));
     let _trickle = tokio::spawn(async move {
         for byte in frame {
             sleep(Duration::from_secs(2)).await;

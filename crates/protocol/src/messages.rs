@@ -1,8 +1,8 @@
 //! What a host and the leading server say to each other.
 //!
 //! Invariants:
-//! - A host works for an epoch only while the connection that assigned it lives. So a lost message
-//!   needs no repair: the connection ends, and a new epoch starts from the saved step.
+//! - A host works for a generation only while the connection that assigned it lives. So a lost message
+//!   needs no repair: the connection ends, and a new generation starts from the saved step.
 //! - No rows, counts, gradients or shards travel here. For each step the leader hears one message
 //!   from one host, and answers it.
 
@@ -12,7 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use trimtab_checkpoint::files::{FileId, Peer};
-use trimtab_checkpoint::saved::{Manifest, Piece};
+use trimtab_checkpoint::saved::{Chunk, Manifest};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_collectives::MeshOptions;
 use trimtab_job::Job;
@@ -34,19 +34,19 @@ pub struct HostInfo {
     /// The threads that it computes with. With none it only serves its files.
     pub threads: usize,
     /// It and the leader hang up on each other after hearing nothing for this long.
-    pub silence: Duration,
+    pub heartbeat_timeout: Duration,
 }
 
 impl HostInfo {
     /// Suits a host that has a processor to itself.
-    pub const DEFAULT_SILENCE: Duration = Duration::from_secs(4);
+    pub const DEFAULT_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(4);
 
     /// Links between hosts allow a longer silence, so that a frozen host is seen to be gone before its
     /// peers blame their links to it.
     pub fn mesh_options(&self) -> MeshOptions {
         MeshOptions {
-            silence: self.silence * 3 / 2,
-            join_patience: self.silence * 15 / 2,
+            heartbeat_timeout: self.heartbeat_timeout * 3 / 2,
+            join_timeout: self.heartbeat_timeout * 15 / 2,
             ..MeshOptions::default()
         }
     }
@@ -58,7 +58,7 @@ pub struct Hello {
     pub numerics: u32,
     pub info: HostInfo,
     /// So that a new leader need not shuffle the ranks.
-    pub seat: Option<Seat>,
+    pub last_rank: Option<LastRank>,
 }
 
 /// The leader's answer: a welcome, or why the host may not join. Other servers just hang up.
@@ -66,15 +66,15 @@ pub type Greeting = Result<(), String>;
 
 /// One attempt to carry a job on, with fixed hosts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct EpochId {
+pub struct GenerationId {
     pub job: JobId,
     pub number: u64,
 }
 
 /// Where a host last trained.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Seat {
-    pub epoch: EpochId,
+pub struct LastRank {
+    pub generation: GenerationId,
     pub rank: usize,
 }
 
@@ -83,9 +83,9 @@ pub struct Seat {
 pub enum Order {
     /// Drop whatever you are doing, and do this.
     Start(Box<Assignment>),
-    Stop(EpochId),
+    Stop(GenerationId),
     /// To rank 0, which tells the others.
-    Committed(EpochId, Receipt),
+    Committed(GenerationId, CommitAck),
 }
 
 /// From a host to the leader.
@@ -101,17 +101,17 @@ pub enum Report {
 
 /// Word that a step is saved.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Receipt {
+pub struct CommitAck {
     pub step: u64,
     /// Steps that somebody is reading. Their files stay.
     pub pinned: Vec<u64>,
 }
 
-/// One host's part in an epoch.
+/// One host's part in a generation.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Assignment {
-    pub epoch: EpochId,
-    /// Unlike the epoch's number, this is not repeated even after the store has gone back.
+    pub generation: GenerationId,
+    /// Unlike the generation's number, this is not repeated even after the store has gone back.
     pub mesh_id: u128,
     pub job: Arc<Job>,
     pub members: Arc<[Peer]>,
@@ -120,17 +120,17 @@ pub struct Assignment {
     pub copyset: Vec<Peer>,
     /// The step to go on from; 0 for fresh weights.
     pub saved_step: u64,
-    /// The pieces of that step which this host reads, and passes to their homes.
+    /// The chunks of that step which this host reads, and passes to their homes.
     pub sources: Vec<Source>,
     /// For rank 0 alone, which continues the history.
     pub head: Option<Head>,
 }
 
-/// Where some saved pieces can be read.
+/// Where some saved chunks can be read.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Source {
     pub file: FileId,
-    pub pieces: Vec<Piece>,
+    pub chunks: Vec<Chunk>,
     pub holders: Vec<Peer>,
 }
 
@@ -142,7 +142,7 @@ pub struct Head {
     pub open_segments: Vec<(FileId, Vec<Peer>)>,
 }
 
-/// Why a host cannot go on with an epoch.
+/// Why a host cannot go on with a generation.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum Fault {
     /// Usually only an echo: the peer died, or gave up for a reason of its own.
@@ -154,7 +154,7 @@ pub enum Fault {
     Disk(HostId, String),
     #[error("its copy of the data is refused: {0}")]
     Data(String),
-    #[error("a saved piece could not be read: {0}")]
+    #[error("a saved chunk could not be read: {0}")]
     Unreadable(String),
     /// The job itself is at fault, and would be on any hosts.
     #[error("{0}")]
@@ -164,17 +164,17 @@ pub enum Fault {
     Refused(String),
 }
 
-/// Each side sends something this often within a host's `silence`, from a task that never computes.
-const BEATS_PER_SILENCE: u32 = 8;
+/// Each side sends something this often within a host's `heartbeat_timeout`, from a task that never computes.
+const BEATS_PER_TIMEOUT: u32 = 8;
 
 /// Sends `outbox` in order, and `None` as a heartbeat when it is idle. Ends when either end does.
 pub async fn send_with_beats<T: Serialize + Sync>(
     mut sender: Sender,
     mut outbox: mpsc::Receiver<T>,
-    silence: Duration,
+    heartbeat_timeout: Duration,
 ) {
     loop {
-        let message = match tokio::time::timeout(silence / BEATS_PER_SILENCE, outbox.recv()).await {
+        let message = match tokio::time::timeout(heartbeat_timeout / BEATS_PER_TIMEOUT, outbox.recv()).await {
             Ok(None) => return,
             Ok(message) => message,
             Err(_idle) => None,

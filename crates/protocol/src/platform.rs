@@ -1,5 +1,5 @@
 //! The last things that differ between a real process and a simulated one, after the network, the
-//! disk and the record store: where arithmetic runs, and the date.
+//! disk and the metadata store: where arithmetic runs, and the date.
 
 use std::{
     sync::{Arc, Weak},

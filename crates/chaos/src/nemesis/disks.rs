@@ -89,7 +89,7 @@ impl<T: Testbed> Nemesis<'_, T> {
             || self.within(RECOVERY_LIMIT_MS, |bed| {
                 bed.witness().last_status().is_some_and(|(_, status)| says_what_is_lost(status))
             });
-        let complaint = (!said).then(|| "the status does not say which pieces are lost".into());
+        let complaint = (!said).then(|| "the status does not say which chunks are lost".into());
         Some(Remedy { away, complaint, missed: wanted.is_empty(), ..Remedy::default() })
     }
 

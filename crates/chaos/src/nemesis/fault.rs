@@ -71,7 +71,7 @@ pub enum Fault {
     AllCopiesAway,
     /// The store is lost or rolled back while a host is dead.
     StoreErasedAndHostDead,
-    /// The job is paused; then the store is rolled back to before that, while the hosts that have its card are dead.
+    /// The job is paused; then the store is rolled back to before that, while the hosts that have its submission are dead.
     StoreForgetsAPause,
     /// The leader is frozen while another takes over, and wakes to a store that has gone back to its own lease.
     StoreForgetsALeader,

@@ -1,4 +1,4 @@
-//! Faults that make the record store, or a member of it, forget.
+//! Faults that make the metadata store, or a member of it, forget.
 //!
 //! They overlap with all others, but for one case that no system could tell from a healthy one: the store goes back
 //! to a time since which half the hosts have heard nothing. `journal/an-old-store.md` has the argument.
@@ -10,12 +10,12 @@ use super::copies::intact;
 use super::testbed::{Blow, Files, Node, Testbed};
 use super::{Nemesis, Remedy};
 
-/// Long enough for a new leader to be elected and to start an epoch.
+/// Long enough for a new leader to be elected and to start a generation.
 const REVIVAL_WATCH_MS: u64 = 12_000;
 
 /// What the nemesis reads of the pool's register.
 #[derive(Default, Deserialize)]
-struct Edition {
+struct Revision {
     number: u64,
     present: Vec<String>,
 }
@@ -59,12 +59,12 @@ impl<T: Testbed> Nemesis<'_, T> {
         else {
             return Some(Remedy { missed: true, ..remedy });
         };
-        let card_version = |host: Node| {
+        let submission_version = |host: Node| {
             let files = self.bed.files(host).into_keys().filter_map(|name| FileId::parse(&name));
-            files.filter(|id| id.job == job && id.kind == Kind::Card).map(|id| id.step).max()
+            files.filter(|id| id.job == job && id.kind == Kind::Submission).map(|id| id.step).max()
         };
-        let newest = layout.hosts().map(card_version).max()?;
-        remedy.stopped = layout.hosts().filter(|&host| card_version(host) == newest).collect();
+        let newest = layout.hosts().map(submission_version).max()?;
+        remedy.stopped = layout.hosts().filter(|&host| submission_version(host) == newest).collect();
         self.strike(&remedy.stopped, Blow::Kill);
         self.put_back(&members, disks);
         self.restart_some(&remedy.stopped);
@@ -89,24 +89,24 @@ impl<T: Testbed> Nemesis<'_, T> {
     }
 
     /// Copies the disks of `members`, and lets the job move on.
-    fn age_a_copy(&mut self, members: &[Node]) -> (Vec<Files>, Edition) {
+    fn age_a_copy(&mut self, members: &[Node]) -> (Vec<Files>, Revision) {
         self.strike(members, Blow::Freeze);
         let disks = members.iter().map(|&member| self.bed.files(member)).collect();
         members.iter().for_each(|&member| self.bed.revive(member));
-        let edition = self.edition();
+        let revision = self.revision();
         self.let_steps_pass();
-        (disks, edition)
+        (disks, revision)
     }
 
-    fn edition(&self) -> Edition {
+    fn revision(&self) -> Revision {
         let record = self.bed.record("register").and_then(|bytes| serde_json::from_slice(&bytes).ok());
         record
-            .and_then(|record: serde_json::Value| Edition::deserialize(&record["edition"]).ok())
+            .and_then(|record: serde_json::Value| Revision::deserialize(&record["edition"]).ok())
             .unwrap_or_default()
     }
 
     /// Whether any half of the hosts has one that knows better than `then`. On a whole cluster it must.
-    fn can_be_noticed(&self, then: &Edition) -> bool {
+    fn can_be_noticed(&self, then: &Revision) -> bool {
         let layout = self.bed.layout();
         let is_later = |id: FileId| id.kind == Kind::Register && id.step > then.number;
         let knows = |host: Node| {
@@ -116,7 +116,7 @@ impl<T: Testbed> Nemesis<'_, T> {
             layout.hosts().filter(|&host| !knows(host)).map(|host| layout.name(host)).collect();
         let unaware_then = then.present.iter().filter(|host| unaware.contains(host)).count();
         self.calm
-            || self.edition().number == then.number
+            || self.revision().number == then.number
             || 2 * unaware.len() < layout.host_count && 2 * unaware_then < then.present.len().max(1)
     }
 

@@ -22,7 +22,7 @@ pub struct Layout {
     pub host_count: usize,
     /// How many servers.
     pub server_count: usize,
-    /// How many members the record store has.
+    /// How many members the metadata store has.
     pub store_count: usize,
     /// How many failure domains the hosts are dealt into.
     pub racks: usize,
@@ -41,7 +41,7 @@ impl Layout {
         self.host_count..self.host_count + self.server_count
     }
 
-    /// The members of the record store.
+    /// The members of the metadata store.
     pub fn store(&self) -> Range<Node> {
         self.servers().end..self.servers().end + self.store_count
     }
@@ -97,7 +97,7 @@ pub enum Phase {
     Write,
     /// Rank 0 asks the coordinator for the swap.
     Commit,
-    /// Loading the saved step in a new epoch.
+    /// Loading the saved step in a new generation.
     Recover,
 }
 
@@ -175,7 +175,7 @@ pub trait Testbed {
     fn ambush(&mut self, ambush: Ambush, limit_ms: u64) -> Option<Node>;
     /// Starts a dead process or wakes a frozen one.
     fn revive(&mut self, node: Node);
-    /// A value in the record store, if the store answers.
+    /// A value in the metadata store, if the store answers.
     fn record(&self, key: &str) -> Option<Vec<u8>>;
 
     /// Silently drops all that each first node sends to each second.
@@ -200,7 +200,7 @@ pub trait Testbed {
         layout.servers().find(holds_it).unwrap_or(layout.servers().start)
     }
 
-    /// The job's saved step according to the record store itself.
+    /// The job's saved step according to the metadata store itself.
     fn committed_step(&self) -> Option<u64> {
         Some(Position::of(&self.record(&self.witness().record_key())?)?.step)
     }
@@ -209,8 +209,8 @@ pub trait Testbed {
 /// What a job's record in the store says.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Position {
-    /// The newest epoch.
-    pub epoch: u64,
+    /// The newest generation.
+    pub generation: u64,
     /// The saved step.
     pub step: u64,
 }
@@ -220,7 +220,7 @@ impl Position {
     pub fn of(record: &[u8]) -> Option<Self> {
         let record: Value = serde_json::from_slice(record).ok()?;
         Some(Self {
-            epoch: record["epoch"].as_u64()?,
+            generation: record["epoch"].as_u64()?,
             step: record["saved"]["manifest"]["step"].as_u64().unwrap_or(0),
         })
     }

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process_group};
 use trimtab_job::JobSpec;
-use trimtab_metastore::{Etcd, Records};
+use trimtab_metastore::{Etcd, MetaStore};
 
 use super::namespaces;
 use super::program::now_s;

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_coordinator::{HostState, Leader, LeaderError, Role, Wish};
+use trimtab_coordinator::{DesiredState, HostState, Leader, LeaderError, Role};
 use trimtab_job::Job;
 
 use super::world::Life;
@@ -127,8 +127,8 @@ impl Client {
         let Some(order) = self.errand.orders.lock().front().copied() else { return Ok(()) };
         let id = |host| format!("h{host}").parse::<HostId>().expect("a valid id");
         let outcome = match order {
-            Order::Pause => leader.wish(&self.id, Wish::Pause).await,
-            Order::Resume => leader.wish(&self.id, Wish::Run).await,
+            Order::Pause => leader.desired_state(&self.id, DesiredState::Pause).await,
+            Order::Resume => leader.desired_state(&self.id, DesiredState::Run).await,
             Order::Drain(host) => leader.drain(&id(host), true).await,
             Order::Undrain(host) => leader.drain(&id(host), false).await,
         };

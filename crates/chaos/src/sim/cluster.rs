@@ -16,15 +16,15 @@ use super::markers::Aim;
 use super::network::{Links, SimNetwork};
 use super::process::Process;
 use super::programs;
-use super::records::{SimRecords, Store};
 use super::scenario::Weather;
+use super::store::{SimMetaStore, Store};
 use super::world::{Life, World};
 use crate::history::{Promise, Violation};
 use crate::nemesis::{Ambush, Blow, Files, Layout, Node, Order, Testbed, Witness};
 
 const SQUALL_EVERY_MS: u64 = 4000;
 
-/// Hosts, servers and a record store, on one thread.
+/// Hosts, servers and a metadata store, on one thread.
 pub struct Cluster {
     /// The background of small troubles, which may be changed at any time.
     pub weather: Weather,
@@ -77,8 +77,9 @@ impl Cluster {
 
     /// Has the store list hosts that do not exist. Call it before any time passes.
     pub fn list_gone_hosts(&mut self, count: usize) {
-        let roster: BTreeMap<String, bool> = (0..count).map(|host| (format!("gone{host}"), false)).collect();
-        let record = serde_json::to_vec(&roster).expect("plain data always encodes");
+        let membership: BTreeMap<String, bool> =
+            (0..count).map(|host| (format!("gone{host}"), false)).collect();
+        let record = serde_json::to_vec(&membership).expect("plain data always encodes");
         self.store.lock().table.extend((count > 0).then(|| ("hosts".into(), record.into())));
     }
 
@@ -90,7 +91,7 @@ impl Cluster {
             return Process::start(life, programs::host(self.layout, network, disk));
         }
         let (store, store_node, links) = (self.store.clone(), self.layout.store().start, self.links.clone());
-        let records = SimRecords { life: life.clone(), store, store_node, links };
+        let records = SimMetaStore { life: life.clone(), store, store_node, links };
         let client = Client::new(life.clone(), self.errand.clone());
         Process::start(life, programs::server(self.layout, network, records, client))
     }
@@ -145,7 +146,7 @@ impl Cluster {
     fn check_swaps(&mut self) {
         let moves = mem::take(&mut self.store.lock().moves);
         for (key, before, after) in moves {
-            if after.epoch < before.epoch || after.step < before.step {
+            if after.generation < before.generation || after.step < before.step {
                 let detail =
                     format!("at {}, the job's record went from {before:?} to {after:?}", self.now_s());
                 self.violations.push(Promise::NeverGoesBack.broken(detail));

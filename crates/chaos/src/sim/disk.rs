@@ -125,7 +125,7 @@ impl SimDisk {
         };
         let effect = move || {
             life.death().is_none().then(|| {
-                // A card's hash covers the path of the data, which is new in each run.
+                // A submission's hash covers the path of the data, which is new in each run.
                 life.world.trace((life.node, verb, Some(&name).filter(|name| !name.contains(".card"))));
                 tracing::trace!(target: "disk", node = life.node, "{verb} {name}");
                 let mut drive = drive.lock();

@@ -1,7 +1,7 @@
 //! The deterministic simulator: a whole cluster on one thread, replayable from a seed.
 //!
 //! The hosts, the coordinator, the scheduler, the exchange, the storage and the model are the shipped code. Only
-//! the network, the disks, the record store and the clock are simulated. A seed and a commit decide everything
+//! the network, the disks, the metadata store and the clock are simulated. A seed and a commit decide everything
 //! that happens, and [`Outcome::trace_hash`] proves it.
 
 mod client;
@@ -11,8 +11,8 @@ mod markers;
 mod network;
 mod process;
 mod programs;
-mod records;
 mod scenario;
+mod store;
 mod world;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};

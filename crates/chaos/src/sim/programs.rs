@@ -15,7 +15,7 @@ use super::client::Client;
 use super::disk::SimDisk;
 use super::network::{SimNetwork, address};
 use super::process::running;
-use super::records::SimRecords;
+use super::store::SimMetaStore;
 use crate::nemesis::Layout;
 
 const MEMORY_BYTES: u64 = 1 << 34;
@@ -41,7 +41,7 @@ pub async fn host(layout: Layout, network: SimNetwork, disk: SimDisk) {
         domain: layout.rack(node),
         memory_bytes: MEMORY_BYTES,
         threads: 1,
-        silence: HostInfo::DEFAULT_SILENCE,
+        heartbeat_timeout: HostInfo::DEFAULT_HEARTBEAT_TIMEOUT,
     };
     let servers = layout.servers().map(address).collect();
     host::serve(HostConfig { info, servers, endpoint, disk: Arc::new(disk), platform: PLATFORM }, acceptor)
@@ -49,8 +49,8 @@ pub async fn host(layout: Layout, network: SimNetwork, disk: SimDisk) {
 }
 
 /// `trimtab server`, with a client in place of the HTTP API.
-pub async fn server(layout: Layout, network: SimNetwork, records: SimRecords, client: Client) {
-    let (life, endpoint) = (records.life.clone(), endpoint(network));
+pub async fn server(layout: Layout, network: SimNetwork, store: SimMetaStore, client: Client) {
+    let (life, endpoint) = (store.life.clone(), endpoint(network));
     let acceptor = endpoint.listen(&address(life.node)).await.expect("the address is free");
     let config = CoordinatorConfig {
         server_id: layout.name(life.node),
@@ -59,7 +59,7 @@ pub async fn server(layout: Layout, network: SimNetwork, records: SimRecords, cl
         expected_hosts: life.world.roll(|dice| dice.pick(&[0, layout.host_count])),
         trains: true,
         memory_bytes: MEMORY_BYTES,
-        records: Arc::new(records),
+        store: Arc::new(store),
         endpoint,
         policy: Box::new(|| Box::new(trimtab_pool::FairShare::default())),
         platform: PLATFORM,

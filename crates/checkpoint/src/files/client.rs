@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout};
 use trimtab_net::{Endpoint, Purpose, Receiver, Sender};
 
 use super::{
-    File, FileId, Inventory, Shelf, ShelfError,
+    BlobStore, BlobStoreError, DiskListing, File, FileId,
     service::{FILE_BYTES_MAX, Reply, Request},
 };
 use crate::{HostId, JobId};
@@ -40,7 +40,7 @@ pub enum FileError {
     Unreachable(HostId, String),
     /// The host answered, and could not do it.
     #[error("on host {0}, {1}")]
-    Refused(HostId, ShelfError),
+    Refused(HostId, BlobStoreError),
     /// There was nobody to ask.
     #[error("no live host has a copy")]
     NoCopy,
@@ -56,20 +56,20 @@ struct Link {
 #[derive(Clone)]
 pub struct FileClient {
     endpoint: Endpoint,
-    own: Option<Shelf>,
+    own: Option<BlobStore>,
     idle: Arc<Mutex<BTreeMap<Peer, Vec<Link>>>>,
 }
 
 impl FileClient {
     /// A client that uses `own` directly, without the network, when it is the host asked for.
-    pub fn new(endpoint: Endpoint, own: Option<Shelf>) -> Self {
+    pub fn new(endpoint: Endpoint, own: Option<BlobStore>) -> Self {
         Self { endpoint, own, idle: Arc::default() }
     }
 
     /// Stores a file durably on `peer`.
     pub async fn put(&self, peer: &Peer, file: &File) -> Result<(), FileError> {
         match self.own(peer) {
-            Some(shelf) => shelf.put(file).await.map_err(refused_by(peer)),
+            Some(blob_store) => blob_store.put(file).await.map_err(refused_by(peer)),
             None => self.call(peer, Request::Put(file.id().clone()), file.bytes().clone()).await.map(drop),
         }
     }
@@ -103,23 +103,23 @@ impl FileClient {
 
     /// Removes files from `peer`.
     pub async fn remove(&self, peer: &Peer, ids: Vec<FileId>) -> Result<(), FileError> {
-        let Some(shelf) = self.own(peer) else { return self.order(peer, Request::Remove(ids)).await };
+        let Some(blob_store) = self.own(peer) else { return self.order(peer, Request::Remove(ids)).await };
         for id in &ids {
-            shelf.remove(id).await.map_err(refused_by(peer))?;
+            blob_store.remove(id).await.map_err(refused_by(peer))?;
         }
         Ok(())
     }
 
     /// What `peer` holds of one job, or of all.
-    pub async fn inventory(&self, peer: &Peer, job: Option<&JobId>) -> Result<Inventory, FileError> {
+    pub async fn listing(&self, peer: &Peer, job: Option<&JobId>) -> Result<DiskListing, FileError> {
         match self.call(peer, Request::List(job.cloned()), Bytes::new()).await? {
-            (Reply::Listed(inventory), _) => Ok(inventory),
+            (Reply::Listed(listing), _) => Ok(listing),
             _ => Err(FileError::Unreachable(peer.id.clone(), "it answered out of turn".into())),
         }
     }
 
-    fn own(&self, peer: &Peer) -> Option<&Shelf> {
-        self.own.as_ref().filter(|shelf| *shelf.host() == peer.id)
+    fn own(&self, peer: &Peer) -> Option<&BlobStore> {
+        self.own.as_ref().filter(|blob_store| *blob_store.host() == peer.id)
     }
 
     async fn read_first_good<T>(
@@ -132,7 +132,7 @@ impl FileClient {
         let mut failure = FileError::NoCopy;
         for peer in holders {
             let read = match self.own(peer) {
-                Some(shelf) => shelf.read(id, range.clone()).await.map_err(refused_by(peer)),
+                Some(blob_store) => blob_store.read(id, range.clone()).await.map_err(refused_by(peer)),
                 None => {
                     let request = Request::Read(id.clone(), range.clone());
                     self.call(peer, request, Bytes::new()).await.map(|(_, bytes)| bytes)
@@ -143,7 +143,7 @@ impl FileClient {
                 Ok(None) => {
                     // The holder marks the file, and repair sees the mark.
                     let _ = self.check(peer, id).await;
-                    FileError::Refused(peer.id.clone(), ShelfError::Damaged)
+                    FileError::Refused(peer.id.clone(), BlobStoreError::Damaged)
                 }
                 Err(error) => error,
             };
@@ -194,8 +194,8 @@ impl FileClient {
         let dialled = timeout(SILENCE, self.endpoint.dial(&peer.address, Purpose::Files)).await;
         let connection = dialled.map_err(|_| "no answer".to_owned())?.map_err(|error| error.to_string())?;
         let (mut sender, mut receiver) = connection.split();
-        sender.set_patience(Some(SILENCE));
-        receiver.set_patience(Some(SILENCE));
+        sender.set_timeout(Some(SILENCE));
+        receiver.set_timeout(Some(SILENCE));
         Ok(Link { sender, receiver, used_at: Instant::now() })
     }
 
@@ -218,7 +218,7 @@ impl FileClient {
     }
 }
 
-fn refused_by(peer: &Peer) -> impl Fn(ShelfError) -> FileError {
+fn refused_by(peer: &Peer) -> impl Fn(BlobStoreError) -> FileError {
     |error| FileError::Refused(peer.id.clone(), error)
 }
 

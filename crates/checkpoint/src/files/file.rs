@@ -21,9 +21,10 @@ pub enum Kind {
     Records,
     /// The drop ledgers of a run of steps.
     Ledgers,
-    /// What was submitted and what its owner wants of it; its `step` is the card's version.
-    Card,
-    /// An edition of the pool's register, which belongs to no job; its `step` is the edition's number.
+    /// What was submitted and what its owner wants of it; its `step` is the submission's version.
+    #[serde(rename = "Card")]
+    Submission,
+    /// A revision of the pool's register, which belongs to no job; its `step` is the revision's number.
     Register,
 }
 
@@ -32,19 +33,20 @@ const KIND_NAMES: [(Kind, &str); 6] = [
     (Kind::Manifest, "manifest"),
     (Kind::Records, "records"),
     (Kind::Ledgers, "ledgers"),
-    (Kind::Card, "card"),
+    (Kind::Submission, "card"),
     (Kind::Register, "register"),
 ];
 
-/// The full name of a file. Ids of one job sort by step, then by epoch.
+/// The full name of a file. Ids of one job sort by step, then by generation.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FileId {
     /// The job that it belongs to.
     pub job: JobId,
     /// The step whose saving wrote it.
     pub step: u64,
-    /// The epoch that wrote it.
-    pub epoch: u64,
+    /// The generation that wrote it.
+    #[serde(rename = "epoch")]
+    pub generation: u64,
     /// What it holds.
     pub kind: Kind,
     /// Its length.
@@ -55,13 +57,13 @@ pub struct FileId {
 impl FileId {
     /// Reads a name written by `Display`. Anything else on a disk gives `None`.
     pub fn parse(name: &str) -> Option<Self> {
-        let [job, step, epoch, bytes, hash, kind] = name.split('.').collect::<Vec<_>>()[..] else {
+        let [job, step, generation, bytes, hash, kind] = name.split('.').collect::<Vec<_>>()[..] else {
             return None;
         };
         let id = Self {
             job: job.parse().ok()?,
             step: step.parse().ok()?,
-            epoch: epoch.parse().ok()?,
+            generation: generation.parse().ok()?,
             kind: KIND_NAMES.iter().find(|(_, known)| *known == kind)?.0,
             bytes: bytes.parse().ok()?,
             hash: Hash::from_hex(hash).ok()?.into(),
@@ -77,10 +79,10 @@ impl FileId {
 
 impl fmt::Display for FileId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { job, step, epoch, bytes, .. } = self;
+        let Self { job, step, generation, bytes, .. } = self;
         write!(
             formatter,
-            "{job}.{step:09}.{epoch}.{bytes}.{}.{}",
+            "{job}.{step:09}.{generation}.{bytes}.{}.{}",
             self.hash(),
             KIND_NAMES[self.kind as usize].1
         )
@@ -96,14 +98,14 @@ pub struct File {
 
 impl File {
     /// Names new content.
-    pub fn new(job: JobId, step: u64, epoch: u64, kind: Kind, bytes: Bytes) -> Self {
+    pub fn new(job: JobId, step: u64, generation: u64, kind: Kind, bytes: Bytes) -> Self {
         let hash = blake3::hash(&bytes).into();
-        Self { id: FileId { job, step, epoch, kind, bytes: bytes.len() as u64, hash }, bytes }
+        Self { id: FileId { job, step, generation, kind, bytes: bytes.len() as u64, hash }, bytes }
     }
 
     /// Accepts `bytes` only if they are what `id` names.
     pub fn checked(id: &FileId, bytes: Bytes) -> Option<Self> {
-        let file = Self::new(id.job.clone(), id.step, id.epoch, id.kind, bytes);
+        let file = Self::new(id.job.clone(), id.step, id.generation, id.kind, bytes);
         (file.id == *id).then_some(file)
     }
 

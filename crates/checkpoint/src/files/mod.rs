@@ -3,14 +3,14 @@
 //! A file's name holds the hash of its content. So no disk is ever trusted: whoever reads a file
 //! checks it against the name that a manifest gave, and an old or copied disk is merely incomplete.
 
+mod blob_store;
 mod client;
 mod disk;
 mod file;
 mod service;
-mod shelf;
 
+pub use blob_store::{BlobStore, BlobStoreError, DiskListing, Held};
 pub use client::{FileClient, FileError, Peer};
 pub use disk::{Disk, LocalDisk};
 pub use file::{File, FileId, Kind};
 pub use service::serve;
-pub use shelf::{Held, Inventory, Shelf, ShelfError};

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trimtab_net::Connection;
 
-use super::{File, FileClient, FileId, Inventory, Peer, Shelf, ShelfError};
+use super::{BlobStore, BlobStoreError, DiskListing, File, FileClient, FileId, Peer};
 use crate::{HostId, JobId};
 
 /// The largest file. Shards are cut far smaller, unless one expert alone is this large.
@@ -34,22 +34,22 @@ pub(super) enum Request {
 pub(super) enum Reply {
     Working,
     Done,
-    Listed(Inventory),
-    Failed(ShelfError),
+    Listed(DiskListing),
+    Failed(BlobStoreError),
     /// Another host has taken over the address. A copy here would not be the copy that was planned.
     WrongHost,
 }
 
 /// Answers requests until the connection ends.
-pub async fn serve(connection: Connection, shelf: Shelf, client: FileClient) {
+pub async fn serve(connection: Connection, blob_store: BlobStore, client: FileClient) {
     let (mut sender, mut receiver) = connection.split();
-    receiver.set_patience(Some(IDLE));
+    receiver.set_timeout(Some(IDLE));
     while let Ok(((host, request), payload)) = receiver.receive::<(HostId, Request)>(FILE_BYTES_MAX).await {
         let work = async {
-            if host != *shelf.host() {
+            if host != *blob_store.host() {
                 return (Reply::WrongHost, Bytes::new());
             }
-            let answer = answer(&shelf, &client, request, payload).await;
+            let answer = answer(&blob_store, &client, request, payload).await;
             answer.unwrap_or_else(|error| (Reply::Failed(error), Bytes::new()))
         };
         let mut work = std::pin::pin!(work);
@@ -67,24 +67,28 @@ pub async fn serve(connection: Connection, shelf: Shelf, client: FileClient) {
 }
 
 async fn answer(
-    shelf: &Shelf,
+    blob_store: &BlobStore,
     client: &FileClient,
     request: Request,
     payload: Bytes,
-) -> Result<(Reply, Bytes), ShelfError> {
+) -> Result<(Reply, Bytes), BlobStoreError> {
     match request {
-        Request::Read(id, range) => return Ok((Reply::Done, shelf.read(&id, range).await?)),
-        Request::List(job) => return Ok((Reply::Listed(shelf.inventory(job.as_ref()).await?), Bytes::new())),
-        Request::Put(id) => shelf.put(&File::checked(&id, payload).ok_or(ShelfError::Damaged)?).await?,
-        Request::Check(id) => shelf.check(&id).await?,
+        Request::Read(id, range) => return Ok((Reply::Done, blob_store.read(&id, range).await?)),
+        Request::List(job) => {
+            return Ok((Reply::Listed(blob_store.listing(job.as_ref()).await?), Bytes::new()));
+        }
+        Request::Put(id) => {
+            blob_store.put(&File::checked(&id, payload).ok_or(BlobStoreError::Damaged)?).await?
+        }
+        Request::Check(id) => blob_store.check(&id).await?,
         Request::Remove(ids) => {
             for id in &ids {
-                shelf.remove(id).await?;
+                blob_store.remove(id).await?;
             }
         }
         Request::Copy(id, holders) => {
-            let file = client.fetch(&id, &holders).await.map_err(|_| ShelfError::Absent)?;
-            shelf.put(&file).await?;
+            let file = client.fetch(&id, &holders).await.map_err(|_| BlobStoreError::Absent)?;
+            blob_store.put(&file).await?;
         }
     }
     Ok((Reply::Done, Bytes::new()))

@@ -1,13 +1,13 @@
-//! What the names on the disks prove, whatever the record store says.
+//! What the names on the disks prove, whatever the metadata store says.
 //!
 //! It all rests on one rule of saving: a host writes no file of step n until it has been told that
-//! step n - 1 is committed. So every file is a receipt for the commit before it, and a store that
+//! step n - 1 is committed. So every file is a commit ack for the commit before it, and a store that
 //! was lost or has gone back is found out by any disk that took part in a later step.
 
 use crate::files::{FileId, Kind};
 
 fn of_steps<'a>(files: impl Iterator<Item = &'a FileId>) -> impl Iterator<Item = &'a FileId> {
-    files.filter(|file| file.kind != Kind::Card)
+    files.filter(|file| file.kind != Kind::Submission)
 }
 
 /// The newest step that one job's `files` prove to have been committed.
@@ -15,25 +15,28 @@ pub fn proven_step<'a>(files: impl Iterator<Item = &'a FileId>) -> u64 {
     of_steps(files).map(|file| file.step.saturating_sub(1)).max().unwrap_or(0)
 }
 
-/// The manifests that a store at `saved_step` and `epoch` may move forward to, newest first.
+/// The manifests that a store at `saved_step` and `generation` may move forward to, newest first.
 ///
 /// A manifest one past the proven step may have been committed and announced just before the store
 /// was lost, so it is taken too. That is never wrong: its shards were all durable before it was
-/// written, and recomputing the step would give the same bits. But it is not taken once a later epoch
-/// has given it up, because that epoch may be removing its files, or may have committed another.
+/// written, and recomputing the step would give the same bits. But it is not taken once a later generation
+/// has given it up, because that generation may be removing its files, or may have committed another.
 pub fn adoptable<'a>(
     files: impl Iterator<Item = &'a FileId> + Clone,
     saved_step: u64,
-    epoch: u64,
+    generation: u64,
 ) -> Vec<&'a FileId> {
     let proven = proven_step(files.clone());
     let redone = |manifest: &FileId| {
-        of_steps(files.clone()).any(|file| file.epoch > manifest.epoch && file.step <= manifest.step)
+        of_steps(files.clone())
+            .any(|file| file.generation > manifest.generation && file.step <= manifest.step)
     };
     let mut manifests: Vec<&FileId> = files
         .clone()
         .filter(|file| file.kind == Kind::Manifest && file.step > saved_step && file.step >= proven)
-        .filter(|manifest| (manifest.step == proven || manifest.epoch >= epoch) && !redone(manifest))
+        .filter(|manifest| {
+            (manifest.step == proven || manifest.generation >= generation) && !redone(manifest)
+        })
         .collect();
     manifests.sort_by(|left, right| right.cmp(left));
     manifests
@@ -45,13 +48,17 @@ mod tests {
     use crate::files::File;
 
     fn files(names: &[(Kind, u64, u64)]) -> Vec<FileId> {
-        let id =
-            |&(kind, step, epoch)| File::new("j".parse().unwrap(), step, epoch, kind, "".into()).id().clone();
+        let id = |&(kind, step, generation)| {
+            File::new("j".parse().unwrap(), step, generation, kind, "".into()).id().clone()
+        };
         names.iter().map(id).collect()
     }
 
-    fn adopted(files: &[FileId], saved_step: u64, epoch: u64) -> Vec<(u64, u64)> {
-        adoptable(files.iter(), saved_step, epoch).iter().map(|file| (file.step, file.epoch)).collect()
+    fn adopted(files: &[FileId], saved_step: u64, generation: u64) -> Vec<(u64, u64)> {
+        adoptable(files.iter(), saved_step, generation)
+            .iter()
+            .map(|file| (file.step, file.generation))
+            .collect()
     }
 
     #[test]
@@ -60,7 +67,7 @@ mod tests {
             (Kind::Manifest, 8, 2),
             (Kind::Manifest, 9, 2),
             (Kind::Manifest, 10, 2),
-            (Kind::Card, 50, 0),
+            (Kind::Submission, 50, 0),
         ]);
         assert_eq!(proven_step(files.iter()), 9);
         assert_eq!(adopted(&files, 0, 0), [(10, 2), (9, 2)]);

@@ -1,9 +1,9 @@
 //! The manifest: the one file that names everything in a saved step.
 //!
 //! Invariants:
-//! - The shards hold each piece of the state exactly once.
-//! - The digest depends on the pieces alone, not on how hosts cut them into shards.
-//! - A manifest says what, never where. Copies move; a survey of the disks finds them.
+//! - The shards hold each chunk of the state exactly once.
+//! - The digest depends on the chunks alone, not on how hosts cut them into shards.
+//! - A manifest says what, never where. Copies move; an inventory of the disks finds them.
 
 use std::ops::Range;
 
@@ -22,9 +22,9 @@ const FORMAT: u32 = 2;
 /// Small enough that hashing or repairing one shard holds nothing else up for long.
 const SHARD_BYTES_TARGET: usize = 64 << 20;
 
-/// One piece of the state, such as an expert with its optimizer moments.
+/// One chunk of the state, such as an expert with its optimizer moments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Piece {
+pub struct Chunk {
     /// Its number, which the job alone decides.
     pub index: u32,
     /// Where it lies in its shard.
@@ -33,13 +33,13 @@ pub struct Piece {
     pub hash: Hash,
 }
 
-/// A file of pieces.
+/// A file of chunks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shard {
     /// The file.
     pub file: FileId,
     /// What it holds.
-    pub pieces: Vec<Piece>,
+    pub chunks: Vec<Chunk>,
 }
 
 /// Everything in a saved step.
@@ -87,10 +87,10 @@ impl Manifest {
         }
     }
 
-    /// The manifest as a file of `job`, written in `epoch`.
-    pub fn to_file(&self, job: JobId, epoch: u64) -> File {
+    /// The manifest as a file of `job`, written in `generation`.
+    pub fn to_file(&self, job: JobId, generation: u64) -> File {
         let bytes = postcard::to_stdvec(&(FORMAT, self)).expect("plain data always encodes");
-        File::new(job, self.step, epoch, Kind::Manifest, bytes.into())
+        File::new(job, self.step, generation, Kind::Manifest, bytes.into())
     }
 
     /// Reads what `to_file` wrote.
@@ -103,7 +103,7 @@ impl Manifest {
 
     /// The digest of the state.
     pub fn digest(&self) -> Hash {
-        state_digest(self.step, self.shards.iter().flat_map(|shard| &shard.pieces))
+        state_digest(self.step, self.shards.iter().flat_map(|shard| &shard.chunks))
     }
 
     /// The files of the state.
@@ -123,35 +123,35 @@ impl Manifest {
 }
 
 /// The digest of a step's state. The step stands for the position in the data, which it decides.
-pub fn state_digest<'a>(step: u64, pieces: impl Iterator<Item = &'a Piece>) -> Hash {
-    let mut pieces: Vec<&Piece> = pieces.collect();
-    pieces.sort_by_key(|piece| piece.index);
+pub fn state_digest<'a>(step: u64, chunks: impl Iterator<Item = &'a Chunk>) -> Hash {
+    let mut chunks: Vec<&Chunk> = chunks.collect();
+    chunks.sort_by_key(|chunk| chunk.index);
     let mut hasher = blake3::Hasher::new_derive_key("trimtab state digest");
     hasher.update(&step.to_le_bytes());
-    for piece in pieces {
-        hasher.update(&piece.index.to_le_bytes()).update(piece.hash.as_bytes());
+    for chunk in chunks {
+        hasher.update(&chunk.index.to_le_bytes()).update(chunk.hash.as_bytes());
     }
     hasher.finalize()
 }
 
-/// Cuts one host's pieces, which lie end to end in `bytes`, into shards. Each is hashed when it is taken.
+/// Cuts one host's chunks, which lie end to end in `bytes`, into shards. Each is hashed when it is taken.
 pub fn cut_shards<'a>(
-    (job, step, epoch): (&'a JobId, u64, u64),
-    mut pieces: &'a [(u32, Range<usize>)],
+    (job, step, generation): (&'a JobId, u64, u64),
+    mut chunks: &'a [(u32, Range<usize>)],
     bytes: &'a Bytes,
 ) -> impl Iterator<Item = (Shard, File)> + 'a {
     std::iter::from_fn(move || {
-        let start = pieces.first()?.1.start;
-        let fitting = pieces.partition_point(|(_, range)| range.end - start <= SHARD_BYTES_TARGET);
-        let taken = pieces.split_off(..fitting.max(1))?;
+        let start = chunks.first()?.1.start;
+        let fitting = chunks.partition_point(|(_, range)| range.end - start <= SHARD_BYTES_TARGET);
+        let taken = chunks.split_off(..fitting.max(1))?;
         let end = taken.last()?.1.end;
-        let describe = |(index, range): &(u32, Range<usize>)| Piece {
+        let describe = |(index, range): &(u32, Range<usize>)| Chunk {
             index: *index,
             range: (range.start - start) as u64..(range.end - start) as u64,
             hash: blake3::hash(&bytes[range.clone()]),
         };
-        let file = File::new(job.clone(), step, epoch, Kind::Shard, bytes.slice(start..end));
-        Some((Shard { file: file.id().clone(), pieces: taken.iter().map(describe).collect() }, file))
+        let file = File::new(job.clone(), step, generation, Kind::Shard, bytes.slice(start..end));
+        Some((Shard { file: file.id().clone(), chunks: taken.iter().map(describe).collect() }, file))
     })
 }
 
@@ -165,10 +165,10 @@ mod tests {
         let digest = |hosts: &[&[(u32, Range<usize>)]], bytes: Bytes| {
             let shards: Vec<Shard> = hosts
                 .iter()
-                .flat_map(|pieces| cut_shards((&job, 3, 1), pieces, &bytes))
+                .flat_map(|chunks| cut_shards((&job, 3, 1), chunks, &bytes))
                 .map(|cut| cut.0)
                 .collect();
-            state_digest(3, shards.iter().flat_map(|shard| &shard.pieces))
+            state_digest(3, shards.iter().flat_map(|shard| &shard.chunks))
         };
         let (first, second) = ((0, 0..2), (1, 2..5));
         let whole = digest(&[&[first.clone(), second.clone()]], "abcde".into());

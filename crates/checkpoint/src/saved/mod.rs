@@ -10,4 +10,4 @@ mod manifest;
 pub use copies::{Site, copysets, repair_targets};
 pub use evidence::{adoptable, proven_step};
 pub use history::Segment;
-pub use manifest::{Manifest, ManifestError, Piece, Shard, cut_shards, state_digest};
+pub use manifest::{Chunk, Manifest, ManifestError, Shard, cut_shards, state_digest};

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use serde_json::json;
 
 use crate::output::Output;
-use trimtab_launcher::cluster::{Door, Folder, Layout, Lifetime, Settings, supervisor};
+use trimtab_launcher::cluster::{ClusterLock, Folder, Layout, Lifetime, Settings, supervisor};
 use trimtab_launcher::failure::{Failure, Outcome};
 
 #[derive(clap::Subcommand)]
@@ -47,10 +47,10 @@ async fn up(folder: Folder, settings: Settings, output: Output) -> Outcome {
     let check = || Layout::read(&folder)?.next(settings.clone(), Lifetime::UntilDown);
     // Once before the folder is made, and again when no other command can change it.
     check()?;
-    let door = Door::open(&folder)?;
+    let lock = ClusterLock::open(&folder)?;
     let layout = check()?;
     let dir = folder.path().display();
-    let running = door.running()?;
+    let running = lock.running()?;
     if running.as_ref().is_some_and(|running| running.layout.lifetime == Lifetime::Run) {
         return Err(Failure::bad_input(format!(
             "{dir} is in use by `trimtab run`; stop that, or give another --dir"
@@ -60,18 +60,18 @@ async fn up(folder: Folder, settings: Settings, output: Output) -> Outcome {
         output
             .note(format_args!("warning: jobs will no longer be archived; add --archive {archive} to go on"));
     }
-    let is_new = running.is_none() || !door.grow(&layout)?;
+    let is_new = running.is_none() || !lock.grow(&layout)?;
     let mut cluster = match running {
         Some(running) if !is_new => running,
-        _ => door.start(layout)?,
+        _ => lock.start(layout)?,
     };
     // Hosts may wait long in an engine's queue, and `cluster down` should not have to.
-    drop(door);
+    drop(lock);
     let trouble =
         cluster.ready().await.and_then(|missing| missing.map_or(Ok(()), |text| Err(Failure::other(text))));
     if trouble.is_err() {
         if is_new {
-            cluster.stop(&Door::open(&folder)?)?;
+            cluster.stop(&ClusterLock::open(&folder)?)?;
         }
         return trouble;
     }
@@ -90,6 +90,6 @@ async fn up(folder: Folder, settings: Settings, output: Output) -> Outcome {
 }
 
 fn down(folder: &Folder, output: Output) -> Outcome {
-    Door::open(folder)?.stop()?;
+    ClusterLock::open(folder)?.stop()?;
     output.result(&json!({ "dir": folder.path(), "state": "stopped" }), "stopped")
 }

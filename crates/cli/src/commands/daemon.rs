@@ -15,7 +15,7 @@ use trimtab_launcher::failure::{BadInput, Failure, Outcome};
 use trimtab_launcher::process::presence::Claim;
 use trimtab_launcher::process::{machine_name, raise_open_file_limit};
 
-const PORT_PATIENCE: Duration = Duration::from_secs(5);
+const PORT_TIMEOUT: Duration = Duration::from_secs(5);
 const PORT_POLL: Duration = Duration::from_millis(10);
 
 #[derive(clap::Args)]
@@ -61,7 +61,7 @@ impl Daemon {
 
 /// Waits a little for `address` to be free. A process that was just killed gives up its folder before its ports.
 pub async fn await_port(address: &str) {
-    let deadline = Instant::now() + PORT_PATIENCE;
+    let deadline = Instant::now() + PORT_TIMEOUT;
     let is_taken =
         async || Tcp.listen(address).await.is_err_and(|error| error.kind() == ErrorKind::AddrInUse);
     while is_taken().await && Instant::now() < deadline {

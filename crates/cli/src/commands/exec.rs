@@ -1,4 +1,4 @@
-//! `trimtab exec`, for internal use: becomes another program, which inherits this process's tether.
+//! `trimtab exec`, for internal use: becomes another program, which inherits this process's parent watch.
 
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;

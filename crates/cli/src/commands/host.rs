@@ -42,8 +42,10 @@ pub struct Args {
     nice: u8,
     /// Count as lost after this long without a word. Raise it on crowded machines, for all hosts alike
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=600))]
-    #[arg(default_value_t = HostInfo::DEFAULT_SILENCE.as_secs())]
-    silence: u64,
+    #[arg(default_value_t = HostInfo::DEFAULT_HEARTBEAT_TIMEOUT.as_secs())]
+    heartbeat_timeout: u64,
+    #[arg(long, hide = true, value_parser = |_: &str| Err::<u64, _>("this flag is now --heartbeat-timeout"))]
+    silence: Option<u64>,
     /// Run on these cores alone
     #[arg(long, value_name = "N,...", value_delimiter = ',')]
     cores: Vec<usize>,
@@ -91,7 +93,7 @@ async fn serve(args: Args) -> Outcome {
         domain: args.rack.clone().unwrap_or_else(machine_name),
         memory_bytes: args.memory_bytes(),
         threads: if args.storage_only { 0 } else { threads },
-        silence: Duration::from_secs(args.silence),
+        heartbeat_timeout: Duration::from_secs(args.heartbeat_timeout),
     };
     tracing::info!(threads = info.threads, "host {} listens on {address}", info.peer.id);
     timeline::name_process(info.peer.id.as_str());

@@ -18,7 +18,7 @@ use trimtab_train::NUMERICS_VERSION;
 use super::client::{Answered, JobFile, until_done};
 use crate::output::Output;
 use trimtab_launcher::cluster::{
-    Door, Folder, Layout, Lifetime, LocalSettings, Running, Settings, write_private,
+    ClusterLock, Folder, Layout, Lifetime, LocalSettings, Running, Settings, write_private,
 };
 use trimtab_launcher::failure::{BadInput, Failure, Outcome};
 
@@ -60,24 +60,24 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     };
     // Once before the folder is made, and again when no other command can change it.
     check()?;
-    let door = Door::open(&folder)?;
+    let lock = ClusterLock::open(&folder)?;
     let layout = check()?;
-    check_free(&door, &folder)?;
-    let mut cluster = door.start(layout)?;
+    check_free(&lock, &folder)?;
+    let mut cluster = lock.start(layout)?;
 
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let interrupted =
         || Err(Failure::other("interrupted; run the same command to go on from the last saved step"));
     let outcome = tokio::select! {
-        outcome = train(&mut cluster, door, &job, output) => outcome,
+        outcome = train(&mut cluster, lock, &job, output) => outcome,
         _ = interrupt.recv() => interrupted(),
         _ = terminate.recv() => interrupted(),
     };
-    let door = Door::open(&folder)?;
+    let lock = ClusterLock::open(&folder)?;
     if outcome.is_ok() {
-        door.let_clients_finish()?;
+        lock.let_clients_finish()?;
     }
-    outcome.and(cluster.stop(&door))
+    outcome.and(cluster.stop(&lock))
 }
 
 fn load(file: &JobFile) -> Outcome<Job> {
@@ -124,8 +124,8 @@ fn check_same_job(folder: &Folder, job: &Job) -> Outcome {
     }
 }
 
-fn check_free(door: &Door, folder: &Folder) -> Outcome {
-    let remedy = match door.running()?.map(|running| running.layout.lifetime) {
+fn check_free(lock: &ClusterLock, folder: &Folder) -> Outcome {
+    let remedy = match lock.running()?.map(|running| running.layout.lifetime) {
         None | Some(Lifetime::Visit) => return Ok(()),
         Some(Lifetime::Run) => "by another `trimtab run`; stop that, or give another --dir",
         Some(Lifetime::UntilDown) => "by a pool; use `trimtab submit`, or `trimtab cluster down` first",
@@ -133,13 +133,13 @@ fn check_free(door: &Door, folder: &Folder) -> Outcome {
     Err(Failure::bad_input(format!("{} is in use {remedy}", folder.path().display())))
 }
 
-async fn train(cluster: &mut Running, door: Door, job: &Job, output: Output) -> Outcome {
+async fn train(cluster: &mut Running, lock: ClusterLock, job: &Job, output: Output) -> Outcome {
     if let Some(missing) = cluster.ready().await? {
         output.note(format_args!("warning: {missing}"));
     }
     let client = cluster.client()?;
     let status = submit(&client, &cluster.folder, job).await?;
-    drop(door);
+    drop(lock);
 
     let hosts = cluster.layout.settings.hosts;
     output.note(format_args!(

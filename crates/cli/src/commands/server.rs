@@ -1,4 +1,4 @@
-//! `trimtab server`: the API and a candidate for leader, on real sockets and a real record store.
+//! `trimtab server`: the API and a candidate for leader, on real sockets and a real metadata store.
 
 use std::net::ToSocketAddrs;
 use std::path::PathBuf;
@@ -8,7 +8,7 @@ use anyhow::Context;
 use tokio::sync::watch;
 use trimtab_coordinator as coordinator;
 use trimtab_coordinator::{CoordinatorConfig, Role};
-use trimtab_metastore::{Embedded, Etcd, EtcdMember, Records};
+use trimtab_metastore::{Embedded, Etcd, EtcdMember, MetaStore};
 use trimtab_pool::{ApiConfig, FairShare, ServeError, TlsFiles, Token};
 use trimtab_protocol::Platform;
 
@@ -81,7 +81,7 @@ async fn serve(args: Args) -> Outcome {
     let tls = tls_certificate.zip(tls_key).map(|(certificate, key)| TlsFiles { certificate, key, authority });
     let endpoint = args.daemon.endpoint(args.encrypt)?;
     let _claim = args.daemon.sign_in(advertised)?;
-    let records = open_store(&args)?;
+    let store = open_store(&args)?;
     await_port(&args.api).await;
     let acceptor = listen(&endpoint, &args.listen).await?;
     let coordinator = CoordinatorConfig {
@@ -92,7 +92,7 @@ async fn serve(args: Args) -> Outcome {
         trains: !args.no_training,
         // The rest is for the server's own work, and for any hosts beside it.
         memory_bytes: memory::limit_bytes() / 2,
-        records,
+        store,
         endpoint,
         policy: Box::new(|| Box::new(FairShare::default())),
         platform: Platform::REAL,
@@ -116,7 +116,7 @@ async fn serve(args: Args) -> Outcome {
     }
 }
 
-fn open_store(args: &Args) -> Outcome<Arc<dyn Records>> {
+fn open_store(args: &Args) -> Outcome<Arc<dyn MetaStore>> {
     match &args.store {
         Store::Embedded => Ok(Arc::new(Embedded::open(&args.daemon.dir)?)),
         Store::Etcd => {

@@ -92,7 +92,7 @@ fn an_old_or_empty_disk_cannot_outvote_a_confirmed_write() {
     let mut by_hand: Vec<Background> = Vec::new();
     for disk in ["empty", "old"] {
         let before = voters(&workspace);
-        let [keeper, forgetter, laggard] = members(&workspace);
+        let [repairer, forgetter, laggard] = members(&workspace);
         // A member that has only just joined needs later writes before its disk says that it may vote.
         workspace.run(&format!("user add before-{disk} --dir pool"));
         workspace.run(&format!("user revoke before-{disk} --dir pool"));
@@ -103,7 +103,7 @@ fn an_old_or_empty_disk_cannot_outvote_a_confirmed_write() {
         laggard.kill();
         workspace.run(&format!("user add {disk} --dir pool"));
         expected.push(disk);
-        keeper.kill();
+        repairer.kill();
         forgetter.kill();
         wait_until("the wrappers to end", || workspace.survivors("pool/etcd").is_empty());
         fs::remove_dir_all(&forgetter.dir).unwrap();
@@ -117,7 +117,7 @@ fn an_old_or_empty_disk_cannot_outvote_a_confirmed_write() {
             assert!(seats(&workspace, &laggard).is_none() && seats(&workspace, &forgetter).is_none());
             std::thread::sleep(std::time::Duration::from_millis(200));
         }
-        by_hand.push(keeper.start_by_hand(&workspace));
+        by_hand.push(repairer.start_by_hand(&workspace));
         assert_ne!(voters(&workspace)[1], before[1], "the {disk} disk kept its seat");
         assert_eq!(users(&workspace), expected);
     }

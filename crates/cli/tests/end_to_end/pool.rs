@@ -158,7 +158,7 @@ fn a_job_goes_on_in_a_new_pool_from_its_archive() {
     let ended = workspace.ask("status moved");
 
     workspace.ask("delete moved");
-    wait_until("only its card to be left", || workspace.files_of("moved") == 2);
+    wait_until("only its submission to be left", || workspace.files_of("moved") == 2);
     assert_eq!(workspace.try_run("restore moved --dir pool").status, Some(2));
     assert_eq!(workspace.ask("restore moved --id again")["digest"], ended["digest"]);
     assert_eq!(workspace.ask("verify again")["recomputed"], true);
@@ -223,7 +223,7 @@ fn the_same_job_file_under_another_arithmetic_is_another_job_to_the_archive() {
     let file = File::checked(&name, fs::read(files.join(name.to_string())).unwrap().into()).unwrap();
     let mut manifest = Manifest::from_file(&file).unwrap();
     manifest.numerics -= 1;
-    let older = manifest.to_file(name.job, name.epoch);
+    let older = manifest.to_file(name.job, name.generation);
     fs::write(files.join(older.id().to_string()), older.bytes()).unwrap();
     index["manifest"] = older.id().to_string().into();
     fs::write(&index_path, index.to_string()).unwrap();

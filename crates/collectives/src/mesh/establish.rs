@@ -4,7 +4,7 @@
 //! *knocks*: it connects and hangs up. That shows whether the peer's process is alive, and tells a higher
 //! rank that is busy computing to dial.
 //!
-//! A peer must answer a call within `silence`. Only first contact gets longer, by the size of the mesh, since a
+//! A peer must answer a call within `heartbeat_timeout`. Only first contact gets longer, by the size of the mesh, since a
 //! large one makes thousands at once and pays dearly for starting again. A dead peer is the caller's to notice:
 //! a host drops its mesh as soon as the leader misses any member.
 
@@ -21,9 +21,9 @@ use trimtab_net::{Connection, Endpoint, Purpose, Receiver, Sender};
 
 /// A member's calls in progress; this keeps the start of a large mesh from being a storm.
 const CALLS_MAX: usize = 32;
-/// First contact may take one more `silence` for each this many members, up to the most.
-const MEMBERS_PER_EXTRA_SILENCE: u32 = 64;
-const EXTRA_SILENCES_MAX: u32 = 9;
+/// First contact may take one more `heartbeat_timeout` for each this many members, up to the most.
+const MEMBERS_PER_EXTRA_TIMEOUT: u32 = 64;
+const EXTRA_TIMEOUTS_MAX: u32 = 9;
 const RETRY_FIRST: Duration = Duration::from_millis(25);
 const RETRY_MAX: Duration = Duration::from_secs(1);
 const KNOCK_INTERVAL: Duration = Duration::from_secs(2);
@@ -64,7 +64,7 @@ impl Caller {
         let welcome = async {
             if let Some(connection) = dialled {
                 let (sender, mut receiver) = connection.split();
-                receiver.set_patience(None);
+                receiver.set_timeout(None);
                 receiver.receive::<()>(0).await.ok()?;
                 Some((sender, receiver))
             } else {
@@ -76,7 +76,7 @@ impl Caller {
         tokio::select! {
             biased;
             halves = welcome => halves.inspect(|_| self.linked.lock().push(peer)).ok_or(MeshErrorKind::Closed),
-            _ = timeout(self.options.join_patience + grace, self.knock_while_answered(peer, grace)) => {
+            _ = timeout(self.options.join_timeout + grace, self.knock_while_answered(peer, grace)) => {
                 Err(MeshErrorKind::Unreachable)
             }
         }
@@ -87,8 +87,8 @@ impl Caller {
         if self.acquaintances.knows(&self.addresses[peer]) {
             return Duration::ZERO;
         }
-        let (silence, size) = (self.options.silence, self.addresses.len() as u32);
-        (silence * size / MEMBERS_PER_EXTRA_SILENCE).min(silence * EXTRA_SILENCES_MAX)
+        let (heartbeat_timeout, size) = (self.options.heartbeat_timeout, self.addresses.len() as u32);
+        (heartbeat_timeout * size / MEMBERS_PER_EXTRA_TIMEOUT).min(heartbeat_timeout * EXTRA_TIMEOUTS_MAX)
     }
 
     async fn knock_while_answered(&self, peer: usize, grace: Duration) {
@@ -100,7 +100,7 @@ impl Caller {
         }
     }
 
-    /// Dials until it works, for at most `silence` and `grace`.
+    /// Dials until it works, for at most `heartbeat_timeout` and `grace`.
     async fn call(&self, peer: usize, knock: bool, grace: Duration) -> Result<Connection, MeshErrorKind> {
         let _permit = self.calls.acquire().await.expect("the semaphore is never closed");
         let (address, purpose) =
@@ -116,7 +116,9 @@ impl Caller {
                 pause = RETRY_MAX.min(pause * 2);
             }
         };
-        timeout(self.options.silence + grace, attempts).await.map_err(|_| MeshErrorKind::Unreachable)
+        timeout(self.options.heartbeat_timeout + grace, attempts)
+            .await
+            .map_err(|_| MeshErrorKind::Unreachable)
     }
 }
 

@@ -4,8 +4,8 @@
 //! Time is counted in the supervisor's own ticks, so a process that was itself frozen or starved does not wake up
 //! and blame others.
 
-/// The ticks in [`MeshOptions::silence`](super::MeshOptions::silence).
-pub(super) const SILENCE_TICKS: u32 = 12;
+/// The ticks in [`MeshOptions::heartbeat_timeout`](super::MeshOptions::silence).
+pub(super) const TIMEOUT_TICKS: u32 = 12;
 const PING_TICKS: u32 = 3;
 /// Ten seconds by default: well within the time for which networks remember an idle path.
 const WARM_TICKS: u32 = 20;
@@ -40,7 +40,7 @@ impl Liveness {
         self.idle_ticks = if seen.kept_warm && !seen.heard { self.idle_ticks % WARM_TICKS + 1 } else { 0 };
         self.receiving_ticks =
             if seen.inside_frame { self.receiving_ticks + u32::from(seen.heard) } else { 0 };
-        if self.quiet_ticks >= SILENCE_TICKS {
+        if self.quiet_ticks >= TIMEOUT_TICKS {
             Verdict::Silent
         } else if self.quiet_ticks == PING_TICKS || self.idle_ticks == WARM_TICKS {
             Verdict::Ping

@@ -1,4 +1,4 @@
-//! The hosts of one epoch, joined by links that open when a collective first needs them.
+//! The hosts of one generation, joined by links that open when a collective first needs them.
 //!
 //! - All I/O runs in tasks on the runtime where [`Mesh::join`] was called. Lanes only move messages in and
 //!   out of queues, so they may be awaited from any thread, and a host that computes still answers pings.
@@ -9,11 +9,11 @@
 mod acquaintances;
 mod establish;
 mod link;
+mod listener;
 mod liveness;
 mod member;
 mod pump;
 mod supervisor;
-mod switchboard;
 
 use std::fmt::Display;
 use std::str::FromStr;
@@ -24,8 +24,8 @@ use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
 
 pub(crate) use link::{Link, Message};
+pub use listener::MeshListener;
 pub(crate) use member::Member;
-pub use switchboard::Switchboard;
 
 use crate::collectives::neighbours;
 use crate::{Lane, Route, Summing};
@@ -39,9 +39,9 @@ const UNCROWDED_SIZE_MAX: usize = 256;
 #[derive(Clone, Copy, Debug)]
 pub struct MeshOptions {
     /// A peer that is waited for, and sends no byte for this long though pinged, is [`MeshErrorKind::Silent`].
-    pub silence: Duration,
+    pub heartbeat_timeout: Duration,
     /// How long to wait for a peer whose process answers but has not joined the mesh yet.
-    pub join_patience: Duration,
+    pub join_timeout: Duration,
     /// How an all-to-all travels. The default is `TRIMTAB_EXCHANGE`, if that is set.
     pub route: Route,
     /// How short vectors are summed. The default is `TRIMTAB_SUMS`, if that is set.
@@ -54,8 +54,8 @@ pub struct MeshOptions {
 impl Default for MeshOptions {
     fn default() -> Self {
         Self {
-            silence: Duration::from_secs(6),
-            join_patience: Duration::from_secs(30),
+            heartbeat_timeout: Duration::from_secs(6),
+            join_timeout: Duration::from_secs(30),
             route: from_environment("TRIMTAB_EXCHANGE").unwrap_or_default(),
             summing: from_environment("TRIMTAB_SUMS").unwrap_or_default(),
             shrink_rows: from_environment("TRIMTAB_SHRINK"),
@@ -127,7 +127,7 @@ impl Mesh {
     /// in any order. `id` must never have been used for another mesh.
     pub fn join(
         endpoint: &Endpoint,
-        switchboard: &Switchboard,
+        mesh_listener: &MeshListener,
         id: u128,
         rank: usize,
         addresses: Vec<String>,
@@ -138,13 +138,13 @@ impl Mesh {
         let member = Arc::new(Member::new(rank, addresses.len(), options));
         let caller = establish::Caller::new(
             endpoint.clone(),
-            switchboard.acquaintances.clone(),
+            mesh_listener.acquaintances.clone(),
             id,
             rank,
             addresses,
             options,
         );
-        let task = tokio::spawn(supervisor::run(member.clone(), caller, switchboard.register(id, rank)));
+        let task = tokio::spawn(supervisor::run(member.clone(), caller, mesh_listener.register(id, rank)));
         Self { member, supervisor: Arc::new(AbortOnDropHandle::new(task)) }
     }
 
@@ -154,16 +154,16 @@ impl Mesh {
         let addresses: Vec<String> = (0..size).map(|rank| rank.to_string()).collect();
         // Members share threads here, so one that computes can keep another from answering.
         let day = Duration::from_secs(24 * 3600);
-        let options = MeshOptions { silence: day, join_patience: day, ..options };
+        let options = MeshOptions { heartbeat_timeout: day, join_timeout: day, ..options };
         let mut meshes = Vec::with_capacity(size);
         for (rank, address) in addresses.iter().enumerate() {
             let acceptor = endpoint.listen(address).await.expect("the addresses of a new network are free");
-            let switchboard = Switchboard::default();
+            let mesh_listener = MeshListener::default();
             let Self { member, supervisor } =
-                Self::join(&endpoint, &switchboard, 0, rank, addresses.clone(), options);
+                Self::join(&endpoint, &mesh_listener, 0, rank, addresses.clone(), options);
             let task = tokio::spawn(async move {
                 let _supervisor = supervisor;
-                switchboard.serve(acceptor).await;
+                mesh_listener.serve(acceptor).await;
             });
             meshes.push(Self { member, supervisor: Arc::new(AbortOnDropHandle::new(task)) });
         }
@@ -189,7 +189,7 @@ impl Mesh {
         self.member.links().len()
     }
 
-    /// Leaves once the peers have read all that was sent, or after `silence`. Merely dropping a mesh lets
+    /// Leaves once the peers have read all that was sent, or after `heartbeat_timeout`. Merely dropping a mesh lets
     /// the operating system discard what it has not delivered yet.
     pub async fn close(self) {
         let links = self.member.links();
@@ -200,6 +200,6 @@ impl Mesh {
             }
         };
         // A peer that does not answer has failed, and needs nothing from us.
-        let _ = tokio::time::timeout(self.member.options.silence, all_ended).await;
+        let _ = tokio::time::timeout(self.member.options.heartbeat_timeout, all_ended).await;
     }
 }

@@ -27,8 +27,8 @@ pub(super) async fn run(
     mut receiver: Receiver,
 ) -> Result<(), MeshErrorKind> {
     // The supervisor judges silence, and only while somebody waits.
-    sender.set_patience(None);
-    receiver.set_patience(None);
+    sender.set_timeout(None);
+    receiver.set_timeout(None);
     receiver.report_to(link.activity.clone());
     link.note_connected();
     let write = async {

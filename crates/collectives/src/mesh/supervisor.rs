@@ -11,8 +11,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::establish::Caller;
 use super::link::{Link, Signal};
-use super::liveness::{Liveness, Observation, SILENCE_TICKS, Verdict};
-use super::switchboard::Registration;
+use super::listener::Registration;
+use super::liveness::{Liveness, Observation, TIMEOUT_TICKS, Verdict};
 use super::{Member, MeshError, MeshErrorKind, pump};
 use trimtab_net::Connection;
 
@@ -33,7 +33,7 @@ pub(super) fn run(member: Arc<Member>, caller: Caller, mut calls: Registration) 
     let mut supervisor =
         Supervisor { member: member.clone(), caller: Arc::new(caller), links: BTreeMap::new() };
     async move {
-        let mut ticks = interval(member.options.silence / SILENCE_TICKS);
+        let mut ticks = interval(member.options.heartbeat_timeout / TIMEOUT_TICKS);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         while !member.has_failed() {
             tokio::select! {

@@ -1,18 +1,18 @@
 //! The register: how a leader tells a current store from one that was lost or has gone back.
 //!
-//! Every change that a client may rely on, other than a further step of a running epoch, makes a new *edition*
+//! Every change that a client may rely on, other than a further step of a running generation, makes a new *revision*
 //! of the register. It goes to the store and then to every present host, and each server remembers the newest that
 //! it has seen. So any of them can expose an old store, whether or not it ever held the job.
 //!
 //! Invariants:
-//! - An edition is in the store before it is anywhere else, so a later one found elsewhere proves a loss.
-//! - A change is confirmed, and an epoch commits, only once its edition is on most hosts, or has been tried on all.
-//! - A term writes no edition and answers nothing until half the hosts have said which editions they hold.
+//! - A revision is in the store before it is anywhere else, so a later one found elsewhere proves a loss.
+//! - A change is confirmed, and a generation commits, only once its revision is on most hosts, or has been tried on all.
+//! - A term writes no revision and answers nothing until half the hosts have said which revisions they hold.
 //! - A job gets no hosts, takes no order and shows no status until it is *vouched* for (see `doubt`).
 
 mod accounts;
 mod doubt;
-mod edition;
+mod revision;
 mod upkeep;
 mod users;
 
@@ -26,10 +26,10 @@ use std::{
 pub use accounts::Account;
 use accounts::Accounts;
 pub(super) use doubt::vouch;
-use edition::Run;
-pub(super) use edition::{Edition, folio};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
+use revision::Run;
+pub(super) use revision::{Revision, register_id};
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::oneshot,
@@ -38,27 +38,28 @@ use tokio::{
 use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_metastore::{Records, RecordsError};
+use trimtab_metastore::{MetaStore, MetaStoreError};
 pub(super) use upkeep::{clear_lapses, examine, tend};
 
 use super::{
     election::{POLL, swap_surely},
-    survey::Survey,
+    inventory::Inventory,
     term::{Deposed, State, Term},
 };
 
 const KEY: &str = "register";
 /// Longer than a frozen host stays present. Only disks that hang on half the hosts make anyone wait this long.
-const SPREAD_PATIENCE: Duration = Duration::from_secs(5);
+const SPREAD_TIMEOUT: Duration = Duration::from_secs(5);
 const OBSERVE_EVERY: Duration = Duration::from_millis(500);
 
-/// The newest edition that this process has seen, leading or not.
-pub(super) type Memory = Arc<Mutex<Edition>>;
+/// The newest revision that this process has seen, leading or not.
+pub(super) type Memory = Arc<Mutex<Revision>>;
 
 /// The register's record in the store.
 #[derive(Default, Serialize, Deserialize)]
 struct Stored {
-    edition: Edition,
+    #[serde(rename = "edition")]
+    revision: Revision,
     is_rewound: bool,
 }
 
@@ -76,9 +77,9 @@ impl Stored {
 /// What a term knows of the register.
 #[derive(Default)]
 pub(super) struct Register {
-    /// The newest edition that is known.
-    head: Edition,
-    /// What the next edition will say.
+    /// The newest revision that is known.
+    head: Revision,
+    /// What the next revision will say.
     runs: BTreeMap<JobId, Run>,
     accounts: Accounts,
     pub imports: BTreeSet<JobId>,
@@ -90,9 +91,9 @@ pub(super) struct Register {
     cleared_lapses: u64,
     /// Whether `head` is known to be on the hosts' disks.
     is_spread: bool,
-    /// The hosts that this term has found with no edition, though the pool knew them.
+    /// The hosts that this term has found with no revision, though the pool knew them.
     emptied: BTreeSet<HostId>,
-    /// The editions on the disks that have nothing more to tell.
+    /// The revisions on the disks that have nothing more to tell.
     read: BTreeSet<FileId>,
 }
 
@@ -102,12 +103,12 @@ impl Register {
         self.has_quorum && !self.is_rewound
     }
 
-    /// That of the newest edition known.
+    /// That of the newest revision known.
     pub fn number(&self) -> u64 {
         self.head.number
     }
 
-    /// Whether the newest edition may name this host.
+    /// Whether the newest revision may name this host.
     pub fn may_list(&self, id: &HostId) -> bool {
         !self.has_quorum || self.head.present.contains(id) || self.head.away.contains(id)
     }
@@ -115,41 +116,49 @@ impl Register {
 
 /// Reads the store's record into `state`, and returns it as it was stored.
 pub(super) async fn load(
-    records: &dyn Records,
+    store: &dyn MetaStore,
     memory: &Memory,
     state: &mut State,
-) -> Result<Option<Vec<u8>>, RecordsError> {
-    let bytes = records.get(KEY).await?;
-    let Stored { edition, is_rewound } = Stored::decode(bytes.as_deref());
-    state.take_up(edition);
+) -> Result<Option<Vec<u8>>, MetaStoreError> {
+    let bytes = store.get(KEY).await?;
+    let Stored { revision, is_rewound } = Stored::decode(bytes.as_deref());
+    state.take_up(revision);
     state.register.is_rewound = is_rewound;
     state.learn_from(memory.lock().clone());
     Ok(bytes)
 }
 
 /// Lets a server that does not lead keep up with the store.
-pub(super) async fn observe(records: &dyn Records, memory: &Memory) -> Infallible {
+pub(super) async fn observe(store: &dyn MetaStore, memory: &Memory) -> Infallible {
     loop {
-        if let Ok(bytes) = records.get(KEY).await {
-            remember(memory, &Stored::decode(bytes.as_deref()).edition);
+        if let Ok(bytes) = store.get(KEY).await {
+            remember(memory, &Stored::decode(bytes.as_deref()).revision);
         }
         sleep(OBSERVE_EVERY).await;
     }
 }
 
-fn remember(memory: &Memory, edition: &Edition) {
+fn remember(memory: &Memory, revision: &Revision) {
     let mut newest = memory.lock();
-    if edition.number >= newest.number {
-        newest.clone_from(edition);
+    if revision.number >= newest.number {
+        newest.clone_from(revision);
     }
 }
 
-/// Makes it known that the next steps of `job` will be found on `scribes`.
-pub(super) async fn announce_run(term: &Arc<Term>, job: &JobId, scribes: Vec<HostId>) -> Result<(), Deposed> {
+/// Makes it known that the next steps of `job` will be found on `manifest_holders`.
+pub(super) async fn announce_run(
+    term: &Arc<Term>,
+    job: &JobId,
+    manifest_holders: Vec<HostId>,
+) -> Result<(), Deposed> {
     {
         let state = &mut *term.state.lock();
         let record = &state.jobs[job].record;
-        let run = Run { scribes, card_version: record.card.version, saved_step: record.saved_step() };
+        let run = Run {
+            manifest_holders,
+            submission_version: record.submission.version,
+            saved_step: record.saved_step(),
+        };
         state.register.runs.insert(job.clone(), run);
     }
     publish(term).await
@@ -163,13 +172,14 @@ pub(super) async fn announce_adoption(
 ) -> Result<(), Deposed> {
     let is_news = {
         let state = term.state.lock();
-        let scribes = state.register.runs.get(job).map_or(&[][..], |run| &run.scribes);
-        state.jobs[job].live.vouched && !scribes.iter().any(|scribe| holders.contains(scribe))
+        let manifest_holders = state.register.runs.get(job).map_or(&[][..], |run| &run.manifest_holders);
+        state.jobs[job].live.is_current
+            && !manifest_holders.iter().any(|manifest_writer| holders.contains(manifest_writer))
     };
     if is_news { announce_run(term, job, holders).await } else { Ok(()) }
 }
 
-/// Returns once an edition that describes the pool as it is now is safe. Without a quorum it does nothing.
+/// Returns once a revision that describes the pool as it is now is safe. Without a quorum it does nothing.
 pub(super) async fn publish(term: &Arc<Term>) -> Result<(), Deposed> {
     let (term, (safe, is_safe)) = (term.clone(), oneshot::channel());
     // In a task of its own, for the same reason as a job's swap, and so that slow disks are not waited for.
@@ -179,7 +189,7 @@ pub(super) async fn publish(term: &Arc<Term>) -> Result<(), Deposed> {
 
 async fn write(term: &Term, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
     let mut stored = term.stored_register.lock().await;
-    // A lapse is judged by the hosts of the edition before it. The wait ends with that verdict, or with the term.
+    // A lapse is judged by the hosts of the revision before it. The wait ends with that verdict, or with the term.
     while term.has_lapsed() {
         sleep(POLL).await;
     }
@@ -187,7 +197,7 @@ async fn write(term: &Term, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
         let state = term.state.lock();
         let Register { head, has_quorum, is_spread, is_rewound, .. } = &state.register;
         (
-            Stored { edition: state.draft(term.id), is_rewound: *is_rewound },
+            Stored { revision: state.draft(term.id), is_rewound: *is_rewound },
             head.present.clone(),
             *has_quorum,
             *is_spread,
@@ -199,30 +209,29 @@ async fn write(term: &Term, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
         return Ok(());
     }
     if !is_stored {
-        next.edition.number += 1;
+        next.revision.number += 1;
         let bytes = next.encode();
-        if swap_surely(&*term.config.records, KEY, stored.as_deref(), &bytes, Instant::now()).await
-            != Ok(true)
+        if swap_surely(&*term.config.store, KEY, stored.as_deref(), &bytes, Instant::now()).await != Ok(true)
         {
             return Err(term.depose());
         }
         *stored = Some(bytes);
     }
-    remember(&term.memory, &next.edition);
-    let file = next.edition.to_file();
+    remember(&term.memory, &next.revision);
+    let file = next.revision.to_file();
     {
         let register = &mut term.state.lock().register;
         register.read.insert(file.id().clone());
         // A later one may have turned up on a disk meanwhile.
-        if next.edition.number >= register.head.number {
-            (register.head, register.is_spread) = (next.edition, false);
+        if next.revision.number >= register.head.number {
+            (register.head, register.is_spread) = (next.revision, false);
         }
     }
 
-    let (file, hosts) = (&file, &Survey::of_hosts(term));
+    let (file, hosts) = (&file, &Inventory::of_hosts(term));
     let put = |host| async move { hosts.write(host, file.id(), Some(file)).await.then_some(host) };
     let mut puts: FuturesUnordered<_> = hosts.hosts.iter().map(put).collect();
-    // Most of the last edition's hosts, for a leader that starts from that one; and most of this one's.
+    // Most of the last revision's hosts, for a leader that starts from that one; and most of this one's.
     let (mut copies, mut votes) = (0, 0);
     let most = async {
         while (2 * votes <= voters.len() || 2 * copies <= hosts.hosts.len())
@@ -232,7 +241,7 @@ async fn write(term: &Term, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
             votes += usize::from(outcome.is_some_and(|host| voters.contains(&host.peer.id)));
         }
     };
-    let _ = timeout(SPREAD_PATIENCE, most).await;
+    let _ = timeout(SPREAD_TIMEOUT, most).await;
     term.state.lock().register.is_spread = true;
     drop(stored);
     let _ = safe.send(());
@@ -249,25 +258,35 @@ impl Term {
 }
 
 impl State {
-    /// The pool as it is now, under the number of the newest edition.
-    fn draft(&self, term_id: u128) -> Edition {
+    /// The pool as it is now, under the number of the newest revision.
+    fn draft(&self, term_id: u128) -> Revision {
         let Register { head, runs, accounts, imports, is_rewound, .. } = &self.register;
         let (present, away) = self.hosts.keys().cloned().partition(|id| self.hosts[id].session.is_some());
         let draining =
             self.hosts.iter().filter(|(_, host)| host.draining).map(|(id, _)| id.clone()).collect();
         let mut running = runs.clone();
         for (id, run) in &mut running {
-            let version = self.jobs.get(id).map_or(0, |entry| entry.record.card.version);
-            run.card_version = run.card_version.max(version);
+            let version = self.jobs.get(id).map_or(0, |entry| entry.record.submission.version);
+            run.submission_version = run.submission_version.max(version);
         }
         // Records that may be behind must not pass for the truth.
         let resting = if *is_rewound { head.resting } else { Some(self.hash_of_resting_jobs()) };
         let (accounts, imports) = (accounts.clone(), imports.clone());
-        Edition { number: head.number, term_id, present, away, draining, running, resting, accounts, imports }
+        Revision {
+            number: head.number,
+            term_id,
+            present,
+            away,
+            draining,
+            running,
+            resting,
+            accounts,
+            imports,
+        }
     }
 
     fn hash_of_resting_jobs(&self) -> blake3::Hash {
         let resting = self.jobs.iter().filter(|(id, _)| !self.register.runs.contains_key(id));
-        edition::hash_of(resting.map(|(id, entry)| (id, &entry.record)))
+        revision::hash_of(resting.map(|(id, entry)| (id, &entry.record)))
     }
 }

@@ -1,6 +1,6 @@
-//! The editions on the hosts' disks: reading what they know, and keeping each disk current.
+//! The revisions on the hosts' disks: reading what they know, and keeping each disk current.
 //!
-//! Invariant: an edition leaves a disk only once it has been read, and that disk holds a later one.
+//! Invariant: a revision leaves a disk only once it has been read, and that disk holds a later one.
 
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
 
@@ -8,14 +8,14 @@ use futures::future::join_all;
 use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::FileId;
 
-use super::{Edition, folio, publish};
-use crate::survey::Survey;
+use super::{Revision, publish, register_id};
+use crate::inventory::Inventory;
 use crate::term::{Deposed, Term};
 
-/// Compares the store's edition with those on the disks. Where they agree, as is usual, nothing is read.
-pub(crate) async fn examine(term: &Term, survey: &Survey) {
+/// Compares the store's revision with those on the disks. Where they agree, as is usual, nothing is read.
+pub(crate) async fn examine(term: &Term, inventory: &Inventory) {
     let number = term.state.lock().register.head.number;
-    read(term, survey, |file| file.step >= number).await;
+    read(term, inventory, |file| file.step >= number).await;
 }
 
 /// After each lapse of the lease, ends the term unless half the hosts show that no other has begun.
@@ -25,41 +25,41 @@ pub(crate) async fn clear_lapses(term: &Term) -> Result<Infallible, Deposed> {
         let cleared = term.state.lock().register.cleared_lapses;
         let lapses =
             tenure.wait_for(|tenure| tenure.past_lapses > cleared).await.map_err(|_| Deposed)?.past_lapses;
-        let survey = Survey::take(term, Some(&folio())).await;
+        let inventory = Inventory::take(term, Some(&register_id())).await;
         let register = &mut term.state.lock().register;
-        let Edition { number, present, away, .. } = &register.head;
+        let Revision { number, present, away, .. } = &register.head;
         let is_foreign = |file: &FileId| file.step >= *number && !register.read.contains(file);
-        let heard = |hosts: &BTreeSet<HostId>| hosts.iter().filter(|id| survey.host(id).is_some()).count();
+        let heard = |hosts: &BTreeSet<HostId>| hosts.iter().filter(|id| inventory.host(id).is_some()).count();
         let has_quorum = !present.is_empty() && 2 * heard(present) >= present.len()
             || 2 * (heard(present) + heard(away)) >= present.len() + away.len();
-        if !has_quorum || survey.files(&folio()).any(is_foreign) {
+        if !has_quorum || inventory.files(&register_id()).any(is_foreign) {
             return Err(term.depose());
         }
         register.cleared_lapses = lapses;
     }
 }
 
-/// Learns from the `wanted` editions that have not been read yet, oldest first.
-async fn read(term: &Term, survey: &Survey, wanted: impl Fn(&FileId) -> bool) {
+/// Learns from the `wanted` revisions that have not been read yet, oldest first.
+async fn read(term: &Term, inventory: &Inventory, wanted: impl Fn(&FileId) -> bool) {
     let unread: Vec<&FileId> = {
         let register = &term.state.lock().register;
-        survey.files(&folio()).filter(|file| wanted(file) && !register.read.contains(file)).collect()
+        inventory.files(&register_id()).filter(|file| wanted(file) && !register.read.contains(file)).collect()
     };
-    let fetched = join_all(unread.into_iter().map(|file| survey.fetch(file))).await;
+    let fetched = join_all(unread.into_iter().map(|file| inventory.fetch(file))).await;
     for file in fetched.into_iter().flatten() {
         let mut state = term.state.lock();
-        if let Ok(edition) = serde_json::from_slice::<Edition>(file.bytes())
+        if let Ok(revision) = serde_json::from_slice::<Revision>(file.bytes())
             && state.register.read.insert(file.id().clone())
         {
-            state.learn_from(edition);
+            state.learn_from(revision);
         }
     }
 }
 
-/// Publishes what has changed, gives the newest edition to the hosts that lack it, and clears away older ones.
-pub(crate) async fn tend(term: &Arc<Term>, survey: &Survey) -> Result<(), Deposed> {
+/// Publishes what has changed, gives the newest revision to the hosts that lack it, and clears away older ones.
+pub(crate) async fn tend(term: &Arc<Term>, inventory: &Inventory) -> Result<(), Deposed> {
     // An old one may come from a history that the store has lost, and know of a revocation.
-    read(term, survey, |_| true).await;
+    read(term, inventory, |_| true).await;
     let before = {
         let state = &mut *term.state.lock();
         let (register, jobs) = (&mut state.register, &state.jobs);
@@ -69,28 +69,28 @@ pub(crate) async fn tend(term: &Arc<Term>, survey: &Survey) -> Result<(), Depose
         if !register.is_rewound {
             register
                 .runs
-                .retain(|id, _| jobs.get(id).is_some_and(|job| job.live.driven || !job.live.vouched));
+                .retain(|id, _| jobs.get(id).is_some_and(|job| job.live.driven || !job.live.is_current));
         }
         register.head.number
     };
     publish(term).await?;
 
     let head = term.state.lock().register.head.to_file();
-    let mut newest = vec![0; survey.hosts.len()];
-    for file in survey.files(&folio()) {
-        survey.holders(file).intact.into_iter().for_each(|host| newest[host] = file.step);
+    let mut newest = vec![0; inventory.hosts.len()];
+    for file in inventory.files(&register_id()) {
+        inventory.holders(file).intact.into_iter().for_each(|host| newest[host] = file.step);
     }
     if head.id().step == before {
-        let behind = survey.hosts.iter().zip(&newest).filter(|(_, number)| **number < before);
-        join_all(behind.map(|(host, _)| survey.write(host, head.id(), Some(&head)))).await;
+        let behind = inventory.hosts.iter().zip(&newest).filter(|(_, number)| **number < before);
+        join_all(behind.map(|(host, _)| inventory.write(host, head.id(), Some(&head)))).await;
     }
     let spent: Vec<&FileId> = {
         let read = &mut term.state.lock().register.read;
         let last_listed = newest.iter().copied().max().unwrap_or(0);
-        read.retain(|file| file.step >= last_listed || !survey.sources(file).is_empty());
-        let is_spent = |file: &&FileId| read.contains(file) || survey.holders(file).intact.is_empty();
-        survey.files(&folio()).filter(is_spent).collect()
+        read.retain(|file| file.step >= last_listed || !inventory.sources(file).is_empty());
+        let is_spent = |file: &&FileId| read.contains(file) || inventory.holders(file).intact.is_empty();
+        inventory.files(&register_id()).filter(is_spent).collect()
     };
-    survey.remove_where(spent, |host, file| file.step < newest[host]).await;
+    inventory.remove_where(spent, |host, file| file.step < newest[host]).await;
     Ok(())
 }

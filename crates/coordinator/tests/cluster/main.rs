@@ -12,18 +12,18 @@ use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{LocalDisk, Peer};
 use trimtab_coordinator as coordinator;
 use trimtab_coordinator::{
-    Claim, CoordinatorConfig, Grant, HostState, JobState, JobView, Leader, Offer, Policy, Role, Wish,
+    Claim, CoordinatorConfig, DesiredState, Grant, HostState, JobState, JobView, Leader, Offer, Policy, Role,
 };
 use trimtab_host::HostConfig;
 use trimtab_job::{Job, JobSpec};
-use trimtab_metastore::{Embedded, Records};
+use trimtab_metastore::{Embedded, MetaStore};
 use trimtab_net::{Endpoint, Purpose, Receiver, Secret, Sender, Tcp};
 use trimtab_protocol::{HostInfo, Platform};
 use trimtab_train::NUMERICS_VERSION;
 
 const STEPS: u64 = 12;
 /// Only so that a hang fails.
-const PATIENCE: Duration = Duration::from_secs(300);
+const TIMEOUT: Duration = Duration::from_secs(300);
 
 struct EveryHost;
 
@@ -69,7 +69,7 @@ impl Cluster {
         self.start_on(Arc::new(Embedded::open(&self.folder.path().join(store)).unwrap()), hosts).await
     }
 
-    async fn start_on(&mut self, records: Arc<dyn Records>, hosts: &[usize]) -> Leader {
+    async fn start_on(&mut self, store: Arc<dyn MetaStore>, hosts: &[usize]) -> Leader {
         self.starts += 1;
         let acceptor = self.endpoint.listen("127.0.0.1:0").await.unwrap();
         self.server_address = acceptor.address().to_owned();
@@ -80,7 +80,7 @@ impl Cluster {
             expected_hosts: hosts.len(),
             trains: true,
             memory_bytes: u64::MAX,
-            records,
+            store,
             endpoint: self.endpoint.clone(),
             policy: Box::new(|| Box::new(EveryHost)),
             platform: Platform::REAL,
@@ -112,7 +112,7 @@ impl Cluster {
         let peer = Peer { id: format!("h{index}").parse().unwrap(), address: acceptor.address().into() };
         let mut config = HostConfig {
             info: HostInfo {
-                silence: HostInfo::DEFAULT_SILENCE,
+                heartbeat_timeout: HostInfo::DEFAULT_HEARTBEAT_TIMEOUT,
                 peer,
                 domain: format!("rack{}", index % 2),
                 memory_bytes: u64::MAX,
@@ -173,7 +173,7 @@ async fn until(mut condition: impl AsyncFnMut() -> bool) {
             sleep(Duration::from_millis(50)).await;
         }
     };
-    tokio::time::timeout(PATIENCE, wait).await.expect("it never happened");
+    tokio::time::timeout(TIMEOUT, wait).await.expect("it never happened");
 }
 
 async fn job_when(leader: &Leader, condition: impl Fn(&JobView) -> bool) -> JobView {
@@ -192,15 +192,15 @@ async fn problems(leader: &Leader) -> Vec<String> {
 async fn a_lost_store_is_rebuilt_and_a_lost_disk_repaired() {
     let mut cluster = Cluster::new();
     let (leader, before) = cluster.train().await;
-    let records = leader.steps(&id(), 1, 100).await.unwrap();
-    assert_eq!(records.len() as u64, STEPS);
+    let store = leader.steps(&id(), 1, 100).await.unwrap();
+    assert_eq!(store.len() as u64, STEPS);
     assert_eq!(problems(&leader).await, [""; 0]);
 
     let leader = cluster.start_without_store(&[1, 2, 3]).await;
     assert_eq!(leader.job(&id()).unwrap().digest, before.digest);
-    assert_eq!(leader.steps(&id(), 1, 100).await.unwrap(), records);
+    assert_eq!(leader.steps(&id(), 1, 100).await.unwrap(), store);
     until(async || problems(&leader).await.is_empty()).await;
-    assert_eq!(leader.open(&id(), Some(5)).await.unwrap().manifest().digest().to_string(), records[4].digest);
+    assert_eq!(leader.open(&id(), Some(5)).await.unwrap().manifest().digest().to_string(), store[4].digest);
     assert!(leader.open(&id(), Some(6)).await.is_err());
 }
 
@@ -232,7 +232,7 @@ async fn a_drained_host_can_leave_and_a_deleted_job_frees_its_space() {
 
     let leader = cluster.start_without_store(&[2, 3]).await;
     assert_eq!(problems(&leader).await, [""; 0]);
-    leader.wish(&id(), Wish::Delete).await.unwrap();
+    leader.desired_state(&id(), DesiredState::Delete).await.unwrap();
     until(async || cluster.files(2).len() == 1 && cluster.files(3).len() == 1).await;
 
     // The old disks still hold the whole job, and must not bring it back.
@@ -259,7 +259,7 @@ async fn a_host_is_not_drained_while_nobody_knows_which_of_its_files_matter() {
     assert!([0, 3].iter().all(|&host| cluster.disk(host).join(&manifest).exists()));
 
     // Host 2 has shards, and the manifest that names them is away. Host 5 has nothing, and shows that the
-    // keeper has looked.
+    // repairer has looked.
     let leader = cluster.start_without_store(&[1, 2, 4, 5]).await;
     for host in ["h2", "h5"] {
         leader.drain(&host.parse().unwrap(), true).await.unwrap();
@@ -276,7 +276,7 @@ async fn a_host_is_not_drained_while_nobody_knows_which_of_its_files_matter() {
 async fn a_job_never_takes_up_the_steps_of_another_that_had_its_id() {
     let mut cluster = Cluster::new();
     let (_, before) = cluster.train().await;
-    // As after a restore from the archive that was cut short: files, but no card and no record.
+    // As after a restore from the archive that was cut short: files, but no submission and no record.
     let forget_the_job = async |cluster: &mut Cluster| {
         cluster.start_without_store(&[]).await;
         let files = (0..4).flat_map(|host| cluster.files(host));
@@ -293,7 +293,7 @@ async fn a_job_never_takes_up_the_steps_of_another_that_had_its_id() {
     assert!(view.reason.unwrap().contains("another job"));
 
     let leader = forget_the_job(&mut cluster).await;
-    leader.submit(&id(), "ada", (*before.card.job).clone()).await.unwrap();
+    leader.submit(&id(), "ada", (*before.submission.job).clone()).await.unwrap();
     assert_eq!(job_when(&leader, |view| view.state == JobState::Done).await.digest, before.digest);
 }
 
@@ -305,7 +305,7 @@ async fn two_hosts_under_one_id_do_not_take_turns_for_ever() {
     let info = leader.hosts().remove(0).info.unwrap();
     let join_from = async |address: &str| {
         let peer = Peer { id: "twin".parse().unwrap(), address: address.into() };
-        let info = HostInfo { peer, silence: PATIENCE, ..info.clone() };
+        let info = HostInfo { peer, heartbeat_timeout: TIMEOUT, ..info.clone() };
         cluster.join(NUMERICS_VERSION, info).await
     };
     let twin_is_at = async |address: &str| {

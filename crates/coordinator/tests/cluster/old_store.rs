@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use async_trait::async_trait;
 use trimtab_checkpoint::files::{File, Kind};
 use trimtab_coordinator::{Account, LeaderError};
-use trimtab_metastore::{Entry, RecordsError};
+use trimtab_metastore::{Entry, MetaStoreError};
 
 use super::*;
 
@@ -26,8 +26,8 @@ impl Cluster {
         self.start(&copy, hosts).await
     }
 
-    /// Waits until each of `hosts` has an edition in which just they are present.
-    async fn await_edition(&self, hosts: &[usize]) {
+    /// Waits until each of `hosts` has a revision in which just they are present.
+    async fn await_revision(&self, hosts: &[usize]) {
         let names: Vec<String> = hosts.iter().map(|host| format!("h{host}")).collect();
         let present = format!(r#""present":{}"#, serde_json::json!(names));
         let has_it = |host: &usize| {
@@ -51,7 +51,7 @@ async fn hosts_that_never_held_a_cancelled_job_keep_an_old_store_from_reviving_i
     job.spec.min_hosts = Some(99);
     let leader = cluster.start("store", &ALL).await;
     leader.submit(&id(), "ada", job).await.unwrap();
-    cluster.restart_from("store", &ALL).await.wish(&id(), Wish::Cancel).await.unwrap();
+    cluster.restart_from("store", &ALL).await.desired_state(&id(), DesiredState::Cancel).await.unwrap();
     cluster.stop().await;
     let (holders, others): (Vec<usize>, Vec<usize>) = ALL.iter().partition(|&&host| {
         cluster.files(host).iter().any(|path| path.to_string_lossy().contains("job.000000002."))
@@ -59,7 +59,7 @@ async fn hosts_that_never_held_a_cancelled_job_keep_an_old_store_from_reviving_i
 
     let leader = cluster.restart_from("store", &others).await;
     assert!(is_withheld(leader.status(&id())) && is_withheld(leader.check_informed()));
-    assert!(is_withheld(leader.wish(&id(), Wish::Pause).await));
+    assert!(is_withheld(leader.desired_state(&id(), DesiredState::Pause).await));
     cluster.start_host(holders[0]).await;
     until(async || leader.status(&id()).is_ok()).await;
     assert_eq!(leader.status(&id()).unwrap().state, JobState::Cancelled);
@@ -76,14 +76,15 @@ async fn a_job_that_may_have_saved_more_is_listed_and_has_no_status() {
     cluster.stop().await;
     let has_a_manifest =
         |host| cluster.files(host).iter().any(|path| path.to_string_lossy().contains(".manifest"));
-    let (scribes, others): (Vec<usize>, Vec<usize>) = ALL.iter().partition(|&&host| has_a_manifest(host));
+    let (manifest_holders, others): (Vec<usize>, Vec<usize>) =
+        ALL.iter().partition(|&&host| has_a_manifest(host));
 
     let leader = cluster.restart_from("store", &others).await;
     until(async || leader.check_informed().is_ok()).await;
     assert!(
         is_withheld(leader.status(&id())) && is_withheld(leader.check_current(&leader.queue().unwrap()[0]))
     );
-    for host in scribes {
+    for host in manifest_holders {
         cluster.start_host(host).await;
     }
     until(async || leader.status(&id()).is_ok()).await;
@@ -138,9 +139,9 @@ async fn an_old_store_cannot_forget_again_a_host_that_came_back() {
 async fn after_a_loss_a_host_that_was_away_cannot_speak_for_those_that_were_not() {
     let mut cluster = Cluster::new();
     cluster.start("store", &ALL[..5]).await;
-    cluster.await_edition(&ALL[..5]).await;
+    cluster.await_revision(&ALL[..5]).await;
     cluster.restart_from("store", &ALL[1..5]).await;
-    cluster.await_edition(&ALL[1..5]).await;
+    cluster.await_revision(&ALL[1..5]).await;
 
     let leader = cluster.start_without_store(&[0, 1, 2]).await;
     assert!(is_withheld(leader.accounts()));
@@ -156,16 +157,16 @@ fn is_pause(record: Option<&[u8]>) -> bool {
 }
 
 #[async_trait]
-impl Records for LosesAPause {
-    async fn get(&self, key: &str) -> Result<Option<Entry>, RecordsError> {
+impl MetaStore for LosesAPause {
+    async fn get(&self, key: &str) -> Result<Option<Entry>, MetaStoreError> {
         self.0.get(key).await
     }
 
-    async fn list(&self, prefix: &str) -> Result<Vec<(String, Entry)>, RecordsError> {
+    async fn list(&self, prefix: &str) -> Result<Vec<(String, Entry)>, MetaStoreError> {
         self.0.list(prefix).await
     }
 
-    async fn swap(&self, key: &str, old: Option<&[u8]>, new: Option<&[u8]>) -> Result<bool, RecordsError> {
+    async fn swap(&self, key: &str, old: Option<&[u8]>, new: Option<&[u8]>) -> Result<bool, MetaStoreError> {
         Ok(is_pause(new) && !self.1.swap(true, Relaxed) || self.0.swap(key, old, new).await?)
     }
 }
@@ -179,7 +180,7 @@ async fn a_last_write_that_the_store_lost_is_made_again() {
         Arc::new(LosesAPause(Embedded::open(&cluster.folder.path().join("store")).unwrap(), false.into()));
     let leader = cluster.start_on(store.clone(), &[0, 1]).await;
     leader.submit(&id(), "ada", job).await.unwrap();
-    leader.wish(&id(), Wish::Pause).await.unwrap();
+    leader.desired_state(&id(), DesiredState::Pause).await.unwrap();
     assert!(store.1.load(Relaxed));
     until(async || is_pause(store.get("jobs/job").await.unwrap().as_deref())).await;
 }
@@ -219,7 +220,7 @@ async fn users_and_revocations_outlive_an_old_or_empty_store() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn only_what_an_import_has_left_is_collected_without_a_card() {
+async fn only_what_an_import_has_left_is_collected_without_a_submission() {
     let mut cluster = Cluster::new();
     let leader = cluster.start("store", &[0, 1]).await;
     let shard = |job: &str| File::new(job.parse().unwrap(), 3, 1, Kind::Shard, "weights".into());
@@ -228,7 +229,7 @@ async fn only_what_an_import_has_left_is_collected_without_a_card() {
     for file in [&imported, &stray] {
         leader.import_file(file, 2).await.unwrap();
     }
-    // A drain ends only after a pass of the keeper.
+    // A drain ends only after a pass of the repairer.
     cluster.start_host(2).await;
     until(async || leader.drain(&"h2".parse().unwrap(), true).await.is_ok()).await;
     until(async || leader.hosts()[2].state == HostState::Drained).await;
@@ -243,12 +244,12 @@ async fn only_what_an_import_has_left_is_collected_without_a_card() {
 async fn an_import_that_is_cut_short_spares_what_was_there_before_it() {
     let mut cluster = Cluster::new();
     let leader = cluster.start("store", &[0, 1, 2]).await;
-    // The last of a job whose store and cards were lost, and later than its archive.
+    // The last of a job whose store and submissions were lost, and later than its archive.
     let precious = File::new(id(), 9, 1, Kind::Shard, "weights".into());
     leader.import_file(&precious, 3).await.unwrap();
     drop(leader.begin_import(&id()).await.unwrap());
 
-    // A drain ends only after a pass of the keeper.
+    // A drain ends only after a pass of the repairer.
     leader.drain(&"h2".parse().unwrap(), true).await.unwrap();
     until(async || leader.hosts()[2].state == HostState::Drained).await;
     assert_eq!(cluster.files(0), [cluster.disk(0).join(precious.id().to_string())]);

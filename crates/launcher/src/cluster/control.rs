@@ -1,7 +1,7 @@
 //! Starting and stopping a cluster, when any number of commands may be after the same folder.
 //!
-//! Whoever starts, stops or joins a cluster holds the folder's door meanwhile. So a command that has the
-//! door finds the cluster either running or stopped, and it stays that way until the command lets go.
+//! Whoever starts, stops or joins a cluster holds the folder's lock meanwhile. So a command that has the
+//! lock finds the cluster either running or stopped, and it stays that way until the command lets go.
 
 use std::fs::{self, File, TryLockError};
 use std::process::{Child, Command, Stdio};
@@ -23,26 +23,26 @@ use crate::process::presence::{self, Claim, Presence};
 use crate::process::{exists, signal};
 
 const POLL: Duration = Duration::from_millis(5);
-/// A client command holds the door while Slurm finds room for a stopped cluster's hosts.
-const DOOR_TIMEOUT: Duration = Duration::from_secs(900);
+/// A client command holds the lock while Slurm finds room for a stopped cluster's hosts.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(900);
 const SUPERVISOR_STOP_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long client commands get to finish before a cluster is stopped under them.
 const CLIENTS_GRACE: Duration = Duration::from_secs(5);
 
 /// The sole right to start, stop or join a folder's cluster, until it is dropped.
-pub struct Door {
+pub struct ClusterLock {
     folder: Folder,
     lock: File,
 }
 
-impl Door {
-    /// Waits for the door, making the folder if need be.
+impl ClusterLock {
+    /// Waits for the lock, making the folder if need be.
     pub fn open(folder: &Folder) -> Outcome<Self> {
         folder.create()?;
-        let deadline = Instant::now() + DOOR_TIMEOUT;
+        let deadline = Instant::now() + LOCK_TIMEOUT;
         while Instant::now() < deadline {
-            if let Some(door) = Self::try_open(folder)? {
-                return Ok(door);
+            if let Some(lock) = Self::try_open(folder)? {
+                return Ok(lock);
             }
             sleep(POLL);
         }
@@ -104,12 +104,12 @@ impl Door {
             .args(["cluster", "supervise", "--dir"])
             .arg(folder.path())
             .current_dir("/")
-            // It holds the door too until it has taken its part, in case this command is killed meanwhile.
+            // It holds the lock too until it has taken its part, in case this command is killed meanwhile.
             .stdin(self.lock.try_clone()?)
             .stdout(Stdio::null())
             .stderr(folder.open_log("supervisor")?)
             .spawn()?;
-        // Until it has taken its part, the next to hold the door would think that there is none.
+        // Until it has taken its part, the next to hold the lock would think that there is none.
         while !presence::is_taken(&folder.supervisor()) && exists(supervisor.id()) {
             sleep(POLL);
         }
@@ -129,7 +129,7 @@ impl Door {
         Ok(true)
     }
 
-    /// Waits a little for client commands that are using the cluster. No new one gets past the door.
+    /// Waits a little for client commands that are using the cluster. No new one gets past the lock.
     pub fn let_clients_finish(&self) -> Outcome {
         let (clients, deadline) = (self.folder.clients()?, Instant::now() + CLIENTS_GRACE);
         while presence::is_taken(&self.folder.supervisor())
@@ -204,9 +204,9 @@ impl Running {
     }
 
     /// Stops the cluster, unless another has taken its place.
-    pub fn stop(mut self, door: &Door) -> Outcome {
+    pub fn stop(mut self, lock: &ClusterLock) -> Outcome {
         if self.check_supervisor().is_ok() || !presence::is_taken(&self.folder.supervisor()) {
-            door.stop()?;
+            lock.stop()?;
             if self.is_untried {
                 // Flags that never worked should not bind the next start.
                 fs::remove_file(self.folder.layout())?;

@@ -1,6 +1,6 @@
 //! A cluster that lives in one folder, and is started and stopped as a whole.
 //!
-//! A command takes the folder's door, writes a [`layout`] and starts a [`supervisor`], which is a process
+//! A command takes the folder's lock, writes a [`layout`] and starts a [`supervisor`], which is a process
 //! of its own. The supervisor has an [`engine`] start the rest, restarts what dies, and keeps
 //! `cluster.json` current. Every process is stopped with SIGKILL: none has anything to finish, because each
 //! must survive a power cut anyway.
@@ -18,7 +18,7 @@ mod session;
 mod settings;
 pub mod supervisor;
 
-pub use control::{Door, Running};
+pub use control::{ClusterLock, Running};
 pub use folder::{Folder, write_private};
 pub use layout::{Layout, Lifetime};
 pub use session::{Session, connect};

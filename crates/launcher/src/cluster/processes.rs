@@ -18,7 +18,7 @@ use super::settings::{Engine, Store};
 /// From here on a process may wait seconds for a core, and must not be taken for dead (journal/crowding.md).
 const CROWDED_THREADS_PER_CORE: usize = 16;
 const CROWDED_NICE: u8 = 10;
-const CROWDED_SILENCE_MAX_S: usize = 60;
+const CROWDED_HEARTBEAT_TIMEOUT_MAX_S: usize = 60;
 const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -159,7 +159,8 @@ impl Layout {
         argv.value("--threads", threads);
         let crowding = self.settings.hosts * threads / machine.cores.len().max(1);
         if self.is_local(Role::Host) && crowding >= CROWDED_THREADS_PER_CORE {
-            argv.value("--nice", CROWDED_NICE).value("--silence", (crowding / 2).min(CROWDED_SILENCE_MAX_S));
+            argv.value("--nice", CROWDED_NICE)
+                .value("--heartbeat-timeout", (crowding / 2).min(CROWDED_HEARTBEAT_TIMEOUT_MAX_S));
         }
         if self.settings.local.pin {
             argv.list("--cores", machine.cores.iter().cycle().skip(index * threads).take(threads));

@@ -21,8 +21,8 @@ const POLL: Duration = Duration::from_millis(20);
 /// The list of hosts grows with the pool, so a large one is asked less often.
 const HOSTS_PER_POLL: u32 = 50;
 /// The wait ends when nothing has come up for this long.
-const PATIENCE: Duration = Duration::from_secs(60);
-const PATIENCE_WITH_A_QUEUE: Duration = Duration::from_secs(600);
+const TIMEOUT: Duration = Duration::from_secs(60);
+const TIMEOUT_WITH_A_QUEUE: Duration = Duration::from_secs(600);
 /// With no progress for this long, we look whether the absentees have processes at all.
 const LOOK_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -59,8 +59,7 @@ impl Running {
                 }
             }
             let is_queued = self.layout.settings.on != Engine::Local && silence.is_none();
-            let mut is_hopeless =
-                progress.elapsed() > if is_queued { PATIENCE_WITH_A_QUEUE } else { PATIENCE };
+            let mut is_hopeless = progress.elapsed() > if is_queued { TIMEOUT_WITH_A_QUEUE } else { TIMEOUT };
             if last_look.max(progress).elapsed() > LOOK_INTERVAL {
                 last_look = Instant::now();
                 is_hopeless |= !is_queued && self.are_all_dead(&missing);
@@ -81,7 +80,7 @@ impl Running {
 
     /// The hosts that the leader has, or why no server says. Fails if waiting cannot help.
     async fn joined_hosts(&self) -> Outcome<Result<Vec<String>, String>> {
-        let client = self.client()?.with_patience(Duration::ZERO);
+        let client = self.client()?.with_timeout(Duration::ZERO);
         let mut silence = String::new();
         for _ in 0..self.layout.count(Role::Server) {
             match client.hosts().await {

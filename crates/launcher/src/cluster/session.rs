@@ -8,7 +8,7 @@ use std::path::Path;
 
 use trimtab_pool::Client;
 
-use super::control::{Door, Running};
+use super::control::{ClusterLock, Running};
 use super::folder::Folder;
 use super::layout::{Layout, Lifetime};
 use crate::failure::{BadInput, Outcome};
@@ -27,11 +27,11 @@ pub async fn connect(dir: Option<&Path>) -> Outcome<Session> {
         return Ok(Session { client: Client::from_env().bad_input()?, stopped: false, local: None });
     };
     let folder = Folder::existing(dir)?;
-    let door = Door::open(&folder)?;
-    let running = match door.running()? {
+    let lock = ClusterLock::open(&folder)?;
+    let running = match lock.running()? {
         Some(running) => running,
         None => {
-            let mut running = door.start(Layout::read(&folder)?.for_visit()?)?;
+            let mut running = lock.start(Layout::read(&folder)?.for_visit()?)?;
             if let Some(missing) = running.ready().await? {
                 tracing::warn!("{missing}");
             }
@@ -55,10 +55,10 @@ impl Drop for Session {
 }
 
 fn stop_unless_shared(running: Running) -> Outcome {
-    let door = Door::open(&running.folder)?;
+    let lock = ClusterLock::open(&running.folder)?;
     let is_visit = Layout::read(&running.folder)?.lifetime == Lifetime::Visit;
     if is_visit && running.folder.clients()?.try_lock().is_ok() {
-        running.stop(&door)?;
+        running.stop(&lock)?;
     }
     Ok(())
 }

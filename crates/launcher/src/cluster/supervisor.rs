@@ -11,7 +11,7 @@ use anyhow::Context;
 use tokio::signal::unix::{SignalKind, signal};
 use trimtab_pool::Token;
 
-use super::control::Door;
+use super::control::ClusterLock;
 use super::engine::{Ending, Launcher};
 use super::folder::Folder;
 use super::layout::{Layout, Lifetime};
@@ -36,7 +36,7 @@ pub async fn supervise(folder: Folder) -> Outcome {
     raise_open_file_limit();
     let (mut stop, mut reload) = (signal(SignalKind::terminate())?, signal(SignalKind::hangup())?);
     let _claim = Claim::take(&folder.supervisor(), "")?;
-    // That was the door, lent by the command that started us.
+    // That was the lock, lent by the command that started us.
     rustix::stdio::dup2_stdin(std::fs::File::open("/dev/null")?)?;
     let mut supervisor = Supervisor::new(folder)?;
     let mut outcome = supervisor.lay_out();
@@ -65,7 +65,7 @@ struct Supervisor {
     listing_is_stale: bool,
     ticks: u64,
     /// Taken when the last visitor has gone, so that no new one finds the cluster half stopped.
-    door: Option<Door>,
+    lock: Option<ClusterLock>,
 }
 
 struct Part {
@@ -106,7 +106,7 @@ impl Supervisor {
             server: 0,
             listing_is_stale: true,
             ticks: 0,
-            door: None,
+            lock: None,
         })
     }
 
@@ -144,9 +144,9 @@ impl Supervisor {
             Lifetime::Run => !presence::is_taken(&self.folder.owner()),
             Lifetime::Visit => {
                 let is_idle =
-                    |_: &Door| self.folder.clients().is_ok_and(|clients| clients.try_lock().is_ok());
-                self.door = Door::try_open(&self.folder).ok().flatten().filter(is_idle);
-                self.door.is_some() || !self.folder.layout().exists()
+                    |_: &ClusterLock| self.folder.clients().is_ok_and(|clients| clients.try_lock().is_ok());
+                self.lock = ClusterLock::try_open(&self.folder).ok().flatten().filter(is_idle);
+                self.lock.is_some() || !self.folder.layout().exists()
             }
         }
     }

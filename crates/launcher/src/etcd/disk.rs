@@ -59,12 +59,12 @@ impl Disk {
         }
     }
 
-    /// Records that this disk votes in this boot of the machine.
+    /// MetaStore that this disk votes in this boot of the machine.
     pub fn note_boot(&self) -> io::Result<()> {
         fs::write(self.dir.join(BOOT), self.boot()?)
     }
 
-    /// Records that this very disk votes.
+    /// MetaStore that this very disk votes.
     pub fn trust(&self) -> io::Result<()> {
         self.distrust()?;
         File::create(self.dir.join(STAMP))?.sync_all()?;

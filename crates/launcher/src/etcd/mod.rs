@@ -23,7 +23,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::select_ok;
 use tokio::time::{Instant, sleep};
-use trimtab_metastore::{EtcdMember, EtcdTls, RecordsError, Seat};
+use trimtab_metastore::{EtcdMember, EtcdTls, MetaStoreError, Seat};
 
 use self::disk::{Age, Disk};
 pub use self::member::Member;
@@ -178,7 +178,7 @@ impl Wrapper<'_> {
         &self,
         helper: &EtcdMember,
         seats: &[Seat],
-    ) -> Outcome<Result<(u64, Vec<Seat>), RecordsError>> {
+    ) -> Outcome<Result<(u64, Vec<Seat>), MetaStoreError>> {
         let peer_url = self.config.me.peer_url(self.config);
         let is_ours = |seat: &Seat| seat.name == self.config.me.id || seat.peer_urls.contains(&peer_url);
         for seat in seats {

@@ -9,7 +9,7 @@ use trimtab_metastore::Seat;
 
 use super::Config;
 use crate::failure::{BadInput, Failure, Outcome};
-use crate::process::tether;
+use crate::process::parent_watch;
 
 /// etcd reserves its log 64 MB at a time, and one segment ahead.
 const FREE_MIB_MIN: u64 = 192;
@@ -50,7 +50,7 @@ impl Etcd {
         let me = &config.me;
         // By this name the program can be run even after an upgrade has replaced its file.
         let mut command = Command::new("/proc/self/exe");
-        tether::tie(&mut command)
+        parent_watch::tie(&mut command)
             .args(["exec", "--", "etcd", "--name", &me.id])
             .args(FLAGS)
             .arg("--data-dir")

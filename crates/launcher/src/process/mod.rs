@@ -1,8 +1,8 @@
 //! What every long-running trimtab process does as it starts, and how one process finds and ends another.
 
 pub mod memory;
+pub mod parent_watch;
 pub mod presence;
-pub mod tether;
 
 use std::fs;
 

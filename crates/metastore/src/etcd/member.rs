@@ -11,7 +11,7 @@ use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity
 use tonic_prost::ProstCodec;
 
 use super::wire::{self, Seat};
-use crate::RecordsError;
+use crate::MetaStoreError;
 
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A member that takes longer over an empty read is as good as gone.
@@ -74,14 +74,14 @@ impl EtcdMember {
     }
 
     /// The current Raft term, if this member can reach a majority right now.
-    pub async fn probe(&self) -> Result<u64, RecordsError> {
+    pub async fn probe(&self) -> Result<u64, MetaStoreError> {
         let nothing = wire::Range { key: b"probe".to_vec(), range_end: Vec::new() };
         let answer: wire::RangeResponse = self.call("/etcdserverpb.KV/Range", nothing, PROBE_TIMEOUT).await?;
         Ok(answer.header.raft_term)
     }
 
     /// The cluster's members, as of this call or later.
-    pub async fn seats(&self) -> Result<Vec<Seat>, RecordsError> {
+    pub async fn seats(&self) -> Result<Vec<Seat>, MetaStoreError> {
         // etcd 3.4 lists them from its own memory, which a linearizable read brings up to date.
         self.probe().await?;
         let answer: wire::MemberListResponse =
@@ -90,7 +90,7 @@ impl EtcdMember {
     }
 
     /// Makes a seat with no vote. Returns its id, and all the seats.
-    pub async fn add_learner(&self, peer_url: &str) -> Result<(u64, Vec<Seat>), RecordsError> {
+    pub async fn add_learner(&self, peer_url: &str) -> Result<(u64, Vec<Seat>), MetaStoreError> {
         let request = wire::MemberAdd { peer_urls: vec![peer_url.to_owned()], is_learner: true };
         let answer: wire::MemberAddResponse =
             self.call("/etcdserverpb.Cluster/MemberAdd", request, CHANGE_TIMEOUT).await?;
@@ -98,25 +98,25 @@ impl EtcdMember {
     }
 
     /// Gives a learner its vote. etcd refuses while the learner is behind.
-    pub async fn promote(&self, seat: u64) -> Result<(), RecordsError> {
+    pub async fn promote(&self, seat: u64) -> Result<(), MetaStoreError> {
         self.change("/etcdserverpb.Cluster/MemberPromote", seat, None).await
     }
 
     /// Takes a seat away for good.
-    pub async fn remove(&self, seat: u64) -> Result<(), RecordsError> {
+    pub async fn remove(&self, seat: u64) -> Result<(), MetaStoreError> {
         self.change("/etcdserverpb.Cluster/MemberRemove", seat, None).await
     }
 
     /// Changes where the other members look for a seat's holder.
-    pub async fn relocate(&self, seat: u64, peer_url: &str) -> Result<(), RecordsError> {
+    pub async fn relocate(&self, seat: u64, peer_url: &str) -> Result<(), MetaStoreError> {
         self.change("/etcdserverpb.Cluster/MemberUpdate", seat, Some(peer_url)).await
     }
 
-    pub(super) async fn range(&self, range: wire::Range) -> Result<wire::RangeResponse, RecordsError> {
+    pub(super) async fn range(&self, range: wire::Range) -> Result<wire::RangeResponse, MetaStoreError> {
         self.call("/etcdserverpb.KV/Range", range, CALL_TIMEOUT).await
     }
 
-    pub(super) async fn txn(&self, txn: wire::Txn) -> Result<wire::TxnResponse, RecordsError> {
+    pub(super) async fn txn(&self, txn: wire::Txn) -> Result<wire::TxnResponse, MetaStoreError> {
         self.call("/etcdserverpb.KV/Txn", txn, CALL_TIMEOUT).await
     }
 
@@ -125,7 +125,7 @@ impl EtcdMember {
         method: &'static str,
         id: u64,
         peer_url: Option<&str>,
-    ) -> Result<(), RecordsError> {
+    ) -> Result<(), MetaStoreError> {
         let request = wire::MemberChange { id, peer_urls: peer_url.map(str::to_owned).into_iter().collect() };
         self.call(method, request, CHANGE_TIMEOUT).await.map(|wire::Empty {}| ())
     }
@@ -135,7 +135,7 @@ impl EtcdMember {
         method: &'static str,
         message: impl Message + 'static,
         limit: Duration,
-    ) -> Result<Answer, RecordsError> {
+    ) -> Result<Answer, MetaStoreError> {
         let mut request = tonic::Request::new(message);
         // A member with no leader then refuses at once, where it would otherwise wait for one.
         request.metadata_mut().insert("hasleader", MetadataValue::from_static("true"));
@@ -154,7 +154,7 @@ impl EtcdMember {
         };
         let answer =
             tokio::time::timeout(limit, call).await.unwrap_or_else(|_| Err(format!("silent for {limit:?}")));
-        answer.map_err(|why| RecordsError(format!("etcd at {}: {why}", self.url)))
+        answer.map_err(|why| MetaStoreError(format!("etcd at {}: {why}", self.url)))
     }
 }
 

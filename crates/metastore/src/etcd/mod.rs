@@ -19,10 +19,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 use self::member::CALL_TIMEOUT;
 pub use self::member::{EtcdMember, EtcdSetupError, EtcdTls};
 pub use self::wire::Seat;
-use super::{Entry, Records, RecordsError};
+use super::{Entry, MetaStore, MetaStoreError};
 
 /// How long a call may be out before we look elsewhere too.
-const PATIENCE: Duration = Duration::from_millis(250);
+const TIMEOUT: Duration = Duration::from_millis(250);
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(25);
 /// A swap goes straight to a member that answered this lately. Otherwise a read finds a live one first.
 const TRUST: Duration = Duration::from_millis(500);
@@ -54,17 +54,17 @@ impl Etcd {
         [self.prefix.as_bytes(), key.as_bytes()].concat()
     }
 
-    async fn read(&self, range: wire::Range) -> Result<Vec<wire::KeyValue>, RecordsError> {
+    async fn read(&self, range: wire::Range) -> Result<Vec<wire::KeyValue>, MetaStoreError> {
         let mut turn = self.favourite.lock().member;
         let mut next_attempt = Instant::now();
         let deadline = next_attempt + CALL_TIMEOUT;
         let mut attempts = FuturesUnordered::new();
-        let mut failure = RecordsError(format!("no etcd member answered in {CALL_TIMEOUT:?}"));
+        let mut failure = MetaStoreError(format!("no etcd member answered in {CALL_TIMEOUT:?}"));
         loop {
             if Instant::now() >= next_attempt {
                 let (member, range) = (turn % self.members.len(), range.clone());
                 attempts.push(async move { (member, self.members[member].range(range).await) });
-                (turn, next_attempt) = (turn + 1, Instant::now() + PATIENCE);
+                (turn, next_attempt) = (turn + 1, Instant::now() + TIMEOUT);
             }
             tokio::select! {
                 biased;
@@ -83,12 +83,12 @@ impl Etcd {
     }
 
     /// Ends when a write sent to `favourite` is likely lost: the member is cut off, or its leader has changed.
-    async fn write_is_in_doubt(&self, favourite: Favourite) -> RecordsError {
+    async fn write_is_in_doubt(&self, favourite: Favourite) -> MetaStoreError {
         loop {
-            sleep(PATIENCE).await;
+            sleep(TIMEOUT).await;
             match self.members[favourite.member].probe().await {
                 Ok(raft_term) if raft_term == favourite.raft_term => {}
-                Ok(_) => return RecordsError("etcd changed its leader during a write".into()),
+                Ok(_) => return MetaStoreError("etcd changed its leader during a write".into()),
                 Err(error) => return error,
             }
         }
@@ -96,13 +96,13 @@ impl Etcd {
 }
 
 #[async_trait]
-impl Records for Etcd {
-    async fn get(&self, key: &str) -> Result<Option<Entry>, RecordsError> {
+impl MetaStore for Etcd {
+    async fn get(&self, key: &str) -> Result<Option<Entry>, MetaStoreError> {
         let mut found = self.read(wire::Range { key: self.full_key(key), range_end: Vec::new() }).await?;
         Ok(found.pop().map(|record| record.value))
     }
 
-    async fn list(&self, prefix: &str) -> Result<Vec<(String, Entry)>, RecordsError> {
+    async fn list(&self, prefix: &str) -> Result<Vec<(String, Entry)>, MetaStoreError> {
         let key = self.full_key(prefix);
         // No UTF-8 text holds the byte 0xff, so this is above every key with the prefix.
         let range_end = [&key[..], &[0xff]].concat();
@@ -117,7 +117,7 @@ impl Records for Etcd {
         key: &str,
         expected: Option<&[u8]>,
         new: Option<&[u8]>,
-    ) -> Result<bool, RecordsError> {
+    ) -> Result<bool, MetaStoreError> {
         if self.favourite.lock().trusted_until <= Instant::now() {
             self.get(key).await?;
         }

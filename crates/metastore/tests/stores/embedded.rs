@@ -3,7 +3,7 @@
 use std::fs;
 use std::sync::Arc;
 
-use trimtab_metastore::{Embedded, Records};
+use trimtab_metastore::{Embedded, MetaStore};
 
 #[tokio::test]
 async fn keeps_the_contract() {
@@ -23,11 +23,11 @@ async fn a_damaged_file_is_served_whole_or_set_aside() {
     let folder = tempfile::tempdir().unwrap();
     let (file, aside) = (folder.path().join("records.db"), folder.path().join("damaged/records.db"));
     let written: Vec<_> = (10..40u8).map(|index| (format!("jobs/{index}"), vec![index; 200])).collect();
-    let records = Embedded::open(folder.path()).unwrap();
+    let store = Embedded::open(folder.path()).unwrap();
     for (key, value) in &written {
-        assert!(records.swap(key, None, Some(value)).await.unwrap());
+        assert!(store.swap(key, None, Some(value)).await.unwrap());
     }
-    drop(records);
+    drop(store);
     let sound = fs::read(&file).unwrap();
 
     let flips = (0..sound.len()).step_by(173).chain(0..24).map(|offset| {
@@ -38,14 +38,14 @@ async fn a_damaged_file_is_served_whole_or_set_aside() {
     let mut times_set_aside = 0;
     for damaged in flips.chain([sound[..sound.len() / 2].to_vec()]) {
         fs::write(&file, &damaged).unwrap();
-        let records = Embedded::open(folder.path()).unwrap();
-        let found = records.list("").await.unwrap();
+        let store = Embedded::open(folder.path()).unwrap();
+        let found = store.list("").await.unwrap();
         if found != written {
             assert_eq!(found, []);
             assert!(fs::read(&aside).unwrap() == damaged);
             times_set_aside += 1;
         }
-        assert!(records.swap("usable", None, Some(b"again")).await.unwrap());
+        assert!(store.swap("usable", None, Some(b"again")).await.unwrap());
     }
     assert!(times_set_aside > 30, "only {times_set_aside} of the changes were noticed");
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::net::TcpSocket;
-use trimtab_metastore::{Etcd, EtcdMember, Records};
+use trimtab_metastore::{Etcd, EtcdMember, MetaStore};
 
 use crate::contract::{holds_for, settled_swap};
 
@@ -40,11 +40,11 @@ impl Cluster {
         };
         let cluster =
             Self { members: (0..3).map(start).collect(), urls, _reserved_ports: ports, _folder: folder };
-        assert!(settled_swap(&cluster.records("other"), "ready", None, Some(b"yes")).await);
+        assert!(settled_swap(&cluster.store("other"), "ready", None, Some(b"yes")).await);
         cluster
     }
 
-    fn records(&self, prefix: &str) -> Etcd {
+    fn store(&self, prefix: &str) -> Etcd {
         Etcd::new(self.urls.iter().map(|url| EtcdMember::new(url, None).unwrap()).collect(), prefix)
     }
 
@@ -64,27 +64,27 @@ impl Drop for Cluster {
 #[tokio::test]
 async fn keeps_the_contract() {
     let cluster = Cluster::start().await;
-    holds_for(Arc::new(cluster.records("pool"))).await;
+    holds_for(Arc::new(cluster.store("pool"))).await;
 }
 
 #[tokio::test]
 async fn any_one_member_may_freeze_or_die_but_a_minority_answers_nothing() {
     let cluster = Cluster::start().await;
-    let records = cluster.records("pool");
-    assert!(settled_swap(&records, "count", None, Some(&[0])).await);
+    let store = cluster.store("pool");
+    assert!(settled_swap(&store, "count", None, Some(&[0])).await);
     // Each in turn, so that both the leader and the member in use get frozen.
     for member in 0..3u8 {
         cluster.signal(member.into(), Signal::STOP);
-        assert!(settled_swap(&records, "count", Some(&[member]), Some(&[member + 1])).await);
+        assert!(settled_swap(&store, "count", Some(&[member]), Some(&[member + 1])).await);
         cluster.signal(member.into(), Signal::CONT);
     }
     cluster.signal(0, Signal::KILL);
-    assert!(settled_swap(&records, "count", Some(&[3]), Some(&[4])).await);
+    assert!(settled_swap(&store, "count", Some(&[3]), Some(&[4])).await);
 
     cluster.signal(1, Signal::STOP);
-    let (read, swap) = tokio::join!(records.get("count"), records.swap("count", Some(&[4]), Some(&[5])));
+    let (read, swap) = tokio::join!(store.get("count"), store.swap("count", Some(&[4]), Some(&[5])));
     assert!(read.is_err() && swap.is_err(), "{read:?} {swap:?}");
     cluster.signal(1, Signal::CONT);
-    assert!(settled_swap(&records, "after", None, Some(b"healed")).await);
-    assert!(matches!(records.get("count").await.unwrap().as_deref(), Some([4 | 5])));
+    assert!(settled_swap(&store, "after", None, Some(b"healed")).await);
+    assert!(matches!(store.get("count").await.unwrap().as_deref(), Some([4 | 5])));
 }

@@ -1,4 +1,4 @@
-//! The record store's promises, checked on the embedded store and on real etcd from PATH.
+//! The metadata store's promises, checked on the embedded store and on real etcd from PATH.
 
 mod contract;
 mod embedded;

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! JOB/files/NAME    shards, manifests and history, under the names that they have on the hosts
-//! JOB/STEP.json     an index: the job's card, and the manifest of that step
+//! JOB/STEP.json     an index: the job's submission, and the manifest of that step
 //! ```
 //!
 //! Invariants:
@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId};
 use trimtab_checkpoint::saved::{Manifest, ManifestError};
-use trimtab_coordinator::{Card, JobView, Leader, LeaderError, SavedStep};
+use trimtab_coordinator::{JobView, Leader, LeaderError, SavedStep, Submission};
 
 use self::check::Pace;
 use crate::api::Archived;
@@ -50,7 +50,8 @@ pub(crate) enum ArchiveError {
 
 #[derive(Serialize, Deserialize)]
 struct Index {
-    card: Card,
+    #[serde(rename = "card")]
+    submission: Submission,
     manifest: String,
 }
 
@@ -101,7 +102,7 @@ impl Archive {
         let copies: Vec<_> = missing.iter().map(|file| self.copy_out(&saved, file)).collect();
         stream::iter(copies).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
 
-        let index = Index { card: job.card, manifest: saved.manifest_id().to_string() };
+        let index = Index { submission: job.submission, manifest: saved.manifest_id().to_string() };
         let index = serde_json::to_vec_pretty(&index).expect("plain data always encodes");
         self.0.put(&index_path(id, step), index.into()).await?;
 
@@ -171,7 +172,9 @@ impl Archive {
 
     /// One job file gives other weights under another arithmetic, which only the manifests name.
     async fn is_same_job(&self, leader: &Leader, job: &JobView, index: &Index) -> Result<bool, ArchiveError> {
-        if job.card.user != index.card.user || job.card.job.fingerprint() != index.card.job.fingerprint() {
+        if job.submission.user != index.submission.user
+            || job.submission.job.fingerprint() != index.submission.job.fingerprint()
+        {
             return Ok(false);
         }
         let archived = match self.read(&index.manifest_id()?).await {

@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId};
 use trimtab_checkpoint::saved::Manifest;
-use trimtab_coordinator::{Card, JobView, Leader, LeaderError, Wish};
+use trimtab_coordinator::{DesiredState, JobView, Leader, LeaderError, Submission};
 
 use super::{Archive, ArchiveError, FILES_AT_ONCE};
 
@@ -41,7 +41,7 @@ impl Archive {
             archive: self,
             leader,
             id,
-            copies: index.card.job.spec.save.copies,
+            copies: index.submission.job.spec.save.copies,
             names: BTreeMap::new(),
         };
         let newest = Manifest::from_file(&self.read(&name).await?)?;
@@ -53,7 +53,16 @@ impl Archive {
         arrival.copy_in(newest.shard_files().chain(newest.history_files()).collect()).await?;
         let (name, manifest) = arrival.add_manifest(&name, newest).await?;
         Ok(leader
-            .import(Card { wish: Wish::Pause, version: 1, halt: None, ..index.card }, &name, &manifest)
+            .import(
+                Submission {
+                    desired_state: DesiredState::Pause,
+                    version: 1,
+                    stop_marker: None,
+                    ..index.submission
+                },
+                &name,
+                &manifest,
+            )
             .await?)
     }
 }
@@ -76,7 +85,7 @@ impl Arrival<'_> {
 
     async fn copy_one(&self, old: &FileId) -> Result<(), ArchiveError> {
         let bytes = self.archive.read(old).await?.bytes().clone();
-        let file = File::new(self.id.clone(), old.step, old.epoch, old.kind, bytes);
+        let file = File::new(self.id.clone(), old.step, old.generation, old.kind, bytes);
         Ok(self.leader.import_file(&file, self.copies).await?)
     }
 
@@ -94,7 +103,7 @@ impl Arrival<'_> {
                 None => file.job = self.id.clone(),
             }
         }
-        let file = manifest.to_file(self.id.clone(), old.epoch);
+        let file = manifest.to_file(self.id.clone(), old.generation);
         self.leader.import_file(&file, self.copies).await?;
         self.names.insert(old.clone(), file.id().clone());
         Ok((file.id().clone(), manifest))

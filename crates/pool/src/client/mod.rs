@@ -22,8 +22,8 @@ use crate::api::{
 use crate::token::{Token, random_hex};
 
 /// Long enough for a new server to take the lead, or for a pool to be restarted.
-const PATIENCE: Duration = Duration::from_secs(60);
-/// For requests that are answered from memory and the record store. A frozen server costs this much.
+const TIMEOUT: Duration = Duration::from_secs(60);
+/// For requests that are answered from memory and the metadata store. A frozen server costs this much.
 const QUICK: Duration = Duration::from_secs(5);
 /// For requests that read the hosts' disks.
 const SLOW: Duration = Duration::from_secs(30);
@@ -41,7 +41,7 @@ pub struct Client {
 impl Client {
     /// Checks the settings. Nothing is sent yet.
     pub fn new(config: ClientConfig) -> Answer<Self> {
-        Ok(Self { transport: Transport::new(config, PATIENCE)? })
+        Ok(Self { transport: Transport::new(config, TIMEOUT)? })
     }
 
     /// Uses `TRIMTAB_URL` (one or more, with commas between), `TRIMTAB_TOKEN` and `TRIMTAB_CA`.
@@ -60,10 +60,10 @@ impl Client {
         })
     }
 
-    /// The same client, giving up on an outage after `patience`. Zero tries once.
-    pub fn with_patience(&self, patience: Duration) -> Self {
+    /// The same client, giving up on an outage after `timeout`. Zero tries once.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
         let mut client = self.clone();
-        client.transport.patience = patience;
+        client.transport.timeout = timeout;
         client
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - Every request of the API may be repeated, so anything short of a clear answer is tried again, on the
-//!   next server, until the patience runs out.
+//!   next server, until the timeout runs out.
 //! - A token is never sent in the clear to anything but loopback, nor to where a redirect points.
 
 use std::net::IpAddr;
@@ -90,7 +90,7 @@ pub(super) struct Transport {
     /// The server that answered last, as an index into `urls`.
     preferred: Arc<AtomicUsize>,
     token: Token,
-    pub(super) patience: Duration,
+    pub(super) timeout: Duration,
 }
 
 /// What to ask.
@@ -107,7 +107,7 @@ enum Miss {
 }
 
 impl Transport {
-    pub(super) fn new(config: ClientConfig, patience: Duration) -> Result<Self, ClientError> {
+    pub(super) fn new(config: ClientConfig, timeout: Duration) -> Result<Self, ClientError> {
         let urls: Arc<[Url]> = config.urls.iter().map(|url| safe_url(url)).collect::<Result<_, _>>()?;
         if urls.is_empty() {
             return Err(ClientError::Settings("no server is named; set TRIMTAB_URL".into()));
@@ -117,7 +117,7 @@ impl Transport {
         }
         let needs_tls = urls.iter().any(|url| url.scheme() == "https");
         let http = http_client(config.authority.as_deref(), needs_tls)?;
-        Ok(Self { http, urls, preferred: Arc::default(), token: config.token, patience })
+        Ok(Self { http, urls, preferred: Arc::default(), token: config.token, timeout })
     }
 
     /// The body of the first successful answer to `call`, which `complete` gives its query or body.
@@ -177,7 +177,7 @@ impl Transport {
                 }
             };
             self.preferred.store((server + 1) % self.urls.len(), Ordering::Relaxed);
-            if started.elapsed() >= self.patience {
+            if started.elapsed() >= self.timeout {
                 return Err(ClientError::Unavailable { seconds: started.elapsed().as_secs(), last });
             }
             if started.elapsed() >= QUIET_OUTAGE && !std::mem::replace(&mut warned, true) {

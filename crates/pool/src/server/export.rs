@@ -1,7 +1,7 @@
 //! A saved step as a Hugging Face model: file by file to a client, or into a folder for `init.job`.
 //!
 //! The step stays pinned while its weights stream, so a running job goes on saving, and the server
-//! holds a few pieces at a time. A piece that cannot be read breaks the stream short of its length.
+//! holds a few chunks at a time. A chunk that cannot be read breaks the stream short of its length.
 
 use std::path::{Path as FsPath, PathBuf};
 use std::sync::Arc;
@@ -25,7 +25,7 @@ use super::error::{ApiError, Path, Query};
 use super::jobs::find_own;
 use crate::api::{EXPORTED_STEP_HEADER, ExportQuery, User};
 
-const PIECES_IN_FLIGHT: usize = 8;
+const CHUNKS_IN_FLIGHT: usize = 8;
 /// Inside a data set's folder, which every host that can run the job can read.
 const INIT_FOLDER: &str = "init";
 
@@ -90,15 +90,15 @@ async fn contents(saved: &Arc<SavedStep>, file: ExportFile) -> Result<(u64, Cont
 }
 
 fn weights(saved: Arc<SavedStep>) -> Contents {
-    let pieces = Pieces::of(saved.job());
+    let chunks = Pieces::of(saved.job());
     let read = move |number| {
         let saved = saved.clone();
         async move {
-            exported_bytes(saved.job(), pieces, number, saved.piece(number).await?)
+            exported_bytes(saved.job(), chunks, number, saved.chunk(number).await?)
                 .map_err(ApiError::internal)
         }
     };
-    let weights = stream::iter(0..pieces.count()).map(read).buffered(PIECES_IN_FLIGHT);
+    let weights = stream::iter(0..chunks.count()).map(read).buffered(CHUNKS_IN_FLIGHT);
     weights.inspect_err(|error| tracing::warn!(%error, "an export broke off")).boxed()
 }
 
@@ -150,7 +150,7 @@ async fn init_folder_name(leader: &Leader, source: &JobView, step: u64) -> Resul
             source.id, source.saved_step
         ))
     })?;
-    let name = blake3::keyed_hash(source.card.job.fingerprint().as_bytes(), record.digest.as_bytes());
+    let name = blake3::keyed_hash(source.submission.job.fingerprint().as_bytes(), record.digest.as_bytes());
     Ok(format!("{:.16}-step-{step}", name.to_hex()))
 }
 

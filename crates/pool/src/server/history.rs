@@ -25,10 +25,10 @@ const DROPS_PER_PAGE: usize = 200_000;
 /// The window of the promise on balance.
 pub(super) const RECENT_STEPS: usize = 100;
 /// A report is wanted most when hosts are away, and then it goes without the figures.
-const RECENT_PATIENCE: Duration = Duration::from_secs(1);
+const RECENT_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) fn steps_per_page(view: &JobView) -> usize {
-    let (job, model) = (&view.card.job, &view.card.job.spec.model);
+    let (job, model) = (&view.submission.job, &view.submission.job.spec.model);
     (FIGURES_PER_PAGE / (model.layers * (model.experts + crate::policy::hosts_wanted(job))))
         .clamp(1, STEPS_PER_PAGE_MAX)
 }
@@ -56,10 +56,10 @@ pub(super) async fn report(
     let leader = server.leader()?;
     let JobView { id, copies, .. } = find_own(&leader, &caller, &job)?;
     if copies.is_none() {
-        let _ = timeout(RECENT_PATIENCE, first_look_at_the_disks(&leader)).await;
+        let _ = timeout(RECENT_TIMEOUT, first_look_at_the_disks(&leader)).await;
     }
     let view = leader.status(&id)?;
-    let (spec, mut warnings) = (&view.card.job.spec, Vec::new());
+    let (spec, mut warnings) = (&view.submission.job.spec, Vec::new());
     let recent = recent_figures(&server, &leader, &view).await.unwrap_or_else(|error| {
         warnings.push(format!("no figures for the last steps: {error}"));
         None
@@ -84,7 +84,7 @@ async fn recent_figures(
     }
     let count = RECENT_STEPS.min(steps_per_page(view));
     let first = view.saved_step.saturating_sub(count as u64) + 1;
-    let records = timeout(RECENT_PATIENCE, read_steps(leader, view, first, count)).await;
+    let records = timeout(RECENT_TIMEOUT, read_steps(leader, view, first, count)).await;
     let records = records.map_err(|_| ApiError::unavailable("the hosts are slow to answer"))??;
     Ok(summarize(&records).inspect(|recent| server.recent.insert(view, recent)))
 }
@@ -92,7 +92,7 @@ async fn recent_figures(
 /// A server that has just begun to lead knows nothing yet of any job's copies.
 async fn first_look_at_the_disks(leader: &Leader) {
     let mut changes = leader.changes();
-    while leader.jobs().iter().all(|job| job.copies.is_none() && job.epoch > 0)
+    while leader.jobs().iter().all(|job| job.copies.is_none() && job.generation > 0)
         && changes.changed().await.is_ok()
     {}
 }

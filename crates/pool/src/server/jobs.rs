@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use trimtab_checkpoint::JobId;
-use trimtab_coordinator::{JobView, Leader, Wish};
+use trimtab_coordinator::{DesiredState, JobView, Leader};
 
 use super::Server;
 use super::admission::admit;
@@ -20,11 +20,11 @@ const NAMESAKES_LISTED_MAX: usize = 8;
 
 impl From<&JobView> for JobStatus {
     fn from(view: &JobView) -> Self {
-        let job = &view.card.job;
+        let job = &view.submission.job;
         Self {
             id: view.id.to_string(),
             name: job.spec.name.clone(),
-            user: view.card.user.clone(),
+            user: view.submission.user.clone(),
             state: view.state,
             reason: view.reason.clone(),
             saved_step: view.saved_step,
@@ -33,7 +33,7 @@ impl From<&JobView> for JobStatus {
             priority: job.spec.priority.into(),
             hosts_wanted: crate::policy::hosts_wanted(job),
             hosts: view.hosts.iter().map(ToString::to_string).collect(),
-            submitted_at: view.card.submitted_at,
+            submitted_at: view.submission.submitted_at,
         }
     }
 }
@@ -44,9 +44,9 @@ pub(crate) fn find(leader: &Leader, caller: &User, job: &str) -> Result<JobView,
         return Ok(view);
     }
     let mut named: Vec<JobView> =
-        leader.jobs().into_iter().filter(|view| view.card.job.spec.name == job).collect();
-    if named.iter().any(|view| view.card.user == caller.user) {
-        named.retain(|view| view.card.user == caller.user);
+        leader.jobs().into_iter().filter(|view| view.submission.job.spec.name == job).collect();
+    if named.iter().any(|view| view.submission.user == caller.user) {
+        named.retain(|view| view.submission.user == caller.user);
     }
     if named.len() > 1 {
         let ids: Vec<&str> = named.iter().take(NAMESAKES_LISTED_MAX).map(|view| view.id.as_str()).collect();
@@ -67,7 +67,7 @@ pub(crate) fn find(leader: &Leader, caller: &User, job: &str) -> Result<JobView,
 /// [`find`], for a job that the caller must be allowed to read and control.
 pub(crate) fn find_own(leader: &Leader, caller: &User, job: &str) -> Result<JobView, ApiError> {
     let view = find(leader, caller, job)?;
-    caller.must_own(&view.card.user)?;
+    caller.must_own(&view.submission.user)?;
     Ok(view)
 }
 
@@ -76,7 +76,7 @@ pub(crate) fn find_own(leader: &Leader, caller: &User, job: &str) -> Result<JobV
 pub(super) async fn list(State(server): State<Server>, _: User) -> Reply<Vec<QueueEntry>> {
     let leader = server.leader()?;
     let mut views = leader.queue()?;
-    views.sort_by(|one, other| one.card.submitted_at.total_cmp(&other.card.submitted_at));
+    views.sort_by(|one, other| one.submission.submitted_at.total_cmp(&other.submission.submitted_at));
     let entry = |view: &JobView| match leader.check_current(view) {
         Ok(()) => QueueEntry::Confirmed(view.into()),
         Err(why) => {
@@ -99,7 +99,7 @@ pub(super) async fn submit(
     let id: JobId = submission.id.unwrap_or_else(fresh_job_id).try_into().map_err(ApiError::invalid)?;
     let (job, _) = admit(&server, &leader, &caller, submission.job_file).await?;
     let is_another =
-        |view: &&JobView| view.card.user == caller.user && !view.state.has_ended() && view.id != id;
+        |view: &&JobView| view.submission.user == caller.user && !view.state.has_ended() && view.id != id;
     if leader.jobs().iter().filter(is_another).count() >= LIVE_JOBS_PER_USER_MAX {
         return Err(ApiError::conflict(format!(
             "a user may have {LIVE_JOBS_PER_USER_MAX} unfinished jobs; wait, or cancel some"
@@ -140,7 +140,7 @@ pub(super) async fn pause(
     caller: User,
     Path(job): Path<String>,
 ) -> Reply<JobStatus> {
-    change(&server, &caller, &job, Wish::Pause).await
+    change(&server, &caller, &job, DesiredState::Pause).await
 }
 
 /// Queue a paused or failed job again
@@ -150,7 +150,7 @@ pub(super) async fn resume(
     caller: User,
     Path(job): Path<String>,
 ) -> Reply<JobStatus> {
-    change(&server, &caller, &job, Wish::Run).await
+    change(&server, &caller, &job, DesiredState::Run).await
 }
 
 /// Stop a job for good; no step is saved after this has answered
@@ -160,17 +160,17 @@ pub(super) async fn cancel(
     caller: User,
     Path(job): Path<String>,
 ) -> Reply<JobStatus> {
-    change(&server, &caller, &job, Wish::Cancel).await
+    change(&server, &caller, &job, DesiredState::Cancel).await
 }
 
-async fn change(server: &Server, caller: &User, job: &str, wish: Wish) -> Reply<JobStatus> {
+async fn change(server: &Server, caller: &User, job: &str, desired_state: DesiredState) -> Reply<JobStatus> {
     let leader = server.leader()?;
     let JobView { id, state, .. } = find_own(&leader, caller, job)?;
-    if state == JobState::Failed && wish != Wish::Run {
+    if state == JobState::Failed && desired_state != DesiredState::Run {
         return Err(ApiError::conflict(format!("job {id} has failed; it can only be resumed or deleted")));
     }
-    leader.wish(&id, wish.clone()).await?;
-    tracing::info!(by = caller.user, job = %id, ?wish, "changed");
+    leader.desired_state(&id, desired_state.clone()).await?;
+    tracing::info!(by = caller.user, job = %id, ?desired_state, "changed");
     Ok(Json((&leader.status(&id)?).into()))
 }
 
@@ -189,7 +189,7 @@ pub(super) async fn delete(
     if !state.has_ended() {
         return Err(ApiError::conflict(format!("job {id} is {state}; run `trimtab cancel {id}` first")));
     }
-    leader.wish(&id, Wish::Delete).await?;
+    leader.desired_state(&id, DesiredState::Delete).await?;
     tracing::info!(by = caller.user, job = %id, "deleted");
     Ok(StatusCode::NO_CONTENT)
 }

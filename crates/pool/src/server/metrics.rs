@@ -29,9 +29,9 @@ type Figure<Of> = (&'static str, &'static str, fn(&Of) -> Option<f64>);
 
 const OF_A_JOB: [Figure<JobView>; 7] = [
     ("job_saved_step", "The newest saved step.", |job| Some(job.saved_step as f64)),
-    ("job_last_step", "The step at which the job is done.", |job| Some(job.card.job.spec.steps as f64)),
+    ("job_last_step", "The step at which the job is done.", |job| Some(job.submission.job.spec.steps as f64)),
     ("job_hosts", "Hosts that the job has.", |job| Some(job.hosts.len() as f64)),
-    ("job_epoch", "Rises with every start, recovery and resize.", |job| Some(job.epoch as f64)),
+    ("job_generation", "Rises with every start, recovery and resize.", |job| Some(job.generation as f64)),
     ("job_copies_wanted", "Copies that each saved file should have.", |job| {
         Some(job.copies.as_ref()?.wanted as f64)
     }),
@@ -68,7 +68,7 @@ pub(super) async fn metrics(
     let is_shown = |job: &&JobView| {
         let is_active = matches!(job.state, JobState::Running | JobState::Stalled);
         let lacks_copies = job.copies.as_ref().is_some_and(|copies| copies.files_short > 0);
-        (is_active || lacks_copies) && job.is_current && caller.must_own(&job.card.user).is_ok()
+        (is_active || lacks_copies) && job.is_current && caller.must_own(&job.submission.user).is_ok()
     };
     let text = scrape
         .add_pool(&jobs, &leader.hosts())
@@ -153,7 +153,7 @@ impl Scrape {
 }
 
 fn labels_of(job: &JobView) -> [&str; 3] {
-    [job.id.as_str(), &job.card.job.spec.name, &job.card.user]
+    [job.id.as_str(), &job.submission.job.spec.name, &job.submission.user]
 }
 
 /// A state's name as the API spells it.

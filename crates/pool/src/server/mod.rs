@@ -43,7 +43,7 @@ use crate::client::transport::http_client;
 
 /// Pages of history take tens of megabytes each to build.
 const HEAVY_READS_MAX: usize = 8;
-/// Each holds a few pieces in memory, and keeps a whole step on the hosts' disks.
+/// Each holds a few chunks in memory, and keeps a whole step on the hosts' disks.
 const EXPORTS_MAX: usize = 16;
 
 /// How a server's API is set up.
@@ -93,7 +93,7 @@ impl Server {
     pub(crate) fn leader(&self) -> Result<Leader, ApiError> {
         match &*self.role.borrow() {
             Role::Leading(leader) => Ok(leader.clone()),
-            _ => Err(ApiError::unavailable("no server leads yet, or the record store is out of reach")),
+            _ => Err(ApiError::unavailable("no server leads yet, or the metadata store is out of reach")),
         }
     }
 }

@@ -26,7 +26,8 @@ impl RecentCache {
     pub(super) fn get(&self, view: &JobView) -> Option<Recent> {
         let jobs = self.0.lock();
         let Cached { submitted_at, recent } = jobs.get(&view.id)?;
-        (*submitted_at == view.card.submitted_at && recent.to_step == view.saved_step).then(|| recent.clone())
+        (*submitted_at == view.submission.submitted_at && recent.to_step == view.saved_step)
+            .then(|| recent.clone())
     }
 
     pub(super) fn insert(&self, view: &JobView, recent: &Recent) {
@@ -34,7 +35,10 @@ impl RecentCache {
         if jobs.len() >= CACHED_JOBS_MAX && !jobs.contains_key(&view.id) {
             jobs.pop_first();
         }
-        jobs.insert(view.id.clone(), Cached { submitted_at: view.card.submitted_at, recent: recent.clone() });
+        jobs.insert(
+            view.id.clone(),
+            Cached { submitted_at: view.submission.submitted_at, recent: recent.clone() },
+        );
     }
 }
 

@@ -16,7 +16,7 @@ use crate::output::Output;
 use trimtab_launcher::failure::{Failure, Outcome};
 
 /// A job that runs for weeks should not lose its watcher to a pool's restart.
-const FOLLOWER_PATIENCE: Duration = Duration::from_secs(3600);
+const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(3600);
 const POLL_WAIT_MS: u32 = 2000;
 /// Without a terminal there is no bar, but a line this often.
 const LINE_INTERVAL: Duration = Duration::from_secs(5);
@@ -34,7 +34,7 @@ pub struct Feed {
 impl Feed {
     /// The steps after `last_step`. A feed that `follows` waits a little for new ones.
     pub fn new(client: &Client, job: &JobStatus, last_step: u64, follows: bool) -> Self {
-        let client = if follows { client.with_patience(FOLLOWER_PATIENCE) } else { client.clone() };
+        let client = if follows { client.with_timeout(FOLLOWER_TIMEOUT) } else { client.clone() };
         Self { client, job: job.id.clone(), last_step, follows }
     }
 
@@ -169,7 +169,7 @@ impl Progress {
 
     /// Passes on the pool's warnings while there is still time to act on them.
     async fn warn(&mut self, client: &Client, job: &str) {
-        let report = client.with_patience(Duration::ZERO).report(job).await;
+        let report = client.with_timeout(Duration::ZERO).report(job).await;
         for warning in report.map(|report| report.warnings).unwrap_or_default() {
             self.bar.suspend(|| self.output.note(format_args!("warning: {warning}")));
             self.has_warned = true;

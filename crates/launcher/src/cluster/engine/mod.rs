@@ -20,7 +20,7 @@ use super::processes::Process;
 use super::settings::Engine;
 use crate::failure::{Failure, Outcome};
 use crate::process::presence::{self, Presence};
-use crate::process::{exists, signal, tether};
+use crate::process::{exists, parent_watch, signal};
 
 /// Slurm takes its time over a cancelled job, and the kernel over a process that holds much memory.
 const STOP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -87,7 +87,7 @@ impl Launcher {
             Engine::Local => {
                 let mut command = Command::new(&process.argv[0]);
                 if self.layout.lifetime != Lifetime::UntilDown {
-                    tether::tie(&mut command);
+                    parent_watch::tie(&mut command);
                 }
                 self.spawn(&process.id, command.args(&process.argv[1..]), Signal::KILL).map(Some)
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::schedule::{Claim, Grant, Host, Room, Scheduler};
 
 pub const TICK: Duration = Duration::from_millis(250);
-/// Forming an epoch and loading the saved step.
+/// Forming a generation and loading the saved step.
 const RESTART_SECONDS: f64 = 0.3;
 
 pub fn hosts(count: usize) -> Vec<Host> {

@@ -50,14 +50,14 @@ struct Key {
 
 impl Key {
     fn new(view: &JobView, from_step: u64, to_step: u64) -> Self {
-        Self { job: view.id.clone(), submitted_at: view.card.submitted_at, from_step, to_step }
+        Self { job: view.id.clone(), submitted_at: view.submission.submitted_at, from_step, to_step }
     }
 }
 
 impl Summaries {
     /// The summary of these steps, which is empty if it is new.
     pub(super) fn of(&self, view: &JobView, from_step: u64, to_step: u64) -> Shared {
-        let (key, model) = (Key::new(view, from_step, to_step), &view.card.job.spec.model);
+        let (key, model) = (Key::new(view, from_step, to_step), &view.submission.job.spec.model);
         let mut cache = self.0.lock();
         let found = cache.iter().position(|cached| cached.key == key).and_then(|index| cache.remove(index));
         let wanted = found.unwrap_or_else(|| Cached {

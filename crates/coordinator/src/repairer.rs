@@ -4,7 +4,7 @@
 //! - Only what [`Needs`] calls garbage is removed, which is safe however stale this leader's view is.
 //! - A surplus copy is never removed, so two leaders cannot each remove a different one.
 //! - A host is drained only once all that it holds of any job is either safe elsewhere or surely unsaved.
-//! - Steps are pinned before the survey, so a file that is missing from it is really missing.
+//! - Steps are pinned before the inventory, so a file that is missing from it is really missing.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,13 +20,13 @@ use trimtab_checkpoint::saved::{Manifest, adoptable, proven_step};
 use trimtab_checkpoint::{HostId, JobId};
 
 use super::{
-    Copies, Wish,
+    Copies, DesiredState,
     import::Sweep,
+    inventory::Inventory,
     jobs::{JobRecord, Pin, confirm_last_writes},
     needs::{Manifests, Needs, Wanted},
     register,
-    restore::{adopt_card, describe_loss, newer_cards, read_manifest, restore, salvage},
-    survey::Survey,
+    restore::{adopt_submission, describe_loss, newer_submissions, read_manifest, restore, salvage},
     term::{Deposed, Term},
 };
 
@@ -40,7 +40,7 @@ const STATE_IS_STALE_AFTER: Duration = Duration::from_secs(5);
 const RECORDS_CACHED_FOR: Duration = Duration::from_secs(3600);
 const REPAIRS_AT_ONCE: usize = 8;
 
-/// A job as it was just before the survey.
+/// A job as it was just before the inventory.
 struct Snapshot {
     record: JobRecord,
     /// Whether its state is about to be replaced.
@@ -50,7 +50,7 @@ struct Snapshot {
     _pin: Pin,
 }
 
-pub(super) struct Keeper {
+pub(super) struct Repairer {
     term: Arc<Term>,
     /// The manifests that the last pass read. They never change.
     manifests: BTreeMap<FileId, Arc<Manifest>>,
@@ -58,14 +58,14 @@ pub(super) struct Keeper {
     seen: BTreeMap<JobId, (u64, Instant)>,
 }
 
-impl Keeper {
+impl Repairer {
     pub fn new(term: Arc<Term>) -> Self {
         Self { term, manifests: BTreeMap::new(), seen: BTreeMap::new() }
     }
 
     /// Moves the store forward to whatever the disks prove.
     pub async fn reconcile(&self) -> Result<(), Deposed> {
-        self.catch_up(&Survey::take(&self.term, None).await).await
+        self.catch_up(&Inventory::take(&self.term, None).await).await
     }
 
     pub async fn run(&mut self) -> Result<Infallible, Deposed> {
@@ -76,29 +76,29 @@ impl Keeper {
         }
     }
 
-    async fn catch_up(&self, survey: &Survey) -> Result<(), Deposed> {
+    async fn catch_up(&self, inventory: &Inventory) -> Result<(), Deposed> {
         let term = &self.term;
-        register::examine(term, survey).await;
+        register::examine(term, inventory).await;
         let unknown: Vec<&JobId> = {
             let state = term.state.lock();
-            survey.jobs.keys().filter(|id| !state.jobs.contains_key(id)).collect()
+            inventory.jobs.keys().filter(|id| !state.jobs.contains_key(id)).collect()
         };
         for id in unknown {
-            adopt_card(term, id, survey).await?;
+            adopt_submission(term, id, inventory).await?;
         }
         let mut suspects = Vec::new();
         for (id, entry) in &mut term.state.lock().jobs {
             let (record, live) = (&entry.record, &mut entry.live);
-            live.proven_step = live.proven_step.max(proven_step(survey.files(id)));
-            let alive = record.card.wish != Wish::Delete;
+            live.proven_step = live.proven_step.max(proven_step(inventory.files(id)));
+            let alive = record.submission.desired_state != DesiredState::Delete;
             if alive && live.proven_step > record.saved_step() {
-                // Ends a running epoch, whose driver then restores the job itself.
+                // Ends a running generation, whose driver then restores the job itself.
                 term.control.send_replace(());
             }
             let behind = live.proven_step > record.saved_step()
-                || !adoptable(survey.files(id), record.saved_step(), record.epoch).is_empty();
+                || !adoptable(inventory.files(id), record.saved_step(), record.generation).is_empty();
             if alive && (behind || live.blocked.is_some())
-                || !newer_cards(id, Some(record), survey).is_empty()
+                || !newer_submissions(id, Some(record), inventory).is_empty()
             {
                 suspects.push((id.clone(), live.turn.clone()));
             }
@@ -106,10 +106,10 @@ impl Keeper {
         for (id, turn) in suspects {
             match turn.try_lock() {
                 Ok(_turn) => drop(restore(term, &id).await?),
-                Err(_driven) => adopt_card(term, &id, survey).await?,
+                Err(_driven) => adopt_submission(term, &id, inventory).await?,
             }
         }
-        register::vouch(term, survey);
+        register::vouch(term, inventory);
         Ok(())
     }
 
@@ -119,24 +119,24 @@ impl Keeper {
         let (snapshots, mut drained) = self.snapshot();
         let term = self.term.clone();
         let sweep = Sweep::begin(&term);
-        let survey = Survey::take(&term, None).await;
-        self.catch_up(&survey).await?;
+        let inventory = Inventory::take(&term, None).await;
+        self.catch_up(&inventory).await?;
         if let Some(sweep) = sweep {
-            sweep.finish(&survey).await;
+            sweep.finish(&inventory).await;
         }
-        register::tend(&self.term, &survey).await?;
+        register::tend(&self.term, &inventory).await?;
 
         let mut known = std::mem::take(&mut self.manifests);
         let mut all_safe = self.term.state.lock().register.is_settled();
-        drained.retain(|host| survey.host(host).is_some());
-        for peer in self.unclaimed(&survey).into_iter().flat_map(|file| survey.sources(file)) {
+        drained.retain(|host| inventory.host(host).is_some());
+        for peer in self.unclaimed(&inventory).into_iter().flat_map(|file| inventory.sources(file)) {
             drained.remove(&peer.id);
         }
         for (id, snapshot) in snapshots {
-            let manifests = self.read_manifests(&snapshot.record, &survey, &mut known).await;
-            let (copies, precious) = self.keep(&id, &snapshot, &manifests, &survey).await;
-            all_safe &= copies.files_short == 0 && self.term.with_job(&id, |entry| entry.live.vouched);
-            for peer in precious.iter().flat_map(|file| survey.sources(file)) {
+            let manifests = self.read_manifests(&snapshot.record, &inventory, &mut known).await;
+            let (copies, precious) = self.keep(&id, &snapshot, &manifests, &inventory).await;
+            all_safe &= copies.files_short == 0 && self.term.with_job(&id, |entry| entry.live.is_current);
+            for peer in precious.iter().flat_map(|file| inventory.sources(file)) {
                 drained.remove(&peer.id);
             }
             self.term.with_job(&id, |entry| entry.live.copies = Some(copies));
@@ -149,16 +149,16 @@ impl Keeper {
         Ok(all_safe)
     }
 
-    /// The files of jobs that may yet turn up with the card of a host that is away.
-    fn unclaimed<'a>(&self, survey: &'a Survey) -> Vec<&'a FileId> {
+    /// The files of jobs that may yet turn up with the submission of a host that is away.
+    fn unclaimed<'a>(&self, inventory: &'a Inventory) -> Vec<&'a FileId> {
         let state = self.term.state.lock();
         let may_turn_up = |id: &&JobId| {
-            !state.register.is_settled() && !state.jobs.contains_key(id) && **id != register::folio()
+            !state.register.is_settled() && !state.jobs.contains_key(id) && **id != register::register_id()
         };
-        survey.jobs.keys().filter(may_turn_up).flat_map(|id| survey.files(id)).collect()
+        inventory.jobs.keys().filter(may_turn_up).flat_map(|id| inventory.files(id)).collect()
     }
 
-    /// Pins every job. Also returns the draining hosts that no epoch is writing to.
+    /// Pins every job. Also returns the draining hosts that no generation is writing to.
     fn snapshot(&mut self) -> (Vec<(JobId, Snapshot)>, BTreeSet<HostId>) {
         let (state, now) = (&mut *self.term.state.lock(), Instant::now());
         let mut idle: BTreeSet<HostId> =
@@ -189,10 +189,11 @@ impl Keeper {
     async fn read_manifests(
         &mut self,
         record: &JobRecord,
-        survey: &Survey,
+        inventory: &Inventory,
         known: &mut BTreeMap<FileId, Arc<Manifest>>,
     ) -> Manifests {
-        let newest = record.saved.as_ref().filter(|_| record.card.wish != Wish::Delete);
+        let newest =
+            record.saved.as_ref().filter(|_| record.submission.desired_state != DesiredState::Delete);
         let mut manifests: Vec<_> = newest.map(|saved| (saved.manifest.clone(), None)).into_iter().collect();
         let mut next = 0;
         while let Some((id, _)) = manifests.get(next) {
@@ -200,7 +201,7 @@ impl Keeper {
             let manifest = match known.remove(&id) {
                 Some(manifest) => Some(manifest),
                 // Of an earlier step only the state matters, and its lists would add up quadratically.
-                None => read_manifest(survey, &id).await.ok().map(|manifest| match next {
+                None => read_manifest(inventory, &id).await.ok().map(|manifest| match next {
                     0 => Arc::new(manifest),
                     _ => Arc::new(Manifest {
                         records: Vec::new(),
@@ -228,58 +229,66 @@ impl Keeper {
         id: &JobId,
         snapshot: &Snapshot,
         manifests: &Manifests,
-        survey: &Survey,
+        inventory: &Inventory,
     ) -> (Copies, Vec<FileId>) {
         let Snapshot { record, .. } = snapshot;
-        let (job, card) = (&record.card.job, record.card.to_file(id));
+        let (job, submission) = (&record.submission.job, record.submission.to_file(id));
         let wanted_copies = job.spec.save.copies;
-        let needs = Needs::new(record, card.id(), manifests, snapshot.fleeting);
+        let needs = Needs::new(record, submission.id(), manifests, snapshot.fleeting);
         let wanted = &needs.wanted;
         let repairs: Vec<_> =
-            wanted.iter().map(|wanted| self.repair(wanted, &card, wanted_copies, survey)).collect();
+            wanted.iter().map(|wanted| self.repair(wanted, &submission, wanted_copies, inventory)).collect();
         let holders: Vec<Vec<usize>> = stream::iter(repairs).buffered(REPAIRS_AT_ONCE).collect().await;
 
         if !snapshot.in_use {
-            let card_is_safe = holders[0].len() >= wanted_copies;
-            survey
-                .remove(survey.files(id).filter(|file| needs.is_garbage(file, card_is_safe)).collect())
+            let submission_is_safe = holders[0].len() >= wanted_copies;
+            inventory
+                .remove(
+                    inventory.files(id).filter(|file| needs.is_garbage(file, submission_is_safe)).collect(),
+                )
                 .await;
         }
 
         let domains = |holders: &Vec<usize>| {
-            holders.iter().map(|&host| &survey.hosts[host].domain).collect::<BTreeSet<_>>().len()
+            holders.iter().map(|&host| &inventory.hosts[host].domain).collect::<BTreeSet<_>>().len()
         };
         let short = || wanted.iter().zip(&holders).filter(|(_, holders)| holders.len() < wanted_copies);
-        let gone = |wanted: &&Wanted<'_>| survey.holders(wanted.file).intact.is_empty();
+        let gone = |wanted: &&Wanted<'_>| inventory.holders(wanted.file).intact.is_empty();
         let lost = short().filter(|(_, holders)| holders.is_empty()).map(|(wanted, _)| wanted).find(gone);
         let copies = Copies {
             wanted: wanted_copies,
             fewest: holders.iter().map(Vec::len).min().unwrap_or(0),
             fewest_domains: holders.iter().map(domains).min().unwrap_or(0),
             files_short: short().count(),
-            lost: lost.filter(|lost| lost.file.kind != Kind::Card).map(|lost| match lost.shard {
+            lost: lost.filter(|lost| lost.file.kind != Kind::Submission).map(|lost| match lost.shard {
                 Some(shard) => {
-                    describe_loss(job, lost.file.step, shard.pieces.iter().map(|piece| piece.index).collect())
+                    describe_loss(job, lost.file.step, shard.chunks.iter().map(|chunk| chunk.index).collect())
                 }
                 None => format!("no present host has a good copy of {}", lost.file),
             }),
         };
         let known_step =
             self.term.with_job(id, |entry| entry.live.proven_step.max(entry.record.saved_step()));
-        let in_doubt = survey.files(id).filter(|file| needs.is_in_doubt(file, known_step));
+        let in_doubt = inventory.files(id).filter(|file| needs.is_in_doubt(file, known_step));
         (copies, short().map(|(wanted, _)| wanted.file).chain(in_doubt).cloned().collect())
     }
 
-    async fn repair(&self, wanted: &Wanted<'_>, card: &File, copies: usize, survey: &Survey) -> Vec<usize> {
+    async fn repair(
+        &self,
+        wanted: &Wanted<'_>,
+        submission: &File,
+        copies: usize,
+        inventory: &Inventory,
+    ) -> Vec<usize> {
         if wanted.fleeting {
-            return survey.lasting_holders(wanted.file);
+            return inventory.lasting_holders(wanted.file);
         }
         let content = match wanted.shard {
-            Some(shard) if survey.holders(wanted.file).intact.is_empty() => {
-                salvage(&self.term, survey, shard).await.ok()
+            Some(shard) if inventory.holders(wanted.file).intact.is_empty() => {
+                salvage(&self.term, inventory, shard).await.ok()
             }
-            _ => (wanted.file == card.id()).then(|| card.clone()),
+            _ => (wanted.file == submission.id()).then(|| submission.clone()),
         };
-        survey.replicate(wanted.file, content.as_ref(), copies).await
+        inventory.replicate(wanted.file, content.as_ref(), copies).await
     }
 }

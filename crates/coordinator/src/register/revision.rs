@@ -1,4 +1,4 @@
-//! One edition of the register, as the store and every host's disk keep it. Pure.
+//! One revision of the register, as the store and every host's disk keep it. Pure.
 //!
 //! Its size grows with the hosts, the users and the running jobs, but not with the jobs that wait or have ended.
 
@@ -11,24 +11,24 @@ use trimtab_checkpoint::{HostId, JobId};
 use super::accounts::Accounts;
 use crate::jobs::JobRecord;
 
-/// The id that editions are filed under, which no job may have.
-pub(crate) fn folio() -> JobId {
+/// The id that revisions are filed under, which no job may have.
+pub(crate) fn register_id() -> JobId {
     "_pool".parse().expect("a valid id")
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Edition {
+pub(crate) struct Revision {
     /// 0 before the first.
     pub number: u64,
-    /// Its writer, so that every term makes an edition.
+    /// Its writer, so that every term makes a revision.
     pub term_id: u128,
-    /// The hosts that were present, and so were sent this edition.
+    /// The hosts that were present, and so were sent this revision.
     pub present: BTreeSet<HostId>,
     pub away: BTreeSet<HostId>,
     /// Those of either kind that train nothing.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub draining: BTreeSet<HostId>,
-    /// The jobs that may save steps without a new edition.
+    /// The jobs that may save steps without a new revision.
     pub running: BTreeMap<JobId, Run>,
     /// The [`hash_of`] all other jobs; `None` if that is not known.
     pub resting: Option<blake3::Hash>,
@@ -41,23 +41,25 @@ pub(crate) struct Edition {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Run {
     /// Each of these has the manifest of a step before that step is committed.
-    pub scribes: Vec<HostId>,
-    pub card_version: u64,
+    #[serde(rename = "scribes")]
+    pub manifest_holders: Vec<HostId>,
+    #[serde(rename = "card_version")]
+    pub submission_version: u64,
     pub saved_step: u64,
 }
 
-impl Edition {
+impl Revision {
     pub fn to_file(&self) -> File {
         let bytes = serde_json::to_vec(self).expect("plain data always encodes");
-        File::new(folio(), self.number, 0, Kind::Register, bytes.into())
+        File::new(register_id(), self.number, 0, Kind::Register, bytes.into())
     }
 }
 
-/// Equal exactly when the same jobs have the same cards and saved steps.
+/// Equal exactly when the same jobs have the same submissions and saved steps.
 pub(super) fn hash_of<'a>(jobs: impl Iterator<Item = (&'a JobId, &'a JobRecord)>) -> blake3::Hash {
     let mut hasher = blake3::Hasher::new();
     for (id, record) in jobs {
-        hasher.update(format!("{id} {} {}\n", record.card.version, record.saved_step()).as_bytes());
+        hasher.update(format!("{id} {} {}\n", record.submission.version, record.saved_step()).as_bytes());
     }
     hasher.finalize()
 }

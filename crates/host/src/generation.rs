@@ -1,4 +1,4 @@
-//! One host's part in one epoch: load the saved step, then train and save side by side.
+//! One host's part in one generation: load the saved step, then train and save side by side.
 //!
 //! Invariants:
 //! - Starting, resuming, resizing, preemption and recovery all take this one path.
@@ -19,7 +19,7 @@ use trimtab_collectives::{Lane, Mesh, MeshError, MeshErrorKind};
 use trimtab_data::Dataset;
 
 use super::{Host, saver::Saver};
-use trimtab_protocol::{Assignment, Crashed, EpochId, Fault, Platform, Receipt, Report, Source};
+use trimtab_protocol::{Assignment, CommitAck, Crashed, Fault, GenerationId, Platform, Report, Source};
 use trimtab_train::{StepOutput, TrainError, Trainer};
 
 /// The trainer takes its lanes from this one on.
@@ -31,15 +31,15 @@ const READS_AT_ONCE: usize = 4;
 
 /// The way to the job's coordinator.
 pub(super) struct Line {
-    pub epoch: EpochId,
-    pub reports: mpsc::Sender<(EpochId, Report)>,
-    pub receipts: mpsc::Receiver<Receipt>,
+    pub generation: GenerationId,
+    pub reports: mpsc::Sender<(GenerationId, Report)>,
+    pub commit_acks: mpsc::Receiver<CommitAck>,
 }
 
 impl Line {
     pub async fn report(&self, report: Report) {
-        // If the leader is gone, this epoch is about to be dropped.
-        let _ = self.reports.send((self.epoch.clone(), report)).await;
+        // If the leader is gone, this generation is about to be dropped.
+        let _ = self.reports.send((self.generation.clone(), report)).await;
     }
 }
 
@@ -48,10 +48,11 @@ type Computed = (Result<StepOutput, Fault>, OwnedSemaphorePermit);
 
 /// Does this host's part, and then waits to be dropped.
 pub(super) async fn run(host: Arc<Host>, assignment: Assignment, line: Line) {
-    let (epoch, reports) = (line.epoch.clone(), line.reports.clone());
+    let (generation, reports) = (line.generation.clone(), line.reports.clone());
     // Peers would notice a panic by the mesh closing, but a job on one host has none.
     if AbortOnDropHandle::new(tokio::spawn(take_part(host, assignment, line))).await.is_err() {
-        let _ = reports.send((epoch, Report::Failed(Fault::Refused(Crashed::Panicked.to_string())))).await;
+        let _ =
+            reports.send((generation, Report::Failed(Fault::Refused(Crashed::Panicked.to_string())))).await;
     }
 }
 
@@ -61,7 +62,7 @@ async fn take_part(host: Arc<Host>, assignment: Assignment, mut line: Line) {
     let addresses = members.iter().map(|member| member.address.to_string()).collect();
     let mesh = Mesh::join(
         &host.config.endpoint,
-        &host.switchboard,
+        &host.mesh_listener,
         *mesh_id,
         *rank,
         addresses,
@@ -69,10 +70,10 @@ async fn take_part(host: Arc<Host>, assignment: Assignment, mut line: Line) {
     );
     mesh.open_links();
     if let Err(fault) = train_and_save(&host, &assignment, &mesh, &mut line).await {
-        tracing::info!(job = %assignment.epoch.job, epoch = assignment.epoch.number, "giving up the epoch: {fault}");
+        tracing::info!(job = %assignment.generation.job, generation = assignment.generation.number, "giving up the generation: {fault}");
         line.report(Report::Failed(fault)).await;
     }
-    // The mesh stays until the order to stop: peers may still be reading the last receipt from it.
+    // The mesh stays until the order to stop: peers may still be reading the last commit ack from it.
     std::future::pending().await
 }
 
@@ -88,20 +89,20 @@ async fn train_and_save(
     if hung.strong_count() > 0 {
         return Err(blame(host, Crashed::Hung(hung)));
     }
-    let pieces = load(&host.files, &assignment.sources).await?;
+    let chunks = load(&host.files, &assignment.sources).await?;
 
     let (computed, mut to_save) = mpsc::channel::<Computed>(UNSAVED_STEPS_MAX);
     let threads = host.config.info.threads;
     let training =
-        train(assignment.clone(), mesh.lane(TRAIN_LANE), threads, host.config.platform, pieces, computed);
+        train(assignment.clone(), mesh.lane(TRAIN_LANE), threads, host.config.platform, chunks, computed);
     let training =
         async { host.config.platform.compute(training).await.map_err(|crash| blame(host, crash))? };
     let saving = async {
         let mut saver = Saver::start(host, assignment, mesh.lane(SAVE_LANE)).await;
         while let Some((output, permit)) = to_save.recv().await {
-            let receipt = saver.save(output?, line).await?;
+            let commit_ack = saver.save(output?, line).await?;
             drop(permit);
-            saver.collect(&receipt).await;
+            saver.collect(&commit_ack).await;
         }
         Ok(())
     };
@@ -110,9 +111,9 @@ async fn train_and_save(
 
 async fn load(files: &FileClient, sources: &[Source]) -> Result<Vec<(u32, Bytes)>, Fault> {
     let mut reads = Vec::new();
-    for Source { file, pieces, holders } in sources {
-        reads.extend(pieces.iter().map(|piece| async move {
-            Ok((piece.index, files.fetch_part(file, piece.range.clone(), piece.hash, holders).await?))
+    for Source { file, chunks, holders } in sources {
+        reads.extend(chunks.iter().map(|chunk| async move {
+            Ok((chunk.index, files.fetch_part(file, chunk.range.clone(), chunk.hash, holders).await?))
         }));
     }
     stream::iter(reads).buffered(READS_AT_ONCE).try_collect().await.map_err(|error| match error {
@@ -126,13 +127,13 @@ async fn train(
     lane: Lane,
     threads: usize,
     platform: Platform,
-    pieces: Vec<(u32, Bytes)>,
+    chunks: Vec<(u32, Bytes)>,
     computed: mpsc::Sender<Computed>,
 ) -> Result<(), Fault> {
     let Assignment { job, members, saved_step, .. } = &*assignment;
     let fault = |error| train_fault(members, error);
     let data = Dataset::open(&job.spec.data.path).map_err(|error| Fault::Data(error.to_string()))?;
-    let saved = (*saved_step > 0).then_some((*saved_step, pieces));
+    let saved = (*saved_step > 0).then_some((*saved_step, chunks));
     let mut trainer =
         Trainer::start(job.clone(), Arc::new(data), lane, threads, saved).await.map_err(fault)?;
     trainer.use_processor_clock(platform.processor_time);

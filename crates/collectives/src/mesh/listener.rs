@@ -1,6 +1,6 @@
 //! Routes a process's incoming mesh connections to the mesh that they are for.
 //!
-//! Members hear of an epoch at different times, so a call may come before its mesh is joined here. It is
+//! Members hear of a generation at different times, so a call may come before its mesh is joined here. It is
 //! parked, within bounds of time and number. A call for a mesh that this process has left is hung up on.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -23,7 +23,7 @@ type Place = (u128, usize);
 
 /// One for each process; clones share their state.
 #[derive(Clone, Default)]
-pub struct Switchboard {
+pub struct MeshListener {
     state: Arc<Mutex<State>>,
     pub(super) acquaintances: Acquaintances,
 }
@@ -43,7 +43,7 @@ struct Call {
     parked_at: Instant,
 }
 
-impl Switchboard {
+impl MeshListener {
     /// Takes a connection from an [`Acceptor`]. One for any other purpose than a mesh is closed.
     pub fn deliver(&self, purpose: Purpose, connection: Connection) {
         let Purpose::Mesh { id, from, to, knock } = purpose else { return };
@@ -75,13 +75,13 @@ impl Switchboard {
     pub(super) fn register(&self, id: u128, rank: usize) -> Registration {
         let (place, called) = ((id, rank), Arc::new(Notify::new()));
         self.state.lock().joined.insert(place, called.clone());
-        Registration { switchboard: self.clone(), place, called }
+        Registration { mesh_listener: self.clone(), place, called }
     }
 }
 
 /// A joined mesh's claim on its calls.
 pub(super) struct Registration {
-    switchboard: Switchboard,
+    mesh_listener: MeshListener,
     place: Place,
     called: Arc<Notify>,
 }
@@ -98,14 +98,14 @@ impl Registration {
     }
 
     fn take_parked(&self) -> Option<Call> {
-        let parked = &mut self.switchboard.state.lock().parked;
+        let parked = &mut self.mesh_listener.state.lock().parked;
         parked.remove(parked.iter().position(|call| call.place == self.place)?)
     }
 }
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        let mut state = self.switchboard.state.lock();
+        let mut state = self.mesh_listener.state.lock();
         state.joined.remove(&self.place);
         state.parked.retain(|call| call.place != self.place);
         state.left.push_front(self.place);

@@ -1,4 +1,4 @@
-//! A simulated record store: linearizable, and otherwise as unhelpful as its contract allows.
+//! A simulated metadata store: linearizable, and otherwise as unhelpful as its contract allows.
 //!
 //! A request may be lost, take effect and lose its answer, or take effect long after its caller gave up or died.
 
@@ -8,13 +8,13 @@ use std::time::Duration;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use tokio::time::timeout;
-use trimtab_metastore::{Entry, Records, RecordsError};
+use trimtab_metastore::{Entry, MetaStore, MetaStoreError};
 
 use super::network::Links;
 use super::world::Life;
 use crate::nemesis::{Files, Node, Position};
 
-const PATIENCE_MS: u64 = 3000;
+const TIMEOUT_MS: u64 = 3000;
 
 /// The store itself.
 #[derive(Default)]
@@ -37,7 +37,7 @@ enum Mishap {
 }
 
 /// The store, as one process sees it.
-pub struct SimRecords {
+pub struct SimMetaStore {
     /// The process.
     pub life: Life,
     /// The store.
@@ -48,16 +48,16 @@ pub struct SimRecords {
     pub links: Links,
 }
 
-impl SimRecords {
+impl SimMetaStore {
     async fn call<T: Send + 'static>(
         &self,
         operation: impl FnOnce(&mut Store) -> T + Send + 'static,
-    ) -> Result<T, RecordsError> {
+    ) -> Result<T, MetaStoreError> {
         let (world, store, links) = (self.life.world.clone(), self.store.clone(), self.links.clone());
         let (caller, store_node, odds) = (self.life.node, self.store_node, store.lock().mishap_odds);
         let (mishap, late_ms) = world.roll(|dice| {
             let mishap = dice.pick(&[Mishap::RequestLost, Mishap::AnswerLost, Mishap::RequestLate]);
-            ((odds > 0 && dice.one_in(odds)).then_some(mishap), PATIENCE_MS + dice.any_scale(20_000))
+            ((odds > 0 && dice.one_in(odds)).then_some(mishap), TIMEOUT_MS + dice.any_scale(20_000))
         });
         let request_ms = if mishap == Some(Mishap::RequestLate) { late_ms } else { links.latency_ms() };
         let effect = move || {
@@ -71,18 +71,18 @@ impl SimRecords {
             answered.then_some(answer)
         };
         let call = self.life.call((request_ms, self.links.latency_ms()), effect);
-        timeout(Duration::from_millis(PATIENCE_MS), call).await.map_err(|_| RecordsError("timed out".into()))
+        timeout(Duration::from_millis(TIMEOUT_MS), call).await.map_err(|_| MetaStoreError("timed out".into()))
     }
 }
 
 #[async_trait]
-impl Records for SimRecords {
-    async fn get(&self, key: &str) -> Result<Option<Entry>, RecordsError> {
+impl MetaStore for SimMetaStore {
+    async fn get(&self, key: &str) -> Result<Option<Entry>, MetaStoreError> {
         let key = key.to_owned();
         self.call(move |store| store.table.get(&key).map(|value| value.to_vec())).await
     }
 
-    async fn list(&self, prefix: &str) -> Result<Vec<(String, Entry)>, RecordsError> {
+    async fn list(&self, prefix: &str) -> Result<Vec<(String, Entry)>, MetaStoreError> {
         let prefix = prefix.to_owned();
         self.call(move |store| {
             let found = store.table.iter().filter(|(key, _)| key.starts_with(&prefix));
@@ -96,7 +96,7 @@ impl Records for SimRecords {
         key: &str,
         expected: Option<&[u8]>,
         new: Option<&[u8]>,
-    ) -> Result<bool, RecordsError> {
+    ) -> Result<bool, MetaStoreError> {
         let (key, expected, new) = (key.to_owned(), expected.map(<[u8]>::to_vec), new.map(<[u8]>::to_vec));
         self.call(move |store| {
             if store.table.get(&key).map(|value| &value[..]) != expected.as_deref() {

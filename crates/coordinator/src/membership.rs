@@ -18,35 +18,35 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::Peer;
-use trimtab_metastore::{Records, RecordsError};
+use trimtab_metastore::{MetaStore, MetaStoreError};
 use trimtab_net::{Connection, Receiver};
 
 use super::{
+    backoff::Backoff,
     election::swap_surely,
-    standing::Standing,
     term::{Deposed, State, Term},
 };
 use trimtab_protocol::{
-    EpochId, Greeting, Hello, HostInfo, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Report, Seat,
+    GenerationId, Greeting, Hello, HostInfo, LastRank, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Report,
     send_with_beats,
 };
 use trimtab_train::NUMERICS_VERSION;
 
 const KEY: &str = "hosts";
 /// A new leader stops waiting for hosts once none has come for this long.
-const ARRIVAL_PATIENCE: Duration = Duration::from_secs(3);
+const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(3);
 const ARRIVAL_WAIT_MAX: Duration = Duration::from_secs(60);
 const REMEMBER_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct HostEntry {
     pub session: Option<Session>,
-    pub standing: Standing,
-    pub seat: Option<Seat>,
+    pub backoff: Backoff,
+    pub last_rank: Option<LastRank>,
     pub draining: bool,
-    /// Whether the keeper has found that no file depends on this host any more.
+    /// Whether the repairer has found that no file depends on this host any more.
     pub drained: bool,
-    /// From the last survey.
+    /// From the last inventory.
     pub free_bytes: Option<u64>,
     pub stored_bytes: u64,
 }
@@ -55,8 +55,8 @@ pub(super) struct Session {
     pub number: u64,
     pub info: HostInfo,
     pub gone: CancellationToken,
-    /// The epoch that it was last told to start, and where that epoch's reports go.
-    pub epoch: Option<(EpochId, mpsc::Sender<(HostId, Report)>)>,
+    /// The generation that it was last told to start, and where that generation's reports go.
+    pub generation: Option<(GenerationId, mpsc::Sender<(HostId, Report)>)>,
     orders: mpsc::Sender<Order>,
     /// The other address at which this id still had a session when this one began.
     displaced: Option<Arc<str>>,
@@ -74,10 +74,12 @@ impl Session {
 /// Serves one host's connection until it ends.
 pub(super) async fn attend(term: Arc<Term>, connection: Connection) {
     let (mut sender, mut receiver) = connection.split();
-    let Ok((Hello { numerics, info, seat }, _)) = receiver.receive(MESSAGE_BYTES_MAX).await else { return };
-    let silence = info.silence;
-    sender.set_patience(Some(silence));
-    receiver.set_patience(Some(silence));
+    let Ok((Hello { numerics, info, last_rank }, _)) = receiver.receive(MESSAGE_BYTES_MAX).await else {
+        return;
+    };
+    let heartbeat_timeout = info.heartbeat_timeout;
+    sender.set_timeout(Some(heartbeat_timeout));
+    receiver.set_timeout(Some(heartbeat_timeout));
     let greeting = greet(&term, numerics, &info.peer);
     if sender.send(&greeting, Bytes::new()).await.is_err() || greeting.is_err() {
         return;
@@ -93,9 +95,10 @@ pub(super) async fn attend(term: Arc<Term>, connection: Connection) {
         let host = state.hosts.entry(id.clone()).or_default();
         let old = host.session.take().inspect(|old| old.gone.cancel());
         let displaced = old.map(|old| old.info.peer.address).filter(|address| *address != info.peer.address);
-        host.session = Some(Session { number, info, gone: gone.clone(), epoch: None, orders, displaced });
-        host.standing.arrived(Instant::now());
-        host.seat = host.seat.take().or(seat);
+        host.session =
+            Some(Session { number, info, gone: gone.clone(), generation: None, orders, displaced });
+        host.backoff.arrived(Instant::now());
+        host.last_rank = host.last_rank.take().or(last_rank);
         number
     };
     tracing::debug!(host = %id, "joined");
@@ -105,7 +108,7 @@ pub(super) async fn attend(term: Arc<Term>, connection: Connection) {
     tokio::select! {
         biased;
         () = gone.cancelled() => {}
-        () = send_with_beats(sender, outbox, silence) => {}
+        () = send_with_beats(sender, outbox, heartbeat_timeout) => {}
         () = relay_reports(&term, &id, receiver) => {}
     }
     gone.cancel();
@@ -135,12 +138,12 @@ fn greet(term: &Term, numerics: u32, peer: &Peer) -> Greeting {
 }
 
 async fn relay_reports(term: &Term, id: &HostId, mut receiver: Receiver) {
-    while let Ok((message, _)) = receiver.receive::<Option<(EpochId, Report)>>(MESSAGE_BYTES_MAX).await {
-        let Some((epoch, report)) = message else { continue };
+    while let Ok((message, _)) = receiver.receive::<Option<(GenerationId, Report)>>(MESSAGE_BYTES_MAX).await {
+        let Some((generation, report)) = message else { continue };
         let state = term.state.lock();
-        let current = state.hosts.get(id).and_then(|host| host.session.as_ref()?.epoch.as_ref());
-        if let Some((_, inbox)) = current.filter(|(current, _)| *current == epoch) {
-            // The inbox has room for all that an epoch's hosts can say. It is closed once the epoch ends.
+        let current = state.hosts.get(id).and_then(|host| host.session.as_ref()?.generation.as_ref());
+        if let Some((_, inbox)) = current.filter(|(current, _)| *current == generation) {
+            // The inbox has room for all that a generation's hosts can say. It is closed once the generation ends.
             let _ = inbox.try_send((id.clone(), report));
         }
     }
@@ -156,14 +159,14 @@ pub(super) async fn await_hosts(term: &Term) {
             (state.hosts.values().filter(|host| host.session.is_some()).count(), state.hosts.len())
         };
         // A store that knew no hosts may have been lost, and then only the launcher knows how many there are.
-        let count_is_known = term.config.expected_hosts > 0 || term.stored_roster.lock().await.is_some();
+        let count_is_known = term.config.expected_hosts > 0 || term.stored_membership.lock().await.is_some();
         if count_is_known && present >= known.max(term.config.expected_hosts) {
             return;
         }
         if present > most_present {
             (most_present, last_arrival) = (present, Instant::now());
         }
-        let deadline = (last_arrival + ARRIVAL_PATIENCE).min(term.began + ARRIVAL_WAIT_MAX);
+        let deadline = (last_arrival + ARRIVAL_TIMEOUT).min(term.began + ARRIVAL_WAIT_MAX);
         if timeout_at(deadline, changes.changed()).await.is_err() {
             return;
         }
@@ -177,12 +180,15 @@ type Listing = BTreeMap<HostId, Listed>;
 #[serde(untagged)]
 enum Listed {
     Draining(bool),
-    ForgottenAtEdition(u64),
+    ForgottenAtRevision(u64),
 }
 
 /// Reads the store's record into `state`, and returns it as it was stored.
-pub(super) async fn load(records: &dyn Records, state: &mut State) -> Result<Option<Vec<u8>>, RecordsError> {
-    let stored = records.get(KEY).await?;
+pub(super) async fn load(
+    store: &dyn MetaStore,
+    state: &mut State,
+) -> Result<Option<Vec<u8>>, MetaStoreError> {
+    let stored = store.get(KEY).await?;
     let listing: Listing =
         stored.as_ref().and_then(|bytes| serde_json::from_slice(bytes).ok()).unwrap_or_default();
     for (id, listed) in listing {
@@ -190,7 +196,7 @@ pub(super) async fn load(records: &dyn Records, state: &mut State) -> Result<Opt
             Listed::Draining(draining) => {
                 drop(state.hosts.insert(id, HostEntry { draining, ..HostEntry::default() }))
             }
-            Listed::ForgottenAtEdition(number) => drop(state.forgotten.insert(id, number)),
+            Listed::ForgottenAtRevision(number) => drop(state.forgotten.insert(id, number)),
         }
     }
     Ok(stored)
@@ -200,7 +206,9 @@ impl State {
     fn listing(&self) -> Listing {
         let known = self.hosts.iter().map(|(id, host)| (id.clone(), Listed::Draining(host.draining)));
         let forgotten = self.forgotten.iter().filter(|(id, _)| self.register.may_list(id));
-        known.chain(forgotten.map(|(id, &number)| (id.clone(), Listed::ForgottenAtEdition(number)))).collect()
+        known
+            .chain(forgotten.map(|(id, &number)| (id.clone(), Listed::ForgottenAtRevision(number))))
+            .collect()
     }
 }
 
@@ -217,13 +225,13 @@ pub(super) async fn store(term: &Arc<Term>) -> Result<(), Deposed> {
     let term = term.clone();
     // In a task of its own, for the same reason as a job's swap.
     let write = tokio::spawn(async move {
-        let mut stored = term.stored_roster.lock().await;
+        let mut stored = term.stored_membership.lock().await;
         let listing = term.state.lock().listing();
         let new = serde_json::to_vec(&listing).expect("plain data always encodes");
         if stored.as_ref() == Some(&new) || stored.is_none() && listing.is_empty() {
             return Ok(());
         }
-        match swap_surely(&*term.config.records, KEY, stored.as_deref(), &new, Instant::now()).await {
+        match swap_surely(&*term.config.store, KEY, stored.as_deref(), &new, Instant::now()).await {
             Ok(true) => *stored = Some(new),
             _ => return Err(term.depose()),
         }

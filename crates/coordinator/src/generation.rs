@@ -1,7 +1,7 @@
-//! The life of one epoch, as the leader sees it: formed, found to be over, dismissed.
+//! The life of one generation, as the leader sees it: formed, found to be over, dismissed.
 //!
 //! Invariants:
-//! - An epoch is fenced into the store before any host hears of it.
+//! - A generation is fenced into the store before any host hears of it.
 //! - Any doubt ends it. Unsaved work is dropped, never repaired.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -14,19 +14,19 @@ use super::{
     assign::assignments,
     blame::Verdict,
     jobs::{self, JobRecord},
+    membership::HostEntry,
+    ranks::last_rank,
     restore::{Restored, restore},
-    roster::HostEntry,
     schedule::offers,
-    seating::seat,
     term::{Deposed, State, Term},
 };
-use trimtab_protocol::{Assignment, EpochId, Fault, Order, Report, Seat};
+use trimtab_protocol::{Assignment, Fault, GenerationId, LastRank, Order, Report};
 
-const UNSURVEYED_PENALTY: Duration = Duration::from_secs(5);
+const UNLISTED_PENALTY: Duration = Duration::from_secs(5);
 
-/// Why an epoch ended.
+/// Why a generation ended.
 pub(super) enum Ending {
-    /// The job is done, or its wish or grant has changed.
+    /// The job is done, or its desired state or grant has changed.
     Dismissed,
     /// It could not be started, for this reason.
     Unformed(String),
@@ -34,65 +34,66 @@ pub(super) enum Ending {
     Faults(Vec<(HostId, Fault)>),
 }
 
-/// A running epoch.
-pub(super) struct Epoch {
-    pub id: EpochId,
+/// A running generation.
+pub(super) struct Generation {
+    pub id: GenerationId,
     /// Its hosts as they were granted, sorted, and the same in order of rank.
     grant: Vec<HostId>,
     pub members: Vec<HostId>,
     /// The hosts that keep its manifests.
-    pub scribes: Vec<HostId>,
+    pub manifest_holders: Vec<HostId>,
     /// The session of every host that computes or keeps copies.
     pub sessions: BTreeMap<HostId, u64>,
     pub inbox: mpsc::Receiver<(HostId, Report)>,
     pub began: Instant,
 }
 
-impl Epoch {
-    /// Finds the saved step, fences the old epoch, and starts a new one on the granted hosts.
+impl Generation {
+    /// Finds the saved step, fences the old generation, and starts a new one on the granted hosts.
     pub async fn form(term: &Arc<Term>, job: &JobId) -> Result<Result<Self, Ending>, Deposed> {
         let Some(restored) = restore(term, job).await? else { return Ok(Err(Ending::Dismissed)) };
-        let Restored { record, survey, .. } = &restored;
-        let copies = record.card.job.spec.save.copies;
+        let Restored { record, inventory, .. } = &restored;
+        let copies = record.submission.job.spec.save.copies;
         // Before any step is saved, the disks must be able to say whose it is.
-        let card = record.card.to_file(job);
-        let card_holders = survey.replicate(card.id(), Some(&card), copies).await;
-        if card_holders.len() < copies {
-            let why = format!("only {} of {copies} hosts could write to their disks", card_holders.len());
+        let submission = record.submission.to_file(job);
+        let submission_holders = inventory.replicate(submission.id(), Some(&submission), copies).await;
+        if submission_holders.len() < copies {
+            let why =
+                format!("only {} of {copies} hosts could write to their disks", submission_holders.len());
             return Ok(Err(Ending::Unformed(why)));
         }
 
-        // Past every epoch on the disks too, in case the store has forgotten some.
-        let number = survey.files(job).map(|file| file.epoch).fold(record.epoch, u64::max) + 1;
+        // Past every generation on the disks too, in case the store has forgotten some.
+        let number = inventory.files(job).map(|file| file.generation).fold(record.generation, u64::max) + 1;
         let fence = |now: Option<&JobRecord>| {
             let mut next = now.filter(|now| *now == record && now.wants_hosts())?.clone();
-            next.epoch = number;
+            next.generation = number;
             Some(next)
         };
         if !jobs::update(term, job, fence).await? {
             return Ok(Err(Ending::Dismissed));
         }
-        // What fenced epochs left unsaved can never be committed, and may be what fills a disk.
-        let unsaved = |file: &&FileId| file.kind != Kind::Card && file.step > record.saved_step();
-        survey.remove(survey.files(job).filter(unsaved).collect()).await;
-        Ok(Self::start(term, &restored, EpochId { job: job.clone(), number }))
+        // What fenced generations left unsaved can never be committed, and may be what fills a disk.
+        let unsaved = |file: &&FileId| file.kind != Kind::Submission && file.step > record.saved_step();
+        inventory.remove(inventory.files(job).filter(unsaved).collect()).await;
+        Ok(Self::start(term, &restored, GenerationId { job: job.clone(), number }))
     }
 
     /// Sends the assignments. The lock is held throughout, so they match the grant of this instant.
-    fn start(term: &Term, restored: &Restored, id: EpochId) -> Result<Self, Ending> {
+    fn start(term: &Term, restored: &Restored, id: GenerationId) -> Result<Self, Ending> {
         let (state, now) = (&mut *term.state.lock(), Instant::now());
         let grant = state.jobs[&id.job].live.grant.clone();
-        let members = seat(&id.job, &grant, |host| state.hosts.get(host)?.seat.as_ref());
+        let members = last_rank(&id.job, &grant, |host| state.hosts.get(host)?.last_rank.as_ref());
         let session = |state: &State, host: &HostId| Some(state.hosts.get(host)?.session.as_ref()?.number);
         let mut hosts = Vec::new();
         for member in &members {
-            match restored.survey.host(member).filter(|_| session(state, member).is_some()) {
+            match restored.inventory.host(member).filter(|_| session(state, member).is_some()) {
                 Some(host) => hosts.push(host),
-                None if restored.survey.unanswered.contains(member) => {
+                None if restored.inventory.unanswered.contains(member) => {
                     let why = "it does not say what its disk holds".to_owned();
                     state.apply(
                         &id.job,
-                        Verdict::SetAside { host: member.clone(), penalty: UNSURVEYED_PENALTY, why },
+                        Verdict::SetAside { host: member.clone(), penalty: UNLISTED_PENALTY, why },
                     );
                 }
                 None => {}
@@ -100,9 +101,9 @@ impl Epoch {
         }
         let complete = !members.is_empty() && hosts.len() == members.len();
         let spares = offers(state, now).into_iter().filter(|offer| grant.binary_search(&offer.id).is_err());
-        hosts.extend(spares.filter_map(|offer| restored.survey.host(&offer.id)));
-        if !complete || hosts.len() < restored.record.card.job.spec.save.copies {
-            return Err(match restored.survey.unanswered.first() {
+        hosts.extend(spares.filter_map(|offer| restored.inventory.host(&offer.id)));
+        if !complete || hosts.len() < restored.record.submission.job.spec.save.copies {
+            return Err(match restored.inventory.unanswered.first() {
                 Some(host) => Ending::Unformed(format!("host {host} does not say what its disk holds")),
                 None => Ending::Dismissed,
             });
@@ -114,20 +115,20 @@ impl Epoch {
         let involved = assignments.iter().flat_map(|assignment: &Assignment| &assignment.copyset);
         let sessions: BTreeMap<HostId, u64> =
             involved.filter_map(|peer| Some((peer.id.clone(), session(state, &peer.id)?))).collect();
-        let scribes = assignments[0].copyset.iter().map(|peer| peer.id.clone()).collect();
+        let manifest_holders = assignments[0].copyset.iter().map(|peer| peer.id.clone()).collect();
         // Room for one prepared step, and one fault from each host.
         let (reports, inbox) = mpsc::channel(members.len() + 1);
         for (member, assignment) in members.iter().zip(assignments) {
-            if let Some(HostEntry { session: Some(session), seat, .. }) = state.hosts.get_mut(member) {
-                *seat = Some(Seat { epoch: id.clone(), rank: assignment.rank });
-                session.epoch = Some((id.clone(), reports.clone()));
+            if let Some(HostEntry { session: Some(session), last_rank, .. }) = state.hosts.get_mut(member) {
+                *last_rank = Some(LastRank { generation: id.clone(), rank: assignment.rank });
+                session.generation = Some((id.clone(), reports.clone()));
                 session.order(Order::Start(Box::new(assignment)));
             }
         }
         let live = &mut state.job(&id.job).live;
         (live.involved, live.awaits_first_step) = (sessions.keys().cloned().collect(), true);
-        tracing::info!(job = %id.job, epoch = id.number, hosts = members.len(), "starting after step {}", restored.record.saved_step());
-        Ok(Self { id, grant, members, scribes, sessions, inbox, began: now })
+        tracing::info!(job = %id.job, generation = id.number, hosts = members.len(), "starting after step {}", restored.record.saved_step());
+        Ok(Self { id, grant, members, manifest_holders, sessions, inbox, began: now })
     }
 
     /// Why it cannot go on with the hosts and the job as they are now, if it cannot.
@@ -147,13 +148,13 @@ impl Epoch {
             return Some(Ending::Lost(lost));
         }
         let entry = &state.jobs[&self.id.job];
-        // A host that was lent to another job and returned since the last look has dropped this epoch.
+        // A host that was lent to another job and returned since the last look has dropped this generation.
         let on_task = |id: &HostId| {
             host(id)
-                .and_then(|host| host.session.as_ref()?.epoch.as_ref())
+                .and_then(|host| host.session.as_ref()?.generation.as_ref())
                 .is_some_and(|(task, _)| *task == self.id)
         };
-        let goes_on = entry.record.epoch == self.id.number
+        let goes_on = entry.record.generation == self.id.number
             && entry.live.grant == self.grant
             && entry.live.proven_step <= entry.record.saved_step()
             && self.members.iter().all(on_task)
@@ -169,7 +170,7 @@ impl Epoch {
         for member in &self.members {
             let session = state.hosts.get_mut(member).and_then(|host| host.session.as_mut());
             if let Some(session) = session
-                && session.epoch.take_if(|(id, _)| *id == self.id).is_some()
+                && session.generation.take_if(|(id, _)| *id == self.id).is_some()
             {
                 session.order(Order::Stop(self.id.clone()));
             }

@@ -1,6 +1,6 @@
 //! How far a host is trusted with work.
 //!
-//! A host that has cost a job an epoch is left out for a while, twice as long each time, until it has
+//! A host that has cost a job a generation is left out for a while, twice as long each time, until it has
 //! earned its record back by saving steps. So the share of time that a flapping host, a bad link or a
 //! full disk can take from a job falls toward zero, and a single crash costs its host nothing.
 //! Doubt is only ever about speed: a doubted host still serves files, and trains if nobody else can.
@@ -15,15 +15,15 @@ const PENALTY_MAX: Duration = Duration::from_secs(600);
 const FORGIVEN_AFTER: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Standing {
+pub(super) struct Backoff {
     losses: u32,
     offences: u32,
     trusted_from: Option<Instant>,
     why: String,
 }
 
-impl Standing {
-    /// It vanished from an epoch.
+impl Backoff {
+    /// It vanished from a generation.
     pub fn lost(&mut self) {
         self.losses += 1;
     }
@@ -38,7 +38,7 @@ impl Standing {
         }
     }
 
-    /// It is present, and ended an epoch all the same.
+    /// It is present, and ended a generation all the same.
     pub fn set_aside(&mut self, now: Instant, penalty: Duration, why: String) {
         (self.trusted_from, self.why) = (Some(now + doubled(penalty, self.offences)), why);
         self.offences += 1;
@@ -71,19 +71,19 @@ mod tests {
 
     #[test]
     fn one_crash_is_free_and_flapping_is_not() {
-        let (mut standing, now) = (Standing::default(), Instant::now());
-        let wait_after_a_crash = |standing: &mut Standing, now| {
-            standing.lost();
-            standing.arrived(now);
-            standing.doubt(now).map_or(0, |(until, _)| (until - now).as_secs())
+        let (mut backoff, now) = (Backoff::default(), Instant::now());
+        let wait_after_a_crash = |backoff: &mut Backoff, now| {
+            backoff.lost();
+            backoff.arrived(now);
+            backoff.doubt(now).map_or(0, |(until, _)| (until - now).as_secs())
         };
-        let waits: Vec<u64> = (0..4).map(|_| wait_after_a_crash(&mut standing, now)).collect();
+        let waits: Vec<u64> = (0..4).map(|_| wait_after_a_crash(&mut backoff, now)).collect();
         assert_eq!(waits, [0, 2, 4, 8]);
 
-        standing.served(now + Duration::from_secs(10));
-        assert_eq!(wait_after_a_crash(&mut standing, now), 16);
+        backoff.served(now + Duration::from_secs(10));
+        assert_eq!(wait_after_a_crash(&mut backoff, now), 16);
         let later = now + Duration::from_secs(60);
-        standing.served(later);
-        assert_eq!(wait_after_a_crash(&mut standing, later), 0);
+        backoff.served(later);
+        assert_eq!(wait_after_a_crash(&mut backoff, later), 0);
     }
 }

@@ -7,7 +7,7 @@
 //! - Every file that an inventory calls intact would survive a power loss.
 //! - The inventory is read from the disk each time, never from memory: a disk that was wiped or
 //!   swapped under a running host does not answer for what it lacks.
-//! - A damaged file is marked and kept. Its other pieces may be the last good ones.
+//! - A damaged file is marked and kept. Its other chunks may be the last good ones.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -33,8 +33,8 @@ use crate::{
 
 /// A disk that takes longer than this, plus a second for each megabyte, is taken to have hung.
 /// A real one also fails sooner if it makes no progress at all.
-const DISK_PATIENCE: Duration = Duration::from_secs(20);
-const CLEAN_UP_PATIENCE: Duration = Duration::from_secs(1);
+const DISK_TIMEOUT: Duration = Duration::from_secs(20);
+const CLEAN_UP_TIMEOUT: Duration = Duration::from_secs(1);
 const SCRUB_PAUSE: Duration = Duration::from_secs(10);
 /// About a hundredth of a core, and a day for a terabyte.
 const SCRUB_BYTES_PER_S: f64 = 12e6;
@@ -42,9 +42,9 @@ const SCRUB_BYTES_PER_S: f64 = 12e6;
 const CHECK_BYTES_AT_ONCE: u64 = 256 << 10;
 const PARTIAL_SUFFIX: &str = ".partial";
 
-/// Why a shelf could not do what was asked.
+/// Why a blob store could not do what was asked.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
-pub enum ShelfError {
+pub enum BlobStoreError {
     /// The file is not here.
     #[error("the file is not on this disk")]
     Absent,
@@ -67,7 +67,7 @@ pub struct Held {
 
 /// What a disk holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Inventory {
+pub struct DiskListing {
     /// Its files, sorted.
     pub files: Vec<Held>,
     /// The space left.
@@ -76,7 +76,7 @@ pub struct Inventory {
 
 /// A host's files. Cheap to clone.
 #[derive(Clone)]
-pub struct Shelf(Arc<Inner>);
+pub struct BlobStore(Arc<Inner>);
 
 struct Inner {
     host: HostId,
@@ -86,8 +86,8 @@ struct Inner {
     puts: AtomicU64,
 }
 
-impl Shelf {
-    /// The shelf of `host`, on `disk`.
+impl BlobStore {
+    /// The blob store of `host`, on `disk`.
     pub fn new(host: HostId, disk: Arc<dyn Disk>) -> Self {
         Self(Arc::new(Inner {
             host,
@@ -98,13 +98,13 @@ impl Shelf {
         }))
     }
 
-    /// Whose shelf this is.
+    /// Whose blob store this is.
     pub fn host(&self) -> &HostId {
         &self.0.host
     }
 
     /// Stores a file durably, replacing a damaged one of the same name.
-    pub async fn put(&self, file: &File) -> Result<(), ShelfError> {
+    pub async fn put(&self, file: &File) -> Result<(), BlobStoreError> {
         let disk = &self.0.disk;
         let name = file.id().to_string();
         let partial = format!("{name}.{}{PARTIAL_SUFFIX}", self.0.puts.fetch_add(1, Ordering::Relaxed));
@@ -119,9 +119,9 @@ impl Shelf {
         });
         if let Err(error) = written.await {
             // On a full disk the fragment holds the very space that is needed. A hung one is not waited for twice.
-            let _ = timeout(CLEAN_UP_PATIENCE, disk.remove(&partial)).await;
+            let _ = timeout(CLEAN_UP_TIMEOUT, disk.remove(&partial)).await;
             return Err(match error {
-                ShelfError::Absent => ShelfError::Disk("its folder vanished".into()),
+                BlobStoreError::Absent => BlobStoreError::Disk("its folder vanished".into()),
                 other => other,
             });
         }
@@ -130,19 +130,19 @@ impl Shelf {
     }
 
     /// Reads part of a file, unchecked: the reader knows the part's hash.
-    pub async fn read(&self, id: &FileId, range: Range<u64>) -> Result<Bytes, ShelfError> {
+    pub async fn read(&self, id: &FileId, range: Range<u64>) -> Result<Bytes, BlobStoreError> {
         patiently(range.end.saturating_sub(range.start), self.0.disk.read(&id.to_string(), range)).await
     }
 
     /// Reads a whole file back from the disk, and marks it if it is damaged.
-    pub async fn check(&self, id: &FileId) -> Result<(), ShelfError> {
+    pub async fn check(&self, id: &FileId) -> Result<(), BlobStoreError> {
         let verdict = match self.hash(id).await {
             Ok(hash) if hash == id.hash() => Ok(()),
-            Err(ShelfError::Absent) => Err(ShelfError::Absent),
-            _ => Err(ShelfError::Damaged),
+            Err(BlobStoreError::Absent) => Err(BlobStoreError::Absent),
+            _ => Err(BlobStoreError::Damaged),
         };
         let mut damaged = self.0.damaged.lock();
-        if verdict != Err(ShelfError::Damaged) {
+        if verdict != Err(BlobStoreError::Damaged) {
             damaged.remove(id);
         } else if damaged.insert(id.clone()) {
             tracing::warn!(host = %self.0.host, file = %id, "damaged file; it will be repaired from a copy");
@@ -150,13 +150,13 @@ impl Shelf {
         verdict
     }
 
-    async fn hash(&self, id: &FileId) -> Result<blake3::Hash, ShelfError> {
+    async fn hash(&self, id: &FileId) -> Result<blake3::Hash, BlobStoreError> {
         let mut hasher = blake3::Hasher::new();
         for start in (0..id.bytes.max(1)).step_by(CHECK_BYTES_AT_ONCE as usize) {
             let range = start..id.bytes.min(start.saturating_add(CHECK_BYTES_AT_ONCE));
             let bytes = self.read(id, range.clone()).await?;
             if start + (bytes.len() as u64) < range.end {
-                return Err(ShelfError::Damaged);
+                return Err(BlobStoreError::Damaged);
             }
             hasher.update(&bytes);
         }
@@ -164,16 +164,16 @@ impl Shelf {
     }
 
     /// Removes a file, if it is here.
-    pub async fn remove(&self, id: &FileId) -> Result<(), ShelfError> {
+    pub async fn remove(&self, id: &FileId) -> Result<(), BlobStoreError> {
         self.0.damaged.lock().remove(id);
         match patiently(id.bytes, self.0.disk.remove(&id.to_string())).await {
-            Err(ShelfError::Absent) => Ok(()),
+            Err(BlobStoreError::Absent) => Ok(()),
             other => other,
         }
     }
 
     /// Lists the files of one job, or of all.
-    pub async fn inventory(&self, job: Option<&JobId>) -> Result<Inventory, ShelfError> {
+    pub async fn listing(&self, job: Option<&JobId>) -> Result<DiskListing, BlobStoreError> {
         let free_bytes = patiently(0, self.0.disk.free_bytes()).await?;
         let names = patiently(0, self.0.disk.list()).await?;
         // A put that is under way, or was cut short, may have left a name that a power loss would take back.
@@ -187,7 +187,7 @@ impl Shelf {
             .map(|(id, length)| Held { damaged: !durable || length != id.bytes || damaged.contains(&id), id })
             .collect();
         files.sort_by(|left, right| left.id.cmp(&right.id));
-        Ok(Inventory { files, free_bytes })
+        Ok(DiskListing { files, free_bytes })
     }
 
     /// For ever: rereads old files to find rot, and clears away writes that were cut short.
@@ -224,12 +224,12 @@ impl Shelf {
     }
 }
 
-async fn patiently<T>(bytes: u64, work: impl Future<Output = io::Result<T>>) -> Result<T, ShelfError> {
-    match timeout(DISK_PATIENCE + Duration::from_micros(bytes), work).await {
+async fn patiently<T>(bytes: u64, work: impl Future<Output = io::Result<T>>) -> Result<T, BlobStoreError> {
+    match timeout(DISK_TIMEOUT + Duration::from_micros(bytes), work).await {
         Ok(Ok(value)) => Ok(value),
-        Ok(Err(error)) if error.kind() == io::ErrorKind::NotFound => Err(ShelfError::Absent),
-        Ok(Err(error)) => Err(ShelfError::Disk(error.to_string())),
-        Err(_) => Err(ShelfError::Disk("it does not answer".into())),
+        Ok(Err(error)) if error.kind() == io::ErrorKind::NotFound => Err(BlobStoreError::Absent),
+        Ok(Err(error)) => Err(BlobStoreError::Disk(error.to_string())),
+        Err(_) => Err(BlobStoreError::Disk("it does not answer".into())),
     }
 }
 
@@ -242,18 +242,18 @@ mod tests {
     async fn rot_and_wiping_show_in_the_inventory() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("files");
-        let shelf = Shelf::new("h0".parse().unwrap(), Arc::new(LocalDisk::new(path.clone())));
+        let blob_store = BlobStore::new("h0".parse().unwrap(), Arc::new(LocalDisk::new(path.clone())));
         let file = File::new("j".parse().unwrap(), 1, 1, Kind::Shard, Bytes::from_static(b"weights"));
         let damage = async || {
-            shelf.inventory(None).await.unwrap().files.iter().map(|held| held.damaged).collect::<Vec<_>>()
+            blob_store.listing(None).await.unwrap().files.iter().map(|held| held.damaged).collect::<Vec<_>>()
         };
 
-        shelf.put(&file).await.unwrap();
+        blob_store.put(&file).await.unwrap();
         assert_eq!(damage().await, [false]);
         std::fs::write(path.join(file.id().to_string()), b"weightz").unwrap();
-        assert_eq!(shelf.check(file.id()).await, Err(ShelfError::Damaged));
+        assert_eq!(blob_store.check(file.id()).await, Err(BlobStoreError::Damaged));
         assert_eq!(damage().await, [true]);
-        shelf.put(&file).await.unwrap();
+        blob_store.put(&file).await.unwrap();
         assert_eq!(damage().await, [false]);
         std::fs::remove_dir_all(&path).unwrap();
         assert!(damage().await.is_empty());
@@ -262,13 +262,14 @@ mod tests {
     #[tokio::test]
     async fn a_large_file_is_checked_to_its_last_byte() {
         let folder = tempfile::tempdir().unwrap();
-        let shelf = Shelf::new("h0".parse().unwrap(), Arc::new(LocalDisk::new(folder.path().into())));
+        let blob_store =
+            BlobStore::new("h0".parse().unwrap(), Arc::new(LocalDisk::new(folder.path().into())));
         let mut bytes = vec![7; 2 * CHECK_BYTES_AT_ONCE as usize + 1];
         let file = File::new("j".parse().unwrap(), 1, 1, Kind::Records, bytes.clone().into());
-        shelf.put(&file).await.unwrap();
-        assert_eq!(shelf.check(file.id()).await, Ok(()));
+        blob_store.put(&file).await.unwrap();
+        assert_eq!(blob_store.check(file.id()).await, Ok(()));
         *bytes.last_mut().unwrap() ^= 1;
         std::fs::write(folder.path().join(file.id().to_string()), bytes).unwrap();
-        assert_eq!(shelf.check(file.id()).await, Err(ShelfError::Damaged));
+        assert_eq!(blob_store.check(file.id()).await, Err(BlobStoreError::Damaged));
     }
 }

@@ -1,6 +1,6 @@
 //! Asking every present host what it holds.
 //!
-//! This is the only source of locations. A host that does not answer is left out, so a survey may
+//! This is the only source of locations. A host that does not answer is left out, so an inventory may
 //! undercount copies, and never counts one that the disk did not list.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -14,11 +14,11 @@ use trimtab_checkpoint::{HostId, JobId};
 
 use super::term::Term;
 
-const PATIENCE: Duration = Duration::from_secs(8);
+const TIMEOUT: Duration = Duration::from_secs(8);
 /// A host that is already in doubt must not hold up every recovery.
-const PATIENCE_IN_DOUBT: Duration = Duration::from_secs(2);
+const TIMEOUT_IN_DOUBT: Duration = Duration::from_secs(2);
 
-pub(super) struct Surveyed {
+pub(super) struct HostInventory {
     pub peer: Peer,
     pub domain: String,
     pub draining: bool,
@@ -26,33 +26,33 @@ pub(super) struct Surveyed {
     gone: CancellationToken,
 }
 
-/// The hosts that have one file, as indices into `Survey::hosts`.
+/// The hosts that have one file, as indices into `Inventory::hosts`.
 #[derive(Clone, Default)]
 pub(super) struct Holders {
     pub intact: Vec<usize>,
     pub damaged: Vec<usize>,
 }
 
-pub(super) struct Survey {
+pub(super) struct Inventory {
     /// The hosts that answered, sorted by id.
-    pub hosts: Vec<Surveyed>,
+    pub hosts: Vec<HostInventory>,
     /// The hosts that are present and did not.
     pub unanswered: Vec<HostId>,
     pub jobs: BTreeMap<JobId, BTreeMap<FileId, Holders>>,
     client: FileClient,
 }
 
-impl Survey {
+impl Inventory {
     /// The present hosts, without asking them anything.
     pub fn of_hosts(term: &Term) -> Self {
         let (state, now) = (term.state.lock(), Instant::now());
         let hosts = state.hosts.values().filter_map(|host| {
             let session = host.session.as_ref()?;
-            Some(Surveyed {
+            Some(HostInventory {
                 peer: session.info.peer.clone(),
                 domain: session.info.domain.clone(),
                 draining: host.draining,
-                doubted: host.standing.doubt(now).is_some(),
+                doubted: host.backoff.doubt(now).is_some(),
                 gone: session.gone.clone(),
             })
         });
@@ -66,38 +66,39 @@ impl Survey {
 
     /// The files of one job, or of all.
     pub async fn take(term: &Term, job: Option<&JobId>) -> Self {
-        let mut survey = Self::of_hosts(term);
-        let asked = std::mem::take(&mut survey.hosts);
+        let mut inventory = Self::of_hosts(term);
+        let asked = std::mem::take(&mut inventory.hosts);
         let answers = join_all(asked.iter().map(|host| {
-            let patience = if host.doubted { PATIENCE_IN_DOUBT } else { PATIENCE };
-            host.gone.run_until_cancelled(timeout(patience, term.files.inventory(&host.peer, job)))
+            let limit = if host.doubted { TIMEOUT_IN_DOUBT } else { TIMEOUT };
+            host.gone.run_until_cancelled(timeout(limit, term.files.listing(&host.peer, job)))
         }))
         .await;
 
         let mut state = term.state.lock();
         for (host, answer) in asked.into_iter().zip(answers) {
-            let Some(Ok(Ok(inventory))) = answer else {
-                survey.unanswered.extend(Some(host.peer.id).filter(|_| !host.gone.is_cancelled()));
+            let Some(Ok(Ok(listing))) = answer else {
+                inventory.unanswered.extend(Some(host.peer.id).filter(|_| !host.gone.is_cancelled()));
                 continue;
             };
             if let Some(entry) = state.hosts.get_mut(&host.peer.id) {
-                entry.free_bytes = Some(inventory.free_bytes);
+                entry.free_bytes = Some(listing.free_bytes);
                 if job.is_none() {
                     entry.stored_bytes =
-                        inventory.files.iter().map(|held| held.id.bytes).fold(0, u64::saturating_add);
+                        listing.files.iter().map(|held| held.id.bytes).fold(0, u64::saturating_add);
                 }
             }
-            for held in inventory.files {
-                let holders = survey.jobs.entry(held.id.job.clone()).or_default().entry(held.id).or_default();
+            for held in listing.files {
+                let holders =
+                    inventory.jobs.entry(held.id.job.clone()).or_default().entry(held.id).or_default();
                 if held.damaged { &mut holders.damaged } else { &mut holders.intact }
-                    .push(survey.hosts.len());
+                    .push(inventory.hosts.len());
             }
-            survey.hosts.push(host);
+            inventory.hosts.push(host);
         }
-        survey
+        inventory
     }
 
-    pub fn host(&self, id: &HostId) -> Option<&Surveyed> {
+    pub fn host(&self, id: &HostId) -> Option<&HostInventory> {
         self.hosts.binary_search_by(|host| host.peer.id.cmp(id)).ok().map(|index| &self.hosts[index])
     }
 
@@ -164,7 +165,7 @@ impl Survey {
     }
 
     /// Stores `file` on `target`, and says whether that worked.
-    pub async fn write(&self, target: &Surveyed, file: &FileId, content: Option<&File>) -> bool {
+    pub async fn write(&self, target: &HostInventory, file: &FileId, content: Option<&File>) -> bool {
         let write = async {
             match content {
                 Some(content) => self.client.put(&target.peer, content).await,

@@ -10,7 +10,7 @@ use trimtab_checkpoint::files::{File, FileClient, FileId, Kind};
 use trimtab_checkpoint::saved::{Manifest, Segment, Shard, history};
 use trimtab_job::Job;
 
-use trimtab_protocol::{Assignment, EpochId, Fault};
+use trimtab_protocol::{Assignment, Fault, GenerationId};
 use trimtab_train::{NUMERICS_VERSION, Pieces, StepRecord};
 
 /// The files that describe one step.
@@ -23,9 +23,9 @@ pub(super) struct Entry {
     pub absorbed: Vec<FileId>,
 }
 
-pub(super) struct Scribe {
+pub(super) struct ManifestWriter {
     job: Arc<Job>,
-    epoch: EpochId,
+    generation: GenerationId,
     /// The newest manifest, and its name unless no step is saved yet.
     manifest: Manifest,
     manifest_id: Option<FileId>,
@@ -33,7 +33,7 @@ pub(super) struct Scribe {
     open: BTreeMap<FileId, Bytes>,
 }
 
-impl Scribe {
+impl ManifestWriter {
     /// Takes up the history where the saved step left it. A segment that cannot be read now is left
     /// unmerged, which costs a file and stops nothing.
     pub async fn resume(assignment: &Assignment, files: &FileClient) -> Self {
@@ -44,7 +44,7 @@ impl Scribe {
         let fresh = || Manifest::before_first_step(NUMERICS_VERSION, assignment.job.fingerprint());
         Self {
             job: assignment.job.clone(),
-            epoch: assignment.epoch.clone(),
+            generation: assignment.generation.clone(),
             manifest: head.map_or_else(fresh, |head| head.manifest.clone()),
             manifest_id: head.map(|head| head.id.clone()),
             open: fetched
@@ -62,10 +62,10 @@ impl Scribe {
         ledger: &[u8],
         shards: Vec<Shard>,
     ) -> Result<Entry, Fault> {
-        let mut pieces: Vec<u32> =
-            shards.iter().flat_map(|shard| &shard.pieces).map(|piece| piece.index).collect();
-        pieces.sort_unstable();
-        if record.step != self.manifest.step + 1 || !pieces.into_iter().eq(0..Pieces::of(&self.job).count()) {
+        let mut chunks: Vec<u32> =
+            shards.iter().flat_map(|shard| &shard.chunks).map(|chunk| chunk.index).collect();
+        chunks.sort_unstable();
+        if record.step != self.manifest.step + 1 || !chunks.into_iter().eq(0..Pieces::of(&self.job).count()) {
             return Err(Fault::Refused(format!(
                 "the shards are not exactly the state of step {}",
                 self.manifest.step + 1
@@ -85,7 +85,7 @@ impl Scribe {
         let mut absorbed = Vec::new();
         let records = self.append(Kind::Records, &record_json, &mut absorbed);
         let ledgers = self.append(Kind::Ledgers, ledger, &mut absorbed);
-        let manifest = self.manifest.to_file(self.epoch.job.clone(), self.epoch.number);
+        let manifest = self.manifest.to_file(self.generation.job.clone(), self.generation.number);
         self.manifest_id = Some(manifest.id().clone());
         Ok(Entry { record_json, records, ledgers, manifest, absorbed })
     }
@@ -100,9 +100,9 @@ impl Scribe {
         let contents: Vec<Bytes> =
             merged.iter().filter_map(|segment| self.open.remove(&segment.file)).collect();
         let file = File::new(
-            self.epoch.job.clone(),
+            self.generation.job.clone(),
             *step,
-            self.epoch.number,
+            self.generation.number,
             kind,
             history::join(&contents, entry),
         );
