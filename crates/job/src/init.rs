@@ -41,7 +41,15 @@ impl InitConfig {
     /// Opens the folder, and checks that its sizes are the job's.
     pub fn open(&self, model: &ModelConfig, vocab: usize) -> Result<ModelFolder, JobError> {
         let folder = ModelFolder::open(self.folder()?)?;
-        let theirs = folder.config();
+        Self::check_sizes((model, vocab), (folder.config(), folder.vocab()))?;
+        Ok(folder)
+    }
+
+    /// Fails unless a job's model can start from the weights of another. Each comes with its vocabulary's size.
+    pub fn check_sizes(
+        (model, vocab): (&ModelConfig, usize),
+        (theirs, their_vocab): (&ModelConfig, usize),
+    ) -> Result<(), JobError> {
         let sizes = [
             ("layers", model.layers, theirs.layers),
             ("hidden", model.hidden, theirs.hidden),
@@ -61,10 +69,10 @@ impl InitConfig {
                 format!("holds a model of other sizes; set {}", remedies.join(", ")),
             ));
         }
-        if folder.vocab() != vocab {
-            return Err(other_tokenizer());
+        if their_vocab != vocab {
+            return Err(Self::other_tokenizer());
         }
-        Ok(folder)
+        Ok(())
     }
 
     /// Fails if the weights that were read, whose digest is `found`, are not the job's.
@@ -82,7 +90,7 @@ impl InitConfig {
     pub(crate) fn bind(&mut self, model: &ModelConfig, data: &Dataset) -> Result<(), JobError> {
         let folder = self.open(model, data.vocab())?;
         if folder.has_other_tokenizer(&data.tokenizer_json()?)? {
-            return Err(other_tokenizer());
+            return Err(Self::other_tokenizer());
         }
         let digest = folder.digest()?;
         self.check_digest(&digest)?;
@@ -97,10 +105,11 @@ impl InitConfig {
         let problem = "names a job in a pool, so use `trimtab submit`; or export that job, and set init.path";
         self.path.as_ref().ok_or_else(|| JobError::key("init.job", problem))
     }
-}
 
-fn other_tokenizer() -> JobError {
-    let problem = "was prepared with another tokenizer than the model in `init`; prepare it again, with \
+    /// The error for data whose tokenizer is not that of the initial weights.
+    pub fn other_tokenizer() -> JobError {
+        let problem = "was prepared with another tokenizer than the model in `init`; prepare it again, with \
                    --tokenizer and that model's tokenizer.json";
-    JobError::key("data.path", problem)
+        JobError::key("data.path", problem)
+    }
 }

@@ -13,16 +13,16 @@ const ENDLESS: &str = "--set steps=1000000";
 
 impl Workspace {
     /// Runs a command on the cluster in `pool`, and gives the one object that it prints.
-    fn ask(&self, line: &str) -> Value {
+    pub fn ask(&self, line: &str) -> Value {
         self.run(&format!("{line} --dir pool")).remove(0)
     }
 
-    fn saved_step(&self, job: &str) -> u64 {
+    pub fn saved_step(&self, job: &str) -> u64 {
         self.ask(&format!("status {job}"))["saved_step"].as_u64().unwrap()
     }
 
     /// Waits until the job's newest step was trained on exactly so many hosts, and gives them.
-    fn saves_on(&self, job: &str, count: usize) -> Vec<String> {
+    pub fn saves_on(&self, job: &str, count: usize) -> Vec<String> {
         let from = self.saved_step(job) + 1;
         let (_follower, records) = self.start(&format!("steps {job} --from {from} --follow --dir pool"));
         let hosts =
@@ -226,6 +226,7 @@ fn the_same_job_file_under_another_arithmetic_is_another_job_to_the_archive() {
     let older = manifest.to_file(name.job, name.generation);
     fs::write(files.join(older.id().to_string()), older.bytes()).unwrap();
     index["manifest"] = older.id().to_string().into();
+    index.as_object_mut().unwrap().remove("checksum");
     fs::write(&index_path, index.to_string()).unwrap();
 
     for (command, why) in [("archive", "holds a different job"), ("restore", "has been used")] {
@@ -257,6 +258,33 @@ fn archived_files_that_rot_are_replaced_when_asked_and_unasked() {
     rot();
     workspace.run("cluster up --dir pool --hosts 2 --archive archive");
     wait_until("the files to be replaced unasked", are_intact);
+    assert_eq!(workspace.ask("restore old --id again")["digest"], workspace.ask("status old")["digest"]);
+}
+
+#[test]
+fn a_damaged_archive_index_is_repaired_unless_the_files_are_another_jobs() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.run("submit job.toml --id old --dir pool");
+    workspace.ask("archive old");
+    let path = workspace.path("archive/old/000000012.json");
+    let index = fs::read_to_string(&path).unwrap();
+    let is_intact = || fs::read_to_string(&path).is_ok_and(|now| now == index);
+    // The last two still parse, and one of them even describes the same job.
+    for damaged in [&index[..99], &index.replace("admin", "admim"), &index.replace("small", "smalm")] {
+        fs::write(&path, damaged).unwrap();
+        workspace.ask("archive old");
+        assert!(is_intact(), "{damaged}");
+    }
+
+    workspace.run("cluster down --dir pool");
+    fs::write(&path, "").unwrap();
+    workspace.run("cluster up --dir other --hosts 2 --archive archive");
+    workspace.run("submit job.toml --id old --set seed=2 --dir other");
+    assert!(workspace.try_run("archive old --dir other").stderr.contains("holds a different job"));
+    workspace.run("cluster down --dir other");
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    wait_until("the index to be repaired unasked", is_intact);
     assert_eq!(workspace.ask("restore old --id again")["digest"], workspace.ask("status old")["digest"]);
 }
 

@@ -10,7 +10,7 @@ use serde_json::Value;
 use crate::support::{Background, PROGRAM, Workspace, wait_until};
 
 /// The status of one HTTP request.
-fn status_of(address: &str, method: &str, path: &str, token: &str, body: &str) -> u16 {
+pub fn status_of(address: &str, method: &str, path: &str, token: &str, body: &str) -> u16 {
     let mut stream = TcpStream::connect(address).unwrap();
     let headers = format!("Host: pool\r\nAuthorization: Bearer {token}\r\nContent-Type: application/json");
     // A server that has refused may stop reading.
@@ -41,11 +41,11 @@ fn operations(job: &str) -> Vec<(String, String)> {
     operations
 }
 
-fn add_user(workspace: &Workspace, name: &str) -> String {
+pub fn add_user(workspace: &Workspace, name: &str) -> String {
     workspace.run(&format!("user add {name} --dir pool"))[0]["token"].as_str().unwrap().to_owned()
 }
 
-fn sign_in(workspace: &mut Workspace, token: &str) {
+pub fn sign_in(workspace: &mut Workspace, token: &str) {
     workspace
         .environment
         .extend([("TRIMTAB_URL", workspace.listing("pool").url), ("TRIMTAB_TOKEN", token.into())]);

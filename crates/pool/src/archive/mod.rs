@@ -8,10 +8,11 @@
 //! Invariants:
 //! - An index is written after every file that it leads to, so the newest index can always be restored.
 //! - Only what a newer index has left behind is removed, so a slow writer cannot harm a faster one.
-//! - Nothing read back is believed unless it matches the hash in its name.
+//! - Nothing read back is believed unless it matches the hash in its name, or an index its checksum.
 //! - What one job has archived is never replaced by another that has the same id.
 
 mod check;
+mod index;
 mod restore;
 mod watch;
 
@@ -24,13 +25,13 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
-use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId};
 use trimtab_checkpoint::saved::{Manifest, ManifestError};
-use trimtab_coordinator::{JobView, Leader, LeaderError, SavedStep, Submission};
+use trimtab_coordinator::{JobView, Leader, LeaderError, SavedStep};
 
 use self::check::Pace;
+use self::index::Index;
 use crate::api::Archived;
 
 const FILES_AT_ONCE: usize = 4;
@@ -46,19 +47,6 @@ pub(crate) enum ArchiveError {
     Format(#[from] ManifestError),
     #[error(transparent)]
     Pool(#[from] LeaderError),
-}
-
-#[derive(Serialize, Deserialize)]
-struct Index {
-    #[serde(rename = "card")]
-    submission: Submission,
-    manifest: String,
-}
-
-impl Index {
-    fn manifest_id(&self) -> Result<FileId, ArchiveError> {
-        FileId::parse(&self.manifest).ok_or_else(|| ArchiveError::Damaged(self.manifest.clone()))
-    }
 }
 
 /// Cheap to clone.
@@ -102,9 +90,7 @@ impl Archive {
         let copies: Vec<_> = missing.iter().map(|file| self.copy_out(&saved, file)).collect();
         stream::iter(copies).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
 
-        let index = Index { submission: job.submission, manifest: saved.manifest_id().to_string() };
-        let index = serde_json::to_vec_pretty(&index).expect("plain data always encodes");
-        self.0.put(&index_path(id, step), index.into()).await?;
+        self.write_index(job.submission, saved.manifest_id()).await?;
 
         let old_indices =
             self.steps(id).await?.into_iter().filter(|&old| old < step).map(|old| index_path(id, old));
@@ -151,23 +137,20 @@ impl Archive {
     }
 
     /// How far the archive has this job; 0 if not at all. Fails if another pool's job has taken its id.
+    /// A damaged index is repaired on the way.
     async fn newest_step(&self, leader: &Leader, job: &JobView) -> Result<u64, ArchiveError> {
         let id = &job.id;
-        if let Some(index) = self.newest_index(id).await?
-            && !self.is_same_job(leader, job, &index).await?
-        {
+        let is_ours = match self.newest_index(id).await {
+            Ok(Some(index)) => self.is_same_job(leader, job, &index).await?,
+            Ok(None) => true,
+            Err(ArchiveError::Damaged(_)) => self.repair_index(leader, job).await?,
+            Err(error) => return Err(error),
+        };
+        if !is_ours {
             let taken = format!("the archive holds a different job with the id {id}");
             return Err(LeaderError::Conflict(taken).into());
         }
         Ok(self.steps(id).await?.last().copied().unwrap_or(0))
-    }
-
-    async fn newest_index(&self, id: &JobId) -> Result<Option<Index>, ArchiveError> {
-        let Some(path) = self.steps(id).await?.last().map(|&step| index_path(id, step)) else {
-            return Ok(None);
-        };
-        let bytes = self.0.get(&path).await?.bytes().await?;
-        serde_json::from_slice(&bytes).map_err(|error| ArchiveError::Damaged(format!("{path} ({error})")))
     }
 
     /// One job file gives other weights under another arithmetic, which only the manifests name.

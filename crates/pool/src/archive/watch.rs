@@ -91,7 +91,7 @@ impl Archive {
     }
 
     async fn check(&self, id: &JobId, findings: &Findings) -> Result<(), ArchiveError> {
-        if !self.steps(id).await?.is_empty() {
+        if !self.steps(id).await?.is_empty() || !self.files(id).await?.is_empty() {
             let damaged = self.damaged_files(id, Pace::Gentle).await?;
             findings.lock().insert(id.clone(), damaged);
         }

@@ -10,7 +10,7 @@ use trimtab_train::footprint;
 
 use super::Server;
 use super::error::ApiError;
-use super::export::resolve_init;
+use super::init_weights::{InitSource, check_may_read};
 use crate::api::{Estimate, HostNeeds, Role, User};
 
 /// A job that does not say how many hosts it wants gets the pool, up to this many.
@@ -18,13 +18,22 @@ const DEFAULT_HOSTS_MAX: usize = 8;
 /// Reading more would keep the client waiting. Hosts check every page as they read it, whatever the size.
 const CHECKED_TOKENS_MAX: u64 = 1 << 30;
 
-/// Parses a job file, binds it to its data, and refuses it if it could never run here.
+/// A job that may be queued.
+pub(super) struct Admitted {
+    /// Without its `[init]` section, if that is `init_source`.
+    pub job: Job,
+    pub init_source: Option<InitSource>,
+    pub data: Dataset,
+    pub estimate: Estimate,
+}
+
+/// Parses a job file, binds it to its data, and refuses it if it could never run here. Writes nothing.
 pub(super) async fn admit(
     server: &Server,
     leader: &Leader,
     caller: &User,
     job_file: String,
-) -> Result<(Job, Estimate), ApiError> {
+) -> Result<Admitted, ApiError> {
     if server.data_roots.is_empty() && !server.is_on_loopback && caller.role != Role::Admin {
         return Err(ApiError::forbidden(
             "this pool has no --data-root, so only administrators may submit; ask one to set it",
@@ -39,17 +48,16 @@ pub(super) async fn admit(
     spec.hosts.get_or_insert(hosts.len().min(DEFAULT_HOSTS_MAX).max(spec.min_hosts()));
     let (roots, path) = (server.data_roots.clone(), spec.data.path.clone());
     let data = on_disk(server, move || open_checked(&roots.resolve("data.path", &path)?)).await?;
-    if let Some(init) = &mut spec.init {
-        resolve_init(leader, caller, init, data.path()).await?;
-    }
-    let roots = server.data_roots.clone();
+    let init_source = InitSource::take(leader, caller, &mut spec)?;
+    let (roots, reader) = (server.data_roots.clone(), (leader.clone(), caller.clone()));
     let bind = move || {
         if let Some(path) = spec.init.as_mut().and_then(|init| init.path.as_mut()) {
             *path = roots.resolve("init.path", path)?;
+            check_may_read(&reader.0, &reader.1, &path.canonicalize().unwrap_or_default())?;
         }
-        Job::bind(spec, &data).map_err(ApiError::invalid)
+        Ok((Job::bind(spec, &data).map_err(ApiError::invalid)?, data))
     };
-    let job = on_disk(server, bind).await?;
+    let (job, data) = on_disk(server, bind).await?;
     // A host that is away may come back, but one that only serves its disk takes no copy of a new step.
     let may_train = |host: &&HostView| host.info.as_ref().is_none_or(|info| info.threads > 0);
     if job.spec.save.copies < 2 && leader.hosts().iter().filter(may_train).count() > 1 {
@@ -59,7 +67,7 @@ pub(super) async fn admit(
     }
     let estimate = estimate(&job);
     check_room(estimate.wanted, &hosts)?;
-    Ok((job, estimate))
+    Ok(Admitted { job, init_source, data, estimate })
 }
 
 fn open_checked(path: &Path) -> Result<Dataset, ApiError> {
@@ -71,7 +79,7 @@ fn open_checked(path: &Path) -> Result<Dataset, ApiError> {
     Ok(data)
 }
 
-async fn on_disk<T: Send + 'static>(
+pub(super) async fn on_disk<T: Send + 'static>(
     server: &Server,
     work: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
 ) -> Result<T, ApiError> {

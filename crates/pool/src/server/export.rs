@@ -1,35 +1,58 @@
-//! A saved step as a Hugging Face model: file by file to a client, or into a folder for `init.job`.
+//! A saved step as a Hugging Face model: file by file.
 //!
 //! The step stays pinned while its weights stream, so a running job goes on saving, and the server
 //! holds a few chunks at a time. A chunk that cannot be read breaks the stream short of its length.
+//!
+//! Each user has a limit of their own on downloads, so nobody can block another's. A download ends when its
+//! token is revoked, and the listener closes one that is not being read.
 
-use std::path::{Path as FsPath, PathBuf};
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
-use tokio::io::AsyncWriteExt;
-use trimtab_coordinator::{JobView, Leader, SavedStep};
-use trimtab_data::{Dataset, StagedFolder};
-use trimtab_job::{InitConfig, Job};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use trimtab_coordinator::SavedStep;
+use trimtab_data::Dataset;
+use trimtab_job::Job;
 use trimtab_train::{Pieces, exported_bytes};
 use trimtab_weights::{ExportFile, config_json, safetensors_header, tokenizer_config_json};
 
 use super::Server;
 use super::error::{ApiError, Path, Query};
 use super::jobs::find_own;
+use super::users::authenticate;
 use crate::api::{EXPORTED_STEP_HEADER, ExportQuery, User};
 
 const CHUNKS_IN_FLIGHT: usize = 8;
-/// Inside a data set's folder, which every host that can run the job can read.
-const INIT_FOLDER: &str = "init";
+/// Each holds a few chunks in memory, and keeps a whole step on the hosts' disks.
+const DOWNLOADS_PER_USER_MAX: usize = 4;
 
 type Contents = BoxStream<'static, Result<Bytes, ApiError>>;
+
+/// The downloads under way, by user.
+#[derive(Default)]
+pub(super) struct Downloads(Mutex<BTreeMap<String, Weak<Semaphore>>>);
+
+impl Downloads {
+    fn admit(&self, caller: &User) -> Result<OwnedSemaphorePermit, ApiError> {
+        let mut users = self.0.lock();
+        users.retain(|_, running| running.strong_count() > 0);
+        let running = users.get(&caller.user).and_then(Weak::upgrade);
+        let running = running.unwrap_or_else(|| Arc::new(Semaphore::new(DOWNLOADS_PER_USER_MAX)));
+        users.insert(caller.user.clone(), Arc::downgrade(&running));
+        running.try_acquire_owned().map_err(|_| {
+            let message = format!("a user may run {DOWNLOADS_PER_USER_MAX} exports at a time; try again");
+            ApiError::new(StatusCode::TOO_MANY_REQUESTS, message)
+        })
+    }
+}
 
 /// Download one file of a saved step as a Hugging Face model
 #[utoipa::path(
@@ -47,6 +70,7 @@ type Contents = BoxStream<'static, Result<Bytes, ApiError>>;
 pub(super) async fn export(
     State(server): State<Server>,
     caller: User,
+    request_headers: HeaderMap,
     Path((job, name)): Path<(String, String)>,
     Query(ExportQuery { step }): Query<ExportQuery>,
 ) -> Result<Response, ApiError> {
@@ -58,12 +82,12 @@ pub(super) async fn export(
             ExportFile::ALL.map(ExportFile::name).join(", ")
         ))
     })?;
-    let busy = |_| ApiError::new(StatusCode::TOO_MANY_REQUESTS, "too many exports are running; try again");
-    let turn = server.exports.clone().try_acquire_owned().map_err(busy)?;
+    let permit = server.downloads.admit(&caller)?;
     let saved = Arc::new(leader.open(&id, step).await?);
     let (bytes, contents) = contents(&saved, file).await?;
-    let contents = contents.inspect(move |_| {
-        let _until_the_stream_ends = &turn;
+    let contents = contents.map(move |bytes| {
+        let _until_the_stream_ends = &permit;
+        authenticate(&request_headers, &server).and(bytes)
     });
     let headers = [
         (header::CONTENT_TYPE.as_str(), "application/octet-stream".to_owned()),
@@ -74,7 +98,7 @@ pub(super) async fn export(
 }
 
 /// A file's size, and its bytes.
-async fn contents(saved: &Arc<SavedStep>, file: ExportFile) -> Result<(u64, Contents), ApiError> {
+pub(super) async fn contents(saved: &Arc<SavedStep>, file: ExportFile) -> Result<(u64, Contents), ApiError> {
     let job = saved.job();
     let once = |bytes: Vec<u8>| stream::once(future::ok(bytes.into()));
     let whole = match file {
@@ -102,7 +126,7 @@ fn weights(saved: Arc<SavedStep>) -> Contents {
     weights.inspect_err(|error| tracing::warn!(%error, "an export broke off")).boxed()
 }
 
-async fn tokenizer(job: Arc<Job>) -> Result<Vec<u8>, ApiError> {
+pub(super) async fn tokenizer(job: Arc<Job>) -> Result<Vec<u8>, ApiError> {
     let read = move || {
         let data = Dataset::open(&job.spec.data.path)?;
         job.check_data(&data)?;
@@ -113,67 +137,4 @@ async fn tokenizer(job: Arc<Job>) -> Result<Vec<u8>, ApiError> {
     read.map_err(|error| {
         ApiError::conflict(format!("the tokenizer is kept with the job's data, and {error}"))
     })
-}
-
-/// Turns `init.job` and `init.step` into `init.path`, by exporting that step beside the new job's
-/// data. The new job then depends on the old one no more.
-pub(super) async fn resolve_init(
-    leader: &Leader,
-    caller: &User,
-    init: &mut InitConfig,
-    data_folder: &FsPath,
-) -> Result<(), ApiError> {
-    let (Some(job), Some(step)) = (init.job.take(), init.step.take()) else { return Ok(()) };
-    let blame = |error: ApiError| ApiError::new(error.status, format!("`init.job`: {error}"));
-    let source = find_own(leader, caller, &job).map_err(blame)?;
-    let name = init_folder_name(leader, &source, step).await.map_err(blame)?;
-    let folder = data_folder.join(INIT_FOLDER).join(name);
-    if !tokio::fs::try_exists(&folder).await.unwrap_or(false) {
-        let saved = leader.open(&source.id, Some(step)).await.map_err(|error| blame(error.into()))?;
-        // Detached, so that a large model is there for the client's next try if this one times out.
-        let written =
-            tokio::spawn(write_folder(Arc::new(saved), folder.clone())).await.map_err(ApiError::internal)?;
-        if !tokio::fs::try_exists(&folder).await.unwrap_or(false) {
-            written.map_err(blame)?;
-        }
-    }
-    init.path = Some(folder);
-    Ok(())
-}
-
-/// Named by the step's digest, since another version of the arithmetic gives the same job other weights; and by
-/// the job file, since every user sees digests and should not be able to guess the name.
-async fn init_folder_name(leader: &Leader, source: &JobView, step: u64) -> Result<String, ApiError> {
-    let record = leader.steps(&source.id, step, 1).await?.pop().ok_or_else(|| {
-        ApiError::not_found(format!(
-            "step {step} is not saved; job {} has saved {}",
-            source.id, source.saved_step
-        ))
-    })?;
-    let name = blake3::keyed_hash(source.submission.job.fingerprint().as_bytes(), record.digest.as_bytes());
-    Ok(format!("{:.16}-step-{step}", name.to_hex()))
-}
-
-async fn write_folder(saved: Arc<SavedStep>, folder: PathBuf) -> Result<(), ApiError> {
-    let unwritable = |error: &dyn std::error::Error| {
-        ApiError::invalid(format!(
-            "{} cannot be written ({error}); export the step yourself, and set init.path",
-            folder.display()
-        ))
-    };
-    let staged = StagedFolder::create(&folder).map_err(|error| unwritable(&error))?;
-    for file in ExportFile::ALL {
-        let (_, mut contents) = contents(&saved, file).await?;
-        let mut out = tokio::fs::File::create(staged.path().join(file.name()))
-            .await
-            .map_err(|error| unwritable(&error))?;
-        while let Some(bytes) = contents.try_next().await? {
-            out.write_all(&bytes).await.map_err(|error| unwritable(&error))?;
-        }
-        out.flush().await.map_err(|error| unwritable(&error))?;
-    }
-    let finished = tokio::task::spawn_blocking(|| staged.finish(ExportFile::Config.name()))
-        .await
-        .map_err(ApiError::internal)?;
-    finished.map_err(|error| unwritable(&error))
 }

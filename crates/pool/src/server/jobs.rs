@@ -5,10 +5,12 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use trimtab_checkpoint::JobId;
 use trimtab_coordinator::{DesiredState, JobView, Leader};
+use trimtab_job::Job;
 
 use super::Server;
-use super::admission::admit;
+use super::admission::{Admitted, admit, on_disk};
 use super::error::{ApiError, Body, Path, Reply};
+use super::init_weights::{folder_of, remove_if_unused};
 use crate::api::{
     Estimate, JobState, JobStatus, QueueEntry, Submission, UnconfirmedJob, UnconfirmedState, User,
 };
@@ -97,7 +99,7 @@ pub(super) async fn submit(
 ) -> Reply<JobStatus> {
     let leader = server.leader()?;
     let id: JobId = submission.id.unwrap_or_else(fresh_job_id).try_into().map_err(ApiError::invalid)?;
-    let (job, _) = admit(&server, &leader, &caller, submission.job_file).await?;
+    let admitted = admit(&server, &leader, &caller, submission.job_file).await?;
     let is_another =
         |view: &&JobView| view.submission.user == caller.user && !view.state.has_ended() && view.id != id;
     if leader.jobs().iter().filter(is_another).count() >= LIVE_JOBS_PER_USER_MAX {
@@ -105,10 +107,34 @@ pub(super) async fn submit(
             "a user may have {LIVE_JOBS_PER_USER_MAX} unfinished jobs; wait, or cancel some"
         )));
     }
-    let view = leader.submit(&id, &caller.user, job).await?;
+    // Detached, so that a request that times out still ends with either a job or no exported weights.
+    let queued = tokio::spawn(queue(server, leader.clone(), caller.clone(), id.clone(), admitted));
+    let view = queued.await.map_err(ApiError::internal)??;
     tracing::info!(by = caller.user, job = %id, "submitted");
     leader.check_current(&view)?;
     Ok(Json((&view).into()))
+}
+
+async fn queue(
+    server: Server,
+    leader: Leader,
+    caller: User,
+    id: JobId,
+    Admitted { mut job, init_source, data, .. }: Admitted,
+) -> Result<JobView, ApiError> {
+    let Some(source) = init_source else { return Ok(leader.submit(&id, &caller.user, job).await?) };
+    let folder = source.folder(&server, &caller, &id, &data);
+    let queued = async {
+        job.spec.init = Some(source.export(&leader, &job, &folder).await?);
+        let job = on_disk(&server, move || Job::bind(job.spec, &data).map_err(ApiError::invalid)).await?;
+        Ok::<_, ApiError>(leader.submit(&id, &caller.user, job).await?)
+    };
+    let queued = queued.await;
+    // After any other error the job may have been queued all the same.
+    if queued.as_ref().is_err_and(|error| error.status.is_client_error()) {
+        remove_if_unused(&leader, &folder, None).await;
+    }
+    queued
 }
 
 /// Check a job and say what it needs, without queueing it
@@ -119,7 +145,12 @@ pub(super) async fn estimate(
     Body(submission): Body<Submission>,
 ) -> Reply<Estimate> {
     submission.id.map(JobId::try_from).transpose().map_err(ApiError::invalid)?;
-    Ok(Json(admit(&server, &server.leader()?, &caller, submission.job_file).await?.1))
+    let leader = server.leader()?;
+    let admitted = admit(&server, &leader, &caller, submission.job_file).await?;
+    if let Some(source) = &admitted.init_source {
+        source.open_for(&leader, &admitted.job).await?;
+    }
+    Ok(Json(admitted.estimate))
 }
 
 /// Show one job, by id or by name
@@ -185,9 +216,14 @@ pub(super) async fn delete(
     Path(job): Path<String>,
 ) -> Result<StatusCode, ApiError> {
     let leader = server.leader()?;
-    let JobView { id, state, .. } = find_own(&leader, &caller, &job)?;
+    let view = find_own(&leader, &caller, &job)?;
+    let (id, state) = (view.id.clone(), view.state);
     if !state.has_ended() {
         return Err(ApiError::conflict(format!("job {id} is {state}; run `trimtab cancel {id}` first")));
+    }
+    // First, since a request that is repeated after the next line no longer finds the job.
+    if let Some(folder) = folder_of(&view) {
+        remove_if_unused(&leader, folder, Some(&id)).await;
     }
     leader.desired_state(&id, DesiredState::Delete).await?;
     tracing::info!(by = caller.user, job = %id, "deleted");

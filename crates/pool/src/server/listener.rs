@@ -3,8 +3,10 @@
 //! Invariants:
 //! - Plain HTTP is served on loopback only.
 //! - Connections are bounded in number, and one that does not get on with its handshake or its headers is closed.
+//! - So is one whose client has stopped reading, since its answer holds memory and may pin a saved step.
 
 use std::path::PathBuf;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +20,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
 
 use super::ServeError;
@@ -27,7 +30,9 @@ const CONNECTIONS_MAX: usize = 2048;
 /// For the TLS handshake, for a request's headers, and for an idle connection.
 const OPENING_TIMEOUT: Duration = Duration::from_secs(10);
 const HEADER_BYTES_MAX: usize = 32 << 10;
-/// A client that never reads its answer gives up its place in the end.
+/// How long a client may read nothing of an answer.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A client that reads very slowly gives up its place in the end.
 const CONNECTION_AGE_MAX: Duration = Duration::from_secs(3600);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -80,10 +85,17 @@ pub(super) async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, rout
 
 async fn open(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router) {
     let _ = stream.set_nodelay(true);
+    let stream = with_write_timeout(stream);
     let Some(tls) = tls else { return converse(stream, router).await };
     if let Ok(Ok(stream)) = timeout(OPENING_TIMEOUT, tls.accept(stream)).await {
         converse(stream, router).await;
     }
+}
+
+fn with_write_timeout<Stream: AsyncRead + AsyncWrite>(stream: Stream) -> Pin<Box<TimeoutStream<Stream>>> {
+    let mut stream = TimeoutStream::new(stream);
+    stream.set_write_timeout(Some(WRITE_TIMEOUT));
+    Box::pin(stream)
 }
 
 async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, router: Router) {
@@ -94,5 +106,22 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, 
         .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
     if let Err(error) = connection.await {
         tracing::debug!("an API connection ended: {error}");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncWriteExt;
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_whose_client_stops_reading_is_closed() {
+        let router = Router::new().route("/", axum::routing::get(async || vec![0_u8; 1 << 20]));
+        let ((mut client, server), start) = (tokio::io::duplex(1024), Instant::now());
+        client.write_all(b"GET / HTTP/1.1\r\nHost: pool\r\n\r\n").await.unwrap();
+        timeout(2 * WRITE_TIMEOUT, converse(with_write_timeout(server), router)).await.unwrap();
+        assert!(start.elapsed() >= WRITE_TIMEOUT);
     }
 }

@@ -15,6 +15,7 @@ mod export;
 mod forward;
 mod history;
 mod hosts;
+mod init_weights;
 mod jobs;
 mod listener;
 mod long_tasks;
@@ -43,8 +44,6 @@ use crate::client::transport::http_client;
 
 /// Pages of history take tens of megabytes each to build.
 const HEAVY_READS_MAX: usize = 8;
-/// Each holds a few chunks in memory, and keeps a whole step on the hosts' disks.
-const EXPORTS_MAX: usize = 16;
 
 /// How a server's API is set up.
 pub struct ApiConfig {
@@ -83,7 +82,7 @@ pub(crate) struct Server {
     /// For forwarding to the leader.
     http: reqwest::Client,
     heavy_reads: Arc<Semaphore>,
-    exports: Arc<Semaphore>,
+    downloads: Arc<export::Downloads>,
     long_tasks: Arc<LongTasks>,
     summaries: Arc<dashboard::Summaries>,
     recent: Arc<recent::RecentCache>,
@@ -127,7 +126,7 @@ pub async fn serve(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(),
         archive,
         http,
         heavy_reads: Arc::new(Semaphore::new(HEAVY_READS_MAX)),
-        exports: Arc::new(Semaphore::new(EXPORTS_MAX)),
+        downloads: Arc::default(),
         long_tasks: Arc::default(),
         summaries: Arc::default(),
         recent: Arc::default(),

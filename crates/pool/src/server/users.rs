@@ -8,7 +8,7 @@
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use trimtab_coordinator::Account;
 
 use super::Server;
@@ -35,20 +35,18 @@ impl FromRequestParts<Server> for User {
     type Rejection = axum::response::Response;
 
     async fn from_request_parts(parts: &mut Parts, server: &Server) -> Result<Self, Self::Rejection> {
-        authenticate(parts, server).map_err(axum::response::IntoResponse::into_response)
+        authenticate(&parts.headers, server).map_err(axum::response::IntoResponse::into_response)
     }
 }
 
-fn authenticate(parts: &Parts, server: &Server) -> Result<User, ApiError> {
+pub(super) fn authenticate(headers: &HeaderMap, server: &Server) -> Result<User, ApiError> {
     let stranger = || {
         let message =
             "the token is missing, wrong or revoked; an administrator makes one with `trimtab user add`";
         ApiError::new(StatusCode::UNAUTHORIZED, message)
     };
-    let bearer = parts
-        .headers
-        .get(header::AUTHORIZATION)
-        .and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
+    let bearer =
+        headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
     let token = Token::from(bearer.ok_or_else(stranger)?.to_owned());
     if token.hash() == server.admin_token_hash {
         return Ok(User { user: FIRST_ADMIN.into(), role: Role::Admin });

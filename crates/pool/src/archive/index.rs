@@ -1,0 +1,97 @@
+//! A job's index: the one archived file whose name does not hold its hash.
+//!
+//! Invariants:
+//! - An index that does not match its checksum is never believed. Older ones have none, and only have to parse.
+//! - A damaged index is replaced only if no intact manifest beside it belongs to another job.
+
+use object_store::ObjectStoreExt;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::files::{FileId, Kind};
+use trimtab_checkpoint::saved::Manifest;
+use trimtab_coordinator::{JobView, Leader, Submission};
+
+use super::{Archive, ArchiveError, index_path};
+
+const CHECKSUM_KEY: &str = "checksum";
+
+/// Unknown fields are refused, so that damage to the checksum's key cannot pass for an index without one.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Index {
+    #[serde(rename = "card")]
+    pub submission: Submission,
+    manifest: String,
+}
+
+impl Index {
+    pub fn manifest_id(&self) -> Result<FileId, ArchiveError> {
+        FileId::parse(&self.manifest).ok_or_else(|| ArchiveError::Damaged(self.manifest.clone()))
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        // By way of text, so that numbers are hashed as a reader will parse them.
+        let text = serde_json::to_vec(self).expect("plain data always encodes");
+        let mut fields: Value = serde_json::from_slice(&text).expect("it was just encoded");
+        fields[CHECKSUM_KEY] = checksum(&fields);
+        serde_json::to_vec_pretty(&fields).expect("plain data always encodes")
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, String> {
+        let mut fields: Value = serde_json::from_slice(bytes).map_err(|error| error.to_string())?;
+        let stored = fields.as_object_mut().and_then(|fields| fields.remove(CHECKSUM_KEY));
+        if stored.is_some_and(|stored| stored != checksum(&fields)) {
+            return Err("it does not match its checksum".into());
+        }
+        serde_json::from_value(fields).map_err(|error| error.to_string())
+    }
+}
+
+fn checksum(fields: &Value) -> Value {
+    blake3::hash(fields.to_string().as_bytes()).to_string().into()
+}
+
+impl Archive {
+    pub(super) async fn write_index(
+        &self,
+        submission: Submission,
+        manifest: &FileId,
+    ) -> Result<(), ArchiveError> {
+        let index = Index { submission, manifest: manifest.to_string() };
+        self.0.put(&index_path(&manifest.job, manifest.step), index.encode().into()).await?;
+        Ok(())
+    }
+
+    pub(super) async fn newest_index(&self, id: &JobId) -> Result<Option<Index>, ArchiveError> {
+        let Some(path) = self.steps(id).await?.last().map(|&step| index_path(id, step)) else {
+            return Ok(None);
+        };
+        let index = Index::decode(&self.0.get(&path).await?.bytes().await?);
+        index.map(Some).map_err(|why| ArchiveError::Damaged(format!("{path} ({why})")))
+    }
+
+    /// Writes the newest index again from the pool's record of `job` and the archived manifest, or removes it if
+    /// that manifest is damaged too. Returns false, and changes nothing, if the archived files are another job's.
+    pub(super) async fn repair_index(&self, leader: &Leader, job: &JobView) -> Result<bool, ArchiveError> {
+        let Some(step) = self.steps(&job.id).await?.pop_last() else { return Ok(true) };
+        let mut newest_intact = None;
+        for name in self.files(&job.id).await?.into_iter().rev() {
+            if name.kind == Kind::Manifest && name.step <= step && newest_intact.is_none() {
+                newest_intact = match self.read(&name).await {
+                    Err(ArchiveError::Damaged(_)) => None,
+                    file => Some((Manifest::from_file(&file?)?, name)),
+                };
+            }
+        }
+        let ours = leader.open(&job.id, None).await?;
+        let identity = |manifest: &Manifest| (manifest.fingerprint, manifest.numerics);
+        match newest_intact {
+            Some((manifest, _)) if identity(&manifest) != identity(ours.manifest()) => return Ok(false),
+            Some((_, name)) if name.step == step => self.write_index(job.submission.clone(), &name).await?,
+            _ => self.0.delete(&index_path(&job.id, step)).await?,
+        }
+        tracing::warn!(job = %job.id, "the archive's index of step {step} was damaged, and is replaced");
+        Ok(true)
+    }
+}
