@@ -17,7 +17,7 @@ static SAVED: LazyLock<[(Job, Vec<(u32, Bytes)>); 4]> = LazyLock::new(|| {
         let spec = JobSpec::parse(include_str!("../seeds/job_file/small.toml"), &sets).unwrap();
         let job = Job::bind(spec, &DATA).unwrap();
         let output = train(&job, None, 1).unwrap();
-        (job, output.chunks.into_iter().map(|(index, range)| (index, output.bytes.slice(range))).collect())
+        (job, output.chunks.into_iter().map(|(index, bytes, _)| (index, bytes)).collect())
     })
 });
 

@@ -7,7 +7,7 @@ use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::FileId;
-use trimtab_checkpoint::saved::{Manifest, cut_shards, history, state_digest};
+use trimtab_checkpoint::saved::{Manifest, history, state_digest};
 use trimtab_collectives::Lane;
 use trimtab_data::Dataset;
 use trimtab_job::Job;
@@ -152,18 +152,15 @@ async fn recompute(saved: &SavedStep) -> Result<blake3::Hash, String> {
         }
         before = Some((previous.step, chunks));
     }
-    let work = step_alone(saved.manifest_id().job.clone(), job, before);
+    let work = step_alone(job, before);
     config.platform.compute(work).await.map_err(|crash| crash.to_string())?.map_err(|error| error.to_string())
 }
 
 async fn step_alone(
-    id: JobId,
     job: Arc<Job>,
     before: Option<(u64, Vec<(u32, Bytes)>)>,
 ) -> Result<blake3::Hash, TrainError> {
     let data = Arc::new(Dataset::open(&job.spec.data.path)?);
     let output = Trainer::start(job, data, Lane::solo(), 1, before).await?.step().await?;
-    let shards: Vec<_> =
-        cut_shards((&id, output.step, 0), &output.pieces, &output.bytes).map(|(shard, _)| shard).collect();
-    Ok(state_digest(output.step, shards.iter().flat_map(|shard| &shard.chunks)))
+    Ok(state_digest(output.step, output.chunks.iter().map(|(index, _, hash)| (*index, *hash))))
 }

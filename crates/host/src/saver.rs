@@ -11,10 +11,11 @@
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use trimtab_checkpoint::files::{BlobStoreError, File, FileError};
+use trimtab_checkpoint::files::{BlobStoreError, File, FileError, FileId, Kind};
 use trimtab_checkpoint::sabotage::{Bug, planted};
-use trimtab_checkpoint::saved::{Shard, cut_shards};
+use trimtab_checkpoint::saved::{ChangedChunk, HashedChunk, Shard, pack_shards};
 use trimtab_collectives::Lane;
 
 use super::{
@@ -25,11 +26,14 @@ use super::{
 };
 use trimtab_protocol::{Assignment, CommitAck, Fault, Report};
 use trimtab_train as train;
-use trimtab_train::{HostReport, StepOutput, StepSummary};
+use trimtab_train::{HostReport, Pieces, StepOutput, StepSummary};
 
 /// Buffers of ever new sizes, such as history's, pile up in an allocator that keeps freed memory. Counted in steps,
 /// since a step pays to get its own back.
 const RELEASE_MEMORY_EVERY_STEPS: u64 = 256;
+/// Enough to keep the disks and the link busy while the next shard is packed. This times a shard's size is all the
+/// extra memory that saving takes, here and on each partner.
+const SHARDS_IN_FLIGHT: usize = 4;
 
 /// One host's word that its part of a step is durable.
 #[derive(Serialize, Deserialize)]
@@ -59,19 +63,11 @@ impl<'a> Saver<'a> {
 
     /// Returns once the step is committed.
     pub async fn save(&mut self, output: StepOutput, line: &mut Line) -> Result<CommitAck, Fault> {
-        let Assignment { generation, members, .. } = self.assignment;
-        let StepOutput { step, pieces: chunks, bytes, summary, report } = output;
+        let Assignment { members, .. } = self.assignment;
+        let StepOutput { step, chunks, summary, report } = output;
         tracing::debug!(target: "phase", step, phase = "write");
-        let mut shards = Vec::new();
-        for (shard, file) in cut_shards((&generation.job, step, generation.number), &chunks, &bytes) {
-            // The benchmark's build, which shows what saving costs, keeps only records and manifests.
-            if !cfg!(feature = "no-save") {
-                self.put(&file).await?;
-                self.retire_state(&file);
-            }
-            shards.push(shard);
-        }
-        drop(bytes);
+        let shards = self.write_shards(step, chunks).await?;
+        shards.iter().for_each(|shard| self.retire_state(&shard.file));
 
         let acknowledgement = encode(&Acknowledgement { step, shards, report });
         let gathered =
@@ -140,7 +136,7 @@ impl<'a> Saver<'a> {
         // from a committed one that absent hosts hold, and must wait for hosts that may be gone for good.
         try_join_all([&entry.records, &entry.ledgers].map(|file| self.put(file))).await?;
         self.put(&entry.manifest).await?;
-        self.retire_state(&entry.manifest);
+        self.retire_state(entry.manifest.id());
         for file in entry.absorbed {
             self.retention.retire(file, step - 1);
         }
@@ -153,6 +149,24 @@ impl<'a> Saver<'a> {
         .await;
         // The coordinator answers or ends the generation, and a silent coordinator ends it too.
         line.commit_acks.recv().await.ok_or_else(|| Fault::Refused("the generation has ended".into()))
+    }
+
+    async fn write_shards(&self, step: u64, chunks: Vec<HashedChunk>) -> Result<Vec<Shard>, Fault> {
+        let Assignment { generation, job, .. } = self.assignment;
+        let to_file =
+            |content| File::new(generation.job.clone(), step, generation.number, Kind::Shard, content);
+        let write = |packed: Result<(Shard, File), ChangedChunk>| async move {
+            let (shard, file) = packed.map_err(|ChangedChunk(index)| {
+                let chunk = Pieces::of(job).describe(index);
+                Fault::Refused(format!("{chunk} changed in this host's memory while it waited to be saved"))
+            })?;
+            // The benchmark's build, which shows what saving costs, keeps only records and manifests.
+            if !cfg!(feature = "no-save") {
+                self.put(&file).await?;
+            }
+            Ok(shard)
+        };
+        stream::iter(pack_shards(chunks, to_file)).map(write).buffered(SHARDS_IN_FLIGHT).try_collect().await
     }
 
     /// Shared access, so that several files can be in flight.
@@ -173,10 +187,10 @@ impl<'a> Saver<'a> {
     }
 
     /// A step's state outlives it by one step, so that `verify` can recompute the next from it.
-    fn retire_state(&mut self, file: &File) {
-        let step = file.id().step;
+    fn retire_state(&mut self, file: &FileId) {
+        let step = file.step;
         if !self.assignment.job.spec.save.keeps(step) {
-            self.retention.retire(file.id().clone(), step + 1);
+            self.retention.retire(file.clone(), step + 1);
         }
     }
 }

@@ -76,7 +76,7 @@ async fn take_step(
     let (record, _) = close_books(job, outputs.first().context("no hosts")?.summary.clone(), &ids, reports)?;
     let pieces = outputs
         .iter()
-        .flat_map(|output| output.pieces.iter().map(|(piece, at)| (*piece, output.bytes.slice(at.clone()))));
+        .flat_map(|output| output.chunks.iter().map(|(index, bytes, _)| (*index, bytes.clone())));
     Ok((record, pieces.collect::<BTreeMap<_, _>>().into_iter().collect()))
 }
 

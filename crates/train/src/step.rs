@@ -30,10 +30,8 @@ use super::{TrainError, Trainer};
 pub struct StepOutput {
     /// Counts from 1.
     pub step: u64,
-    /// The pieces whose home is this rank, and where each lies in `bytes`.
-    pub pieces: Vec<(u32, Range<usize>)>,
-    /// Those pieces, end to end.
-    pub bytes: Bytes,
+    /// The checkpoint chunks that this rank saves: index, bytes and BLAKE3 hash. The saver drops each as soon as it can.
+    pub chunks: Vec<(u32, Bytes, blake3::Hash)>,
     /// The same on all ranks.
     pub summary: StepSummary,
     /// For rank 0 to close the books with.
@@ -286,6 +284,9 @@ impl Trainer {
         self.watch.enter(Phase::Saving);
         let (step, Ledger { books, spilled, drops, sources, .. }) = (record.step, ledger);
         let (pieces, bytes) = self.state.encode(self.pieces, self.rank, self.hosts);
+        let hashed =
+            |(index, at): (u32, Range<usize>)| (index, bytes.slice(at.clone()), blake3::hash(&bytes[at]));
+        let chunks = pieces.into_iter().map(hashed).collect();
         let (drops, replica_hash) = (encode_drops(drops).into(), self.state.replica_hash());
         let seconds = self.watch.take();
         let report = HostReport {
@@ -304,7 +305,7 @@ impl Trainer {
             source_names: self.source_names.clone(),
             speeds: self.pace.speeds().to_vec(),
         };
-        StepOutput { step, pieces, bytes, summary, report }
+        StepOutput { step, chunks, summary, report }
     }
 
     /// A running total.

@@ -8,7 +8,6 @@
 use std::ops::Range;
 
 use blake3::Hash;
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Segment, history::CHAIN_START};
@@ -19,8 +18,6 @@ use crate::{
 
 /// Raised whenever the layout of any saved file changes.
 const FORMAT: u32 = 2;
-/// Small enough that hashing or repairing one shard holds nothing else up for long.
-const SHARD_BYTES_TARGET: usize = 64 << 20;
 
 /// One chunk of the state, such as an expert with its optimizer moments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,7 +100,8 @@ impl Manifest {
 
     /// The digest of the state.
     pub fn digest(&self) -> Hash {
-        state_digest(self.step, self.shards.iter().flat_map(|shard| &shard.chunks))
+        let chunks = self.shards.iter().flat_map(|shard| &shard.chunks);
+        state_digest(self.step, chunks.map(|chunk| (chunk.index, chunk.hash)))
     }
 
     /// The files of the state.
@@ -123,59 +121,13 @@ impl Manifest {
 }
 
 /// The digest of a step's state. The step stands for the position in the data, which it decides.
-pub fn state_digest<'a>(step: u64, chunks: impl Iterator<Item = &'a Chunk>) -> Hash {
-    let mut chunks: Vec<&Chunk> = chunks.collect();
-    chunks.sort_by_key(|chunk| chunk.index);
+pub fn state_digest(step: u64, chunk_hashes: impl IntoIterator<Item = (u32, Hash)>) -> Hash {
+    let mut chunk_hashes: Vec<(u32, Hash)> = chunk_hashes.into_iter().collect();
+    chunk_hashes.sort_by_key(|(index, _)| *index);
     let mut hasher = blake3::Hasher::new_derive_key("trimtab state digest");
     hasher.update(&step.to_le_bytes());
-    for chunk in chunks {
-        hasher.update(&chunk.index.to_le_bytes()).update(chunk.hash.as_bytes());
+    for (index, hash) in chunk_hashes {
+        hasher.update(&index.to_le_bytes()).update(hash.as_bytes());
     }
     hasher.finalize()
-}
-
-/// Cuts one host's chunks, which lie end to end in `bytes`, into shards. Each is hashed when it is taken.
-pub fn cut_shards<'a>(
-    (job, step, generation): (&'a JobId, u64, u64),
-    mut chunks: &'a [(u32, Range<usize>)],
-    bytes: &'a Bytes,
-) -> impl Iterator<Item = (Shard, File)> + 'a {
-    std::iter::from_fn(move || {
-        let start = chunks.first()?.1.start;
-        let fitting = chunks.partition_point(|(_, range)| range.end - start <= SHARD_BYTES_TARGET);
-        let taken = chunks.split_off(..fitting.max(1))?;
-        let end = taken.last()?.1.end;
-        let describe = |(index, range): &(u32, Range<usize>)| Chunk {
-            index: *index,
-            range: (range.start - start) as u64..(range.end - start) as u64,
-            hash: blake3::hash(&bytes[range.clone()]),
-        };
-        let file = File::new(job.clone(), step, generation, Kind::Shard, bytes.slice(start..end));
-        Some((Shard { file: file.id().clone(), chunks: taken.iter().map(describe).collect() }, file))
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_digest_ignores_the_cut_and_sees_every_byte() {
-        let job: JobId = "j".parse().unwrap();
-        let digest = |hosts: &[&[(u32, Range<usize>)]], bytes: Bytes| {
-            let shards: Vec<Shard> = hosts
-                .iter()
-                .flat_map(|chunks| cut_shards((&job, 3, 1), chunks, &bytes))
-                .map(|cut| cut.0)
-                .collect();
-            state_digest(3, shards.iter().flat_map(|shard| &shard.chunks))
-        };
-        let (first, second) = ((0, 0..2), (1, 2..5));
-        let whole = digest(&[&[first.clone(), second.clone()]], "abcde".into());
-        assert_eq!(
-            whole,
-            digest(&[std::slice::from_ref(&second), &[], std::slice::from_ref(&first)], "abcde".into())
-        );
-        assert_ne!(whole, digest(&[&[first, second]], "abcdf".into()));
-    }
 }

@@ -86,9 +86,7 @@ impl Cluster {
         let reports = outputs.iter().map(|output| output.report.clone()).collect();
         let (record, ledger) = close_books(&self.job, outputs[0].summary.clone(), &ids, reports)?;
         let pieces: BTreeMap<u32, Bytes> = (outputs.iter())
-            .flat_map(|output| {
-                output.pieces.iter().map(|(piece, at)| (*piece, output.bytes.slice(at.clone())))
-            })
+            .flat_map(|output| output.chunks.iter().map(|(index, bytes, _)| (*index, bytes.clone())))
             .collect();
         assert!(pieces.keys().copied().eq(0..Pieces::of(&self.job).count()));
         Ok(Saved { record, ledger, pieces })
