@@ -6,34 +6,36 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::files::{File, FileClient, FileError, FileId, Peer};
 use trimtab_checkpoint::saved::{Site, repair_targets};
 use trimtab_checkpoint::{HostId, JobId};
 
-use super::term::Term;
-
 const TIMEOUT: Duration = Duration::from_secs(8);
 /// A host that is already in doubt must not hold up every recovery.
 const TIMEOUT_IN_DOUBT: Duration = Duration::from_secs(2);
 
-pub(super) struct HostInventory {
+pub(crate) struct HostInventory {
     pub peer: Peer,
     pub domain: String,
     pub draining: bool,
     pub doubted: bool,
-    gone: CancellationToken,
+    /// The free space that it reported.
+    pub free_bytes: u64,
+    /// The size of the files that it listed.
+    pub listed_bytes: u64,
+    pub gone: CancellationToken,
 }
 
 /// The hosts that have one file, as indices into `Inventory::hosts`.
 #[derive(Clone, Default)]
-pub(super) struct Holders {
+pub(crate) struct Holders {
     pub intact: Vec<usize>,
     pub damaged: Vec<usize>,
 }
 
-pub(super) struct Inventory {
+pub(crate) struct Inventory {
     /// The hosts that answered, sorted by id.
     pub hosts: Vec<HostInventory>,
     /// The hosts that are present and did not.
@@ -43,50 +45,28 @@ pub(super) struct Inventory {
 }
 
 impl Inventory {
-    /// The present hosts, without asking them anything.
-    pub fn of_hosts(term: &Term) -> Self {
-        let (state, now) = (term.state.lock(), Instant::now());
-        let hosts = state.hosts.values().filter_map(|host| {
-            let session = host.session.as_ref()?;
-            Some(HostInventory {
-                peer: session.info.peer.clone(),
-                domain: session.info.domain.clone(),
-                draining: host.draining,
-                doubted: host.backoff.doubt(now).is_some(),
-                gone: session.gone.clone(),
-            })
-        });
-        Self {
-            hosts: hosts.collect(),
-            unanswered: Vec::new(),
-            jobs: BTreeMap::new(),
-            client: term.files.clone(),
-        }
+    /// An inventory of `hosts`, sorted by id, that lists no files yet.
+    pub fn of_hosts(hosts: Vec<HostInventory>, client: FileClient) -> Self {
+        Self { hosts, unanswered: Vec::new(), jobs: BTreeMap::new(), client }
     }
 
-    /// The files of one job, or of all.
-    pub async fn take(term: &Term, job: Option<&JobId>) -> Self {
-        let mut inventory = Self::of_hosts(term);
+    /// Asks the hosts for the files of one job, or of all.
+    pub async fn fill(self, job: Option<&JobId>) -> Self {
+        let mut inventory = self;
         let asked = std::mem::take(&mut inventory.hosts);
         let answers = join_all(asked.iter().map(|host| {
             let limit = if host.doubted { TIMEOUT_IN_DOUBT } else { TIMEOUT };
-            host.gone.run_until_cancelled(timeout(limit, term.files.listing(&host.peer, job)))
+            host.gone.run_until_cancelled(timeout(limit, inventory.client.listing(&host.peer, job)))
         }))
         .await;
 
-        let mut state = term.state.lock();
-        for (host, answer) in asked.into_iter().zip(answers) {
+        for (mut host, answer) in asked.into_iter().zip(answers) {
             let Some(Ok(Ok(listing))) = answer else {
                 inventory.unanswered.extend(Some(host.peer.id).filter(|_| !host.gone.is_cancelled()));
                 continue;
             };
-            if let Some(entry) = state.hosts.get_mut(&host.peer.id) {
-                entry.free_bytes = Some(listing.free_bytes);
-                if job.is_none() {
-                    entry.stored_bytes =
-                        listing.files.iter().map(|held| held.id.bytes).fold(0, u64::saturating_add);
-                }
-            }
+            host.free_bytes = listing.free_bytes;
+            host.listed_bytes = listing.files.iter().map(|held| held.id.bytes).fold(0, u64::saturating_add);
             for held in listing.files {
                 let holders =
                     inventory.jobs.entry(held.id.job.clone()).or_default().entry(held.id).or_default();

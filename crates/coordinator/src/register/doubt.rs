@@ -15,10 +15,11 @@ use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::{adoptable, proven_step};
 use trimtab_checkpoint::{HostId, JobId};
 
-use super::{Register, Revision, Run, register_id};
 use crate::inventory::Inventory;
-use crate::jobs::JobRecord;
-use crate::restore::newer_submissions;
+use crate::jobs::restore::newer_submissions;
+use crate::record::JobRecord;
+use crate::register::Register;
+use crate::register::revision::{Revision, Run, register_id};
 use crate::term::{State, Term};
 
 impl State {

@@ -10,11 +10,10 @@
 //! - A term writes no revision and answers nothing until half the hosts have said which revisions they hold.
 //! - A job gets no hosts, takes no order and shows no status until it is *vouched* for (see `doubt`).
 
-mod accounts;
-mod doubt;
-mod revision;
-mod upkeep;
-mod users;
+pub(crate) mod accounts;
+pub(crate) mod doubt;
+pub(crate) mod revision;
+pub(crate) mod upkeep;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -23,29 +22,25 @@ use std::{
     time::Duration,
 };
 
-pub use accounts::Account;
 use accounts::Accounts;
-pub(super) use doubt::vouch;
+pub(crate) use doubt::vouch;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use revision::Run;
-pub(super) use revision::{Revision, register_id};
+pub(crate) use revision::{Revision, register_id};
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::oneshot,
-    time::{Instant, sleep, timeout},
+    time::{sleep, timeout},
 };
 use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_metastore::{MetaStore, MetaStoreError};
-pub(super) use upkeep::{clear_lapses, examine, tend};
 
-use super::{
-    election::{POLL, swap_surely},
-    inventory::Inventory,
-    term::{Deposed, State, Term},
-};
+use crate::election::store::{Deposed, POLL, TermStore};
+use crate::term::{State, Term};
+pub(crate) use upkeep::{clear_lapses, examine, tend};
 
 const KEY: &str = "register";
 /// Longer than a frozen host stays present. Only disks that hang on half the hosts make anyone wait this long.
@@ -53,7 +48,7 @@ const SPREAD_TIMEOUT: Duration = Duration::from_secs(5);
 const OBSERVE_EVERY: Duration = Duration::from_millis(500);
 
 /// The newest revision that this process has seen, leading or not.
-pub(super) type Memory = Arc<Mutex<Revision>>;
+pub(crate) type Memory = Arc<Mutex<Revision>>;
 
 /// The register's record in the store.
 #[derive(Default, Serialize, Deserialize)]
@@ -76,12 +71,14 @@ impl Stored {
 
 /// What a term knows of the register.
 #[derive(Default)]
-pub(super) struct Register {
+pub(crate) struct Register {
     /// The newest revision that is known.
     head: Revision,
+    /// The newest revision that this process has seen, in this term or before it.
+    memory: Memory,
     /// What the next revision will say.
     runs: BTreeMap<JobId, Run>,
-    accounts: Accounts,
+    pub accounts: Accounts,
     pub imports: BTreeSet<JobId>,
     /// Whether enough hosts have been heard to be sure that `head` is the newest.
     pub has_quorum: bool,
@@ -98,6 +95,10 @@ pub(super) struct Register {
 }
 
 impl Register {
+    pub fn new(memory: Memory) -> Self {
+        Self { memory, ..Self::default() }
+    }
+
     /// Whether the store is known to have every job.
     pub fn is_settled(&self) -> bool {
         self.has_quorum && !self.is_rewound
@@ -114,22 +115,20 @@ impl Register {
     }
 }
 
-/// Reads the store's record into `state`, and returns it as it was stored.
-pub(super) async fn load(
-    store: &dyn MetaStore,
-    memory: &Memory,
-    state: &mut State,
-) -> Result<Option<Vec<u8>>, MetaStoreError> {
-    let bytes = store.get(KEY).await?;
+/// Reads the store's record into `state`.
+pub(crate) async fn load(store: &TermStore, state: &mut State) -> Result<(), MetaStoreError> {
+    let bytes = store.inner.get(KEY).await?;
     let Stored { revision, is_rewound } = Stored::decode(bytes.as_deref());
     state.take_up(revision);
     state.register.is_rewound = is_rewound;
-    state.learn_from(memory.lock().clone());
-    Ok(bytes)
+    let remembered = state.register.memory.lock().clone();
+    state.learn_from(remembered);
+    store.expect(KEY, bytes);
+    Ok(())
 }
 
 /// Lets a server that does not lead keep up with the store.
-pub(super) async fn observe(store: &dyn MetaStore, memory: &Memory) -> Infallible {
+pub(crate) async fn observe(store: &dyn MetaStore, memory: &Memory) -> Infallible {
     loop {
         if let Ok(bytes) = store.get(KEY).await {
             remember(memory, &Stored::decode(bytes.as_deref()).revision);
@@ -146,7 +145,7 @@ fn remember(memory: &Memory, revision: &Revision) {
 }
 
 /// Makes it known that the next steps of `job` will be found on `manifest_holders`.
-pub(super) async fn announce_run(
+pub(crate) async fn announce_run(
     term: &Arc<Term>,
     job: &JobId,
     manifest_holders: Vec<HostId>,
@@ -165,7 +164,7 @@ pub(super) async fn announce_run(
 }
 
 /// Like [`announce_run`], for a step that is about to be adopted from `holders`.
-pub(super) async fn announce_adoption(
+pub(crate) async fn announce_adoption(
     term: &Arc<Term>,
     job: &JobId,
     holders: Vec<HostId>,
@@ -180,7 +179,7 @@ pub(super) async fn announce_adoption(
 }
 
 /// Returns once a revision that describes the pool as it is now is safe. Without a quorum it does nothing.
-pub(super) async fn publish(term: &Arc<Term>) -> Result<(), Deposed> {
+pub(crate) async fn publish(term: &Arc<Term>) -> Result<(), Deposed> {
     let (term, (safe, is_safe)) = (term.clone(), oneshot::channel());
     // In a task of its own, for the same reason as a job's swap, and so that slow disks are not waited for.
     tokio::spawn(async move { term.over.run_until_cancelled(write(&term, safe)).await });
@@ -188,7 +187,7 @@ pub(super) async fn publish(term: &Arc<Term>) -> Result<(), Deposed> {
 }
 
 async fn write(term: &Term, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
-    let mut stored = term.stored_register.lock().await;
+    let mut stored = term.store.lock(KEY).await;
     // A lapse is judged by the hosts of the revision before it. The wait ends with that verdict, or with the term.
     while term.has_lapsed() {
         sleep(POLL).await;
@@ -203,24 +202,19 @@ async fn write(term: &Term, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
             *is_spread,
         )
     };
-    let is_stored = stored.as_ref() == Some(&next.encode());
+    let is_stored = stored.last_seen() == Some(&next.encode());
     if !has_quorum || is_stored && is_spread {
         let _ = safe.send(());
         return Ok(());
     }
     if !is_stored {
         next.revision.number += 1;
-        let bytes = next.encode();
-        if swap_surely(&*term.config.store, KEY, stored.as_deref(), &bytes, Instant::now()).await != Ok(true)
-        {
-            return Err(term.depose());
-        }
-        *stored = Some(bytes);
+        stored.swap(next.encode()).await?;
     }
-    remember(&term.memory, &next.revision);
     let file = next.revision.to_file();
     {
         let register = &mut term.state.lock().register;
+        remember(&register.memory, &next.revision);
         register.read.insert(file.id().clone());
         // A later one may have turned up on a disk meanwhile.
         if next.revision.number >= register.head.number {
@@ -228,7 +222,7 @@ async fn write(term: &Term, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
         }
     }
 
-    let (file, hosts) = (&file, &Inventory::of_hosts(term));
+    let (file, hosts) = (&file, &term.present_hosts());
     let put = |host| async move { hosts.write(host, file.id(), Some(file)).await.then_some(host) };
     let mut puts: FuturesUnordered<_> = hosts.hosts.iter().map(put).collect();
     // Most of the last revision's hosts, for a leader that starts from that one; and most of this one's.
@@ -251,7 +245,7 @@ async fn write(term: &Term, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
 
 impl Term {
     /// Whether another server may have led since this term began, for all that is known yet.
-    pub(super) fn has_lapsed(&self) -> bool {
+    pub(crate) fn has_lapsed(&self) -> bool {
         let lapses = self.tenure.borrow().lapses();
         lapses != self.state.lock().register.cleared_lapses && !planted(Bug::TrustsAnOldLease)
     }

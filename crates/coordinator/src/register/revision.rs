@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::files::{File, Kind};
 use trimtab_checkpoint::{HostId, JobId};
 
-use super::accounts::Accounts;
-use crate::jobs::JobRecord;
+use crate::record::JobRecord;
+use crate::register::accounts::Accounts;
 
 /// The id that revisions are filed under, which no job may have.
 pub(crate) fn register_id() -> JobId {

@@ -8,9 +8,11 @@ use futures::future::join_all;
 use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::FileId;
 
-use super::{Revision, publish, register_id};
+use crate::election::store::Deposed;
 use crate::inventory::Inventory;
-use crate::term::{Deposed, Term};
+use crate::register::publish;
+use crate::register::revision::{Revision, register_id};
+use crate::term::Term;
 
 /// Compares the store's revision with those on the disks. Where they agree, as is usual, nothing is read.
 pub(crate) async fn examine(term: &Term, inventory: &Inventory) {
@@ -25,7 +27,7 @@ pub(crate) async fn clear_lapses(term: &Term) -> Result<Infallible, Deposed> {
         let cleared = term.state.lock().register.cleared_lapses;
         let lapses =
             tenure.wait_for(|tenure| tenure.past_lapses > cleared).await.map_err(|_| Deposed)?.past_lapses;
-        let inventory = Inventory::take(term, Some(&register_id())).await;
+        let inventory = term.inventory(Some(&register_id())).await;
         let register = &mut term.state.lock().register;
         let Revision { number, present, away, .. } = &register.head;
         let is_foreign = |file: &FileId| file.step >= *number && !register.read.contains(file);

@@ -13,20 +13,19 @@ use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::saved::{Manifest, Shard, adoptable, proven_step};
 use trimtab_job::Job;
-
-use super::{
-    DesiredState, Submission,
-    inventory::Inventory,
-    jobs::{self, JobRecord, Saved},
-    register,
-    term::{Deposed, Term},
-};
 use trimtab_train::{NUMERICS_VERSION, Pieces};
+
+use crate::election::store::Deposed;
+use crate::inventory::Inventory;
+use crate::jobs::records;
+use crate::record::{DesiredState, JobRecord, Saved, Submission};
+use crate::register;
+use crate::term::Term;
 
 const NAMED_CHUNKS_MAX: usize = 12;
 
 /// A job whose saved step can be loaded.
-pub(super) struct Restored {
+pub(crate) struct Restored {
     pub record: JobRecord,
     pub inventory: Inventory,
     /// `None` before the first step.
@@ -34,8 +33,8 @@ pub(super) struct Restored {
 }
 
 /// Inventories a job, catches its record up, and blocks or unblocks it. `None` if it is blocked.
-pub(super) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Restored>, Deposed> {
-    let inventory = Inventory::take(term, Some(id)).await;
+pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Restored>, Deposed> {
+    let inventory = term.inventory(Some(id)).await;
     adopt_submission(term, id, &inventory).await?;
     adopt_step(term, id, &inventory).await?;
 
@@ -80,7 +79,7 @@ async fn why_behind(id: &JobId, job: &Job, proven: u64, inventory: &Inventory) -
 }
 
 /// The submissions on the disks that are newer than `record`'s, newest first.
-pub(super) fn newer_submissions<'a>(
+pub(crate) fn newer_submissions<'a>(
     id: &JobId,
     record: Option<&JobRecord>,
     inventory: &'a Inventory,
@@ -92,7 +91,7 @@ pub(super) fn newer_submissions<'a>(
 }
 
 /// Creates or updates the job's record from a newer submission on the disks, if there is one.
-pub(super) async fn adopt_submission(
+pub(crate) async fn adopt_submission(
     term: &Arc<Term>,
     id: &JobId,
     inventory: &Inventory,
@@ -107,7 +106,7 @@ pub(super) async fn adopt_submission(
             Some(record) if record.submission.version >= submission.version => None,
             Some(record) => Some(record.with_submission(submission)),
         };
-        if jobs::update(term, id, adopt).await? {
+        if records::update(term, id, adopt).await? {
             tracing::warn!(job = %id, "the metadata store was lost or has gone back; took the job from the hosts' disks");
             term.repair.notify_one();
             term.announce();
@@ -130,7 +129,7 @@ async fn adopt_step(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Resu
         next.saved = Some(Saved { manifest: file.clone(), digest: manifest.digest().to_string() });
         Some(next)
     };
-    if jobs::update(term, id, adopt).await? {
+    if records::update(term, id, adopt).await? {
         tracing::info!(job = %id, "moved the record from step {} to step {}, which the disks hold", record.saved_step(), file.step);
         term.with_job(id, |entry| entry.live.recent.clear());
         term.announce();
@@ -191,7 +190,7 @@ async fn newest_step<'a>(
     None
 }
 
-pub(super) async fn read_manifest(inventory: &Inventory, id: &FileId) -> Result<Manifest, String> {
+pub(crate) async fn read_manifest(inventory: &Inventory, id: &FileId) -> Result<Manifest, String> {
     let file = inventory.fetch(id).await.map_err(|error| {
         format!("the manifest of step {}, and so every expert, is out of reach ({error}); bring back a host that has it", id.step)
     })?;
@@ -217,7 +216,7 @@ async fn loadable(term: &Term, job: &Job, id: &FileId, inventory: &Inventory) ->
 }
 
 /// Puts a shard together from copies that are each damaged somewhere, or lists the chunks that none has.
-pub(super) async fn salvage(term: &Term, inventory: &Inventory, shard: &Shard) -> Result<File, Vec<u32>> {
+pub(crate) async fn salvage(term: &Term, inventory: &Inventory, shard: &Shard) -> Result<File, Vec<u32>> {
     let (sources, mut parts, mut lost) = (inventory.sources(&shard.file), Vec::<Bytes>::new(), Vec::new());
     for chunk in &shard.chunks {
         match term.files.fetch_part(&shard.file, chunk.range.clone(), chunk.hash, &sources).await {
@@ -228,7 +227,7 @@ pub(super) async fn salvage(term: &Term, inventory: &Inventory, shard: &Shard) -
     File::checked(&shard.file, parts.concat().into()).ok_or(lost)
 }
 
-pub(super) fn describe_loss(job: &Job, step: u64, mut lost: Vec<u32>) -> String {
+pub(crate) fn describe_loss(job: &Job, step: u64, mut lost: Vec<u32>) -> String {
     lost.sort_unstable();
     let chunks = Pieces::of(job);
     let named: Vec<String> =

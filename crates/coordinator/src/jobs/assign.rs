@@ -4,19 +4,17 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use trimtab_checkpoint::files::Peer;
 use trimtab_checkpoint::saved::{Chunk, Manifest, Site, copysets, history};
-
-use super::{
-    inventory::{HostInventory, Inventory},
-    restore::Restored,
-};
 use trimtab_protocol::{Assignment, GenerationId, Head, Source};
 use trimtab_train::Pieces;
+
+use crate::inventory::{HostInventory, Inventory};
+use crate::jobs::restore::Restored;
 
 /// A host reads at most this many even shares of the state from its own disk, which bounds its memory.
 const SHARES_READ_MAX: usize = 2;
 
 /// The assignments by rank. The first `size` of `hosts` train; the rest may be asked to keep copies.
-pub(super) fn assignments(
+pub(crate) fn assignments(
     restored: &Restored,
     generation: &GenerationId,
     mesh_id: u128,

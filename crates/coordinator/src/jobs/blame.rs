@@ -22,7 +22,7 @@ const SLOW_SPEED: f32 = 0.25;
 const SLOW_HOSTS_MIN: usize = 4;
 
 #[derive(Debug, PartialEq)]
-pub(super) enum Verdict {
+pub(crate) enum Verdict {
     /// No job should use the host for a while.
     SetAside { host: HostId, penalty: Duration, why: String },
     /// This job should not use the host for a while.
@@ -33,7 +33,7 @@ pub(super) enum Verdict {
 ///
 /// `repeated` says that the generation before also ended without saving a step. `offences` breaks ties
 /// between the two ends of a link, so that they take turns at being left out.
-pub(super) fn judge(
+pub(crate) fn judge(
     faults: &[(HostId, Fault)],
     hosts: usize,
     repeated: bool,
@@ -87,7 +87,7 @@ fn cover(
 }
 
 /// The slowest host of a step, if it does less for the job than waiting for it costs.
-pub(super) fn too_slow(record: &StepRecord) -> Option<Verdict> {
+pub(crate) fn too_slow(record: &StepRecord) -> Option<Verdict> {
     let (host, &speed) = record.host_speed.iter().min_by(|left, right| left.1.total_cmp(right.1))?;
     (speed < SLOW_SPEED && record.host_speed.len() >= SLOW_HOSTS_MIN).then_some(Verdict::SetAside {
         host: host.parse().ok()?,

@@ -5,10 +5,13 @@ use std::{collections::BTreeSet, sync::Arc};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
-
-use super::{DesiredState, Submission, jobs::JobEntry, membership::HostEntry, term::State};
 use trimtab_protocol::HostInfo;
 use trimtab_train::StepRecord;
+
+use crate::record::{DesiredState, Submission};
+use crate::term::State;
+use crate::term::host::HostEntry;
+use crate::term::job::{Copies, JobEntry, Recovery};
 
 const NOT_KNOWN_CURRENT: &str = "the hosts that could confirm its saved step are away, and it may have saved more; bring them \
                          back, or forget those that are gone for good";
@@ -39,36 +42,6 @@ impl JobState {
     pub fn has_ended(self) -> bool {
         matches!(self, Self::Done | Self::Failed | Self::Cancelled)
     }
-}
-
-/// How safe a job's files were at the last look.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
-pub struct Copies {
-    /// The copies that each file should have.
-    pub wanted: usize,
-    /// The copies that the worst-off file has.
-    pub fewest: usize,
-    /// The failure domains that the worst-off file is in.
-    pub fewest_domains: usize,
-    /// How many files have too few copies.
-    pub files_short: usize,
-    /// What no present host has at all.
-    pub lost: Option<String>,
-}
-
-/// One interruption of a job.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
-pub struct Recovery {
-    /// The first step saved after it.
-    pub step: u64,
-    /// When that was, in Unix seconds.
-    pub at: f64,
-    /// What went wrong.
-    pub cause: String,
-    /// From noticing it to that step.
-    pub seconds: f64,
-    /// The hosts that the job went on with.
-    pub hosts: usize,
 }
 
 /// A job.
@@ -141,7 +114,7 @@ pub struct HostView {
 }
 
 /// The hosts that could train, were there no other job.
-pub(super) fn trainers(state: &State) -> BTreeSet<&HostId> {
+pub(crate) fn trainers(state: &State) -> BTreeSet<&HostId> {
     let trains = |host: &HostEntry| {
         !host.draining && host.session.as_ref().is_some_and(|session| session.info.threads > 0)
     };
@@ -149,7 +122,7 @@ pub(super) fn trainers(state: &State) -> BTreeSet<&HostId> {
 }
 
 /// `None` if the job is deleted.
-pub(super) fn job(id: &JobId, entry: &JobEntry, trainers: &BTreeSet<&HostId>) -> Option<JobView> {
+pub(crate) fn job(id: &JobId, entry: &JobEntry, trainers: &BTreeSet<&HostId>) -> Option<JobView> {
     let JobEntry { record, live, .. } = entry;
     let lost = || live.blocked.clone().or_else(|| live.copies.as_ref()?.lost.clone());
     let (state, reason) = match &record.submission.desired_state {
@@ -161,7 +134,7 @@ pub(super) fn job(id: &JobId, entry: &JobEntry, trainers: &BTreeSet<&HostId>) ->
         DesiredState::Fail(why) => (JobState::Failed, Some(why.clone())),
         DesiredState::Cancel => (JobState::Cancelled, lost()),
         DesiredState::Pause => (JobState::Paused, lost()),
-        DesiredState::Run => backoff_of_a_wanting_job(entry, trainers),
+        DesiredState::Run => state_of_a_runnable_job(entry, trainers),
     };
     // A store that has gone back must not make a step that clients have seen unsaved again.
     let current = record.saved.as_ref().filter(|saved| saved.manifest.step >= live.proven_step);
@@ -181,7 +154,7 @@ pub(super) fn job(id: &JobId, entry: &JobEntry, trainers: &BTreeSet<&HostId>) ->
     })
 }
 
-fn backoff_of_a_wanting_job(entry: &JobEntry, trainers: &BTreeSet<&HostId>) -> (JobState, Option<String>) {
+fn state_of_a_runnable_job(entry: &JobEntry, trainers: &BTreeSet<&HostId>) -> (JobState, Option<String>) {
     let JobEntry { record, live, .. } = entry;
     if let Some(why) = live.blocked.as_ref().or(live.trouble.as_ref().filter(|_| !live.grant.is_empty())) {
         return (JobState::Stalled, Some(why.clone()));
@@ -203,7 +176,7 @@ fn backoff_of_a_wanting_job(entry: &JobEntry, trainers: &BTreeSet<&HostId>) -> (
     (state, Some(refusal.map_or(too_few.clone(), |refusal| format!("{too_few}; {refusal}"))))
 }
 
-pub(super) fn host(id: &HostId, host: &HostEntry, now: Instant) -> HostView {
+pub(crate) fn host(id: &HostId, host: &HostEntry, now: Instant) -> HostView {
     let session = host.session.as_ref();
     let job =
         session.and_then(|session| session.generation.as_ref()).map(|(generation, _)| generation.job.clone());

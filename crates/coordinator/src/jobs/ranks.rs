@@ -12,7 +12,7 @@ use trimtab_protocol::LastRank;
 
 /// `hosts` in order of rank, given where each last sat. Of two with one seat, the later sitter in this job keeps
 /// it. A seat in another job counts too, so that a job which takes over its hosts finds their paths open.
-pub(super) fn last_rank<'a>(
+pub(crate) fn in_rank_order<'a>(
     job: &JobId,
     hosts: &[HostId],
     last_rank_of: impl Fn(&HostId) -> Option<&'a LastRank>,
@@ -45,7 +45,7 @@ mod tests {
         let (mut last_ranks, mut number) = (BTreeMap::<HostId, LastRank>::new(), 0);
         let mut next_generation = |names: &str| {
             let hosts: Vec<HostId> = names.chars().map(|name| name.to_string().parse().unwrap()).collect();
-            let ranked = last_rank(&job, &hosts, |host| last_ranks.get(host));
+            let ranked = in_rank_order(&job, &hosts, |host| last_ranks.get(host));
             number += 1;
             for (rank, host) in ranked.iter().enumerate() {
                 last_ranks.insert(

@@ -13,24 +13,22 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::mpsc,
+    task::JoinSet,
     time::{Instant, sleep, timeout_at},
 };
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::Peer;
-use trimtab_metastore::{MetaStore, MetaStoreError};
-use trimtab_net::{Connection, Receiver};
-
-use super::{
-    backoff::Backoff,
-    election::swap_surely,
-    term::{Deposed, State, Term},
-};
+use trimtab_metastore::MetaStoreError;
+use trimtab_net::{Acceptor, Connection, Purpose, Receiver};
 use trimtab_protocol::{
-    GenerationId, Greeting, Hello, HostInfo, LastRank, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Report,
-    send_with_beats,
+    GenerationId, Greeting, Hello, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Report, send_with_beats,
 };
 use trimtab_train::NUMERICS_VERSION;
+
+use crate::election::store::{Deposed, TermStore};
+use crate::term::host::{HostEntry, Session};
+use crate::term::{State, Term};
 
 const KEY: &str = "hosts";
 /// A new leader stops waiting for hosts once none has come for this long.
@@ -38,41 +36,19 @@ const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(3);
 const ARRIVAL_WAIT_MAX: Duration = Duration::from_secs(60);
 const REMEMBER_EVERY: Duration = Duration::from_millis(500);
 
-#[derive(Default)]
-pub(super) struct HostEntry {
-    pub session: Option<Session>,
-    pub backoff: Backoff,
-    pub last_rank: Option<LastRank>,
-    pub draining: bool,
-    /// Whether the repairer has found that no file depends on this host any more.
-    pub drained: bool,
-    /// From the last inventory.
-    pub free_bytes: Option<u64>,
-    pub stored_bytes: u64,
-}
-
-pub(super) struct Session {
-    pub number: u64,
-    pub info: HostInfo,
-    pub gone: CancellationToken,
-    /// The generation that it was last told to start, and where that generation's reports go.
-    pub generation: Option<(GenerationId, mpsc::Sender<(HostId, Report)>)>,
-    orders: mpsc::Sender<Order>,
-    /// The other address at which this id still had a session when this one began.
-    displaced: Option<Arc<str>>,
-}
-
-impl Session {
-    /// Sends an order, or ends the session: an order is never silently lost.
-    pub fn order(&self, order: Order) {
-        if self.orders.try_send(order).is_err() {
-            self.gone.cancel();
+/// Serves the connection of every host that calls.
+pub(crate) async fn admit(term: &Arc<Term>, acceptor: &mut Acceptor) {
+    let mut sessions = JoinSet::new();
+    loop {
+        if let (Purpose::Control, connection) = acceptor.next().await {
+            while sessions.try_join_next().is_some() {}
+            sessions.spawn(attend(term.clone(), connection));
         }
     }
 }
 
 /// Serves one host's connection until it ends.
-pub(super) async fn attend(term: Arc<Term>, connection: Connection) {
+async fn attend(term: Arc<Term>, connection: Connection) {
     let (mut sender, mut receiver) = connection.split();
     let Ok((Hello { numerics, info, last_rank }, _)) = receiver.receive(MESSAGE_BYTES_MAX).await else {
         return;
@@ -150,7 +126,7 @@ async fn relay_reports(term: &Term, id: &HostId, mut receiver: Receiver) {
 }
 
 /// Waits until every known and expected host is here, or they have stopped coming.
-pub(super) async fn await_hosts(term: &Term) {
+pub(crate) async fn await_hosts(term: &Term) {
     let mut changes = term.control.subscribe();
     let (mut most_present, mut last_arrival) = (0, Instant::now());
     loop {
@@ -159,7 +135,8 @@ pub(super) async fn await_hosts(term: &Term) {
             (state.hosts.values().filter(|host| host.session.is_some()).count(), state.hosts.len())
         };
         // A store that knew no hosts may have been lost, and then only the launcher knows how many there are.
-        let count_is_known = term.config.expected_hosts > 0 || term.stored_membership.lock().await.is_some();
+        let count_is_known =
+            term.config.expected_hosts > 0 || term.store.lock(KEY).await.last_seen().is_some();
         if count_is_known && present >= known.max(term.config.expected_hosts) {
             return;
         }
@@ -183,12 +160,9 @@ enum Listed {
     ForgottenAtRevision(u64),
 }
 
-/// Reads the store's record into `state`, and returns it as it was stored.
-pub(super) async fn load(
-    store: &dyn MetaStore,
-    state: &mut State,
-) -> Result<Option<Vec<u8>>, MetaStoreError> {
-    let stored = store.get(KEY).await?;
+/// Reads the store's record into `state`.
+pub(crate) async fn load(store: &TermStore, state: &mut State) -> Result<(), MetaStoreError> {
+    let stored = store.inner.get(KEY).await?;
     let listing: Listing =
         stored.as_ref().and_then(|bytes| serde_json::from_slice(bytes).ok()).unwrap_or_default();
     for (id, listed) in listing {
@@ -199,7 +173,8 @@ pub(super) async fn load(
             Listed::ForgottenAtRevision(number) => drop(state.forgotten.insert(id, number)),
         }
     }
-    Ok(stored)
+    store.expect(KEY, stored);
+    Ok(())
 }
 
 impl State {
@@ -213,7 +188,7 @@ impl State {
 }
 
 /// Keeps the store's list of hosts current.
-pub(super) async fn remember(term: &Arc<Term>) -> Result<Infallible, Deposed> {
+pub(crate) async fn remember(term: &Arc<Term>) -> Result<Infallible, Deposed> {
     loop {
         store(term).await?;
         sleep(REMEMBER_EVERY).await;
@@ -221,21 +196,17 @@ pub(super) async fn remember(term: &Arc<Term>) -> Result<Infallible, Deposed> {
 }
 
 /// Writes the list of hosts to the store, if it has changed.
-pub(super) async fn store(term: &Arc<Term>) -> Result<(), Deposed> {
+pub(crate) async fn store(term: &Arc<Term>) -> Result<(), Deposed> {
     let term = term.clone();
     // In a task of its own, for the same reason as a job's swap.
     let write = tokio::spawn(async move {
-        let mut stored = term.stored_membership.lock().await;
+        let mut stored = term.store.lock(KEY).await;
         let listing = term.state.lock().listing();
         let new = serde_json::to_vec(&listing).expect("plain data always encodes");
-        if stored.as_ref() == Some(&new) || stored.is_none() && listing.is_empty() {
+        if stored.last_seen().map_or(listing.is_empty(), |stored| stored == new) {
             return Ok(());
         }
-        match swap_surely(&*term.config.store, KEY, stored.as_deref(), &new, Instant::now()).await {
-            Ok(true) => *stored = Some(new),
-            _ => return Err(term.depose()),
-        }
-        Ok(())
+        stored.swap(new).await
     });
     write.await.unwrap_or(Err(Deposed))
 }

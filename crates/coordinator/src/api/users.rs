@@ -1,7 +1,8 @@
 //! Users, as the API sees them. They live in the register, so they outlive the store as jobs do.
 
-use super::{Account, Accounts, publish};
-use crate::{Leader, LeaderError};
+use crate::api::leader::{Leader, LeaderError};
+use crate::register::accounts::{Account, Accounts};
+use crate::register::publish;
 
 impl Leader {
     /// Whose token has this hash, unless it is unknown or revoked.

@@ -11,10 +11,12 @@ use trimtab_checkpoint::saved::{Manifest, history, state_digest};
 use trimtab_collectives::Lane;
 use trimtab_data::Dataset;
 use trimtab_job::Job;
-
-use super::{Leader, LeaderError, SavedStep, reading::garbled, restore::read_manifest};
 use trimtab_train as train;
 use trimtab_train::{NUMERICS_VERSION, Pieces, StepRecord, TrainError, Trainer};
+
+use crate::api::leader::{Leader, LeaderError};
+use crate::api::reading::{SavedStep, garbled};
+use crate::jobs::restore::read_manifest;
 
 const CHECKS_AT_ONCE: usize = 16;
 const PROBLEMS_MAX: usize = 100;
@@ -73,7 +75,7 @@ async fn check_copies(saved: &SavedStep, found: &mut Verification) {
     let check = async |file: &FileId| {
         let (mut intact, mut problems) = (0, Vec::new());
         for peer in saved.inventory.sources(file) {
-            match saved.term.files.check(&peer, file).await {
+            match saved.leader.term.files.check(&peer, file).await {
                 Ok(()) => intact += 1,
                 Err(error) => problems.push(format!("{file}: {error}")),
             }
@@ -130,7 +132,7 @@ fn books_balance(job: &Job, record: &StepRecord, drops: &[train::DropRecord]) ->
 
 /// The digest of the saved step computed afresh in this process, or why that cannot be done.
 async fn recompute(saved: &SavedStep) -> Result<blake3::Hash, String> {
-    let (job, config, manifest) = (saved.job().clone(), &saved.term.config, saved.manifest());
+    let (job, config, manifest) = (saved.job().clone(), &saved.leader.term.config, saved.manifest());
     let needed_bytes = train::footprint(&job, 1).memory_bytes;
     if needed_bytes > config.memory_bytes {
         return Err(format!(
@@ -142,13 +144,13 @@ async fn recompute(saved: &SavedStep) -> Result<blake3::Hash, String> {
     if manifest.numerics != NUMERICS_VERSION {
         return Err("it was computed by another version of the arithmetic".into());
     }
-    let _alone = saved.term.recomputing.lock().await;
+    let _alone = saved.leader.recomputing.lock().await;
     let mut before = None;
     if let Some(previous) = &manifest.previous {
         let previous = read_manifest(&saved.inventory, previous).await?;
         let mut chunks = Vec::new();
         for index in 0..Pieces::of(&job).count() {
-            chunks.push((index, saved.piece_of(&previous, index).await.map_err(|error| error.to_string())?));
+            chunks.push((index, saved.chunk_of(&previous, index).await.map_err(|error| error.to_string())?));
         }
         before = Some((previous.step, chunks));
     }

@@ -8,13 +8,13 @@ use std::{collections::BTreeSet, sync::Arc};
 use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::saved::{Manifest, Shard};
 
-use super::{DesiredState, jobs::JobRecord};
+use crate::record::{DesiredState, JobRecord};
 
 /// The saved step's manifest and then those of the earlier steps that stay; `None` where unreadable.
-pub(super) type Manifests = Vec<(FileId, Option<Arc<Manifest>>)>;
+pub(crate) type Manifests = Vec<(FileId, Option<Arc<Manifest>>)>;
 
 /// One file that should exist.
-pub(super) struct Wanted<'a> {
+pub(crate) struct Wanted<'a> {
     pub file: &'a FileId,
     pub shard: Option<&'a Shard>,
     /// Whether it will be replaced sooner than it could be repaired.
@@ -22,7 +22,7 @@ pub(super) struct Wanted<'a> {
 }
 
 /// What one job needs of the disks.
-pub(super) struct Needs<'a> {
+pub(crate) struct Needs<'a> {
     /// The submission first, then everything that the manifests name.
     pub wanted: Vec<Wanted<'a>>,
     named: BTreeSet<&'a FileId>,
@@ -87,7 +87,8 @@ impl<'a> Needs<'a> {
 mod tests {
     use trimtab_checkpoint::files::File;
 
-    use super::{super::jobs::tests::submission, *};
+    use super::*;
+    use crate::record::tests::submission;
 
     /// Its copies are for good, though no manifest lists it as kept until the next step is saved.
     #[test]

@@ -15,7 +15,7 @@ const PENALTY_MAX: Duration = Duration::from_secs(600);
 const FORGIVEN_AFTER: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Backoff {
+pub(crate) struct Backoff {
     losses: u32,
     offences: u32,
     trusted_from: Option<Instant>,

@@ -4,6 +4,8 @@
 //! `LAPSE` on the rival's own clock, so no two clocks are ever compared. Two servers may both believe
 //! that they lead; the swaps on the job records make that harmless.
 
+pub(crate) mod store;
+
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -13,18 +15,14 @@ use tokio::{
 };
 use trimtab_metastore::{MetaStore, MetaStoreError};
 
-use super::{CoordinatorConfig, Role};
+use crate::config::CoordinatorConfig;
+use crate::election::store::{POLL, swap_surely};
 
 const KEY: &str = "leader";
-pub(super) const POLL: Duration = Duration::from_millis(200);
 const RENEWAL: Duration = Duration::from_millis(500);
-pub(super) const LAPSE: Duration = Duration::from_secs(4);
-/// A leader that cannot reach the store for this long lets go of the hosts, since another server may
-/// be able to. It is longer than an election among etcd's members.
-pub(super) const STORE_TIMEOUT: Duration = Duration::from_secs(8);
-
+pub(crate) const LAPSE: Duration = Duration::from_secs(4);
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(super) struct Lease {
+pub(crate) struct Lease {
     server_id: String,
     api_url: String,
     term_id: u128,
@@ -43,7 +41,7 @@ impl Lease {
 
 /// How the lease has been kept, by its holder's clock.
 #[derive(Clone, Copy)]
-pub(super) struct Tenure {
+pub(crate) struct Tenure {
     /// When the last renewal that succeeded was sent.
     renewed_at: Instant,
     /// How often it stood still for so long that a rival may have led meanwhile. The store would show that,
@@ -62,8 +60,8 @@ impl Tenure {
     }
 }
 
-/// Returns once this server has the lease.
-pub(super) async fn win(config: &CoordinatorConfig, term_id: u128, role: &watch::Sender<Role>) -> Lease {
+/// Returns once this server has the lease. Until then it passes the API address of the holder to `on_rival`.
+pub(crate) async fn win(config: &CoordinatorConfig, term_id: u128, on_rival: impl Fn(String)) -> Lease {
     let mine =
         Lease { server_id: config.server_id.clone(), api_url: config.api_url.clone(), term_id, beat: 0 };
     let mut last_change = (None, Instant::now());
@@ -74,7 +72,7 @@ pub(super) async fn win(config: &CoordinatorConfig, term_id: u128, role: &watch:
             }
             match Lease::decode(current.as_deref()) {
                 Some(rival) if rival.server_id != mine.server_id && last_change.1.elapsed() < LAPSE => {
-                    role.send_replace(Role::Following { api_url: rival.api_url });
+                    on_rival(rival.api_url);
                 }
                 _ => {
                     if config.store.swap(KEY, current.as_deref(), Some(&mine.encode())).await == Ok(true) {
@@ -88,7 +86,7 @@ pub(super) async fn win(config: &CoordinatorConfig, term_id: u128, role: &watch:
 }
 
 /// Renews the lease for as long as it can, and says why it stopped.
-pub(super) async fn hold(
+pub(crate) async fn hold(
     config: &CoordinatorConfig,
     mut lease: Lease,
     tenure: &watch::Sender<Tenure>,
@@ -107,30 +105,6 @@ pub(super) async fn hold(
 }
 
 /// Whether the term held the lease at some instant during this call.
-pub(super) async fn is_held(store: &dyn MetaStore, term_id: u128) -> Result<bool, MetaStoreError> {
+pub(crate) async fn is_held(store: &dyn MetaStore, term_id: u128) -> Result<bool, MetaStoreError> {
     Ok(Lease::decode(store.get(KEY).await?.as_deref()).is_some_and(|lease| lease.term_id == term_id))
-}
-
-/// A swap whose outcome is known, unless the store stays away until `STORE_TIMEOUT` after `since`.
-///
-/// `new` must be a value that only this caller would write, since finding it counts as success.
-pub(super) async fn swap_surely(
-    store: &dyn MetaStore,
-    key: &str,
-    expected: Option<&[u8]>,
-    new: &[u8],
-    since: Instant,
-) -> Result<bool, MetaStoreError> {
-    loop {
-        let outcome = match store.swap(key, expected, Some(new)).await {
-            Ok(true) => return Ok(true),
-            // An earlier try that timed out may be what got there first.
-            Ok(false) => store.get(key).await.map(|current| current.as_deref() == Some(new)),
-            Err(error) => Err(error),
-        };
-        if outcome.is_ok() || since.elapsed() >= STORE_TIMEOUT {
-            return outcome;
-        }
-        sleep(POLL).await;
-    }
 }

@@ -6,6 +6,9 @@
 //! - A host is drained only once all that it holds of any job is either safe elsewhere or surely unsaved.
 //! - Steps are pinned before the inventory, so a file that is missing from it is really missing.
 
+mod needs;
+pub(crate) mod sweep;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
@@ -19,16 +22,18 @@ use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::saved::{Manifest, adoptable, proven_step};
 use trimtab_checkpoint::{HostId, JobId};
 
-use super::{
-    Copies, DesiredState,
-    import::Sweep,
-    inventory::Inventory,
-    jobs::{JobRecord, Pin, confirm_last_writes},
-    needs::{Manifests, Needs, Wanted},
-    register,
-    restore::{adopt_submission, describe_loss, newer_submissions, read_manifest, restore, salvage},
-    term::{Deposed, Term},
+use crate::election::store::Deposed;
+use crate::inventory::Inventory;
+use crate::jobs::records::confirm_last_writes;
+use crate::jobs::restore::{
+    adopt_submission, describe_loss, newer_submissions, read_manifest, restore, salvage,
 };
+use crate::record::{DesiredState, JobRecord};
+use crate::register;
+use crate::repair::needs::{Manifests, Needs, Wanted};
+use crate::repair::sweep::{ImportLock, Sweep};
+use crate::term::Term;
+use crate::term::job::{Copies, Pin};
 
 const PASS_EVERY: Duration = Duration::from_secs(10);
 const PASS_EVERY_WHILE_UNSAFE: Duration = Duration::from_secs(1);
@@ -50,8 +55,9 @@ struct Snapshot {
     _pin: Pin,
 }
 
-pub(super) struct Repairer {
+pub(crate) struct Repairer {
     term: Arc<Term>,
+    imports: ImportLock,
     /// The manifests that the last pass read. They never change.
     manifests: BTreeMap<FileId, Arc<Manifest>>,
     /// Each job's saved step, and when it was first seen to be that.
@@ -59,13 +65,13 @@ pub(super) struct Repairer {
 }
 
 impl Repairer {
-    pub fn new(term: Arc<Term>) -> Self {
-        Self { term, manifests: BTreeMap::new(), seen: BTreeMap::new() }
+    pub fn new(term: Arc<Term>, imports: ImportLock) -> Self {
+        Self { term, imports, manifests: BTreeMap::new(), seen: BTreeMap::new() }
     }
 
     /// Moves the store forward to whatever the disks prove.
     pub async fn reconcile(&self) -> Result<(), Deposed> {
-        self.catch_up(&Inventory::take(&self.term, None).await).await
+        self.catch_up(&self.term.inventory(None).await).await
     }
 
     pub async fn run(&mut self) -> Result<Infallible, Deposed> {
@@ -117,9 +123,9 @@ impl Repairer {
     async fn pass(&mut self) -> Result<bool, Deposed> {
         confirm_last_writes(&self.term).await?;
         let (snapshots, mut drained) = self.snapshot();
-        let term = self.term.clone();
-        let sweep = Sweep::begin(&term);
-        let inventory = Inventory::take(&term, None).await;
+        let (term, imports) = (self.term.clone(), self.imports.clone());
+        let sweep = Sweep::begin(&term, &imports);
+        let inventory = term.inventory(None).await;
         self.catch_up(&inventory).await?;
         if let Some(sweep) = sweep {
             sweep.finish(&inventory).await;

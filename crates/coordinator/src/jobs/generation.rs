@@ -9,23 +9,23 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{sync::mpsc, time::Instant};
 use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::{HostId, JobId};
-
-use super::{
-    assign::assignments,
-    blame::Verdict,
-    jobs::{self, JobRecord},
-    membership::HostEntry,
-    ranks::last_rank,
-    restore::{Restored, restore},
-    schedule::offers,
-    term::{Deposed, State, Term},
-};
 use trimtab_protocol::{Assignment, Fault, GenerationId, LastRank, Order, Report};
+
+use crate::election::store::Deposed;
+use crate::jobs::assign::assignments;
+use crate::jobs::blame::Verdict;
+use crate::jobs::ranks::in_rank_order;
+use crate::jobs::records;
+use crate::jobs::restore::{Restored, restore};
+use crate::jobs::schedule::offers;
+use crate::record::JobRecord;
+use crate::term::host::HostEntry;
+use crate::term::{State, Term};
 
 const UNLISTED_PENALTY: Duration = Duration::from_secs(5);
 
 /// Why a generation ended.
-pub(super) enum Ending {
+pub(crate) enum Ending {
     /// The job is done, or its desired state or grant has changed.
     Dismissed,
     /// It could not be started, for this reason.
@@ -35,7 +35,7 @@ pub(super) enum Ending {
 }
 
 /// A running generation.
-pub(super) struct Generation {
+pub(crate) struct Generation {
     pub id: GenerationId,
     /// Its hosts as they were granted, sorted, and the same in order of rank.
     grant: Vec<HostId>,
@@ -70,7 +70,7 @@ impl Generation {
             next.generation = number;
             Some(next)
         };
-        if !jobs::update(term, job, fence).await? {
+        if !records::update(term, job, fence).await? {
             return Ok(Err(Ending::Dismissed));
         }
         // What fenced generations left unsaved can never be committed, and may be what fills a disk.
@@ -83,7 +83,7 @@ impl Generation {
     fn start(term: &Term, restored: &Restored, id: GenerationId) -> Result<Self, Ending> {
         let (state, now) = (&mut *term.state.lock(), Instant::now());
         let grant = state.jobs[&id.job].live.grant.clone();
-        let members = last_rank(&id.job, &grant, |host| state.hosts.get(host)?.last_rank.as_ref());
+        let members = in_rank_order(&id.job, &grant, |host| state.hosts.get(host)?.last_rank.as_ref());
         let session = |state: &State, host: &HostId| Some(state.hosts.get(host)?.session.as_ref()?.number);
         let mut hosts = Vec::new();
         for member in &members {

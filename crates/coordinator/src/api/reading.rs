@@ -3,52 +3,25 @@
 //! Invariant: everything read here is reached from the committed manifest by hashes. Nothing of an
 //! unsaved step, and nothing that a disk has changed, can come out.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId};
 use trimtab_checkpoint::saved::{Manifest, Segment, history};
 use trimtab_job::Job;
-
-use super::{
-    DesiredState, Leader, LeaderError, Submission,
-    inventory::Inventory,
-    jobs::Pin,
-    leader::no_such_job,
-    restore::{describe_loss, read_manifest},
-    term::Term,
-};
 use trimtab_train as train;
 use trimtab_train::{DropRecord, StepRecord};
 
-const CACHED_BYTES_MAX: u64 = 4 * history::SEGMENT_BYTES_MAX;
-const CACHED_SEGMENTS_MAX: usize = 64;
-
-/// The segments read last, since clients page through them.
-#[derive(Default)]
-pub(super) struct SegmentCache(Mutex<VecDeque<File>>);
-
-impl SegmentCache {
-    fn get(&self, id: &FileId) -> Option<File> {
-        self.0.lock().iter().find(|file| file.id() == id).cloned()
-    }
-
-    fn insert(&self, file: File) {
-        let mut files = self.0.lock();
-        files.push_back(file);
-        while files.len() > CACHED_SEGMENTS_MAX
-            || files.iter().map(|file| file.id().bytes).sum::<u64>() > CACHED_BYTES_MAX
-        {
-            files.pop_front();
-        }
-    }
-}
+use crate::api::leader::{Leader, LeaderError, no_such_job};
+use crate::inventory::Inventory;
+use crate::jobs::restore::{describe_loss, read_manifest};
+use crate::record::{DesiredState, Submission};
+use crate::term::job::Pin;
 
 /// A saved step whose files stay on the disks for as long as this lives and its server leads.
 pub struct SavedStep {
-    pub(super) term: Arc<Term>,
+    pub(super) leader: Leader,
     pub(super) inventory: Inventory,
     submission: Submission,
     id: FileId,
@@ -82,17 +55,22 @@ impl SavedStep {
 
     /// One chunk of the state, numbered as in [`train::Pieces`].
     pub async fn chunk(&self, index: u32) -> Result<Bytes, LeaderError> {
-        self.piece_of(&self.manifest, index).await
+        self.chunk_of(&self.manifest, index).await
     }
 
-    pub(super) async fn piece_of(&self, manifest: &Manifest, index: u32) -> Result<Bytes, LeaderError> {
+    pub(super) async fn chunk_of(&self, manifest: &Manifest, index: u32) -> Result<Bytes, LeaderError> {
         let lost = || LeaderError::Unavailable(describe_loss(self.job(), manifest.step, vec![index]));
         let mut shards = manifest.shards.iter();
         let found = shards
             .find_map(|shard| Some((&shard.file, shard.chunks.iter().find(|chunk| chunk.index == index)?)));
         let (file, chunk) = found.ok_or_else(lost)?;
         let sources = self.inventory.sources(file);
-        self.term.files.fetch_part(file, chunk.range.clone(), chunk.hash, &sources).await.map_err(|_| lost())
+        self.leader
+            .term
+            .files
+            .fetch_part(file, chunk.range.clone(), chunk.hash, &sources)
+            .await
+            .map_err(|_| lost())
     }
 
     /// The entries from `step` to the end of the segment that holds it.
@@ -101,9 +79,11 @@ impl SavedStep {
             LeaderError::NotFound(format!("step {step} is not saved; steps 1 to {} are", self.manifest.step))
         };
         let segment = history::find(segments, step).ok_or_else(unsaved)?;
-        let file = match self.term.segments.get(&segment.file) {
+        let file = match self.leader.segments.get(&segment.file) {
             Some(file) => file,
-            None => self.file(&segment.file).await.inspect(|file| self.term.segments.insert(file.clone()))?,
+            None => {
+                self.file(&segment.file).await.inspect(|file| self.leader.segments.insert(file.clone()))?
+            }
         };
         let entries: Vec<Bytes> =
             history::entries(file.bytes().clone()).skip((step - segment.first_step) as usize).collect();
@@ -111,7 +91,7 @@ impl SavedStep {
     }
 }
 
-pub(super) fn garbled(step: u64, error: impl std::fmt::Display) -> LeaderError {
+pub(crate) fn garbled(step: u64, error: impl std::fmt::Display) -> LeaderError {
     LeaderError::Unavailable(format!(
         "the history of step {step} is in a format that this version cannot read: {error}"
     ))
@@ -138,7 +118,7 @@ impl Leader {
         };
         let saved =
             record.saved.ok_or_else(|| LeaderError::NotFound(format!("job {id} has saved no step yet")))?;
-        let inventory = Inventory::take(&self.term, Some(id)).await;
+        let inventory = self.term.inventory(Some(id)).await;
         let mut id = saved.manifest;
         let mut manifest = read_manifest(&inventory, &id).await.map_err(LeaderError::Unavailable)?;
         if let Some(step) = step.filter(|&step| step != id.step) {
@@ -156,7 +136,7 @@ impl Leader {
             manifest = read_manifest(&inventory, &id).await.map_err(LeaderError::Unavailable)?;
         }
         Ok(SavedStep {
-            term: self.term.clone(),
+            leader: self.clone(),
             inventory,
             submission: record.submission,
             id,

@@ -14,14 +14,15 @@ use trimtab_checkpoint::files::{File, FileId};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
 
-use super::{
-    DesiredState, HostView, JobView, Submission, election,
-    inventory::Inventory,
-    jobs::{self, JobRecord},
-    membership, register, schedule,
-    term::{Deposed, Term},
-    view,
-};
+use crate::api::segment_cache::SegmentCache;
+use crate::api::view;
+use crate::api::view::{HostView, JobView};
+use crate::election::store::Deposed;
+use crate::jobs::{records, schedule};
+use crate::record::{DesiredState, JobRecord, Submission};
+use crate::repair::sweep::ImportLock;
+use crate::term::Term;
+use crate::{election, membership, register};
 
 /// How long a client waits for a submission to reach the disks. The repairer finishes what this leaves.
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -49,7 +50,7 @@ impl From<Deposed> for LeaderError {
     }
 }
 
-pub(super) fn no_such_job(id: &JobId) -> LeaderError {
+pub(crate) fn no_such_job(id: &JobId) -> LeaderError {
     LeaderError::NotFound(format!("there is no job {id}; `trimtab queue` lists them"))
 }
 
@@ -57,11 +58,15 @@ pub(super) fn no_such_job(id: &JobId) -> LeaderError {
 #[derive(Clone)]
 pub struct Leader {
     pub(super) term: Arc<Term>,
+    pub(super) imports: ImportLock,
+    pub(super) segments: Arc<SegmentCache>,
+    /// Allows one recomputation at a time, since each may take all the memory allowed.
+    pub(super) recomputing: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Leader {
-    pub(super) fn new(term: Arc<Term>) -> Self {
-        Self { term }
+    pub(crate) fn new(term: Arc<Term>, imports: ImportLock) -> Self {
+        Self { term, imports, segments: Arc::default(), recomputing: Arc::default() }
     }
 
     /// Succeeds only if no other server had taken over before this call.
@@ -286,12 +291,12 @@ impl Leader {
         let mut refusal = None;
         let change =
             |record: Option<&JobRecord>| decide(record).map_err(|error| refusal = Some(error)).ok()?;
-        jobs::update(&self.term, id, change).await?;
+        records::update(&self.term, id, change).await?;
         // So that the change outlives even the loss of the store. If this request repeats one that was cut short,
         // the record is as it should be and the disks may not be.
         let submission = self.term.state.lock().jobs.get(id).map(|entry| entry.record.submission.clone());
         if let Some(submission) = submission.filter(|_| refusal.is_none()) {
-            let (file, hosts) = (submission.to_file(id), Inventory::of_hosts(&self.term));
+            let (file, hosts) = (submission.to_file(id), self.term.present_hosts());
             self.term.announce();
             let copies = submission.job.spec.save.copies;
             let _ = timeout(SUBMISSION_TIMEOUT, hosts.replicate(file.id(), Some(&file), copies)).await;
@@ -313,7 +318,7 @@ impl Leader {
 async fn copy_when_hosts_come(term: Arc<Term>, submission: File, copies: usize) {
     let (mut changes, FileId { job, step: version, .. }) = (term.control.subscribe(), submission.id());
     while term.with_job(job, |entry| entry.record.submission.version == *version) {
-        let hosts = Inventory::of_hosts(&term);
+        let hosts = term.present_hosts();
         let is_done = hosts.hosts.len() >= copies
             && hosts.replicate(submission.id(), Some(&submission), copies).await.len() >= copies;
         if is_done || changes.changed().await.is_err() {

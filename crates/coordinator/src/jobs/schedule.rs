@@ -3,99 +3,16 @@
 //! Invariant: whatever the policy answers, no host is granted to two jobs, and no job gets a host that
 //! was not offered or fewer hosts than it can run on.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    convert::Infallible,
-    sync::Arc,
-    time::Duration,
-};
+use std::collections::BTreeSet;
 
-use tokio::{
-    task::JoinSet,
-    time::{Instant, sleep, timeout},
-};
-use trimtab_checkpoint::{HostId, JobId};
-use trimtab_job::Job;
+use tokio::time::Instant;
+use trimtab_checkpoint::HostId;
 
-use super::{
-    driver,
-    term::{Deposed, State, Term},
-};
-
-const TICK: Duration = Duration::from_millis(250);
-/// Hosts tend to come and go together, and one decision serves them all.
-const SETTLE: Duration = Duration::from_millis(10);
-
-/// A job that wants hosts.
-#[derive(Clone, Debug)]
-pub struct Claim {
-    /// Its id.
-    pub id: JobId,
-    /// Its owner.
-    pub user: String,
-    /// Its size, priority, and the hosts that it wants and needs.
-    pub job: Arc<Job>,
-    /// Unix time in seconds.
-    pub submitted_at: f64,
-    /// The newest saved step.
-    pub saved_step: u64,
-    /// The offered hosts that it has now, sorted.
-    pub held: Vec<HostId>,
-    /// Hosts that it cannot use.
-    pub avoid: Vec<HostId>,
-}
-
-/// A host that can train.
-#[derive(Clone, Debug)]
-pub struct Offer {
-    /// Its id.
-    pub id: HostId,
-    /// Its rack or machine.
-    pub domain: String,
-    /// The memory that a job may use.
-    pub memory_bytes: u64,
-    /// Its free disk space, once it has been surveyed.
-    pub free_bytes: Option<u64>,
-}
-
-/// The policy's answer for one job.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Grant {
-    /// Its hosts. Any change of these costs the job about one step.
-    pub hosts: Vec<HostId>,
-    /// Why it has fewer than it wants.
-    pub reason: Option<String>,
-}
-
-/// Decides which job runs where. It is called a few times a second, and must not block.
-pub trait Policy: Send {
-    /// A job that the answer leaves out gets no hosts. `now` counts from the start of the term.
-    fn decide(&mut self, now: Duration, claims: &[Claim], offers: &[Offer]) -> BTreeMap<JobId, Grant>;
-}
-
-/// Keeps grants current, and a driver running for each.
-pub(super) async fn run(term: &Arc<Term>) -> Result<Infallible, Deposed> {
-    let mut changes = term.control.subscribe();
-    let mut drivers = JoinSet::new();
-    loop {
-        reschedule(term);
-        for (id, entry) in &mut term.state.lock().jobs {
-            if !entry.live.grant.is_empty() && !entry.live.driven {
-                entry.live.driven = true;
-                drivers.spawn(driver::drive(term.clone(), id.clone()));
-            }
-        }
-        while let Some(ended) = drivers.try_join_next() {
-            ended.map_err(|_panic| term.depose())??;
-        }
-        if timeout(TICK, changes.changed()).await.is_ok() {
-            sleep(SETTLE).await;
-        }
-    }
-}
+use crate::policy::{Claim, Grant, Offer};
+use crate::term::{State, Term};
 
 /// Brings the grants up to date.
-pub(super) fn reschedule(term: &Term) {
+pub(crate) fn reschedule(term: &Term) {
     if !term.config.trains {
         return;
     }
@@ -128,7 +45,7 @@ pub(super) fn reschedule(term: &Term) {
 }
 
 /// The trusted hosts, and as few doubted ones as keep a job from stalling for want of hosts.
-pub(super) fn offers(state: &State, now: Instant) -> Vec<Offer> {
+pub(crate) fn offers(state: &State, now: Instant) -> Vec<Offer> {
     let mut ranked: Vec<(Option<Instant>, Offer)> = Vec::new();
     for (id, host) in &state.hosts {
         if let Some(session) =

@@ -9,17 +9,17 @@ use tokio::time::{Instant, sleep, sleep_until};
 use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::{HostId, JobId};
-
-use super::{
-    DesiredState, Recovery, blame,
-    generation::{Ending, Generation},
-    jobs::{self, JobRecord, Saved},
-    register,
-    schedule::reschedule,
-    term::{Deposed, Term},
-};
 use trimtab_protocol::{CommitAck, Fault, Order, Report};
 use trimtab_train::StepRecord;
+
+use crate::election::store::Deposed;
+use crate::jobs::generation::{Ending, Generation};
+use crate::jobs::schedule::reschedule;
+use crate::jobs::{blame, records};
+use crate::record::{DesiredState, JobRecord, Saved};
+use crate::register;
+use crate::term::Term;
+use crate::term::job::Recovery;
 
 /// After the first report of a fault, how long to wait for others, or for the loss that explains it.
 const REPORT_WINDOW: Duration = Duration::from_millis(500);
@@ -45,7 +45,7 @@ struct Driver {
 }
 
 /// Runs `job` for as long as it has hosts.
-pub(super) async fn drive(term: Arc<Term>, job: JobId) -> Result<(), Deposed> {
+pub(crate) async fn drive(term: Arc<Term>, job: JobId) -> Result<(), Deposed> {
     let turn = term.with_job(&job, |entry| entry.live.turn.clone());
     let _turn = turn.lock().await;
     let mut driver =
@@ -125,7 +125,7 @@ impl Driver {
             next.saved = Some(Saved { manifest, digest: record.digest.clone() });
             Some(next)
         };
-        if !jobs::update(&self.term, &self.job, advance).await? {
+        if !records::update(&self.term, &self.job, advance).await? {
             return Ok(false);
         }
 
@@ -176,7 +176,7 @@ impl Driver {
             let fail = |now: Option<&JobRecord>| {
                 Some(now.filter(|now| now.wants_hosts())?.with_desired_state(DesiredState::Fail(cause)))
             };
-            jobs::update(&self.term, &self.job, fail).await?;
+            records::update(&self.term, &self.job, fail).await?;
         } else if self.failures >= STALLED_AFTER_GENERATIONS {
             self.term.with_job(&self.job, |entry| entry.live.trouble = Some(cause));
         }

@@ -1,0 +1,34 @@
+//! What a coordinator is built from.
+
+use std::sync::Arc;
+
+use trimtab_metastore::MetaStore;
+use trimtab_net::Endpoint;
+use trimtab_protocol::Platform;
+
+use crate::policy::Policy;
+
+/// Everything that a server's coordinating half is made of.
+pub struct CoordinatorConfig {
+    /// Names this server. It must be unique, and the same after a restart, which then need not wait
+    /// for its own old lease.
+    pub server_id: String,
+    /// Where this server's API listens, for the other servers to forward to.
+    pub api_url: String,
+    /// A random number, new for each process.
+    pub nonce: u64,
+    /// How many hosts to wait for, briefly, before the first decision; 0 if that is not known.
+    pub expected_hosts: usize,
+    /// Whether jobs get hosts. Without, the pool only answers questions and repairs.
+    pub trains: bool,
+    /// The memory that `verify` may use to recompute a step in this process.
+    pub memory_bytes: u64,
+    /// The metadata store.
+    pub store: Arc<dyn MetaStore>,
+    /// The network and the pool's secret.
+    pub endpoint: Endpoint,
+    /// Makes the scheduler, anew for each term.
+    pub policy: Box<dyn Fn() -> Box<dyn Policy> + Send + Sync>,
+    /// Where it computes.
+    pub platform: Platform,
+}

@@ -1,0 +1,112 @@
+//! The metadata store as one term writes to it.
+//!
+//! Invariants:
+//! - Every write is a compare-and-swap from the value that this term last read or wrote.
+//! - A write that fails ends the term. The leader never merges or guesses; the next term reads everything again.
+//! - Writes to one key take turns, and writes to different keys do not wait for each other.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::{
+    sync::OwnedMutexGuard,
+    time::{Instant, sleep},
+};
+use tokio_util::sync::CancellationToken;
+use trimtab_checkpoint::sabotage::{Bug, planted};
+use trimtab_metastore::{MetaStore, MetaStoreError};
+
+/// How long to wait before asking the store again.
+pub(crate) const POLL: Duration = Duration::from_millis(200);
+/// A leader that cannot reach the store for this long lets go of the hosts, since another server may
+/// be able to. It is longer than an election among etcd's members.
+const STORE_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// The term is over: the store is out of reach, or somebody else has written to it.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("the metadata store is out of reach, or was changed by another server")]
+pub(crate) struct Deposed;
+
+type LastSeen = Arc<tokio::sync::Mutex<Option<Vec<u8>>>>;
+
+pub(crate) struct TermStore {
+    pub inner: Arc<dyn MetaStore>,
+    /// Cancelled when the term ends.
+    pub over: CancellationToken,
+    last_seen: Mutex<BTreeMap<String, LastSeen>>,
+}
+
+impl TermStore {
+    pub fn new(inner: Arc<dyn MetaStore>) -> Self {
+        Self { inner, over: CancellationToken::new(), last_seen: Mutex::default() }
+    }
+
+    /// Notes what `key` held when the term began. Any other key is expected to be absent.
+    pub fn expect(&self, key: &str, value: Option<Vec<u8>>) {
+        self.last_seen.lock().insert(key.to_owned(), Arc::new(value.into()));
+    }
+
+    /// Waits for the turn to write `key`.
+    pub async fn lock(&self, key: &str) -> LockedKey {
+        let last_seen = self.last_seen.lock().entry(key.to_owned()).or_default().clone();
+        let last_seen = last_seen.lock_owned().await;
+        LockedKey { store: self.inner.clone(), over: self.over.clone(), key: key.to_owned(), last_seen }
+    }
+}
+
+/// The exclusive right, within this term, to write one key.
+pub(crate) struct LockedKey {
+    store: Arc<dyn MetaStore>,
+    over: CancellationToken,
+    key: String,
+    last_seen: OwnedMutexGuard<Option<Vec<u8>>>,
+}
+
+impl LockedKey {
+    /// What the store should hold.
+    pub fn last_seen(&self) -> Option<&[u8]> {
+        self.last_seen.as_deref()
+    }
+
+    /// Replaces the value with `new`, or ends the term.
+    ///
+    /// Call it from a task of its own. If it were cancelled halfway, the store could change without this term knowing.
+    pub async fn swap(&mut self, new: Vec<u8>) -> Result<(), Deposed> {
+        if planted(Bug::NoFencing)
+            && self.key.starts_with("jobs/")
+            && let Ok(current) = self.store.get(&self.key).await
+        {
+            *self.last_seen = current;
+        }
+        if swap_surely(&*self.store, &self.key, self.last_seen(), &new, Instant::now()).await != Ok(true) {
+            self.over.cancel();
+            return Err(Deposed);
+        }
+        *self.last_seen = Some(new);
+        Ok(())
+    }
+}
+
+/// A swap whose outcome is known, unless the store stays away until `STORE_TIMEOUT` after `since`.
+///
+/// `new` must be a value that only this caller would write, since finding it counts as success.
+pub(super) async fn swap_surely(
+    store: &dyn MetaStore,
+    key: &str,
+    expected: Option<&[u8]>,
+    new: &[u8],
+    since: Instant,
+) -> Result<bool, MetaStoreError> {
+    loop {
+        let outcome = match store.swap(key, expected, Some(new)).await {
+            Ok(true) => return Ok(true),
+            // An earlier try that timed out may be what got there first.
+            Ok(false) => store.get(key).await.map(|current| current.as_deref() == Some(new)),
+            Err(error) => Err(error),
+        };
+        if outcome.is_ok() || since.elapsed() >= STORE_TIMEOUT {
+            return outcome;
+        }
+        sleep(POLL).await;
+    }
+}

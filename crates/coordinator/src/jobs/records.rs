@@ -1,0 +1,87 @@
+//! Reading and writing job records.
+//!
+//! Invariant: `State::jobs` mirrors the store. A record changes in memory only after its swap has succeeded.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tokio::time::Instant;
+use trimtab_checkpoint::JobId;
+use trimtab_metastore::MetaStoreError;
+
+use crate::election::LAPSE;
+use crate::election::store::{Deposed, TermStore};
+use crate::record::JobRecord;
+use crate::term::Term;
+use crate::term::job::{JobEntry, Live};
+
+const KEY_PREFIX: &str = "jobs/";
+
+fn key(id: &JobId) -> String {
+    format!("{KEY_PREFIX}{id}")
+}
+
+pub(crate) async fn load(store: &TermStore) -> Result<BTreeMap<JobId, JobEntry>, MetaStoreError> {
+    let mut jobs = BTreeMap::new();
+    for (key, stored) in store.inner.list(KEY_PREFIX).await? {
+        match (key[KEY_PREFIX.len()..].parse(), serde_json::from_slice(&stored)) {
+            (Ok(id), Ok(record)) => {
+                jobs.insert(id, JobEntry { record, live: Live::default() });
+                store.expect(&key, Some(stored));
+            }
+            _ => {
+                // Its submission and manifests are on the disks, and it is rebuilt from those like any lost record.
+                tracing::error!("the record {key} cannot be read; setting it aside");
+                store.inner.swap(&format!("unreadable/{key}"), None, Some(&stored)).await?;
+                store.inner.swap(&key, Some(&stored), None).await?;
+            }
+        }
+    }
+    Ok(jobs)
+}
+
+/// Swaps a job's record for what `change` makes of it, unless that is `None`. Says whether it did.
+pub(crate) async fn update(
+    term: &Arc<Term>,
+    id: &JobId,
+    change: impl FnOnce(Option<&JobRecord>) -> Option<JobRecord>,
+) -> Result<bool, Deposed> {
+    let mut stored = term.store.lock(&key(id)).await;
+    if term.over.is_cancelled() {
+        return Err(Deposed);
+    }
+    let old = term.state.lock().jobs.get(id).map(|entry| entry.record.clone());
+    let Some(changed) = change(old.as_ref()) else { return Ok(false) };
+    let record = JobRecord { term_id: term.id, ..changed };
+    let bytes = serde_json::to_vec(&record).expect("plain data always encodes");
+
+    // In a task of its own: a caller that is dropped mid-swap must not leave the mirror behind the store.
+    let (term, id) = (term.clone(), id.clone());
+    let swap = tokio::spawn(async move {
+        stored.swap(bytes).await?;
+        let mut state = term.state.lock();
+        let fresh = Live { is_current: state.register.is_settled(), ..Live::default() };
+        let live = state.jobs.remove(&id).map_or(fresh, |entry| entry.live);
+        state.jobs.insert(id, JobEntry { record, live: Live { written_at: Some(Instant::now()), ..live } });
+        Ok(true)
+    });
+    swap.await.unwrap_or(Err(Deposed))
+}
+
+/// Rereads the records that have come to rest, and ends the term if the store has lost their last change.
+///
+/// The lease shows a store that has gone back, unless it went back by less than one beat. A running job's next
+/// swap would show that too, but a job that has just ended or paused has no next swap.
+pub(crate) async fn confirm_last_writes(term: &Term) -> Result<(), Deposed> {
+    let at_rest = |entry: &JobEntry| entry.live.written_at.is_some_and(|at| at.elapsed() > LAPSE);
+    let ids: Vec<JobId> =
+        term.state.lock().jobs.iter().filter(|(_, entry)| at_rest(entry)).map(|(id, _)| id.clone()).collect();
+    for id in ids {
+        let stored = term.store.lock(&key(&id)).await;
+        let Ok(found) = term.config.store.get(&key(&id)).await else { break };
+        term.with_job(&id, |entry| entry.live.written_at.take_if(|at| at.elapsed() > LAPSE));
+        if found.as_deref() != stored.last_seen() {
+            return Err(term.depose());
+        }
+    }
+    Ok(())
+}

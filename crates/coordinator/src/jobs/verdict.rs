@@ -1,0 +1,30 @@
+//! Carrying out what `blame` has decided.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+use trimtab_checkpoint::JobId;
+
+use crate::jobs::blame::Verdict;
+use crate::term::State;
+
+/// How long a job keeps off a host that it was told to avoid.
+const AVOID_FOR: Duration = Duration::from_secs(30);
+
+impl State {
+    /// Carries out a verdict that a generation of `job` has led to.
+    pub fn apply(&mut self, job: &JobId, verdict: Verdict) {
+        let now = Instant::now();
+        match verdict {
+            Verdict::Avoid { host, why } => {
+                drop(self.job(job).live.avoid.insert(host, (now + AVOID_FOR, why)))
+            }
+            Verdict::SetAside { host: id, penalty, why } => {
+                if let Some(host) = self.hosts.get_mut(&id) {
+                    tracing::warn!(host = %id, "set aside: {why}");
+                    host.backoff.set_aside(now, penalty, why);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! The interface between the coordinator and the scheduler that decides which job runs where.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use trimtab_checkpoint::{HostId, JobId};
+use trimtab_job::Job;
+
+/// A job that wants hosts.
+#[derive(Clone, Debug)]
+pub struct Claim {
+    /// Its id.
+    pub id: JobId,
+    /// Its owner.
+    pub user: String,
+    /// Its size, priority, and the hosts that it wants and needs.
+    pub job: Arc<Job>,
+    /// Unix time in seconds.
+    pub submitted_at: f64,
+    /// The newest saved step.
+    pub saved_step: u64,
+    /// The offered hosts that it has now, sorted.
+    pub held: Vec<HostId>,
+    /// Hosts that it cannot use.
+    pub avoid: Vec<HostId>,
+}
+
+/// A host that can train.
+#[derive(Clone, Debug)]
+pub struct Offer {
+    /// Its id.
+    pub id: HostId,
+    /// Its rack or machine.
+    pub domain: String,
+    /// The memory that a job may use.
+    pub memory_bytes: u64,
+    /// Its free disk space, once it has been surveyed.
+    pub free_bytes: Option<u64>,
+}
+
+/// The policy's answer for one job.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Grant {
+    /// Its hosts. Any change of these costs the job about one step.
+    pub hosts: Vec<HostId>,
+    /// Why it has fewer than it wants.
+    pub reason: Option<String>,
+}
+
+/// Decides which job runs where. It is called a few times a second, and must not block.
+pub trait Policy: Send {
+    /// A job that the answer leaves out gets no hosts. `now` counts from the start of the term.
+    fn decide(&mut self, now: Duration, claims: &[Claim], offers: &[Offer]) -> BTreeMap<JobId, Grant>;
+}

@@ -1,0 +1,163 @@
+//! A job's record in the store.
+//!
+//! Invariants:
+//! - `generation` and the saved step never go down.
+//! - Every change is one compare-and-swap, and carries the writer's term, so that no two leaders ever
+//!   write the same value.
+//! - A change of desired state raises the generation: no step is committed after a pause or a cancel has returned.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::files::{File, FileId, Kind};
+use trimtab_job::Job;
+
+/// What should become of a job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DesiredState {
+    /// Train it to its last step.
+    Run,
+    /// Keep it, and give it no hosts.
+    Pause,
+    /// Keep its saved steps, and never train it again.
+    Cancel,
+    /// It cannot go on, for this reason.
+    Fail(String),
+    /// Free its space. Only the submission stays, so that an old disk cannot bring the job back.
+    Delete,
+}
+
+/// What was submitted. A copy lives on the hosts' disks too, from which a lost store is rebuilt.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Submission {
+    /// Who owns the job.
+    pub user: String,
+    /// The job file, bound to its data.
+    pub job: Arc<Job>,
+    /// Unix time in seconds.
+    pub submitted_at: f64,
+    /// What should become of it.
+    #[serde(rename = "wish")]
+    pub desired_state: DesiredState,
+    /// Counts the changes of desired state.
+    pub version: u64,
+    /// Where it stood when it was stopped; `None` while it should run.
+    #[serde(default)]
+    #[serde(rename = "halt")]
+    pub stop_marker: Option<StopMarker>,
+}
+
+/// The end of a stopped job's record. A step may have been durable and not yet committed when the job was
+/// stopped, and without this a rebuilt store would take it for saved.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StopMarker {
+    #[serde(rename = "epoch")]
+    generation: u64,
+    saved: Option<Saved>,
+}
+
+impl Submission {
+    pub(crate) fn to_file(&self, id: &JobId) -> File {
+        let bytes = serde_json::to_vec(self).expect("plain data always encodes");
+        File::new(id.clone(), self.version, 0, Kind::Submission, bytes.into())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Saved {
+    pub manifest: FileId,
+    pub digest: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct JobRecord {
+    #[serde(rename = "card")]
+    pub submission: Submission,
+    #[serde(rename = "epoch")]
+    pub generation: u64,
+    pub saved: Option<Saved>,
+    pub term_id: u128,
+}
+
+impl JobRecord {
+    pub fn new(submission: Submission) -> Self {
+        Self { submission, generation: 0, saved: None, term_id: 0 }
+    }
+
+    pub fn saved_step(&self) -> u64 {
+        self.saved.as_ref().map_or(0, |saved| saved.manifest.step)
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.saved_step() >= self.submission.job.spec.steps
+    }
+
+    pub fn wants_hosts(&self) -> bool {
+        self.submission.desired_state == DesiredState::Run && !self.is_done()
+    }
+
+    pub fn with_desired_state(&self, desired_state: DesiredState) -> Self {
+        let generation = self.generation + 1;
+        let stop_marker = (desired_state != DesiredState::Run)
+            .then(|| StopMarker { generation, saved: self.saved.clone() });
+        let submission = Submission {
+            desired_state,
+            version: self.submission.version + 1,
+            stop_marker,
+            ..self.submission.clone()
+        };
+        Self { submission, generation, ..self.clone() }
+    }
+
+    /// Takes up a submission from the disks, with all that it proves.
+    pub fn with_submission(mut self, submission: Submission) -> Self {
+        if let Some(StopMarker { generation, saved }) = submission.stop_marker.clone() {
+            self.generation = self.generation.max(generation);
+            self.saved = saved.filter(|saved| saved.manifest.step > self.saved_step()).or(self.saved);
+        }
+        Self { submission, ..self }
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use trimtab_checkpoint::saved::adoptable;
+    use trimtab_job::JobSpec;
+
+    use super::*;
+
+    /// The submission of a job of 99 steps, with these further settings.
+    pub fn submission(settings: &str) -> Submission {
+        let folder = tempfile::tempdir().unwrap();
+        let data =
+            trimtab_data::write_synthetic(&folder.path().join("data"), 256, &[("text", 40_000)]).unwrap();
+        let job = Job::bind(
+            JobSpec::parse(&format!("steps = 99\ndata.path = 'data'\n{settings}"), &[]).unwrap(),
+            &data,
+        )
+        .unwrap();
+        Submission {
+            user: "ada".into(),
+            job: job.into(),
+            submitted_at: 0.0,
+            desired_state: DesiredState::Run,
+            version: 1,
+            stop_marker: None,
+        }
+    }
+
+    #[test]
+    fn a_rebuilt_record_stops_where_the_pause_did() {
+        let submission = submission("");
+        let disks = [16, 17]
+            .map(|step| File::new("j".parse().unwrap(), step, 3, Kind::Manifest, "".into()).id().clone());
+        let saved = Some(Saved { manifest: disks[0].clone(), digest: "sixteen".into() });
+        let paused = JobRecord { generation: 3, saved, ..JobRecord::new(submission.clone()) }
+            .with_desired_state(DesiredState::Pause);
+
+        let rebuilt = JobRecord::new(submission).with_submission(paused.submission.clone());
+        assert_eq!(rebuilt, paused);
+        assert!(adoptable(disks.iter(), rebuilt.saved_step(), rebuilt.generation).is_empty());
+    }
+}

@@ -1,0 +1,106 @@
+//! The life of one server: it stands for election, leads for a term, and stands again.
+
+use std::sync::Arc;
+
+use tokio::sync::watch;
+use trimtab_metastore::MetaStoreError;
+use trimtab_net::Acceptor;
+
+use crate::api::leader::Leader;
+use crate::config::CoordinatorConfig;
+use crate::election::Tenure;
+use crate::election::store::{Deposed, POLL, TermStore};
+use crate::register::Memory;
+use crate::repair::Repairer;
+use crate::repair::sweep::ImportLock;
+use crate::term::{State, Term};
+use crate::{election, jobs, membership, register};
+
+/// What this server is at the moment.
+#[derive(Clone, Default)]
+pub enum Role {
+    /// No leader is known to be ready.
+    #[default]
+    Electing,
+    /// Another server holds the lease.
+    Following {
+        /// Where its API listens.
+        api_url: String,
+    },
+    /// This one leads, and has compared the store with the hosts' disks.
+    Leading(Leader),
+}
+
+/// Stands for election, and leads when it wins, until the future is dropped. Hosts call on `acceptor`.
+pub async fn serve(config: CoordinatorConfig, mut acceptor: Acceptor, role: watch::Sender<Role>) {
+    let (config, memory) = (Arc::new(config), register::Memory::default());
+    for round in 0_u64.. {
+        let term_id = u128::from(config.nonce) << 64 | u128::from(round);
+        let turn_away = async {
+            loop {
+                drop(acceptor.next().await);
+            }
+        };
+        let lease = tokio::select! {
+            biased;
+            lease = election::win(&config, term_id, |api_url| drop(role.send_replace(Role::Following { api_url }))) => lease,
+            never = turn_away => never,
+            never = register::observe(&*config.store, &memory) => match never {},
+        };
+        role.send_replace(Role::Electing);
+        tracing::info!(server = config.server_id, "leading");
+        let (tenure, kept) = watch::channel(election::Tenure::begin());
+        tokio::select! {
+            biased;
+            why = election::hold(&config, lease, &tenure) => tracing::warn!("no longer leading: {why}"),
+            why = lead(&config, term_id, &memory, kept, &mut acceptor, &role) => tracing::warn!("starting afresh: {why}"),
+        }
+        role.send_replace(Role::Electing);
+        tokio::time::sleep(POLL).await;
+    }
+}
+
+/// Leads until the store disagrees, or the future is dropped.
+async fn lead(
+    config: &Arc<CoordinatorConfig>,
+    id: u128,
+    memory: &Memory,
+    tenure: watch::Receiver<Tenure>,
+    acceptor: &mut Acceptor,
+    role: &watch::Sender<Role>,
+) -> Deposed {
+    let Ok(term) = begin(config, id, memory, tenure).await else { return Deposed };
+    let _ends_with_this_future = term.over.clone().drop_guard();
+
+    let work = async {
+        // A store that has gone back looks healthy until it is compared with the disks.
+        membership::await_hosts(&term).await;
+        let imports = ImportLock::default();
+        let mut repairer = Repairer::new(term.clone(), imports.clone());
+        repairer.reconcile().await?;
+        register::publish(&term).await?;
+        role.send_replace(Role::Leading(Leader::new(term.clone(), imports)));
+        futures::try_join!(jobs::run(&term), repairer.run(), membership::remember(&term))
+    };
+    tokio::select! {
+        biased;
+        () = term.over.cancelled() => {}
+        () = membership::admit(&term, acceptor) => {}
+        _ = register::clear_lapses(&term) => {}
+        _ = work => {}
+    }
+    Deposed
+}
+
+/// Reads the jobs, the hosts and the register from the metadata store.
+async fn begin(
+    config: &Arc<CoordinatorConfig>,
+    id: u128,
+    memory: &Memory,
+    tenure: watch::Receiver<Tenure>,
+) -> Result<Arc<Term>, MetaStoreError> {
+    let (store, mut state) = (TermStore::new(config.store.clone()), State::new(config, memory));
+    (state.jobs, ()) = futures::try_join!(jobs::records::load(&store), membership::load(&store, &mut state))?;
+    register::load(&store, &mut state).await?;
+    Ok(Arc::new(Term::new(id, config.clone(), store, tenure, state)))
+}

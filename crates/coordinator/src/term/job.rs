@@ -1,0 +1,100 @@
+//! A job as the leader knows it: its stored record, and what is kept in memory beside it.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::{Arc, Weak},
+};
+
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use trimtab_checkpoint::HostId;
+use trimtab_train::StepRecord;
+
+use crate::record::JobRecord;
+
+/// A job as the leader knows it.
+pub(crate) struct JobEntry {
+    pub record: JobRecord,
+    pub live: Live,
+}
+
+/// What is known of a job but not stored.
+#[derive(Default)]
+pub(crate) struct Live {
+    /// Held while the job's saved state is being compared with the disks, and while a generation runs.
+    pub turn: Arc<tokio::sync::Mutex<()>>,
+    /// The hosts that it should be running on, sorted.
+    pub grant: Vec<HostId>,
+    /// The scheduler's reason for giving it less than it wants.
+    pub note: Option<String>,
+    /// Whether a task is forming generations for it.
+    pub driven: bool,
+    /// Every host that the running generation computes on or writes to.
+    pub involved: Vec<HostId>,
+    /// Whether a generation is running that has saved nothing yet.
+    pub awaits_first_step: bool,
+    /// Hosts that must not run it for now, and why.
+    pub avoid: BTreeMap<HostId, (Instant, String)>,
+    /// Why its saved step cannot be loaded. It gets no hosts until that changes.
+    pub blocked: Option<String>,
+    /// Why its generations keep ending before they save a step.
+    pub trouble: Option<String>,
+    /// The newest step that the disks have proved to be committed.
+    pub proven_step: u64,
+    /// Whether the record is known not to have gone back. See [`crate::register`].
+    pub is_current: bool,
+    pub copies: Option<Copies>,
+    /// The newest records, in order and with no gaps.
+    pub recent: VecDeque<Arc<StepRecord>>,
+    pub recoveries: VecDeque<Recovery>,
+    pub pins: Vec<(u64, Weak<()>)>,
+    /// When this term wrote its record, until the store has been seen to keep it.
+    pub written_at: Option<Instant>,
+}
+
+/// Keeps every file of one saved step on the disks while it lives.
+pub(crate) struct Pin(#[expect(dead_code, reason = "only its lifetime matters")] Arc<()>);
+
+impl JobEntry {
+    /// Pins the saved step.
+    pub fn pin(&mut self) -> Pin {
+        let pin = Arc::new(());
+        self.live.pins.retain(|(_, pin)| pin.strong_count() > 0);
+        self.live.pins.push((self.record.saved_step(), Arc::downgrade(&pin)));
+        Pin(pin)
+    }
+
+    pub fn pinned_steps(&self) -> impl Iterator<Item = u64> {
+        self.live.pins.iter().filter(|(_, pin)| pin.strong_count() > 0).map(|(step, _)| *step)
+    }
+}
+
+/// How safe a job's files were at the last look.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Copies {
+    /// The copies that each file should have.
+    pub wanted: usize,
+    /// The copies that the worst-off file has.
+    pub fewest: usize,
+    /// The failure domains that the worst-off file is in.
+    pub fewest_domains: usize,
+    /// How many files have too few copies.
+    pub files_short: usize,
+    /// What no present host has at all.
+    pub lost: Option<String>,
+}
+
+/// One interruption of a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Recovery {
+    /// The first step saved after it.
+    pub step: u64,
+    /// When that was, in Unix seconds.
+    pub at: f64,
+    /// What went wrong.
+    pub cause: String,
+    /// From noticing it to that step.
+    pub seconds: f64,
+    /// The hosts that the job went on with.
+    pub hosts: usize,
+}

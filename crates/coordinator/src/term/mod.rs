@@ -1,0 +1,156 @@
+//! One spell of leading, and all that the leader knows during it.
+//!
+//! Invariants:
+//! - `State::jobs` mirrors the store: a record changes here only after its swap has succeeded.
+//! - A term that finds the store other than it left it ends. It never merges or guesses; the next term
+//!   reads everything again.
+//! - The lock on the state is never held across an await.
+
+pub(crate) mod backoff;
+pub(crate) mod host;
+pub(crate) mod job;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use parking_lot::Mutex;
+use tokio::{sync::watch, time::Instant};
+use tokio_util::sync::CancellationToken;
+use trimtab_checkpoint::files::FileClient;
+use trimtab_checkpoint::{HostId, JobId};
+
+use crate::config::CoordinatorConfig;
+use crate::election::Tenure;
+use crate::election::store::{Deposed, TermStore};
+use crate::inventory::{HostInventory, Inventory};
+use crate::policy::Policy;
+use crate::register::{Memory, Register};
+use crate::term::host::HostEntry;
+use crate::term::job::JobEntry;
+
+pub(crate) struct State {
+    pub hosts: BTreeMap<HostId, HostEntry>,
+    /// Those that an administrator has given up.
+    /// Each has the number of the newest revision at the time. A later one that names the host shows that it came back.
+    pub forgotten: BTreeMap<HostId, u64>,
+    pub jobs: BTreeMap<JobId, JobEntry>,
+    pub policy: Box<dyn Policy>,
+    /// Counts the hosts' connections, to tell a host that has come back from one that never left.
+    pub sessions: u64,
+    pub register: Register,
+    /// Whether the hosts that this store has never known are too few to have every copy of a submission.
+    pub knows_every_job: bool,
+}
+
+impl State {
+    pub fn new(config: &CoordinatorConfig, memory: &Memory) -> Self {
+        Self {
+            hosts: BTreeMap::new(),
+            forgotten: BTreeMap::new(),
+            jobs: BTreeMap::new(),
+            policy: (config.policy)(),
+            sessions: 0,
+            register: Register::new(memory.clone()),
+            knows_every_job: config.expected_hosts < 2,
+        }
+    }
+
+    /// Jobs are never removed during a term, so an id that came from the state is good.
+    pub fn job(&mut self, id: &JobId) -> &mut JobEntry {
+        self.jobs.get_mut(id).expect("jobs are never removed during a term")
+    }
+}
+
+pub(crate) struct Term {
+    pub id: u128,
+    pub config: Arc<CoordinatorConfig>,
+    pub began: Instant,
+    pub files: FileClient,
+    pub state: Mutex<State>,
+    /// Fires when hosts come or go, or desired states or grants change.
+    pub control: watch::Sender<()>,
+    /// Fires when anything that a client could see changes.
+    pub progress: watch::Sender<()>,
+    /// Asks the repairer to look soon.
+    pub repair: tokio::sync::Notify,
+    pub over: CancellationToken,
+    pub store: TermStore,
+    pub tenure: watch::Receiver<Tenure>,
+}
+
+impl Term {
+    pub fn new(
+        id: u128,
+        config: Arc<CoordinatorConfig>,
+        store: TermStore,
+        tenure: watch::Receiver<Tenure>,
+        state: State,
+    ) -> Self {
+        Self {
+            id,
+            began: Instant::now(),
+            files: FileClient::new(config.endpoint.clone(), None),
+            config,
+            state: Mutex::new(state),
+            control: watch::Sender::default(),
+            progress: watch::Sender::default(),
+            repair: tokio::sync::Notify::new(),
+            over: store.over.clone(),
+            store,
+            tenure,
+        }
+    }
+
+    /// The hosts that are connected now, as an inventory without files.
+    pub fn present_hosts(&self) -> Inventory {
+        let (state, now) = (self.state.lock(), Instant::now());
+        let hosts = state.hosts.values().filter_map(|host| {
+            let session = host.session.as_ref()?;
+            Some(HostInventory {
+                peer: session.info.peer.clone(),
+                domain: session.info.domain.clone(),
+                draining: host.draining,
+                doubted: host.backoff.doubt(now).is_some(),
+                free_bytes: 0,
+                listed_bytes: 0,
+                gone: session.gone.clone(),
+            })
+        });
+        Inventory::of_hosts(hosts.collect(), self.files.clone())
+    }
+
+    /// Asks every connected host for the files of one job, or of all, and notes how full its disk is.
+    pub async fn inventory(&self, job: Option<&JobId>) -> Inventory {
+        let inventory = self.present_hosts().fill(job).await;
+        let mut state = self.state.lock();
+        for host in &inventory.hosts {
+            if let Some(entry) = state.hosts.get_mut(&host.peer.id) {
+                entry.free_bytes = Some(host.free_bytes);
+                if job.is_none() {
+                    entry.stored_bytes = host.listed_bytes;
+                }
+            }
+        }
+        inventory
+    }
+
+    /// Wakes everything that acts on the state, and everyone who watches it.
+    pub fn announce(&self) {
+        self.control.send_replace(());
+        self.progress.send_replace(());
+    }
+
+    /// Reads or changes the soft state of a job.
+    pub fn with_job<T>(&self, id: &JobId, visit: impl FnOnce(&mut JobEntry) -> T) -> T {
+        visit(self.state.lock().job(id))
+    }
+
+    /// How many hosts the pool should have.
+    pub fn known_hosts(&self) -> usize {
+        self.state.lock().hosts.len().max(self.config.expected_hosts)
+    }
+
+    pub fn depose(&self) -> Deposed {
+        self.over.cancel();
+        Deposed
+    }
+}
