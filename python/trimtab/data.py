@@ -17,6 +17,7 @@ class DataSummary(TypedDict):
     path: str
     digest: str
     vocab: int
+    end_of_text: int | None
     sources: dict[str, dict[str, int]]
 
 
@@ -28,15 +29,18 @@ def prepare(
     tokenizer: Path | None = None,
     field: str | None = None,
     separator: str | None = None,
+    chat_template: Path | None = None,
 ) -> DataSummary:
-    """Tokenizes folders of text, JSONL or Parquet, as `trimtab data prepare` does."""
+    """Makes a data set from text, conversations or token files, as `trimtab data prepare` does."""
     named = [f"--source={name}={folder}" for name, folder in sources.items()]
-    flags = options(vocab=vocab, tokenizer=tokenizer, field=field, separator=separator)
+    flags = options(
+        vocab=vocab, tokenizer=tokenizer, field=field, separator=separator, chat_template=chat_template
+    )
     return cast(DataSummary, run("data", "prepare", out, *named, *flags)[0])
 
 
 class Sequences(NamedTuple):
-    """Inputs are `tokens[:, :-1]`, and targets `tokens[:, 1:]`."""
+    """Inputs are `tokens[:, :-1]`, and targets `tokens[:, 1:]`. For chat data, see `Batches.targets`."""
 
     tokens: NDArray[np.int64]
     """`[sequences, seq_len + 1]`."""
@@ -62,6 +66,14 @@ class Batches:
     def heldout(self) -> Sequences:
         """The sample on which `heldout_loss` is measured."""
         return Sequences(*self._native.heldout())
+
+    def targets(self, step: int) -> NDArray[np.int64]:
+        """`train(step).tokens[:, 1:]`, with -100 (PyTorch's `ignore_index`) where chat data has no loss."""
+        return self._native.targets(step)
+
+    def heldout_targets(self) -> NDArray[np.int64]:
+        """The same for `heldout()`."""
+        return self._native.targets(None)
 
     def mixture(self, step: int) -> dict[str, float]:
         """Each source's share at a step. `heldout_loss` weighs the sources' losses by these."""

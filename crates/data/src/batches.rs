@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use trimtab_numerics::Random;
 
+use crate::encoding::{remove_mask, split_example};
 use crate::mixture::{Draw, Mixture};
 use crate::shuffle::permute;
 use crate::split::Part;
@@ -43,6 +44,25 @@ impl Batches {
     /// Fills `tokens`, which holds `seq_len + 1`, and returns the number of their source.
     /// The inputs are all but the last, and the targets all but the first. Steps count from 1.
     pub fn read(&self, step: u64, sequence: usize, tokens: &mut [u32]) -> Result<usize, DataError> {
+        self.read_stored(step, sequence, tokens).inspect(|_| remove_mask(tokens, self.data.vocab()))
+    }
+
+    /// Like [`Self::read`], but fills `seq_len` inputs and their targets, and applies the loss mask: a target is
+    /// [`NO_LOSS`](crate::NO_LOSS) where the model is not to learn it. That may hold for all of them.
+    pub fn read_example(
+        &self,
+        step: u64,
+        sequence: usize,
+        inputs: &mut [u32],
+        targets: &mut [u32],
+    ) -> Result<usize, DataError> {
+        let mut stored = vec![0; self.shape.seq_len + 1];
+        let source = self.read_stored(step, sequence, &mut stored)?;
+        split_example(&stored, self.data.vocab(), inputs, targets);
+        Ok(source)
+    }
+
+    fn read_stored(&self, step: u64, sequence: usize, tokens: &mut [u32]) -> Result<usize, DataError> {
         assert!(sequence < self.shape.sequences);
         assert_eq!(tokens.len(), self.shape.seq_len + 1);
         let draw = self.mixture.draw(step, self.slot(step, sequence as u64));

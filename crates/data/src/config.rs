@@ -13,7 +13,7 @@ const PHASES_MAX: usize = 1024;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DataConfig {
-    /// A folder written by `trimtab data prepare`.
+    /// A folder or an `s3://BUCKET/PREFIX` written by `trimtab data prepare`.
     pub path: PathBuf,
     /// The order in which each source is read.
     #[serde(default)]

@@ -1,12 +1,14 @@
-//! A prepared folder, open for reading. Opening costs a few system calls a source, whatever its size.
+//! A prepared folder or S3 prefix, open for reading. Opening reads no tokens, so its cost does not grow with the data.
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use crate::DataError;
 use crate::manifest::{Manifest, TOKENIZER_FILE};
+use crate::s3::{S3Dataset, is_s3};
 use crate::split::{Part, Split};
 use crate::token_file::TokenFile;
+use crate::{DataError, SpecialTokens};
 
 /// A data set. Sources are numbered in the order of their names.
 #[derive(Debug)]
@@ -14,21 +16,43 @@ pub struct Dataset {
     path: PathBuf,
     manifest: Manifest,
     digest: blake3::Hash,
-    files: Vec<TokenFile>,
+    files: Files,
+}
+
+#[derive(Debug)]
+enum Files {
+    Local(Vec<TokenFile>),
+    S3(Arc<S3Dataset>),
 }
 
 impl Dataset {
-    /// Opens a folder and checks the size of every file. Contents are checked as they are read.
+    /// Opens a folder or an `s3://BUCKET/PREFIX`, and checks the size of every file. Contents are checked as they
+    /// are read.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, DataError> {
+        if is_s3(path.as_ref()) {
+            return S3Dataset::open(path.as_ref()).map(Self::on_s3);
+        }
         let manifest = Manifest::read(path.as_ref())?;
         let path = fs::canonicalize(&path).map_err(DataError::io(path.as_ref()))?;
-        let open =
-            |source| TokenFile::open(&path, source, manifest.vocab).map(TokenFile::expect_scattered_reads);
-        let files = manifest.sources.iter().map(open).collect::<Result<_, _>>()?;
+        let open = |source| {
+            TokenFile::open(&path, source, manifest.encoding(source)).map(TokenFile::expect_scattered_reads)
+        };
+        let files = Files::Local(manifest.sources.iter().map(open).collect::<Result<_, _>>()?);
         Ok(Self { path, digest: manifest.digest(), manifest, files })
     }
 
-    /// The folder, as an absolute path without links.
+    /// Like [`Self::open`], but needs no S3 server if this machine has cached a data set with `digest`. The caller
+    /// still compares the digests.
+    pub fn open_expecting(path: &Path, digest: blake3::Hash) -> Result<Self, DataError> {
+        if is_s3(path) { S3Dataset::open_expecting(path, digest).map(Self::on_s3) } else { Self::open(path) }
+    }
+
+    fn on_s3(data: S3Dataset) -> Self {
+        let manifest = data.manifest().clone();
+        Self { path: data.url(), digest: manifest.digest(), manifest, files: Files::S3(Arc::new(data)) }
+    }
+
+    /// The folder, as an absolute path without links; or the `s3://` address.
     pub fn path(&self) -> &Path {
         &self.path
     }
@@ -58,24 +82,57 @@ impl Dataset {
         self.split(source).tokens(Part::Heldout)
     }
 
+    /// Whether any target can be [`NO_LOSS`](crate::NO_LOSS).
+    pub fn has_loss_mask(&self) -> bool {
+        self.manifest.sources.iter().any(|source| source.loss_mask)
+    }
+
+    /// The token that follows each document, if there is one.
+    pub fn end_of_text(&self) -> Option<u32> {
+        self.manifest.special_tokens.end_of_text.as_ref().map(|token| token.id)
+    }
+
+    /// What an export says about the tokenizer, beside its file.
+    pub fn special_tokens(&self) -> &SpecialTokens {
+        &self.manifest.special_tokens
+    }
+
     /// The tokenizer's file, checked against the digest.
     pub fn tokenizer_json(&self) -> Result<Vec<u8>, DataError> {
         let path = self.path.join(TOKENIZER_FILE);
-        let bytes = fs::read(&path)
-            .map_err(|error| DataError::damaged(&path, format!("cannot be read ({error})")))?;
-        if blake3::hash(&bytes) != self.manifest.tokenizer_blake3 {
-            return Err(DataError::damaged(&path, "has changed since it was prepared"));
+        self.check_tokenizer(match &self.files {
+            Files::S3(data) => data.small_file(TOKENIZER_FILE, self.manifest.tokenizer_blake3)?,
+            Files::Local(_) => fs::read(&path)
+                .map_err(|error| DataError::damaged(&path, format!("cannot be read ({error})")))?,
+        })
+    }
+
+    fn check_tokenizer(&self, json: Vec<u8>) -> Result<Vec<u8>, DataError> {
+        if blake3::hash(&json) == self.manifest.tokenizer_blake3 {
+            return Ok(json);
         }
-        Ok(bytes)
+        Err(DataError::damaged(&self.path.join(TOKENIZER_FILE), "has changed since it was prepared"))
     }
 
-    /// Reads the whole data set, on all cores, and checks it against the digest.
+    /// Reads the whole data set, and checks it against the digest. On S3 this reads the server's copy.
     pub fn verify_all(&self) -> Result<(), DataError> {
-        self.tokenizer_json()?;
-        self.files.iter().try_for_each(TokenFile::verify)
+        match &self.files {
+            Files::Local(files) => {
+                self.tokenizer_json().and_then(|_| files.iter().try_for_each(TokenFile::verify))
+            }
+            Files::S3(data) => {
+                self.check_tokenizer(data.fetch_small_file(TOKENIZER_FILE)?).and_then(|_| data.verify())
+            }
+        }
     }
 
-    /// Fills `out` from `position` of one part of a source, starting again whenever it runs out.
+    /// What is worth checking before a job starts: all of a folder, but on S3 only the tokenizer, since a job need
+    /// not wait for a download. Hosts check every page as they read it.
+    pub fn verify_before_training(&self) -> Result<(), DataError> {
+        if is_s3(&self.path) { self.tokenizer_json().map(drop) } else { self.verify_all() }
+    }
+
+    /// Fills `out` with stored values from `position` of one part of a source, starting again whenever it runs out.
     pub(crate) fn read(
         &self,
         source: usize,
@@ -88,7 +145,10 @@ impl Dataset {
             position %= split.tokens(part);
             let (first, contiguous) = split.locate(part, position);
             let (now, later) = out.split_at_mut(out.len().min(contiguous as usize));
-            self.files[source].read(first, now)?;
+            match &self.files {
+                Files::Local(files) => files[source].read(first, now)?,
+                Files::S3(data) => data.read(source, first, now)?,
+            }
             position += now.len() as u64;
             out = later;
         }

@@ -36,6 +36,17 @@ pub enum DataError {
         /// What is wrong, and the remedy.
         problem: String,
     },
+    /// An S3 server did not answer, or refused.
+    #[error(
+        "cannot reach {url} ({problem}); check the bucket's name, that its server is up, and AWS_ENDPOINT_URL, \
+         AWS_REGION, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
+    )]
+    Unreachable {
+        /// The object or prefix.
+        url: PathBuf,
+        /// The server's or the network's reason.
+        problem: String,
+    },
     /// The operating system refused.
     #[error("cannot use {path}: {error}")]
     Io {

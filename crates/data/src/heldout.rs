@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use crate::encoding::{remove_mask, split_example};
 use crate::split::Part;
 use crate::{DataError, Dataset};
 
@@ -40,6 +41,23 @@ impl Heldout {
 
     /// Like [`Batches::read`](crate::Batches::read), for a sequence of the sample.
     pub fn read(&self, sequence: usize, tokens: &mut [u32]) -> Result<usize, DataError> {
+        self.read_stored(sequence, tokens).inspect(|_| remove_mask(tokens, self.data.vocab()))
+    }
+
+    /// Like [`Batches::read_example`](crate::Batches::read_example), for a sequence of the sample.
+    pub fn read_example(
+        &self,
+        sequence: usize,
+        inputs: &mut [u32],
+        targets: &mut [u32],
+    ) -> Result<usize, DataError> {
+        let mut stored = vec![0; self.seq_len + 1];
+        let source = self.read_stored(sequence, &mut stored)?;
+        split_example(&stored, self.data.vocab(), inputs, targets);
+        Ok(source)
+    }
+
+    fn read_stored(&self, sequence: usize, tokens: &mut [u32]) -> Result<usize, DataError> {
         assert!(sequence < self.sequences());
         assert_eq!(tokens.len(), self.seq_len + 1);
         let source = self.starts.partition_point(|start| *start <= sequence) - 1;

@@ -8,13 +8,16 @@
 mod batches;
 mod config;
 mod dataset;
+mod encoding;
 mod error;
 mod heldout;
 mod manifest;
 mod mixture;
 #[cfg(feature = "prepare")]
 pub mod prepare;
+mod s3;
 mod shuffle;
+mod special_tokens;
 mod split;
 mod staging;
 mod token_file;
@@ -23,8 +26,11 @@ mod writer;
 pub use batches::{BatchShape, Batches};
 pub use config::{DataConfig, Order, Phase};
 pub use dataset::Dataset;
+pub use encoding::NO_LOSS;
 pub use error::DataError;
 pub use heldout::Heldout;
 pub use manifest::{TOKENIZER_FILE, VOCAB_MAX};
+pub use s3::{canonical_s3_url, is_s3};
+pub use special_tokens::{SpecialTokens, Token};
 pub use staging::StagedFolder;
 pub use writer::{DatasetWriter, write_synthetic};

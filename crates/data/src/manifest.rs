@@ -2,14 +2,16 @@
 //!
 //! - It is written last, so a folder that has it is complete.
 //! - It holds the hash of every other file, so its own hash is the data set's digest.
+//! - What format 2 added is left out where it is unused, so a data set of format 1 keeps its digest.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::Read;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use crate::DataError;
+use crate::encoding::Encoding;
+use crate::{DataError, SpecialTokens};
 
 /// The tokenizer's file in a data set, in the format of Hugging Face's `tokenizers`.
 pub const TOKENIZER_FILE: &str = "tokenizer.json";
@@ -17,12 +19,13 @@ pub const TOKENIZER_FILE: &str = "tokenizer.json";
 pub const VOCAB_MAX: usize = 1 << 20;
 
 pub(crate) const MANIFEST_FILE: &str = "dataset.json";
-pub(crate) const FORMAT: u32 = 1;
+/// Format 2 added special tokens and loss masks.
+const FORMAT_MAX: u32 = 2;
 pub(crate) const SOURCES_MAX: usize = 1024;
 /// The fewest tokens that leave a held-out token and its successor.
 pub(crate) const SOURCE_TOKENS_MIN: u64 = 40;
 const SOURCE_TOKENS_MAX: u64 = 1 << 50;
-const MANIFEST_BYTES_MAX: u64 = 1 << 20;
+pub(crate) const MANIFEST_BYTES_MAX: u64 = 1 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -32,6 +35,8 @@ pub(crate) struct Manifest {
     pub tokenizer_blake3: blake3::Hash,
     /// Sorted by name, so that the order of `--source` flags changes nothing.
     pub sources: Vec<SourceEntry>,
+    #[serde(flatten)]
+    pub special_tokens: SpecialTokens,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,6 +45,8 @@ pub(crate) struct SourceEntry {
     pub tokens: u64,
     #[serde(with = "hex")]
     pub blake3: blake3::Hash,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub loss_mask: bool,
 }
 
 impl Manifest {
@@ -48,23 +55,43 @@ impl Manifest {
         if !path.is_file() {
             return Err(DataError::NotPrepared(folder.to_owned()));
         }
-        let text = File::open(&path).and_then(|file| io::read_to_string(file.take(MANIFEST_BYTES_MAX)));
-        let text = text.map_err(|error| DataError::damaged(&path, format!("cannot be read ({error})")))?;
-        let manifest: Self = serde_json::from_str(&text)
-            .map_err(|error| DataError::damaged(&path, format!("is not a data set's manifest ({error})")))?;
-        if manifest.format != FORMAT {
-            let problem = format!("has format {}, and this program reads format {FORMAT}", manifest.format);
-            return Err(DataError::damaged(&path, problem));
+        let mut json = Vec::new();
+        let read = File::open(&path).and_then(|file| file.take(MANIFEST_BYTES_MAX).read_to_end(&mut json));
+        read.map_err(|error| DataError::damaged(&path, format!("cannot be read ({error})")))?;
+        Self::parse(&json, &path)
+    }
+
+    /// `path` is where `json` came from, for messages.
+    pub fn parse(json: &[u8], path: &Path) -> Result<Self, DataError> {
+        let manifest: Self = serde_json::from_slice(json)
+            .map_err(|error| DataError::damaged(path, format!("is not a data set's manifest ({error})")))?;
+        if manifest.format > FORMAT_MAX {
+            let problem =
+                format!("has format {}, and this program reads formats up to {FORMAT_MAX}", manifest.format);
+            return Err(DataError::damaged(path, problem));
         }
         if !manifest.is_plausible() {
-            return Err(DataError::damaged(&path, "has been changed"));
+            return Err(DataError::damaged(path, "has been changed"));
         }
         Ok(manifest)
+    }
+
+    /// The oldest format that can say all this. Older programs refuse a newer one, and so never ignore a mask.
+    pub fn oldest_format(&self) -> u32 {
+        let is_plain = self.special_tokens == SpecialTokens::default()
+            && self.sources.iter().all(|source| !source.loss_mask);
+        if is_plain { 1 } else { 2 }
+    }
+
+    pub fn encoding(&self, source: &SourceEntry) -> Encoding {
+        Encoding::new(self.vocab, source.loss_mask)
     }
 
     fn is_plausible(&self) -> bool {
         (1..=VOCAB_MAX).contains(&self.vocab)
             && (1..=SOURCES_MAX).contains(&self.sources.len())
+            && self.format == self.oldest_format()
+            && self.special_tokens.end_of_text.as_ref().is_none_or(|token| (token.id as usize) < self.vocab)
             && self.sources.is_sorted_by(|a, b| a.name < b.name)
             && self.sources.iter().all(|source| {
                 is_source_name(&source.name)

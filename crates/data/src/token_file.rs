@@ -14,28 +14,20 @@ use memmap2::Mmap;
 use rayon::prelude::*;
 
 use crate::DataError;
+use crate::encoding::Encoding;
 use crate::manifest::SourceEntry;
 
-const PAGE_BYTES: usize = 4096;
-const SUM_BYTES: usize = 8;
+pub(crate) const PAGE_BYTES: usize = 4096;
+pub(crate) const SUM_BYTES: usize = 8;
 /// Bounds the memory that checksums take while they are written.
 const PAGES_AT_ONCE: usize = 1 << 16;
 
-/// The narrowest of 1, 2 and 4 bytes that holds every token.
-pub(crate) fn token_bytes(vocab: usize) -> usize {
-    match vocab {
-        ..=0x100 => 1,
-        0x101..=0x1_0000 => 2,
-        _ => 4,
-    }
+pub(crate) fn tokens_name(source: &str) -> String {
+    format!("{source}.tokens")
 }
 
-pub(crate) fn tokens_path(folder: &Path, source: &str) -> PathBuf {
-    folder.join(format!("{source}.tokens"))
-}
-
-fn sums_path(folder: &Path, source: &str) -> PathBuf {
-    folder.join(format!("{source}.sums"))
+pub(crate) fn sums_name(source: &str) -> String {
+    format!("{source}.sums")
 }
 
 #[derive(Debug)]
@@ -43,21 +35,21 @@ pub(crate) struct TokenFile {
     tokens: Mapped,
     sums: Mapped,
     hash: blake3::Hash,
-    vocab: usize,
+    encoding: Encoding,
 }
 
 impl TokenFile {
-    pub fn open(folder: &Path, source: &SourceEntry, vocab: usize) -> Result<Self, DataError> {
-        let tokens = Mapped::tokens(folder, source, vocab)?;
+    pub fn open(folder: &Path, source: &SourceEntry, encoding: Encoding) -> Result<Self, DataError> {
+        let tokens = Mapped::tokens(folder, source, encoding)?;
         let sums_bytes = tokens.map.len().div_ceil(PAGE_BYTES) * SUM_BYTES;
-        let sums = Mapped::open(sums_path(folder, &source.name), sums_bytes as u64)?;
-        Ok(Self { tokens, sums, hash: source.blake3, vocab })
+        let sums = Mapped::open(folder.join(sums_name(&source.name)), sums_bytes as u64)?;
+        Ok(Self { tokens, sums, hash: source.blake3, encoding })
     }
 
     /// Writes the checksums of a finished token file.
-    pub fn write_sums(folder: &Path, source: &SourceEntry, vocab: usize) -> Result<(), DataError> {
-        let tokens = Mapped::tokens(folder, source, vocab)?;
-        let path = sums_path(folder, &source.name);
+    pub fn write_sums(folder: &Path, source: &SourceEntry, encoding: Encoding) -> Result<(), DataError> {
+        let tokens = Mapped::tokens(folder, source, encoding)?;
+        let path = folder.join(sums_name(&source.name));
         let mut out = BufWriter::new(File::create(&path).map_err(DataError::io(&path))?);
         for (run, pages) in tokens.map.chunks(PAGES_AT_ONCE * PAGE_BYTES).enumerate() {
             let pages = pages.par_chunks(PAGE_BYTES).enumerate();
@@ -69,20 +61,17 @@ impl TokenFile {
         out.flush().map_err(DataError::io(&path))
     }
 
-    /// Fills `out` with the tokens from index `first` on, which must lie inside the file.
+    /// Fills `out` with the stored values from index `first` on, which must lie inside the file.
     pub fn read(&self, first: u64, mut out: &mut [u32]) -> Result<(), DataError> {
         self.check_sizes()?;
-        let width = token_bytes(self.vocab);
+        let width = self.encoding.token_bytes();
         let mut offset = first as usize * width;
         let mut buffer = [0; PAGE_BYTES];
         while !out.is_empty() {
             let bytes = &self.copy_page(offset / PAGE_BYTES, &mut buffer)?[offset % PAGE_BYTES..];
             let (now, later) = out.split_at_mut(out.len().min(bytes.len() / width));
             assert!(!now.is_empty(), "a read ran past the end of a token file");
-            for (token, bytes) in now.iter_mut().zip(bytes.chunks_exact(width)) {
-                *token = bytes.iter().rev().fold(0, |token, byte| token << 8 | u32::from(*byte));
-            }
-            if now.iter().any(|token| *token as usize >= self.vocab) {
+            if !self.encoding.decode(bytes, now) {
                 return Err(DataError::damaged(&self.tokens.path, "holds a token outside the vocabulary"));
             }
             offset += now.len() * width;
@@ -140,6 +129,19 @@ impl TokenFile {
     }
 }
 
+/// The first of the pages in `tokens`, which start at `first_page`, that does not match its part of `sums`.
+pub(crate) fn first_bad_page(
+    file_hash: &blake3::Hash,
+    first_page: u64,
+    tokens: &[u8],
+    sums: &[u8],
+) -> Option<u64> {
+    let mut sums = sums.chunks(SUM_BYTES);
+    let mut pages = (first_page..).zip(tokens.chunks(PAGE_BYTES));
+    let bad = pages.find(|(page, bytes)| sums.next() != Some(&page_sum(file_hash, *page as usize, bytes)));
+    bad.map(|(page, _)| page)
+}
+
 fn page_sum(file_hash: &blake3::Hash, page: usize, bytes: &[u8]) -> [u8; SUM_BYTES] {
     let mut key = *file_hash.as_bytes();
     key[..8].copy_from_slice(&(page as u64).to_le_bytes());
@@ -154,8 +156,8 @@ struct Mapped {
 }
 
 impl Mapped {
-    fn tokens(folder: &Path, source: &SourceEntry, vocab: usize) -> Result<Self, DataError> {
-        Self::open(tokens_path(folder, &source.name), source.tokens * token_bytes(vocab) as u64)
+    fn tokens(folder: &Path, source: &SourceEntry, encoding: Encoding) -> Result<Self, DataError> {
+        Self::open(folder.join(tokens_name(&source.name)), encoding.file_bytes(source))
     }
 
     #[allow(unsafe_code)]

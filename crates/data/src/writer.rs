@@ -10,11 +10,12 @@ use std::path::{Path, PathBuf};
 
 use trimtab_numerics::Random;
 
+use crate::encoding::{self, Encoding};
 use crate::manifest::{
     self, MANIFEST_FILE, Manifest, SOURCE_TOKENS_MIN, SourceEntry, TOKENIZER_FILE, VOCAB_MAX,
 };
-use crate::token_file::{TokenFile, token_bytes, tokens_path};
-use crate::{DataError, Dataset, StagedFolder};
+use crate::token_file::{TokenFile, tokens_name};
+use crate::{DataError, Dataset, SpecialTokens, StagedFolder};
 
 /// A data set being written, one source at a time.
 #[derive(Debug)]
@@ -35,8 +36,19 @@ impl DatasetWriter {
             if is_prepared { StagedFolder::create_beside_contents(out) } else { StagedFolder::create(out) }?;
         write(&staging.path().join(TOKENIZER_FILE), tokenizer_json)?;
         let tokenizer_blake3 = blake3::hash(tokenizer_json);
-        let manifest = Manifest { format: manifest::FORMAT, vocab, tokenizer_blake3, sources: Vec::new() };
+        let manifest = Manifest {
+            format: 1,
+            vocab,
+            tokenizer_blake3,
+            sources: Vec::new(),
+            special_tokens: SpecialTokens::default(),
+        };
         Ok(Self { out: out.to_owned(), staging, manifest })
+    }
+
+    /// Names the tokens that have a special meaning.
+    pub fn set_special_tokens(&mut self, special_tokens: SpecialTokens) {
+        self.manifest.special_tokens = special_tokens;
     }
 
     /// Adds a source whose tokens are `runs`, end to end. One run is in memory at a time.
@@ -45,17 +57,36 @@ impl DatasetWriter {
         name: &str,
         runs: impl IntoIterator<Item = Result<Vec<u32>, DataError>>,
     ) -> Result<(), DataError> {
+        self.add_stored(name, false, runs)
+    }
+
+    /// Adds a source with a loss mask: each token comes with whether the model learns to predict it.
+    pub fn add_masked_source(
+        &mut self,
+        name: &str,
+        runs: impl IntoIterator<Item = Result<Vec<(u32, bool)>, DataError>>,
+    ) -> Result<(), DataError> {
+        let vocab = self.manifest.vocab;
+        let store = |(token, is_target)| encoding::stored(token, is_target, vocab);
+        self.add_stored(name, true, runs.into_iter().map(|run| Ok(run?.into_iter().map(store).collect())))
+    }
+
+    fn add_stored(
+        &mut self,
+        name: &str,
+        loss_mask: bool,
+        runs: impl IntoIterator<Item = Result<Vec<u32>, DataError>>,
+    ) -> Result<(), DataError> {
         check_names(self.manifest.sources.iter().map(|source| source.name.as_str()).chain([name]))?;
-        let (vocab, path) = (self.manifest.vocab, tokens_path(self.staging.path(), name));
+        let encoding = Encoding::new(self.manifest.vocab, loss_mask);
+        let path = self.staging.path().join(tokens_name(name));
         let mut file = BufWriter::new(File::create(&path).map_err(DataError::io(&path))?);
         let (mut hasher, mut tokens, mut bytes) = (blake3::Hasher::new(), 0, Vec::new());
         for run in runs {
+            let run = run?;
             bytes.clear();
-            for token in run? {
-                assert!((token as usize) < vocab, "token {token} is outside the vocabulary");
-                bytes.extend_from_slice(&token.to_le_bytes()[..token_bytes(vocab)]);
-                tokens += 1;
-            }
+            encoding.encode(&run, &mut bytes);
+            tokens += run.len() as u64;
             hasher.update(&bytes);
             file.write_all(&bytes).map_err(DataError::io(&path))?;
         }
@@ -65,8 +96,8 @@ impl DatasetWriter {
             return Err(DataError::invalid(format!("--source {name}"), problem));
         }
         file.flush().map_err(DataError::io(&path))?;
-        let source = SourceEntry { name: name.to_owned(), tokens, blake3: hasher.finalize() };
-        TokenFile::write_sums(self.staging.path(), &source, vocab)?;
+        let source = SourceEntry { name: name.to_owned(), tokens, blake3: hasher.finalize(), loss_mask };
+        TokenFile::write_sums(self.staging.path(), &source, encoding)?;
         self.manifest.sources.push(source);
         Ok(())
     }
@@ -75,19 +106,19 @@ impl DatasetWriter {
     pub fn finish(mut self) -> Result<Dataset, DataError> {
         check_names(self.manifest.sources.iter().map(|source| source.name.as_str()))?;
         self.manifest.sources.sort_by(|a, b| a.name.cmp(&b.name));
+        self.manifest.format = self.manifest.oldest_format();
         if self.out.join(MANIFEST_FILE).exists() {
             let same = |old: &Dataset| old.digest() == self.manifest.digest() && old.verify_all().is_ok();
-            return Dataset::open(&self.out).ok().filter(same).ok_or_else(|| {
-                DataError::bad_input(
-                    &self.out,
-                    "holds a different or damaged data set; delete it, or choose another folder",
-                )
-            });
+            return Dataset::open(&self.out).ok().filter(same).ok_or_else(|| holds_another(&self.out));
         }
         write(&self.staging.path().join(MANIFEST_FILE), self.manifest.to_json().as_bytes())?;
         self.staging.finish(MANIFEST_FILE)?;
         Dataset::open(&self.out)
     }
+}
+
+pub(crate) fn holds_another(out: &Path) -> DataError {
+    DataError::bad_input(out, "holds a different or damaged data set; delete it, or choose another folder")
 }
 
 /// Checks the names of a data set's sources.

@@ -12,9 +12,30 @@ use serde_json::json;
 use trimtab_data::prepare::{Recipe, Vocabulary, prepare};
 use trimtab_data::{DataError, Dataset};
 
-fn run(out: &Path, source: &Path, vocabulary: Vocabulary) -> Result<Dataset, DataError> {
+fn recipe(source: &Path, vocabulary: Vocabulary) -> Recipe {
     let sources = vec![("a".to_owned(), source.to_owned())];
-    prepare(out, &Recipe { sources, vocabulary, field: "text".into(), separator: "\n".into() }, &|_| ())
+    Recipe { sources, vocabulary, field: None, separator: None, chat_template: None }
+}
+
+fn run(out: &Path, source: &Path, vocabulary: Vocabulary) -> Result<Dataset, DataError> {
+    prepare(out, &recipe(source, vocabulary), &|_| ())
+}
+
+/// The tokens of source `a`, for a vocabulary that takes two bytes.
+fn tokens(data: &Dataset) -> Vec<u32> {
+    let bytes = fs::read(data.path().join("a.tokens")).unwrap();
+    bytes.chunks(2).map(|pair| u16::from_le_bytes([pair[0], pair[1]]).into()).collect()
+}
+
+/// A Megatron index of `u16` sequences with these lengths, each a document.
+fn megatron_index(lengths: &[u32]) -> Vec<u8> {
+    let count = lengths.len() as u64;
+    let mut index = [&b"MMIDIDX\0\0"[..], &1u64.to_le_bytes(), &[8]].concat();
+    index.extend([count, count + 1].map(u64::to_le_bytes).concat());
+    index.extend(lengths.iter().flat_map(|length| length.to_le_bytes()));
+    let offsets = (0..lengths.len()).map(|sequence| 2 * u64::from(lengths[..sequence].iter().sum::<u32>()));
+    index.extend(offsets.chain(0..=count).flat_map(u64::to_le_bytes));
+    index
 }
 
 /// Several pieces' worth, with every kind of place to cut.
@@ -79,10 +100,74 @@ fn a_trained_bpe_is_the_same_on_any_number_of_cores_and_cutting_changes_no_token
     let json = one.path().join("tokenizer.json");
     let whole =
         tokenizers_trainer::Tokenizer::from_file(&json).unwrap().encode_fast(text.as_str(), false).unwrap();
-    let expected: Vec<u8> = whole.get_ids().iter().flat_map(|id| (*id as u16).to_le_bytes()).collect();
-    assert!(fs::read(one.path().join("a.tokens")).unwrap() == expected);
+    assert!(tokens(&one) == [whole.get_ids(), &[one.end_of_text().unwrap()]].concat());
     assert!(whole.len() < text.len() / 2);
     assert_eq!(run(&at("given"), &at("a.txt"), Vocabulary::File(json)).unwrap().digest(), one.digest());
+}
+
+#[test]
+fn each_document_ends_with_one_end_of_text_token_wherever_pieces_are_cut() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    // No white space and mostly separators, so that most cuts would fall inside one.
+    let documents: Vec<String> = (0..40_000).map(|n| format!("語{}", n % 1000)).collect();
+    fs::write(
+        at("a.jsonl"),
+        String::from_iter(documents.iter().map(|text| format!("{}\n", json!({"text": text})))),
+    )
+    .unwrap();
+    let data = run(&at("out"), &at("a.jsonl"), Vocabulary::Size(300)).unwrap();
+    let tokenizer = tokenizers_trainer::Tokenizer::from_bytes(data.tokenizer_json().unwrap()).unwrap();
+    let end = tokenizer.token_to_id("<|endoftext|>").unwrap();
+    assert_eq!((data.vocab(), tokenizer.get_vocab_size(true), data.end_of_text()), (300, 300, Some(end)));
+    let tokens = tokens(&data);
+    let found = tokens.split_inclusive(|token| *token == end).map(|it| tokenizer.decode(it, true).unwrap());
+    assert!(found.eq(documents));
+}
+
+#[test]
+fn data_without_special_tokens_keeps_the_digest_of_format_1() {
+    let folder = tempfile::tempdir().unwrap();
+    let source = folder.path().join("a.txt");
+    fs::write(&source, "one two three four ".repeat(100)).unwrap();
+    for (vocab, digest) in [(256, "01c9019ec1b53a20"), (270, "7dddb21cfe3824ca")] {
+        let recipe = Recipe { separator: Some("\n".into()), ..recipe(&source, Vocabulary::Size(vocab)) };
+        let data = prepare(&folder.path().join(vocab.to_string()), &recipe, &|_| ()).unwrap();
+        assert_eq!((&data.digest().to_hex()[..16], data.end_of_text()), (digest, None));
+    }
+}
+
+#[test]
+fn megatron_tokens_are_taken_as_they_are_and_damage_is_named() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    fs::create_dir(at("in")).unwrap();
+    let (index, bin) =
+        (megatron_index(&[30, 0, 70]), Vec::from_iter((900..1000u16).flat_map(u16::to_le_bytes)));
+    let write = |index: &[u8], bin: &[u8]| {
+        fs::write(at("in/web.idx"), index).and_then(|()| fs::write(at("in/web.bin"), bin)).unwrap();
+    };
+    write(&index, &bin);
+    fs::write(at("in/web.jsonl"), "{\"text\": \"what it was made from\"}\n".repeat(99)).unwrap();
+    for named in ["in", "in/web", "in/web.bin", "in/web.idx"] {
+        assert!(
+            tokens(&run(&at("out"), &at(named), Vocabulary::Size(1000)).unwrap()).into_iter().eq(900..1000)
+        );
+    }
+    let mut shifted = index.clone();
+    shifted[34] += 1;
+    for (index, bin, vocab, complaint) in [
+        (&index[..index.len() - 1], &bin[..], 1000, "web.idx: is truncated"),
+        (&index[..20], &bin[..], 1000, "web.idx: is truncated"),
+        (&shifted[..], &bin[..], 1000, "web.idx: is damaged"),
+        (&index[..], &bin[..198], 1000, "web.bin: has 198 bytes, and its .idx says 200"),
+        (&index[..], &bin[..], 999, "web.bin: holds the token 999"),
+    ] {
+        write(index, bin);
+        let error = run(&at("refused"), &at("in"), Vocabulary::Size(vocab)).unwrap_err();
+        assert!(error.is_bad_input() && error.to_string().contains(complaint), "{error}");
+        assert!(!at("refused").exists());
+    }
 }
 
 #[test]
@@ -106,6 +191,9 @@ fn bad_input_names_the_file_and_leaves_nothing_behind() {
         ("c.parquet", "not really", "c.parquet: cannot be read"),
         ("d.txt", "short", "has 6 tokens"),
         ("e.bin", "\0\0\0", "holds no text"),
+        ("f.npy", "\0\0\0", "f.npy: has no NumPy header"),
+        ("g.jsonl", "{\"messages\": []}", "`--chat-template` is needed"),
+        ("h.jsonl", "{\"text\": \"x\"}\n{\"messages\": []}", "h.jsonl: line 2 is a conversation among"),
     ] {
         fs::write(at(name), contents).unwrap();
         let error = run(&at("new/out"), &at(name), Vocabulary::Size(256)).unwrap_err();

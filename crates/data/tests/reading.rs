@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use trimtab_data::{
-    BatchShape, Batches, DataConfig, DataError, Dataset, DatasetWriter, Heldout, Order, Phase,
+    BatchShape, Batches, DataConfig, DataError, Dataset, DatasetWriter, Heldout, NO_LOSS, Order, Phase,
 };
 
 const SHAPE: BatchShape = BatchShape { sequences: 10, seq_len: 50 };
@@ -83,6 +83,40 @@ fn the_mixture_changes_at_its_step_and_a_source_shorter_than_a_sequence_wraps() 
         assert!((batches.weights(step)[1] - from_tiny as f64 / 10.0).abs() < 1e-9);
     }
     assert_eq!(Heldout::new(data, 1000, 50).sequences_of(1), 1);
+}
+
+#[test]
+fn a_loss_mask_hides_targets_and_changes_no_input() {
+    let folder = tempfile::tempdir().unwrap();
+    // The largest vocabulary that two bytes hold without a mask.
+    let mut writer = DatasetWriter::create(folder.path(), 1 << 16, b"{}").unwrap();
+    let is_target = |token: u32| token % 7 < 3;
+    writer
+        .add_masked_source("chat", [Ok((0..1 << 16).map(|token| (token, is_target(token))).collect())])
+        .unwrap();
+    writer.add_source("text", [Ok((0..1 << 16).collect())]).unwrap();
+    let data = Arc::new(writer.finish().unwrap());
+    let (batches, sample) = (batches(&data, Order::Shuffled, vec![], 1), Heldout::new(data, 500, 50));
+    let (mut tokens, mut inputs, mut targets) = ([0; 51], [0; 50], [0; 50]);
+    for (is_heldout, sequence) in
+        [false, true].into_iter().flat_map(|it| (0..10).map(move |index| (it, index)))
+    {
+        let source = if is_heldout {
+            sample
+                .read(sequence, &mut tokens)
+                .and_then(|_| sample.read_example(sequence, &mut inputs, &mut targets))
+        } else {
+            batches
+                .read(1, sequence, &mut tokens)
+                .and_then(|_| batches.read_example(1, sequence, &mut inputs, &mut targets))
+        };
+        let is_text = source.unwrap() == 1;
+        let expected =
+            tokens[1..].iter().map(|&token| if is_text || is_target(token) { token } else { NO_LOSS });
+        assert!(
+            inputs == tokens[..50] && expected.eq(targets) && tokens.iter().all(|token| *token < 1 << 16)
+        );
+    }
 }
 
 #[test]

@@ -16,7 +16,6 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 use trimtab_checkpoint::files::{FileClient, FileError, Peer};
 use trimtab_collectives::{Lane, Mesh, MeshError, MeshErrorKind};
-use trimtab_data::Dataset;
 
 use super::{Host, saver::Saver};
 use trimtab_protocol::{Assignment, CommitAck, Crashed, Fault, GenerationId, Platform, Report, Source};
@@ -132,10 +131,9 @@ async fn train(
 ) -> Result<(), Fault> {
     let Assignment { job, members, saved_step, .. } = &*assignment;
     let fault = |error| train_fault(members, error);
-    let data = Dataset::open(&job.spec.data.path).map_err(|error| Fault::Data(error.to_string()))?;
+    let data = job.open_data().map_err(|error| Fault::Data(error.to_string()))?;
     let saved = (*saved_step > 0).then_some((*saved_step, chunks));
-    let mut trainer =
-        Trainer::start(job.clone(), Arc::new(data), lane, threads, saved).await.map_err(fault)?;
+    let mut trainer = Trainer::start(job.clone(), data, lane, threads, saved).await.map_err(fault)?;
     trainer.use_processor_clock(platform.processor_time);
 
     let unsaved = Arc::new(Semaphore::new(UNSAVED_STEPS_MAX));

@@ -64,6 +64,12 @@ impl Job {
         Err(JobError::key("data.path", problem))
     }
 
+    /// Opens the job's data. Data on S3 that this machine has cached needs no server.
+    pub fn open_data(&self) -> Result<Arc<Dataset>, JobError> {
+        let data = Dataset::open_expecting(&self.spec.data.path, self.data_digest)?;
+        self.check_data(&data).map(|()| Arc::new(data))
+    }
+
     /// The job's training sequences. Fails if `data` is not the job's.
     pub fn batches(&self, data: Arc<Dataset>) -> Result<Batches, JobError> {
         self.check_data(&data)?;

@@ -5,10 +5,12 @@ use std::sync::Arc;
 
 use numpy::{PyArray1, PyArray2, PyArrayMethods};
 use pyo3::prelude::*;
-use trimtab_data::{DataError, Dataset, Heldout};
+use trimtab_data::{DataError, Dataset, Heldout, NO_LOSS};
 use trimtab_job::{Job, JobSpec};
 
 use crate::value_error;
+
+const TORCH_IGNORE_INDEX: i64 = -100;
 
 /// Tokens as `[sequences, seq_len + 1]`, and each sequence's source.
 type Sequences<'py> = (Bound<'py, PyArray2<i64>>, Bound<'py, PyArray1<i64>>);
@@ -48,6 +50,21 @@ impl Batches {
 
     fn heldout<'py>(&self, py: Python<'py>) -> PyResult<Sequences<'py>> {
         self.collect(py, self.heldout.sequences(), |index, tokens| self.heldout.read(index, tokens))
+    }
+
+    /// Of a step's batch, or without a step of the held-out sample.
+    fn targets<'py>(&self, py: Python<'py>, step: Option<u64>) -> PyResult<Bound<'py, PyArray2<i64>>> {
+        step.map(|step| self.check_step(step)).transpose()?;
+        let seq_len = self.job.spec.model.seq_len;
+        let sequences = step.map_or(self.heldout.sequences(), |_| self.job.geometry().sequences);
+        let (mut inputs, mut targets) = (vec![0; seq_len], vec![0; sequences * seq_len]);
+        let read = |(index, row)| match step {
+            Some(step) => self.batches.read_example(step, index, &mut inputs, row).map(drop),
+            None => self.heldout.read_example(index, &mut inputs, row).map(drop),
+        };
+        py.detach(|| targets.chunks_mut(seq_len).enumerate().try_for_each(read)).map_err(value_error)?;
+        let for_torch = |target| if target == NO_LOSS { TORCH_IGNORE_INDEX } else { i64::from(target) };
+        PyArray1::from_iter(py, targets.into_iter().map(for_torch)).reshape([sequences, seq_len])
     }
 
     fn weights(&self, step: u64) -> PyResult<Vec<f64>> {

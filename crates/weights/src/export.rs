@@ -55,17 +55,18 @@ pub fn safetensors_header(config: &ModelConfig, vocab: usize) -> (Vec<u8>, u64) 
 }
 
 /// The contents of [`ExportFile::Config`].
-pub fn config_json(config: &ModelConfig, vocab: usize) -> Vec<u8> {
-    pretty(&hugging_face::config_json(config, vocab))
+pub fn config_json(config: &ModelConfig, vocab: usize, end_of_text: Option<u32>) -> Vec<u8> {
+    let mut json = hugging_face::config_json(config, vocab);
+    json["eos_token_id"] = json!(end_of_text);
+    pretty(&json)
 }
 
-/// The contents of [`ExportFile::TokenizerConfig`].
-pub fn tokenizer_config_json() -> Vec<u8> {
-    pretty(&json!({
-        "tokenizer_class": "PreTrainedTokenizerFast",
-        "clean_up_tokenization_spaces": false,
-        "model_input_names": ["input_ids", "attention_mask"],
-    }))
+/// The contents of [`ExportFile::TokenizerConfig`], given the keys that name special tokens.
+pub fn tokenizer_config_json(mut special_tokens: Value) -> Vec<u8> {
+    special_tokens["tokenizer_class"] = json!("PreTrainedTokenizerFast");
+    special_tokens["clean_up_tokenization_spaces"] = json!(false);
+    special_tokens["model_input_names"] = json!(["input_ids", "attention_mask"]);
+    pretty(&special_tokens)
 }
 
 fn pretty(json: &Value) -> Vec<u8> {

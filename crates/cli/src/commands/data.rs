@@ -16,34 +16,38 @@ const SKIPPED_NAMED_MAX: usize = 5;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Tokenize folders of text, JSONL or Parquet, holding out a twentieth of each
+    /// Tokenize text or conversations, or take in token files, holding out a twentieth of each
     Prepare(PrepareArgs),
     /// Check every byte of a data set against its digest, and describe it
     Verify {
-        /// A folder written by `trimtab data prepare`
+        /// A folder or s3://BUCKET/PREFIX written by `trimtab data prepare`
         path: PathBuf,
     },
 }
 
 #[derive(clap::Args)]
 pub struct PrepareArgs {
-    /// The folder to write
+    /// The folder or s3://BUCKET/PREFIX to write
     out: PathBuf,
-    /// A named folder, or a single file; text and JSONL may be compressed as .gz or .zst
+    /// A named folder, file or s3://BUCKET/PREFIX of text, JSONL (both may be .gz or .zst), Parquet, .npy tokens,
+    /// or Megatron .bin and .idx
     #[arg(long = "source", value_name = "NAME=FOLDER", required = true, num_args = 1.., value_parser = parse_source)]
     sources: Vec<(String, PathBuf)>,
-    /// 256 is bytes; more trains a byte-level BPE
+    /// 256 is bytes; more trains a byte-level BPE, one token of which is <|endoftext|>
     #[arg(long, value_name = "N", default_value_t = 256, conflicts_with = "tokenizer")]
     vocab: usize,
-    /// Use this Hugging Face tokenizer
+    /// Use this Hugging Face tokenizer, or the one in this folder, with its end-of-text token and chat template
     #[arg(long, value_name = "tokenizer.json")]
     tokenizer: Option<PathBuf>,
-    /// The JSONL field or Parquet column that holds the text
-    #[arg(long, value_name = "NAME", default_value = "text")]
-    field: String,
-    /// What ends each file and record, such as '<|endoftext|>' [default: a newline]
-    #[arg(long, value_name = "TEXT", default_value = "\n", hide_default_value = true)]
-    separator: String,
+    /// The JSONL field or Parquet column that holds the text or the messages [default: text, or else messages]
+    #[arg(long, value_name = "NAME")]
+    field: Option<String>,
+    /// What ends each file and record [default: the end-of-text token, or a newline if there is none]
+    #[arg(long, value_name = "TEXT")]
+    separator: Option<String>,
+    /// Render conversations with this Jinja file, in place of the tokenizer's own template
+    #[arg(long, value_name = "FILE")]
+    chat_template: Option<PathBuf>,
 }
 
 fn parse_source(argument: &str) -> Result<(String, PathBuf), &'static str> {
@@ -67,14 +71,15 @@ fn failure(error: DataError) -> Failure {
 
 fn prepare_with_bar(args: PrepareArgs, output: Output) -> Result<Dataset, DataError> {
     let vocabulary = args.tokenizer.map_or(Vocabulary::Size(args.vocab), Vocabulary::File);
-    let recipe = Recipe { sources: args.sources, vocabulary, field: args.field, separator: args.separator };
+    let PrepareArgs { sources, field, separator, chat_template, .. } = args;
+    let recipe = Recipe { sources, vocabulary, field, separator, chat_template };
     let bar = ProgressBar::new_spinner().with_message("listing files");
     bar.enable_steady_tick(Duration::from_millis(100));
     let skipped = AtomicUsize::new(0);
     let data = prepare(&args.out, &recipe, &|progress| match progress {
-        Progress::Skipped(path) => {
+        Progress::Skipped(path, reason) => {
             if skipped.fetch_add(1, Ordering::Relaxed) < SKIPPED_NAMED_MAX {
-                bar.suspend(|| output.note(format_args!("skipping {}: not text", path.display())));
+                bar.suspend(|| output.note(format_args!("skipping {}: {reason}", path.display())));
             }
         }
         Progress::Training => bar.set_message("training the tokenizer"),
@@ -85,10 +90,14 @@ fn prepare_with_bar(args: PrepareArgs, output: Output) -> Result<Dataset, DataEr
             bar.reset();
         }
         Progress::Read(bytes) => bar.inc(bytes),
+        Progress::Uploading => {
+            bar.set_style(ProgressStyle::default_spinner());
+            bar.set_message("uploading");
+        }
     });
     bar.finish_and_clear();
     if let unnamed @ 1.. = skipped.into_inner().saturating_sub(SKIPPED_NAMED_MAX) {
-        output.note(format_args!("skipped {unnamed} more files that are not text"));
+        output.note(format_args!("skipped {unnamed} more files"));
     }
     data
 }
@@ -96,6 +105,9 @@ fn prepare_with_bar(args: PrepareArgs, output: Output) -> Result<Dataset, DataEr
 fn describe(data: &Dataset, output: Output) -> Outcome {
     let (path, digest) = (data.path().display().to_string(), data.digest().to_hex());
     let mut text = format!("{path}: vocabulary {}, digest {digest:.16}", data.vocab());
+    if let Some(token) = &data.special_tokens().end_of_text {
+        text += &format!("\n  documents end with {} (token {})", token.text, token.id);
+    }
     let mut sources = serde_json::Map::new();
     for (source, name) in data.source_names().into_iter().enumerate() {
         let (train, heldout) = (data.train_tokens(source), data.heldout_tokens(source));
@@ -104,7 +116,7 @@ fn describe(data: &Dataset, output: Output) -> Outcome {
         text += &format!("\n  {name:<16} {train:>15} tokens, and {heldout} held out");
     }
     output.result(
-        &json!({"path": path, "digest": digest.as_str(), "vocab": data.vocab(), "sources": sources}),
+        &json!({"path": path, "digest": digest.as_str(), "vocab": data.vocab(), "end_of_text": data.end_of_text(), "sources": sources}),
         text,
     )
 }

@@ -98,7 +98,7 @@ fn load(file: &JobFile) -> Outcome<Job> {
     let data = Dataset::open(&spec.data.path).bad_input()?;
     let job = Job::bind(spec, &data).bad_input()?;
     // Hosts check what they read, but then a changed file would fail the job halfway through.
-    data.verify_all().bad_input()?;
+    data.verify_before_training().bad_input()?;
     Ok(job)
 }
 

@@ -42,7 +42,7 @@ pub struct Args {
     /// The prefix of this pool's keys in etcd
     #[arg(long, value_name = "NAME", default_value = "trimtab")]
     pool: String,
-    /// Jobs may read only under these folders, which have the same paths on every machine
+    /// Jobs may read only under these folders, which have the same paths on every machine, or s3:// prefixes
     #[arg(long = "data-root", value_name = "FOLDER")]
     data_roots: Vec<PathBuf>,
     /// Copy each job here after every kept step and when it ends. S3 takes the usual AWS_* variables

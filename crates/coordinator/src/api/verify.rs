@@ -9,7 +9,6 @@ use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::saved::{Manifest, history, state_digest};
 use trimtab_collectives::Lane;
-use trimtab_data::Dataset;
 use trimtab_job::Job;
 use trimtab_train as train;
 use trimtab_train::{NUMERICS_VERSION, Pieces, StepRecord, TrainError, Trainer};
@@ -162,7 +161,7 @@ async fn step_alone(
     job: Arc<Job>,
     before: Option<(u64, Vec<(u32, Bytes)>)>,
 ) -> Result<blake3::Hash, TrainError> {
-    let data = Arc::new(Dataset::open(&job.spec.data.path)?);
+    let data = job.open_data()?;
     let output = Trainer::start(job, data, Lane::solo(), 1, before).await?.step().await?;
     Ok(state_digest(output.step, output.chunks.iter().map(|(index, _, hash)| (*index, *hash))))
 }

@@ -1,15 +1,17 @@
-//! Which files make up a source, in which order, and how each is opened.
+//! One input file, on this machine or on S3: its format, and how it is opened.
 
 use std::fs::File;
-use std::io::{self, Read};
-use std::path::{Path, PathBuf};
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
+use std::path::PathBuf;
 
-use walkdir::WalkDir;
+use bytes::Bytes;
+use parquet::file::reader::{ChunkReader, Length};
 
 use crate::DataError;
+use crate::s3::Object;
 
-/// As for git, a file is binary if it has a zero byte this early.
-const SNIFF_BYTES: u64 = 8000;
+/// Hears how many more bytes of input files have been read.
+pub(super) type OnRead<'a> = &'a (dyn Fn(u64) + Sync);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Format {
@@ -22,74 +24,35 @@ pub(super) enum Format {
 pub(super) struct InputFile {
     pub path: PathBuf,
     pub bytes: u64,
-    pub format: Format,
-}
-
-/// The files under `folder`, by path, without hidden and binary ones.
-pub(super) fn list(folder: &Path, on_skip: &dyn Fn(&Path)) -> Result<Vec<InputFile>, DataError> {
-    if !folder.exists() {
-        return Err(DataError::bad_input(
-            folder,
-            "does not exist; give --source a folder of text, JSONL or Parquet",
-        ));
-    }
-    let walk = WalkDir::new(folder).follow_links(true).sort_by_file_name().into_iter();
-    let mut files = Vec::new();
-    for entry in walk
-        .filter_entry(|entry| entry.depth() == 0 || !entry.file_name().as_encoded_bytes().starts_with(b"."))
-    {
-        let entry = match entry {
-            Ok(entry) => entry,
-            Err(error) if is_broken_link(&error) => {
-                on_skip(error.path().unwrap_or(folder));
-                continue;
-            }
-            Err(error) => return Err(DataError::bad_input(folder, format!("cannot be listed: {error}"))),
-        };
-        if !entry.file_type().is_file() {
-            continue;
-        }
-        let path = entry.into_path();
-        let bytes = path.metadata().map_err(DataError::io(&path))?.len();
-        let file = InputFile { format: format_of(&path), path, bytes };
-        if file.format == Format::Text && file.is_binary()? {
-            on_skip(&file.path);
-        } else if bytes > 0 {
-            files.push(file);
-        }
-    }
-    if files.is_empty() {
-        return Err(DataError::bad_input(
-            folder,
-            "holds no text, JSONL or Parquet files; name another folder",
-        ));
-    }
-    Ok(files)
-}
-
-fn is_broken_link(error: &walkdir::Error) -> bool {
-    error.loop_ancestor().is_some()
-        || error.io_error().is_some_and(|error| error.kind() == io::ErrorKind::NotFound)
-}
-
-fn format_of(path: &Path) -> Format {
-    let name = path.to_string_lossy().to_lowercase();
-    let inner = name.trim_end_matches(".gz").trim_end_matches(".zst");
-    // Corpora such as C4 ship JSON lines as `.json.gz`, while a plain `.json` is usually one document.
-    let compressed_json = inner != name && inner.ends_with(".json");
-    if name.ends_with(".parquet") {
-        Format::Parquet
-    } else if inner.ends_with(".jsonl") || inner.ends_with(".ndjson") || compressed_json {
-        Format::Jsonl
-    } else {
-        Format::Text
-    }
+    object: Option<Object>,
 }
 
 impl InputFile {
-    /// The file's bytes, decompressed. `on_read` hears how many are taken from the disk.
-    pub fn open<'a>(&self, on_read: &'a (dyn Fn(u64) + Sync)) -> io::Result<Box<dyn Read + Send + 'a>> {
-        let file = Reporting { file: File::open(&self.path)?, on_read };
+    pub fn local(path: PathBuf) -> Result<Self, DataError> {
+        Ok(Self { bytes: path.metadata().map_err(DataError::io(&path))?.len(), path, object: None })
+    }
+
+    pub fn on_s3(object: Object) -> Self {
+        Self { path: object.url(), bytes: object.bytes(), object: Some(object) }
+    }
+
+    pub fn format(&self) -> Format {
+        let name = self.path.to_string_lossy().to_lowercase();
+        let inner = name.trim_end_matches(".gz").trim_end_matches(".zst");
+        // Corpora such as C4 ship JSON lines as `.json.gz`, while a plain `.json` is usually one document.
+        let compressed_json = inner != name && inner.ends_with(".json");
+        if name.ends_with(".parquet") {
+            Format::Parquet
+        } else if inner.ends_with(".jsonl") || inner.ends_with(".ndjson") || compressed_json {
+            Format::Jsonl
+        } else {
+            Format::Text
+        }
+    }
+
+    /// The file's bytes, decompressed.
+    pub fn open<'a>(&self, on_read: OnRead<'a>) -> io::Result<Box<dyn Read + Send + 'a>> {
+        let file = Reporting { file: self.open_at(0)?, on_read };
         let extension = self.path.extension().map(|extension| extension.to_string_lossy().to_lowercase());
         Ok(match extension.as_deref() {
             Some("gz") => Box::new(flate2::read::MultiGzDecoder::new(file)),
@@ -98,20 +61,48 @@ impl InputFile {
         })
     }
 
-    pub fn unreadable(&self, error: impl std::fmt::Display) -> DataError {
-        DataError::bad_input(&self.path, format!("cannot be read ({error}); repair it, or move it away"))
+    /// The file's bytes from `position` on, as they are stored.
+    pub fn open_at(&self, position: u64) -> io::Result<Box<dyn Read + Send>> {
+        if let Some(object) = &self.object {
+            return Ok(Box::new(object.stream_from(position)));
+        }
+        let mut file = File::open(&self.path)?;
+        file.seek(SeekFrom::Start(position))?;
+        Ok(Box::new(BufReader::new(file)))
     }
 
-    fn is_binary(&self) -> Result<bool, DataError> {
-        let mut start = Vec::new();
-        let read = self.open(&|_| ()).and_then(|file| file.take(SNIFF_BYTES).read_to_end(&mut start));
-        read.map(|_| start.contains(&0)).map_err(|error| self.unreadable(error))
+    pub fn unreadable(&self, error: impl std::fmt::Display) -> DataError {
+        let remedy =
+            if self.object.is_some() { "repair it, or try again" } else { "repair it, or move it away" };
+        DataError::bad_input(&self.path, format!("cannot be read ({error}); {remedy}"))
+    }
+}
+
+impl Length for InputFile {
+    fn len(&self) -> u64 {
+        self.bytes
+    }
+}
+
+/// Lets Parquet fetch only the columns that are used.
+impl ChunkReader for InputFile {
+    type T = Box<dyn Read + Send>;
+
+    fn get_read(&self, start: u64) -> parquet::errors::Result<Self::T> {
+        Ok(self.open_at(start)?)
+    }
+
+    fn get_bytes(&self, start: u64, length: usize) -> parquet::errors::Result<Bytes> {
+        match &self.object {
+            Some(object) => Ok(object.read(start..start + length as u64)?),
+            None => File::open(&self.path)?.get_bytes(start, length),
+        }
     }
 }
 
 struct Reporting<'a> {
-    file: File,
-    on_read: &'a (dyn Fn(u64) + Sync),
+    file: Box<dyn Read + Send>,
+    on_read: OnRead<'a>,
 }
 
 impl Read for Reporting<'_> {

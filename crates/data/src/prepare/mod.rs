@@ -1,140 +1,182 @@
-//! From folders of text, JSONL and Parquet to a data set.
+//! From text, conversations and token arrays, in folders or on S3, to a data set.
 //!
 //! - The result depends on the files' contents and relative paths, and not on the number of cores.
 //! - Memory is bounded, whatever the size of the corpus or of a file: one thread reads and cuts
 //!   the text into pieces, while all others tokenize the pieces before.
 
+mod chat;
 mod files;
 mod pieces;
+mod pretrained;
+mod records;
+mod sample;
+mod source;
+mod template;
 mod text;
+mod token_arrays;
 mod tokenizer;
 
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
-use std::thread;
+use std::{fs, thread};
 
 use rayon::prelude::*;
 
-use self::files::InputFile;
+use self::chat::ChatEncoder;
+use self::files::OnRead;
 use self::pieces::Pieces;
+use self::pretrained::Pretrained;
+use self::source::Source;
 use self::tokenizer::Tokenizer;
-use crate::{DataError, Dataset, DatasetWriter, writer};
+use crate::s3::Upload;
+use crate::{DataError, Dataset, DatasetWriter, is_s3, writer};
 
-/// Text that a BPE is trained on, over all sources.
-const SAMPLE_BYTES: usize = 24 << 20;
-/// The sample takes at least this much of each file that it visits.
-const SAMPLE_FILE_BYTES_MIN: usize = 64 << 10;
 const PIECES_PER_THREAD: usize = 8;
 
 /// What to prepare.
 #[derive(Clone, Debug)]
 pub struct Recipe {
-    /// Each source's name, and its folder or single file.
+    /// Each source's name, and its folder, single file or `s3://` address.
     pub sources: Vec<(String, PathBuf)>,
     /// How text becomes tokens.
     pub vocabulary: Vocabulary,
-    /// The field of a JSONL record, or the column of a Parquet file, that holds the text.
-    pub field: String,
-    /// Follows each file and record that does not already end with it.
-    pub separator: String,
+    /// The JSONL field or Parquet column with the text or the messages. By default `text`, or else `messages`.
+    pub field: Option<String>,
+    /// Follows each document that does not already end with it. By default the tokenizer's end-of-text token, or
+    /// a newline if it has none.
+    pub separator: Option<String>,
+    /// A Jinja file, in place of the tokenizer's own chat template.
+    pub chat_template: Option<PathBuf>,
 }
 
 /// How text becomes tokens.
 #[derive(Clone, Debug)]
 pub enum Vocabulary {
-    /// 256 is bytes; more is a byte-level BPE, trained on an equal sample of each source.
+    /// 256 is bytes; more is a byte-level BPE, trained on an equal sample of each source. If all sources are
+    /// tokenized already, this is only their bound.
     Size(usize),
-    /// A `tokenizer.json`.
+    /// A `tokenizer.json`, or a folder that has one.
     File(PathBuf),
 }
 
 /// What [`prepare`] is doing.
 #[derive(Clone, Copy, Debug)]
 pub enum Progress<'a> {
-    /// A file is left out, because it is not text.
-    Skipped(&'a Path),
+    /// A file is left out, for this reason.
+    Skipped(&'a Path, &'a str),
     /// A BPE is being trained.
     Training,
     /// Tokenizing begins, with this many bytes of input files ahead.
     Tokenizing(u64),
     /// This many more bytes of input files have been read.
     Read(u64),
+    /// The finished data set is being copied to S3.
+    Uploading,
 }
 
-/// Writes the data set that `recipe` describes to `out`.
+/// Writes the data set that `recipe` describes to `out`, which is a folder or an `s3://` address.
 pub fn prepare(
     out: &Path,
     recipe: &Recipe,
     report: &(dyn Fn(Progress) + Sync),
 ) -> Result<Dataset, DataError> {
     writer::check_names(recipe.sources.iter().map(|(name, _)| name.as_str()))?;
+    if is_s3(out) {
+        let upload = Upload::start(out)?;
+        let local = prepare(upload.folder(), recipe, report)?;
+        report(Progress::Uploading);
+        return upload.finish(&local);
+    }
     let mut sources = Vec::new();
-    for (name, folder) in &recipe.sources {
-        sources.push((name, files::list(folder, &|path| report(Progress::Skipped(path)))?));
+    for (name, place) in &recipe.sources {
+        let on_skip = |path: &Path, reason: &str| report(Progress::Skipped(path, reason));
+        sources.push((name, Source::find(place, recipe.field.as_deref(), &on_skip)?));
     }
     sources.sort_by_key(|(name, _)| *name);
-    let tokenizer = match &recipe.vocabulary {
-        Vocabulary::File(path) => Tokenizer::load(path)?,
-        Vocabulary::Size(256) => Tokenizer::bytes(),
-        Vocabulary::Size(vocab) => {
-            report(Progress::Training);
-            let samples =
-                sources.iter().map(|(_, files)| sample(files, recipe, SAMPLE_BYTES / sources.len()));
-            Tokenizer::train(*vocab, &samples.collect::<Result<Vec<_>, _>>()?.concat())?
-        }
-    };
+    let tokenizer = choose_tokenizer(recipe, &Vec::from_iter(sources.iter().map(|(_, it)| it)), report)?;
+    let has_chat = sources.iter().any(|(_, source)| matches!(source, Source::Chat(_)));
+    let chat = has_chat.then(|| ChatEncoder::new(&tokenizer)).transpose()?;
+
     let mut writer = DatasetWriter::create(out, tokenizer.vocab, &tokenizer.json)?;
-    report(Progress::Tokenizing(sources.iter().flat_map(|(_, files)| files).map(|file| file.bytes).sum()));
-    let on_read = |bytes| report(Progress::Read(bytes));
-    for (name, files) in &sources {
-        let text = files.iter().flat_map(|file| text::read(file, recipe, &on_read));
-        thread::scope(|scope| {
-            let (sender, receiver) = mpsc::sync_channel(1);
-            scope.spawn(move || send_in_bundles(Pieces::new(text), &sender));
-            writer.add_source(name, receiver.into_iter().map(|bundle| tokenize(&tokenizer, &bundle?)))
-        })?;
+    writer.set_special_tokens(tokenizer.special_tokens.clone());
+    report(Progress::Tokenizing(sources.iter().map(|(_, source)| source.bytes()).sum()));
+    let (field, on_read): (_, OnRead) = (recipe.field.as_deref(), &|bytes| report(Progress::Read(bytes)));
+    for (name, source) in &sources {
+        match source {
+            Source::Text(files) => {
+                let text =
+                    files.iter().flat_map(|file| text::read(file, field, &tokenizer.separator, on_read));
+                let pieces = Pieces::new(text, tokenizer.end_of_text().map(|token| token.text.as_str()));
+                encode_on_all_cores(
+                    pieces,
+                    |piece| tokenizer.encode(piece),
+                    |runs| writer.add_source(name, runs),
+                )
+            }
+            Source::Chat(files) => {
+                let encoder = chat.as_ref().expect("there is an encoder if any source needs one");
+                let conversations = files.iter().flat_map(|file| chat::read(file, field, on_read));
+                let write = |runs: Runs<_>| writer.add_masked_source(name, runs);
+                encode_on_all_cores(conversations, |conversation| encoder.encode(conversation), write)
+            }
+            Source::Tokens(arrays) => {
+                writer.add_source(name, arrays.iter().flat_map(|array| array.read(tokenizer.vocab, on_read)))
+            }
+        }?;
     }
     writer.finish()
 }
 
-type Bundle = Result<Vec<Vec<u8>>, DataError>;
-
-fn send_in_bundles(
-    mut pieces: impl Iterator<Item = Result<Vec<u8>, DataError>>,
-    sender: &mpsc::SyncSender<Bundle>,
-) {
-    loop {
-        let bundle: Bundle = pieces.by_ref().take(PIECES_PER_THREAD * rayon::current_num_threads()).collect();
-        let more = bundle.as_ref().is_ok_and(|pieces| !pieces.is_empty());
-        if sender.send(bundle).is_err() || !more {
-            return;
+fn choose_tokenizer(
+    recipe: &Recipe,
+    sources: &[&Source],
+    report: &dyn Fn(Progress),
+) -> Result<Tokenizer, DataError> {
+    let read = |path: &PathBuf| fs::read_to_string(path).map_err(DataError::io(path));
+    let (separator, chat_template) =
+        (recipe.separator.as_deref(), recipe.chat_template.as_ref().map(read).transpose()?);
+    let tokenized = sources.iter().filter(|source| matches!(source, Source::Tokens(_))).count();
+    match recipe.vocabulary {
+        Vocabulary::File(ref path) => Tokenizer::load(Pretrained::read(path)?, separator, chat_template),
+        Vocabulary::Size(256) => Ok(Tokenizer::bytes(separator, chat_template)),
+        Vocabulary::Size(vocab) if tokenized == sources.len() => Tokenizer::numbers(vocab),
+        Vocabulary::Size(_) if tokenized > 0 => Err(DataError::invalid(
+            "--tokenizer",
+            "is needed, since some sources are tokenized and others are not; give the one that made the tokens",
+        )),
+        Vocabulary::Size(vocab) => {
+            report(Progress::Training);
+            Tokenizer::train(vocab, separator, chat_template, |separator, special_tokens| {
+                sample::of_sources(sources, recipe, separator, special_tokens)
+            })
         }
     }
 }
 
-fn tokenize(tokenizer: &Tokenizer, pieces: &[Vec<u8>]) -> Result<Vec<u32>, DataError> {
-    let runs: Result<Vec<_>, _> = pieces.par_iter().map(|piece| tokenizer.encode(piece)).collect();
-    Ok(runs?.concat())
-}
+type Runs<'a, T> = &'a mut dyn Iterator<Item = Result<Vec<T>, DataError>>;
 
-/// About `budget_bytes` of a source: all of a small one, or else the starts of evenly spaced files.
-fn sample(files: &[InputFile], recipe: &Recipe, budget_bytes: usize) -> Result<Vec<String>, DataError> {
-    let total_bytes: u64 = files.iter().map(|file| file.bytes).sum();
-    let per_file_bytes = (total_bytes as usize / files.len()).clamp(1, SAMPLE_FILE_BYTES_MIN);
-    let chosen = files.iter().step_by((files.len() * per_file_bytes).div_ceil(budget_bytes));
-    // Smallest first, so that what they leave of the budget goes to the larger ones.
-    let mut chosen: Vec<_> = chosen.collect();
-    chosen.sort_by_key(|file| file.bytes);
-    let (mut texts, mut taken_bytes) = (Vec::new(), 0);
-    for (index, file) in chosen.iter().enumerate() {
-        let until_bytes = taken_bytes + budget_bytes.saturating_sub(taken_bytes) / (chosen.len() - index);
-        let mut pieces = Pieces::new(text::read(file, recipe, &|_| ()));
-        while taken_bytes < until_bytes
-            && let Some(piece) = pieces.next().transpose()?
-        {
-            taken_bytes += piece.len();
-            texts.push(String::from_utf8_lossy(&piece).into_owned());
-        }
-    }
-    Ok(texts)
+/// Reads `items` on a thread of its own, encodes them a bundle at a time, and gives `write` the results in order.
+fn encode_on_all_cores<I: Send + Sync, T: Clone + Send>(
+    mut items: impl Iterator<Item = Result<I, DataError>> + Send,
+    encode: impl Fn(&I) -> Result<Vec<T>, DataError> + Sync,
+    write: impl FnOnce(Runs<T>) -> Result<(), DataError>,
+) -> Result<(), DataError> {
+    let bundle_items = PIECES_PER_THREAD * rayon::current_num_threads();
+    thread::scope(|scope| {
+        let (sender, receiver) = mpsc::sync_channel(1);
+        scope.spawn(move || {
+            loop {
+                let bundle: Result<Vec<_>, _> = items.by_ref().take(bundle_items).collect();
+                let has_more = bundle.as_ref().is_ok_and(|items| !items.is_empty());
+                if sender.send(bundle).is_err() || !has_more {
+                    return;
+                }
+            }
+        });
+        write(&mut receiver.into_iter().map(|bundle| {
+            // Collected in two steps, so that the error is the first one on any number of cores.
+            let runs: Vec<_> = bundle?.par_iter().map(&encode).collect();
+            Ok(runs.into_iter().collect::<Result<Vec<_>, _>>()?.concat())
+        }))
+    })
 }

@@ -2,7 +2,7 @@
 //!
 //! - The pieces, end to end, are the stream. Where it is cut does not depend on how it arrived.
 //! - A cut falls before a space that follows a visible character, where tokenizers split anyway.
-//!   Text that has none is cut between two characters.
+//!   Text that has none is cut between two characters, but never inside the end-of-text token.
 
 use crate::DataError;
 
@@ -13,11 +13,14 @@ pub(super) struct Pieces<I> {
     buffer: Vec<u8>,
     /// Bytes of `buffer` that have been handed out.
     taken: usize,
+    /// Empty if there is no such token.
+    end_of_text: Vec<u8>,
 }
 
 impl<I: Iterator> Pieces<I> {
-    pub fn new(fragments: I) -> Self {
-        Self { fragments: fragments.fuse(), buffer: Vec::new(), taken: 0 }
+    pub fn new(fragments: I, end_of_text: Option<&str>) -> Self {
+        let end_of_text = end_of_text.unwrap_or_default().into();
+        Self { fragments: fragments.fuse(), buffer: Vec::new(), taken: 0, end_of_text }
     }
 }
 
@@ -25,7 +28,7 @@ impl<I: Iterator<Item = Result<Vec<u8>, DataError>>> Iterator for Pieces<I> {
     type Item = Result<Vec<u8>, DataError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        while self.buffer.len() - self.taken <= PIECE_BYTES {
+        while self.buffer.len() - self.taken <= PIECE_BYTES + self.end_of_text.len() {
             self.buffer.drain(..std::mem::take(&mut self.taken));
             match self.fragments.next() {
                 Some(Ok(fragment)) => self.buffer.extend(fragment),
@@ -33,8 +36,11 @@ impl<I: Iterator<Item = Result<Vec<u8>, DataError>>> Iterator for Pieces<I> {
                 None => return (!self.buffer.is_empty()).then(|| Ok(std::mem::take(&mut self.buffer))),
             }
         }
-        let text = &self.buffer[self.taken..][..=PIECE_BYTES];
-        let piece = text[..cut(text)].to_vec();
+        let text = &self.buffer[self.taken..];
+        let at = cut(&text[..=PIECE_BYTES]);
+        let mut nearby = at.saturating_sub(self.end_of_text.len()).max(1)..at;
+        let piece =
+            text[..nearby.find(|at| text[*at..].starts_with(&self.end_of_text)).unwrap_or(at)].to_vec();
         self.taken += piece.len();
         Some(Ok(piece))
     }

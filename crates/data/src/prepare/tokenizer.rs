@@ -1,28 +1,39 @@
 //! Bytes, a trained BPE or the user's tokenizer. Each comes with a `tokenizer.json` that gives the
 //! same tokens in Hugging Face's libraries, so that every export has one.
+//!
+//! The separator between documents is the end-of-text token if it is a special token, and plain text otherwise.
 
-use std::fs;
-use std::path::Path;
+use std::ops::Range;
 
+use serde_json::Value;
 use tokenizers::{EncodeOptions, Override};
+use tokenizers_trainer::AddedToken;
 use tokenizers_trainer::models::TrainerWrapper;
 use tokenizers_trainer::models::bpe::{BPE, BpeTrainer, Vocab};
+use tokenizers_trainer::models::wordlevel::WordLevel;
 use tokenizers_trainer::pre_tokenizers::byte_level::ByteLevel;
+use tokenizers_trainer::pre_tokenizers::whitespace::WhitespaceSplit;
 
-use crate::{DataError, VOCAB_MAX};
+use super::pretrained::Pretrained;
+use crate::special_tokens::{END_OF_TEXT_SPELLINGS, added_token};
+use crate::{DataError, SpecialTokens, Token, VOCAB_MAX};
 
 /// Keeps long runs of one character, as in tables and indentation, from using up the vocabulary.
 const TOKEN_BYTES_MAX: usize = 64;
+/// The separator where there is no end-of-text token.
+const NEWLINE: &str = "\n";
 
 pub(super) struct Tokenizer {
     pub vocab: usize,
     pub json: Vec<u8>,
+    pub separator: String,
+    pub special_tokens: SpecialTokens,
     /// Without one, each byte is its own token, even where the text is not UTF-8.
     model: Option<tokenizers::Tokenizer>,
 }
 
 impl Tokenizer {
-    pub fn bytes() -> Self {
+    pub fn bytes(separator: Option<&str>, chat_template: Option<String>) -> Self {
         // Byte-level tokenizers spell a byte as its own character if that is visible, and give the
         // remaining bytes the characters from U+0100 on, in order.
         let (visible, mut spare): (Vec<_>, Vec<_>) =
@@ -35,43 +46,99 @@ impl Tokenizer {
         let vocab: Vocab = (0..=u8::MAX).map(spell).collect();
         let model =
             BPE::builder().vocab_and_merges(vocab, Vec::new()).build().expect("no merges, so none is wrong");
-        Self { vocab: 256, json: to_json(&byte_level(model)), model: None }
+        Self {
+            vocab: 256,
+            json: to_json(&byte_level(model)),
+            separator: separator.unwrap_or(NEWLINE).into(),
+            special_tokens: SpecialTokens { chat_template, ..SpecialTokens::default() },
+            model: None,
+        }
     }
 
+    /// For tokens whose tokenizer is unknown. Like Megatron's `NullTokenizer`, it spells each as its number.
+    pub fn numbers(vocab: usize) -> Result<Self, DataError> {
+        if !(1..=VOCAB_MAX).contains(&vocab) {
+            return Err(DataError::invalid("--vocab", format!("is {vocab}; use 1 to {VOCAB_MAX}")));
+        }
+        let spellings = (0..vocab as u32).map(|token| (token.to_string(), token)).collect();
+        let model =
+            WordLevel::builder().vocab(spellings).unk_token("0".into()).build().expect("no file is read");
+        let mut model = tokenizers_trainer::Tokenizer::new(model);
+        model.with_pre_tokenizer(Some(WhitespaceSplit));
+        Ok(Self { vocab, json: to_json(&model), ..Self::bytes(None, None) })
+    }
+
+    /// A separator in angle brackets, such as the default, becomes a special token and counts towards `vocab`.
     /// A small sample may yield fewer merges than `vocab` has room for. The rest is then unused.
-    pub fn train(vocab: usize, sample: &[String]) -> Result<Self, DataError> {
+    pub fn train(
+        vocab: usize,
+        separator: Option<&str>,
+        chat_template: Option<String>,
+        sample: impl FnOnce(&str, &SpecialTokens) -> Result<Vec<String>, DataError>,
+    ) -> Result<Self, DataError> {
         if !(256..=VOCAB_MAX).contains(&vocab) {
             let problem = format!("is {vocab}; use 256 for bytes, or up to {VOCAB_MAX} for a byte-level BPE");
             return Err(DataError::invalid("--vocab", problem));
         }
+        let separator = separator.unwrap_or(END_OF_TEXT_SPELLINGS[0]);
+        let is_special = separator.starts_with('<') && separator.ends_with('>');
+        // The trainer numbers special tokens first.
+        let end_of_text = is_special.then(|| Token { id: 0, text: separator.into() });
+        let special_tokens = SpecialTokens { end_of_text, bos_token: None, chat_template };
         let trainer = BpeTrainer::builder()
             .vocab_size(vocab)
+            .special_tokens(Vec::from_iter(is_special.then(|| AddedToken::from(separator, true))))
             .initial_alphabet(ByteLevel::alphabet().into_iter().collect())
             .max_token_length(Some(TOKEN_BYTES_MAX))
             .show_progress(false);
+        let sample = sample(separator, &special_tokens)?;
+        let documents = sample.iter().flat_map(|text| documents(text, special_tokens.end_of_text.as_ref()));
         let mut model = byte_level(BPE::default());
         model
-            .train(&mut TrainerWrapper::from(trainer.build()), sample.iter())
+            .train(&mut TrainerWrapper::from(trainer.build()), documents)
             .map_err(|error| DataError::invalid("--vocab", format!("could not be trained: {error}")))?;
+        assert!(!is_special || model.token_to_id(separator) == Some(0));
         let json = to_json(&model);
         let model = tokenizers::from_bytes(&json).expect("both versions of the library know byte-level BPE");
-        Ok(Self { vocab, json, model: Some(model) })
+        Ok(Self { vocab, json, separator: separator.into(), special_tokens, model: Some(model) })
     }
 
-    pub fn load(path: &Path) -> Result<Self, DataError> {
+    pub fn load(
+        files: Pretrained,
+        separator: Option<&str>,
+        chat_template: Option<String>,
+    ) -> Result<Self, DataError> {
+        let Pretrained { path, json, eos_token, bos_token, .. } = files;
         let refuse =
-            |error| DataError::bad_input(path, format!("is not a Hugging Face tokenizer.json ({error})"));
-        let json = fs::read(path).map_err(DataError::io(path))?;
+            |error| DataError::bad_input(&path, format!("is not a Hugging Face tokenizer.json ({error})"));
         let model = tokenizers::from_bytes(&json).map_err(refuse)?;
 
         let vocab = model.get_vocab(true).map(|(_, id)| id).max().map_or(0, |last| last as usize + 1);
         if !(1..=VOCAB_MAX).contains(&vocab) {
             return Err(DataError::bad_input(
-                path,
+                &path,
                 format!("has {vocab} tokens; use one with 1 to {VOCAB_MAX}"),
             ));
         }
-        Ok(Self { vocab, json, model: Some(model) })
+        let described: Value = serde_json::from_slice(&json).unwrap_or_default();
+        let end_of_text = match separator {
+            Some(separator) => added_token(&described, separator),
+            None => eos_token
+                .as_deref()
+                .into_iter()
+                .chain(END_OF_TEXT_SPELLINGS)
+                .find_map(|it| added_token(&described, it)),
+        };
+        let separator =
+            separator.or(end_of_text.as_ref().map(|token| &*token.text)).unwrap_or(NEWLINE).into();
+        let chat_template = chat_template.or(files.chat_template);
+        let bos_token = bos_token.filter(|_| chat_template.is_some());
+        let special_tokens = SpecialTokens { end_of_text, bos_token, chat_template };
+        Ok(Self { vocab, json, separator, special_tokens, model: Some(model) })
+    }
+
+    pub fn end_of_text(&self) -> Option<&Token> {
+        self.special_tokens.end_of_text.as_ref()
     }
 
     pub fn encode(&self, text: &[u8]) -> Result<Vec<u32>, DataError> {
@@ -80,12 +147,53 @@ impl Tokenizer {
         };
         let mut options = EncodeOptions::no_specials();
         (options.padding, options.truncation) = (Override::Off, Override::Off);
-        let mut tokens = Vec::new();
-        model.encode_into(&String::from_utf8_lossy(text), &options, &mut tokens).map_err(|error| {
-            DataError::invalid("--tokenizer", format!("cannot encode the text ({error}); use another"))
-        })?;
-        Ok(tokens.into_iter().map(|token| token.id()).collect())
+        let (mut tokens, mut encoded) = (Vec::new(), Vec::new());
+        // Each document alone, since some tokenizers treat the start of a text specially.
+        for (number, document) in documents(&String::from_utf8_lossy(text), self.end_of_text()).enumerate() {
+            tokens.extend(self.end_of_text().filter(|_| number > 0).map(|token| token.id));
+            model.encode_into(document, &options, &mut encoded).map_err(cannot_encode)?;
+            tokens.extend(encoded.drain(..).map(|token| token.id()));
+        }
+        Ok(tokens)
     }
+
+    pub fn with_offsets(&self) -> Result<OffsetTokenizer, DataError> {
+        if self.model.is_none() {
+            return Ok(OffsetTokenizer(None));
+        }
+        let mut model = tokenizers_trainer::Tokenizer::from_bytes(&self.json).map_err(cannot_encode)?;
+        model.with_padding(None).with_truncation(None).map_err(cannot_encode)?;
+        Ok(OffsetTokenizer(Some(model)))
+    }
+}
+
+/// Also says which bytes each token came from, which only the library's older and slower version can do.
+pub(super) struct OffsetTokenizer(Option<tokenizers_trainer::Tokenizer>);
+
+impl OffsetTokenizer {
+    pub fn encode(&self, text: &str) -> Result<Vec<(u32, Range<usize>)>, DataError> {
+        let Some(model) = &self.0 else {
+            return Ok(text.bytes().enumerate().map(|(at, byte)| (byte.into(), at..at + 1)).collect());
+        };
+        let encoding = model.encode(text, false).map_err(cannot_encode)?;
+        let ranges = encoding.get_offsets().iter().map(|(start, end)| *start..*end);
+        Ok(encoding.get_ids().iter().copied().zip(ranges).collect())
+    }
+}
+
+/// What lies between end-of-text tokens.
+fn documents<'a>(
+    text: &'a str,
+    end_of_text: Option<&'a Token>,
+) -> Box<dyn Iterator<Item = &'a str> + Send + 'a> {
+    match end_of_text {
+        Some(token) => Box::new(text.split(token.text.as_str())),
+        None => Box::new(std::iter::once(text)),
+    }
+}
+
+fn cannot_encode(error: impl std::fmt::Display) -> DataError {
+    DataError::invalid("--tokenizer", format!("cannot encode the text ({error}); use another"))
 }
 
 fn byte_level(model: BPE) -> tokenizers_trainer::Tokenizer {

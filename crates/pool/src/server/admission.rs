@@ -74,7 +74,7 @@ fn open_checked(path: &Path) -> Result<Dataset, ApiError> {
     let data = Dataset::open(path).map_err(ApiError::invalid)?;
     let tokens: u64 = (0..data.source_names().len()).map(|source| data.train_tokens(source)).sum();
     if tokens <= CHECKED_TOKENS_MAX {
-        data.verify_all().map_err(ApiError::invalid)?;
+        data.verify_before_training().map_err(ApiError::invalid)?;
     }
     Ok(data)
 }

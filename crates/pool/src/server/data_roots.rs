@@ -2,10 +2,13 @@
 //!
 //! Invariants:
 //! - With roots, a job's folder and every file in it lie under one of them once all links are followed.
+//! - A root may be an `s3://` prefix. The pool reads with its own credentials, so the same rule holds there.
 //! - A refusal does not tell whether a path outside the roots exists.
 
 use std::fs;
 use std::path::{Path, PathBuf};
+
+use trimtab_data::{canonical_s3_url, is_s3};
 
 use super::ServeError;
 use super::error::ApiError;
@@ -19,7 +22,7 @@ pub(super) struct DataRoots(Vec<PathBuf>);
 impl DataRoots {
     pub(super) fn new(roots: &[PathBuf]) -> Result<Self, ServeError> {
         let resolve = |root: &PathBuf| {
-            fs::canonicalize(root)
+            canonicalize(root)
                 .map_err(|error| ServeError::Settings(format!("--data-root {}: {error}", root.display())))
         };
         roots.iter().map(resolve).collect::<Result<_, _>>().map(Self)
@@ -29,12 +32,18 @@ impl DataRoots {
         self.0.is_empty()
     }
 
-    /// The folder that a job file's `key` names. A relative path is looked up under each root in turn.
+    /// The folder that a job file's `key` names. A relative path is looked up under each folder in turn,
+    /// and then taken to be under the first `s3://` root.
     pub(super) fn resolve(&self, key: &str, named: &Path) -> Result<PathBuf, ApiError> {
         if self.is_empty() {
             return Ok(named.to_owned());
         }
-        let folder = self.0.iter().find_map(|root| self.inside(&root.join(named))).ok_or_else(|| {
+        let (on_s3, local): (Vec<_>, Vec<_>) = self.0.iter().partition(|root| is_s3(root));
+        let mut candidates = local
+            .into_iter()
+            .chain(on_s3)
+            .map(|root| if is_s3(named) { named.into() } else { root.join(named) });
+        let folder = candidates.find_map(|path: PathBuf| self.inside(&path)).ok_or_else(|| {
             let roots: Vec<_> = self.0.iter().map(|root| root.display().to_string()).collect();
             ApiError::invalid(format!(
                 "`{key}` ({}) is not a folder under this pool's --data-root ({}); put it there",
@@ -42,12 +51,14 @@ impl DataRoots {
                 roots.join(", ")
             ))
         })?;
-        self.check_entries(key, &folder)?;
+        if !is_s3(&folder) {
+            self.check_entries(key, &folder)?;
+        }
         Ok(folder)
     }
 
     fn inside(&self, path: &Path) -> Option<PathBuf> {
-        fs::canonicalize(path).ok().filter(|real| self.0.iter().any(|root| real.starts_with(root)))
+        canonicalize(path).ok().filter(|real| self.0.iter().any(|root| real.starts_with(root)))
     }
 
     fn check_entries(&self, key: &str, folder: &Path) -> Result<(), ApiError> {
@@ -75,11 +86,31 @@ impl DataRoots {
     }
 }
 
+fn canonicalize(path: &Path) -> std::io::Result<PathBuf> {
+    if is_s3(path) {
+        return canonical_s3_url(path).ok_or_else(|| std::io::Error::other("write s3://BUCKET/PREFIX"));
+    }
+    fs::canonicalize(path)
+}
+
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::symlink;
 
     use super::*;
+
+    #[test]
+    fn nothing_leads_out_of_a_root_on_s3() {
+        let roots = DataRoots::new(&["s3://lab/data/".into()]).unwrap();
+        for named in ["web", "s3://lab/data/web/"] {
+            assert_eq!(roots.resolve("data.path", named.as_ref()).unwrap().as_os_str(), "s3://lab/data/web");
+        }
+        for named in
+            ["../archive", "s3://lab/data/../archive", "s3://lab/database", "s3://other/data", "/tmp"]
+        {
+            assert!(roots.resolve("data.path", named.as_ref()).is_err(), "{named}");
+        }
+    }
 
     #[test]
     fn nothing_leads_out_of_the_roots() {

@@ -19,7 +19,7 @@ use futures::{StreamExt, TryStreamExt, future};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use trimtab_coordinator::SavedStep;
-use trimtab_data::Dataset;
+use trimtab_data::{DataError, Dataset};
 use trimtab_job::Job;
 use trimtab_train::{Pieces, exported_bytes};
 use trimtab_weights::{ExportFile, config_json, safetensors_header, tokenizer_config_json};
@@ -102,9 +102,14 @@ pub(super) async fn contents(saved: &Arc<SavedStep>, file: ExportFile) -> Result
     let job = saved.job();
     let once = |bytes: Vec<u8>| stream::once(future::ok(bytes.into()));
     let whole = match file {
-        ExportFile::Config => config_json(&job.spec.model, job.vocab),
-        ExportFile::Tokenizer => tokenizer(job.clone()).await?,
-        ExportFile::TokenizerConfig => tokenizer_config_json(),
+        ExportFile::Config => {
+            config_json(&job.spec.model, job.vocab, from_data(job, |data| Ok(data.end_of_text())).await?)
+        }
+        ExportFile::Tokenizer => from_data(job, Dataset::tokenizer_json).await?,
+        ExportFile::TokenizerConfig => {
+            let keys = |data: &Dataset| Ok(data.special_tokens().tokenizer_config(&data.tokenizer_json()?));
+            tokenizer_config_json(from_data(job, keys).await?)
+        }
         ExportFile::Weights => {
             let (header, bytes) = safetensors_header(&job.spec.model, job.vocab);
             return Ok((bytes, once(header).chain(weights(saved.clone())).boxed()));
@@ -126,12 +131,12 @@ fn weights(saved: Arc<SavedStep>) -> Contents {
     weights.inspect_err(|error| tracing::warn!(%error, "an export broke off")).boxed()
 }
 
-pub(super) async fn tokenizer(job: Arc<Job>) -> Result<Vec<u8>, ApiError> {
-    let read = move || {
-        let data = Dataset::open(&job.spec.data.path)?;
-        job.check_data(&data)?;
-        Ok(data.tokenizer_json()?)
-    };
+pub(super) async fn from_data<T: Send + 'static>(
+    job: &Arc<Job>,
+    read: fn(&Dataset) -> Result<T, DataError>,
+) -> Result<T, ApiError> {
+    let job = job.clone();
+    let read = move || Ok(read(&*job.open_data()?)?);
     let read: Result<_, trimtab_job::JobError> =
         tokio::task::spawn_blocking(read).await.map_err(ApiError::internal)?;
     read.map_err(|error| {

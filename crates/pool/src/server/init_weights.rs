@@ -18,13 +18,13 @@ use serde_json::Value;
 use tokio::io::AsyncWriteExt;
 use trimtab_checkpoint::JobId;
 use trimtab_coordinator::{JobView, Leader, SavedStep};
-use trimtab_data::{Dataset, StagedFolder};
+use trimtab_data::{Dataset, StagedFolder, is_s3};
 use trimtab_job::{InitConfig, Job, JobSpec};
 use trimtab_weights::ExportFile;
 
 use super::Server;
 use super::error::ApiError;
-use super::export::{contents, tokenizer};
+use super::export::{contents, from_data};
 use super::jobs::find_own;
 use crate::api::User;
 
@@ -54,6 +54,10 @@ impl InitSource {
 
     /// Opens the step. Fails unless it is there and suits `job`.
     pub(super) async fn open_for(&self, leader: &Leader, job: &Job) -> Result<SavedStep, ApiError> {
+        if is_s3(&job.spec.data.path) {
+            let problem = "needs `data.path` to be a folder; export the step yourself, and set init.path";
+            return Err(about_init_job(ApiError::invalid(problem)));
+        }
         let source = &self.job.submission.job;
         InitConfig::check_sizes((&job.spec.model, job.vocab), (&source.spec.model, source.vocab))
             .map_err(ApiError::invalid)?;
@@ -134,7 +138,8 @@ fn about_init_job(error: ApiError) -> ApiError {
 
 async fn token_numbers(job: Arc<Job>) -> Result<Value, ApiError> {
     let tokenizer: Value =
-        serde_json::from_slice(&tokenizer(job).await.map_err(about_init_job)?).unwrap_or_default();
+        serde_json::from_slice(&from_data(&job, Dataset::tokenizer_json).await.map_err(about_init_job)?)
+            .unwrap_or_default();
     Ok(tokenizer["model"]["vocab"].clone())
 }
 

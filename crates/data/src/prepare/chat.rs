@@ -1,0 +1,92 @@
+//! Conversations as tokens with a loss mask.
+//!
+//! A conversation is tokenized whole. A token is a target if any of its bytes is the assistant's.
+
+use super::files::{InputFile, OnRead};
+use super::records::{self, Conversation, Record};
+use super::template::{ChatTemplate, Rendered};
+use super::tokenizer::{OffsetTokenizer, Tokenizer};
+use crate::DataError;
+
+/// A conversation, and the line or row that it came from.
+pub(super) struct Located<'a> {
+    file: &'a InputFile,
+    number: u64,
+    conversation: Conversation,
+}
+
+/// Stop at the first error: what follows it means nothing.
+pub(super) fn read<'a>(
+    file: &'a InputFile,
+    field: Option<&'a str>,
+    on_read: OnRead<'a>,
+) -> impl Iterator<Item = Result<Located<'a>, DataError>> + Send {
+    records::read(file, field, on_read).map(move |record| match record? {
+        (number, Record::Conversation(conversation)) => Ok(Located { file, number, conversation }),
+        (number, Record::Document(_)) => Err(records::refuse(
+            file,
+            number,
+            "is a document among conversations; give each kind its own --source",
+        )),
+    })
+}
+
+/// A template, and the separator that ends each conversation.
+pub(super) struct ChatFormat {
+    template: ChatTemplate,
+    separator: String,
+}
+
+impl ChatFormat {
+    pub fn new(special_tokens: &crate::SpecialTokens, separator: &str) -> Result<Self, DataError> {
+        let refuse = |problem: String| DataError::invalid("--chat-template", problem);
+        let source = special_tokens.chat_template.as_ref().ok_or_else(|| {
+            refuse(
+                "is needed, since a source holds conversations and the tokenizer has no template; name a Jinja \
+                 file such as examples/chat_template.jinja, or give --tokenizer the folder of a chat model"
+                    .into(),
+            )
+        })?;
+        let template = ChatTemplate::new(source, special_tokens)
+            .map_err(|error| refuse(format!("is not valid Jinja ({error}); give another")))?;
+        Ok(Self { template, separator: separator.to_owned() })
+    }
+
+    pub fn render(&self, Located { file, number, conversation }: &Located) -> Result<Rendered, DataError> {
+        let mut rendered =
+            self.template.render(conversation).map_err(|problem| records::refuse(file, *number, problem))?;
+        let Rendered { text, assistant } = &mut rendered;
+        if !text.ends_with(&self.separator) && !text.trim_end().ends_with(&self.separator) {
+            let content_bytes = text.trim_end().len();
+            text.push_str(&self.separator);
+            // Where a template has no end-of-turn token, this is how the model learns to stop.
+            if let Some(last) = assistant.last_mut().filter(|last| last.end >= content_bytes) {
+                last.end = text.len();
+            }
+        }
+        Ok(rendered)
+    }
+}
+
+pub(super) struct ChatEncoder {
+    format: ChatFormat,
+    tokenizer: OffsetTokenizer,
+}
+
+impl ChatEncoder {
+    pub fn new(tokenizer: &Tokenizer) -> Result<Self, DataError> {
+        let format = ChatFormat::new(&tokenizer.special_tokens, &tokenizer.separator)?;
+        Ok(Self { format, tokenizer: tokenizer.with_offsets()? })
+    }
+
+    /// Each token, and whether it is a target.
+    pub fn encode(&self, conversation: &Located) -> Result<Vec<(u32, bool)>, DataError> {
+        let Rendered { text, assistant } = self.format.render(conversation)?;
+        let mask = |(token, bytes): (u32, std::ops::Range<usize>)| {
+            // Some tokenizers trim white space from offsets, which can leave none.
+            let end = bytes.end.max(bytes.start + 1);
+            (token, assistant.iter().any(|part| part.start.max(bytes.start) < part.end.min(end)))
+        };
+        Ok(self.tokenizer.encode(&text)?.into_iter().map(mask).collect())
+    }
+}

@@ -1,0 +1,152 @@
+//! The records of a JSONL or Parquet file: each is a document or a conversation. Empty ones are left out.
+
+use std::io::{BufRead, BufReader, Read};
+use std::iter;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use parquet::errors::ParquetError;
+use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::record::reader::RowIter;
+use parquet::record::{Field, Row};
+use parquet::schema::types::Type;
+use serde_json::Value;
+
+use super::files::{Format, InputFile, OnRead};
+use crate::DataError;
+
+/// Without `--field`, the first of these that a record has.
+const DEFAULT_FIELDS: [&str; 2] = ["text", "messages"];
+/// Beside a conversation: the functions that the assistant may call.
+pub(super) const TOOLS_FIELD: &str = "tools";
+const LINE_BYTES_MAX: u64 = 1 << 28;
+const PARQUET_ROWS_AT_ONCE: usize = 64;
+
+pub(super) enum Record {
+    Document(Vec<u8>),
+    Conversation(Conversation),
+}
+
+pub(super) struct Conversation {
+    /// The whole record. It stays text because templates print objects with their keys in the file's order.
+    pub json: String,
+    /// The key of its list of messages.
+    pub field: String,
+}
+
+/// Each record with its line or row, counted from 1. Stop at the first error: what follows it means nothing.
+type Records<'a> = Box<dyn Iterator<Item = Result<(u64, Record), DataError>> + Send + 'a>;
+
+pub(super) fn read<'a>(file: &'a InputFile, field: Option<&'a str>, on_read: OnRead<'a>) -> Records<'a> {
+    let records = match file.format() {
+        Format::Parquet => parquet(file, field, on_read),
+        _ => jsonl(file, field, on_read),
+    };
+    records.unwrap_or_else(|error| Box::new(iter::once(Err(error))))
+}
+
+/// An error about one record.
+pub(super) fn refuse(file: &InputFile, number: u64, problem: impl std::fmt::Display) -> DataError {
+    let unit = if file.format() == Format::Parquet { "row" } else { "line" };
+    DataError::bad_input(&file.path, format!("{unit} {number} {problem}"))
+}
+
+fn choose_field<'a>(given: Option<&'a str>, present: &[&str]) -> Result<&'a str, String> {
+    let default = DEFAULT_FIELDS.into_iter().find(|field| present.contains(field));
+    let field = given.or(default).unwrap_or(DEFAULT_FIELDS[0]);
+    if present.contains(&field) { Ok(field) } else { Err(no_text(field, present)) }
+}
+
+fn no_text(field: &str, present: &[&str]) -> String {
+    let present = &present[..present.len().min(20)];
+    format!("has no text or messages under {field:?}; use --field to choose among {present:?}")
+}
+
+fn jsonl<'a>(
+    file: &'a InputFile,
+    field: Option<&'a str>,
+    on_read: OnRead<'a>,
+) -> Result<Records<'a>, DataError> {
+    let mut reader = BufReader::new(file.open(on_read).map_err(|error| file.unreadable(error))?);
+    let mut line = Vec::new();
+    let lines = (1u64..).map_while(move |number| {
+        line.clear();
+        match reader.by_ref().take(LINE_BYTES_MAX).read_until(b'\n', &mut line) {
+            Err(error) => Some(Err(file.unreadable(error))),
+            Ok(0) => None,
+            Ok(_) => Some(match parse_line(&line, field) {
+                Ok(record) => Ok(record.map(|record| (number, record))),
+                Err(problem) => Err(refuse(file, number, problem)),
+            }),
+        }
+    });
+    Ok(Box::new(lines.filter_map(Result::transpose)))
+}
+
+fn parse_line(line: &[u8], field: Option<&str>) -> Result<Option<Record>, String> {
+    let line = String::from_utf8_lossy(line);
+    let line = line.trim_start_matches('\u{feff}').trim();
+    if line.is_empty() {
+        return Ok(None);
+    }
+    let record: Value =
+        serde_json::from_str(line).map_err(|error| format!("is not JSON ({error}); repair or remove it"))?;
+    let present: Vec<_> = record.as_object().into_iter().flatten().map(|(name, _)| name.as_str()).collect();
+    let field = choose_field(field, &present)?;
+    match &record[field] {
+        Value::String(text) => Ok(document(text.as_bytes())),
+        Value::Null => Ok(None),
+        Value::Array(_) => {
+            Ok(Some(Record::Conversation(Conversation { json: line.into(), field: field.into() })))
+        }
+        _ => Err(no_text(field, &present)),
+    }
+}
+
+fn document(text: &[u8]) -> Option<Record> {
+    (!text.is_empty()).then(|| Record::Document(text.to_vec()))
+}
+
+fn parquet<'a>(
+    file: &'a InputFile,
+    field: Option<&'a str>,
+    on_read: OnRead<'a>,
+) -> Result<Records<'a>, DataError> {
+    let unreadable = |error: ParquetError| file.unreadable(error);
+    let reader = SerializedFileReader::new(file.clone()).map_err(unreadable)?;
+    let metadata = reader.metadata().file_metadata();
+    let (schema, rows) = (metadata.schema(), metadata.num_rows().max(1) as u128);
+    let present: Vec<_> = schema.get_fields().iter().map(|column| column.name()).collect();
+    let field = choose_field(field, &present).map_err(|problem| DataError::bad_input(&file.path, problem))?;
+    let columns = schema.get_fields().iter().filter(|column| [field, TOOLS_FIELD].contains(&column.name()));
+    let projection = Type::group_type_builder(schema.name())
+        .with_fields(columns.cloned().collect())
+        .build()
+        .map_err(unreadable)?;
+    let records = RowIter::from_file_into(Box::new(reader)).with_batch_size(PARQUET_ROWS_AT_ONCE);
+    let mut records = records.project(Some(projection)).map_err(unreadable)?;
+    // The library panics on some damaged pages, and its caller should hear which file has them.
+    let records = iter::from_fn(move || {
+        catch_unwind(AssertUnwindSafe(|| records.next()))
+            .unwrap_or_else(|_| Some(Err(ParquetError::General("a page is damaged".into()))))
+    });
+    let bytes_before = move |row: u64| (u128::from(file.bytes) * u128::from(row) / rows) as u64;
+    let records = (1..).zip(records).map(move |(number, row)| {
+        on_read(bytes_before(number) - bytes_before(number - 1));
+        let record = parse_row(&row.map_err(|error| file.unreadable(error))?, field);
+        Ok(record.map_err(|problem| refuse(file, number, problem))?.map(|record| (number, record)))
+    });
+    Ok(Box::new(records.filter_map(Result::transpose)))
+}
+
+fn parse_row(row: &Row, field: &str) -> Result<Option<Record>, String> {
+    match row.get_column_iter().find(|(name, _)| *name == field).map(|(_, value)| value) {
+        Some(Field::Str(text)) => Ok(document(text.as_bytes())),
+        Some(Field::Bytes(text)) => Ok(document(text.data())),
+        Some(Field::Null) => Ok(None),
+        Some(Field::ListInternal(_)) => {
+            let json = row.to_json_value().to_string();
+            Ok(Some(Record::Conversation(Conversation { json, field: field.into() })))
+        }
+        _ => Err(format!("has neither text nor messages in column {field:?}; use --field")),
+    }
+}

@@ -1,0 +1,195 @@
+//! Text that is tokenized already: NumPy's `.npy`, and the `.bin` and `.idx` pairs of Megatron-LM.
+//!
+//! Tokens are taken as they are, with nothing added between documents. Headers and indices are checked against the
+//! sizes of the files before any token is read, and every token against the vocabulary.
+
+use std::io::{self, Read};
+use std::iter;
+
+use npyz::{DType, Endianness, NpyHeader, Order, TypeChar};
+
+use super::files::{InputFile, OnRead};
+use crate::DataError;
+
+const RUN_TOKENS: u64 = 1 << 20;
+const MEGATRON_MAGIC: &[u8] = b"MMIDIDX\0\0";
+/// The magic, a version, a type code, and the counts of sequences and documents.
+const MEGATRON_HEADER_BYTES: u64 = 9 + 8 + 1 + 8 + 8;
+
+/// Integers from some byte of a file to its end.
+pub(super) struct TokenArray {
+    file: InputFile,
+    start_bytes: u64,
+    integer: Integer,
+}
+
+#[derive(Clone, Copy)]
+struct Integer {
+    bytes: u64,
+    is_signed: bool,
+    is_big_endian: bool,
+}
+
+impl Integer {
+    fn decode(self, bytes: &[u8]) -> i128 {
+        let shift_in = |value: i128, byte: &u8| value << 8 | i128::from(*byte);
+        let value =
+            if self.is_big_endian { bytes.iter().fold(0, shift_in) } else { bytes.iter().rfold(0, shift_in) };
+        let spare_bits = 128 - 8 * self.bytes;
+        if self.is_signed { value << spare_bits >> spare_bits } else { value }
+    }
+}
+
+impl TokenArray {
+    /// Takes the token files out of `files`, which are sorted by path.
+    pub fn take_from(files: &mut Vec<InputFile>) -> Result<Vec<Self>, DataError> {
+        let (mut arrays, mut is_taken) = (Vec::new(), vec![false; files.len()]);
+        for (number, file) in files.iter().enumerate() {
+            match file.path.extension().and_then(|extension| extension.to_str()) {
+                Some("npy") => arrays.push(Self::npy(file)?),
+                Some("idx") => {
+                    let bin = file.path.with_extension("bin");
+                    match files.binary_search_by(|other| other.path.cmp(&bin)) {
+                        Ok(found) => {
+                            arrays.push(Self::megatron(file, &files[found])?);
+                            is_taken[found] = true;
+                        }
+                        Err(_) if is_megatron_index(file) => {
+                            return Err(DataError::bad_input(&bin, "is missing; put it beside its .idx"));
+                        }
+                        Err(_) => continue,
+                    }
+                }
+                _ => continue,
+            }
+            is_taken[number] = true;
+        }
+        let mut is_taken = is_taken.into_iter();
+        files.retain(|_| is_taken.next() == Some(false));
+        Ok(arrays)
+    }
+
+    fn npy(file: &InputFile) -> Result<Self, DataError> {
+        let refuse = |problem: String| DataError::bad_input(&file.path, problem);
+        let mut reader = file.open_at(0).map_err(|error| file.unreadable(error))?.take(file.bytes);
+        let header = NpyHeader::from_reader(&mut reader)
+            .map_err(|error| refuse(format!("has no NumPy header ({error}); write it with numpy.save")))?;
+        let integer = match header.dtype() {
+            DType::Plain(kind) if matches!(kind.type_char(), TypeChar::Int | TypeChar::Uint) => Integer {
+                bytes: kind.size_field(),
+                is_signed: kind.type_char() == TypeChar::Int,
+                is_big_endian: kind.endianness() == Endianness::Big,
+            },
+            other => {
+                return Err(refuse(format!("holds {}, and not integers; save token ids", other.descr())));
+            }
+        };
+        if header.order() == Order::Fortran && header.shape().len() > 1 {
+            return Err(refuse("is in Fortran order; save numpy.ascontiguousarray of it".into()));
+        }
+        let (found_bytes, expected_bytes) = (reader.limit(), header.len().saturating_mul(integer.bytes));
+        if found_bytes != expected_bytes {
+            return Err(refuse(format!(
+                "has {found_bytes} bytes of tokens, and its header says {expected_bytes}; copy it again"
+            )));
+        }
+        Ok(Self { file: file.clone(), start_bytes: file.bytes - found_bytes, integer })
+    }
+
+    fn megatron(index: &InputFile, bin: &InputFile) -> Result<Self, DataError> {
+        let refuse = |file: &InputFile, problem: &str| {
+            let remedy = "copy it again, or make it again with Megatron's preprocess_data.py";
+            DataError::bad_input(&file.path, format!("{problem}; {remedy}"))
+        };
+        let unreadable = |error| index.unreadable(error);
+        if index.bytes < MEGATRON_HEADER_BYTES || !is_megatron_index(index) {
+            return Err(refuse(index, "is truncated, or is not a Megatron index"));
+        }
+        let mut reader = index.open_at(MEGATRON_MAGIC.len() as u64).map_err(unreadable)?;
+        let mut next = |bytes| read_unsigned(&mut reader, bytes).map_err(unreadable);
+        let (version, type_code, sequences, documents) = (next(8)?, next(1)?, next(8)?, next(8)?);
+        let (bytes, is_signed) = match (version, type_code) {
+            (1, 1) => (1, false),
+            (1, 2) => (1, true),
+            (1, 3) => (2, true),
+            (1, 4) => (4, true),
+            (1, 5) => (8, true),
+            (1, 8) => (2, false),
+            _ => {
+                let problem =
+                    format!("has version {version} and type {type_code}, not version 1 and an integer");
+                return Err(refuse(index, &problem));
+            }
+        };
+        // A length and a byte offset for each sequence, then each document's first sequence.
+        let expected_bytes =
+            u128::from(MEGATRON_HEADER_BYTES) + 12 * u128::from(sequences) + 8 * u128::from(documents);
+        if u128::from(index.bytes) < expected_bytes {
+            let problem =
+                format!("is truncated: it has {} bytes, and its header says {expected_bytes}", index.bytes);
+            return Err(refuse(index, &problem));
+        }
+        let mut offsets = index.open_at(MEGATRON_HEADER_BYTES + 4 * sequences).map_err(unreadable)?;
+        let mut end_bytes = 0;
+        for sequence in 0..sequences {
+            if read_unsigned(&mut offsets, 8).map_err(unreadable)? != end_bytes {
+                return Err(refuse(
+                    index,
+                    &format!("is damaged: sequence {sequence} does not follow the one before"),
+                ));
+            }
+            end_bytes += next(4)? * bytes;
+        }
+        if bin.bytes != end_bytes {
+            return Err(refuse(bin, &format!("has {} bytes, and its .idx says {end_bytes}", bin.bytes)));
+        }
+        Ok(Self {
+            file: bin.clone(),
+            start_bytes: 0,
+            integer: Integer { bytes, is_signed, is_big_endian: false },
+        })
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.file.bytes - self.start_bytes
+    }
+
+    /// The tokens, in bounded runs. Stop at the first error.
+    pub fn read(&self, vocab: usize, on_read: OnRead) -> impl Iterator<Item = Result<Vec<u32>, DataError>> {
+        let (mut reader, mut left_bytes) = (self.file.open_at(self.start_bytes), self.bytes());
+        iter::from_fn(move || {
+            let mut bytes = vec![0; left_bytes.min(RUN_TOKENS * self.integer.bytes) as usize];
+            left_bytes -= bytes.len() as u64;
+            on_read(bytes.len() as u64);
+            (!bytes.is_empty()).then(|| {
+                let reader = reader.as_mut().map_err(|error| self.file.unreadable(error))?;
+                reader.read_exact(&mut bytes).map_err(|error| self.file.unreadable(error))?;
+                bytes
+                    .chunks_exact(self.integer.bytes as usize)
+                    .map(|bytes| self.token(bytes, vocab))
+                    .collect()
+            })
+        })
+    }
+
+    fn token(&self, bytes: &[u8], vocab: usize) -> Result<u32, DataError> {
+        let value = self.integer.decode(bytes);
+        u32::try_from(value).ok().filter(|token| (*token as usize) < vocab).ok_or_else(|| {
+            let problem = format!(
+                "holds the token {value}, outside the vocabulary of {vocab}; give the --tokenizer that made it, or \
+                 its size as --vocab"
+            );
+            DataError::bad_input(&self.file.path, problem)
+        })
+    }
+}
+
+fn is_megatron_index(file: &InputFile) -> bool {
+    let mut magic = [0; MEGATRON_MAGIC.len()];
+    file.open_at(0).and_then(|mut reader| reader.read_exact(&mut magic)).is_ok() && magic == MEGATRON_MAGIC
+}
+
+fn read_unsigned(reader: &mut impl Read, bytes: usize) -> io::Result<u64> {
+    let mut value = [0; 8];
+    reader.read_exact(&mut value[..bytes]).map(|()| u64::from_le_bytes(value))
+}

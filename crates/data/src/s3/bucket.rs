@@ -1,0 +1,149 @@
+//! A blocking client for one bucket, configured by the usual `AWS_*` variables.
+//!
+//! Requests run on two threads of their own, so a caller may be on any thread, inside a runtime or not.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, LazyLock, mpsc};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::path::Path as Key;
+use object_store::{BackoffConfig, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
+use tokio::runtime::Runtime;
+
+use crate::DataError;
+
+/// A waiting thread wakes this often, which tells a host's watchdog that it has not hung.
+const WAKE_INTERVAL: Duration = Duration::from_secs(1);
+const BACKOFF_MAX: Duration = Duration::from_secs(2);
+
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(2).thread_name("s3").enable_all().build().expect("two threads can be started")
+});
+
+#[derive(Clone, Debug)]
+pub(crate) struct Bucket {
+    name: String,
+    store: Arc<AmazonS3>,
+    /// How long a failing request is tried again.
+    retry_timeout: Duration,
+}
+
+pub(super) fn parse(url: &Path) -> Option<(&str, Key)> {
+    let rest = url.to_str()?.strip_prefix("s3://")?;
+    let (bucket, key) = rest.split_once('/').unwrap_or((rest, ""));
+    let is_name = bucket.starts_with(|c: char| c.is_ascii_alphanumeric())
+        && bucket.bytes().all(|c| c.is_ascii_alphanumeric() || b".-_".contains(&c));
+    Some((bucket, Key::parse(key).ok().filter(|_| is_name)?))
+}
+
+pub(super) fn url_of(bucket: &str, key: &Key) -> PathBuf {
+    format!("s3://{bucket}/{key}").trim_end_matches('/').into()
+}
+
+impl Bucket {
+    /// For a person who waits at a prompt and may have mistyped the address.
+    pub const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
+
+    /// The bucket that `url` names, and the key within it. Sends nothing.
+    pub fn at(url: &Path, retry_timeout: Duration) -> Result<(Self, Key), DataError> {
+        let (name, key) =
+            parse(url).ok_or_else(|| DataError::bad_input(url, "is malformed; write s3://BUCKET/PREFIX"))?;
+        #[allow(
+            deprecated,
+            reason = "ring lacks post-quantum key exchange, but builds with a C compiler alone"
+        )]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        let backoff = BackoffConfig { max_backoff: BACKOFF_MAX, ..BackoffConfig::default() };
+        let mut builder = AmazonS3Builder::from_env().with_bucket_name(name).with_retry(RetryConfig {
+            backoff,
+            max_retries: usize::MAX,
+            retry_timeout,
+        });
+        // As in the AWS tools, an endpoint that is spelt with http:// is consent enough.
+        if builder.get_config_value(&AmazonS3ConfigKey::Endpoint).is_some_and(|it| it.starts_with("http://"))
+        {
+            builder = builder.with_allow_http(true);
+        }
+        let store = Arc::new(builder.build().map_err(|error| refusal(url, &error))?);
+        Ok((Self { name: name.to_owned(), store, retry_timeout }, key))
+    }
+
+    pub fn url(&self, key: &Key) -> PathBuf {
+        url_of(&self.name, key)
+    }
+
+    /// Every object under `prefix`.
+    pub fn list(&self, prefix: &Key) -> Result<Vec<ObjectMeta>, DataError> {
+        let mut pages = self.store.list(Some(prefix)).try_chunks(1000);
+        let mut objects = Vec::new();
+        loop {
+            // Page by page, so that the time limit is not on the length of the listing.
+            let next = async move { Ok((pages.try_next().await.map_err(|error| error.1)?, pages)) };
+            let (Some(page), rest) = self.wait(prefix, next)? else { return Ok(objects) };
+            objects.extend(page);
+            pages = rest;
+        }
+    }
+
+    /// The bytes of several objects, fetched side by side.
+    pub fn read<const N: usize>(&self, parts: [(&Key, Range<u64>); N]) -> Result<[Bytes; N], DataError> {
+        let first = parts[0].0;
+        let reads = parts.map(|(key, range)| {
+            self.request(key, async move |store, key| store.get_range(&key, range).await)
+        });
+        let parts = self.wait(first, futures::future::try_join_all(reads))?;
+        Ok(parts.try_into().expect("there is one answer for each request"))
+    }
+
+    pub(super) fn request<F, R>(&self, key: &Key, request: F) -> R
+    where
+        F: FnOnce(Arc<AmazonS3>, Key) -> R,
+    {
+        request(self.store.clone(), key.clone())
+    }
+
+    /// Runs a request about `key`, which an error names.
+    pub(super) fn wait<T: Send + 'static>(
+        &self,
+        key: &Key,
+        request: impl Future<Output = object_store::Result<T>> + Send + 'static,
+    ) -> Result<T, DataError> {
+        let (sender, receiver) = mpsc::sync_channel(1);
+        let task = RUNTIME.spawn(async move { drop(sender.send(request.await)) });
+        // The client gives up by itself on a server that refuses. This is for one that says nothing.
+        let limit = self.retry_timeout * 2 + BACKOFF_MAX;
+        let started = Instant::now();
+        while started.elapsed() < limit {
+            match receiver.recv_timeout(WAKE_INTERVAL) {
+                Ok(answer) => return answer.map_err(|error| refusal(&self.url(key), &error)),
+                Err(mpsc::RecvTimeoutError::Timeout) => {}
+                Err(mpsc::RecvTimeoutError::Disconnected) => break,
+            }
+        }
+        task.abort();
+        let problem = format!("no answer in {} s", started.elapsed().as_secs());
+        Err(DataError::Unreachable { url: self.url(key), problem })
+    }
+}
+
+fn refusal(url: &Path, error: &object_store::Error) -> DataError {
+    // The outer messages repeat the address and the retry settings.
+    let causes = std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
+    let cause = causes.last().map(ToString::to_string).unwrap_or_default();
+    let code = cause.split_once("<Code>").and_then(|(_, rest)| Some(rest.split_once("</Code>")?.0));
+    let problem = code.unwrap_or(&cause).trim_end_matches([' ', ':']).to_owned();
+    match error {
+        object_store::Error::NotFound { .. } if code != Some("NoSuchBucket") => {
+            DataError::damaged(url, "is missing")
+        }
+        object_store::Error::Precondition { .. } => {
+            DataError::bad_input(url, "was replaced while it was being read; start again")
+        }
+        _ => DataError::Unreachable { url: url.to_owned(), problem },
+    }
+}

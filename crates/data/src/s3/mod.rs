@@ -1,0 +1,30 @@
+//! Data in an S3-compatible store, named as `s3://BUCKET/PREFIX`.
+//!
+//! - Nothing from the server or from the cache is used before it has matched the data set's checksums.
+//! - A data set that this machine has cached opens and reads with no server.
+//! - Every wait is bounded. See journal/data-on-s3.md.
+
+mod bucket;
+mod cache;
+mod dataset;
+#[cfg(feature = "prepare")]
+mod reader;
+#[cfg(feature = "prepare")]
+mod upload;
+
+use std::path::Path;
+
+#[cfg(feature = "prepare")]
+pub(crate) use self::{reader::Object, upload::Upload};
+pub(crate) use dataset::S3Dataset;
+
+/// Whether a path is an `s3://` address, and so not a path of this machine.
+pub fn is_s3(path: &Path) -> bool {
+    path.as_os_str().as_encoded_bytes().starts_with(b"s3://")
+}
+
+/// The one spelling of an `s3://` address, or `None` if it is malformed or has a part such as `..`.
+pub fn canonical_s3_url(url: &Path) -> Option<std::path::PathBuf> {
+    let (bucket, key) = bucket::parse(url)?;
+    Some(bucket::url_of(bucket, &key))
+}

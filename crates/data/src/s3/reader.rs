@@ -1,0 +1,89 @@
+//! An object as a stream of bytes, for `data prepare`.
+//!
+//! The stream is a series of range requests for one version of the object, so it goes on where it was after an
+//! outage, and never mixes two versions.
+
+use std::io::{self, Read};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
+
+use super::bucket::Bucket;
+use crate::DataError;
+
+/// Preparing may take hours, and should not be lost to a restart of the server.
+pub(super) const TRANSFER_RETRY_TIMEOUT: Duration = Duration::from_secs(300);
+/// Requests grow from the first size to the second, since many readers want only a header.
+const REQUEST_BYTES: Range<u64> = 16 << 10..8 << 20;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Object {
+    bucket: Bucket,
+    meta: ObjectMeta,
+}
+
+impl Object {
+    /// The objects under `url`, in no order.
+    pub fn list(url: &Path) -> Result<Vec<Self>, DataError> {
+        let (bucket, prefix) = Bucket::at(url, Bucket::FIRST_CONTACT_TIMEOUT)?;
+        let (listed, (bucket, _)) = (bucket.list(&prefix)?, Bucket::at(url, TRANSFER_RETRY_TIMEOUT)?);
+        Ok(listed.into_iter().map(|meta| Self { bucket: bucket.clone(), meta }).collect())
+    }
+
+    /// The object at `url`, if there is one.
+    pub fn find(url: &Path) -> Result<Option<Self>, DataError> {
+        let (bucket, key) = Bucket::at(url, Bucket::FIRST_CONTACT_TIMEOUT)?;
+        let head = bucket.request(&key, async |store, key| match store.head(&key).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            answer => answer.map(Some),
+        });
+        let (meta, (bucket, _)) = (bucket.wait(&key, head)?, Bucket::at(url, TRANSFER_RETRY_TIMEOUT)?);
+        Ok(meta.map(|meta| Self { bucket, meta }))
+    }
+
+    pub fn url(&self) -> PathBuf {
+        self.bucket.url(&self.meta.location)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.meta.size
+    }
+
+    pub fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let options = GetOptions::new().with_range(Some(range)).with_if_match(self.meta.e_tag.clone());
+        let key = &self.meta.location;
+        let get =
+            self.bucket.request(key, async |store, key| store.get_opts(&key, options).await?.bytes().await);
+        self.bucket.wait(key, get).map_err(io::Error::other)
+    }
+
+    pub fn stream_from(&self, position: u64) -> impl Read + Send + use<> {
+        Stream { object: self.clone(), position, request_bytes: REQUEST_BYTES.start, fetched: Bytes::new() }
+    }
+}
+
+struct Stream {
+    object: Object,
+    /// Of the first byte that has not been fetched.
+    position: u64,
+    request_bytes: u64,
+    fetched: Bytes,
+}
+
+impl Read for Stream {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.fetched.is_empty() {
+            let end = self.object.bytes().min(self.position + self.request_bytes);
+            self.fetched = self.object.read(self.position..end)?;
+            self.position += self.fetched.len() as u64;
+            self.request_bytes = REQUEST_BYTES.end.min(self.request_bytes * 8);
+        }
+        (&mut self.fetched).reader().read(buffer)
+    }
+}

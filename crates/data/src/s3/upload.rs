@@ -1,0 +1,101 @@
+//! Putting a prepared data set on S3.
+//!
+//! The manifest goes last, so an interrupted upload leaves nothing that opens, and may simply be repeated. A data
+//! set that is there already is never replaced.
+
+use std::fs::{self, File};
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use object_store::multipart::MultipartStore;
+use object_store::path::Path as Key;
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use tempfile::TempDir;
+
+use super::reader::TRANSFER_RETRY_TIMEOUT;
+use super::{bucket::Bucket, cache};
+use crate::manifest::MANIFEST_FILE;
+use crate::{DataError, Dataset};
+
+const PART_BYTES_MIN: u64 = 16 << 20;
+/// S3's limit.
+const PARTS_MAX: u64 = 10_000;
+
+/// A data set that is made on this machine's disk and then uploaded.
+pub(crate) struct Upload {
+    url: PathBuf,
+    local: TempDir,
+}
+
+impl Upload {
+    /// Fails at once if the bucket cannot be reached, and not after hours of tokenizing.
+    pub fn start(url: &Path) -> Result<Self, DataError> {
+        let (bucket, prefix) = Bucket::at(url, Bucket::FIRST_CONTACT_TIMEOUT)?;
+        bucket.list(&prefix)?;
+        // Not in /tmp, which is often in memory.
+        let root = cache::root();
+        let local = fs::create_dir_all(&root).and_then(|()| TempDir::with_prefix_in("upload-", &root));
+        Ok(Self { url: url.to_owned(), local: local.map_err(DataError::io(&root))? })
+    }
+
+    /// Where to write the data set.
+    pub fn folder(&self) -> &Path {
+        self.local.path()
+    }
+
+    pub fn finish(self, local: &Dataset) -> Result<Dataset, DataError> {
+        match Dataset::open(&self.url) {
+            Err(DataError::NotPrepared(_)) => {}
+            Ok(old) if old.digest() == local.digest() && old.verify_all().is_ok() => return Ok(old),
+            Err(error @ DataError::Unreachable { .. }) => return Err(error),
+            _ => return Err(crate::writer::holds_another(&self.url)),
+        }
+        let (bucket, prefix) = Bucket::at(&self.url, TRANSFER_RETRY_TIMEOUT)?;
+        for entry in fs::read_dir(self.folder()).map_err(DataError::io(self.folder()))? {
+            let name =
+                entry.map_err(DataError::io(self.folder()))?.file_name().to_string_lossy().into_owned();
+            if name != MANIFEST_FILE {
+                put_file(&bucket, &prefix.clone().join(name.as_str()), &self.folder().join(&name))?;
+            }
+        }
+        let (path, key) = (self.folder().join(MANIFEST_FILE), prefix.join(MANIFEST_FILE));
+        let json = fs::read(&path).map_err(DataError::io(&path))?;
+        let put = bucket.request(&key, async |store, key| {
+            match store.put_opts(&key, json.into(), PutMode::Create.into()).await {
+                // By a first try whose answer was lost, or by another writer. The digest tells which.
+                Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+                answer => answer.map(drop),
+            }
+        });
+        bucket.wait(&key, put)?;
+        let uploaded = Some(Dataset::open(&self.url)?).filter(|data| data.digest() == local.digest());
+        uploaded.ok_or_else(|| crate::writer::holds_another(&self.url))
+    }
+}
+
+fn put_file(bucket: &Bucket, key: &Key, path: &Path) -> Result<(), DataError> {
+    let file = File::open(path).map_err(DataError::io(path))?;
+    let file_bytes = file.metadata().map_err(DataError::io(path))?.len();
+    let part_bytes = PART_BYTES_MIN.max(file_bytes.div_ceil(PARTS_MAX));
+    let next_part = || {
+        let mut part = Vec::new();
+        (&file).take(part_bytes).read_to_end(&mut part).map(|_| part).map_err(DataError::io(path))
+    };
+    if file_bytes <= part_bytes {
+        let whole = next_part()?;
+        let put = bucket.request(key, async |store, key| store.put(&key, whole.into()).await);
+        return bucket.wait(key, put).map(drop);
+    }
+    let id = bucket.wait(key, bucket.request(key, async |store, key| store.create_multipart(&key).await))?;
+    let mut parts = Vec::new();
+    for index in 0..file_bytes.div_ceil(part_bytes) as usize {
+        let (id, part) = (id.clone(), next_part()?);
+        let put = async move |store: std::sync::Arc<object_store::aws::AmazonS3>, key| {
+            store.put_part(&key, &id, index, part.into()).await
+        };
+        parts.push(bucket.wait(key, bucket.request(key, put))?);
+    }
+    let complete =
+        bucket.request(key, async move |store, key| store.complete_multipart(&key, &id, parts).await);
+    bucket.wait(key, complete).map(drop)
+}

@@ -1,0 +1,62 @@
+//! What a data set knows about its tokenizer beyond `tokenizer.json`. Exports pass it on to transformers.
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+/// Where nothing names a tokenizer's end-of-text token, it is the first of these that the tokenizer has.
+pub(crate) const END_OF_TEXT_SPELLINGS: [&str; 5] =
+    ["<|endoftext|>", "<|end_of_text|>", "<｜end▁of▁sentence｜>", "</s>", "<eos>"];
+/// How byte-level tokenizers spell the zero byte.
+const ZERO_BYTE: &str = "\u{100}";
+
+/// A token and its spelling.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token {
+    /// Its number.
+    pub id: u32,
+    /// As in `<|endoftext|>`.
+    pub text: String,
+}
+
+/// The tokens that have a special meaning, and the chat template that uses them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpecialTokens {
+    /// Follows each document.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub end_of_text: Option<Token>,
+    /// The spelling of the token that the chat template may start with. Plain text does not get it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bos_token: Option<String>,
+    /// Jinja, as transformers' `apply_chat_template` takes it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub chat_template: Option<String>,
+}
+
+impl SpecialTokens {
+    /// The keys that `tokenizer_config.json` needs beside `tokenizer_json`.
+    ///
+    /// Tools such as lm-eval fail on a tokenizer with no end-of-text token. For data that has none, this names
+    /// one that the tokenizer has anyway, or else the zero byte, which text does not contain.
+    pub fn tokenizer_config(&self, tokenizer_json: &[u8]) -> Value {
+        let tokenizer: Value = serde_json::from_slice(tokenizer_json).unwrap_or_default();
+        let unused = || END_OF_TEXT_SPELLINGS.iter().find_map(|text| added_token(&tokenizer, text));
+        let mut config = match self.end_of_text.clone().or_else(unused) {
+            Some(token) => json!({"eos_token": token.text}),
+            // The spelling is also a letter, which must still be tokenized as that letter's bytes.
+            None if tokenizer["model"]["vocab"][ZERO_BYTE].is_u64() => {
+                json!({"eos_token": ZERO_BYTE, "split_special_tokens": true})
+            }
+            None => json!({}),
+        };
+        for (key, value) in [("bos_token", &self.bos_token), ("chat_template", &self.chat_template)] {
+            value.iter().for_each(|value| config[key] = json!(value));
+        }
+        config
+    }
+}
+
+/// The token that a `tokenizer.json` keeps whole wherever it finds `text`.
+pub(crate) fn added_token(tokenizer: &Value, text: &str) -> Option<Token> {
+    let added = tokenizer["added_tokens"].as_array()?.iter().find(|added| added["content"] == text)?;
+    Some(Token { id: added["id"].as_u64()?.try_into().ok()?, text: text.to_owned() })
+}
