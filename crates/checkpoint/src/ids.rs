@@ -1,7 +1,7 @@
-//! Names of jobs and hosts.
+//! The ids of jobs and hosts.
 //!
-//! Both appear in file names and store keys, so a value of these types never holds a dot, a slash or
-//! anything else that could escape a folder, however it was made: parsing and decoding both check.
+//! Both appear in file names and in store keys. Parsing and decoding both reject dots, slashes and any other
+//! character that could escape a folder.
 
 use std::{fmt, str::FromStr, sync::Arc};
 
@@ -63,7 +63,7 @@ id! {
 }
 
 id! {
-    /// A host. It keeps its id when it restarts, whatever has become of its disk.
+    /// A host. It keeps its id when it restarts, even with an empty disk.
     HostId
 }
 

@@ -1,10 +1,10 @@
-//! Everything that must outlive a process.
+//! Checkpoint storage on the hosts' own disks.
 //!
-//! - [`files`]: the bulk, as immutable content-addressed files on the hosts' disks.
-//! - [`saved`]: which files make up a saved step, where their copies go, and what they prove.
+//! - [`files`] stores immutable, content-addressed files and serves them to other processes.
+//! - [`saved`] defines which files make up a saved step, where their copies go, and what they prove.
 //!
-//! The crate guarantees that what it acknowledges is durable, and that what it returns is what was
-//! asked for. When a step counts as saved is the runtime's decision.
+//! A write that is acknowledged is durable, and a read returns exactly the bytes that were asked for. The
+//! coordinator, not this crate, decides when a step is committed.
 
 pub mod files;
 mod ids;

@@ -37,7 +37,7 @@ impl Failure {
             Self::BadInput(error) => (2, error),
             Self::Other(error) => (1, error),
         };
-        // A reader that has seen enough, as `head` has, needs no explanation.
+        // A closed pipe, as after `| head`, needs no message.
         if !error.is::<StdoutClosed>() {
             let _ = writeln!(io::stderr(), "error: {error:#}");
         }

@@ -1,9 +1,9 @@
-//! Records in a SQLite file: the one-machine default.
+//! A [`MetaStore`] in a SQLite file, which is the default on one machine.
 //!
-//! - One process holds the folder at a time, by a lock that dies with the process.
+//! - Only one process can open the folder at a time. Its file lock is released when the process dies.
 //! - Each row carries a checksum, because SQLite checks its own structure but not the values.
-//! - A damaged file is never served in part. It is set aside whole and the store starts empty, which
-//!   the leader notices and repairs from the hosts' disks.
+//! - A damaged file is never partly served. The whole file is moved aside and the store starts empty. The
+//!   leader detects that, and rebuilds the records from the hosts' disks.
 
 use std::fs::{self, File};
 use std::io;
@@ -21,7 +21,7 @@ const DATABASE: &str = "records.db";
 const WRITE_AHEAD_LOG: &str = "records.db-wal";
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Records in a folder on this machine's disk.
+/// A metadata store in a folder on this machine's disk.
 pub struct Embedded {
     database: Arc<Mutex<Database>>,
 }
@@ -43,7 +43,7 @@ impl Embedded {
         &self,
         work: impl FnOnce(&Connection) -> Result<T, Fault> + Send + 'static,
     ) -> Result<T, MetaStoreError> {
-        // Callers wait here rather than on the blocking pool, so a hung disk ties up one thread.
+        // Callers queue here and not in the blocking pool, so a hung disk occupies only one thread.
         let call = async {
             let mut database = Arc::clone(&self.database).lock_owned().await;
             tokio::task::spawn_blocking(move || database.run(work)).await
@@ -113,7 +113,7 @@ impl From<rusqlite::Error> for Fault {
 
 struct Database {
     folder: PathBuf,
-    /// `None` after any fault, so that the next call checks the whole file again.
+    /// `None` after any error, so that the next call reopens and checks the whole file.
     connection: Option<Connection>,
     lock: File,
 }
@@ -121,7 +121,8 @@ struct Database {
 impl Drop for Database {
     fn drop(&mut self) {
         self.connection = None;
-        // Closing would not do: a child that is being started shares the file, and so the lock, until its exec.
+        // Closing the file is not enough. A child process that is being started shares it, and its lock,
+        // until exec.
         let _ = self.lock.unlock();
     }
 }
@@ -145,7 +146,8 @@ impl Database {
         };
         let aside = self.folder.join("damaged");
         fs::create_dir_all(&aside)?;
-        // The log goes first: left behind by a crash, it would be replayed into the new file.
+        // The write-ahead log is moved first. If a crash left it behind, it would be replayed into the new
+        // file.
         for name in [WRITE_AHEAD_LOG, DATABASE] {
             match fs::rename(self.folder.join(name), aside.join(name)) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
@@ -160,7 +162,7 @@ impl Database {
     }
 }
 
-/// Opens the file and checks all of it, which is cheap: it holds one small record a job.
+/// Opens the file and checks all of it. That is cheap, because it holds one small record for each job.
 fn connect(folder: &Path) -> Result<Connection, Fault> {
     let connection = Connection::open(folder.join(DATABASE))?;
     connection.execute_batch(
@@ -174,7 +176,7 @@ fn connect(folder: &Path) -> Result<Connection, Fault> {
         return Err(Fault::Damaged(verdict));
     }
     scan(&connection, "")?;
-    // A write, last, since a damaged header may forbid it.
+    // The last check is a write, because a damaged header may make the file read-only.
     connection.execute_batch("PRAGMA user_version = 1")?;
     // The file's name, and the folder's own, must be as durable as the rows.
     for folder in folder.canonicalize()?.ancestors().take(2) {

@@ -1,7 +1,7 @@
-//! Typed messages with a payload, over an authenticated stream.
+//! Typed messages with a binary payload, over an authenticated stream.
 //!
-//! Time limits count from the last byte that moved, so a large message on a slow link never trips them.
-//! The stream closes when both halves are dropped.
+//! Timeouts count from the last byte transferred, so a large message on a slow link does not time out. The
+//! stream closes when both halves are dropped.
 
 use std::io::{self, IoSlice};
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use super::frame::{self, Decoder, STRIDE_BYTES};
 use super::{ConnectionError, Stream};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
-/// Small frames take one system call; large ones bypass this buffer.
+/// The read buffer lets a small frame arrive in one system call. Large frames bypass it.
 const READ_AHEAD_BYTES: usize = 8 << 10;
 
 /// A stream whose other end is a member of the pool.
@@ -29,7 +29,7 @@ impl Connection {
         Self(stream)
     }
 
-    /// The two directions, each with a timeout of 30 seconds.
+    /// Splits the connection into its two directions, each with a timeout of 30 seconds.
     pub fn split(self) -> (Sender, Receiver) {
         let (reader, writer) = tokio::io::split(self.0);
         let timeout = Some(DEFAULT_TIMEOUT);
@@ -48,22 +48,22 @@ impl Connection {
 pub struct Sender {
     writer: WriteHalf<Box<dyn Stream>>,
     timeout: Option<Duration>,
-    /// A frame was left half written, so nothing can follow it.
+    /// Set when a frame was left half written. No further frame can be sent after that.
     torn: bool,
 }
 
 impl Sender {
-    /// How long a send may go without moving a byte; `None` is for ever.
+    /// Sets how long a send may go without transferring a byte. `None` disables the timeout.
     pub fn set_timeout(&mut self, timeout: Option<Duration>) {
         self.timeout = timeout;
     }
 
-    /// Hands a message to the network, without copying the payload. If this is cancelled, later sends fail.
+    /// Sends a message without copying the payload. If this call is cancelled, later sends fail.
     pub async fn send(&mut self, head: &impl Serialize, payload: Bytes) -> Result<(), ConnectionError> {
         self.send_slices(head, &[&payload]).await
     }
 
-    /// Like [`Sender::send`], for a payload that lies in several places.
+    /// Like [`Sender::send`], for a payload that consists of several buffers.
     pub async fn send_slices(
         &mut self,
         head: &impl Serialize,
@@ -120,17 +120,17 @@ pub struct Receiver {
     activity: Arc<Activity>,
 }
 
-/// What a receiver is doing, for a watcher on another task.
+/// A receiver's progress, which another task reads to check that the peer is alive.
 #[derive(Default)]
 pub struct Activity {
-    /// Set by every byte that arrives; the watcher clears it.
+    /// Set whenever a byte arrives. The watching task clears it.
     pub heard: AtomicBool,
     /// Whether part of a frame has arrived and the rest has not.
     pub inside_frame: AtomicBool,
 }
 
 impl Receiver {
-    /// How long a receive may go without a byte; `None` is for ever.
+    /// Sets how long a receive may go without a byte. `None` disables the timeout.
     pub fn set_timeout(&mut self, timeout: Option<Duration>) {
         self.timeout = timeout;
     }
@@ -140,8 +140,9 @@ impl Receiver {
         self.activity = activity;
     }
 
-    /// The next message, if head and payload together are within `limit_bytes`. The payload is aligned to
-    /// 8 bytes. Cancel safe: neither bytes nor the time already waited are forgotten.
+    /// Receives the next message, whose head and payload together must fit in `limit_bytes`. The payload is
+    /// aligned to 8 bytes. This is cancel safe: a later call continues with the same partial frame and the
+    /// same timeout.
     pub async fn receive<T: DeserializeOwned>(
         &mut self,
         limit_bytes: usize,

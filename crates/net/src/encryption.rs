@@ -1,8 +1,8 @@
-//! TLS 1.3 with no certificates to manage.
+//! TLS 1.3 without certificates.
 //!
-//! The listening end's key pair is derived from the pool secret, and the dialling end accepts that raw
-//! public key (RFC 7250) alone, so nobody outside the pool can sit in the middle. The dialling end proves
-//! itself afterwards, inside the tunnel. Session keys are ephemeral.
+//! The server's key pair is derived from the pool secret, and the client accepts only that raw public key
+//! (RFC 7250), so nobody outside the pool can intercept the connection. The client then authenticates itself
+//! inside the encrypted stream. Session keys are ephemeral.
 
 use std::sync::Arc;
 

@@ -1,7 +1,7 @@
-//! Dialling and listening. Only connections that passed the handshake come out.
+//! Dialling and listening. Callers only see connections that have passed the handshake.
 //!
-//! Handshakes run side by side, bounded in number and in time, so a stranger who connects and says nothing
-//! holds one slot for a moment and delays nobody.
+//! Handshakes run concurrently, and both their number and their duration are bounded. A client that connects
+//! and sends nothing therefore holds one slot briefly and delays nobody.
 
 use std::collections::VecDeque;
 use std::io;
@@ -17,12 +17,12 @@ use super::{Connection, ConnectionError, Listener, Network, Purpose, Secret, Str
 
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
 const HANDSHAKES_MAX: usize = 256;
-/// When every slot is taken, the oldest handshake gives up its slot once it is this old.
+/// When every slot is taken, the oldest handshake is aborted once it has run for this long.
 const HANDSHAKE_TIME_ASSURED: Duration = Duration::from_secs(2);
 const ADMITTED_MAX: usize = 1024;
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
-/// A process's identity on a network.
+/// A network and the credentials with which this process uses it.
 #[derive(Clone)]
 pub struct Endpoint {
     network: Arc<dyn Network>,
@@ -35,7 +35,7 @@ impl Endpoint {
         Self { network, credentials: Arc::new(Credentials::new(secret, encrypt)) }
     }
 
-    /// Connects to a member of the pool. One attempt, of at most ten seconds.
+    /// Connects to a member of the pool. It makes one attempt, which takes at most ten seconds.
     pub async fn dial(&self, address: &str, purpose: Purpose) -> Result<Connection, ConnectionError> {
         let attempt =
             async { self.credentials.introduce(self.network.connect(address).await?, purpose).await };
@@ -44,7 +44,7 @@ impl Endpoint {
             .map_err(|_| ConnectionError::TimedOut(HANDSHAKE_TIME_MAX))?
     }
 
-    /// Admits members of the pool at `address` until the acceptor is dropped.
+    /// Accepts connections from members of the pool at `address` until the acceptor is dropped.
     pub async fn listen(&self, address: &str) -> io::Result<Acceptor> {
         let listener = self.network.listen(address).await?;
         let address = listener.address();
@@ -87,7 +87,7 @@ async fn accept_forever(
         let stream = match listener.accept().await {
             Ok(stream) => stream,
             Err(error) => {
-                // Usually the limit on open files, which passes.
+                // The usual cause is the limit on open files, which is temporary.
                 tracing::warn!(%error, "cannot accept a connection");
                 sleep(ACCEPT_RETRY).await;
                 continue;

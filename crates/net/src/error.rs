@@ -1,4 +1,4 @@
-//! The ways in which a connection fails. After any of them it is of no further use.
+//! Connection errors. A connection cannot be used after any of them.
 
 use std::io;
 use std::time::Duration;
@@ -12,7 +12,7 @@ pub enum ConnectionError {
     /// The other end closed the connection, or its process ended.
     #[error("the other end closed the connection")]
     Closed,
-    /// Not one byte moved for this long.
+    /// No byte was transferred for this long.
     #[error("nothing moved for {0:?}")]
     TimedOut(Duration),
     /// The other end speaks some other protocol.
@@ -23,7 +23,7 @@ pub enum ConnectionError {
     Version {
         /// This process's protocol version.
         ours: u32,
-        /// The other end's.
+        /// The peer's protocol version.
         theirs: u32,
     },
     /// The two ends do not know the same secret.

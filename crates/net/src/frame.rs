@@ -14,7 +14,7 @@ use super::ConnectionError;
 
 /// A received payload starts at a multiple of this, so it can be cast to any primitive type.
 pub const PAYLOAD_ALIGNMENT: usize = 8;
-/// The most that is read or written between two passes of the checksum: well inside a level 2 cache.
+/// The most that is read or written before the checksum is updated. It fits easily in a level 2 cache.
 pub(super) const STRIDE_BYTES: usize = 256 << 10;
 
 const PREFIX_BYTES: usize = 16;
@@ -33,14 +33,15 @@ pub(super) struct Frame {
     pub payload: Bytes,
 }
 
-/// Fill [`Decoder::space`] a little or wholly, call [`Decoder::advance`], and repeat.
+/// Decodes frames incrementally: write any number of bytes into [`Decoder::space`], call
+/// [`Decoder::advance`], and repeat.
 #[derive(Default)]
 pub(super) struct Decoder {
     prefix: Vec<u8>,
     body: Option<Body>,
 }
 
-/// Padding, head, payload and trailer in one buffer that never moves.
+/// The padding, head, payload and trailer of a frame, in one buffer that is never reallocated.
 struct Body {
     buffer: Vec<u8>,
     head_start: usize,
@@ -51,7 +52,7 @@ struct Body {
 }
 
 impl Decoder {
-    /// Where the next bytes go. Never empty, and never reaches past the current frame.
+    /// Returns the space for the next bytes. It is never empty, and never extends past the current frame.
     pub fn space(&mut self) -> Limit<&mut Vec<u8>> {
         let (buffer, end) = match &mut self.body {
             Some(body) => (&mut body.buffer, body.payload_end + TRAILER_BYTES),
@@ -64,7 +65,7 @@ impl Decoder {
         buffer.limit(missing_bytes.min(STRIDE_BYTES))
     }
 
-    /// Takes note of the new bytes, and returns the frame if they complete it.
+    /// Processes the bytes just written, and returns the frame if they complete it.
     pub fn advance(&mut self, limit_bytes: usize) -> Result<Option<Frame>, ConnectionError> {
         let Some(body) = &mut self.body else {
             if self.prefix.len() == PREFIX_BYTES {

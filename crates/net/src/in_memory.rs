@@ -1,4 +1,4 @@
-//! A faultless network inside one process, for tests and examples.
+//! A network inside one process that never fails, for tests and examples.
 
 use std::collections::BTreeMap;
 use std::io;

@@ -1,4 +1,9 @@
-//! From byte streams to authenticated connections that carry checksummed frames.
+//! Authenticated connections between the processes of a pool.
+//!
+//! An [`Endpoint`] dials and listens on a [`Network`], which is [`Tcp`] in production and simulated in tests.
+//! Both ends of a new stream prove that they know the pool's [`Secret`], optionally inside TLS. The resulting
+//! [`Connection`] splits into a [`Sender`] and a [`Receiver`] of checksummed frames, each of which holds a
+//! typed message and a binary payload.
 
 mod connection;
 mod encryption;

@@ -1,5 +1,5 @@
-//! The seam between this crate and the operating system. Nothing else here touches a socket, so a
-//! simulator that implements [`Network`] runs all the rest unchanged.
+//! The interface between this crate and the operating system. No other module touches a socket, so a
+//! simulator only has to implement [`Network`] to run the rest unchanged.
 
 use std::io;
 use std::net::SocketAddr;
@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
-/// Every host of a large pool may call a server at the same moment.
+/// The listen backlog. It is large because every host of a pool may connect to a server at the same moment.
 const BACKLOG: u32 = 4096;
 
 /// A reliable, ordered stream of bytes in both directions.
@@ -16,7 +16,7 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Stream for T {}
 
-/// A bound address.
+/// A socket that is bound to an address and accepts streams.
 #[async_trait]
 pub trait Listener: Send + 'static {
     /// The address as bound, with the port filled in if 0 was asked for.
@@ -29,14 +29,14 @@ pub trait Listener: Send + 'static {
 /// A way to reach other processes by `host:port`.
 #[async_trait]
 pub trait Network: Send + Sync + 'static {
-    /// Opens a stream. The caller bounds the time.
+    /// Opens a stream. The caller is responsible for a timeout.
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>>;
 
     /// Binds an address.
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
 }
 
-/// The real network.
+/// The operating system's TCP stack.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tcp;
 
@@ -49,7 +49,7 @@ impl Network for Tcp {
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         let wanted = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
         let socket = if wanted.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
-        // A restarted process takes its old port back while the old connections linger.
+        // This lets a restarted process bind its old port while connections in TIME_WAIT remain.
         socket.set_reuseaddr(true)?;
         socket.bind(wanted)?;
         let listener = socket.listen(BACKLOG)?;

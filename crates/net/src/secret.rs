@@ -1,4 +1,4 @@
-//! The key whose knowledge makes a process a member of a pool. It never travels and never prints.
+//! The shared key that makes a process a member of a pool. It is never sent over the network or logged.
 
 use std::fmt;
 use std::str::FromStr;
@@ -28,7 +28,7 @@ impl Secret {
         blake3::Hash::from_bytes(self.0).to_string()
     }
 
-    /// A key for one use, which tells nothing of the secret or of the keys for other uses.
+    /// Derives a key for one use. The key reveals nothing about the secret or about the keys for other uses.
     pub fn derive(&self, usage: &str) -> [u8; 32] {
         blake3::derive_key(usage, &self.0)
     }

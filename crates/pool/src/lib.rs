@@ -1,12 +1,12 @@
-//! The shared pool: who may do what, which job runs where, and the HTTP API with its client.
+//! The shared pool: users and permissions, the scheduler, and the HTTP API with its client.
 //!
-//! - `schedule` shares out the hosts, as a pure function that gives each waiting job its reason. [`FairShare`]
-//!   hands that to the runtime's coordinator.
-//! - `server` is the API, the dashboard and the metrics; [`api`] has the types that cross it, and [`Client`]
-//!   is the other end.
-//! - `archive` copies jobs to a folder or to S3, and back.
+//! - `schedule` divides the hosts among jobs. It is a pure function, and gives each waiting job a reason.
+//!   [`FairShare`] adapts it to the coordinator.
+//! - `server` serves the API, the dashboard and the metrics. [`api`] has the request and response types, and
+//!   [`Client`] is the client.
+//! - `archive` copies jobs to a folder or to S3, and restores them.
 //!
-//! Only a job's owner or an administrator changes it. Every answer about a job is of saved steps alone.
+//! Only a job's owner or an administrator can change it. Every answer about a job covers saved steps only.
 
 pub mod api;
 mod archive;

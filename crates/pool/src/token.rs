@@ -51,7 +51,7 @@ impl Token {
         text.len() == 2 * SECRET_BYTES && text.bytes().all(|byte| byte.is_ascii_hexdigit())
     }
 
-    /// Hashes compare in constant time.
+    /// Returns a `blake3::Hash`, because that type compares in constant time.
     pub(crate) fn hash(&self) -> blake3::Hash {
         blake3::derive_key("trimtab API token", self.0.as_bytes()).into()
     }

@@ -1,8 +1,9 @@
-//! Telling a computation that hangs from one that is slow.
+//! Detects a computation that hangs, as opposed to one that is slow.
 //!
-//! No limit on a step's length would suit every job, so the kernel is asked. A computation hangs when it is inside
-//! one call, and no compute thread has run, wanted to run or been woken for a while: a read from a dead file server,
-//! or a deadlock. Waiting for a peer is no call, and the mesh bounds it.
+//! No fixed limit on the length of a step would suit every job, so the watchdog reads thread states from the
+//! kernel. A computation hangs if it stays inside one poll while no compute thread runs, is runnable or is
+//! woken. Examples are a read from a dead file server and a deadlock. Waiting for a peer happens between
+//! polls, and the mesh's timeouts cover it.
 
 use std::{
     fs,
@@ -14,10 +15,11 @@ use std::{
 /// What the name of every thread that computes starts with.
 pub const THREAD_NAME: &str = "compute";
 const TICK: Duration = Duration::from_secs(1);
-/// Counted in ticks, so that a process that was frozen is not taken to have hung meanwhile.
+/// A hang is counted in ticks and not by the clock, so that a process that was frozen is not reported as
+/// hung.
 const HUNG_AFTER_TICKS: u32 = 12;
 
-/// Counts the entries into a future and the returns from it, so it is odd during a call.
+/// Counts the starts and ends of a future's polls, so the count is odd during a poll.
 #[derive(Debug, Default)]
 pub struct Watchdog(AtomicU64);
 
@@ -51,7 +53,8 @@ impl Watchdog {
     }
 }
 
-/// How often this process's compute threads have gone to sleep; `None` if one is awake, or the kernel does not say.
+/// The total voluntary context switches of the compute threads. `None` if one is running or the kernel does
+/// not say.
 fn switches_while_asleep() -> Option<u64> {
     let threads = fs::read_dir("/proc/self/task").ok()?.flatten();
     let statuses = threads.filter_map(|thread| fs::read_to_string(thread.path().join("status")).ok());

@@ -1,13 +1,13 @@
-//! The files of one host.
+//! The files on one host's disk.
 //!
 //! Invariants:
 //! - `put` returns only once the file would survive a power loss under its final name.
-//! - A file gets its final name only after its content is durable, so a crash leaves no torn file
-//!   under a name that anyone would ask for.
-//! - Every file that an inventory calls intact would survive a power loss.
-//! - The inventory is read from the disk each time, never from memory: a disk that was wiped or
-//!   swapped under a running host does not answer for what it lacks.
-//! - A damaged file is marked and kept. Its other chunks may be the last good ones.
+//! - A file gets its final name only after its content is durable, so a crash never leaves a torn file under
+//!   a valid name.
+//! - Every file that a listing reports as intact would survive a power loss.
+//! - A listing is read from the disk every time, so a disk that was wiped or swapped under a running host
+//!   does not report files that it lacks.
+//! - A damaged file is marked and kept, because its other chunks may be the last good copies.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -31,14 +31,15 @@ use crate::{
     sabotage::{Bug, planted},
 };
 
-/// A disk that takes longer than this, plus a second for each megabyte, is taken to have hung.
-/// A real one also fails sooner if it makes no progress at all.
+/// An operation that takes longer than this, plus a second for each megabyte, has hung. `LocalDisk` fails
+/// sooner if it makes no progress at all.
 const DISK_TIMEOUT: Duration = Duration::from_secs(20);
 const CLEAN_UP_TIMEOUT: Duration = Duration::from_secs(1);
 const SCRUB_PAUSE: Duration = Duration::from_secs(10);
-/// About a hundredth of a core, and a day for a terabyte.
+/// Scrubbing at this rate uses about 1% of a core, and takes a day for a terabyte.
 const SCRUB_BYTES_PER_S: f64 = 12e6;
-/// A file may be gigabytes, and the memory beside it is the job's.
+/// A check reads in small parts, because a file may be gigabytes long and the host's memory belongs to the
+/// job.
 const CHECK_BYTES_AT_ONCE: u64 = 256 << 10;
 const PARTIAL_SUFFIX: &str = ".partial";
 
@@ -48,7 +49,7 @@ pub enum BlobStoreError {
     /// The file is not here.
     #[error("the file is not on this disk")]
     Absent,
-    /// The file is not what its name says.
+    /// The file's content does not match the hash in its name.
     #[error("the file is damaged")]
     Damaged,
     /// The disk is full, failing or hung.
@@ -56,12 +57,12 @@ pub enum BlobStoreError {
     Disk(String),
 }
 
-/// One file of an inventory.
+/// One file of a listing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Held {
     /// Its name.
     pub id: FileId,
-    /// Whether it is known not to match its name, or its disk cannot promise to keep it.
+    /// Whether its content is known not to match its name, or the disk cannot guarantee that it is durable.
     pub damaged: bool,
 }
 
@@ -98,7 +99,7 @@ impl BlobStore {
         }))
     }
 
-    /// Whose blob store this is.
+    /// The host that this blob store belongs to.
     pub fn host(&self) -> &HostId {
         &self.0.host
     }
@@ -118,7 +119,8 @@ impl BlobStore {
             disk.sync_folder().await
         });
         if let Err(error) = written.await {
-            // On a full disk the fragment holds the very space that is needed. A hung one is not waited for twice.
+            // On a full disk the partial file occupies the space that is needed. The short timeout is for a
+            // hung disk.
             let _ = timeout(CLEAN_UP_TIMEOUT, disk.remove(&partial)).await;
             return Err(match error {
                 BlobStoreError::Absent => BlobStoreError::Disk("its folder vanished".into()),
@@ -129,7 +131,7 @@ impl BlobStore {
         Ok(())
     }
 
-    /// Reads part of a file, unchecked: the reader knows the part's hash.
+    /// Reads part of a file without checking it. The caller checks the part against its own hash.
     pub async fn read(&self, id: &FileId, range: Range<u64>) -> Result<Bytes, BlobStoreError> {
         patiently(range.end.saturating_sub(range.start), self.0.disk.read(&id.to_string(), range)).await
     }
@@ -176,8 +178,9 @@ impl BlobStore {
     pub async fn listing(&self, job: Option<&JobId>) -> Result<DiskListing, BlobStoreError> {
         let free_bytes = patiently(0, self.0.disk.free_bytes()).await?;
         let names = patiently(0, self.0.disk.list()).await?;
-        // A put that is under way, or was cut short, may have left a name that a power loss would take back.
-        // Where that cannot be ruled out, as on a disk gone read-only, a file can be read but is no copy.
+        // A put that is running or was interrupted may have left a name that is not durable yet. If the sync
+        // fails, as on a disk that has become read-only, the files can still be read but do not count as
+        // copies.
         let durable = patiently(0, self.0.disk.sync_folder()).await.is_ok();
         let damaged = self.0.damaged.lock();
         let mut files: Vec<Held> = names
@@ -190,13 +193,15 @@ impl BlobStore {
         Ok(DiskListing { files, free_bytes })
     }
 
-    /// For ever: rereads old files to find rot, and clears away writes that were cut short.
+    /// Rereads old files to detect bit rot, and removes partial files of interrupted writes. It never
+    /// returns.
     pub async fn scrub(&self) {
         let mut seen_before = BTreeSet::new();
         loop {
             let listing = patiently(0, self.0.disk.list()).await.unwrap_or_default();
             let seen: BTreeSet<String> = listing.into_iter().map(|(name, _)| name).collect();
-            // Most files are collected within two steps; only those that outlast a pause are read.
+            // Most files are garbage collected within two steps, so only those that are in two listings are
+            // read.
             for name in seen.intersection(&seen_before) {
                 if let Some(id) = FileId::parse(name) {
                     let _ = self.check(&id).await;
@@ -214,7 +219,7 @@ impl BlobStore {
         self.0.writing.lock().get(partial).is_some_and(|claim| claim.strong_count() > 0)
     }
 
-    /// Shields `partial` from the scrubber while the returned claim lives.
+    /// Protects `partial` from the scrubber until the returned value is dropped.
     fn claim(&self, partial: &str) -> Arc<()> {
         let claim = Arc::new(());
         let mut writing = self.0.writing.lock();

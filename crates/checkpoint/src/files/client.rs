@@ -1,6 +1,6 @@
-//! Reaching files on any host, this one included.
+//! The client that reads and writes files on any host, including the local one.
 //!
-//! Invariant: no bytes leave this module unless they match the hash that the caller asked for.
+//! Invariant: it returns only bytes that match the hash that the caller asked for.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
@@ -17,16 +17,16 @@ use super::{
 };
 use crate::{HostId, JobId};
 
-/// A peer that sends nothing for this long is unreachable. A busy one sends a notice each second.
+/// A peer that sends nothing for this long is unreachable. A busy peer sends a keepalive every second.
 const SILENCE: Duration = Duration::from_secs(6);
 const IDLE_LINKS_PER_PEER: usize = 4;
-/// An older link may have died unnoticed, and finding that out would cost a whole `SILENCE`.
+/// An older idle connection may have died unnoticed, and finding that out would take a whole timeout.
 const IDLE_LINK_AGE_MAX: Duration = Duration::from_secs(30);
 
 /// A host, and where to reach it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Peer {
-    /// Who it is.
+    /// The host's id.
     pub id: HostId,
     /// Where it listens.
     pub address: Arc<str>,
@@ -38,10 +38,10 @@ pub enum FileError {
     /// The host did not answer.
     #[error("host {0} cannot be reached: {1}")]
     Unreachable(HostId, String),
-    /// The host answered, and could not do it.
+    /// The host answered with an error.
     #[error("on host {0}, {1}")]
     Refused(HostId, BlobStoreError),
-    /// There was nobody to ask.
+    /// No host is known to have the file.
     #[error("no live host has a copy")]
     NoCopy,
 }
@@ -61,7 +61,7 @@ pub struct FileClient {
 }
 
 impl FileClient {
-    /// A client that uses `own` directly, without the network, when it is the host asked for.
+    /// Creates a client. Requests for the local host go directly to `own`, without the network.
     pub fn new(endpoint: Endpoint, own: Option<BlobStore>) -> Self {
         Self { endpoint, own, idle: Arc::default() }
     }
@@ -110,7 +110,7 @@ impl FileClient {
         Ok(())
     }
 
-    /// What `peer` holds of one job, or of all.
+    /// Lists the files that `peer` holds for one job, or for all jobs.
     pub async fn listing(&self, peer: &Peer, job: Option<&JobId>) -> Result<DiskListing, FileError> {
         match self.call(peer, Request::List(job.cloned()), Bytes::new()).await? {
             (Reply::Listed(listing), _) => Ok(listing),
@@ -141,13 +141,13 @@ impl FileClient {
             let error = match read.map(&accept) {
                 Ok(Some(value)) => return Ok(value),
                 Ok(None) => {
-                    // The holder marks the file, and repair sees the mark.
+                    // The check makes the holder mark its copy as damaged, so that the repairer replaces it.
                     let _ = self.check(peer, id).await;
                     FileError::Refused(peer.id.clone(), BlobStoreError::Damaged)
                 }
                 Err(error) => error,
             };
-            // An unreachable holder may still have the data, which is the more useful thing to know.
+            // An unreachable holder may still have the data, so that error is the more useful one to report.
             if !matches!(failure, FileError::Unreachable(..)) {
                 failure = error;
             }
@@ -181,7 +181,8 @@ impl FileClient {
                 }
                 Err(why) => {
                     self.idle.lock().remove(peer);
-                    // A kept link that fails at once only shows that the peer has restarted since.
+                    // If a reused connection fails at once, the peer has probably restarted, so a new
+                    // connection is tried.
                     if !reused || asked_at.elapsed() >= SILENCE {
                         return Err(unreachable(why));
                     }
@@ -228,7 +229,7 @@ async fn round_trip(
     payload: Bytes,
 ) -> Result<(Reply, Bytes), String> {
     link.sender.send(message, payload).await.map_err(|error| error.to_string())?;
-    // The peer bounds its own waits for the disk, so its notices do end.
+    // The peer bounds its own waits for the disk, so its keepalives cannot go on for ever.
     loop {
         match link.receiver.receive(FILE_BYTES_MAX).await.map_err(|error| error.to_string())? {
             (Reply::Working, _) => {}

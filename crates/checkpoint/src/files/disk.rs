@@ -1,6 +1,6 @@
-//! One flat folder, with the durability of a POSIX file system and no more.
+//! The disk interface: one flat folder with exactly the durability guarantees of a POSIX file system.
 //!
-//! Written content survives a power loss only after `sync`; a new name, only after `sync_folder`.
+//! A file's content survives a power loss only after `sync`, and its name only after `sync_folder`.
 
 use std::{
     fs,
@@ -21,16 +21,17 @@ use parking_lot::Mutex;
 use rustix::fs::{OFlags, fcntl_setfl};
 use tokio::time::timeout;
 
-/// What direct writes must be multiples of, in memory and on disk.
+/// The alignment of direct I/O, both in memory and on disk.
 const DIRECT_ALIGNMENT: usize = 4096;
-/// One direct write. Smaller files go through the cache.
+/// The size of one direct write. Smaller files go through the page cache.
 const DIRECT_BYTES: usize = 1 << 20;
-/// What goes through the cache is synced this often, so that no single call is long on a slow disk.
+/// Buffered writes are synced after this many bytes, so that no single call takes long on a slow disk.
 const UNSYNCED_BYTES_MAX: usize = 4 << 20;
 const READ_BYTES_AT_ONCE: u64 = 1 << 20;
-/// Leaves a job time to go on without this disk within 30 s.
+/// A disk that makes no progress for this long has hung. The limit leaves a job time to recover within 30 s.
 const STALL_MAX: Duration = Duration::from_secs(18);
-/// Counted in ticks, so that a process that was frozen does not blame its disk.
+/// A stall is counted in ticks and not by the clock, so that a process that was frozen does not blame its
+/// disk.
 const STALL_TICK: Duration = Duration::from_millis(500);
 
 /// Counts the parts of one operation that are done.
@@ -57,10 +58,10 @@ pub trait Disk: Send + Sync {
     async fn free_bytes(&self) -> io::Result<u64>;
 }
 
-/// A folder of this machine. It is made again if it vanishes, so a wiped disk is just an empty one.
+/// A folder on this machine. It is recreated if it disappears, so a wiped disk behaves like an empty one.
 pub struct LocalDisk {
     folder: Arc<Path>,
-    /// Alive until the last change that was given up returns.
+    /// Refers to the last write that timed out, for as long as its system call has not returned.
     hung: Mutex<Weak<Progress>>,
 }
 
@@ -78,7 +79,8 @@ impl LocalDisk {
         self.run(Arc::default(), work).await
     }
 
-    /// Runs `work`, unless an earlier change still hangs: waiting for each in turn would hold up a job for minutes.
+    /// Runs `work`, which changes the disk. It fails at once while an earlier change still hangs, because
+    /// waiting for each one to time out would delay a job for minutes.
     async fn change(
         &self,
         work: impl FnOnce(&Path, &Progress) -> io::Result<()> + Send + 'static,
@@ -116,7 +118,7 @@ fn create_durably(folder: &Path) -> io::Result<()> {
         return Ok(());
     }
     fs::create_dir_all(folder)?;
-    // Any ancestor may be as new as the folder. One that we may not open is not ours, so it is old.
+    // Any ancestor may have been created with the folder. One that this process may not open was not.
     let ancestors = std::path::absolute(folder)?;
     ancestors.ancestors().filter_map(|path| fs::File::open(path).ok()).try_for_each(|file| {
         match file.sync_all() {
@@ -126,8 +128,8 @@ fn create_durably(folder: &Path) -> io::Result<()> {
     })
 }
 
-/// Waits for `work`, unless `progress` stands still for [`STALL_MAX`]. A slow disk is thus told from a hung one
-/// in the same time, whatever the size of the file.
+/// Waits for `work`, unless `progress` does not change for [`STALL_MAX`]. A hung disk is therefore detected
+/// in the same time for any size of file.
 async fn while_it_advances<T>(
     progress: &Progress,
     work: impl Future<Output = io::Result<T>>,
@@ -143,8 +145,8 @@ async fn while_it_advances<T>(
     Err(no_answer())
 }
 
-/// Shards bypass the page cache where they can: nearly all are removed unread two steps later, and finding
-/// fresh pages for them took a twelfth of a virtual machine's processor time.
+/// Shards bypass the page cache where possible. Nearly all are removed unread two steps later, and allocating
+/// pages for them took a twelfth of a virtual machine's CPU time.
 fn write_file(path: &Path, bytes: &[u8], progress: &Progress) -> io::Result<()> {
     if bytes.len() >= DIRECT_BYTES {
         match write_directly(path, bytes, progress) {
@@ -226,7 +228,7 @@ impl Disk for LocalDisk {
             let mut files = Vec::new();
             for entry in fs::read_dir(folder)? {
                 let entry = entry?;
-                // A file may be collected between the listing and the look at it.
+                // Garbage collection may remove a file between the listing and this call.
                 if let (Ok(name), Ok(metadata)) = (entry.file_name().into_string(), entry.metadata()) {
                     files.push((name, metadata.len()));
                 }

@@ -1,7 +1,7 @@
-//! Immutable files on the hosts' disks, and the service through which others reach them.
+//! Immutable files on the hosts' disks, and the service through which other processes reach them.
 //!
-//! A file's name holds the hash of its content. So no disk is ever trusted: whoever reads a file
-//! checks it against the name that a manifest gave, and an old or copied disk is merely incomplete.
+//! A file's name contains the hash of its content, and every reader checks the content against the name in a
+//! manifest. No disk has to be trusted: an old or copied disk can lack files, but cannot supply wrong ones.
 
 mod blob_store;
 mod client;

@@ -1,7 +1,7 @@
-//! The file service of a host: one request at a time on each connection.
+//! A host's file service, which handles one request at a time on each connection.
 //!
-//! Every request may be repeated. While one takes long the service says so, which lets a client
-//! tell a slow disk from a dead host.
+//! Every request is idempotent. During a long request the service sends keepalives, so a client can tell a
+//! slow disk from a dead host.
 
 use std::{ops::Range, time::Duration};
 
@@ -12,7 +12,7 @@ use trimtab_net::Connection;
 use super::{BlobStore, BlobStoreError, DiskListing, File, FileClient, FileId, Peer};
 use crate::{HostId, JobId};
 
-/// The largest file. Shards are cut far smaller, unless one expert alone is this large.
+/// The size limit of a file. Shards are much smaller, unless a single chunk is this large.
 pub(super) const FILE_BYTES_MAX: usize = 2 << 30;
 const WORKING_NOTICE: Duration = Duration::from_secs(1);
 /// A connection that nobody has used for this long is closed.
@@ -36,7 +36,7 @@ pub(super) enum Reply {
     Done,
     Listed(DiskListing),
     Failed(BlobStoreError),
-    /// Another host has taken over the address. A copy here would not be the copy that was planned.
+    /// Another host now has this address. Storing the file here would break the planned placement of copies.
     WrongHost,
 }
 

@@ -1,4 +1,5 @@
-//! A private authority for a cluster's own etcd, so that other users of the machine cannot reach the store.
+//! A private certificate authority for a cluster's own etcd, so that other users of the machine cannot reach
+//! it.
 
 use std::path::Path;
 

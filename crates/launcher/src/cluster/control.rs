@@ -1,7 +1,7 @@
-//! Starting and stopping a cluster, when any number of commands may be after the same folder.
+//! Starts and stops a cluster, even when several commands use the same folder at once.
 //!
-//! Whoever starts, stops or joins a cluster holds the folder's lock meanwhile. So a command that has the
-//! lock finds the cluster either running or stopped, and it stays that way until the command lets go.
+//! A command holds the folder's lock while it starts, stops or joins the cluster. Whoever has the lock
+//! therefore finds the cluster either running or stopped, and it stays that way until the lock is released.
 
 use std::fs::{self, File, TryLockError};
 use std::process::{Child, Command, Stdio};
@@ -23,13 +23,13 @@ use crate::process::presence::{self, Claim, Presence};
 use crate::process::{exists, signal};
 
 const POLL: Duration = Duration::from_millis(5);
-/// A client command holds the lock while Slurm finds room for a stopped cluster's hosts.
+/// This is long, because a client command holds the lock while Slurm schedules a stopped cluster's hosts.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(900);
 const SUPERVISOR_STOP_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long client commands get to finish before a cluster is stopped under them.
 const CLIENTS_GRACE: Duration = Duration::from_secs(5);
 
-/// The sole right to start, stop or join a folder's cluster, until it is dropped.
+/// The exclusive right to start, stop or join a folder's cluster. Dropping it releases the lock.
 pub struct ClusterLock {
     folder: Folder,
     lock: File,
@@ -104,20 +104,21 @@ impl ClusterLock {
             .args(["cluster", "supervise", "--dir"])
             .arg(folder.path())
             .current_dir("/")
-            // It holds the lock too until it has taken its part, in case this command is killed meanwhile.
+            // The supervisor inherits the lock until it has claimed its presence file, in case this command
+            // is killed first.
             .stdin(self.lock.try_clone()?)
             .stdout(Stdio::null())
             .stderr(folder.open_log("supervisor")?)
             .spawn()?;
-        // Until it has taken its part, the next to hold the lock would think that there is none.
+        // Until the supervisor has claimed its presence file, the next holder of the lock would not see it.
         while !presence::is_taken(&folder.supervisor()) && exists(supervisor.id()) {
             sleep(POLL);
         }
         Ok(Running { folder, layout, supervisor: Some(supervisor), is_untried, _owner: owner })
     }
 
-    /// Has a running cluster start the hosts that `layout` adds, and any process that is dead.
-    /// Returns `false` if it cannot, for want of a supervisor or because more than that has changed.
+    /// Makes a running cluster start the hosts that `layout` adds, and any process that is dead. Returns
+    /// `false` if there is no supervisor, or if the layout has changed in other ways.
     pub fn grow(&self, layout: &Layout) -> Outcome<bool> {
         let Some(supervisor) = Presence::of(&self.folder.supervisor()) else { return Ok(false) };
         if !Layout::read(&self.folder)?.grows_into(layout) {
@@ -129,7 +130,7 @@ impl ClusterLock {
         Ok(true)
     }
 
-    /// Waits a little for client commands that are using the cluster. No new one gets past the lock.
+    /// Waits briefly for client commands that are using the cluster. The lock keeps new ones out.
     pub fn let_clients_finish(&self) -> Outcome {
         let (clients, deadline) = (self.folder.clients()?, Instant::now() + CLIENTS_GRACE);
         while presence::is_taken(&self.folder.supervisor())
@@ -173,7 +174,7 @@ fn supervisor_is_here(supervisor: &Presence) -> Outcome {
 pub struct Running {
     pub folder: Folder,
     pub layout: Layout,
-    /// Ours to reap, if we started it.
+    /// The supervisor's process, if this command started it and must reap it.
     supervisor: Option<Child>,
     /// This is the folder's first start, and no server has answered yet.
     pub(super) is_untried: bool,
@@ -193,7 +194,7 @@ impl Running {
         }
     }
 
-    /// Ends when the cluster that we started does, with the reason.
+    /// Returns, with the reason, when the cluster that this command started ends.
     pub async fn lost(&mut self) -> Failure {
         loop {
             if let Err(failure) = self.check_supervisor() {
@@ -208,7 +209,7 @@ impl Running {
         if self.check_supervisor().is_ok() || !presence::is_taken(&self.folder.supervisor()) {
             lock.stop()?;
             if self.is_untried {
-                // Flags that never worked should not bind the next start.
+                // Settings that never worked are not remembered for the next start.
                 fs::remove_file(self.folder.layout())?;
             }
         }

@@ -85,7 +85,7 @@ impl Folder {
         self.join("cluster.json")
     }
 
-    /// What hosts and servers prove to each other.
+    /// The file with the pool secret, with which hosts and servers authenticate each other.
     pub fn secret(&self) -> PathBuf {
         self.control("secret")
     }

@@ -1,7 +1,7 @@
-//! From a layout to the processes that make it up, each with its command line. No I/O.
+//! Turns a layout into the list of its processes, each with its command line. This module does no I/O.
 //!
-//! A command line is complete in itself: its paths are absolute, it needs no environment, and it names
-//! the files that hold secrets, never the secrets.
+//! Each command line is self-contained. Its paths are absolute, it needs no environment variables, and it
+//! names the files that hold secrets instead of the secrets themselves.
 
 use std::fmt::Display;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -15,7 +15,8 @@ use super::folder::Folder;
 use super::layout::{Layout, Lifetime};
 use super::settings::{Engine, Store};
 
-/// From here on a process may wait seconds for a core, and must not be taken for dead (journal/crowding.md).
+/// With this many threads on each core, a process may wait seconds to run, and must not be taken for dead.
+/// See journal/crowding.md.
 const CROWDED_THREADS_PER_CORE: usize = 16;
 const CROWDED_NICE: u8 = 10;
 const CROWDED_HEARTBEAT_TIMEOUT_MAX_S: usize = 60;
@@ -53,7 +54,7 @@ impl Role {
 pub struct Process {
     pub id: String,
     pub role: Role,
-    /// The last process to play this part. Under `--no-restart` it may be dead.
+    /// The last process that ran under this id. Under `--no-restart` it may be dead.
     pub pid: Option<u32>,
     pub address: String,
     pub dir: PathBuf,

@@ -1,4 +1,4 @@
-//! Waiting for a cluster that has just been started, and saying what holds it up.
+//! Waits for a cluster that has just been started, and reports what delays it.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -23,7 +23,7 @@ const HOSTS_PER_POLL: u32 = 50;
 /// The wait ends when nothing has come up for this long.
 const TIMEOUT: Duration = Duration::from_secs(60);
 const TIMEOUT_WITH_A_QUEUE: Duration = Duration::from_secs(600);
-/// With no progress for this long, we look whether the absentees have processes at all.
+/// After this long without progress, the wait checks whether the missing processes are running at all.
 const LOOK_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Running {
@@ -78,7 +78,8 @@ impl Running {
         }
     }
 
-    /// The hosts that the leader has, or why no server says. Fails if waiting cannot help.
+    /// The hosts that have joined the leader, or the reason that no server answers. Fails if waiting cannot
+    /// help.
     async fn joined_hosts(&self) -> Outcome<Result<Vec<String>, String>> {
         let client = self.client()?.with_timeout(Duration::ZERO);
         let mut silence = String::new();

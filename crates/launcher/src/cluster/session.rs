@@ -1,7 +1,7 @@
-//! How a client command reaches its pool.
+//! Connects a client command to its pool.
 //!
-//! A stopped local cluster is started for the length of the command, and trains
-//! nothing. Commands that come meanwhile share it, and the last to leave stops it.
+//! A stopped local cluster is started for the duration of the command, with training disabled. Concurrent
+//! commands share it, and the last one to finish stops it.
 
 use std::fs::File;
 use std::path::Path;

@@ -1,4 +1,4 @@
-//! What a user may choose about a cluster. The flags are also the saved form.
+//! The settings of a cluster. The same types are parsed from flags and saved in the cluster's folder.
 
 use std::fmt;
 use std::net::IpAddr;
@@ -104,7 +104,7 @@ pub enum Engine {
     Ray,
 }
 
-/// Where the small records live.
+/// Which metadata store the cluster uses.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Store {

@@ -1,7 +1,7 @@
-//! The process that keeps a cluster's processes running and `cluster.json` true.
+//! The process that keeps a cluster's processes running and `cluster.json` current.
 //!
-//! - A part is started only while nobody plays it. One that a person started by hand is adopted.
-//! - Training never depends on the supervisor: it holds no connection, and no state but its ports.
+//! - It starts a process only if none is running under that id, and adopts one that was started by hand.
+//! - Training never depends on the supervisor, which holds no connections and no state except its ports.
 //! - SIGTERM stops the cluster. SIGHUP rereads the layout, and starts whatever is not running.
 
 use std::collections::BTreeMap;
@@ -31,12 +31,13 @@ const RESTART_DELAY_MAX: Duration = Duration::from_secs(10);
 
 /// Runs the cluster that the folder's layout describes, until its lifetime ends or it is told to stop.
 pub async fn supervise(folder: Folder) -> Outcome {
-    // Away from the terminal, whose Ctrl-C and hang-up are meant for the command that started us.
+    // A new session keeps away the terminal's Ctrl-C and hang-up, which are meant for the command that
+    // started us.
     let _ = rustix::process::setsid();
     raise_open_file_limit();
     let (mut stop, mut reload) = (signal(SignalKind::terminate())?, signal(SignalKind::hangup())?);
     let _claim = Claim::take(&folder.supervisor(), "")?;
-    // That was the lock, lent by the command that started us.
+    // Standard input was the cluster lock, inherited from the command that started us. This releases it.
     rustix::stdio::dup2_stdin(std::fs::File::open("/dev/null")?)?;
     let mut supervisor = Supervisor::new(folder)?;
     let mut outcome = supervisor.lay_out();
@@ -64,7 +65,7 @@ struct Supervisor {
     server: usize,
     listing_is_stale: bool,
     ticks: u64,
-    /// Taken when the last visitor has gone, so that no new one finds the cluster half stopped.
+    /// Taken when the last client command has finished, so that no new one finds the cluster half stopped.
     lock: Option<ClusterLock>,
 }
 
@@ -110,7 +111,8 @@ impl Supervisor {
         })
     }
 
-    /// Gives every part of the saved layout its ports and its command line, and makes dead ones due.
+    /// Gives every process of the saved layout its ports and its command line, and schedules dead ones to
+    /// start.
     fn lay_out(&mut self) -> Outcome {
         let mut layout = Layout::read(&self.folder)?;
         for (role, index) in layout.parts() {
@@ -229,7 +231,8 @@ impl Supervisor {
 }
 
 impl Part {
-    /// A process that was killed comes back at once. One that fails by itself is given longer each time.
+    /// A process that was killed restarts at once. One that exits with an error restarts with a growing
+    /// delay.
     fn after(&mut self, ending: &Ending, restart: bool) {
         let ran_long = matches!(self.state, State::Launched(since) if since.elapsed() > RESTART_DELAY_MAX);
         self.restart_delay = match ending {

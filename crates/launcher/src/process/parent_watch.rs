@@ -1,7 +1,7 @@
-//! Children that die with their parent, even when the parent is killed without warning.
+//! Makes child processes die with their parent, even when the parent is killed without warning.
 //!
-//! The child asks the kernel for this itself, so that the parent needs no code between fork and exec.
-//! The tie is to the parent's *thread*: start such children from the main one.
+//! The child asks the kernel for the death signal itself, so the parent needs no code between fork and exec.
+//! The signal is tied to the parent's *thread*, so start such children from the main thread.
 
 use std::env;
 use std::process::{self, Command};
@@ -11,12 +11,12 @@ use rustix::process::{Signal, set_parent_process_death_signal};
 /// Also set by `cluster/engine/ray_driver.py`.
 const PARENT_VARIABLE: &str = "TRIMTAB_DIE_WITH";
 
-/// Ties the trimtab process that `command` will start to this one.
+/// Makes the trimtab process that `command` starts die when this one does.
 pub fn tie(command: &mut Command) -> &mut Command {
     command.env(PARENT_VARIABLE, process::id().to_string())
 }
 
-/// Takes up the tie, if the parent asked for one. It lasts through `exec`.
+/// Sets the parent death signal, if the parent asked for it. The setting survives `exec`.
 pub fn accept() {
     let Some(parent) = env::var(PARENT_VARIABLE).ok().and_then(|pid| pid.parse::<u32>().ok()) else { return };
     // The parent may have died before the kernel was asked.

@@ -1,10 +1,10 @@
-//! Who plays a part right now: a file for each part, locked by its player.
+//! Pid files with locks. Each host, server and etcd member has a presence file, which its live process locks.
 //!
-//! - The kernel drops the lock when its holder dies, so a pid read here is never a stale one.
-//! - Two processes cannot play one part, whoever started them. That is what lets a person restart a
-//!   process by hand while a supervisor tries the same.
+//! - The kernel releases the lock when its holder dies, so the pid of a locked file is never stale.
+//! - Two processes cannot run under one id, whoever started them. A person can therefore restart a process by
+//!   hand while the supervisor tries to do the same.
 //! - These are POSIX locks, which can be tested without being taken and which work over NFS. Closing *any*
-//!   handle of the file releases one, so a process never looks at a part that it plays itself.
+//!   handle of the file releases the lock, so a process must never open its own presence file a second time.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -22,7 +22,7 @@ use super::machine_name;
 /// Long enough for a process that was just killed to finish dying.
 const HANDOVER: Duration = Duration::from_secs(2);
 
-/// What a player says of itself.
+/// The content of a presence file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Presence {
     /// The process that does the work.
@@ -35,14 +35,14 @@ pub struct Presence {
 }
 
 impl Presence {
-    /// The live player of the part. One that has only just begun may not show yet.
+    /// The live process that holds `file`. One that has only just started may not be visible yet.
     pub fn of(file: &Path) -> Option<Self> {
         let mut text = String::new();
         open_if_held(file)?.read_to_string(&mut text).ok()?;
         parse(&text)
     }
 
-    /// The last player of the part, alive or not.
+    /// The last process that held `file`, alive or not.
     pub fn last(file: &Path) -> Option<Self> {
         parse(&fs::read_to_string(file).ok()?)
     }
@@ -52,7 +52,7 @@ impl Presence {
     }
 }
 
-/// Whether some other process plays the part.
+/// Whether another process holds the lock on `file`.
 pub fn is_taken(file: &Path) -> bool {
     open_if_held(file).is_some()
 }
@@ -62,16 +62,16 @@ fn open_if_held(file: &Path) -> Option<File> {
     fcntl_getlk(&file, &FlockType::WriteLock.into()).ok()?.map(|_| file)
 }
 
-/// The first line alone: an announcement overwrites the one before, which may have been longer.
+/// Only the first line is read, because an announcement overwrites one that may have been longer.
 fn parse(text: &str) -> Option<Presence> {
     serde_json::from_str(text.lines().next()?).ok()
 }
 
-/// This process's hold on a part, until it is dropped.
+/// This process's lock on a presence file. Dropping it releases the lock.
 pub struct Claim(File);
 
 impl Claim {
-    /// Takes the part, or fails if another process keeps it.
+    /// Locks the file, or fails if another process holds it.
     pub fn take(path: &Path, address: &str) -> io::Result<Self> {
         let named = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
         let file = File::options().create(true).write(true).truncate(false).open(path).map_err(named)?;

@@ -1,6 +1,6 @@
-//! Finding archived files that have rotted, while the pool can still replace them.
+//! Finds corrupted files in the archive while the pool can still replace them.
 //!
-//! Invariant: nobody waits for the reading that is done unasked, so it goes one file at a time and is paced.
+//! Nobody waits for a background check, so it reads one file at a time and limits its rate.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

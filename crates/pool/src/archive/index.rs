@@ -1,7 +1,8 @@
-//! A job's index: the one archived file whose name does not hold its hash.
+//! A job's index, which is the only archived file whose name does not contain its hash.
 //!
 //! Invariants:
-//! - An index that does not match its checksum is never believed. Older ones have none, and only have to parse.
+//! - An index that does not match its checksum is never used. Indexes from older versions have no checksum,
+//!   and only have to parse.
 //! - A damaged index is replaced only if no intact manifest beside it belongs to another job.
 
 use object_store::ObjectStoreExt;
@@ -16,7 +17,8 @@ use super::{Archive, ArchiveError, index_path};
 
 const CHECKSUM_KEY: &str = "checksum";
 
-/// Unknown fields are refused, so that damage to the checksum's key cannot pass for an index without one.
+/// Unknown fields are refused, so that an index with a damaged checksum key is not read as one without a
+/// checksum.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Index {
@@ -31,7 +33,7 @@ impl Index {
     }
 
     fn encode(&self) -> Vec<u8> {
-        // By way of text, so that numbers are hashed as a reader will parse them.
+        // The value goes through JSON text, so that numbers are hashed as a reader will parse them.
         let text = serde_json::to_vec(self).expect("plain data always encodes");
         let mut fields: Value = serde_json::from_slice(&text).expect("it was just encoded");
         fields[CHECKSUM_KEY] = checksum(&fields);

@@ -74,7 +74,7 @@ impl Archive {
         self.update(leader, id, &self.damaged_files(id, Pace::Full).await?).await
     }
 
-    /// Copies the files that the archive lacks, and those of `damaged`. The others are taken on trust.
+    /// Copies the files that the archive lacks, and those in `damaged`. It does not check the others.
     async fn update(
         &self,
         leader: &Leader,
@@ -136,8 +136,8 @@ impl Archive {
             .collect())
     }
 
-    /// How far the archive has this job; 0 if not at all. Fails if another pool's job has taken its id.
-    /// A damaged index is repaired on the way.
+    /// The newest archived step of this job, or 0 if there is none. Fails if a job of another pool has the
+    /// same id in the archive. A damaged index is repaired first.
     async fn newest_step(&self, leader: &Leader, job: &JobView) -> Result<u64, ArchiveError> {
         let id = &job.id;
         let is_ours = match self.newest_index(id).await {
@@ -153,7 +153,8 @@ impl Archive {
         Ok(self.steps(id).await?.last().copied().unwrap_or(0))
     }
 
-    /// One job file gives other weights under another arithmetic, which only the manifests name.
+    /// The same job file gives different weights under another numerics version, which only the manifests
+    /// record.
     async fn is_same_job(&self, leader: &Leader, job: &JobView, index: &Index) -> Result<bool, ArchiveError> {
         if job.submission.user != index.submission.user
             || job.submission.job.fingerprint() != index.submission.job.fingerprint()
@@ -161,7 +162,7 @@ impl Archive {
             return Ok(false);
         }
         let archived = match self.read(&index.manifest_id()?).await {
-            // Nothing can be restored without it, and to refuse would prevent its repair.
+            // Nothing can be restored without that manifest, and refusing here would prevent its repair.
             Err(ArchiveError::Damaged(_) | ArchiveError::Store(object_store::Error::NotFound { .. })) => {
                 return Ok(true);
             }

@@ -1,4 +1,4 @@
-//! From the archive into a pool, under the job's old id or a new one.
+//! Restores a job from the archive into a pool, under its old id or a new one.
 
 use std::collections::BTreeMap;
 
@@ -11,8 +11,8 @@ use trimtab_coordinator::{DesiredState, JobView, Leader, LeaderError, Submission
 use super::{Archive, ArchiveError, FILES_AT_ONCE};
 
 impl Archive {
-    /// Adds the archived job to the pool as `id`. If it is unfinished it is paused, since its data may
-    /// be elsewhere here.
+    /// Adds the archived job to the pool as `id`. An unfinished job is added paused, because its data may be
+    /// at another path in this pool.
     pub(crate) async fn restore(
         &self,
         leader: &Leader,
@@ -24,7 +24,7 @@ impl Archive {
             .ok_or_else(|| LeaderError::NotFound(format!("the archive has no job with the id {archived}")))?;
         let name = index.manifest_id()?;
         if !leader.is_unused(id) {
-            // An earlier try may have got through.
+            // An earlier attempt may have succeeded.
             if let Ok(job) = leader.job(id)
                 && job.saved_step >= name.step
                 && self.is_same_job(leader, &job, &index).await?

@@ -1,4 +1,4 @@
-//! Archiving without being asked: after each kept step, when a job ends, and when a check finds damage.
+//! Background archiving, which runs after each kept step, when a job ends, and when a check finds damage.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,12 +14,12 @@ use super::{Archive, ArchiveError, Pace};
 
 const PASS_EVERY: Duration = Duration::from_secs(2);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(30);
-/// Rare, since S3 charges for what is read.
+/// Checks are rare, because S3 charges for reads.
 const CHECK_EVERY: Duration = Duration::from_secs(7 * 24 * 3600);
 const CHECK_AGAIN_AFTER_FAILURE: Duration = Duration::from_secs(3600);
 
-/// The damaged files of each job that has been checked and not updated since. An update is due even if there
-/// are none, since only it notices files that are gone.
+/// The damaged files of each job that has been checked but not updated since. An update is due even if the
+/// set is empty, because only an update notices missing files.
 type Findings = Mutex<BTreeMap<JobId, BTreeSet<FileId>>>;
 
 impl Archive {
@@ -60,7 +60,7 @@ impl Archive {
         let last_kept = job.saved_step.checked_div(keep_every).map_or(0, |count| count * keep_every);
         let due = if job.state.has_ended() { job.saved_step } else { last_kept };
         if *archived < due {
-            // Another server may have got further.
+            // Another server may have archived a later step.
             *archived = self.newest_step(leader, job).await?;
         }
         if *archived < due || damaged.is_some() {

@@ -93,7 +93,7 @@ pub(super) struct Transport {
     pub(super) timeout: Duration,
 }
 
-/// What to ask.
+/// One API request.
 pub(super) struct Call<'a> {
     pub(super) method: Method,
     pub(super) path: &'a [&'a str],
@@ -215,7 +215,7 @@ async fn try_once(request: RequestBuilder, limit: Duration) -> Result<Response, 
 
 fn classify(error: reqwest::Error) -> Miss {
     let cause = root_cause(&error);
-    // The TLS error is wrapped in I/O errors that hide its type. Waiting mends no certificate.
+    // The TLS error is wrapped in I/O errors that hide its type. A bad certificate is not worth a retry.
     if cause.contains("invalid peer certificate") {
         return Miss::Final(ClientError::Settings(format!(
             "the server is not trusted ({cause}); set TRIMTAB_CA to the certificate of the pool's authority"

@@ -1,7 +1,8 @@
-//! From the hosts that jobs have toward those that they deserve, with as few changes as will do.
+//! Moves hosts from the jobs that have them to the jobs that deserve them, with as few changes as possible.
 //!
-//! Each change costs a job about a step. So idle hosts are used first, a host is taken only when it can be
-//! put to work in this round, and a job that changes once in a round may change again for free.
+//! Each change costs a job about one step. Idle hosts are therefore used first, and a host is taken from a
+//! job only if it can be put to work in the same round. Further changes to a job within one round cost
+//! nothing more.
 
 use super::history::History;
 use super::shares::Shares;
@@ -10,7 +11,7 @@ use super::{Claim, Grant, Host, Reason};
 pub(super) fn toward(shares: &Shares, claims: &[Claim], hosts: &[Host], history: &History) -> Vec<Grant> {
     let mut round = Round::new(shares, claims, hosts, history);
     let order = round.order.clone();
-    // Starts go before growth, which can do with any number of hosts.
+    // Jobs are started before others grow, because growth can use any number of hosts.
     for &job in order.iter().filter(|&&job| shares.deserved[job] > 0) {
         if round.given[job].len() < claims[job].min_hosts {
             round.start(job);
@@ -19,7 +20,7 @@ pub(super) fn toward(shares: &Shares, claims: &[Claim], hosts: &[Host], history:
     for &job in order.iter().filter(|&&job| shares.deserved[job] > 0) {
         round.grow(job);
     }
-    // A job that is short of hosts and could not be mended frees the rest for backfill.
+    // A job that is still below its `min_hosts` releases its hosts for backfill.
     for (given, claim) in round.given.iter_mut().zip(claims) {
         if given.len() < claim.min_hosts {
             round.idle.append(given);
@@ -78,7 +79,8 @@ impl<'a> Round<'a> {
         if offer.len() >= needed {
             self.accept(job, &offer);
         } else if self.shares.queues.iter().any(|queue| queue[0] == job) {
-            // A backfill here would have to settle in its turn, and the job might never find all free at once.
+            // These hosts are reserved. A backfilled job would have to settle first, and this job might never
+            // find enough hosts free at once.
             let reserved: Vec<usize> = self.idle_for(job).take(needed).collect();
             self.idle.retain(|host| !reserved.contains(host));
         }
@@ -102,13 +104,14 @@ impl<'a> Round<'a> {
         }
         let room = self.shares.most(self.claims, job).saturating_sub(held);
         let offer: Vec<_> = self.idle_for(job).take(room).map(|host| (host, None)).collect();
-        // Doubling pays even before a job has settled, and cannot happen often.
+        // Doubling is worth its cost even before a job has settled, and cannot happen often.
         if offer.len() >= needed && (self.may_change[job] || offer.len() >= held) {
             self.accept(job, &offer);
         }
     }
 
-    /// Idle hosts that suit a job; first any that it has held, so that it may need no change at all.
+    /// The idle hosts that suit a job. Those that it held before come first, so that it may need no change at
+    /// all.
     fn idle_for(&self, job: usize) -> impl Iterator<Item = usize> {
         let claim = &self.claims[job];
         let suitable = self.idle.iter().copied().filter(|&host| claim.suits(host, &self.hosts[host]));
@@ -140,7 +143,8 @@ impl<'a> Round<'a> {
         offer
     }
 
-    /// Shares count hosts as alike. A job that only some hosts suit may also take them from jobs behind it.
+    /// Shares treat all hosts as equal. A job that only some hosts suit may also take those from jobs behind
+    /// it.
     fn add_scarce_hosts(&self, job: usize, needed: usize, offer: &mut Vec<(usize, Option<usize>)>) {
         for &giver in self.order.iter().rev().take_while(|&&giver| giver != job) {
             for host in self.suitable_in(giver, job).filter(|_| self.may_change[giver]) {

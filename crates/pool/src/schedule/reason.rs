@@ -1,4 +1,4 @@
-//! Why a job has fewer hosts than it wants, in words for its owner.
+//! The explanations that a job's owner is given for having fewer hosts than the job wants.
 
 use super::Claim;
 use super::shares::Shares;

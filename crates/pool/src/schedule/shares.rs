@@ -1,11 +1,11 @@
-//! How many hosts each job deserves, if changes cost nothing.
+//! Computes how many hosts each job would get if changes cost nothing.
 //!
-//! 1. Users line up, least recent use first. Each gets the `min_hosts` of their first job, while they last.
-//! 2. The other hosts go one at a time to whichever of those users has fewest. A user's hosts fill their
-//!    first job, then start the next one that fits.
+//! First, users are ordered by recent usage, lowest first, and each gets the `min_hosts` of their first job
+//! while hosts remain. Then the remaining hosts go one at a time to whichever of those users has the fewest.
+//! A user's hosts fill their first job, and then start the next job that fits.
 //!
-//! The user at the front always gets their first job, however large, and waiting moves a user forward.
-//! So no job starves, and backfill needs no guess at how long a job runs.
+//! The first user always gets their first job, however large, and waiting moves a user forward. No job
+//! starves, and backfill needs no estimate of how long a job runs.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -13,9 +13,10 @@ use std::collections::{BTreeMap, BinaryHeap};
 use super::history::History;
 use super::{Claim, Host};
 
-/// Jobs are named by their index among the claims.
+/// The result of one round. Jobs are identified by their index among the claims.
 pub(super) struct Shares {
-    /// Each user's jobs that the pool could run, in their order; users in theirs. None is empty.
+    /// One queue for each user, in fair-share order, of that user's jobs that the pool could run. None is
+    /// empty.
     pub(super) queues: Vec<Vec<usize>>,
     /// For each job, how many of the pool's hosts suit it.
     pub(super) suitable: Vec<usize>,
@@ -52,7 +53,7 @@ pub(super) fn divide(claims: &[Claim], hosts: &[Host], history: &History) -> Sha
     shares
 }
 
-/// A user's offer to take more hosts. The lowest wins, comparing fields in this order.
+/// A user's bid for more hosts. The lowest bid wins, comparing the fields in this order.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Bid {
     /// The user's hosts if the bid wins.
@@ -93,7 +94,7 @@ fn count_suitable(claims: &[Claim], hosts: &[Host]) -> Vec<usize> {
         disk_bytes: least(|host| host.room.disk_bytes),
     };
     let count = |claim: &Claim| {
-        // Nearly every job suits every host, which spares a round the cost of jobs times hosts.
+        // Nearly every job suits every host. This shortcut avoids checking every pair of job and host.
         if claim.avoid.is_empty() && smallest.holds(claim.need) {
             return hosts.len();
         }

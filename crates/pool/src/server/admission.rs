@@ -1,4 +1,4 @@
-//! What a job must pass before it is queued.
+//! Admission control: the checks that a job must pass before it is queued.
 
 use std::path::Path;
 
@@ -15,7 +15,8 @@ use crate::api::{Estimate, HostNeeds, Role, User};
 
 /// A job that does not say how many hosts it wants gets the pool, up to this many.
 const DEFAULT_HOSTS_MAX: usize = 8;
-/// Reading more would keep the client waiting. Hosts check every page as they read it, whatever the size.
+/// Admission checks at most this many tokens, so as not to keep the client waiting. Hosts check every page
+/// that they read in any case.
 const CHECKED_TOKENS_MAX: u64 = 1 << 30;
 
 /// A job that may be queued.
@@ -58,7 +59,7 @@ pub(super) async fn admit(
         Ok((Job::bind(spec, &data).map_err(ApiError::invalid)?, data))
     };
     let (job, data) = on_disk(server, bind).await?;
-    // A host that is away may come back, but one that only serves its disk takes no copy of a new step.
+    // A disconnected host may come back, but a storage-only host never holds a copy of a new step.
     let may_train = |host: &&HostView| host.info.as_ref().is_none_or(|info| info.threads > 0);
     if job.spec.save.copies < 2 && leader.hosts().iter().filter(may_train).count() > 1 {
         return Err(ApiError::invalid(
@@ -100,7 +101,7 @@ fn estimate(job: &Job) -> Estimate {
     Estimate { parameters: footprint(job, 1).parameters, wanted, fewest: needs(job.min_hosts()) }
 }
 
-/// Too few hosts is no reason to refuse, since more may come. Too small ones is.
+/// A job is refused if the hosts are too small for it, but not if there are too few, because more may join.
 fn check_room(needs: HostNeeds, hosts: &[HostView]) -> Result<(), ApiError> {
     let memory = hosts.iter().filter_map(|host| Some(host.info.as_ref()?.memory_bytes)).max();
     let disk = hosts.iter().filter_map(|host| host.free_bytes).max();

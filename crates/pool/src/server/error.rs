@@ -1,6 +1,6 @@
-//! How a request fails: a status, and a sentence that says what to do.
+//! API errors, each with an HTTP status and a message that says what to do.
 //!
-//! 503 promises nothing about whether the request took effect; clients send it again.
+//! After a 503 the request may or may not have taken effect, and clients retry it.
 
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::extract::{FromRequest, FromRequestParts};

@@ -1,10 +1,10 @@
-//! A saved step as a Hugging Face model: file by file.
+//! Exports a saved step as a Hugging Face model, one file at a time.
 //!
-//! The step stays pinned while its weights stream, so a running job goes on saving, and the server
-//! holds a few chunks at a time. A chunk that cannot be read breaks the stream short of its length.
+//! The step is pinned while its weights are streamed, so a running job can go on saving, and the server holds
+//! only a few chunks in memory. If a chunk cannot be read, the response ends before its declared length.
 //!
-//! Each user has a limit of their own on downloads, so nobody can block another's. A download ends when its
-//! token is revoked, and the listener closes one that is not being read.
+//! Downloads are limited for each user, so that one user cannot block another. A download ends when its token
+//! is revoked, and the listener closes one that the client has stopped reading.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};

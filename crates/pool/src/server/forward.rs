@@ -1,4 +1,4 @@
-//! Getting a request to the leader, and making sure that it still was the leader.
+//! Forwards requests to the leader, and confirms afterwards that it was still the leader.
 
 use axum::body::{Body, to_bytes};
 use axum::extract::{Request, State};
@@ -12,7 +12,7 @@ use super::error::ApiError;
 use super::routes::BODY_BYTES_MAX;
 use crate::client::transport::{root_cause, safe_url};
 
-/// Marks a request that has made its one hop, so that two confused servers cannot pass it to and fro.
+/// Marks a request that has been forwarded once, so that two servers cannot pass it back and forth.
 const FORWARDED: &str = "trimtab-forwarded";
 
 pub(crate) async fn to_the_leader(
@@ -23,7 +23,7 @@ pub(crate) async fn to_the_leader(
     let role = server.role.borrow().clone();
     match role {
         Role::Following { api_url } if !request.headers().contains_key(FORWARDED) => {
-            // A frozen leader never answers, but its successor can.
+            // A frozen leader never answers, so the wait ends when another server takes over.
             let mut role = server.role.clone();
             let replaced =
                 role.wait_for(|role| !matches!(role, Role::Following { api_url: now } if *now == api_url));
@@ -35,7 +35,7 @@ pub(crate) async fn to_the_leader(
         _ => {
             let leader = server.leader()?;
             let response = next.run(request).await;
-            // A refusal too rests on what this server believes: "no such job" from a deposed leader is a lie.
+            // Errors are confirmed too, because "no such job" from a deposed leader may be wrong.
             leader.confirm().await?;
             Ok(response)
         }
@@ -62,7 +62,7 @@ async fn relay(http: &reqwest::Client, leader_url: &str, request: Request) -> Re
     Ok(Response::from_parts(parts, Body::new(body)))
 }
 
-/// Leaves out the headers that describe one connection.
+/// Removes the hop-by-hop headers.
 fn end_to_end(mut headers: HeaderMap) -> HeaderMap {
     for name in [header::HOST, header::CONNECTION, header::TRANSFER_ENCODING, header::EXPECT, header::UPGRADE]
     {

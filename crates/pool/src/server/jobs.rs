@@ -16,7 +16,7 @@ use crate::api::{
 };
 use crate::client::fresh_job_id;
 
-/// Bounds the store, and the work of a round of scheduling, against a script that has run away.
+/// Protects the metadata store and the scheduler from a runaway script.
 const LIVE_JOBS_PER_USER_MAX: usize = 2000;
 const NAMESAKES_LISTED_MAX: usize = 8;
 
@@ -107,7 +107,7 @@ pub(super) async fn submit(
             "a user may have {LIVE_JOBS_PER_USER_MAX} unfinished jobs; wait, or cancel some"
         )));
     }
-    // Detached, so that a request that times out still ends with either a job or no exported weights.
+    // The task is detached, so a request that times out leaves either a queued job or no exported weights.
     let queued = tokio::spawn(queue(server, leader.clone(), caller.clone(), id.clone(), admitted));
     let view = queued.await.map_err(ApiError::internal)??;
     tracing::info!(by = caller.user, job = %id, "submitted");
@@ -130,7 +130,7 @@ async fn queue(
         Ok::<_, ApiError>(leader.submit(&id, &caller.user, job).await?)
     };
     let queued = queued.await;
-    // After any other error the job may have been queued all the same.
+    // After a server error the job may have been queued nevertheless, so its folder must stay.
     if queued.as_ref().is_err_and(|error| error.status.is_client_error()) {
         remove_if_unused(&leader, &folder, None).await;
     }
@@ -221,7 +221,7 @@ pub(super) async fn delete(
     if !state.has_ended() {
         return Err(ApiError::conflict(format!("job {id} is {state}; run `trimtab cancel {id}` first")));
     }
-    // First, since a request that is repeated after the next line no longer finds the job.
+    // This comes first, because a retry after the deletion would no longer find the job.
     if let Some(folder) = folder_of(&view) {
         remove_if_unused(&leader, folder, Some(&id)).await;
     }

@@ -1,9 +1,10 @@
-//! Accepting connections.
+//! Accepts HTTP connections.
 //!
 //! Invariants:
 //! - Plain HTTP is served on loopback only.
-//! - Connections are bounded in number, and one that does not get on with its handshake or its headers is closed.
-//! - So is one whose client has stopped reading, since its answer holds memory and may pin a saved step.
+//! - The number of connections is bounded, and one that stalls in its handshake or its headers is closed.
+//! - A connection whose client has stopped reading is closed too, because its response holds memory and may
+//!   pin a saved step.
 
 use std::path::PathBuf;
 use std::pin::Pin;
@@ -32,7 +33,7 @@ const OPENING_TIMEOUT: Duration = Duration::from_secs(10);
 const HEADER_BYTES_MAX: usize = 32 << 10;
 /// How long a client may read nothing of an answer.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
-/// A client that reads very slowly gives up its place in the end.
+/// The longest that a connection may stay open, which bounds a client that reads very slowly.
 const CONNECTION_AGE_MAX: Duration = Duration::from_secs(3600);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 

@@ -1,7 +1,7 @@
-//! Work that takes longer than a request may.
+//! Tasks that take longer than the timeout of a request.
 //!
-//! The client names the work with a ticket of its own choosing, and repeats the request until the answer
-//! is no longer 202. A new leader knows no tickets and starts the work again, so it must be repeatable.
+//! The client identifies a task by a ticket that it chooses, and repeats the request until the status is no
+//! longer 202. A new leader knows no tickets and starts the task again, so tasks must be idempotent.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,7 +24,7 @@ use super::jobs::find_own;
 use crate::api::{Ticket, User, Verification};
 
 const WAIT: Duration = Duration::from_secs(3);
-/// Work that nobody has asked about for this long is stopped and forgotten, when the next request comes.
+/// A task that nobody has polled for this long is stopped when the next request arrives.
 const ABANDONED_AFTER: Duration = Duration::from_secs(30);
 const RUNNING_PER_USER_MAX: usize = 2;
 const KEPT_MAX: usize = 1024;
@@ -60,7 +60,7 @@ impl LongTasks {
         match timeout(WAIT, outcome).await {
             Ok(Ok(value)) => Ok(Json(value).into_response()),
             Ok(Err(error)) => {
-                // The cause may pass, and then the same ticket deserves a fresh try.
+                // The error may be temporary, so the same ticket must be able to start the task again.
                 self.0.lock().remove(&key);
                 Err(error)
             }

@@ -1,10 +1,10 @@
 //! The HTTP API.
 //!
 //! Invariants:
-//! - Only the leading server answers about jobs, hosts and users. The others forward to it.
-//! - It answers only after the store has confirmed that it still led once the answer was made, so a
-//!   deposed leader never shows a client the past.
-//! - Every request may be repeated, and is bounded in size and time.
+//! - Only the leader answers requests about jobs, hosts and users. Other servers forward them.
+//! - The leader sends a response only after the metadata store has confirmed that it still held the lease
+//!   when the response was built. A deposed leader therefore never returns stale data.
+//! - Every request is idempotent, and bounded in size and time.
 
 mod admission;
 mod archive;
@@ -42,7 +42,7 @@ use crate::Token;
 use crate::archive::Archive;
 use crate::client::transport::http_client;
 
-/// Pages of history take tens of megabytes each to build.
+/// Building a page of history takes tens of megabytes, so only this many are built at once.
 const HEAVY_READS_MAX: usize = 8;
 
 /// How a server's API is set up.
@@ -66,12 +66,12 @@ pub enum ServeError {
     /// Its settings are wrong.
     #[error("{0}")]
     Settings(String),
-    /// Its address is not to be had.
+    /// Its address cannot be bound.
     #[error("cannot listen on {0}: {1}")]
     Listen(SocketAddr, std::io::Error),
 }
 
-/// What every request can reach. Cheap to clone.
+/// The state that all request handlers share. It is cheap to clone.
 #[derive(Clone)]
 pub(crate) struct Server {
     pub(crate) role: watch::Receiver<Role>,

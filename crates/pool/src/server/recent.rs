@@ -10,19 +10,19 @@ use crate::api::{Recent, StepRecord};
 
 const CACHED_JOBS_MAX: usize = 4096;
 
-/// The figures last worked out for each job. A leader has only the records that it committed itself in memory, and
-/// to read any other it must first ask every host where it is.
+/// The figures last computed for each job. They are cached because the leader has only the records that it
+/// committed itself in memory, and reading any other requires an inventory of all hosts.
 #[derive(Default)]
 pub(super) struct RecentCache(Mutex<BTreeMap<JobId, Cached>>);
 
 struct Cached {
-    /// Tells a job from a deleted one that had its id.
+    /// Distinguishes a job from a deleted one that had the same id.
     submitted_at: f64,
     recent: Recent,
 }
 
 impl RecentCache {
-    /// `None` unless they reach the job's newest saved step.
+    /// The cached figures, if they include the job's newest saved step.
     pub(super) fn get(&self, view: &JobView) -> Option<Recent> {
         let jobs = self.0.lock();
         let Cached { submitted_at, recent } = jobs.get(&view.id)?;

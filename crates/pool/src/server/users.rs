@@ -1,9 +1,11 @@
-//! Who is asking, and the routes that manage users.
+//! Authentication, and the routes that manage users.
 //!
 //! Invariants:
-//! - The pool keeps a hash of each token, never the token.
-//! - Only the leader checks tokens, so a revoked one fails at once on every server, even with an old store.
-//! - `admin` is the one user who is not in the register, so that a pool that awaits its hosts can be entered.
+//! - The pool stores a hash of each token, never the token.
+//! - Only the leader checks tokens, so a revoked token fails at once on every server, even after the metadata
+//!   store was rolled back.
+//! - `admin` is the only user who is not in the register, so an administrator can sign in while the pool is
+//!   still waiting for its hosts.
 
 use axum::Json;
 use axum::extract::{FromRequestParts, State};

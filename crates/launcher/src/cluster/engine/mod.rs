@@ -1,6 +1,6 @@
-//! Starting processes and learning that they have ended: as children, through Slurm or through Ray.
+//! Starts processes and detects that they have ended, as child processes or through Slurm or Ray.
 //!
-//! Only hosts go through an engine. Either way a process's output lands in the cluster's `logs` folder.
+//! Only hosts are started through Slurm or Ray. Every process's output goes to the cluster's `logs` folder.
 
 mod ray;
 mod slurm;
@@ -22,17 +22,18 @@ use crate::failure::{Failure, Outcome};
 use crate::process::presence::{self, Presence};
 use crate::process::{exists, parent_watch, signal};
 
-/// Slurm takes its time over a cancelled job, and the kernel over a process that holds much memory.
+/// This is long, because Slurm is slow to cancel a job, and the kernel is slow to end a process with much
+/// memory.
 const STOP_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// How a process ended.
 #[derive(Debug, PartialEq)]
 pub enum Ending {
-    /// By itself, with nothing left to do.
+    /// It exited successfully.
     Finished,
-    /// By itself, with this exit status.
+    /// It exited with this status.
     Failed(i32),
-    /// By a signal, or with its machine.
+    /// It was killed by a signal, or its machine went down.
     Killed,
 }
 
@@ -57,12 +58,13 @@ impl fmt::Display for Ending {
     }
 }
 
-/// The supervisor's hands. It reaps every child of this process.
+/// Starts and stops processes for the supervisor. It reaps every child of this process.
 pub struct Launcher {
     folder: Folder,
     layout: Layout,
     threads: usize,
-    /// By pid: the part that a child plays or, as `srun`, stands for, and the signal that stops it.
+    /// For each child's pid: the id of the process that it is (or, for `srun`, stands for), and the signal
+    /// that stops it.
     children: HashMap<u32, (String, Signal)>,
     ray: Option<Ray>,
 }
@@ -77,7 +79,7 @@ impl Launcher {
     /// Starts a process, and gives its pid if that is known yet.
     pub fn start(&mut self, process: &Process) -> io::Result<Option<u32>> {
         let settings = &self.layout.settings;
-        // A host with a disk on its own machine is worth nothing anywhere else.
+        // A host whose disk is on its own machine must restart on that machine.
         let last = settings
             .host_disks
             .as_ref()
@@ -112,7 +114,7 @@ impl Launcher {
         Ok(pid)
     }
 
-    /// The parts whose processes have ended since the last call.
+    /// The ids of the processes that have ended since the last call.
     pub fn ended(&mut self) -> Vec<(String, Ending)> {
         let mut ended = self.ray.as_mut().map(Ray::ended).unwrap_or_default();
         self.ray.take_if(|ray| ray.is_gone());
@@ -126,7 +128,7 @@ impl Launcher {
 
     /// Ends every process of the cluster, whoever started it.
     pub fn stop_all(&mut self) -> Outcome {
-        // The servers go first, so that no host's end is taken for a fault.
+        // The servers are stopped first, so that they do not treat the stopping hosts as failures.
         let mut children: Vec<_> = self.children.iter().collect();
         children.sort_by_key(|(_, (id, _))| id.starts_with('h'));
         children.into_iter().for_each(|(&pid, &(_, stop))| signal(pid, stop));
@@ -145,7 +147,7 @@ impl Launcher {
     }
 }
 
-/// Ends whatever plays a part in the folder's cluster, and waits until it is gone. Needs no supervisor.
+/// Ends every process of the folder's cluster, and waits until they are gone. It needs no supervisor.
 pub fn sweep(folder: &Folder, layout: &Layout) -> Outcome {
     if layout.settings.on == Engine::Slurm {
         slurm::cancel(layout);

@@ -1,6 +1,6 @@
-//! Hosts as Ray tasks. Ray speaks only Python, so one small driver submits them all.
+//! Runs hosts as Ray tasks. Ray's API is in Python, so one small Python driver submits them all.
 //!
-//! The driver ends when its standard input closes, and Ray then ends its tasks. So hosts on Ray never
+//! The driver ends when its standard input closes, and Ray then ends its tasks. Hosts on Ray therefore never
 //! outlive the supervisor.
 
 use std::collections::BTreeSet;

@@ -1,4 +1,5 @@
-//! Hosts as Slurm jobs, one `srun` each, so that they come and go singly and fill whatever room there is.
+//! Runs hosts as Slurm jobs. Each has its own `srun`, so hosts start and stop independently and use whatever
+//! capacity is free.
 
 use std::process::{Command, Stdio};
 

@@ -1,8 +1,8 @@
-//! The summaries of jobs that a server keeps in memory.
+//! The server's cache of job summaries.
 //!
-//! Saved steps never change, so a summary only ever grows at its end, and any may be thrown away. A running
-//! job's is extended as it trains, from records that the leader still has in memory. Old history is read from
-//! the hosts only when somebody asks.
+//! Saved steps never change, so a summary only grows at its end, and any summary can be evicted. The summary
+//! of a running job is extended from records that the leader has in memory. Older history is read from the
+//! hosts only on request.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -18,18 +18,18 @@ use crate::server::Server;
 use crate::server::error::ApiError;
 use crate::server::history::{RECENT_STEPS, read_steps, steps_per_page};
 
-/// The last step of a summary that follows its job.
+/// The `to_step` of a summary that keeps growing with its job.
 pub(super) const OPEN_ENDED: u64 = u64::MAX;
 /// A request reads history for about this long, then answers with what it has.
 const READING_TIME: Duration = Duration::from_millis(400);
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
-/// A summary takes at most 3.2 kB for each expert of each layer; together they cover this many.
+/// A summary takes at most 3.2 kB for each expert of each layer. The cache holds this many experts in all.
 const CACHED_EXPERTS_MAX: usize = 1 << 16;
 const CACHED_SUMMARIES_MAX: usize = 64;
 
 type Shared = Arc<tokio::sync::Mutex<Summary>>;
 
-/// Those asked for last come first.
+/// The cached summaries, most recently used first.
 #[derive(Default)]
 pub(in crate::server) struct Summaries(Mutex<VecDeque<Cached>>);
 
@@ -42,7 +42,7 @@ struct Cached {
 #[derive(PartialEq)]
 struct Key {
     job: JobId,
-    /// Tells a job from a deleted one that had its id.
+    /// Distinguishes a job from a deleted one that had the same id.
     submitted_at: f64,
     from_step: u64,
     to_step: u64,
@@ -102,7 +102,8 @@ pub(super) async fn extend(
     Ok(())
 }
 
-/// Follows the running jobs, so that a page opens at once even on a job that nobody has looked at for weeks.
+/// Keeps the summaries of running jobs current, so that a page opens at once even for a job that has run for
+/// weeks.
 pub(in crate::server) async fn keep_current(server: Server) {
     let is_in_memory = |view: &JobView, step: u64| view.saved_step < step + RECENT_STEPS as u64;
     loop {

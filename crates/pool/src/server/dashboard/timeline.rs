@@ -1,7 +1,7 @@
-//! Folds any number of step records into a few hundred points.
+//! Reduces any number of step records to a few hundred points for plotting.
 //!
-//! Every step counts: nothing is sampled, so one bad step in 100,000 still shows as a peak. When the points
-//! run out, neighbours merge in pairs, so memory does not grow with the job.
+//! No step is skipped, so one bad step in 100,000 still shows as a peak. When there are too many points,
+//! neighbours are merged in pairs, so memory does not grow with the job.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 
 use crate::api::{Recovery, StepRecord};
 
-/// Even, and about a plot's width in pixels.
+/// About the width of a plot in pixels. It must be even.
 const POINTS_MAX: usize = 400;
 const HEAT_ROWS_MAX: usize = 256;
 const RECOVERIES_MAX: usize = 100;
@@ -53,7 +53,7 @@ pub struct Point {
     pub loss: f32,
     /// The newest held-out loss among them.
     pub heldout_loss: Option<f32>,
-    /// Tokens, less the share dropped, for each second between saves; recoveries count.
+    /// Tokens per second, less the share dropped. Time spent on recoveries is included.
     pub goodput: Option<f32>,
     /// The mean share of assignments dropped.
     pub dropped_share: f32,
@@ -87,7 +87,8 @@ pub struct Interruption {
 }
 
 impl Timeline {
-    /// Adds what the leader saw. It knows causes, and recoveries too quick to leave a mark in the records.
+    /// Adds the recoveries that the leader saw. It knows their causes, and also those too short to show in
+    /// the records.
     pub fn add_causes(&mut self, seen: &[Recovery]) {
         for seen in seen.iter().filter(|seen| (self.from_step..=self.to_step).contains(&seen.step)) {
             let (step, cause) = (seen.step, Some(seen.cause.clone()));
@@ -124,7 +125,7 @@ struct Bucket {
     steps: u64,
     loss_sum: f64,
     heldout_loss: Option<f64>,
-    /// Of the steps whose predecessor's time of saving is known.
+    /// The tokens of the steps for which the time of the previous save is known.
     timed_tokens: f64,
     timed_seconds: f64,
     dropped_share_sum: f64,
