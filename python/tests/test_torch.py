@@ -24,6 +24,8 @@ SIZES = {
     "use_cache": False,
 }
 
+DEEPSEEK_KEYS = {"n_routed_experts", "first_k_dense_replace", "moe_intermediate_size"}
+
 
 def glm():
     torch.manual_seed(0)
@@ -43,21 +45,57 @@ def deepseek():
     return transformers.DeepseekV3ForCausalLM(config)
 
 
+def softmax_model(name, **keys):
+    def build():
+        torch.manual_seed(0)
+        sizes = {key: value for key, value in SIZES.items() if key not in DEEPSEEK_KEYS} | keys
+        config = getattr(transformers, f"{name}Config")(**sizes)
+        model = getattr(transformers, f"{name}ForCausalLM")(config)
+        for router in routers(model):
+            # Some classes start their routers at zero, where every score ties.
+            torch.nn.init.normal_(router.weight, std=0.1)
+        return model
+
+    build.__name__ = name
+    return build
+
+
+qwen = softmax_model("Qwen3Moe", num_experts=16, moe_intermediate_size=8, norm_topk_prob=True)
+ernie = softmax_model("Ernie4_5_Moe", moe_num_experts=16, moe_intermediate_size=8, moe_layer_start_index=0)
+MODELS = [
+    glm,
+    deepseek,
+    qwen,
+    ernie,
+    softmax_model("Olmoe", num_experts=16, eos_token_id=None),
+    softmax_model("Mixtral", num_local_experts=16),
+    softmax_model("GraniteMoe", num_local_experts=16),
+]
+
+
 def skewed(seed, sequences=32, positions=64):
     return (torch.rand(sequences, positions, generator=torch.Generator().manual_seed(seed)) ** 6 * 500).long()
 
 
+def routers(model):
+    return [module for module in model.modules() if type(module).__name__.endswith("Router")]
+
+
 def biases(model):
-    return torch.stack([layer.mlp.gate.e_score_correction_bias for layer in model.model.layers])
+    return torch.stack([value.flatten() for key, value in model.state_dict().items() if is_bias(key)])
+
+
+def is_bias(key):
+    return key.endswith(("e_score_correction_bias", "steering.bias"))
 
 
 def record_routes(model):
     routes = []
-    model.model.layers[-1].mlp.gate.register_forward_hook(lambda _, __, output: routes.append(output[2]))
+    routers(model)[-1].register_forward_hook(lambda _, __, output: routes.append(output[2]))
     return routes
 
 
-@pytest.mark.parametrize("build", [glm, deepseek])
+@pytest.mark.parametrize("build", MODELS)
 @pytest.mark.parametrize(("sequences", "micro_batches"), [(32, 1), (2, 1), (8, 4)])
 def test_steering_evens_a_skewed_load(build, sequences, micro_batches):
     over = {}
@@ -86,21 +124,23 @@ def test_deepseek_tokens_keep_to_their_groups():
     assert max(len(set(groups)) for groups in (routes[0] // 4).tolist()) == 2
 
 
-@pytest.mark.parametrize("build", [glm, deepseek])
+@pytest.mark.parametrize("build", MODELS)
 def test_with_a_frozen_bias_loss_and_gradients_are_the_stock_models(build):
     stock, steered, tokens = build(), build(), skewed(0)
     trimtab.torch.steer(steered, balance={"controller": "none"})
     for model in (stock, steered):
-        model.model.layers[0].mlp.gate.e_score_correction_bias.copy_(torch.linspace(-0.02, 0.02, 16))
+        for key in filter(is_bias, stock.state_dict()):
+            model.state_dict()[key].copy_(torch.linspace(-0.02, 0.02, 16))
         model(tokens, labels=tokens).loss.backward()
     torch.testing.assert_close([p.grad for p in steered.parameters()], [p.grad for p in stock.parameters()])
 
 
+@pytest.mark.parametrize("build", [glm, qwen])
 @pytest.mark.parametrize("sequences", [2, 16])
-def test_no_route_depends_on_later_tokens_of_its_sequence(sequences):
+def test_no_route_depends_on_later_tokens_of_its_sequence(build, sequences):
     routes = []
     for ending in (1, 2):
-        model, tokens = glm(), skewed(0, sequences)
+        model, tokens = build(), skewed(0, sequences)
         trimtab.torch.steer(model)
         recorded = record_routes(model)
         tokens[1, 40:] = ending
@@ -109,8 +149,9 @@ def test_no_route_depends_on_later_tokens_of_its_sequence(sequences):
     assert torch.equal(routes[0][:40], routes[1][:40]) and not torch.equal(*routes)
 
 
-def test_eval_mode_leaves_the_bias_alone_and_a_saved_model_loads_as_stock(tmp_path):
-    model = glm()
+@pytest.mark.parametrize("build", [glm, ernie])
+def test_eval_mode_leaves_the_bias_alone_and_a_saved_model_loads_as_stock(build, tmp_path):
+    model = build()
     steering = trimtab.torch.steer(model)[0]
     model(skewed(0))
     before = biases(model)
@@ -120,12 +161,36 @@ def test_eval_mode_leaves_the_bias_alone_and_a_saved_model_loads_as_stock(tmp_pa
     assert torch.equal(transformers.AutoModelForCausalLM.from_pretrained(tmp_path)(skewed(1)).logits, logits)
 
 
+def test_a_router_without_a_bias_of_its_own_is_evaluated_with_the_steered_one():
+    model = qwen()
+    steering = trimtab.torch.steer(model)[-1]
+    model(skewed(0))
+    outputs = []
+    routers(model)[-1].register_forward_hook(lambda _, __, output: outputs.extend(output))
+    model.eval()(skewed(1))
+    logits, _, chosen = outputs
+    assert torch.equal(chosen, (logits.softmax(-1) + steering.bias).topk(2).indices)
+    assert not torch.equal(chosen, logits.topk(2).indices) and steering.steps == 1
+
+
+@pytest.mark.parametrize(("batches_per_source", "warns"), [(0, False), (20, False), (1, True)])
+def test_batches_of_one_source_each_get_a_warning(recwarn, batches_per_source, warns):
+    """0 mixes the sources in every batch, and 20 is one change of mixture."""
+    model = qwen()
+    trimtab.torch.steer(model)
+    for batch in range(32):
+        source = batch // batches_per_source % 3 if batches_per_source else torch.randint(3, (16, 1))
+        model((skewed(batch, 16, 32) + 100 * source) % 500)
+    assert sum(found.category is trimtab.torch.UnmixedBatchesWarning for found in recwarn) == warns
+
+
+@pytest.mark.parametrize("build", [glm, qwen, ernie])
 @pytest.mark.parametrize("balance", [{}, {"controller": "pid", "count_lag": 2}])
-def test_a_restored_or_copied_model_goes_on_identically(balance):
-    original, restored = glm(), glm()
+def test_a_restored_or_copied_model_goes_on_identically(build, balance):
+    original, restored = build(), build()
     for model in (original, restored):
         trimtab.torch.steer(model, balance=balance)
-    restored.load_state_dict(glm().state_dict())
+    restored.load_state_dict(build().state_dict())
     for batch in range(3):
         original(skewed(batch))
     restored.load_state_dict(original.state_dict())
@@ -136,9 +201,10 @@ def test_a_restored_or_copied_model_goes_on_identically(balance):
     assert all(torch.equal(biases(model), biases(original)) for model in models)
 
 
+@pytest.mark.parametrize("build", [glm, qwen])
 @pytest.mark.parametrize("reentrant", [False, True])
-def test_activation_checkpointing_counts_once_and_changes_no_gradient(reentrant):
-    plain, checkpointed = glm(), glm()
+def test_activation_checkpointing_counts_once_and_changes_no_gradient(build, reentrant):
+    plain, checkpointed = build(), build()
     checkpointed.activation_checkpointing_enable({"use_reentrant": reentrant})
     for model in (plain, checkpointed):
         steering = trimtab.torch.steer(model)[0]
@@ -180,7 +246,7 @@ def test_two_ranks_steer_as_one_does_on_the_whole_batch(tmp_path, monkeypatch):
 
 
 def test_mistakes_are_refused_at_once():
-    with pytest.raises(ValueError, match="no Glm4Moe"):
+    with pytest.raises(ValueError, match="no router to steer"):
         trimtab.torch.steer(torch.nn.Linear(1, 1))
     with pytest.raises(ValueError, match="unknown field"):
         trimtab.torch.steer(glm(), balance={"controler": "sign"})
