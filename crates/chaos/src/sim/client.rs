@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_coordinator::{DesiredState, HostState, Leader, LeaderError, Role};
+use trimtab_coordinator::{DesiredState, HostState, JobView, Leader, LeaderError, Role};
 use trimtab_job::Job;
 
 use super::world::Life;
@@ -32,6 +32,10 @@ pub struct Errand {
     pub has_rival: bool,
     /// Orders that are yet to be carried out.
     pub orders: Mutex<VecDeque<Order>>,
+    /// Further jobs that are yet to be submitted, each with its id and its user.
+    pub submissions: Mutex<Vec<(JobId, String, Job)>>,
+    /// Every job, as last seen.
+    pub views: Mutex<Vec<JobView>>,
     /// Where answers are written down.
     pub witness: Witness,
     /// A leader has confirmed the submission, so it is never repeated.
@@ -92,6 +96,12 @@ impl Client {
             }
             self.errand.submitted.store(true, Relaxed);
         }
+        let submissions = self.errand.submissions.lock().clone();
+        for (id, user, job) in submissions {
+            leader.submit(&id, &user, job).await?;
+            self.errand.submissions.lock().retain(|(other, ..)| *other != id);
+        }
+        *self.errand.views.lock() = leader.jobs();
         self.carry_out_an_order(leader).await?;
         let asked_at = self.life.world.now_s();
         let view = leader.status(&self.id)?;

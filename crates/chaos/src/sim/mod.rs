@@ -12,6 +12,7 @@ mod network;
 mod process;
 mod programs;
 mod scenario;
+mod scripted;
 mod store;
 mod world;
 
@@ -23,6 +24,7 @@ use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tracing::Level;
+use tracing::subscriber::DefaultGuard;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 use trimtab_data::Dataset;
@@ -33,6 +35,7 @@ use self::cluster::Cluster;
 use self::markers::{Aim, Markers, Printer};
 pub use self::scenario::Scenario;
 use self::scenario::{JOB, STEPS, VARIANTS};
+pub use self::scripted::Scripted;
 use self::world::World;
 use crate::history::{Expected, Observation, Promise, Seen, Violation, check};
 use crate::nemesis::{Landed, Nemesis, Testbed, Witness};
@@ -104,33 +107,45 @@ impl Simulator {
     }
 
     fn job(&self, scenario: &Scenario) -> anyhow::Result<Job> {
+        self.job_with(scenario, &[])
+    }
+
+    fn job_with(&self, scenario: &Scenario, further: &[&str]) -> anyhow::Result<Job> {
         let mut settings = vec![
             format!("steps={STEPS}"),
             format!("hosts={}", scenario.hosts_wanted),
             format!("data.path={:?}", self.folder.path().join("data")),
         ];
-        settings.extend(VARIANTS[scenario.variant].iter().map(|setting| setting.to_string()));
+        settings.extend(VARIANTS[scenario.variant].iter().chain(further).map(|setting| setting.to_string()));
         let mut spec = JobSpec::parse(JOB, &settings)?;
         spec.save.copies = scenario.layout.copies;
         Ok(Job::bind(spec, &self.data)?)
     }
 }
 
-fn play(seed: u64, scenario: &Scenario, job: Job, log: &Targets) -> (Outcome, Vec<Observation>) {
+/// Starts the cluster and its clients. Phases are followed, and `log` is printed, while the guard lives.
+fn boot(
+    seed: u64,
+    scenario: &Scenario,
+    job: Job,
+    log: &Targets,
+) -> (Cluster, Arc<Errand>, World, DefaultGuard) {
     let (world, aim, witness) = (
         World::new(seed),
         Arc::new(Mutex::new(Aim::default())),
-        Witness::new("job".parse().expect("a valid id"), STEPS),
+        Witness::new("job".parse().expect("a valid id"), job.spec.steps),
     );
     let errand = Arc::new(Errand {
         job,
         has_rival: scenario.has_rival,
         orders: Mutex::default(),
-        witness: witness.clone(),
+        submissions: Mutex::default(),
+        views: Mutex::default(),
+        witness,
         submitted: false.into(),
         audit_wanted: false.into(),
     });
-    let _listening = tracing_subscriber::registry()
+    let listening = tracing_subscriber::registry()
         .with(Markers(aim.clone()).with_filter(Targets::new().with_target("phase", Level::DEBUG)))
         .with(Printer(world.clone(), scenario.layout).with_filter(log.clone()))
         .set_default();
@@ -138,6 +153,11 @@ fn play(seed: u64, scenario: &Scenario, job: Job, log: &Targets) -> (Outcome, Ve
 
     let mut cluster = Cluster::start(&world, scenario.layout, scenario.weather, errand.clone(), aim);
     cluster.list_gone_hosts(scenario.gone_hosts);
+    (cluster, errand, world, listening)
+}
+
+fn play(seed: u64, scenario: &Scenario, job: Job, log: &Targets) -> (Outcome, Vec<Observation>) {
+    let (mut cluster, errand, world, _listening) = boot(seed, scenario, job, log);
     let mut landed = Vec::new();
     let verdict =
         catch_unwind(AssertUnwindSafe(|| attack(&mut cluster, seed, scenario, &errand, &mut landed)));
@@ -146,7 +166,7 @@ fn play(seed: u64, scenario: &Scenario, job: Job, log: &Targets) -> (Outcome, Ve
     violations.extend(verdict.err());
     (
         Outcome { violations, landed, trace_hash: world.trace_hash(), simulated_s: world.now_s() },
-        witness.history(),
+        errand.witness.history(),
     )
 }
 

@@ -1,0 +1,86 @@
+//! A simulated cluster that a test drives by hand, to measure what one particular fault costs.
+//!
+//! Its jobs never end, so their results are not compared with a clean run's. The seeded scenarios do that.
+
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+
+use tracing_subscriber::filter::Targets;
+use trimtab_coordinator::JobView;
+use trimtab_job::Job;
+
+use super::client::Errand;
+use super::cluster::Cluster;
+use super::{Scenario, Simulator, boot};
+use crate::nemesis::Testbed;
+
+const ENDLESS_STEPS: u64 = 1_000_000;
+
+/// The cluster, which is a [`Testbed`], and its users.
+pub struct Scripted<'a> {
+    simulator: &'a Simulator,
+    scenario: &'a Scenario,
+    cluster: Cluster,
+    errand: Arc<Errand>,
+}
+
+impl Simulator {
+    /// Starts the cluster of `scenario`, submits its job for the user `ada` with these further `settings`, and hands
+    /// over to `script`. The scenario's own faults are ignored.
+    pub fn run_script(
+        &self,
+        seed: u64,
+        scenario: &Scenario,
+        settings: &[&str],
+        script: impl FnOnce(&mut Scripted<'_>),
+    ) {
+        let log = std::env::var("TRIMTAB_LOG").ok().and_then(|log| log.parse::<Targets>().ok());
+        let job = self.endless_job(scenario, settings);
+        let (cluster, errand, _, _listening) = boot(seed, scenario, job, &log.unwrap_or_default());
+        let mut scripted = Scripted { simulator: self, scenario, cluster, errand };
+        script(&mut scripted);
+        assert_eq!(scripted.cluster.violations, []);
+    }
+
+    fn endless_job(&self, scenario: &Scenario, settings: &[&str]) -> Job {
+        let steps = format!("steps={ENDLESS_STEPS}");
+        self.job_with(scenario, &[settings, &[&steps]].concat()).expect("the script's settings are valid")
+    }
+}
+
+impl Scripted<'_> {
+    /// Submits another job, and waits until the leader lists it.
+    pub fn submit(&mut self, id: &str, user: &str, settings: &[&str]) {
+        let job = self.simulator.endless_job(self.scenario, settings);
+        self.errand.submissions.lock().push((id.parse().expect("a valid id"), user.into(), job));
+        self.wait_until("the job is listed", |scripted| scripted.job(id).is_some());
+    }
+
+    /// A job as a client last saw it. The scenario's own is called `job`.
+    pub fn job(&self, id: &str) -> Option<JobView> {
+        self.errand.views.lock().iter().find(|view| view.id.as_str() == id).cloned()
+    }
+
+    /// Lets time pass until `condition` holds. Panics after ten simulated minutes.
+    pub fn wait_until(&mut self, what: &str, condition: impl Fn(&Self) -> bool) {
+        let deadline_s = self.now_s() + 600.0;
+        while !condition(self) {
+            assert!(self.now_s() < deadline_s, "waited in vain until {what}");
+            self.wait(100);
+        }
+    }
+}
+
+impl Deref for Scripted<'_> {
+    type Target = Cluster;
+
+    fn deref(&self) -> &Cluster {
+        &self.cluster
+    }
+}
+
+impl DerefMut for Scripted<'_> {
+    fn deref_mut(&mut self) -> &mut Cluster {
+        &mut self.cluster
+    }
+}
