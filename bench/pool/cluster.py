@@ -21,9 +21,9 @@ data.path = "{data}"
 """
 
 
-def trimtab(*arguments, env=None):
-    """Runs a command with --json, and returns the objects that it printed."""
-    command = [TRIMTAB, *map(str, arguments), "--json"]
+def trimtab(*arguments, env=None, enter=()):
+    """Runs a command with --json, by way of the command `enter` if any, and returns the objects that it printed."""
+    command = [*enter, TRIMTAB, *map(str, arguments), "--json"]
     done = subprocess.run(command, capture_output=True, text=True, env={**os.environ, **(env or {})})
     if done.returncode:
         raise RuntimeError(f"{' '.join(command)} exited with {done.returncode}: {done.stderr}")
