@@ -46,10 +46,11 @@ def wire(nodes):
 
 def links_between(side, others):
     pairs = [(address(one), address(other)) for one in side for other in others]
-    return [f"from {one} to {other}" for pair in pairs for one, other in (pair, pair[::-1])]
+    return [f"priority 2 from {one} to {other}" for pair in pairs for one, other in (pair, pair[::-1])]
 
 
 def drop(verb, selectors):
+    """Without priorities of their own, deleting the rule for a whole host would delete one for a link of it."""
     ip(f"rule {verb} {selector} blackhole" for selector in selectors)
 
 
@@ -120,7 +121,7 @@ def measure(pool, hosts, seconds):
 
     # They are in one rack, so every file keeps a copy in the other.
     away = range(0, 16, 2)
-    partition = [f"{way} {address(host)}" for host in away for way in ("from", "to")]
+    partition = [f"priority 1 {way} {address(host)}" for host in away for way in ("from", "to")]
     drop("add", partition)
     pool.await_steps_on(hosts - len(away))
     dead_links = links_between(away, [hosts - 2, hosts - 1])

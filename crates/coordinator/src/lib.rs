@@ -18,7 +18,7 @@
 //! | `register` | Detects a metadata store that was lost or rolled back. |
 //! | `term` | What the leader knows of hosts and jobs, and the signals that wake its tasks. |
 //! | `membership` | The connection to each host, and the stored list of hosts. |
-//! | `jobs` | Scheduling, generations, commits, blame and restore. |
+//! | `jobs` | Scheduling, generations, commits, blame, link probes and restore. |
 //! | `repair` | Re-replication and garbage collection of files. |
 //! | `api` | The [`Leader`] handle, which the HTTP API calls. |
 //! | `server` | [`serve`], which runs all of the above. Start reading here. |
@@ -43,7 +43,7 @@ pub use api::verify::Verification;
 pub use api::view::{HostState, HostView, JobState, JobView};
 pub use config::CoordinatorConfig;
 pub use policy::{Claim, Grant, Offer, Policy};
-pub use record::{DesiredState, StopMarker, Submission};
+pub use record::{DesiredState, Recovery, StopMarker, Submission};
 pub use register::accounts::Account;
 pub use server::{Role, serve};
-pub use term::job::{Copies, Recovery};
+pub use term::job::Copies;

@@ -42,6 +42,8 @@ pub struct Offer {
 pub struct Grant {
     /// Its hosts. Any change of these costs the job about one step.
     pub hosts: Vec<HostId>,
+    /// The fewest of them that it could run on, if that is more than its job file says.
+    pub min_hosts: usize,
     /// Why it has fewer than it wants.
     pub reason: Option<String>,
 }
@@ -50,4 +52,12 @@ pub struct Grant {
 pub trait Policy: Send {
     /// A job that the answer leaves out gets no hosts. `now` counts from the start of the term.
     fn decide(&mut self, now: Duration, claims: &[Claim], offers: &[Offer]) -> BTreeMap<JobId, Grant>;
+
+    /// What the next leader's policy needs in order to decide as this one would.
+    fn snapshot(&self) -> serde_json::Value {
+        serde_json::Value::Null
+    }
+
+    /// Takes up a snapshot before the first decision. One that cannot be read is ignored.
+    fn restore(&mut self, _snapshot: serde_json::Value) {}
 }

@@ -6,7 +6,7 @@
 //!   write the same value.
 //! - A change of desired state raises the generation: no step is committed after a pause or a cancel has returned.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::JobId;
@@ -70,6 +70,21 @@ pub(crate) struct Saved {
     pub digest: String,
 }
 
+/// One interruption of a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Recovery {
+    /// The first step saved after it.
+    pub step: u64,
+    /// When that was, in Unix seconds.
+    pub at: f64,
+    /// What went wrong.
+    pub cause: String,
+    /// From the saved step before it to that step.
+    pub seconds: f64,
+    /// The hosts that the job went on with.
+    pub hosts: usize,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct JobRecord {
     #[serde(rename = "card")]
@@ -77,12 +92,14 @@ pub(crate) struct JobRecord {
     #[serde(rename = "epoch")]
     pub generation: u64,
     pub saved: Option<Saved>,
+    #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
+    pub recoveries: VecDeque<Recovery>,
     pub term_id: u128,
 }
 
 impl JobRecord {
     pub fn new(submission: Submission) -> Self {
-        Self { submission, generation: 0, saved: None, term_id: 0 }
+        Self { submission, generation: 0, saved: None, recoveries: VecDeque::new(), term_id: 0 }
     }
 
     pub fn saved_step(&self) -> u64 {

@@ -92,7 +92,7 @@ async fn lead(
     Deposed
 }
 
-/// Reads the jobs, the hosts and the register from the metadata store.
+/// Reads the jobs, the hosts, the schedule and the register from the metadata store.
 async fn begin(
     config: &Arc<CoordinatorConfig>,
     id: u128,
@@ -101,6 +101,7 @@ async fn begin(
 ) -> Result<Arc<Term>, MetaStoreError> {
     let (store, mut state) = (TermStore::new(config.store.clone()), State::new(config, memory));
     (state.jobs, ()) = futures::try_join!(jobs::records::load(&store), membership::load(&store, &mut state))?;
+    jobs::handover::load(&*store.inner, &mut state).await?;
     register::load(&store, &mut state).await?;
     Ok(Arc::new(Term::new(id, config.clone(), store, tenure, state)))
 }

@@ -108,9 +108,14 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
 async fn accept(host: &Host, blob_store: &BlobStore, mut acceptor: Acceptor) {
     let mut services = JoinSet::new();
     loop {
-        match acceptor.next().await {
+        let call = acceptor.next().await;
+        while services.try_join_next().is_some() {}
+        match call {
+            (Purpose::Probe, connection) => {
+                let serving = trimtab_protocol::probe::serve(host.config.endpoint.clone(), connection);
+                services.spawn(async { drop(serving.await) });
+            }
             (Purpose::Files, connection) => {
-                while services.try_join_next().is_some() {}
                 services.spawn(files::serve(connection, blob_store.clone(), host.files.clone()));
             }
             (Purpose::Control, _) => {}

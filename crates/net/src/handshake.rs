@@ -22,7 +22,7 @@ use super::secret::random_bytes;
 use super::{Connection, ConnectionError, Secret, Stream};
 
 /// Raised whenever two releases could misread each other's messages.
-pub const PROTOCOL_VERSION: u32 = 4;
+pub const PROTOCOL_VERSION: u32 = 5;
 
 const MAGIC: [u8; 8] = *b"trimtab\n";
 const GREETING_BYTES: usize = 45;
@@ -49,6 +49,8 @@ pub enum Purpose {
         /// The dialler only shows that it is waiting, and hangs up.
         knock: bool,
     },
+    /// A test of the path between two hosts, or the leader's request for such tests.
+    Probe,
 }
 
 struct Greeting([u8; GREETING_BYTES]);

@@ -81,10 +81,22 @@ impl Policy for FairShare {
             let reason = grant.reason.map(|reason| reason.to_string());
             (
                 claim.id.clone(),
-                Grant { hosts, reason: reason.or_else(|| too_small_for_its_hosts(&claim.job)) },
+                Grant {
+                    hosts,
+                    min_hosts: self.sizes[&claim.id].min_hosts,
+                    reason: reason.or_else(|| too_small_for_its_hosts(&claim.job)),
+                },
             )
         });
         grants.collect()
+    }
+
+    fn snapshot(&self) -> serde_json::Value {
+        serde_json::to_value(self.scheduler.usage()).expect("plain data always encodes")
+    }
+
+    fn restore(&mut self, snapshot: serde_json::Value) {
+        self.scheduler = Scheduler::resuming(serde_json::from_value(snapshot).unwrap_or_default());
     }
 }
 

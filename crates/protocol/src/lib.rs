@@ -7,6 +7,7 @@
 
 mod messages;
 mod platform;
+pub mod probe;
 pub mod watchdog;
 
 pub use messages::*;

@@ -8,10 +8,10 @@ use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol::HostInfo;
 use trimtab_train::StepRecord;
 
-use crate::record::{DesiredState, Submission};
+use crate::record::{DesiredState, Recovery, Submission};
 use crate::term::State;
 use crate::term::host::HostEntry;
-use crate::term::job::{Copies, JobEntry, Recovery};
+use crate::term::job::{Copies, JobEntry};
 
 const NOT_KNOWN_CURRENT: &str = "the hosts that could confirm its saved step are away, and it may have saved more; bring them \
                          back, or forget those that are gone for good";
@@ -69,7 +69,7 @@ pub struct JobView {
     pub latest: Option<Arc<StepRecord>>,
     /// How safe its files are, once this leader has looked.
     pub copies: Option<Copies>,
-    /// The interruptions that this leader has seen, oldest first.
+    /// The latest interruptions, oldest first. The last eight outlast a change of leader.
     pub recoveries: Vec<Recovery>,
 }
 
@@ -180,8 +180,13 @@ pub(crate) fn host(id: &HostId, host: &HostEntry, now: Instant) -> HostView {
     let session = host.session.as_ref();
     let job =
         session.and_then(|session| session.generation.as_ref()).map(|(generation, _)| generation.job.clone());
-    let doubt =
-        host.backoff.doubt(now).map(|(until, why)| format!("{why}; for {} s more", (until - now).as_secs()));
+    let doubt = host.backoff.doubt(now).map(|(until, why)| match &host.backoff.dead_links[..] {
+        [] => format!("{why}; for {} s more", (until - now).as_secs()),
+        peers => {
+            let peers: Vec<&str> = peers.iter().map(HostId::as_str).collect();
+            format!("{why} ({}); it is used again once it can", peers.join(", "))
+        }
+    });
     let state = match session {
         _ if host.drained => HostState::Drained,
         None => HostState::Down,

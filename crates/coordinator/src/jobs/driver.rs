@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::{HostId, JobId};
@@ -14,12 +14,13 @@ use trimtab_train::StepRecord;
 
 use crate::election::store::Deposed;
 use crate::jobs::generation::{Ending, Generation};
+use crate::jobs::links::{self, Investigation};
 use crate::jobs::schedule::reschedule;
-use crate::jobs::{blame, records};
+use crate::jobs::{blame, records, recoveries};
 use crate::record::{DesiredState, JobRecord, Saved};
 use crate::register;
 use crate::term::Term;
-use crate::term::job::Recovery;
+use crate::term::job::Interruption;
 
 /// After the first report of a fault, how long to wait for others, or for the loss that explains it.
 const REPORT_WINDOW: Duration = Duration::from_millis(500);
@@ -32,7 +33,8 @@ const REFUSALS_MAX: u32 = 8;
 /// Speeds are noisy while a generation warms up.
 const SPEED_SETTLES_AFTER: Duration = Duration::from_secs(20);
 const RECENT_RECORDS: usize = 128;
-const RECOVERIES_KEPT: usize = 100;
+/// A spare that passes its probes this soon saves the job a second restart.
+const JOINING_WAIT_MAX: Duration = Duration::from_secs(1);
 
 struct Driver {
     term: Arc<Term>,
@@ -40,18 +42,23 @@ struct Driver {
     /// Generations that have failed since the last saved step, and how many of those refused a step.
     failures: u32,
     refusals: u32,
-    /// What interrupted the job, and when, until it saves a step again.
-    interruption: Option<(String, Instant)>,
+    investigation: Investigation,
 }
 
 /// Runs `job` for as long as it has hosts.
 pub(crate) async fn drive(term: Arc<Term>, job: JobId) -> Result<(), Deposed> {
     let turn = term.with_job(&job, |entry| entry.live.turn.clone());
     let _turn = turn.lock().await;
-    let mut driver =
-        Driver { term: term.clone(), job: job.clone(), failures: 0, refusals: 0, interruption: None };
+    let mut driver = Driver {
+        term: term.clone(),
+        job: job.clone(),
+        failures: 0,
+        refusals: 0,
+        investigation: Investigation::default(),
+    };
     loop {
         reschedule(&term);
+        driver.await_joining_hosts().await;
         let has_hosts = term.with_job(&job, |entry| {
             entry.live.driven = !entry.live.grant.is_empty();
             entry.live.driven
@@ -76,6 +83,12 @@ pub(crate) async fn drive(term: Arc<Term>, job: JobId) -> Result<(), Deposed> {
 }
 
 impl Driver {
+    async fn await_joining_hosts(&self) {
+        let (mut changes, deadline) = (self.term.control.subscribe(), Instant::now() + JOINING_WAIT_MAX);
+        let is_waiting = || !links::unverified(&self.term.state.lock(), &self.job).is_empty();
+        while is_waiting() && timeout_at(deadline, changes.changed()).await.is_ok() {}
+    }
+
     /// Commits the generation's steps until something ends it.
     async fn watch(&mut self, generation: &mut Generation) -> Result<Ending, Deposed> {
         let mut changes = self.term.control.subscribe();
@@ -118,11 +131,18 @@ impl Driver {
         record: StepRecord,
     ) -> Result<bool, Deposed> {
         let step = manifest.step;
+        let interruption = self.term.with_job(&self.job, |entry| entry.live.interruption.clone());
+        let recovery = interruption.map(|interruption| {
+            interruption.ended_by(&record, generation.resumed_step_saved_at, generation.members.len())
+        });
         let advance = |now: Option<&JobRecord>| {
             let is_next =
                 |now: &&JobRecord| now.generation == generation.id.number && now.saved_step() + 1 == step;
             let mut next = now.filter(|now| is_next(now) || planted(Bug::NoFencing))?.clone();
             next.saved = Some(Saved { manifest, digest: record.digest.clone() });
+            if let Some(recovery) = recovery.clone() {
+                push_bounded(&mut next.recoveries, recovery, recoveries::STORED_MAX);
+            }
             Some(next)
         };
         if !records::update(&self.term, &self.job, advance).await? {
@@ -139,16 +159,11 @@ impl Driver {
             state.apply(&self.job, verdict);
         }
         let entry = state.job(&self.job);
-        (self.failures, self.refusals) = (0, 0);
+        (self.failures, self.refusals, self.investigation) = (0, 0, Investigation::default());
         (entry.live.trouble, entry.live.awaits_first_step) = (None, false);
-        if let Some((cause, since)) = self.interruption.take() {
-            let (at, seconds, hosts) =
-                (record.saved_at, (now - since).as_secs_f64(), generation.members.len());
-            push_bounded(
-                &mut entry.live.recoveries,
-                Recovery { step, at, cause, seconds, hosts },
-                RECOVERIES_KEPT,
-            );
+        if let Some(recovery) = recovery {
+            entry.live.interruption = None;
+            push_bounded(&mut entry.live.recoveries, recovery, recoveries::REMEMBERED_MAX);
         }
         push_bounded(&mut entry.live.recent, Arc::new(record), RECENT_RECORDS);
         let (commit_ack, goes_on) =
@@ -167,11 +182,16 @@ impl Driver {
             Ending::Dismissed => return Ok(()),
             Ending::Unformed(why) => (why, false),
             Ending::Lost(hosts) => (self.count_losses(&hosts), false),
-            Ending::Faults(faults) => self.judge(&faults),
+            Ending::Faults(faults) => {
+                self.investigate_links(&faults).await;
+                self.judge(&faults)
+            }
         };
         tracing::warn!(job = %self.job, "the generation ended: {cause}");
         self.failures += 1;
-        self.interruption.get_or_insert((cause.clone(), Instant::now()));
+        self.term.with_job(&self.job, |entry| {
+            entry.live.interruption.get_or_insert_with(|| Interruption::now(cause.clone()));
+        });
         if fatal {
             let fail = |now: Option<&JobRecord>| {
                 Some(now.filter(|now| now.wants_hosts())?.with_desired_state(DesiredState::Fail(cause)))
@@ -182,6 +202,14 @@ impl Driver {
         }
         self.term.announce();
         Ok(())
+    }
+
+    async fn investigate_links(&mut self, faults: &[(HostId, Fault)]) {
+        let reported = blame::failed_links(faults, self.failures > 0);
+        if !reported.is_empty() {
+            let hosts = self.term.with_job(&self.job, |entry| entry.live.grant.clone());
+            self.investigation.run(&self.term, &hosts, &reported).await;
+        }
     }
 
     fn count_losses(&self, lost: &[HostId]) -> String {
@@ -203,9 +231,7 @@ impl Driver {
     /// The likeliest cause, and whether it is the end of the job.
     fn judge(&mut self, faults: &[(HostId, Fault)]) -> (String, bool) {
         let state = &mut *self.term.state.lock();
-        let hosts = state.jobs[&self.job].live.grant.len();
-        let offences = |id: &HostId| state.hosts.get(id).map_or(0, |host| host.backoff.offences());
-        for verdict in blame::judge(faults, hosts, self.failures > 0, offences) {
+        for verdict in blame::judge(faults) {
             state.apply(&self.job, verdict);
         }
         let weight = |(_, fault): &&(HostId, Fault)| match fault {

@@ -15,9 +15,9 @@ use crate::election::store::Deposed;
 use crate::jobs::assign::assignments;
 use crate::jobs::blame::Verdict;
 use crate::jobs::ranks::in_rank_order;
-use crate::jobs::records;
 use crate::jobs::restore::{Restored, restore};
 use crate::jobs::schedule::offers;
+use crate::jobs::{records, recoveries};
 use crate::record::JobRecord;
 use crate::term::host::HostEntry;
 use crate::term::{State, Term};
@@ -46,6 +46,8 @@ pub(crate) struct Generation {
     pub sessions: BTreeMap<HostId, u64>,
     pub inbox: mpsc::Receiver<(HostId, Report)>,
     pub began: Instant,
+    /// When the step that it starts from was saved, in Unix seconds.
+    pub resumed_step_saved_at: Option<f64>,
 }
 
 impl Generation {
@@ -76,11 +78,17 @@ impl Generation {
         // What fenced generations left unsaved can never be committed, and may be what fills a disk.
         let unsaved = |file: &&FileId| file.kind != Kind::Submission && file.step > record.saved_step();
         inventory.remove(inventory.files(job).filter(unsaved).collect()).await;
-        Ok(Self::start(term, &restored, GenerationId { job: job.clone(), number }))
+        let saved_at = recoveries::saved_at(term, job, &restored).await;
+        Ok(Self::start(term, &restored, GenerationId { job: job.clone(), number }, saved_at))
     }
 
     /// Sends the assignments. The lock is held throughout, so they match the grant of this instant.
-    fn start(term: &Term, restored: &Restored, id: GenerationId) -> Result<Self, Ending> {
+    fn start(
+        term: &Term,
+        restored: &Restored,
+        id: GenerationId,
+        resumed_step_saved_at: Option<f64>,
+    ) -> Result<Self, Ending> {
         let (state, now) = (&mut *term.state.lock(), Instant::now());
         let grant = state.jobs[&id.job].live.grant.clone();
         let members = in_rank_order(&id.job, &grant, |host| state.hosts.get(host)?.last_rank.as_ref());
@@ -128,7 +136,7 @@ impl Generation {
         let live = &mut state.job(&id.job).live;
         (live.involved, live.awaits_first_step) = (sessions.keys().cloned().collect(), true);
         tracing::info!(job = %id.job, generation = id.number, hosts = members.len(), "starting after step {}", restored.record.saved_step());
-        Ok(Self { id, grant, members, manifest_holders, sessions, inbox, began: now })
+        Ok(Self { id, grant, members, manifest_holders, sessions, inbox, began: now, resumed_step_saved_at })
     }
 
     /// Why it cannot go on with the hosts and the job as they are now, if it cannot.

@@ -2,14 +2,18 @@
 //!
 //! [`run`] starts one `driver` task for each job that `schedule` has granted hosts. The driver calls `restore` to
 //! find the saved step, starts a `generation` with the help of `ranks` and `assign`, commits its steps through
-//! `records`, and asks `blame` whom to leave out when the generation fails.
+//! `records`, and asks `blame` whom to leave out when the generation fails, or `links` if a link was the cause.
+//! `recoveries` notes what that cost, and `handover` passes the grants on to the next leader.
 
 mod assign;
 pub(crate) mod blame;
 mod driver;
 mod generation;
+pub(crate) mod handover;
+mod links;
 mod ranks;
 pub(crate) mod records;
+mod recoveries;
 pub(crate) mod restore;
 pub(crate) mod schedule;
 mod verdict;
@@ -21,6 +25,8 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+use trimtab_checkpoint::JobId;
+
 use crate::election::store::Deposed;
 use crate::jobs::schedule::reschedule;
 use crate::term::Term;
@@ -29,23 +35,39 @@ const TICK: Duration = Duration::from_millis(250);
 /// Hosts tend to come and go together, and one decision serves them all.
 const SETTLE: Duration = Duration::from_millis(10);
 
-/// Keeps grants current, and a driver running for each.
+/// Runs the jobs until the term ends.
 pub(crate) async fn run(term: &Arc<Term>) -> Result<Infallible, Deposed> {
+    futures::try_join!(follow_policy(term), links::recheck(term), handover::keep(term))
+        .map(|(never, ..)| never)
+}
+
+/// Keeps grants current, a driver running for each, and probes running for the hosts that are to join one.
+async fn follow_policy(term: &Arc<Term>) -> Result<Infallible, Deposed> {
     let mut changes = term.control.subscribe();
-    let mut drivers = JoinSet::new();
+    let mut tasks = JoinSet::new();
     loop {
         reschedule(term);
         for (id, entry) in &mut term.state.lock().jobs {
             if !entry.live.grant.is_empty() && !entry.live.driven {
                 entry.live.driven = true;
-                drivers.spawn(driver::drive(term.clone(), id.clone()));
+                tasks.spawn(driver::drive(term.clone(), id.clone()));
             }
         }
-        while let Some(ended) = drivers.try_join_next() {
+        start_probes(term, &mut tasks);
+        while let Some(ended) = tasks.try_join_next() {
             ended.map_err(|_panic| term.depose())??;
         }
         if timeout(TICK, changes.changed()).await.is_ok() {
             sleep(SETTLE).await;
         }
+    }
+}
+
+fn start_probes(term: &Arc<Term>, tasks: &mut JoinSet<Result<(), Deposed>>) {
+    let state = &mut *term.state.lock();
+    let is_due = |id: &&JobId| !state.jobs[*id].live.is_probing && !links::unverified(state, id).is_empty();
+    for id in state.jobs.keys().filter(is_due).cloned().collect::<Vec<_>>() {
+        state.job(&id).live.is_probing = true;
+        tasks.spawn(links::verify_joining(term.clone(), id));
     }
 }

@@ -23,9 +23,10 @@ fn key(id: &JobId) -> String {
 pub(crate) async fn load(store: &TermStore) -> Result<BTreeMap<JobId, JobEntry>, MetaStoreError> {
     let mut jobs = BTreeMap::new();
     for (key, stored) in store.inner.list(KEY_PREFIX).await? {
-        match (key[KEY_PREFIX.len()..].parse(), serde_json::from_slice(&stored)) {
+        match (key[KEY_PREFIX.len()..].parse(), serde_json::from_slice::<JobRecord>(&stored)) {
             (Ok(id), Ok(record)) => {
-                jobs.insert(id, JobEntry { record, live: Live::default() });
+                let live = Live { recoveries: record.recoveries.clone(), ..Live::default() };
+                jobs.insert(id, JobEntry { record, live });
                 store.expect(&key, Some(stored));
             }
             _ => {

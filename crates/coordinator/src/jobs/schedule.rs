@@ -1,15 +1,22 @@
 //! Asking the policy who runs where, and starting a driver for each job that has hosts.
 //!
-//! Invariant: whatever the policy answers, no host is granted to two jobs, and no job gets a host that
-//! was not offered or fewer hosts than it can run on.
+//! Invariants, whatever the policy answers:
+//! - No host is granted to two jobs, and no job gets a host that was not offered or fewer hosts than it can run on.
+//! - A job that can run on the hosts that it has gets a new one only after `links` has verified it.
+//! - While the pool gathers around a new leader, no job takes the hosts that another had under the last.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tokio::time::Instant;
-use trimtab_checkpoint::HostId;
+use trimtab_checkpoint::{HostId, JobId};
 
 use crate::policy::{Claim, Grant, Offer};
+use crate::term::job::Live;
 use crate::term::{State, Term};
+
+/// How long a new leader keeps a job's hosts for it while some of them are yet to report.
+const RESERVED_FOR: Duration = Duration::from_secs(15);
 
 /// Brings the grants up to date.
 pub(crate) fn reschedule(term: &Term) {
@@ -23,25 +30,62 @@ pub(crate) fn reschedule(term: &Term) {
     let claims = claims(state, &free, now);
     let mut grants = state.policy.decide(now - term.began, &claims, &offers);
 
+    let reserved = reserve_inherited_hosts(state, &claims, now);
+
     let mut changed = false;
     for (id, entry) in &mut state.jobs {
-        let Grant { mut hosts, reason } = grants.remove(id).unwrap_or_default();
-        hosts.retain(|host| free.remove(host));
+        let Grant { mut hosts, min_hosts, reason } = grants.remove(id).unwrap_or_default();
+        hosts.retain(|host| reserved.get(host).is_none_or(|owner| owner == id) && free.remove(host));
         hosts.sort();
         let job = &entry.record.submission.job;
-        if hosts.len() < job.min_hosts() || offers.len() < job.spec.save.copies {
+        let min_hosts = min_hosts.max(job.min_hosts());
+        if hosts.len() < min_hosts || offers.len() < job.spec.save.copies {
             hosts.clear();
         }
         entry.live.note = reason;
-        // Hosts that keep coming back must not end each generation before it has saved a step.
-        let only_grows = entry.live.grant.iter().all(|host| hosts.binary_search(host).is_ok());
-        if hosts != entry.live.grant && !(only_grows && entry.live.awaits_first_step) {
-            (entry.live.grant, changed) = (hosts, true);
+        changed |= move_toward(&mut entry.live, hosts, min_hosts);
+        if !entry.record.wants_hosts() {
+            entry.live.interruption = None;
+        }
+        if entry.live.inherited.first().is_some_and(|host| reserved.get(host) != Some(id)) {
+            entry.live.inherited.clear();
         }
     }
     if changed {
         term.announce();
     }
+}
+
+/// The hosts that are still kept for the jobs that had them under the last leader. Once a job can claim all of its own,
+/// they are like any that a job holds.
+fn reserve_inherited_hosts(state: &mut State, claims: &[Claim], now: Instant) -> BTreeMap<HostId, JobId> {
+    let mut reserved = BTreeMap::new();
+    if now < *state.reserved_until.get_or_insert(now + RESERVED_FOR) {
+        for (id, entry) in state.jobs.iter().filter(|(_, entry)| entry.record.wants_hosts()) {
+            let held = claims.iter().find(|claim| claim.id == *id).map_or(&[][..], |claim| &claim.held);
+            if entry.live.inherited.iter().any(|host| held.binary_search(host).is_err()) {
+                reserved.extend(entry.live.inherited.iter().map(|host| (host.clone(), id.clone())));
+            }
+        }
+    }
+    reserved
+}
+
+/// Takes a job as far toward the sorted `hosts` as it may go now, and says whether anything changed.
+fn move_toward(live: &mut Live, hosts: Vec<HostId>, min_hosts: usize) -> bool {
+    let is_incumbent = |host: &HostId| live.incumbents().binary_search(host).is_ok();
+    let is_verified = |host: &HostId| live.joining.get(host) == Some(&true);
+    // Hosts that keep coming back must not end each generation before it has saved a step.
+    let must_wait = live.awaits_first_step && live.grant.iter().all(|host| hosts.binary_search(host).is_ok());
+    let is_ready = |host: &HostId| is_incumbent(host) || is_verified(host) && !must_wait;
+    // A job that cannot run without its new hosts has nothing to lose by trying them.
+    let can_do_without = hosts.iter().filter(|host| is_ready(host)).count() >= min_hosts;
+    let (grant, joining): (Vec<_>, Vec<_>) =
+        hosts.into_iter().partition(|host| is_ready(host) || !can_do_without);
+    let joining = joining.into_iter().map(|host| (host.clone(), is_verified(&host))).collect();
+    let changed = grant != live.grant || joining != live.joining;
+    (live.grant, live.joining) = (grant, joining);
+    changed
 }
 
 /// The trusted hosts, and as few doubted ones as keep a job from stalling for want of hosts.
@@ -74,13 +118,15 @@ fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<C
         live.avoid.retain(|_, (until, _)| now < *until);
         if record.wants_hosts() && live.is_current && live.blocked.is_none() {
             let usable = |host: &&HostId| offered.contains(host) && !live.avoid.contains_key(host);
+            let held: BTreeSet<&HostId> =
+                live.grant.iter().chain(live.joining.keys()).chain(&live.inherited).collect();
             claims.push(Claim {
                 id: id.clone(),
                 user: record.submission.user.clone(),
                 job: record.submission.job.clone(),
                 submitted_at: record.submission.submitted_at,
                 saved_step: record.saved_step(),
-                held: live.grant.iter().filter(usable).cloned().collect(),
+                held: held.into_iter().filter(usable).cloned().collect(),
                 avoid: live.avoid.keys().cloned().collect(),
             });
         }

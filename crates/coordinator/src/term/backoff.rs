@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use tokio::time::Instant;
+use trimtab_checkpoint::HostId;
 
 const FLAP_PENALTY: Duration = Duration::from_secs(1);
 const PENALTY_MAX: Duration = Duration::from_secs(600);
@@ -20,6 +21,8 @@ pub(crate) struct Backoff {
     offences: u32,
     trusted_from: Option<Instant>,
     why: String,
+    /// Hosts that it cannot reach. It is doubted for as long as there are any. See `jobs/links`.
+    pub dead_links: Vec<HostId>,
 }
 
 impl Backoff {
@@ -51,8 +54,11 @@ impl Backoff {
         }
     }
 
-    /// Until when it is doubted and why, if it is.
+    /// Until when it is doubted and why, if it is. Nobody knows when a dead link will work, so that counts as longest.
     pub fn doubt(&self, now: Instant) -> Option<(Instant, &str)> {
+        if !self.dead_links.is_empty() {
+            return Some((now + PENALTY_MAX, "it cannot reach some other hosts"));
+        }
         self.trusted_from.filter(|from| now < *from).map(|from| (from, self.why.as_str()))
     }
 

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use trimtab_checkpoint::HostId;
 use trimtab_train::StepRecord;
 
-use crate::record::JobRecord;
+use crate::record::{JobRecord, Recovery};
 
 /// A job as the leader knows it.
 pub(crate) struct JobEntry {
@@ -25,6 +25,12 @@ pub(crate) struct Live {
     pub turn: Arc<tokio::sync::Mutex<()>>,
     /// The hosts that it should be running on, sorted.
     pub grant: Vec<HostId>,
+    /// Further hosts that the policy has given it, and whether the links of each have been verified.
+    pub joining: BTreeMap<HostId, bool>,
+    /// Whether a task is probing those links.
+    pub is_probing: bool,
+    /// The hosts that it had under the last leader, while they are reserved for it.
+    pub inherited: Vec<HostId>,
     /// The scheduler's reason for giving it less than it wants.
     pub note: Option<String>,
     /// Whether a task is forming generations for it.
@@ -47,9 +53,17 @@ pub(crate) struct Live {
     /// The newest records, in order and with no gaps.
     pub recent: VecDeque<Arc<StepRecord>>,
     pub recoveries: VecDeque<Recovery>,
+    pub interruption: Option<Interruption>,
     pub pins: Vec<(u64, Weak<()>)>,
     /// When this term wrote its record, until the store has been seen to keep it.
     pub written_at: Option<Instant>,
+}
+
+impl Live {
+    /// The hosts that are known to work together for it, sorted.
+    pub fn incumbents(&self) -> &[HostId] {
+        if self.grant.is_empty() { &self.inherited } else { &self.grant }
+    }
 }
 
 /// Keeps every file of one saved step on the disks while it lives.
@@ -84,17 +98,15 @@ pub struct Copies {
     pub lost: Option<String>,
 }
 
-/// One interruption of a job.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
-pub struct Recovery {
-    /// The first step saved after it.
-    pub step: u64,
-    /// When that was, in Unix seconds.
-    pub at: f64,
-    /// What went wrong.
+/// The first thing that has gone wrong since a job's last saved step.
+#[derive(Clone)]
+pub(crate) struct Interruption {
     pub cause: String,
-    /// From noticing it to that step.
-    pub seconds: f64,
-    /// The hosts that the job went on with.
-    pub hosts: usize,
+    pub noticed_at: Instant,
+}
+
+impl Interruption {
+    pub fn now(cause: String) -> Self {
+        Self { cause, noticed_at: Instant::now() }
+    }
 }

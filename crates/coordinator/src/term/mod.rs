@@ -36,6 +36,8 @@ pub(crate) struct State {
     pub policy: Box<dyn Policy>,
     /// Counts the hosts' connections, to tell a host that has come back from one that never left.
     pub sessions: u64,
+    /// When the hosts that jobs had under the last leader stop being reserved for them. Set by the first decision.
+    pub reserved_until: Option<Instant>,
     pub register: Register,
     /// Whether the hosts that this store has never known are too few to have every copy of a submission.
     pub knows_every_job: bool,
@@ -49,6 +51,7 @@ impl State {
             jobs: BTreeMap::new(),
             policy: (config.policy)(),
             sessions: 0,
+            reserved_until: None,
             register: Register::new(memory.clone()),
             knows_every_job: config.expected_hosts < 2,
         }

@@ -30,7 +30,11 @@ struct EveryHost;
 impl Policy for EveryHost {
     fn decide(&mut self, _: Duration, claims: &[Claim], offers: &[Offer]) -> BTreeMap<JobId, Grant> {
         let hosts = offers.iter().map(|offer| offer.id.clone()).collect();
-        claims.first().map(|claim| (claim.id.clone(), Grant { hosts, reason: None })).into_iter().collect()
+        claims
+            .first()
+            .map(|claim| (claim.id.clone(), Grant { hosts, ..Grant::default() }))
+            .into_iter()
+            .collect()
     }
 }
 

@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use super::shares::Shares;
 use super::{Claim, Grant};
 
@@ -26,7 +28,11 @@ pub(super) struct History {
     tenures: BTreeMap<String, Tenure>,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+/// Each user's recent use of the pool.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Usage(BTreeMap<String, Account>);
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Account {
     used_host_seconds: f64,
     /// What the user pays for each second, in hosts; 0 while their first job waits.
@@ -44,6 +50,14 @@ struct Tenure {
 }
 
 impl History {
+    pub(super) fn resuming(Usage(accounts): Usage) -> Self {
+        Self { accounts, ..Self::default() }
+    }
+
+    pub(super) fn usage(&self) -> Usage {
+        Usage(self.accounts.clone())
+    }
+
     pub(super) fn observe(&mut self, now: Duration, claims: &[Claim]) {
         let seconds = now.saturating_sub(self.now).as_secs_f64();
         self.now = now;

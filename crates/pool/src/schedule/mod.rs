@@ -7,7 +7,7 @@
 //! - A host is in at most one job, and only in a job that it suits.
 //! - A job has no hosts, or between `min_hosts` and `hosts_wanted`. One with fewer than it wants has a reason.
 //! - A job loses a host only to another job, and only once it has settled since its last change.
-//! - History only tunes fairness. A new leader starts without it, and nothing but fairness suffers.
+//! - History only tunes fairness. A new leader takes up the users' recent use, and nothing but fairness suffers if that is lost.
 
 mod history;
 mod moves;
@@ -19,6 +19,7 @@ mod tests;
 use std::time::Duration;
 
 use self::history::History;
+pub use self::history::Usage;
 pub use self::reason::Reason;
 
 /// A host that can take work.
@@ -92,6 +93,16 @@ pub struct Scheduler {
 }
 
 impl Scheduler {
+    /// A scheduler that carries on from another's [`Scheduler::usage`].
+    pub fn resuming(usage: Usage) -> Self {
+        Self { history: History::resuming(usage) }
+    }
+
+    /// Each user's recent use, which decides whose turn it is.
+    pub fn usage(&self) -> Usage {
+        self.history.usage()
+    }
+
     /// One grant for each claim. `claims` are oldest first, and `now` never goes back.
     pub fn decide(&mut self, now: Duration, claims: &[Claim], hosts: &[Host]) -> Vec<Grant> {
         self.history.observe(now, claims);

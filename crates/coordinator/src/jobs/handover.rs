@@ -1,0 +1,83 @@
+//! What a leader leaves in the store so that the next one carries on with the same schedule.
+//!
+//! Invariants:
+//! - The record is only a hint. It may be missing, old or written by a deposed leader, and then some jobs change hosts.
+//! - It is written when a grant changes and otherwise twice a minute, never for each step.
+
+use std::{collections::BTreeMap, convert::Infallible, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+use trimtab_checkpoint::{HostId, JobId};
+use trimtab_metastore::{MetaStore, MetaStoreError};
+
+use crate::election::store::Deposed;
+use crate::term::job::Interruption;
+use crate::term::{State, Term};
+
+const KEY: &str = "schedule";
+const POLL: Duration = Duration::from_millis(500);
+/// Users' recent use changes all the time, and slowly.
+const POLICY_SAVED_EVERY: Duration = Duration::from_secs(30);
+
+#[derive(Default, Serialize, Deserialize)]
+struct Handover {
+    jobs: BTreeMap<JobId, Running>,
+    policy: serde_json::Value,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Running {
+    hosts: Vec<HostId>,
+    /// What has kept it from saving a step, if anything.
+    interruption: Option<String>,
+}
+
+impl Handover {
+    fn of(state: &State) -> Self {
+        let running = state.jobs.iter().filter_map(|(id, entry)| {
+            let hosts = entry.live.incumbents().to_vec();
+            let interruption =
+                entry.live.interruption.as_ref().map(|interruption| interruption.cause.clone());
+            (!hosts.is_empty() || interruption.is_some())
+                .then(|| (id.clone(), Running { hosts, interruption }))
+        });
+        Self { jobs: running.collect(), policy: state.policy.snapshot() }
+    }
+}
+
+/// Takes up what the last leader left. The jobs must have been loaded.
+pub(crate) async fn load(store: &dyn MetaStore, state: &mut State) -> Result<(), MetaStoreError> {
+    let stored = store.get(KEY).await?.and_then(|bytes| serde_json::from_slice(&bytes).ok());
+    let Handover { jobs, policy } = stored.unwrap_or_default();
+    state.policy.restore(policy);
+    for (id, Running { hosts, interruption }) in jobs {
+        if let Some(entry) = state.jobs.get_mut(&id).filter(|entry| entry.record.wants_hosts()) {
+            let cause = interruption.unwrap_or_else(|| "the leading server was restarted or replaced".into());
+            (entry.live.inherited, entry.live.interruption) = (hosts, Some(Interruption::now(cause)));
+        }
+    }
+    Ok(())
+}
+
+/// Keeps the record current.
+pub(super) async fn keep(term: &Term) -> Result<Infallible, Deposed> {
+    let (mut written, mut written_at) = (Handover::of(&term.state.lock()), Instant::now());
+    loop {
+        sleep(POLL).await;
+        let current = Handover::of(&term.state.lock());
+        let policy_is_due = current.policy != written.policy && written_at.elapsed() >= POLICY_SAVED_EVERY;
+        // A store that does not answer is the election's concern.
+        if (current.jobs != written.jobs || policy_is_due)
+            && write(&*term.config.store, &current).await == Ok(true)
+        {
+            (written, written_at) = (current, Instant::now());
+        }
+    }
+}
+
+async fn write(store: &dyn MetaStore, handover: &Handover) -> Result<bool, MetaStoreError> {
+    let (old, new) =
+        (store.get(KEY).await?, serde_json::to_vec(handover).expect("plain data always encodes"));
+    store.swap(KEY, old.as_deref(), Some(&new)).await
+}

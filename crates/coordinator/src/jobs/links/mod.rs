@@ -1,0 +1,174 @@
+//! Keeping jobs off links between hosts that do not work.
+//!
+//! Any two hosts of a job may have to talk, so the leader has hosts probe each other on three occasions: before hosts
+//! join a job that can run without them, after a job has met a dead link, and while a host is left out for one.
+//!
+//! Invariants:
+//! - A job that can go on is never stopped for a host that has not been seen to reach all its other hosts.
+//! - A host with a dead link is left out until a probe shows that the link works, or until the other end is gone or is
+//!   left out itself. Like any host in doubt, it still serves files, and trains if a job cannot run without it.
+//! - A wrong result costs time and nothing else. Results end with the term, and the next leader probes for itself.
+
+mod cover;
+mod sweep;
+
+use std::{cmp::Reverse, collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+use trimtab_checkpoint::{HostId, JobId};
+
+use self::{
+    cover::{Cover, DeadLinks},
+    sweep::{Sweep, Timeout},
+};
+use crate::election::store::Deposed;
+use crate::jobs::schedule::reschedule;
+use crate::term::{State, Term};
+
+/// A link can pass every probe and still fail in use. Finding that out again costs every host of the job a whole
+/// timeout, and doing without one host costs only its share. So the larger the job, the longer the wait.
+const PENALTY_PER_HOST: Duration = Duration::from_secs(2);
+const PENALTY_MIN: Duration = Duration::from_secs(20);
+const RECHECK_PAUSE: Duration = Duration::from_secs(2);
+/// Bounds the cost of rechecking. Once these work, any others are found before the host joins a running job.
+const DEAD_LINKS_KEPT_PER_HOST: usize = 8;
+
+/// Whether a result would leave out so many hosts that slow probes are a likelier cause than dead links.
+fn is_implausible(cover: &Cover, sweep: &Sweep) -> bool {
+    cover.len() > sweep.host_count().div_ceil(4)
+}
+
+/// The hosts that `job` has been granted, and that need a probe before it may use them.
+pub(super) fn unverified(state: &State, job: &JobId) -> Vec<HostId> {
+    let has_hope = |id: &HostId| state.hosts.get(id).is_some_and(|host| host.backoff.dead_links.is_empty());
+    let joining = state.jobs[job].live.joining.iter();
+    joining.filter(|(id, verified)| !**verified && has_hope(id)).map(|(id, _)| id.clone()).collect()
+}
+
+/// Probes the links between a job's new hosts and all its hosts, while it trains on. Each new host is then either
+/// verified or left out.
+pub(super) async fn verify_joining(term: Arc<Term>, job: JobId) -> Result<(), Deposed> {
+    let (newcomers, members) = {
+        let state = term.state.lock();
+        let live = &state.jobs[&job].live;
+        let verified = live.joining.iter().filter(|(_, verified)| **verified).map(|(id, _)| id);
+        (unverified(&state, &job), live.grant.iter().chain(verified).cloned().collect::<Vec<_>>())
+    };
+    let sweep = Sweep::of(&term, &newcomers, &members);
+    // The members are known to work together, so it is the newcomers that wait.
+    let among_newcomers = |dead: &DeadLinks| dead.cover(|host| sweep.is_subject(host).then_some(()));
+    let mut cover = among_newcomers(&sweep.run(&term, Timeout::Short).await);
+    if is_implausible(&cover, &sweep) {
+        let dead = sweep.run(&term, Timeout::Long).await;
+        cover = among_newcomers(&dead);
+        // One member that takes no new connections must not keep most of the pool idle.
+        let among_all = dead.cover(|host| Some(sweep.is_subject(host)));
+        if is_implausible(&cover, &sweep) && among_all.len() < cover.len() {
+            cover = among_all;
+        }
+    }
+    {
+        let state = &mut *term.state.lock();
+        leave_out(state, &sweep, &cover);
+        let live = &mut state.job(&job).live;
+        for id in newcomers.iter().filter(|id| sweep.index(id).is_some_and(|host| !cover.contains_key(&host)))
+        {
+            live.joining.entry(id.clone()).and_modify(|verified| *verified = true);
+        }
+        live.is_probing = false;
+    }
+    reschedule(&term);
+    term.announce();
+    Ok(())
+}
+
+/// What a job's driver remembers from one investigation to the next, until a step is saved.
+#[derive(Default)]
+pub(super) struct Investigation {
+    was_inconclusive: bool,
+}
+
+impl Investigation {
+    /// After some links have ended a generation, probes every pair of its `hosts` and leaves out enough of them that no
+    /// dead link remains. The first failure closes all other links, so `reported` is rarely complete.
+    pub async fn run(&mut self, term: &Term, hosts: &[HostId], reported: &[(HostId, HostId)]) {
+        let ends = reported.iter().flat_map(|(reporter, peer)| [reporter, peer]);
+        let hosts: Vec<HostId> =
+            hosts.iter().chain(ends).collect::<BTreeSet<_>>().into_iter().cloned().collect();
+        let sweep = Sweep::of(term, &hosts, &[]);
+        let timeout = if self.was_inconclusive { Timeout::Long } else { Timeout::Short };
+        let found = sweep.run(term, timeout).await;
+
+        // The ends of a link take turns at being left out, in case the fault is one that probes cannot see.
+        let offences: Vec<u32> = {
+            let state = term.state.lock();
+            let of = |host| state.hosts.get(sweep.id(host)).map_or(0, |host| host.backoff.offences());
+            (0..sweep.host_count()).map(of).collect()
+        };
+        let reported: Vec<(usize, usize)> = reported
+            .iter()
+            .filter_map(|(reporter, peer)| sweep.index(reporter).zip(sweep.index(peer)))
+            .collect();
+        let with_reported = |mut dead: DeadLinks| {
+            dead.extend(reported.iter().copied());
+            dead.cover(|host| Some(Reverse(offences[host])))
+        };
+        let mut cover = with_reported(found);
+        self.was_inconclusive = timeout == Timeout::Short && is_implausible(&cover, &sweep);
+        if self.was_inconclusive {
+            cover = with_reported(DeadLinks::default());
+        }
+
+        let (state, now) = (&mut *term.state.lock(), Instant::now());
+        let penalty = PENALTY_PER_HOST.saturating_mul(hosts.len() as u32).max(PENALTY_MIN);
+        for (&host, peers) in &cover {
+            let was_reported = reported.iter().any(|&(reporter, peer)| host == reporter || host == peer);
+            if let Some(entry) = state.hosts.get_mut(sweep.id(host)).filter(|_| was_reported) {
+                entry.backoff.set_aside(now, penalty, format!("its link with {} failed", sweep.id(peers[0])));
+            }
+        }
+        leave_out(state, &sweep, &cover);
+    }
+}
+
+fn leave_out(state: &mut State, sweep: &Sweep, cover: &Cover) {
+    let left_out: BTreeSet<&HostId> = cover.keys().map(|&host| sweep.id(host)).collect();
+    for host in state.hosts.values_mut() {
+        host.backoff.dead_links.retain(|peer| !left_out.contains(peer));
+    }
+    for (&host, peers) in cover {
+        let Some(entry) = state.hosts.get_mut(sweep.id(host)) else { continue };
+        let (count, first) = (peers.len(), sweep.id(peers[0]));
+        tracing::warn!(host = %sweep.id(host), "set aside: it cannot reach {count} of the other hosts, such as {first}");
+        let kept = peers.iter().take(DEAD_LINKS_KEPT_PER_HOST);
+        entry.backoff.dead_links = kept.map(|&peer| sweep.id(peer).clone()).collect();
+    }
+}
+
+/// Probes the dead links for as long as they keep a host out.
+pub(super) async fn recheck(term: &Term) -> Result<Infallible, Deposed> {
+    loop {
+        sleep(RECHECK_PAUSE).await;
+        let left_out: Vec<(HostId, Vec<HostId>)> = {
+            let state = term.state.lock();
+            let hosts = state.hosts.iter().filter(|(_, host)| !host.backoff.dead_links.is_empty());
+            hosts.map(|(id, host)| (id.clone(), host.backoff.dead_links.clone())).collect()
+        };
+        join_all(left_out.iter().map(|(id, peers)| recheck_host(term, id, peers))).await;
+    }
+}
+
+async fn recheck_host(term: &Term, id: &HostId, peers: &[HostId]) {
+    let sweep = Sweep::of(term, std::slice::from_ref(id), peers);
+    if sweep.index(id).is_some()
+        && sweep.run(term, Timeout::Long).await.is_empty()
+        && sweep.index(id).is_some()
+    {
+        tracing::info!(host = %id, "its links work again");
+        if let Some(host) = term.state.lock().hosts.get_mut(id) {
+            host.backoff.dead_links.retain(|peer| !peers.contains(peer));
+        }
+        term.announce();
+    }
+}

@@ -1,0 +1,41 @@
+//! What each fault has cost a job.
+//!
+//! Invariants:
+//! - The cost is the time between two saved steps, as their own records give it. It so includes the time taken to
+//!   notice the fault, and does not depend on which server led.
+//! - The newest recoveries are part of the job's record, and are written by the swap that commits the step after them.
+
+use trimtab_checkpoint::{JobId, saved::history};
+use trimtab_train::StepRecord;
+
+use crate::jobs::restore::Restored;
+use crate::record::Recovery;
+use crate::term::Term;
+use crate::term::job::Interruption;
+
+/// Every commit writes these again, so the store keeps fewer than a leader does.
+pub(super) const STORED_MAX: usize = 8;
+pub(super) const REMEMBERED_MAX: usize = 100;
+
+impl Interruption {
+    /// The recovery that `record` completes. Before a job's first step there is no `previous_saved_at`.
+    pub fn ended_by(self, record: &StepRecord, previous_saved_at: Option<f64>, hosts: usize) -> Recovery {
+        // The two times may come from different hosts' clocks.
+        let gap = previous_saved_at.map(|before| (record.saved_at - before).max(0.0));
+        let seconds = gap.unwrap_or_else(|| self.noticed_at.elapsed().as_secs_f64());
+        Recovery { step: record.step, at: record.saved_at, cause: self.cause, seconds, hosts }
+    }
+}
+
+/// When the step that a job resumes from was saved. Unless this leader committed it, that is read from the disks.
+pub(super) async fn saved_at(term: &Term, job: &JobId, restored: &Restored) -> Option<f64> {
+    let manifest = restored.manifest.as_ref()?;
+    let latest = term.with_job(job, |entry| entry.live.recent.back().cloned());
+    if let Some(latest) = latest.filter(|latest| latest.step == manifest.step) {
+        return Some(latest.saved_at);
+    }
+    let segment = restored.inventory.fetch(&manifest.records.last()?.file).await.ok()?;
+    let record: StepRecord =
+        serde_json::from_slice(&history::entries(segment.bytes().clone()).last()?).ok()?;
+    Some(record.saved_at)
+}
