@@ -39,6 +39,8 @@ const PASS_EVERY: Duration = Duration::from_secs(10);
 const PASS_EVERY_WHILE_UNSAFE: Duration = Duration::from_secs(1);
 /// Long enough for a crashed process to come back with its disk, which spares the copying.
 const PAUSE_BEFORE_PASS: Duration = Duration::from_millis(700);
+/// A host that arrives may be the first in a second rack, and until it has its copies one rack holds them all.
+const PAUSE_AFTER_ARRIVAL: Duration = Duration::from_millis(100);
 /// A running job replaces its state sooner than repair could copy it, unless its steps take this long.
 const STATE_IS_STALE_AFTER: Duration = Duration::from_secs(5);
 /// After this long without a step a job's records are read from the disks, so old jobs cost no memory.
@@ -76,9 +78,11 @@ impl Repairer {
 
     pub async fn run(&mut self) -> Result<Infallible, Deposed> {
         loop {
+            let sessions = self.term.state.lock().sessions;
             let pause = if self.pass().await? { PASS_EVERY } else { PASS_EVERY_WHILE_UNSAFE };
             let _ = timeout(pause, self.term.repair.notified()).await;
-            sleep(PAUSE_BEFORE_PASS).await;
+            let has_arrivals = self.term.state.lock().sessions > sessions;
+            sleep(if has_arrivals { PAUSE_AFTER_ARRIVAL } else { PAUSE_BEFORE_PASS }).await;
         }
     }
 
