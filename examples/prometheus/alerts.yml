@@ -41,6 +41,13 @@ groups:
           summary: "Saved files of job {{ $labels.id }} have too few copies"
           remedy: "Repair needs live hosts with free disk: see `trimtab hosts`."
 
+      - alert: TrimtabHostQuarantined
+        expr: trimtab_hosts{state="quarantined"} > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A host computed wrongly, and the jobs that it helped compute may be spoiled"
+          remedy: "`trimtab hosts` names it, and `trimtab status` marks its jobs. Test it, then drain or readmit it."
+
       - alert: TrimtabPoolDown
         expr: max(up{job="trimtab"}) == 0
         for: 2m

@@ -52,6 +52,11 @@ fn a_fixed_share_of_seeds_passes() {
 }
 
 #[test]
+fn faulty_memory_and_arithmetic_change_no_step_whatever_else_fails() {
+    assert_all_pass(0..60u64, Scenario::with_faulty_hardware);
+}
+
+#[test]
 fn a_seed_replays_exactly_with_other_data_folders_and_neighbours() {
     let other = Simulator::new().unwrap();
     let hashes: Vec<u64> = (0..6).map(|seed| run(seed).trace_hash).collect();

@@ -1,4 +1,4 @@
-//! Planted bugs, which prove that the fault tests can fail.
+//! Planted bugs, which prove that the fault tests can fail, and the hook by which they imitate faulty hardware.
 //!
 //! Without the cargo feature `sabotage`, which only the simulator turns on, [`planted`] is the constant
 //! `false` and nothing can change it. With it, a bug is planted on one thread: the simulator runs a whole
@@ -44,4 +44,21 @@ pub fn planted(bug: Bug) -> bool {
 #[cfg(not(feature = "sabotage"))]
 pub const fn planted(_: Bug) -> bool {
     false
+}
+
+/// Lets a fault test damage what one host computes or holds. The program itself only ever uses [`NO_TAMPERING`].
+pub type Tamper = fn(TamperSite, &mut [u8]);
+
+/// Leaves everything as it is.
+pub const NO_TAMPERING: Tamper = |_, _| ();
+
+/// What is offered to a [`Tamper`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TamperSite {
+    /// Floating-point values that a unit has just computed.
+    UnitResult,
+    /// Weights or optimizer state in memory, once in each step.
+    State,
+    /// The copy of a step's state that waits to be saved.
+    Snapshot,
 }

@@ -15,7 +15,7 @@
 //! | `election` | The leader's lease, and its compare-and-swap writes to the metadata store. |
 //! | `record` | A job's record in the metadata store. |
 //! | `inventory` | Which host holds which file. |
-//! | `register` | Detects a metadata store that was lost or rolled back. |
+//! | `register` | Detects a metadata store that was lost or rolled back, and keeps the users and the quarantined hosts. |
 //! | `term` | What the leader knows of hosts and jobs, and the signals that wake its tasks. |
 //! | `membership` | The connection to each host, and the stored list of hosts. |
 //! | `jobs` | Scheduling, generations, commits, blame, link probes and restore. |
@@ -45,5 +45,6 @@ pub use config::CoordinatorConfig;
 pub use policy::{Claim, Grant, Offer, Policy};
 pub use record::{DesiredState, Recovery, StopMarker, Submission};
 pub use register::accounts::Account;
+pub use register::quarantine::SuspectSteps;
 pub use server::{Role, serve};
 pub use term::job::Copies;

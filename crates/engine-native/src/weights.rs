@@ -79,6 +79,11 @@ pub(crate) struct LayerWeights {
 }
 
 impl DenseWeights {
+    /// Whether the values that are kept as they were loaded still equal those of `parameters`.
+    pub fn matches(&self, parameters: &[f32]) -> bool {
+        self.parameters.iter().zip(parameters).all(|(copy, source)| copy.to_bits() == source.to_bits())
+    }
+
     /// The `hidden` values at `offset` of the dense vector.
     #[inline(always)]
     pub(crate) fn row_at(&self, offset: usize) -> &[f32] {

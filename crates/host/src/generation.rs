@@ -19,7 +19,7 @@ use trimtab_collectives::{Lane, Mesh, MeshError, MeshErrorKind};
 
 use super::{Host, saver::Saver};
 use trimtab_protocol::{Assignment, CommitAck, Crashed, Fault, GenerationId, Platform, Report, Source};
-use trimtab_train::{StepOutput, TrainError, Trainer};
+use trimtab_train::{Checks, StepOutput, TrainError, Trainer};
 
 /// The trainer takes its lanes from this one on.
 const TRAIN_LANE: usize = 0;
@@ -50,8 +50,7 @@ pub(super) async fn run(host: Arc<Host>, assignment: Assignment, line: Line) {
     let (generation, reports) = (line.generation.clone(), line.reports.clone());
     // Peers would notice a panic by the mesh closing, but a job on one host has none.
     if AbortOnDropHandle::new(tokio::spawn(take_part(host, assignment, line))).await.is_err() {
-        let _ =
-            reports.send((generation, Report::Failed(Fault::Refused(Crashed::Panicked.to_string())))).await;
+        let _ = reports.send((generation, Report::Failed(Fault::Panicked))).await;
     }
 }
 
@@ -129,12 +128,13 @@ async fn train(
     chunks: Vec<(u32, Bytes)>,
     computed: mpsc::Sender<Computed>,
 ) -> Result<(), Fault> {
-    let Assignment { job, members, saved_step, .. } = &*assignment;
+    let Assignment { job, members, saved_step, mesh_id, confirm_step, .. } = &*assignment;
     let fault = |error| train_fault(members, error);
     let data = job.open_data().map_err(|error| Fault::Data(error.to_string()))?;
     let saved = (*saved_step > 0).then_some((*saved_step, chunks));
     let mut trainer = Trainer::start(job.clone(), data, lane, threads, saved).await.map_err(fault)?;
     trainer.use_processor_clock(platform.processor_time);
+    trainer.set_checks(Checks { seed: *mesh_id, confirm_step: *confirm_step, tamper: platform.tamper });
 
     let unsaved = Arc::new(Semaphore::new(UNSAVED_STEPS_MAX));
     for _ in *saved_step..job.spec.steps {
@@ -144,7 +144,7 @@ async fn train(
         let output = trainer.step().await.map_err(fault);
         let last = match &output {
             Ok(_) => false,
-            Err(Fault::Diverged(_)) => true,
+            Err(Fault::Diverged { .. }) => true,
             Err(other) => return Err(other.clone()),
         };
         if computed.send((output, permit)).await.is_err() || last {
@@ -154,10 +154,10 @@ async fn train(
     Ok(())
 }
 
-fn blame(host: &Host, crash: Crashed) -> Fault {
+pub(crate) fn blame(host: &Host, crash: Crashed) -> Fault {
     let why = crash.to_string();
     match crash {
-        Crashed::Panicked => Fault::Refused(why),
+        Crashed::Panicked => Fault::Panicked,
         Crashed::Hung(thread) => {
             *host.hung.lock() = thread;
             Fault::Disk(host.config.info.peer.id.clone(), why)
@@ -169,7 +169,12 @@ pub(super) fn train_fault(members: &[Peer], error: TrainError) -> Fault {
     match error {
         TrainError::Mesh(error) => link_fault(members, &error),
         TrainError::Data(_) | TrainError::Job(_) => Fault::Data(error.to_string()),
-        TrainError::Diverged { .. } => Fault::Diverged(error.to_string()),
+        TrainError::Diverged { step, .. } => Fault::Diverged { step, why: error.to_string() },
+        TrainError::Corrupt { rank, what } => Fault::Corrupt(members[rank].id.clone(), what),
+        TrainError::WrongResult { culprit, what } => Fault::WrongResult(members[culprit].id.clone(), what),
+        TrainError::Disputed { step, ranks, what } => {
+            Fault::Disputed { step, hosts: ranks.map(|rank| members[rank].id.clone()), what }
+        }
         TrainError::Refused(why) => Fault::Refused(why),
         other => Fault::Refused(other.to_string()),
     }

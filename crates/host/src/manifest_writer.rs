@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use futures::future::join_all;
 use trimtab_checkpoint::files::{File, FileClient, FileId, Kind};
-use trimtab_checkpoint::saved::{Manifest, Segment, Shard, history};
+use trimtab_checkpoint::saved::{Contribution, Manifest, Segment, Shard, history};
 use trimtab_job::Job;
 
 use trimtab_protocol::{Assignment, Fault, GenerationId};
@@ -42,10 +42,15 @@ impl ManifestWriter {
         let fetched =
             join_all(segments.map(|(id, holders)| files.fetch(id, holders)).collect::<Vec<_>>()).await;
         let fresh = || Manifest::before_first_step(NUMERICS_VERSION, assignment.job.fingerprint());
+        let mut manifest = head.map_or_else(fresh, |head| head.manifest.clone());
+        for (member, &times_quarantined) in assignment.members.iter().zip(&assignment.times_quarantined) {
+            let joined = Contribution { after_step: manifest.step, times_quarantined };
+            manifest.contributors.entry(member.id.clone()).or_insert(joined);
+        }
         Self {
             job: assignment.job.clone(),
             generation: assignment.generation.clone(),
-            manifest: head.map_or_else(fresh, |head| head.manifest.clone()),
+            manifest,
             manifest_id: head.map(|head| head.id.clone()),
             open: fetched
                 .into_iter()

@@ -20,7 +20,7 @@ use trimtab_collectives::Lane;
 
 use super::{
     Host,
-    generation::{Line, link_fault, train_fault},
+    generation::{Line, blame, link_fault, train_fault},
     manifest_writer::ManifestWriter,
     retention::Retention,
 };
@@ -126,7 +126,7 @@ impl<'a> Saver<'a> {
         let job = job.clone();
         let closing = async move { train::close_books(&job, summary, &ids, reports) };
         let closed = self.host.config.platform.compute(closing).await;
-        let closed = closed.map_err(|crash| Fault::Refused(crash.to_string()))?;
+        let closed = closed.map_err(|crash| blame(self.host, crash))?;
         let (mut record, ledger) = closed.map_err(|error| train_fault(members, error))?;
         record.saved_at = (self.host.config.platform.unix_time_s)();
         let entry =
@@ -158,7 +158,7 @@ impl<'a> Saver<'a> {
         let write = |packed: Result<(Shard, File), ChangedChunk>| async move {
             let (shard, file) = packed.map_err(|ChangedChunk(index)| {
                 let chunk = Pieces::of(job).describe(index);
-                Fault::Refused(format!("{chunk} changed in this host's memory while it waited to be saved"))
+                self.corrupt(format!("the snapshot of {chunk}"))
             })?;
             // The benchmark's build, which shows what saving costs, keeps only records and manifests.
             if !cfg!(feature = "no-save") {
@@ -169,10 +169,15 @@ impl<'a> Saver<'a> {
         stream::iter(pack_shards(chunks, to_file)).map(write).buffered(SHARDS_IN_FLIGHT).try_collect().await
     }
 
+    fn corrupt(&self, what: String) -> Fault {
+        Fault::Corrupt(self.host.config.info.peer.id.clone(), what)
+    }
+
     /// Shared access, so that several files can be in flight.
     fn put<'b>(&self, file: &'b File) -> impl Future<Output = Result<(), Fault>> + use<'a, 'b> {
         let (files, copyset) = (&self.host.files, &self.assignment.copyset);
         let copyset = if planted(Bug::CommitBeforeSecondCopy) { &copyset[..1] } else { &copyset[..] };
+        let damaged = self.corrupt("a file on its way to another host".into());
         async move {
             try_join_all(copyset.iter().map(|peer| files.put(peer, file))).await.map(drop).map_err(|error| {
                 match error {
@@ -180,6 +185,7 @@ impl<'a> Saver<'a> {
                     FileError::Refused(host, error @ BlobStoreError::Disk(_)) => {
                         Fault::Disk(host, error.to_string())
                     }
+                    FileError::Refused(_, BlobStoreError::Damaged) => damaged,
                     other => Fault::Refused(other.to_string()),
                 }
             })

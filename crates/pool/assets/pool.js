@@ -76,7 +76,7 @@ export function hostsPage(main) {
     hosts.sort((a, b) => a.id.localeCompare(b.id, "en", { numeric: true }));
     const [down, away] = [
       inState(hosts, "down"),
-      inState(hosts, "set_aside", "storage", "draining", "drained"),
+      inState(hosts, "set_aside", "quarantined", "storage", "draining", "drained"),
     ];
     const domains = new Set(hosts.map((host) => host.failure_domain).filter(Boolean));
     show(

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-pub use trimtab_coordinator::{Copies, HostState, JobState, Recovery, Verification};
+pub use trimtab_coordinator::{Copies, HostState, JobState, Recovery, SuspectSteps, Verification};
 pub use trimtab_train::{DropRecord, StepRecord};
 use utoipa::{IntoParams, ToSchema};
 
@@ -82,6 +82,8 @@ pub struct JobReport {
     pub copies: Option<Copies>,
     /// The interruptions that the leading server has seen, oldest first.
     pub recoveries: Vec<Recovery>,
+    /// Saved steps that a host may have spoiled, each also among the warnings; `None` if that cannot be told now.
+    pub suspect: Option<Vec<SuspectSteps>>,
     /// What deserves the owner's attention, each with what to change.
     pub warnings: Vec<String>,
 }

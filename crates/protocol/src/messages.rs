@@ -124,6 +124,10 @@ pub struct Assignment {
     pub sources: Vec<Source>,
     /// For rank 0 alone, which continues the history.
     pub head: Option<Head>,
+    /// Likewise for rank 0 alone: how often each member has been quarantined, by rank.
+    pub times_quarantined: Vec<u32>,
+    /// A step in which every unit must be computed again on another host.
+    pub confirm_step: Option<u64>,
 }
 
 /// Where some saved chunks can be read.
@@ -156,10 +160,22 @@ pub enum Fault {
     Data(String),
     #[error("a saved chunk could not be read: {0}")]
     Unreadable(String),
-    /// The job itself is at fault, and would be on any hosts.
-    #[error("{0}")]
-    Diverged(String),
-    /// A check failed, or the step panicked.
+    /// The job itself is at fault, if other hosts confirm it.
+    #[error("{why}")]
+    Diverged { step: u64, why: String },
+    /// That host's memory was damaged. Nothing that depends on the damage was saved.
+    #[error("on {0}, {1} failed its checksum")]
+    Corrupt(HostId, String),
+    /// That host contradicted itself, or two others agree against it.
+    #[error("{0} computed {1} wrongly")]
+    WrongResult(HostId, String),
+    /// Two hosts computed a unit differently, and no third could decide.
+    #[error("{} and {} computed {what} differently, and no third host agrees with either", hosts[0], hosts[1])]
+    Disputed { step: u64, hosts: [HostId; 2], what: String },
+    /// The step panicked on the host that reports it.
+    #[error("its computation crashed; see its log")]
+    Panicked,
+    /// A check failed that points to no host.
     #[error("the step was refused: {0}")]
     Refused(String),
 }

@@ -8,6 +8,7 @@ use std::{
 
 use rustix::time::{ClockId, clock_gettime};
 use tokio::{runtime::Handle, sync::oneshot};
+use trimtab_checkpoint::sabotage::{NO_TAMPERING, Tamper};
 
 use crate::watchdog::{THREAD_NAME, Watchdog};
 
@@ -24,6 +25,8 @@ pub struct Platform {
     pub processor_time: fn() -> Duration,
     /// Has the allocator give back the memory that it keeps for reuse.
     pub release_memory: fn(),
+    /// How a fault test makes this host's hardware faulty.
+    pub tamper: Tamper,
 }
 
 /// Why work on a compute thread came to nothing.
@@ -47,6 +50,7 @@ impl Platform {
         unix_time_s: || SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64(),
         processor_time: || clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default(),
         release_memory: || (),
+        tamper: NO_TAMPERING,
     };
 
     /// Runs `work`, which may compute for long between awaits. Dropping this ends it at its next one.

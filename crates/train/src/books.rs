@@ -125,12 +125,7 @@ pub fn close_books(
         figures.spilled = reports.iter().filter_map(|report| report.spilled.get(layer)).sum();
         figures.host_load = by_name(host_ids, reports.iter().map(|it| it.books[layer].forward.count as u64));
     }
-    if let Some(rank) = reports.iter().position(|report| report.replica_hash != reports[0].replica_hash) {
-        let (first, other) = (&host_ids[0], &host_ids[rank]);
-        return Err(TrainError::Refused(format!(
-            "{first} and {other} hold different dense weights or biases"
-        )));
-    }
+    check_replicas(host_ids, &Vec::from_iter(reports.iter().map(|report| report.replica_hash)))?;
     if let Some((_, tensor)) = reports.iter().filter_map(|report| report.not_finite.clone()).min() {
         return Err(TrainError::Diverged { step, tensor });
     }
@@ -155,6 +150,21 @@ pub fn read_ledger(step: u64, bytes: &[u8]) -> Result<Vec<DropRecord>, TrainErro
 
 pub(super) fn by_name<T>(names: &[String], values: impl IntoIterator<Item = T>) -> BTreeMap<String, T> {
     names.iter().cloned().zip(values).collect()
+}
+
+/// Fails unless all hosts have the same hash, naming one that differs from a majority if there is one.
+fn check_replicas(host_ids: &[String], hashes: &[blake3::Hash]) -> Result<(), TrainError> {
+    let Some(other) = hashes.iter().position(|hash| *hash != hashes[0]) else { return Ok(()) };
+    let is_outvoted = |hash| 2 * hashes.iter().filter(|&other| other == hash).count() <= hashes.len();
+    match hashes.iter().position(is_outvoted) {
+        Some(rank) if !hashes.iter().all(is_outvoted) => {
+            Err(TrainError::Corrupt { rank, what: "its replica of the dense weights and biases".into() })
+        }
+        _ => Err(TrainError::Refused(format!(
+            "{} and {} hold different dense weights or biases",
+            host_ids[0], host_ids[other]
+        ))),
+    }
 }
 
 fn check_layer(

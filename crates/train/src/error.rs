@@ -16,7 +16,7 @@ pub enum TrainError {
     /// This host's copy of the data, or of the initial weights, is not the job's.
     #[error(transparent)]
     Job(#[from] JobError),
-    /// A value left the range of exact sums. Every attempt would meet the same, so the job fails.
+    /// A value left the range of exact sums. The job fails once other hosts have confirmed it.
     #[error(
         "training diverged at step {step}: {tensor} is too large or not finite; lower optimizer.lr, or \
          lengthen optimizer.warmup_steps"
@@ -27,7 +27,33 @@ pub enum TrainError {
         /// What first went out of range.
         tensor: String,
     },
-    /// Rows were lost or repeated, or replicas disagree. The step may be tried again.
+    /// A host's memory was damaged. The step can be tried again from the saved copies.
+    #[error("on rank {rank}, {what} failed its checksum")]
+    Corrupt {
+        /// Whose memory.
+        rank: usize,
+        /// What was damaged.
+        what: String,
+    },
+    /// A host contradicted itself, or two others agree against it.
+    #[error("rank {culprit} computed {what} wrongly")]
+    WrongResult {
+        /// That host.
+        culprit: usize,
+        /// The unit.
+        what: String,
+    },
+    /// Two hosts computed a unit differently, and no third agrees with either.
+    #[error("ranks {ranks:?} computed {what} differently")]
+    Disputed {
+        /// The step that cannot be saved.
+        step: u64,
+        /// Those hosts.
+        ranks: [usize; 2],
+        /// The unit.
+        what: String,
+    },
+    /// Rows were lost or repeated, or replicas disagree with no majority. The step may be tried again.
     #[error("the step was refused: {0}")]
     Refused(String),
     /// Saved bytes do not fit the job.

@@ -40,6 +40,7 @@ impl Trainer {
             self.tracks = tracks;
         }
 
+        self.samples.discard();
         let mut words = halves.into_inner().into_flattened();
         words.extend(self.my_fault());
         self.all_reduce(&mut words).await?;

@@ -53,6 +53,7 @@ impl Wave<'_> {
         let mut replies = inbound.seating.rows_mut(&mut parcels);
         let (kernels, block_rows) = (&self.trainer.kernels, self.trainer.geometry.block_rows);
         let own = |expert| self.trainer.stewarded(copies, layer, expert);
+        let (samples, step) = (&self.trainer.samples, self.trainer.state.step + 1);
         let forward = |worker: &mut Worker, task: Task| {
             let Kernels { model, format, .. } = kernels;
             model.load_expert_forward(task.weights, &mut worker.expert);
@@ -61,13 +62,7 @@ impl Wave<'_> {
             {
                 format.read(inputs, &mut worker.values);
                 take_in(kernels, worker, task.expert, inputs);
-                worker.results.resize(worker.values.len(), 0.0);
-                model.expert_forward(
-                    &worker.expert,
-                    &worker.values,
-                    &mut worker.results,
-                    &mut worker.scratch,
-                );
+                samples.forward(model, worker, (step, layer, task.expert), task.weights);
                 reply(format, worker, replies);
             }
         };
@@ -100,6 +95,7 @@ impl Wave<'_> {
             inbound.portions.iter().map(|it| it.borrowed.as_ref().map(|_| Mutex::new(zeros()))).collect();
         let (kernels, block_rows) = (&self.trainer.kernels, self.trainer.geometry.block_rows);
         let own = |expert| self.trainer.stewarded(copies, layer, expert);
+        let (samples, step) = (&self.trainer.samples, self.trainer.state.step + 1);
         let backward = |worker: &mut Worker, task: Task| {
             let Kernels { model, format, .. } = kernels;
             model.load_expert(task.weights, &mut worker.expert);
@@ -110,8 +106,7 @@ impl Wave<'_> {
                 format.read(inputs, &mut worker.values);
                 format.read(d_outputs, &mut worker.results);
                 take_in(kernels, worker, task.expert, d_outputs);
-                let Worker { expert, values, results, expert_gradient, scratch, .. } = worker;
-                let outcome = model.expert_backward(expert, values, results, expert_gradient, scratch);
+                let outcome = samples.backward(model, worker, (step, layer, task.expert), task.weights);
                 worker.note(Site::Expert { layer, expert: task.expert }, outcome);
                 reply(format, worker, replies);
             }

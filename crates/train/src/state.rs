@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
+use crc32c::crc32c_append;
 use trimtab_balance::{Controller, Shape};
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_engine_native::{AdamW, Layout, Model};
@@ -18,15 +19,27 @@ use super::{TrainError, exported_bytes};
 /// A weight and its two moments.
 pub(super) const SAVED_BYTES_PER_PARAMETER: usize = 3 * size_of::<f32>();
 
+const UPDATE_BLOCK: usize = 2048;
+
+/// Pieces, and where each lies.
+type Index = Vec<(u32, Range<usize>)>;
+
+/// Guards state in memory. CRC-32C finds every flipped bit, and every burst of up to 32.
+fn checksum(bytes: &[u8]) -> u32 {
+    crc32c::crc32c(bytes)
+}
+
 /// A flat vector of weights with AdamW's moments.
 pub(super) struct Parameters {
     pub weights: Vec<f32>,
     moments: [Vec<f32>; 2],
+    /// Of the weights and each moment, as they were last written.
+    checksums: [u32; 3],
 }
 
 impl Parameters {
     pub fn new(weights: Vec<f32>) -> Self {
-        Self { moments: [vec![0.0; weights.len()], vec![0.0; weights.len()]], weights }
+        Self { moments: [vec![0.0; weights.len()], vec![0.0; weights.len()]], weights, checksums: [0; 3] }
     }
 
     fn zeros(layout: &Layout) -> Self {
@@ -35,8 +48,33 @@ impl Parameters {
 
     /// On failure, gives the offset of a weight that is no longer finite.
     pub fn update(&mut self, optimizer: &AdamW, gradient: &[i64]) -> Result<(), usize> {
-        let [first, second] = &mut self.moments;
-        optimizer.update(gradient, &mut self.weights, first, second)
+        // Both checksums are taken from a scratch block, so that the vectors are not unguarded for an instant.
+        let (mut before, mut after, mut outcome) = ([0; 3], [0; 3], Ok(()));
+        let mut scratch = [[0.0; UPDATE_BLOCK]; 3];
+        for (start, gradient) in (0..).step_by(UPDATE_BLOCK).zip(gradient.chunks(UPDATE_BLOCK)) {
+            let [first, second] = &mut self.moments;
+            let vectors =
+                [&mut self.weights, first, second].map(|vector| &mut vector[start..][..gradient.len()]);
+            let mut blocks = scratch.each_mut().map(|block| &mut block[..gradient.len()]);
+            for ((block, vector), sum) in blocks.iter_mut().zip(&vectors).zip(&mut before) {
+                block.copy_from_slice(vector);
+                *sum = crc32c_append(*sum, bytemuck::cast_slice(block));
+            }
+            let [weights, first, second] = &mut blocks;
+            outcome =
+                outcome.and(optimizer.update(gradient, weights, first, second).map_err(|at| start + at));
+            for ((block, vector), sum) in blocks.iter().zip(vectors).zip(&mut after) {
+                *sum = crc32c_append(*sum, bytemuck::cast_slice(block));
+                vector.copy_from_slice(block);
+            }
+        }
+        // Damage is carried over into the new checksums, so the check after the update finds it.
+        self.checksums = std::array::from_fn(|part| after[part] ^ before[part] ^ self.checksums[part]);
+        outcome
+    }
+
+    fn is_intact(&self) -> bool {
+        self.encoded(self.whole()).map(checksum) == self.checksums
     }
 
     fn encoded(&self, run: Range<usize>) -> [&[u8]; 3] {
@@ -110,10 +148,27 @@ impl State {
         Ok(state)
     }
 
-    /// The pieces whose home is `rank`, end to end, and where each lies.
-    pub fn encode(&self, pieces: Pieces, rank: usize, hosts: usize) -> (Vec<(u32, Range<usize>)>, Bytes) {
+    /// Takes the first checksums.
+    pub fn seal(&mut self) {
+        for parameters in self.experts.values_mut().chain([&mut self.dense]) {
+            parameters.checksums = parameters.encoded(parameters.whole()).map(checksum);
+        }
+    }
+
+    /// Fails if any weight or moment has changed other than by an update.
+    pub fn verify(&self, pieces: Pieces, rank: usize) -> Result<(), TrainError> {
+        let what = match self.experts.iter().find(|(_, expert)| !expert.is_intact()) {
+            Some((&piece, _)) => pieces.describe(piece),
+            None if !self.dense.is_intact() => "the dense state".into(),
+            None => return Ok(()),
+        };
+        Err(TrainError::Corrupt { rank, what })
+    }
+
+    /// The pieces whose home is `rank`, end to end, where each lies, and the hash of each at its source.
+    pub fn encode(&self, pieces: Pieces, rank: usize, hosts: usize) -> (Index, Vec<blake3::Hash>, Vec<u8>) {
         let controllers: Vec<Vec<u8>> = self.controllers.iter().map(Controller::to_bytes).collect();
-        let (mut index, mut parts, mut end) = (Vec::new(), Vec::new(), 0);
+        let (mut index, mut hashes, mut parts, mut end) = (Vec::new(), Vec::new(), Vec::new(), 0);
         for (number, piece) in pieces.at(rank, hosts) {
             let encoded = match piece {
                 Piece::Expert { .. } => self.experts[&number].encoded(self.experts[&number].whole()),
@@ -123,9 +178,15 @@ impl State {
             let start = end;
             end += encoded.iter().map(|part| part.len()).sum::<usize>();
             index.push((number, start..end));
+            hashes.push(
+                encoded
+                    .iter()
+                    .fold(&mut blake3::Hasher::new(), |hasher, part| hasher.update(part))
+                    .finalize(),
+            );
             parts.extend(encoded);
         }
-        (index, parts.concat().into())
+        (index, hashes, parts.concat())
     }
 
     /// A hash of all that is replicated. Only one host saves each such piece, so the rest must agree with it.

@@ -3,13 +3,13 @@
 //! A step is applied to memory only after the all-reduce that ends its backward pass, and it exists only once
 //! [`close_books`](super::close_books) has passed it and the saver has committed it.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 use trimtab_balance::{Queues, Tally, capacity, encode_drops};
+use trimtab_checkpoint::sabotage::TamperSite;
 use trimtab_engine_native::AdamW;
 
 use super::baton::Baton;
@@ -72,6 +72,7 @@ impl Trainer {
         let tokens = self.geometry.tokens() as u64;
         let bytes_sent_before = self.bytes_sent();
         self.watch.restart(Phase::Dense);
+        (self.samples.tamper)(TamperSite::State, bytemuck::cast_slice_mut(&mut self.state.dense.weights));
 
         // This host's share of the batch goes up and down the layers, in waves side by side. Beside them the courier
         // takes experts to the other districts, if there are any, and brings their gradients home.
@@ -81,6 +82,8 @@ impl Trainer {
         let waves = try_join_all(self.waves(&mut tracks, &division).map(|wave| wave.train(&sums)));
         try_join(courier.run(self, &sums.depots, &sums.expert_gradients), waves).await?;
         (self.tracks, self.courier) = (tracks, Some(courier));
+        self.verify_weights()?;
+        self.cross_check().await?;
 
         // One all-reduce, after which every host makes the same update to all that is replicated.
         let (ledger, expert_gradients) = (sums.ledger.into_inner(), sums.expert_gradients.into_inner());
@@ -112,7 +115,8 @@ impl Trainer {
             record.heldout_loss = Some(losses.iter().zip(weights).map(|(loss, weight)| loss * weight).sum());
             record.heldout_by_source = by_name(&self.source_names, losses);
         }
-        Ok(self.hand_over(record, ledger, not_finite, self.bytes_sent() - bytes_sent_before))
+        let output = self.hand_over(record, ledger, not_finite, self.bytes_sent() - bytes_sent_before);
+        self.state.verify(self.pieces, self.rank).map(|()| output)
     }
 }
 
@@ -250,6 +254,13 @@ impl Trainer {
         }
     }
 
+    fn verify_weights(&self) -> Result<(), TrainError> {
+        self.state.verify(self.pieces, self.rank)?;
+        let damaged =
+            || TrainError::Corrupt { rank: self.rank, what: "the working copy of the dense weights".into() };
+        self.kernels.dense.matches(&self.state.dense.weights).then_some(()).ok_or_else(damaged)
+    }
+
     /// Updates dense weights, controllers and speeds, and completes each layer's figures.
     fn update_replicated(
         &mut self,
@@ -283,10 +294,14 @@ impl Trainer {
     ) -> StepOutput {
         self.watch.enter(Phase::Saving);
         let (step, Ledger { books, spilled, drops, sources, .. }) = (record.step, ledger);
-        let (pieces, bytes) = self.state.encode(self.pieces, self.rank, self.hosts);
-        let hashed =
-            |(index, at): (u32, Range<usize>)| (index, bytes.slice(at.clone()), blake3::hash(&bytes[at]));
-        let chunks = pieces.into_iter().map(hashed).collect();
+        let (pieces, hashes, mut bytes) = self.state.encode(self.pieces, self.rank, self.hosts);
+        (self.samples.tamper)(TamperSite::Snapshot, &mut bytes);
+        let bytes = Bytes::from(bytes);
+        let chunks = pieces
+            .into_iter()
+            .zip(hashes)
+            .map(|((index, at), hash)| (index, bytes.slice(at), hash))
+            .collect();
         let (drops, replica_hash) = (encode_drops(drops).into(), self.state.replica_hash());
         let seconds = self.watch.take();
         let report = HostReport {

@@ -22,7 +22,8 @@ use super::stopwatch::{Phase, Stopwatch};
 use super::transfer::import;
 use super::wave::Track;
 use super::worker::Worker;
-use super::{LANES, TrainError};
+use super::{Checks, LANES, TrainError};
+use crate::samples::Samples;
 
 /// One rank of a job's training. All ranks of a mesh start together and take each step together.
 ///
@@ -47,7 +48,8 @@ pub struct Trainer {
     pub(super) courier: Option<Courier>,
     pub(super) crew: Crew<Worker>,
     pub(super) watch: Stopwatch,
-    pub(super) pace: Pace,
+    pub(crate) pace: Pace,
+    pub(crate) samples: Samples,
 }
 
 /// What every compute thread reads.
@@ -74,11 +76,12 @@ impl Trainer {
         let courier = Some(Courier::new(lane.sibling(LANES - 1), districts));
         let batches = job.batches(data.clone())?;
         let model = Model::new(&spec.model, job.vocab, spec.tokens_per_step as u64, spec.factors());
-        let state = match (saved, &spec.init) {
+        let mut state = match (saved, &spec.init) {
             (None, Some(init)) => import(&job, init, &mut lane).await?,
             (None, None) => State::initial(&job, &model, lane.rank(), lane.size()),
             (Some((step, read)), _) => State::decode(&job, step, &deal(&job, &mut lane, read).await?)?,
         };
+        state.seal();
         let format = RowFormat { precision, hidden: spec.model.hidden };
         let mut dense = DenseWeights::default();
         model.load_dense(&state.dense.weights, &mut dense);
@@ -100,6 +103,7 @@ impl Trainer {
             tracks: std::iter::once(lane).chain(siblings).map(track).collect(),
             crew: Crew::new(threads, Worker::default)?,
             pace: Pace::new(hosts),
+            samples: Samples::new(Checks::default(), rank),
             watch: Stopwatch::new(),
             job,
         })
@@ -114,6 +118,11 @@ impl Trainer {
     /// Without one, all time in collectives counts as waiting.
     pub fn use_processor_clock(&mut self, processor_time: fn() -> Duration) {
         self.watch.use_processor_clock(processor_time);
+    }
+
+    /// Call it before the first step.
+    pub fn set_checks(&mut self, checks: Checks) {
+        self.samples = Samples::new(checks, self.rank);
     }
 
     /// Counts time that the host spent waiting for the saver into the next step's breakdown.

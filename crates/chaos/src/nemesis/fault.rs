@@ -3,13 +3,16 @@
 //! No fault destroys the last copy of anything that was once safe, since no system could survive that.
 
 use serde::{Deserialize, Serialize};
+use trimtab_checkpoint::sabotage::TamperSite;
 
-use super::testbed::{Ambush, Blow, Files, Node, Order, Phase, Testbed};
+use super::testbed::{Ambush, Blow, Defect, Files, Node, Order, Phase, Testbed};
 use super::{Nemesis, Remedy};
 
 /// Longer than any recovery, so a phase that does not come by then means that the job is not running.
 const AMBUSH_LIMIT_MS: u64 = 30_000;
 const FLAPS: usize = 6;
+/// Only this host ever computes wrongly, so that the others can outvote it.
+const WRONG_HOST: Node = 1;
 
 /// Something that goes wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -79,10 +82,19 @@ pub enum Fault {
     JobPaused,
     /// A host is drained, and then taken away with its disk.
     HostDrained,
+    /// A bit flips in a host's weights, or in the copy of them that waits to be saved.
+    MemoryBitFlips,
+    /// A host gets every unit wrong.
+    HostComputesWrongly,
+    /// Likewise, with values that are not finite.
+    HostComputesNan,
 }
 
 impl Fault {
-    /// Every fault.
+    /// Faults of memory and arithmetic. They are listed apart, since a longer [`Self::ALL`] changes every seed's scenario.
+    pub const HARDWARE: [Self; 3] = [Self::MemoryBitFlips, Self::HostComputesWrongly, Self::HostComputesNan];
+
+    /// Every other fault.
     pub const ALL: [Self; 38] = [
         Self::KillIn(Phase::Counts),
         Self::KillIn(Phase::Dispatch),
@@ -232,7 +244,24 @@ impl<T: Testbed> Nemesis<'_, T> {
             Fault::StoreForgetsALeader => self.forget_a_leader(leader),
             Fault::JobPaused => self.pause().map(|(remedy, _)| remedy),
             Fault::HostDrained => self.drain_and_remove(host),
+            Fault::MemoryBitFlips => {
+                let site = self.dice.pick(&[TamperSite::State, TamperSite::Snapshot]);
+                // Not on the host that may be computing wrongly, whose defect this would end in mid-step.
+                let host = hosts.into_iter().find(|&host| host != WRONG_HOST)?;
+                self.bed.set_defect(host, Some(Defect::FlipsOneBit(site))).then(Remedy::default)
+            }
+            Fault::HostComputesWrongly => self.restart_with(WRONG_HOST, Some(Defect::ComputesWrongly)),
+            Fault::HostComputesNan => self.restart_with(WRONG_HOST, Some(Defect::ComputesNan)),
         }
+    }
+
+    /// A host's first unit is always checked, so a defect that comes with a restart can spoil no saved step.
+    pub(super) fn restart_with(&mut self, host: Node, defect: Option<Defect>) -> Option<Remedy> {
+        self.bed.set_defect(host, defect).then(|| {
+            self.bed.strike(&[host], Blow::Kill);
+            self.bed.revive(host);
+            Remedy { defective: Some(host), ..Remedy::default() }
+        })
     }
 
     pub(super) fn strike(&mut self, nodes: &[Node], blow: Blow) -> Remedy {

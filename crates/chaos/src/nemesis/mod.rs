@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::files::{File, FileId};
 
 pub use fault::Fault;
-pub use testbed::{Ambush, Blow, Files, Layout, Node, Order, Phase, Position, Testbed};
+pub use testbed::{Ambush, Blow, Defect, Files, Layout, Node, Order, Phase, Position, Testbed};
 pub use witness::Witness;
 
 use crate::dice::Dice;
@@ -32,6 +32,7 @@ struct Remedy {
     stopped: Vec<Node>,
     cuts: Vec<(Node, Node)>,
     full: Option<Node>,
+    defective: Option<Node>,
     away: Vec<(Node, Files)>,
     order: Option<Order>,
     /// What the system should have done about the fault by now, and has not.
@@ -155,6 +156,9 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
         self.bed.mend(&remedy.cuts);
         if let Some(host) = remedy.full {
             self.bed.set_full(host, false);
+        }
+        if let Some(host) = remedy.defective {
+            self.restart_with(host, None);
         }
         for (host, mut files) in remedy.away {
             self.bed.strike(&[host], Blow::Freeze);

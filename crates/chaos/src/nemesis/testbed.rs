@@ -6,6 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use trimtab_checkpoint::sabotage::TamperSite;
 
 use super::Witness;
 
@@ -80,6 +81,17 @@ pub enum Blow {
     CutPower,
     /// `SIGSTOP`.
     Freeze,
+}
+
+/// Something that is wrong with a host's hardware.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Defect {
+    /// Once, when the host next comes to that place.
+    FlipsOneBit(TamperSite),
+    /// In every unit.
+    ComputesWrongly,
+    /// Likewise, with a value that is not finite.
+    ComputesNan,
 }
 
 /// A part of a step. The runtime marks its start with a `tracing` event whose target is `phase`.
@@ -189,6 +201,11 @@ pub trait Testbed {
     fn replace_files(&mut self, node: Node, files: Files);
     /// Fills a host's disk, or makes room again.
     fn set_full(&mut self, host: Node, full: bool);
+
+    /// Makes a host's hardware faulty, or sound again. Says whether this testbed can.
+    fn set_defect(&mut self, _host: Node, _defect: Option<Defect>) -> bool {
+        false
+    }
 
     /// The server that holds the lease, or else the first.
     fn leader(&self) -> Node {

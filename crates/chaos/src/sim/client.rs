@@ -102,6 +102,7 @@ impl Client {
             self.errand.submissions.lock().retain(|(other, ..)| *other != id);
         }
         *self.errand.views.lock() = leader.jobs();
+        self.readmit_repaired_hosts(leader).await?;
         self.carry_out_an_order(leader).await?;
         let asked_at = self.life.world.now_s();
         let view = leader.status(&self.id)?;
@@ -129,6 +130,24 @@ impl Client {
             self.errand.audit_wanted.store(false, Relaxed);
         } else if self.life.world.roll(|dice| dice.one_in(AUDIT_ODDS)) {
             self.audit(leader).await?;
+        }
+        Ok(())
+    }
+
+    async fn readmit_repaired_hosts(&self, leader: &Leader) -> Result<(), LeaderError> {
+        for host in leader.hosts().into_iter().filter(|host| host.state == HostState::Quarantined) {
+            let node = host.id.as_str()[1..].parse().expect("hosts are h0, h1 and so on");
+            let is_repaired = {
+                let hardware = self.life.world.hardware();
+                assert!(
+                    hardware.have_computed_wrongly.contains(&node),
+                    "a sound host is quarantined: {host:?}"
+                );
+                !hardware.defects.contains_key(&node)
+            };
+            if is_repaired {
+                leader.readmit(&host.id).await?;
+            }
         }
         Ok(())
     }
@@ -190,7 +209,8 @@ impl Client {
             return Err(LeaderError::Unavailable("the rival has not reached the same state".into()));
         }
         let verification = leader.verify(&self.id).await?;
-        match verification.problems.first() {
+        // Steps are rightly marked as suspect after a quarantine. The checker compares them with the clean run.
+        match verification.problems.get(verification.suspect.len()) {
             Some(problem) => Err(LeaderError::Unavailable(problem.clone())),
             None => Ok(()),
         }

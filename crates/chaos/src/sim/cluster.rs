@@ -20,7 +20,7 @@ use super::scenario::Weather;
 use super::store::{SimMetaStore, Store};
 use super::world::{Life, World};
 use crate::history::{Promise, Violation};
-use crate::nemesis::{Ambush, Blow, Files, Layout, Node, Order, Testbed, Witness};
+use crate::nemesis::{Ambush, Blow, Defect, Files, Layout, Node, Order, Testbed, Witness};
 
 const SQUALL_EVERY_MS: u64 = 4000;
 
@@ -269,6 +269,15 @@ impl Testbed for Cluster {
             Some(drive) => drive.lock().replace(files),
             None => self.store.lock().table = files,
         }
+    }
+
+    fn set_defect(&mut self, host: Node, defect: Option<Defect>) -> bool {
+        let defects = &mut self.world.hardware().defects;
+        match defect {
+            Some(defect) => defects.insert(host, defect),
+            None => defects.remove(&host),
+        };
+        true
     }
 
     fn set_full(&mut self, host: Node, full: bool) {

@@ -7,6 +7,7 @@
 mod client;
 mod cluster;
 mod disk;
+mod hardware;
 mod markers;
 mod network;
 mod process;

@@ -25,6 +25,7 @@ const PLATFORM: Platform = Platform {
     unix_time_s: || running().map_or(0.0, |life| life.world.now_s()),
     processor_time: Default::default,
     release_memory: || (),
+    tamper: super::hardware::tamper,
 };
 
 fn endpoint(network: SimNetwork) -> Endpoint {

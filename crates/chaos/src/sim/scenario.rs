@@ -83,6 +83,14 @@ impl Scenario {
         Self::among(seed, &Fault::ALL, VARIANTS.len())
     }
 
+    /// The scenario of `seed`, with a fault of memory or arithmetic before every third of its own.
+    pub fn with_faulty_hardware(seed: u64) -> Self {
+        let (mut scenario, mut dice) = (Self::of(seed), Dice::new(seed, "hardware"));
+        let lead_in = |faults: &[Fault]| [&[dice.pick(&Fault::HARDWARE)], faults].concat();
+        scenario.faults = scenario.faults.chunks(3).flat_map(lead_in).collect();
+        scenario
+    }
+
     /// The scenario that `seed` stood for when there were only these `faults`, and so many `variants`.
     pub fn among(seed: u64, faults: &[Fault], variants: usize) -> Self {
         let scenario = Self::ordinary(seed, faults, variants);

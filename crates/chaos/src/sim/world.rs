@@ -10,9 +10,10 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::mem;
 use std::sync::{Arc, OnceLock};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
+use super::hardware::Hardware;
 use crate::dice::Dice;
 use crate::nemesis::{Blow, Node};
 
@@ -20,7 +21,7 @@ type Event = Box<dyn FnOnce() + Send>;
 
 /// The shared state of one simulation. Cheap to clone.
 #[derive(Clone)]
-pub struct World(Arc<Mutex<State>>);
+pub struct World(Arc<Mutex<State>>, Arc<Mutex<Hardware>>);
 
 struct State {
     now_ms: u64,
@@ -34,14 +35,22 @@ struct State {
 impl World {
     /// A world at time zero.
     pub fn new(seed: u64) -> Self {
-        Self(Arc::new(Mutex::new(State {
-            now_ms: 0,
-            dice: Dice::new(seed, "world"),
-            trace: DefaultHasher::new(),
-            events: BTreeMap::new(),
-            events_made: 0,
-            roused: BTreeSet::new(),
-        })))
+        Self(
+            Arc::new(Mutex::new(State {
+                now_ms: 0,
+                dice: Dice::new(seed, "world"),
+                trace: DefaultHasher::new(),
+                events: BTreeMap::new(),
+                events_made: 0,
+                roused: BTreeSet::new(),
+            })),
+            Arc::default(),
+        )
+    }
+
+    /// The hosts' defects.
+    pub fn hardware(&self) -> MutexGuard<'_, Hardware> {
+        self.1.lock()
     }
 
     /// The simulated time.

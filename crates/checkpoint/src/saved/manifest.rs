@@ -5,19 +5,21 @@
 //! - The digest depends on the chunks alone, not on how hosts cut them into shards.
 //! - A manifest says what, never where. Copies move; an inventory of the disks finds them.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use blake3::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::{Segment, history::CHAIN_START};
 use crate::{
-    JobId,
+    HostId, JobId,
     files::{File, FileId, Kind},
 };
 
 /// Raised whenever the layout of any saved file changes.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
+/// The same, but for the list of contributors at its end.
+const FORMAT_WITHOUT_CONTRIBUTORS: u32 = 2;
 
 /// One chunk of the state, such as an expert with its optimizer moments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +39,15 @@ pub struct Shard {
     pub file: FileId,
     /// What it holds.
     pub chunks: Vec<Chunk>,
+}
+
+/// When a host first helped compute a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contribution {
+    /// The last step before it joined.
+    pub after_step: u64,
+    /// How often it had been quarantined by then. A higher count now casts doubt on the steps since.
+    pub times_quarantined: u32,
 }
 
 /// Everything in a saved step.
@@ -60,6 +71,8 @@ pub struct Manifest {
     pub previous: Option<FileId>,
     /// The manifests of the earlier steps that are kept for good.
     pub kept: Vec<FileId>,
+    /// Every host that helped compute this step or an earlier one.
+    pub contributors: BTreeMap<HostId, Contribution>,
 }
 
 /// A manifest that this version cannot read.
@@ -81,6 +94,7 @@ impl Manifest {
             chain: CHAIN_START,
             previous: None,
             kept,
+            contributors: BTreeMap::new(),
         }
     }
 
@@ -92,8 +106,14 @@ impl Manifest {
 
     /// Reads what `to_file` wrote.
     pub fn from_file(file: &File) -> Result<Self, ManifestError> {
-        match postcard::from_bytes::<(u32, Self)>(file.bytes()) {
-            Ok((FORMAT, manifest)) if manifest.step == file.id().step => Ok(manifest),
+        let decoded = match postcard::take_from_bytes(file.bytes()) {
+            Ok((FORMAT, body)) => postcard::from_bytes::<Self>(body).ok(),
+            // A zero is the length of an empty list.
+            Ok((FORMAT_WITHOUT_CONTRIBUTORS, body)) => postcard::from_bytes(&[body, &[0]].concat()).ok(),
+            _ => None,
+        };
+        match decoded {
+            Some(manifest) if manifest.step == file.id().step => Ok(manifest),
             _ => Err(ManifestError(file.id().to_string())),
         }
     }
@@ -130,4 +150,18 @@ pub fn state_digest(step: u64, chunk_hashes: impl IntoIterator<Item = (u32, Hash
         hasher.update(&index.to_le_bytes()).update(hash.as_bytes());
     }
     hasher.finalize()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_manifest_from_before_contributors_were_listed_is_still_read() {
+        let manifest = Manifest::before_first_step(3, blake3::hash(b"job"));
+        let mut bytes = postcard::to_stdvec(&(FORMAT_WITHOUT_CONTRIBUTORS, &manifest)).unwrap();
+        bytes.pop();
+        let file = File::new("j".parse().unwrap(), 0, 1, Kind::Manifest, bytes.into());
+        assert_eq!(Manifest::from_file(&file).unwrap(), manifest);
+    }
 }

@@ -11,5 +11,5 @@ mod shards;
 pub use copies::{Site, copysets, repair_targets};
 pub use evidence::{adoptable, proven_step};
 pub use history::Segment;
-pub use manifest::{Chunk, Manifest, ManifestError, Shard, state_digest};
+pub use manifest::{Chunk, Contribution, Manifest, ManifestError, Shard, state_digest};
 pub use shards::{ChangedChunk, HashedChunk, SHARD_BYTES_TARGET, pack_shards};

@@ -4,6 +4,7 @@ mod bad_input;
 mod cluster;
 mod engines;
 mod etcd;
+mod integrity;
 mod isolation;
 mod machines;
 mod pool;

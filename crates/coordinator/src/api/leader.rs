@@ -179,8 +179,12 @@ impl Leader {
 
     /// Every known host, by id.
     pub fn hosts(&self) -> Vec<HostView> {
-        let now = Instant::now();
-        self.term.state.lock().hosts.iter().map(|(id, host)| view::host(id, host, now)).collect()
+        let (state, now) = (self.term.state.lock(), Instant::now());
+        state
+            .hosts
+            .iter()
+            .map(|(id, host)| view::host(id, host, state.register.quarantine.reason(id), now))
+            .collect()
     }
 
     /// Adds a job. Repeating the call changes nothing, except that it takes up a new size, priority or
@@ -334,6 +338,6 @@ fn awaiting(why: &str) -> LeaderError {
     ))
 }
 
-fn no_such_host(id: &HostId) -> LeaderError {
+pub(crate) fn no_such_host(id: &HostId) -> LeaderError {
     LeaderError::NotFound(format!("there is no host {id}; `trimtab hosts` lists them"))
 }

@@ -2,6 +2,7 @@
 
 pub(crate) mod import;
 pub(crate) mod leader;
+mod quarantine;
 pub(crate) mod reading;
 mod segment_cache;
 mod users;

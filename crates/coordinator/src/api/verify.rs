@@ -16,6 +16,7 @@ use trimtab_train::{NUMERICS_VERSION, Pieces, StepRecord, TrainError, Trainer};
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::reading::{SavedStep, garbled};
 use crate::jobs::restore::read_manifest;
+use crate::register::quarantine::SuspectSteps;
 
 const CHECKS_AT_ONCE: usize = 16;
 const PROBLEMS_MAX: usize = 100;
@@ -35,6 +36,8 @@ pub struct Verification {
     pub recomputed: bool,
     /// Why recomputing was not tried.
     pub not_recomputed: Option<String>,
+    /// Saved steps that a host may have spoiled. Each is also among the problems.
+    pub suspect: Vec<SuspectSteps>,
     /// Everything that is wrong.
     pub problems: Vec<String>,
 }
@@ -44,6 +47,8 @@ impl Leader {
     pub async fn verify(&self, id: &JobId) -> Result<Verification, LeaderError> {
         let saved = self.open(id, None).await?;
         let mut found = Verification { step: saved.manifest().step, ..Verification::default() };
+        found.suspect = self.term.state.lock().register.quarantine.suspects(&saved.manifest().contributors);
+        found.problems.extend(found.suspect.iter().map(SuspectSteps::to_string));
         check_copies(&saved, &mut found).await;
         if let Err(error) = check_history(&saved, &mut found).await {
             found.problems.push(error.to_string());

@@ -86,6 +86,8 @@ pub enum HostState {
     Storage,
     /// Left out for a while, unless a job cannot run without it.
     SetAside,
+    /// It computed wrongly, and trains nothing until an administrator readmits it.
+    Quarantined,
     /// Its copies are being moved away.
     Draining,
     /// Nothing depends on it, and it may be switched off.
@@ -101,7 +103,7 @@ pub struct HostView {
     pub id: HostId,
     /// Where it stands.
     pub state: HostState,
-    /// Why it is set aside.
+    /// Why it is set aside or quarantined.
     pub reason: Option<String>,
     /// What it said of itself, if it is connected.
     pub info: Option<HostInfo>,
@@ -118,7 +120,12 @@ pub(crate) fn trainers(state: &State) -> BTreeSet<&HostId> {
     let trains = |host: &HostEntry| {
         !host.draining && host.session.as_ref().is_some_and(|session| session.info.threads > 0)
     };
-    state.hosts.iter().filter(|(_, host)| trains(host)).map(|(id, _)| id).collect()
+    state
+        .hosts
+        .iter()
+        .filter(|(id, host)| trains(host) && !state.register.quarantine.holds(id))
+        .map(|(id, _)| id)
+        .collect()
 }
 
 /// `None` if the job is deleted.
@@ -176,7 +183,7 @@ fn state_of_a_runnable_job(entry: &JobEntry, trainers: &BTreeSet<&HostId>) -> (J
     (state, Some(refusal.map_or(too_few.clone(), |refusal| format!("{too_few}; {refusal}"))))
 }
 
-pub(crate) fn host(id: &HostId, host: &HostEntry, now: Instant) -> HostView {
+pub(crate) fn host(id: &HostId, host: &HostEntry, quarantined_for: Option<String>, now: Instant) -> HostView {
     let session = host.session.as_ref();
     let job =
         session.and_then(|session| session.generation.as_ref()).map(|(generation, _)| generation.job.clone());
@@ -191,6 +198,7 @@ pub(crate) fn host(id: &HostId, host: &HostEntry, now: Instant) -> HostView {
         _ if host.drained => HostState::Drained,
         None => HostState::Down,
         _ if host.draining => HostState::Draining,
+        _ if quarantined_for.is_some() => HostState::Quarantined,
         _ if job.is_some() => HostState::Busy,
         Some(session) if session.info.threads == 0 => HostState::Storage,
         _ if doubt.is_some() => HostState::SetAside,
@@ -199,7 +207,7 @@ pub(crate) fn host(id: &HostId, host: &HostEntry, now: Instant) -> HostView {
     HostView {
         id: id.clone(),
         state,
-        reason: doubt.filter(|_| state == HostState::SetAside),
+        reason: quarantined_for.or(doubt.filter(|_| state == HostState::SetAside)),
         info: session.map(|session| session.info.clone()),
         job,
         free_bytes: host.free_bytes,

@@ -43,6 +43,8 @@ pub(crate) fn assignments(
         saved_step: record.saved_step(),
         sources: std::mem::take(&mut sources[rank]),
         head: head.take(),
+        times_quarantined: Vec::new(),
+        confirm_step: None,
     };
     copysets(&sites, size, job.spec.save.copies).into_iter().enumerate().map(assign).collect()
 }

@@ -11,6 +11,8 @@ use trimtab_protocol::Fault;
 use trimtab_train::StepRecord;
 
 const DISK_PENALTY: Duration = Duration::from_secs(5);
+/// One flipped bit or one crash says little about a host. The penalty doubles if it happens again.
+const MALFUNCTION_PENALTY: Duration = Duration::from_secs(5);
 const SLOW_PENALTY: Duration = Duration::from_secs(120);
 /// A host below this share of the median speed is kept only if the others cannot carry its work.
 const SLOW_SPEED: f32 = 0.25;
@@ -37,7 +39,11 @@ pub(crate) fn judge(faults: &[(HostId, Fault)]) -> Vec<Verdict> {
             Fault::Cut(_)
             | Fault::Closed(_)
             | Fault::Unreadable(_)
-            | Fault::Diverged(_)
+            | Fault::Diverged { .. }
+            | Fault::Corrupt(..)
+            | Fault::WrongResult(..)
+            | Fault::Disputed { .. }
+            | Fault::Panicked
             | Fault::Refused(_) => {}
         }
     }
@@ -47,6 +53,32 @@ pub(crate) fn judge(faults: &[(HostId, Fault)]) -> Vec<Verdict> {
         why: why.clone(),
     }));
     verdicts
+}
+
+/// Sets aside those of a generation's `hosts` that crashed or had damaged memory, and one side of each dispute.
+///
+/// By their `offences`, the two sides take turns at being left out, so that each is compared with other hosts.
+pub(crate) fn malfunctions(
+    faults: &[(HostId, Fault)],
+    hosts: usize,
+    offences: impl Fn(&HostId) -> u32,
+) -> Vec<Verdict> {
+    let panics = faults.iter().filter(|(_, fault)| *fault == Fault::Panicked).count();
+    let blamed = faults.iter().filter_map(|(reporter, fault)| match fault {
+        Fault::Corrupt(host, what) => Some((host, format!("{what} failed its checksum"))),
+        Fault::Disputed { hosts, .. } => {
+            Some((hosts.iter().min_by_key(|host| offences(host))?, fault.to_string()))
+        }
+        // A step that crashes on most hosts is the job's fault, and must not take them from other jobs.
+        Fault::Panicked if 2 * panics <= hosts => Some((reporter, fault.to_string())),
+        _ => None,
+    });
+    let set_aside = |(host, why): (&HostId, String)| Verdict::SetAside {
+        host: host.clone(),
+        penalty: MALFUNCTION_PENALTY,
+        why,
+    };
+    BTreeMap::from_iter(blamed).into_iter().map(set_aside).collect()
 }
 
 /// The links that `faults` complain of, given in the order in which they were reported.
@@ -81,6 +113,14 @@ mod tests {
 
     fn id(name: &str) -> HostId {
         name.parse().unwrap()
+    }
+
+    #[test]
+    fn a_crash_is_blamed_on_its_host_unless_most_hosts_crash() {
+        let faults = ["a", "b", "c"].map(|host| (id(host), Fault::Panicked));
+        let verdicts = malfunctions(&faults[..1], 4, |_| 0);
+        assert!(matches!(&verdicts[..], [Verdict::SetAside { host, .. }] if *host == id("a")));
+        assert_eq!(malfunctions(&faults, 4, |_| 0), []);
     }
 
     #[test]

@@ -106,6 +106,8 @@ impl Driver {
                         }
                         Err(error) => return Ok(Ending::Faults(vec![(host, Fault::Refused(error.to_string()))])),
                     },
+                    // A finding needs no other report, and must not be lost to another ending.
+                    Report::Failed(fault @ Fault::WrongResult(..)) => return Ok(Ending::Faults(vec![(host, fault)])),
                     Report::Failed(fault) => {
                         faults.push((host, fault));
                         deadline.get_or_insert(Instant::now() + REPORT_WINDOW);
@@ -161,6 +163,7 @@ impl Driver {
         let entry = state.job(&self.job);
         (self.failures, self.refusals, self.investigation) = (0, 0, Investigation::default());
         (entry.live.trouble, entry.live.awaits_first_step) = (None, false);
+        entry.live.unconfirmed.take_if(|(unconfirmed_step, _)| *unconfirmed_step <= step);
         if let Some(recovery) = recovery {
             entry.live.interruption = None;
             push_bounded(&mut entry.live.recoveries, recovery, recoveries::REMEMBERED_MAX);
@@ -182,10 +185,13 @@ impl Driver {
             Ending::Dismissed => return Ok(()),
             Ending::Unformed(why) => (why, false),
             Ending::Lost(hosts) => (self.count_losses(&hosts), false),
-            Ending::Faults(faults) => {
-                self.investigate_links(&faults).await;
-                self.judge(&faults)
-            }
+            Ending::Faults(faults) => match &faults[..] {
+                [(_, Fault::WrongResult(culprit, what))] => self.quarantine(culprit, what).await?,
+                _ => {
+                    self.investigate_links(&faults).await;
+                    self.judge(&faults)
+                }
+            },
         };
         tracing::warn!(job = %self.job, "the generation ended: {cause}");
         self.failures += 1;
@@ -228,21 +234,52 @@ impl Driver {
         }
     }
 
+    /// Returns what to tell the job's owner, and whether it is the end of the job.
+    async fn quarantine(&self, culprit: &HostId, what: &str) -> Result<(String, bool), Deposed> {
+        if !self.term.state.lock().try_quarantine(culprit, &self.job, format!("it computed {what} wrongly")) {
+            let why = format!(
+                "one host after another disagrees with the rest, last {culprit} about {what}, so the job's own \
+                 computation is probably not reproducible; `trimtab hosts` shows whom it has had quarantined"
+            );
+            return Ok((why, true));
+        }
+        self.term.announce();
+        register::publish(&self.term).await?;
+        Ok((format!("host {culprit} computed {what} wrongly, and was quarantined"), false))
+    }
+
     /// The likeliest cause, and whether it is the end of the job.
     fn judge(&mut self, faults: &[(HostId, Fault)]) -> (String, bool) {
         let state = &mut *self.term.state.lock();
-        for verdict in blame::judge(faults) {
+        let offences = |id: &HostId| state.hosts.get(id).map_or(0, |host| host.backoff.offences());
+        let malfunctions = blame::malfunctions(faults, state.jobs[&self.job].live.grant.len(), offences);
+        for verdict in blame::judge(faults).into_iter().chain(malfunctions) {
             state.apply(&self.job, verdict);
         }
         let weight = |(_, fault): &&(HostId, Fault)| match fault {
-            Fault::Diverged(_) => 0,
-            Fault::Closed(_) => 2,
-            _ => 1,
+            Fault::Corrupt(..) => 0,
+            Fault::Disputed { .. } => 1,
+            Fault::Diverged { .. } => 2,
+            Fault::Closed(_) => 4,
+            _ => 3,
         };
         let (host, fault) = faults.iter().min_by_key(weight).expect("a report opened the window");
-        self.refusals += u32::from(matches!(fault, Fault::Refused(_)));
+        let may_be_the_job = matches!(
+            fault,
+            Fault::Refused(_) | Fault::Panicked | Fault::Diverged { .. } | Fault::Disputed { .. }
+        );
+        self.refusals += u32::from(may_be_the_job);
+        if let Fault::Disputed { step, .. } = fault {
+            // Another sample might let the same error through.
+            state.job(&self.job).live.unconfirmed = Some((*step, fault.to_string()));
+        }
         match fault {
-            Fault::Diverged(why) => (why.clone(), true),
+            Fault::Diverged { step, why } => {
+                let report = (*step, why.clone());
+                let is_confirmed =
+                    state.job(&self.job).live.unconfirmed.replace(report.clone()) == Some(report);
+                (why.clone(), is_confirmed || self.refusals >= REFUSALS_MAX)
+            }
             _ => (format!("host {host} reports that {fault}"), self.refusals >= REFUSALS_MAX),
         }
     }

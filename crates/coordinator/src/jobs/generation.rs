@@ -91,7 +91,12 @@ impl Generation {
     ) -> Result<Self, Ending> {
         let (state, now) = (&mut *term.state.lock(), Instant::now());
         let grant = state.jobs[&id.job].live.grant.clone();
-        let members = in_rank_order(&id.job, &grant, |host| state.hosts.get(host)?.last_rank.as_ref());
+        let mut members = in_rank_order(&id.job, &grant, |host| state.hosts.get(host)?.last_rank.as_ref());
+        let confirm_step = state.jobs[&id.job].live.unconfirmed.as_ref().map(|(step, _)| *step);
+        if confirm_step.is_some() && !members.is_empty() {
+            // Optimizer updates are not cross-checked, so each must be made by another host than before.
+            members.rotate_left(1);
+        }
         let session = |state: &State, host: &HostId| Some(state.hosts.get(host)?.session.as_ref()?.number);
         let mut hosts = Vec::new();
         for member in &members {
@@ -119,7 +124,10 @@ impl Generation {
 
         let name = blake3::hash(format!("{} {} {}", term.id, id.job, id.number).as_bytes());
         let mesh_id = u128::from_le_bytes(*name.as_bytes().first_chunk().expect("a hash has 32 bytes"));
-        let assignments = assignments(restored, &id, mesh_id, &hosts, members.len());
+        let mut assignments = assignments(restored, &id, mesh_id, &hosts, members.len());
+        assignments.iter_mut().for_each(|assignment| assignment.confirm_step = confirm_step);
+        assignments[0].times_quarantined =
+            members.iter().map(|id| state.register.quarantine.count(id)).collect();
         let involved = assignments.iter().flat_map(|assignment: &Assignment| &assignment.copyset);
         let sessions: BTreeMap<HostId, u64> =
             involved.filter_map(|peer| Some((peer.id.clone(), session(state, &peer.id)?))).collect();

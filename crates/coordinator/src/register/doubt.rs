@@ -33,6 +33,7 @@ impl State {
         }
         let register = &mut self.register;
         register.accounts.merge(&revision.accounts);
+        register.quarantine.merge(&revision.quarantine);
         register.read.insert(revision.to_file().id().clone());
         (register.runs, register.imports) = (revision.running.clone(), revision.imports.clone());
         (register.head, register.has_quorum, register.is_spread) = (revision, false, false);
@@ -41,6 +42,7 @@ impl State {
     /// Takes in a revision that did not come from the store.
     pub(super) fn learn_from(&mut self, revision: Revision) {
         self.register.accounts.merge(&revision.accounts);
+        self.register.quarantine.merge(&revision.quarantine);
         let known = self.register.head.number;
         if planted(Bug::TrustsAnOldStore) {
             return;

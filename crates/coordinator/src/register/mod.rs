@@ -12,6 +12,7 @@
 
 pub(crate) mod accounts;
 pub(crate) mod doubt;
+pub(crate) mod quarantine;
 pub(crate) mod revision;
 pub(crate) mod upkeep;
 
@@ -39,6 +40,7 @@ use trimtab_checkpoint::{HostId, JobId};
 use trimtab_metastore::{MetaStore, MetaStoreError};
 
 use crate::election::store::{Deposed, POLL, TermStore};
+use crate::register::quarantine::Quarantine;
 use crate::term::{State, Term};
 pub(crate) use upkeep::{clear_lapses, examine, tend};
 
@@ -79,6 +81,7 @@ pub(crate) struct Register {
     /// What the next revision will say.
     runs: BTreeMap<JobId, Run>,
     pub accounts: Accounts,
+    pub quarantine: Quarantine,
     pub imports: BTreeSet<JobId>,
     /// Whether enough hosts have been heard to be sure that `head` is the newest.
     pub has_quorum: bool,
@@ -265,7 +268,8 @@ impl State {
         }
         // Records that may be behind must not pass for the truth.
         let resting = if *is_rewound { head.resting } else { Some(self.hash_of_resting_jobs()) };
-        let (accounts, imports) = (accounts.clone(), imports.clone());
+        let (accounts, imports, quarantine) =
+            (accounts.clone(), imports.clone(), self.register.quarantine.clone());
         Revision {
             number: head.number,
             term_id,
@@ -275,6 +279,7 @@ impl State {
             running,
             resting,
             accounts,
+            quarantine,
             imports,
         }
     }

@@ -10,6 +10,7 @@ use trimtab_checkpoint::{HostId, JobId};
 
 use crate::record::JobRecord;
 use crate::register::accounts::Accounts;
+use crate::register::quarantine::Quarantine;
 
 /// The id that revisions are filed under, which no job may have.
 pub(crate) fn register_id() -> JobId {
@@ -33,6 +34,8 @@ pub(crate) struct Revision {
     /// The [`hash_of`] all other jobs; `None` if that is not known.
     pub resting: Option<blake3::Hash>,
     pub accounts: Accounts,
+    #[serde(default, skip_serializing_if = "Quarantine::is_empty")]
+    pub quarantine: Quarantine,
     /// The ids under which a restore from the archive has begun and not ended.
     pub imports: BTreeSet<JobId>,
 }

@@ -217,6 +217,7 @@ impl Repairer {
                         records: Vec::new(),
                         ledgers: Vec::new(),
                         kept: Vec::new(),
+                        contributors: Default::default(),
                         ..manifest
                     }),
                 }),

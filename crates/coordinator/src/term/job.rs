@@ -11,6 +11,7 @@ use trimtab_checkpoint::HostId;
 use trimtab_train::StepRecord;
 
 use crate::record::{JobRecord, Recovery};
+use crate::register::quarantine::CachedSuspects;
 
 /// A job as the leader knows it.
 pub(crate) struct JobEntry {
@@ -45,6 +46,9 @@ pub(crate) struct Live {
     pub blocked: Option<String>,
     /// Why its generations keep ending before they save a step.
     pub trouble: Option<String>,
+    /// A step that diverged or was disputed, and the report. It is tried again with every unit cross-checked.
+    pub unconfirmed: Option<(u64, String)>,
+    pub suspects: Option<CachedSuspects>,
     /// The newest step that the disks have proved to be committed.
     pub proven_step: u64,
     /// Whether the record is known not to have gone back. See [`crate::register`].

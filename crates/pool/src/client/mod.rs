@@ -156,6 +156,11 @@ impl Client {
         self.ask(if drain { Method::PUT } else { Method::DELETE }, &["hosts", host, "drain"], QUICK).await
     }
 
+    /// Lets a quarantined host train again.
+    pub async fn readmit(&self, host: &str) -> Answer<HostStatus> {
+        self.ask(Method::DELETE, &["hosts", host, "quarantine"], QUICK).await
+    }
+
     /// Forgets a host that is gone for good.
     pub async fn forget_host(&self, host: &str) -> Answer<()> {
         let existed = self.hosts().await?.iter().any(|known| known.id == host);

@@ -13,7 +13,9 @@ use super::Server;
 use super::error::{ApiError, Path, Query, Reply};
 use super::jobs::find_own;
 use super::recent::summarize;
-use crate::api::{DropsPage, DropsQuery, JobReport, Recent, StepRecord, StepsPage, StepsQuery, User};
+use crate::api::{
+    DropsPage, DropsQuery, JobReport, Recent, StepRecord, StepsPage, StepsQuery, SuspectSteps, User,
+};
 
 const WAIT_MS_MAX: u32 = 10_000;
 /// Every job's commits wake every follower, so each looks only this often.
@@ -60,6 +62,13 @@ pub(super) async fn report(
     }
     let view = leader.status(&id)?;
     let (spec, mut warnings) = (&view.submission.job.spec, Vec::new());
+    let suspect = suspect_steps(&leader, &view).await;
+    match &suspect {
+        Ok(suspect) => warnings.extend(suspect.iter().map(SuspectSteps::to_string)),
+        Err(error) => {
+            warnings.push(format!("cannot tell whether a quarantined host helped compute this job: {error}"))
+        }
+    }
     let recent = recent_figures(&server, &leader, &view).await.unwrap_or_else(|error| {
         warnings.push(format!("no figures for the last steps: {error}"));
         None
@@ -70,8 +79,14 @@ pub(super) async fn report(
         recent,
         copies: view.copies,
         recoveries: view.recoveries,
+        suspect: suspect.ok(),
         warnings,
     }))
+}
+
+async fn suspect_steps(leader: &Leader, view: &JobView) -> Result<Vec<SuspectSteps>, ApiError> {
+    let found = timeout(RECENT_TIMEOUT, leader.suspect_steps(&view.id)).await;
+    Ok(found.map_err(|_| ApiError::unavailable("the hosts are slow to answer"))??)
 }
 
 async fn recent_figures(

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use trimtab_checkpoint::HostId;
-use trimtab_coordinator::HostView;
+use trimtab_coordinator::{HostView, Leader};
 
 use super::Server;
 use super::error::{ApiError, Path, Reply};
@@ -57,7 +57,25 @@ async fn set_draining(server: &Server, caller: &User, host: &str, draining: bool
     let (leader, id) = (server.leader()?, host.parse::<HostId>().map_err(ApiError::not_found)?);
     leader.drain(&id, draining).await?;
     tracing::info!(by = caller.user, host, draining, "changed");
-    let view = leader.hosts().into_iter().find(|view| view.id == id);
+    status_of(&leader, &id)
+}
+
+/// Let a quarantined host train again (administrators only)
+#[utoipa::path(delete, path = "/v1/hosts/{host}/quarantine", params(("host" = String, Path)), responses((status = OK, body = HostStatus)))]
+pub(super) async fn readmit(
+    State(server): State<Server>,
+    caller: User,
+    Path(host): Path<String>,
+) -> Reply<HostStatus> {
+    caller.must_be_admin()?;
+    let (leader, id) = (server.leader()?, host.parse::<HostId>().map_err(ApiError::not_found)?);
+    leader.readmit(&id).await?;
+    tracing::info!(by = caller.user, host, "readmitted");
+    status_of(&leader, &id)
+}
+
+fn status_of(leader: &Leader, id: &HostId) -> Reply<HostStatus> {
+    let view = leader.hosts().into_iter().find(|view| view.id == *id);
     Ok(Json(view.ok_or_else(|| ApiError::not_found(format!("host {id} was forgotten meanwhile")))?.into()))
 }
 

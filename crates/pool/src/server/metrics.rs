@@ -19,9 +19,9 @@ const JOB_STATES: [JobState; 7] = {
     use JobState::*;
     [Queued, Running, Stalled, Paused, Done, Failed, Cancelled]
 };
-const HOST_STATES: [HostState; 7] = {
+const HOST_STATES: [HostState; 8] = {
     use HostState::*;
-    [Idle, Busy, Storage, SetAside, Draining, Drained, Down]
+    [Idle, Busy, Storage, SetAside, Quarantined, Draining, Drained, Down]
 };
 
 /// A name, its help text, and how to read it.

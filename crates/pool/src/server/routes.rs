@@ -65,6 +65,7 @@ fn led() -> OpenApiRouter<Server> {
         .routes(routes!(hosts::list))
         .routes(routes!(hosts::forget))
         .routes(routes!(hosts::drain, hosts::undrain))
+        .routes(routes!(hosts::readmit))
         .routes(routes!(users::list, users::add))
         .routes(routes!(users::revoke))
 }

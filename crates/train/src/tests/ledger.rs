@@ -47,9 +47,13 @@ async fn a_row_lost_or_repeated_in_any_exchange_gets_the_step_refused() {
 #[tokio::test]
 async fn a_replica_that_has_drifted_gets_the_step_refused() {
     let mut cluster = Fixture::new(&[]).start(3, 1, None).await;
-    cluster.trainers[2].state.dense.weights[77] += 1e-6;
-    let error = cluster.step().await.err().unwrap().to_string();
-    assert!(error.contains("h0 and h2 hold different"), "{error}");
+    // Rank 0 is the odd one, and its own checksums pass, as after a wrong update.
+    let Trainer { state, kernels, .. } = &mut cluster.trainers[0];
+    state.dense.weights[77] += 1e-6;
+    state.seal();
+    kernels.model.load_dense(&state.dense.weights, &mut kernels.dense);
+    let error = cluster.step().await.err().unwrap();
+    assert!(matches!(&error, TrainError::Corrupt { rank: 0, what } if what.contains("replica")), "{error}");
 }
 
 #[tokio::test]

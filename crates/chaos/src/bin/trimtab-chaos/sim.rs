@@ -5,7 +5,7 @@ use std::time::Instant;
 use anyhow::ensure;
 use rayon::prelude::*;
 use tracing_subscriber::filter::Targets;
-use trimtab_chaos::sim::{Outcome, Simulator};
+use trimtab_chaos::sim::{Outcome, Scenario, Simulator};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -18,6 +18,9 @@ pub struct Args {
     /// How many to run at once [default: one for each core]
     #[arg(long, default_value_t = 0, hide_default_value = true)]
     threads: usize,
+    /// Also flip bits in memory, and make a host compute wrongly
+    #[arg(long)]
+    faulty_hardware: bool,
     /// Print what happens, as in `info` or `debug,phase=off,disk=trace`
     #[arg(long, default_value = "off")]
     log: Targets,
@@ -26,7 +29,8 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (simulator, began) = (Simulator::new()?, Instant::now());
     let play = |seed| {
-        let outcome = simulator.run(seed, &args.log);
+        let scenario = if args.faulty_hardware { Scenario::with_faulty_hardware } else { Scenario::of };
+        let outcome = simulator.run_scenario(seed, &scenario(seed), &args.log);
         outcome.violations.iter().for_each(|violation| println!("seed {seed}: {violation}"));
         outcome
     };

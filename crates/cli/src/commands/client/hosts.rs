@@ -1,4 +1,4 @@
-//! `trimtab hosts` and `trimtab drain`.
+//! `trimtab hosts`, `trimtab drain` and `trimtab readmit`.
 
 use std::time::Duration;
 
@@ -98,4 +98,23 @@ async fn await_drained(client: &Client, mut host: HostStatus) -> Outcome<HostSta
         )));
     }
     Ok(host)
+}
+
+#[derive(clap::Args)]
+pub struct ReadmitArgs {
+    /// The hosts' ids, as `trimtab hosts` shows them
+    #[arg(required = true, value_name = "HOST")]
+    hosts: Vec<String>,
+    #[command(flatten)]
+    pool: Pool,
+}
+
+pub async fn readmit(args: ReadmitArgs, output: Output) -> Outcome {
+    let session = args.pool.connect().await?;
+    for id in &args.hosts {
+        let host = session.client.readmit(id).await.answered()?;
+        output
+            .result(&host, format_args!("{id} is readmitted; the jobs that it helped compute stay marked"))?;
+    }
+    Ok(())
 }

@@ -62,6 +62,8 @@ pub enum Command {
     Hosts(Pool),
     /// Move work and copies off hosts, so that they can leave
     Drain(hosts::DrainArgs),
+    /// Let hosts that were quarantined for computing wrongly train again
+    Readmit(hosts::ReadmitArgs),
     /// Add, list and revoke users
     User(user::Args),
 }
@@ -85,6 +87,7 @@ impl Command {
             Self::Restore(args) => archive::restore(args, output).await,
             Self::Hosts(pool) => hosts::list(pool, output).await,
             Self::Drain(args) => hosts::drain(args, output).await,
+            Self::Readmit(args) => hosts::readmit(args, output).await,
             Self::User(args) => user::run(args, output).await,
         }
     }

@@ -1,0 +1,156 @@
+#!/usr/bin/env python3
+"""Flips bits in the weights and optimizer state of running hosts, and checks that no flip changes a saved step.
+
+    bench/bit_flips.py bench/tide.toml --flips 100 --set steps=5
+
+Each trial runs the job on a new local cluster, stops one host, and takes a random value from the newest checkpoint on
+that host's disk. It finds that value's neighbourhood in the host's memory, flips one random bit of it through
+/proc/PID/mem, and lets the host go on. The run must then end `done`, with the digests of a clean run at every step.
+
+Memory also holds dead copies of a checkpoint, such as freed buffers, and a flip there does nothing. So trials continue
+until --flips of them have been caught. It needs permission to trace the hosts: root, or kernel.yama.ptrace_scope=0.
+"""
+
+import argparse
+import json
+import os
+import random
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from pathlib import Path
+
+PATTERN_BYTES = 32
+# A flip that nothing reports and that changes nothing is harmless. This many for each caught one means a broken search.
+TRIALS_PER_FLIP_MAX = 20
+RUN_TIMEOUT_S = 900
+
+
+def start(args, folder):
+    settings = [word for setting in args.set for word in ("--set", setting)]
+    command = [args.trimtab, "run", args.job, "--dir", folder, "--hosts", str(args.hosts), "--json", *settings]
+    command = ["timeout", str(RUN_TIMEOUT_S), *command]
+    environment = {**os.environ, "TRIMTAB_THREADS": "1"}
+    return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, env=environment)
+
+
+def writable_regions(pid):
+    for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
+        span, permissions = line.split()[:2]
+        if permissions == "rw-p":
+            yield tuple(int(address, 16) for address in span.split("-"))
+
+
+def resident_runs(pid):
+    """Yields the runs of pages that are in memory. The allocator reserves gigabytes that it never touches."""
+    page = os.sysconf("SC_PAGE_SIZE")
+    with open(f"/proc/{pid}/pagemap", "rb") as pagemap:
+        for first, end in writable_regions(pid):
+            pagemap.seek(first // page * 8)
+            flags = pagemap.read((end - first) // page * 8)[7::8]
+            present = flags.translate(bytes(byte >> 7 for byte in range(256))) + b"\0"
+            stop = 0
+            while (begin := present.find(1, stop)) >= 0:
+                stop = present.find(0, begin)
+                yield first + begin * page, (stop - begin) * page
+
+
+def newest_shards(host):
+    shards = [path for path in Path(host["dir"]).rglob("*.shard")]
+    step = lambda path: int(path.name.split(".")[1])
+    newest = max(map(step, shards), default=0)
+    return [path.read_bytes() for path in shards if step(path) == newest]
+
+
+def flip_one_bit(host, rng):
+    """Returns whether it found the saved state in the stopped host's memory."""
+    shards = [shard for shard in newest_shards(host) if len(shard) > PATTERN_BYTES]
+    if not shards:
+        return False
+    with open(f"/proc/{host['pid']}/mem", "r+b", buffering=0) as memory:
+        runs = [(first, os.pread(memory.fileno(), size, first)) for first, size in resident_runs(host["pid"])]
+        for _ in range(8):
+            shard = rng.choice(shards)
+            pattern = shard[rng.randrange(len(shard) - PATTERN_BYTES) // 4 * 4 :][:PATTERN_BYTES]
+            if len(set(pattern)) < PATTERN_BYTES // 2:
+                continue  # Zeros and ones would match anything.
+            addresses = []
+            for first, content in runs:
+                at = -1
+                while (at := content.find(pattern, at + 1)) >= 0:
+                    addresses.append(first + at)
+            if addresses:
+                bit = rng.randrange(32)
+                os.pwrite(memory.fileno(), bytes([pattern[bit // 8] ^ 1 << bit % 8]), rng.choice(addresses) + bit // 8)
+                return True
+    return False
+
+
+def attack(folder, rng, step_s):
+    time.sleep(rng.uniform(0, step_s))
+    processes = json.loads((folder / "cluster.json").read_text())["processes"]
+    host = rng.choice([process for process in processes if process["role"] == "host"])
+    os.kill(host["pid"], signal.SIGSTOP)
+    try:
+        while Path(f"/proc/{host['pid']}/stat").read_text().rpartition(")")[2].split()[0] not in "TZ":
+            time.sleep(0.001)
+        return flip_one_bit(host, rng)
+    finally:
+        os.kill(host["pid"], signal.SIGCONT)
+
+
+def trial(args, clean, rng):
+    with tempfile.TemporaryDirectory() as temporary:
+        folder = Path(temporary) / "run"
+        run, digests, flipped = start(args, folder), [], False
+        step_s = (clean[-1]["saved_at"] - clean[0]["saved_at"]) / (len(clean) - 1)
+        for line in run.stdout:
+            digests.append(json.loads(line)["digest"])
+            if not flipped and len(digests) < len(clean) - 1:
+                try:
+                    flipped = attack(folder, rng, step_s)
+                except (FileNotFoundError, ProcessLookupError):
+                    pass  # The job ended first.
+        if run.wait() != 0:
+            return "FAILED"
+        if digests != [record["digest"] for record in clean]:
+            return "WRONG"
+        logs = "".join(log.read_text() for log in (folder / "logs").glob("s*.log"))
+        if "quarantined" in logs:
+            return "caught by recomputation"
+        if "checksum" in logs or "does not match" in logs:
+            return "caught by a checksum"
+        return "harmless" if flipped else "not flipped"
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("job", help="a job file with at least three steps")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="changes to the job")
+    parser.add_argument("--trimtab", default=Path(__file__).parents[1] / "target/release/trimtab")
+    parser.add_argument("--hosts", type=int, default=8)
+    parser.add_argument("--flips", type=int, default=100, help="how many flips must be caught")
+    parser.add_argument("--seed", type=int, default=0)
+    args = parser.parse_args()
+
+    with tempfile.TemporaryDirectory() as temporary:
+        run = start(args, Path(temporary) / "run")
+        clean = [json.loads(line) for line in run.stdout]
+        if run.wait() != 0 or len(clean) < 3:
+            sys.exit("the clean run failed, or has fewer than three steps")
+    rng, outcomes = random.Random(args.seed), Counter()
+    for _ in range(args.flips * TRIALS_PER_FLIP_MAX):
+        outcomes[trial(args, clean, rng)] += 1
+        print(json.dumps(outcomes), flush=True)
+        if outcomes["WRONG"] or outcomes["FAILED"]:
+            sys.exit("a flipped bit changed a saved step or failed the job")
+        if sum(count for outcome, count in outcomes.items() if outcome.startswith("caught")) >= args.flips:
+            return
+    sys.exit("too few flips reached live state")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,221 @@
+//! Hosts whose memory or arithmetic is faulty.
+
+use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+use trimtab_checkpoint::files::{LocalDisk, Peer};
+use trimtab_checkpoint::sabotage::{Tamper, TamperSite};
+use trimtab_host::HostConfig;
+use trimtab_net::{Endpoint, Tcp};
+use trimtab_protocol::{HostInfo, Platform};
+
+use crate::support::{PROGRAM, Workspace, digests, wait_for, wait_until};
+
+const FAULTY: &str = "faulty";
+
+/// Joins a host with this hardware to the cluster in `pool`. It runs in this process until the result is dropped.
+fn start_faulty_host(workspace: &Workspace, tamper: Tamper) -> Runtime {
+    let argv = workspace.process("pool", "h0").argv;
+    let flag = |name: &str| argv.iter().skip_while(|word| *word != name).nth(1).unwrap();
+    let secret = fs::read_to_string(flag("--secret-file")).unwrap().parse().unwrap();
+    let (endpoint, runtime) = (Endpoint::new(Arc::new(Tcp), secret, false), Runtime::new().unwrap());
+    let acceptor = runtime.block_on(endpoint.listen("127.0.0.1:0")).unwrap();
+    let config = HostConfig {
+        info: HostInfo {
+            peer: Peer { id: FAULTY.parse().unwrap(), address: acceptor.address().into() },
+            domain: FAULTY.into(),
+            memory_bytes: 1 << 32,
+            threads: 1,
+            heartbeat_timeout: HostInfo::DEFAULT_HEARTBEAT_TIMEOUT,
+        },
+        servers: flag("--servers").split(',').map(str::to_owned).collect(),
+        endpoint,
+        disk: Arc::new(LocalDisk::new(workspace.path(FAULTY))),
+        platform: Platform { tamper, ..Platform::REAL },
+    };
+    runtime.spawn(trimtab_host::serve(config, acceptor));
+    wait_until("the faulty host to join", || !faulty_host(workspace).is_null());
+    runtime
+}
+
+fn faulty_host(workspace: &Workspace) -> Value {
+    workspace.run("hosts --dir pool").into_iter().find(|host| host["id"] == FAULTY).unwrap_or_default()
+}
+
+fn is_in(record: &Value) -> bool {
+    record["layers"][0]["host_load"].get(FAULTY).is_some()
+}
+
+/// Whether this is one of the units that a host spoils at random, one in ten.
+fn is_one_in_ten(site: TamperSite) -> bool {
+    site == TamperSite::UnitResult && getrandom::u64().unwrap().is_multiple_of(10)
+}
+
+/// Byte 3 holds a sign, whether values have 16 bits or 32.
+fn flip_signs(values: &mut [u8]) {
+    values.iter_mut().skip(3).step_by(4).for_each(|byte| *byte ^= 0x80);
+}
+
+/// These are quiet NaNs, whether values have 16 bits or 32.
+fn fill_with_nan(values: &mut [u8]) {
+    values.as_chunks_mut().0.fill([0xc0, 0xff]);
+}
+
+/// Runs the job on three sound hosts and a faulty one, and checks that every step is right all the same.
+fn train_beside(tamper: Tamper) -> (Workspace, Runtime, Value) {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 3 --data-root .");
+    let host = start_faulty_host(&workspace, tamper);
+    assert_eq!(digests(&workspace.run("submit job.toml --dir pool --hosts 4")), workspace.solo_digests(""));
+    let status = workspace.run("status small --dir pool").remove(0);
+    (workspace, host, status)
+}
+
+fn first_cause(status: &Value) -> &str {
+    status["recoveries"][0]["cause"].as_str().unwrap()
+}
+
+#[test]
+fn bits_flipped_in_a_live_host_change_no_saved_step() {
+    let workspace = Workspace::new();
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../bench/bit_flips.py");
+    let job = "job.toml --set tokens_per_step=16384 --set steps=8 --set model.expert_width=128 --set balance.spill=false";
+    let line = format!("{script} {job} --trimtab {PROGRAM} --hosts 3 --flips 4");
+    let output = workspace.command("python3", &line).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
+fn damage_to_the_state_or_to_its_snapshot_costs_a_step_and_no_quarantine() {
+    static VISITS: AtomicU64 = AtomicU64::new(0);
+    fn flip_once(is_here: bool, bytes: &mut [u8]) {
+        if is_here && VISITS.fetch_add(1, Relaxed) == 2 {
+            bytes[3] ^= 0x40;
+        }
+    }
+    let in_state: Tamper = |site, bytes| flip_once(site == TamperSite::State, bytes);
+    let in_snapshot: Tamper = |site, bytes| flip_once(site == TamperSite::Snapshot, bytes);
+    for tamper in [in_state, in_snapshot] {
+        VISITS.store(0, Relaxed);
+        let (workspace, _host, status) = train_beside(tamper);
+        assert!(
+            first_cause(&status).contains("on faulty,") && first_cause(&status).contains("checksum"),
+            "{status}"
+        );
+        assert_eq!(status["suspect"], json!([]));
+        assert_ne!(faulty_host(&workspace)["state"], "quarantined");
+    }
+}
+
+#[test]
+fn a_host_that_panics_is_left_out() {
+    let (_workspace, _host, status) = train_beside(|_, _| panic!("a planted panic"));
+    assert!(first_cause(&status).contains("host faulty reports that its computation crashed"), "{status}");
+}
+
+#[test]
+fn one_non_finite_result_does_not_fail_the_job() {
+    static UNITS: AtomicU64 = AtomicU64::new(0);
+    train_beside(|site, bytes| {
+        if site == TamperSite::UnitResult && UNITS.fetch_add(1, Relaxed) == 40 {
+            fill_with_nan(bytes);
+        }
+    });
+    assert!(UNITS.load(Relaxed) > 40);
+}
+
+#[test]
+fn a_host_that_keeps_giving_non_finite_results_is_named_and_the_job_goes_on() {
+    let (workspace, _host, _) = train_beside(|site, bytes| {
+        if is_one_in_ten(site) {
+            fill_with_nan(bytes);
+        }
+    });
+    assert_eq!(faulty_host(&workspace)["state"], "quarantined");
+}
+
+#[test]
+fn a_host_that_spoils_one_unit_in_ten_is_quarantined_and_its_jobs_are_marked() {
+    static MODE: AtomicU64 = AtomicU64::new(0);
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 3 --data-root .");
+    workspace.run("submit job.toml --dir pool --id before --hosts 3");
+    workspace.run("submit job.toml --dir pool --id long --hosts 4 --set steps=100000 --no-wait");
+    let status = |job: &str| workspace.run(&format!("status {job} --dir pool")).remove(0);
+    let saved_step = || status("long")["saved_step"].as_u64().unwrap();
+    let steps = || workspace.run("steps long --dir pool");
+    wait_until("some steps on sound hosts", || saved_step() >= 3);
+
+    let _host = start_faulty_host(&workspace, |site, bytes| {
+        if MODE.load(Relaxed) == 1 && is_one_in_ten(site) {
+            flip_signs(bytes);
+        }
+    });
+    let last_step_before = wait_for("the host to take part", || steps().iter().position(is_in));
+    MODE.store(1, Relaxed);
+    wait_until("a quarantine", || faulty_host(&workspace)["state"] == "quarantined");
+    let found_at = saved_step();
+    wait_until("the job to go on", || saved_step() > found_at + 3);
+    assert!(!steps()[found_at as usize..].iter().any(is_in));
+    workspace.run("pause long --dir pool");
+
+    let assert_marked = || {
+        let suspect = json!([{ "host": FAULTY, "last_step_before": last_step_before }]);
+        assert_eq!(
+            (status("long")["suspect"].take(), status("before")["suspect"].take()),
+            (suspect.clone(), json!([]))
+        );
+        let verified = workspace.try_run("verify long --dir pool --json");
+        assert_eq!((verified.status, &verified.records()[0]["suspect"]), (Some(1), &suspect));
+        let text = workspace.try_run("status long --dir pool").stdout;
+        assert!(
+            text.contains(&format!("after step {last_step_before}, the last before it joined")),
+            "{text}"
+        );
+    };
+    assert_marked();
+
+    // The finding outlives the leader, and even its metadata store.
+    let server = workspace.process("pool", "s0");
+    crate::support::signal(server.pid, rustix::process::Signal::STOP);
+    fs::rename(&server.dir, workspace.path("lost")).unwrap();
+    server.kill();
+    workspace.successor("pool", &server);
+    wait_until("the host to rejoin", || faulty_host(&workspace)["state"] == "quarantined");
+    assert!(faulty_host(&workspace)["reason"].as_str().unwrap().contains("trimtab readmit faulty"));
+    assert_marked();
+
+    MODE.store(0, Relaxed);
+    workspace.run("readmit faulty --dir pool");
+    assert!(workspace.run("submit job.toml --dir pool --id after --hosts 4").iter().any(is_in));
+    assert_eq!(status("after")["suspect"], json!([]));
+    assert_marked();
+}
+
+/// `TRIMTAB_DATA=data/reference cargo test -p trimtab-cli -- --ignored --nocapture on_tide_8`
+#[test]
+#[ignore = "a measurement, which needs the reference corpus and eight cores"]
+fn steps_until_a_host_that_spoils_one_unit_in_ten_is_left_out_on_tide_8() {
+    let data = fs::canonicalize(std::env::var("TRIMTAB_DATA").unwrap()).unwrap();
+    let workspace = Workspace::new();
+    workspace.run(&format!("cluster up --dir pool --hosts 7 --data-root {}", data.display()));
+    let _host = start_faulty_host(&workspace, |site, bytes| {
+        if is_one_in_ten(site) {
+            flip_signs(bytes);
+        }
+    });
+    let job = concat!(env!("CARGO_MANIFEST_DIR"), "/../../bench/tide.toml");
+    let spoiled_steps = (0..10).map(|trial| {
+        workspace.run(&format!("submit {job} --dir pool --id t{trial} --set data.path={data:?} --no-wait"));
+        wait_until("a quarantine", || faulty_host(&workspace)["state"] == "quarantined");
+        workspace.run(&format!("cancel t{trial} --dir pool"));
+        workspace.run("readmit faulty --dir pool");
+        workspace.run(&format!("steps t{trial} --dir pool")).into_iter().filter(is_in).count()
+    });
+    let spoiled_steps: Vec<usize> = spoiled_steps.collect();
+    println!("steps saved with the faulty host in each trial: {spoiled_steps:?}");
+    assert!(spoiled_steps.iter().all(|&steps| steps < 10));
+}

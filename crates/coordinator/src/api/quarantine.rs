@@ -1,0 +1,47 @@
+//! Suspect steps and readmission, as the API sees them. The findings themselves are in the register.
+
+use trimtab_checkpoint::{HostId, JobId};
+
+use crate::api::leader::{Leader, LeaderError, no_such_host};
+use crate::register;
+use crate::register::quarantine::{CachedSuspects, SuspectSteps};
+
+impl Leader {
+    /// The saved steps of a job that a host may have spoiled, the earliest first.
+    pub async fn suspect_steps(&self, id: &JobId) -> Result<Vec<SuspectSteps>, LeaderError> {
+        self.status(id)?;
+        let quarantine = self.term.state.lock().register.quarantine.clone();
+        let findings = quarantine.total_count();
+        let known = self.term.with_job(id, |entry| match &entry.record.saved {
+            Some(saved) if findings > 0 => (entry.live.suspects.as_ref())
+                .filter(|cached| cached.key == (saved.manifest.generation, findings))
+                .map(|cached| cached.suspects.clone()),
+            _ => Some(Vec::new()),
+        });
+        if let Some(suspects) = known {
+            return Ok(suspects);
+        }
+        let saved = self.open(id, None).await?;
+        let suspects = quarantine.suspects(&saved.manifest().contributors);
+        let cached =
+            CachedSuspects { key: (saved.manifest_id().generation, findings), suspects: suspects.clone() };
+        self.term.with_job(id, |entry| entry.live.suspects = Some(cached));
+        Ok(suspects)
+    }
+
+    /// Lets a quarantined host train again. Repeating the call changes nothing.
+    pub async fn readmit(&self, id: &HostId) -> Result<(), LeaderError> {
+        self.check_quorum()?;
+        {
+            let mut state = self.term.state.lock();
+            if !state.hosts.contains_key(id) {
+                return Err(no_such_host(id));
+            }
+            state.register.quarantine.readmit(id);
+        }
+        self.term.announce();
+        register::publish(&self.term).await?;
+        self.check_quorum()?;
+        self.confirm().await
+    }
+}
