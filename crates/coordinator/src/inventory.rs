@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use futures::future::join_all;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
-use trimtab_checkpoint::files::{File, FileClient, FileError, FileId, Peer};
+use trimtab_checkpoint::files::{File, FileClient, FileError, FileId, Kind, Peer};
 use trimtab_checkpoint::saved::{Site, repair_targets};
 use trimtab_checkpoint::{HostId, JobId};
 
@@ -90,6 +90,15 @@ impl Inventory {
     /// Every file of `job` that some disk lists, oldest first.
     pub fn files(&self, job: &JobId) -> impl DoubleEndedIterator<Item = &FileId> + Clone + use<'_> {
         self.jobs.get(job).into_iter().flat_map(BTreeMap::keys)
+    }
+
+    /// The submission files of `job` that are newer than `version`, newest first.
+    pub fn submissions_after(
+        &self,
+        job: &JobId,
+        version: Option<u64>,
+    ) -> impl Iterator<Item = &FileId> + use<'_> {
+        self.files(job).rev().filter(move |file| file.kind == Kind::Submission && Some(file.step) > version)
     }
 
     pub fn holders(&self, file: &FileId) -> Holders {
@@ -180,5 +189,42 @@ impl Inventory {
             host.gone.run_until_cancelled(self.client.remove(&host.peer, files))
         }))
         .await;
+    }
+}
+
+#[cfg(test)]
+impl Inventory {
+    /// An inventory that the hosts named by the letters of `hosts` answered. Each file comes with the letters of its
+    /// holders, in capitals where the copy is damaged.
+    pub fn for_test(hosts: &str, files: &[(&FileId, &str)]) -> Self {
+        use trimtab_net::{Endpoint, InMemory, Secret};
+
+        let host = |name: char| HostInventory {
+            peer: Peer { id: name.to_string().parse().unwrap(), address: "".into() },
+            domain: name.to_string(),
+            draining: false,
+            doubted: false,
+            free_bytes: 0,
+            listed_bytes: 0,
+            gone: CancellationToken::new(),
+        };
+        let endpoint =
+            Endpoint::new(std::sync::Arc::new(InMemory::default()), Secret::from_bytes([0; 32]), false);
+        let mut inventory =
+            Self::of_hosts(hosts.chars().map(host).collect(), FileClient::new(endpoint, None));
+        for &(file, holders) in files {
+            let find = |letters: &str| {
+                letters
+                    .char_indices()
+                    .filter(|(_, name)| holders.contains(*name))
+                    .map(|(index, _)| index)
+                    .collect()
+            };
+            let holders = Holders { intact: find(hosts), damaged: find(&hosts.to_uppercase()) };
+            if !holders.intact.is_empty() || !holders.damaged.is_empty() {
+                inventory.jobs.entry(file.job.clone()).or_default().insert(file.clone(), holders);
+            }
+        }
+        inventory
     }
 }

@@ -17,6 +17,7 @@
 //! | `inventory` | Which host holds which file. |
 //! | `register` | Detects a metadata store that was lost or rolled back, and keeps the users and the quarantined hosts. |
 //! | `term` | What the leader knows of hosts and jobs, and the signals that wake its tasks. |
+//! | `register_sync` | Reads and writes the register, in the store and on the hosts. |
 //! | `membership` | The connection to each host, and the stored list of hosts. |
 //! | `jobs` | Scheduling, generations, commits, blame, link probes and restore. |
 //! | `repair` | Re-replication and garbage collection of files. |
@@ -32,6 +33,7 @@ mod membership;
 mod policy;
 mod record;
 mod register;
+mod register_sync;
 mod repair;
 mod server;
 mod term;

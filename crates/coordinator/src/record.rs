@@ -106,6 +106,14 @@ impl JobRecord {
         self.saved.as_ref().map_or(0, |saved| saved.manifest.step)
     }
 
+    /// Panics unless this record may replace `old`. The panic comes before any write, so the store keeps `old`.
+    pub fn assert_follows(&self, old: &Self) {
+        assert!(self.generation >= old.generation, "the generation went down");
+        assert!(self.saved_step() >= old.saved_step(), "the saved step went down");
+        assert!(self.submission.version >= old.submission.version, "the submission's version went down");
+        assert!(self.saved_step() > old.saved_step() || self.saved == old.saved, "a saved step changed");
+    }
+
     pub fn is_done(&self) -> bool {
         self.saved_step() >= self.submission.job.spec.steps
     }
@@ -162,6 +170,23 @@ pub(crate) mod tests {
             version: 1,
             stop_marker: None,
         }
+    }
+
+    /// An empty file of the job `j`.
+    pub fn file(step: u64, generation: u64, kind: Kind) -> FileId {
+        File::new("j".parse().unwrap(), step, generation, kind, "".into()).id().clone()
+    }
+
+    /// The record of the job `j`, whose first generation has saved `step`.
+    pub fn record_at(step: u64) -> JobRecord {
+        let saved = Some(Saved { manifest: file(step, 1, Kind::Manifest), digest: String::new() });
+        JobRecord { generation: 1, saved, ..JobRecord::new(submission("")) }
+    }
+
+    #[test]
+    #[should_panic(expected = "the saved step went down")]
+    fn a_record_cannot_go_back() {
+        record_at(6).assert_follows(&record_at(7));
     }
 
     #[test]

@@ -11,10 +11,11 @@ use crate::config::CoordinatorConfig;
 use crate::election::Tenure;
 use crate::election::store::{Deposed, POLL, TermStore};
 use crate::register::Memory;
+use crate::register_sync::upkeep;
 use crate::repair::Repairer;
 use crate::repair::sweep::ImportLock;
 use crate::term::{State, Term};
-use crate::{election, jobs, membership, register};
+use crate::{election, jobs, membership, register_sync};
 
 /// What this server is at the moment.
 #[derive(Clone, Default)]
@@ -33,7 +34,7 @@ pub enum Role {
 
 /// Stands for election, and leads when it wins, until the future is dropped. Hosts call on `acceptor`.
 pub async fn serve(config: CoordinatorConfig, mut acceptor: Acceptor, role: watch::Sender<Role>) {
-    let (config, memory) = (Arc::new(config), register::Memory::default());
+    let (config, memory) = (Arc::new(config), Memory::default());
     for round in 0_u64.. {
         let term_id = u128::from(config.nonce) << 64 | u128::from(round);
         let turn_away = async {
@@ -45,7 +46,7 @@ pub async fn serve(config: CoordinatorConfig, mut acceptor: Acceptor, role: watc
             biased;
             lease = election::win(&config, term_id, |api_url| drop(role.send_replace(Role::Following { api_url }))) => lease,
             never = turn_away => never,
-            never = register::observe(&*config.store, &memory) => match never {},
+            never = register_sync::observe(&*config.store, &memory) => match never {},
         };
         role.send_replace(Role::Electing);
         tracing::info!(server = config.server_id, "leading");
@@ -78,7 +79,7 @@ async fn lead(
         let imports = ImportLock::default();
         let mut repairer = Repairer::new(term.clone(), imports.clone());
         repairer.reconcile().await?;
-        register::publish(&term).await?;
+        register_sync::publish(&term).await?;
         role.send_replace(Role::Leading(Leader::new(term.clone(), imports)));
         futures::try_join!(jobs::run(&term), repairer.run(), membership::remember(&term))
     };
@@ -86,7 +87,7 @@ async fn lead(
         biased;
         () = term.over.cancelled() => {}
         () = membership::admit(&term, acceptor) => {}
-        _ = register::clear_lapses(&term) => {}
+        _ = upkeep::clear_lapses(&term) => {}
         _ = work => {}
     }
     Deposed
@@ -102,6 +103,6 @@ async fn begin(
     let (store, mut state) = (TermStore::new(config.store.clone()), State::new(config, memory));
     (state.jobs, ()) = futures::try_join!(jobs::records::load(&store), membership::load(&store, &mut state))?;
     jobs::handover::load(&*store.inner, &mut state).await?;
-    register::load(&store, &mut state).await?;
+    register_sync::load(&store, &mut state).await?;
     Ok(Arc::new(Term::new(id, config.clone(), store, tenure, state)))
 }

@@ -10,7 +10,7 @@ use trimtab_checkpoint::saved::Manifest;
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::view::JobView;
 use crate::record::{JobRecord, Saved, Submission};
-use crate::register;
+use crate::register_sync;
 
 /// While this lives, what an import has written so far stays on the disks.
 pub struct Importing(#[expect(dead_code, reason = "only its lifetime matters")] OwnedRwLockReadGuard<()>);
@@ -29,7 +29,7 @@ impl Leader {
         if self.term.inventory(Some(id)).await.jobs.is_empty() {
             self.term.state.lock().register.imports.insert(id.clone());
         }
-        register::publish(&self.term).await?;
+        register_sync::publish(&self.term).await?;
         Ok(importing)
     }
 

@@ -20,9 +20,10 @@ use crate::api::view::{HostView, JobView};
 use crate::election::store::Deposed;
 use crate::jobs::{records, schedule};
 use crate::record::{DesiredState, JobRecord, Submission};
+use crate::register::revision::register_id;
 use crate::repair::sweep::ImportLock;
 use crate::term::Term;
-use crate::{election, membership, register};
+use crate::{election, membership, register_sync};
 
 /// How long a client waits for a submission to reach the disks. The repairer finishes what this leaves.
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -265,7 +266,7 @@ impl Leader {
                 )));
             }
             state.hosts.remove(id);
-            let revision = state.register.number();
+            let revision = state.register.head.number;
             state.forgotten.insert(id.clone(), revision);
         }
         self.publish_membership().await
@@ -275,12 +276,12 @@ impl Leader {
         self.term.announce();
         self.term.repair.notify_one();
         membership::store(&self.term).await?;
-        register::publish(&self.term).await?;
+        register_sync::publish(&self.term).await?;
         self.confirm().await
     }
 
     pub(super) fn check_may_change(&self, id: &JobId) -> Result<(), LeaderError> {
-        if *id == register::register_id() {
+        if *id == register_id() {
             return Err(LeaderError::Conflict(format!("the id {id} is the pool's own; choose another")));
         }
         self.check_known_current(id)
@@ -308,7 +309,7 @@ impl Leader {
                 let (term, over) = (self.term.clone(), self.term.over.clone());
                 tokio::spawn(over.run_until_cancelled_owned(copy_when_hosts_come(term, file, copies)));
             }
-            register::publish(&self.term).await?;
+            register_sync::publish(&self.term).await?;
             schedule::reschedule(&self.term);
             self.term.repair.notify_one();
         }

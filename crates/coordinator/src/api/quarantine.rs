@@ -3,8 +3,8 @@
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::api::leader::{Leader, LeaderError, no_such_host};
-use crate::register;
 use crate::register::quarantine::{CachedSuspects, SuspectSteps};
+use crate::register_sync;
 
 impl Leader {
     /// The saved steps of a job that a host may have spoiled, the earliest first.
@@ -40,7 +40,7 @@ impl Leader {
             state.register.quarantine.readmit(id);
         }
         self.term.announce();
-        register::publish(&self.term).await?;
+        register_sync::publish(&self.term).await?;
         self.check_quorum()?;
         self.confirm().await
     }

@@ -2,7 +2,7 @@
 
 use crate::api::leader::{Leader, LeaderError};
 use crate::register::accounts::{Account, Accounts};
-use crate::register::publish;
+use crate::register_sync::publish;
 
 impl Leader {
     /// Whose token has this hash, unless it is unknown or revoked.

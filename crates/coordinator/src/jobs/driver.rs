@@ -14,11 +14,11 @@ use trimtab_train::StepRecord;
 
 use crate::election::store::Deposed;
 use crate::jobs::generation::{Ending, Generation};
-use crate::jobs::links::{self, Investigation};
+use crate::jobs::links::Investigation;
 use crate::jobs::schedule::reschedule;
-use crate::jobs::{blame, records, recoveries};
+use crate::jobs::{blame, links, records, recoveries};
 use crate::record::{DesiredState, JobRecord, Saved};
-use crate::register;
+use crate::register_sync;
 use crate::term::Term;
 use crate::term::job::Interruption;
 
@@ -70,7 +70,7 @@ pub(crate) async fn drive(term: Arc<Term>, job: JobId) -> Result<(), Deposed> {
         let ending = match Generation::form(&term, &job).await? {
             Ok(mut generation) => {
                 // The hosts are at work meanwhile.
-                register::announce_run(&term, &job, generation.manifest_holders.clone()).await?;
+                register_sync::announce_run(&term, &job, generation.manifest_holders.clone()).await?;
                 let ending = driver.watch(&mut generation).await?;
                 generation.dismiss(&term);
                 ending
@@ -244,7 +244,7 @@ impl Driver {
             return Ok((why, true));
         }
         self.term.announce();
-        register::publish(&self.term).await?;
+        register_sync::publish(&self.term).await?;
         Ok((format!("host {culprit} computed {what} wrongly, and was quarantined"), false))
     }
 

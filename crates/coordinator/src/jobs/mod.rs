@@ -5,6 +5,7 @@
 //! `records`, and asks `blame` whom to leave out when the generation fails, or `links` if a link was the cause.
 //! `recoveries` notes what that cost, and `handover` passes the grants on to the next leader.
 
+mod adoption;
 mod assign;
 pub(crate) mod blame;
 mod driver;
@@ -24,7 +25,6 @@ use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
 };
-
 use trimtab_checkpoint::JobId;
 
 use crate::election::store::Deposed;

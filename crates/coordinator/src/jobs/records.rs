@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tokio::time::Instant;
 use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_metastore::MetaStoreError;
 
 use crate::election::LAPSE;
@@ -52,6 +53,9 @@ pub(crate) async fn update(
     }
     let old = term.state.lock().jobs.get(id).map(|entry| entry.record.clone());
     let Some(changed) = change(old.as_ref()) else { return Ok(false) };
+    if let Some(old) = old.filter(|_| !planted(Bug::NoFencing)) {
+        changed.assert_follows(&old);
+    }
     let record = JobRecord { term_id: term.id, ..changed };
     let bytes = serde_json::to_vec(&record).expect("plain data always encodes");
 

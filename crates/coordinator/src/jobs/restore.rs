@@ -17,9 +17,10 @@ use trimtab_train::{NUMERICS_VERSION, Pieces};
 
 use crate::election::store::Deposed;
 use crate::inventory::Inventory;
-use crate::jobs::records;
+use crate::jobs::adoption::Adoption;
+use crate::jobs::{adoption, records};
 use crate::record::{DesiredState, JobRecord, Saved, Submission};
-use crate::register;
+use crate::register_sync;
 use crate::term::Term;
 
 const NAMED_CHUNKS_MAX: usize = 12;
@@ -78,26 +79,14 @@ async fn why_behind(id: &JobId, job: &Job, proven: u64, inventory: &Inventory) -
     )
 }
 
-/// The submissions on the disks that are newer than `record`'s, newest first.
-pub(crate) fn newer_submissions<'a>(
-    id: &JobId,
-    record: Option<&JobRecord>,
-    inventory: &'a Inventory,
-) -> Vec<&'a FileId> {
-    let newer = |file: &&FileId| {
-        file.kind == Kind::Submission && record.is_none_or(|record| file.step > record.submission.version)
-    };
-    inventory.files(id).rev().filter(newer).collect()
-}
-
 /// Creates or updates the job's record from a newer submission on the disks, if there is one.
 pub(crate) async fn adopt_submission(
     term: &Arc<Term>,
     id: &JobId,
     inventory: &Inventory,
 ) -> Result<(), Deposed> {
-    let record = term.state.lock().jobs.get(id).map(|entry| entry.record.clone());
-    for file in newer_submissions(id, record.as_ref(), inventory) {
+    let version = term.state.lock().jobs.get(id).map(|entry| entry.record.submission.version);
+    for file in inventory.submissions_after(id, version) {
         let Ok(file) = inventory.fetch(file).await else { continue };
         let Ok(submission) = serde_json::from_slice::<Submission>(file.bytes()) else { continue };
         term.state.lock().note_lost_submission();
@@ -119,8 +108,12 @@ pub(crate) async fn adopt_submission(
 async fn adopt_step(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Result<(), Deposed> {
     let record = term.with_job(id, |entry| entry.record.clone());
     let Some((file, manifest)) = newest_step(term, id, &record, inventory).await else { return Ok(()) };
-    register::announce_adoption(term, id, inventory.sources(file).into_iter().map(|peer| peer.id).collect())
-        .await?;
+    register_sync::announce_adoption(
+        term,
+        id,
+        inventory.sources(file).into_iter().map(|peer| peer.id).collect(),
+    )
+    .await?;
     let adopt = |now: Option<&JobRecord>| {
         let mut next = now
             .filter(|now| **now == record && record.submission.desired_state != DesiredState::Delete)?
@@ -137,55 +130,31 @@ async fn adopt_step(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Resu
     Ok(())
 }
 
-/// The step that `record` should move forward to, if there is one and it is sure to be the newest.
-///
-/// A step that was begun may have been committed and shown before the store forgot it. So it is passed over only
-/// if it is known to be unfinished; in doubt the record stays behind the disks, where every leader can see that.
+/// The step that `record` should move forward to, if there is one. This carries out what `adoption` decides.
 async fn newest_step<'a>(
     term: &Term,
     id: &JobId,
     record: &JobRecord,
     inventory: &'a Inventory,
 ) -> Option<(&'a FileId, Manifest)> {
-    let (proven, job) = (proven_step(inventory.files(id)), &record.submission.job);
-    let copies = job.spec.save.copies;
-    let known_hosts = term.known_hosts();
+    let (job, known_hosts) = (&record.submission.job, term.known_hosts());
     for candidate in adoptable(inventory.files(id), record.saved_step(), record.generation) {
-        let manifest = match read_manifest(inventory, candidate).await {
-            Ok(manifest) if manifest.fingerprint != job.fingerprint() => return None,
-            Ok(manifest) => manifest,
-            Err(_) if inventory.holders(candidate).intact.is_empty() => continue,
-            Err(_) => return None,
-        };
-        if candidate.step == proven {
-            // Within a generation the manifests all go to the same hosts, so the next would lie beside this one.
-            // Failing that, fewer absent hosts than copies cannot hide a whole file.
-            let mut later =
-                inventory.files(id).filter(|file| file.kind != Kind::Submission && file.step > proven);
-            let unfinished = later
-                .all(|file| file.generation == candidate.generation && file.kind != Kind::Manifest)
-                || known_hosts < inventory.hosts.len() + copies;
-            let sure = unfinished && loadable(term, job, candidate, inventory).await.is_ok();
-            return sure.then_some((candidate, manifest));
-        }
-        let named = manifest.shard_files().chain(manifest.history_files());
-        let mut written: Vec<&FileId> =
-            named.filter(|file| file.step == candidate.step).chain([candidate]).collect();
-        // Shards are durable before their manifest is written, and giving a step up removes both. So beside a
-        // manifest with all its copies, a missing shard was lost: the job must wait for it, not go back.
-        if record.saved_step() < proven && inventory.holders(candidate).intact.len() >= copies {
-            written.retain(|file| file.kind != Kind::Shard || !inventory.sources(file).is_empty());
-        }
-        if written.iter().any(|file| inventory.sources(file).is_empty()) {
-            continue;
-        }
-        // Its commit is not proved, so this is the commit, and must keep every promise of one.
-        for file in written {
-            if inventory.replicate(file, None, copies).await.len() < copies {
-                return None;
+        let manifest = read_manifest(inventory, candidate).await.ok();
+        match adoption::decide(record, candidate, manifest.as_ref(), inventory, known_hosts) {
+            Adoption::Skip => continue,
+            Adoption::Wait => return None,
+            Adoption::IfLoadable => drop(loadable(term, job, candidate, inventory).await.ok()?),
+            Adoption::OnceReplicated(files) => {
+                for file in files {
+                    if inventory.replicate(&file, None, job.spec.save.copies).await.len()
+                        < job.spec.save.copies
+                    {
+                        return None;
+                    }
+                }
             }
         }
-        return Some((candidate, manifest));
+        return Some((candidate, manifest?));
     }
     None
 }

@@ -1,100 +1,76 @@
-//! The register: how a leader tells a current store from one that was lost or has gone back.
+//! The register, which lets a leader detect a metadata store that was lost or rolled back.
 //!
-//! Every change that a client may rely on, other than a further step of a running generation, makes a new *revision*
-//! of the register. It goes to the store and then to every present host, and each server remembers the newest that
-//! it has seen. So any of them can expose an old store, whether or not it ever held the job.
+//! **The rule.** Every change that a client may rely on, except a further step of a running generation, creates a new
+//! numbered [`Revision`]. It is written to the store and then to every connected host, so a later revision on any
+//! host proves that the store has lost changes. A new leader answers nothing until half of the hosts have reported
+//! their revisions. If none is later, the store is current. Otherwise the leader first rebuilds the job records from
+//! the disks. Running jobs are checked one by one, by asking the hosts that store their manifests.
 //!
-//! Invariants:
-//! - A revision is in the store before it is anywhere else, so a later one found elsewhere proves a loss.
-//! - A change is confirmed, and a generation commits, only once its revision is on most hosts, or has been tried on all.
-//! - A term writes no revision and answers nothing until half the hosts have said which revisions they hold.
-//! - A job gets no hosts, takes no order and shows no status until it is *vouched* for (see `doubt`).
+//! **The limit.** A leader is deceived if every server and host that it hears has missed all that the store lost, and
+//! those hosts are at least half of the pool. That looks exactly as if the other half had died, so no rule can avoid it
+//! and still continue without half of the hosts. journal/an-old-store.md has the cases.
+//!
+//! This module does no I/O. `currency` makes the decisions, and `register_sync` does the reading and writing.
 
 pub(crate) mod accounts;
-pub(crate) mod doubt;
+pub(crate) mod currency;
 pub(crate) mod quarantine;
 pub(crate) mod revision;
-pub(crate) mod upkeep;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    convert::Infallible,
     sync::Arc,
-    time::Duration,
 };
 
-use accounts::Accounts;
-pub(crate) use doubt::vouch;
-use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use revision::Run;
-pub(crate) use revision::{Revision, register_id};
-use serde::{Deserialize, Serialize};
-use tokio::{
-    sync::oneshot,
-    time::{sleep, timeout},
-};
 use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_metastore::{MetaStore, MetaStoreError};
 
-use crate::election::store::{Deposed, POLL, TermStore};
+use crate::record::JobRecord;
+use crate::register::accounts::Accounts;
 use crate::register::quarantine::Quarantine;
-use crate::term::{State, Term};
-pub(crate) use upkeep::{clear_lapses, examine, tend};
+use crate::register::revision::{Revision, Run};
 
-const KEY: &str = "register";
-/// Longer than a frozen host stays present. Only disks that hang on half the hosts make anyone wait this long.
-const SPREAD_TIMEOUT: Duration = Duration::from_secs(5);
-const OBSERVE_EVERY: Duration = Duration::from_millis(500);
-
-/// The newest revision that this process has seen, leading or not.
+/// The newest revision that this process has seen, whether or not it was the leader then.
 pub(crate) type Memory = Arc<Mutex<Revision>>;
 
-/// The register's record in the store.
-#[derive(Default, Serialize, Deserialize)]
-struct Stored {
-    #[serde(rename = "edition")]
-    revision: Revision,
-    is_rewound: bool,
-}
+/// The record of every job.
+pub(crate) type JobRecords<'a> = BTreeMap<&'a JobId, &'a JobRecord>;
 
-impl Stored {
-    fn encode(&self) -> Vec<u8> {
-        serde_json::to_vec(self).expect("plain data always encodes")
-    }
-
-    /// A record that cannot be read counts as lost.
-    fn decode(bytes: Option<&[u8]>) -> Self {
-        bytes.and_then(|bytes| serde_json::from_slice(bytes).ok()).unwrap_or_default()
-    }
-}
-
-/// What a term knows of the register.
+/// What one term knows of the register.
 #[derive(Default)]
 pub(crate) struct Register {
-    /// The newest revision that is known.
-    head: Revision,
-    /// The newest revision that this process has seen, in this term or before it.
-    memory: Memory,
-    /// What the next revision will say.
-    runs: BTreeMap<JobId, Run>,
+    /// The newest known revision.
+    pub head: Revision,
+    pub memory: Memory,
+    /// The running jobs that the next revision will list.
+    pub runs: BTreeMap<JobId, Run>,
     pub accounts: Accounts,
     pub quarantine: Quarantine,
     pub imports: BTreeSet<JobId>,
-    /// Whether enough hosts have been heard to be sure that `head` is the newest.
+    /// Whether enough hosts have reported to be sure that `head` is the newest revision.
     pub has_quorum: bool,
-    /// Whether the store has lost changes, and the jobs at rest are not yet known to be rebuilt.
-    is_rewound: bool,
-    /// The lapses of the lease in which the hosts say that nobody else has led.
-    cleared_lapses: u64,
+    /// Whether the store has lost changes, and the records of the jobs at rest may not be rebuilt yet.
+    pub is_rewound: bool,
+    /// The number of lapses of the lease after which the hosts have confirmed that no other server led.
+    pub cleared_lapses: u64,
     /// Whether `head` is known to be on the hosts' disks.
-    is_spread: bool,
-    /// The hosts that this term has found with no revision, though the pool knew them.
+    pub is_spread: bool,
+    /// The known hosts that this term has found without any revision, and which have thus lost their disks.
     emptied: BTreeSet<HostId>,
-    /// The revisions on the disks that have nothing more to tell.
-    read: BTreeSet<FileId>,
+    /// The revision files that have been read already.
+    pub read: BTreeSet<FileId>,
+}
+
+/// What a revision from outside the store shows about the store.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Finding {
+    Consistent,
+    /// The revision is later than the store's, and is now the head.
+    Behind,
+    /// It has the same number as the store's and other content, so neither says what the jobs should be.
+    Forked,
 }
 
 impl Register {
@@ -107,185 +83,72 @@ impl Register {
         self.has_quorum && !self.is_rewound
     }
 
-    /// That of the newest revision known.
-    pub fn number(&self) -> u64 {
-        self.head.number
-    }
-
     /// Whether the newest revision may name this host.
     pub fn may_list(&self, id: &HostId) -> bool {
-        !self.has_quorum || self.head.present.contains(id) || self.head.away.contains(id)
+        !self.has_quorum || self.head.hosts().any(|host| host == id)
     }
-}
 
-/// Reads the store's record into `state`.
-pub(crate) async fn load(store: &TermStore, state: &mut State) -> Result<(), MetaStoreError> {
-    let bytes = store.inner.get(KEY).await?;
-    let Stored { revision, is_rewound } = Stored::decode(bytes.as_deref());
-    state.take_up(revision);
-    state.register.is_rewound = is_rewound;
-    let remembered = state.register.memory.lock().clone();
-    state.learn_from(remembered);
-    store.expect(KEY, bytes);
-    Ok(())
-}
+    /// Makes `revision` the head.
+    pub fn adopt(&mut self, revision: Revision) {
+        assert!(revision.number >= self.head.number, "revision numbers only rise");
+        self.merge(&revision);
+        self.read.insert(revision.to_file().id().clone());
+        (self.runs, self.imports) = (revision.running.clone(), revision.imports.clone());
+        (self.head, self.has_quorum, self.is_spread) = (revision, false, false);
+    }
 
-/// Lets a server that does not lead keep up with the store.
-pub(crate) async fn observe(store: &dyn MetaStore, memory: &Memory) -> Infallible {
-    loop {
-        if let Ok(bytes) = store.get(KEY).await {
-            remember(memory, &Stored::decode(bytes.as_deref()).revision);
+    /// Takes in a revision from a disk or from this process's memory.
+    pub fn learn_from(&mut self, revision: Revision) -> Finding {
+        self.merge(&revision);
+        if planted(Bug::TrustsAnOldStore) || revision.number < self.head.number || revision == self.head {
+            return Finding::Consistent;
         }
-        sleep(OBSERVE_EVERY).await;
-    }
-}
-
-fn remember(memory: &Memory, revision: &Revision) {
-    let mut newest = memory.lock();
-    if revision.number >= newest.number {
-        newest.clone_from(revision);
-    }
-}
-
-/// Makes it known that the next steps of `job` will be found on `manifest_holders`.
-pub(crate) async fn announce_run(
-    term: &Arc<Term>,
-    job: &JobId,
-    manifest_holders: Vec<HostId>,
-) -> Result<(), Deposed> {
-    {
-        let state = &mut *term.state.lock();
-        let record = &state.jobs[job].record;
-        let run = Run {
-            manifest_holders,
-            submission_version: record.submission.version,
-            saved_step: record.saved_step(),
-        };
-        state.register.runs.insert(job.clone(), run);
-    }
-    publish(term).await
-}
-
-/// Like [`announce_run`], for a step that is about to be adopted from `holders`.
-pub(crate) async fn announce_adoption(
-    term: &Arc<Term>,
-    job: &JobId,
-    holders: Vec<HostId>,
-) -> Result<(), Deposed> {
-    let is_news = {
-        let state = term.state.lock();
-        let manifest_holders = state.register.runs.get(job).map_or(&[][..], |run| &run.manifest_holders);
-        state.jobs[job].live.is_current
-            && !manifest_holders.iter().any(|manifest_writer| holders.contains(manifest_writer))
-    };
-    if is_news { announce_run(term, job, holders).await } else { Ok(()) }
-}
-
-/// Returns once a revision that describes the pool as it is now is safe. Without a quorum it does nothing.
-pub(crate) async fn publish(term: &Arc<Term>) -> Result<(), Deposed> {
-    let (term, (safe, is_safe)) = (term.clone(), oneshot::channel());
-    // In a task of its own, for the same reason as a job's swap, and so that slow disks are not waited for.
-    tokio::spawn(async move { term.over.run_until_cancelled(write(&term, safe)).await });
-    is_safe.await.map_err(|_| Deposed)
-}
-
-async fn write(term: &Term, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
-    let mut stored = term.store.lock(KEY).await;
-    // A lapse is judged by the hosts of the revision before it. The wait ends with that verdict, or with the term.
-    while term.has_lapsed() {
-        sleep(POLL).await;
-    }
-    let (mut next, voters, has_quorum, is_spread) = {
-        let state = term.state.lock();
-        let Register { head, has_quorum, is_spread, is_rewound, .. } = &state.register;
-        (
-            Stored { revision: state.draft(term.id), is_rewound: *is_rewound },
-            head.present.clone(),
-            *has_quorum,
-            *is_spread,
-        )
-    };
-    let is_stored = stored.last_seen() == Some(&next.encode());
-    if !has_quorum || is_stored && is_spread {
-        let _ = safe.send(());
-        return Ok(());
-    }
-    if !is_stored {
-        next.revision.number += 1;
-        stored.swap(next.encode()).await?;
-    }
-    let file = next.revision.to_file();
-    {
-        let register = &mut term.state.lock().register;
-        remember(&register.memory, &next.revision);
-        register.read.insert(file.id().clone());
-        // A later one may have turned up on a disk meanwhile.
-        if next.revision.number >= register.head.number {
-            (register.head, register.is_spread) = (next.revision, false);
+        self.is_rewound = true;
+        if revision.number == self.head.number {
+            self.head.resting = None;
+            return Finding::Forked;
         }
+        tracing::warn!(
+            "the metadata store was lost or has gone back, from revision {} to {}",
+            revision.number,
+            self.head.number
+        );
+        self.adopt(revision);
+        Finding::Behind
     }
 
-    let (file, hosts) = (&file, &term.present_hosts());
-    let put = |host| async move { hosts.write(host, file.id(), Some(file)).await.then_some(host) };
-    let mut puts: FuturesUnordered<_> = hosts.hosts.iter().map(put).collect();
-    // Most of the last revision's hosts, for a leader that starts from that one; and most of this one's.
-    let (mut copies, mut votes) = (0, 0);
-    let most = async {
-        while (2 * votes <= voters.len() || 2 * copies <= hosts.hosts.len())
-            && let Some(outcome) = puts.next().await
-        {
-            copies += usize::from(outcome.is_some());
-            votes += usize::from(outcome.is_some_and(|host| voters.contains(&host.peer.id)));
-        }
-    };
-    let _ = timeout(SPREAD_TIMEOUT, most).await;
-    term.state.lock().register.is_spread = true;
-    drop(stored);
-    let _ = safe.send(());
-    puts.count().await;
-    Ok(())
-}
-
-impl Term {
-    /// Whether another server may have led since this term began, for all that is known yet.
-    pub(crate) fn has_lapsed(&self) -> bool {
-        let lapses = self.tenure.borrow().lapses();
-        lapses != self.state.lock().register.cleared_lapses && !planted(Bug::TrustsAnOldLease)
+    /// Takes in the parts that only grow. Any revision may add to those, however old it is.
+    fn merge(&mut self, revision: &Revision) {
+        self.accounts.merge(&revision.accounts);
+        self.quarantine.merge(&revision.quarantine);
     }
-}
 
-impl State {
-    /// The pool as it is now, under the number of the newest revision.
-    fn draft(&self, term_id: u128) -> Revision {
-        let Register { head, runs, accounts, imports, is_rewound, .. } = &self.register;
-        let (present, away) = self.hosts.keys().cloned().partition(|id| self.hosts[id].session.is_some());
-        let draining =
-            self.hosts.iter().filter(|(_, host)| host.draining).map(|(id, _)| id.clone()).collect();
-        let mut running = runs.clone();
+    /// The next revision, without its lists of hosts, and still under the number of the head.
+    pub fn draft(&self, term_id: u128, records: &JobRecords<'_>) -> Revision {
+        let mut running = self.runs.clone();
         for (id, run) in &mut running {
-            let version = self.jobs.get(id).map_or(0, |entry| entry.record.submission.version);
+            let version = records.get(id).map_or(0, |record| record.submission.version);
             run.submission_version = run.submission_version.max(version);
         }
-        // Records that may be behind must not pass for the truth.
-        let resting = if *is_rewound { head.resting } else { Some(self.hash_of_resting_jobs()) };
-        let (accounts, imports, quarantine) =
-            (accounts.clone(), imports.clone(), self.register.quarantine.clone());
         Revision {
-            number: head.number,
+            number: self.head.number,
             term_id,
-            present,
-            away,
-            draining,
             running,
-            resting,
-            accounts,
-            quarantine,
-            imports,
+            // Records that may be out of date must not replace the hash that will show when they are rebuilt.
+            resting: if self.is_rewound { self.head.resting } else { Some(self.hash_of_resting(records)) },
+            accounts: self.accounts.clone(),
+            quarantine: self.quarantine.clone(),
+            imports: self.imports.clone(),
+            ..Revision::default()
         }
     }
 
-    fn hash_of_resting_jobs(&self) -> blake3::Hash {
-        let resting = self.jobs.iter().filter(|(id, _)| !self.register.runs.contains_key(id));
-        revision::hash_of(resting.map(|(id, entry)| (id, &entry.record)))
+    /// Two hashes are equal exactly when the same jobs are at rest, with the same submissions and saved steps.
+    fn hash_of_resting(&self, records: &JobRecords<'_>) -> blake3::Hash {
+        let mut hasher = blake3::Hasher::new();
+        for (id, record) in records.iter().filter(|(id, _)| !self.runs.contains_key(id)) {
+            hasher.update(format!("{id} {} {}\n", record.submission.version, record.saved_step()).as_bytes());
+        }
+        hasher.finalize()
     }
 }

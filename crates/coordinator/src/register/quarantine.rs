@@ -13,8 +13,6 @@ use std::{collections::BTreeMap, fmt};
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::{HostId, JobId, saved::Contribution};
 
-use crate::term::State;
-
 /// A job whose own results are not reproducible accuses one healthy host after another. So one job may keep only one
 /// host in this many of the pool in quarantine, or [`QUARANTINED_BY_ONE_JOB_MIN`] if that is more.
 const POOL_HOSTS_PER_QUARANTINED: usize = 16;
@@ -113,19 +111,22 @@ impl Quarantine {
         suspects.sort_by_key(|suspect| suspect.last_step_before);
         suspects
     }
-}
 
-impl State {
     /// Quarantines `host` on the word of `job`, unless that job has accused too many. Says whether it did.
-    pub(crate) fn try_quarantine(&mut self, host: &HostId, job: &JobId, why: String) -> bool {
-        let quarantine = &mut self.register.quarantine;
-        let accused = self.hosts.keys().filter_map(|id| quarantine.in_force(id)).filter(|it| it.job == *job);
-        let accused_max = (self.hosts.len() / POOL_HOSTS_PER_QUARANTINED).max(QUARANTINED_BY_ONE_JOB_MIN);
+    pub fn try_add<'a>(
+        &mut self,
+        host: &HostId,
+        job: &JobId,
+        why: String,
+        pool: impl ExactSizeIterator<Item = &'a HostId>,
+    ) -> bool {
+        let accused_max = (pool.len() / POOL_HOSTS_PER_QUARANTINED).max(QUARANTINED_BY_ONE_JOB_MIN);
+        let accused = pool.filter_map(|id| self.in_force(id)).filter(|it| it.job == *job);
         if accused.count() >= accused_max {
             return false;
         }
         tracing::error!(%host, %job, "quarantined: {why}");
-        quarantine.add(host, job, why);
+        self.add(host, job, why);
         true
     }
 }

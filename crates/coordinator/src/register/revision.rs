@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::files::{File, Kind};
 use trimtab_checkpoint::{HostId, JobId};
 
-use crate::record::JobRecord;
 use crate::register::accounts::Accounts;
 use crate::register::quarantine::Quarantine;
 
@@ -31,7 +30,7 @@ pub(crate) struct Revision {
     pub draining: BTreeSet<HostId>,
     /// The jobs that may save steps without a new revision.
     pub running: BTreeMap<JobId, Run>,
-    /// The [`hash_of`] all other jobs; `None` if that is not known.
+    /// A hash of the records of all other jobs, which are *at rest*. `None` if it is not known.
     pub resting: Option<blake3::Hash>,
     pub accounts: Accounts,
     #[serde(default, skip_serializing_if = "Quarantine::is_empty")]
@@ -52,17 +51,13 @@ pub(crate) struct Run {
 }
 
 impl Revision {
+    /// Every host that it lists.
+    pub fn hosts(&self) -> impl Iterator<Item = &HostId> {
+        self.present.iter().chain(&self.away)
+    }
+
     pub fn to_file(&self) -> File {
         let bytes = serde_json::to_vec(self).expect("plain data always encodes");
         File::new(register_id(), self.number, 0, Kind::Register, bytes.into())
     }
-}
-
-/// Equal exactly when the same jobs have the same submissions and saved steps.
-pub(super) fn hash_of<'a>(jobs: impl Iterator<Item = (&'a JobId, &'a JobRecord)>) -> blake3::Hash {
-    let mut hasher = blake3::Hasher::new();
-    for (id, record) in jobs {
-        hasher.update(format!("{id} {} {}\n", record.submission.version, record.saved_step()).as_bytes());
-    }
-    hasher.finalize()
 }

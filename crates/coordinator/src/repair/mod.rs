@@ -25,13 +25,13 @@ use trimtab_checkpoint::{HostId, JobId};
 use crate::election::store::Deposed;
 use crate::inventory::Inventory;
 use crate::jobs::records::confirm_last_writes;
-use crate::jobs::restore::{
-    adopt_submission, describe_loss, newer_submissions, read_manifest, restore, salvage,
-};
+use crate::jobs::restore::{adopt_submission, describe_loss, read_manifest, restore, salvage};
 use crate::record::{DesiredState, JobRecord};
-use crate::register;
+use crate::register::revision::register_id;
+use crate::register_sync::upkeep;
 use crate::repair::needs::{Manifests, Needs, Wanted};
-use crate::repair::sweep::{ImportLock, Sweep};
+use crate::repair::sweep::ImportLock;
+use crate::repair::sweep::Sweep;
 use crate::term::Term;
 use crate::term::job::{Copies, Pin};
 
@@ -88,7 +88,7 @@ impl Repairer {
 
     async fn catch_up(&self, inventory: &Inventory) -> Result<(), Deposed> {
         let term = &self.term;
-        register::examine(term, inventory).await;
+        upkeep::examine(term, inventory).await;
         let unknown: Vec<&JobId> = {
             let state = term.state.lock();
             inventory.jobs.keys().filter(|id| !state.jobs.contains_key(id)).collect()
@@ -108,7 +108,7 @@ impl Repairer {
             let behind = live.proven_step > record.saved_step()
                 || !adoptable(inventory.files(id), record.saved_step(), record.generation).is_empty();
             if alive && (behind || live.blocked.is_some())
-                || !newer_submissions(id, Some(record), inventory).is_empty()
+                || inventory.submissions_after(id, Some(record.submission.version)).next().is_some()
             {
                 suspects.push((id.clone(), live.turn.clone()));
             }
@@ -119,7 +119,9 @@ impl Repairer {
                 Err(_driven) => adopt_submission(term, &id, inventory).await?,
             }
         }
-        register::vouch(term, inventory);
+        if term.state.lock().mark_current_jobs(inventory, term.config.expected_hosts) {
+            term.announce();
+        }
         Ok(())
     }
 
@@ -134,7 +136,7 @@ impl Repairer {
         if let Some(sweep) = sweep {
             sweep.finish(&inventory).await;
         }
-        register::tend(&self.term, &inventory).await?;
+        upkeep::tend(&self.term, &inventory).await?;
 
         let mut known = std::mem::take(&mut self.manifests);
         let mut all_safe = self.term.state.lock().register.is_settled();
@@ -163,7 +165,7 @@ impl Repairer {
     fn unclaimed<'a>(&self, inventory: &'a Inventory) -> Vec<&'a FileId> {
         let state = self.term.state.lock();
         let may_turn_up = |id: &&JobId| {
-            !state.register.is_settled() && !state.jobs.contains_key(id) && **id != register::register_id()
+            !state.register.is_settled() && !state.jobs.contains_key(id) && **id != register_id()
         };
         inventory.jobs.keys().filter(may_turn_up).flat_map(|id| inventory.files(id)).collect()
     }

@@ -7,6 +7,7 @@
 //! - The lock on the state is never held across an await.
 
 pub(crate) mod backoff;
+mod currency;
 pub(crate) mod host;
 pub(crate) mod job;
 
@@ -16,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::files::FileClient;
+use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::config::CoordinatorConfig;
@@ -150,6 +152,12 @@ impl Term {
     /// How many hosts the pool should have.
     pub fn known_hosts(&self) -> usize {
         self.state.lock().hosts.len().max(self.config.expected_hosts)
+    }
+
+    /// Whether another server may have led since this term began, for all that is known yet.
+    pub fn has_lapsed(&self) -> bool {
+        let lapses = self.tenure.borrow().lapses();
+        lapses != self.state.lock().register.cleared_lapses && !planted(Bug::TrustsAnOldLease)
     }
 
     pub fn depose(&self) -> Deposed {

@@ -10,8 +10,8 @@ use trimtab_checkpoint::files::FileId;
 
 use crate::election::store::Deposed;
 use crate::inventory::Inventory;
-use crate::register::publish;
 use crate::register::revision::{Revision, register_id};
+use crate::register_sync::publish;
 use crate::term::Term;
 
 /// Compares the store's revision with those on the disks. Where they agree, as is usual, nothing is read.

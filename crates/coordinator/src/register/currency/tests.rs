@@ -1,0 +1,149 @@
+//! Hosts are single letters. A pool's head is revision 5, which all of its hosts hold unless a test says otherwise.
+
+use trimtab_checkpoint::files::FileId;
+
+use super::*;
+use crate::record::tests::{file, record_at};
+use crate::register::Finding;
+use crate::register::revision::Revision;
+
+fn ids(letters: &str) -> BTreeSet<HostId> {
+    letters.chars().map(|name| name.to_string().parse().unwrap()).collect()
+}
+
+fn job() -> JobId {
+    "j".parse().unwrap()
+}
+
+struct Pool {
+    register: Register,
+    hosts: BTreeSet<HostId>,
+    record: JobRecord,
+}
+
+impl Pool {
+    /// The job `j` is at rest at step 7.
+    fn of(hosts: &str) -> Self {
+        let (mut register, record) = (Register::default(), record_at(7));
+        let draft = register.draft(1, &[(&job(), &record)].into());
+        register.adopt(Revision { number: 5, present: ids(hosts), ..draft });
+        Self { register, hosts: ids(hosts), record }
+    }
+
+    fn running_on(mut self, manifest_holders: &str) -> Self {
+        let run = Run {
+            manifest_holders: Vec::from_iter(ids(manifest_holders)),
+            submission_version: 1,
+            saved_step: 2,
+        };
+        self.register.runs.insert(job(), run);
+        self
+    }
+
+    fn rewound(mut self) -> Self {
+        self.register.is_rewound = true;
+        self
+    }
+
+    fn with_snapshot<T>(
+        &mut self,
+        inventory: &Inventory,
+        visit: impl FnOnce(&mut Register, &Snapshot<'_>) -> T,
+    ) -> T {
+        let (id, hosts) = (job(), self.hosts.iter().collect());
+        let absent = self.hosts.iter().filter(|id| inventory.host(id).is_none()).collect();
+        let records = [(&id, &self.record)].into();
+        visit(&mut self.register, &Snapshot { inventory, records, hosts, absent, expected_hosts: 0 })
+    }
+
+    /// Whether the job is current when `answered` list `files`, and `voters` among them hold the head.
+    fn is_current(&mut self, answered: &str, voters: &str, files: &[(&FileId, &str)]) -> bool {
+        let head = self.register.head.to_file();
+        let inventory = Inventory::for_test(answered, &[&[(head.id(), voters)], files].concat());
+        self.with_snapshot(&inventory, |register, pool| {
+            register.review(pool);
+            register.job_is_current(&job(), pool)
+        })
+    }
+}
+
+#[test]
+fn half_of_the_hosts_are_a_quorum_and_an_empty_disk_has_no_vote() {
+    assert!(Pool::of("abcd").is_current("ab", "ab", &[]));
+    assert!(!Pool::of("abcd").is_current("a", "a", &[]));
+    assert!(!Pool::of("abcd").is_current("abc", "a", &[]));
+    assert!(Pool::of("abcd").is_current("abcd", "", &[]), "nobody is left to wait for");
+}
+
+#[test]
+fn after_a_known_loss_half_are_too_few_unless_the_others_were_draining() {
+    assert!(!Pool::of("abcd").rewound().is_current("ab", "ab", &[]));
+    assert!(Pool::of("abcd").rewound().is_current("abc", "abc", &[]));
+    let mut pool = Pool::of("abcd").rewound();
+    pool.register.head.draining = ids("cd");
+    assert!(pool.is_current("ab", "ab", &[]));
+}
+
+#[test]
+fn a_later_revision_on_one_disk_blocks_the_quorum_until_it_is_read_or_known_to_be_lost() {
+    let later = Revision { number: 6, ..Revision::default() }.to_file();
+    assert!(!Pool::of("abc").is_current("abc", "abc", &[(later.id(), "c")]));
+    for (answered, holders, lost) in [("abc", "c", None), ("ac", "C", None), ("abc", "C", Some(6))] {
+        let inventory = Inventory::for_test(answered, &[(later.id(), holders)]);
+        assert_eq!(
+            Pool::of("abc").with_snapshot(&inventory, |register, pool| register.lost_revision(pool)),
+            lost
+        );
+    }
+}
+
+#[test]
+fn only_a_later_or_a_different_revision_shows_a_loss() {
+    let head = Pool::of("ab").register.head;
+    for (number, term_id, finding) in [
+        (4, 9, Finding::Consistent),
+        (5, 1, Finding::Consistent),
+        (5, 9, Finding::Forked),
+        (6, 1, Finding::Behind),
+    ] {
+        let mut register = Pool::of("ab").register;
+        assert_eq!(register.learn_from(Revision { number, term_id, ..head.clone() }), finding);
+        assert_eq!(
+            (register.is_rewound, register.head.number),
+            (finding != Finding::Consistent, number.max(5))
+        );
+    }
+}
+
+#[test]
+fn a_hash_that_differs_waits_for_even_one_absent_host() {
+    let mut pool = Pool { record: record_at(6), ..Pool::of("abcde").rewound() };
+    assert!(!pool.is_current("abcd", "abcd", &[]));
+    assert!(pool.is_current("abcde", "abcde", &[]));
+}
+
+#[test]
+fn without_a_hash_one_absent_host_hides_nothing_unless_another_has_lost_its_disk() {
+    for (voters, is_current) in [("abcd", true), ("abc", false)] {
+        let mut pool = Pool::of("abcde").rewound();
+        pool.register.head.resting = None;
+        assert_eq!(pool.is_current("abcd", voters, &[]), is_current);
+    }
+}
+
+#[test]
+fn a_damaged_newer_submission_keeps_its_job_in_doubt_while_a_host_is_absent() {
+    let newer = file(2, 0, Kind::Submission);
+    assert!(!Pool::of("abc").is_current("ab", "ab", &[(&newer, "A")]));
+    assert!(Pool::of("abc").is_current("abc", "abc", &[(&newer, "A")]));
+}
+
+#[test]
+fn a_running_job_needs_an_answer_from_a_holder_of_its_manifests() {
+    let (seventh, eighth) = (file(7, 1, Kind::Manifest), file(8, 1, Kind::Manifest));
+    let pool = || Pool::of("abcde").running_on("ab");
+    assert!(pool().is_current("bcd", "bcd", &[(&seventh, "ab")]));
+    assert!(!pool().is_current("cde", "cde", &[(&seventh, "ab")]));
+    assert!(!pool().is_current("bcd", "bcd", &[(&seventh, "a")]), "b may have lost its disk");
+    assert!(!pool().is_current("bcd", "bcd", &[(&seventh, "ab"), (&eighth, "ab")]));
+}

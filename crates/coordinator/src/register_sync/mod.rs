@@ -1,0 +1,177 @@
+//! Reads and writes the [`crate::register`], in the metadata store and on the hosts' disks.
+//!
+//! Invariants:
+//! - A revision is written to the store before it is written anywhere else.
+//! - [`publish`] returns only once the revision is on most hosts, or has been tried on all of them.
+//! - A term writes no revision until it has a quorum.
+
+pub(crate) mod upkeep;
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
+use trimtab_checkpoint::{HostId, JobId};
+use trimtab_metastore::{MetaStore, MetaStoreError};
+
+use crate::election::store::{Deposed, POLL, TermStore};
+use crate::register::revision::{Revision, Run};
+use crate::register::{Memory, Register};
+use crate::term::{State, Term};
+
+const KEY: &str = "register";
+/// Longer than a frozen host stays present. Only disks that hang on half the hosts make anyone wait this long.
+const SPREAD_TIMEOUT: Duration = Duration::from_secs(5);
+const OBSERVE_EVERY: Duration = Duration::from_millis(500);
+
+/// The register's record in the store.
+#[derive(Default, Serialize, Deserialize)]
+struct Stored {
+    #[serde(rename = "edition")]
+    revision: Revision,
+    is_rewound: bool,
+}
+
+impl Stored {
+    fn encode(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("plain data always encodes")
+    }
+
+    /// A record that cannot be read counts as lost.
+    fn decode(bytes: Option<&[u8]>) -> Self {
+        bytes.and_then(|bytes| serde_json::from_slice(bytes).ok()).unwrap_or_default()
+    }
+}
+
+/// Reads the store's record into `state`.
+pub(crate) async fn load(store: &TermStore, state: &mut State) -> Result<(), MetaStoreError> {
+    let bytes = store.inner.get(KEY).await?;
+    let Stored { revision, is_rewound } = Stored::decode(bytes.as_deref());
+    state.register.adopt(revision);
+    state.register.is_rewound = is_rewound;
+    state.add_hosts_of_revision();
+    let remembered = state.register.memory.lock().clone();
+    state.learn_from(remembered);
+    store.expect(KEY, bytes);
+    Ok(())
+}
+
+/// Lets a server that does not lead keep up with the store.
+pub(crate) async fn observe(store: &dyn MetaStore, memory: &Memory) -> Infallible {
+    loop {
+        if let Ok(bytes) = store.get(KEY).await {
+            remember(memory, &Stored::decode(bytes.as_deref()).revision);
+        }
+        sleep(OBSERVE_EVERY).await;
+    }
+}
+
+fn remember(memory: &Memory, revision: &Revision) {
+    let mut newest = memory.lock();
+    if revision.number >= newest.number {
+        newest.clone_from(revision);
+    }
+}
+
+/// Makes it known that the next steps of `job` will be found on `manifest_holders`.
+pub(crate) async fn announce_run(
+    term: &Arc<Term>,
+    job: &JobId,
+    manifest_holders: Vec<HostId>,
+) -> Result<(), Deposed> {
+    {
+        let state = &mut *term.state.lock();
+        let record = &state.jobs[job].record;
+        let run = Run {
+            manifest_holders,
+            submission_version: record.submission.version,
+            saved_step: record.saved_step(),
+        };
+        state.register.runs.insert(job.clone(), run);
+    }
+    publish(term).await
+}
+
+/// Like [`announce_run`], for a step that is about to be adopted from `holders`.
+pub(crate) async fn announce_adoption(
+    term: &Arc<Term>,
+    job: &JobId,
+    holders: Vec<HostId>,
+) -> Result<(), Deposed> {
+    let is_news = {
+        let state = term.state.lock();
+        let manifest_holders = state.register.runs.get(job).map_or(&[][..], |run| &run.manifest_holders);
+        state.jobs[job].live.is_current
+            && !manifest_holders.iter().any(|manifest_writer| holders.contains(manifest_writer))
+    };
+    if is_news { announce_run(term, job, holders).await } else { Ok(()) }
+}
+
+/// Returns once a revision that describes the pool as it is now is safe. Without a quorum it does nothing.
+pub(crate) async fn publish(term: &Arc<Term>) -> Result<(), Deposed> {
+    let (term, (safe, is_safe)) = (term.clone(), oneshot::channel());
+    // In a task of its own, for the same reason as a job's swap, and so that slow disks are not waited for.
+    tokio::spawn(async move { term.over.run_until_cancelled(write(&term, safe)).await });
+    is_safe.await.map_err(|_| Deposed)
+}
+
+async fn write(term: &Term, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
+    let mut stored = term.store.lock(KEY).await;
+    // A lapse is judged by the hosts of the revision before it. The wait ends with that verdict, or with the term.
+    while term.has_lapsed() {
+        sleep(POLL).await;
+    }
+    let (mut next, voters, has_quorum, is_spread) = {
+        let state = term.state.lock();
+        let Register { head, has_quorum, is_spread, is_rewound, .. } = &state.register;
+        (
+            Stored { revision: state.draft_revision(term.id), is_rewound: *is_rewound },
+            head.present.clone(),
+            *has_quorum,
+            *is_spread,
+        )
+    };
+    let is_stored = stored.last_seen() == Some(&next.encode());
+    if !has_quorum || is_stored && is_spread {
+        let _ = safe.send(());
+        return Ok(());
+    }
+    if !is_stored {
+        next.revision.number += 1;
+        stored.swap(next.encode()).await?;
+    }
+    let file = next.revision.to_file();
+    {
+        let register = &mut term.state.lock().register;
+        remember(&register.memory, &next.revision);
+        register.read.insert(file.id().clone());
+        // A later one may have turned up on a disk meanwhile.
+        if next.revision.number >= register.head.number {
+            (register.head, register.is_spread) = (next.revision, false);
+        }
+    }
+
+    let (file, hosts) = (&file, &term.present_hosts());
+    let put = |host| async move { hosts.write(host, file.id(), Some(file)).await.then_some(host) };
+    let mut puts: FuturesUnordered<_> = hosts.hosts.iter().map(put).collect();
+    // Most of the last revision's hosts, for a leader that starts from that one; and most of this one's.
+    let (mut copies, mut votes) = (0, 0);
+    let most = async {
+        while (2 * votes <= voters.len() || 2 * copies <= hosts.hosts.len())
+            && let Some(outcome) = puts.next().await
+        {
+            copies += usize::from(outcome.is_some());
+            votes += usize::from(outcome.is_some_and(|host| voters.contains(&host.peer.id)));
+        }
+    };
+    let _ = timeout(SPREAD_TIMEOUT, most).await;
+    term.state.lock().register.is_spread = true;
+    drop(stored);
+    let _ = safe.send(());
+    puts.count().await;
+    Ok(())
+}
