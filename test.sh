@@ -16,9 +16,9 @@ cd "$(dirname "$0")"
 all_parts=(faults python rust engines lint)
 # PROGRAM:PACKAGE pairs.
 declare -A needs=(
-    [faults]="etcd:etcd-server ip:iproute2 unshare:util-linux"
+    [faults]="etcd:etcd-server etcdctl:etcd-client ip:iproute2 unshare:util-linux"
     [python]="python3:python3 chromium:chromium promtool:prometheus"
-    [rust]="etcd:etcd-server curl:curl openssl:openssl ip:iproute2"
+    [rust]="etcd:etcd-server etcdctl:etcd-client rsync:rsync curl:curl openssl:openssl ip:iproute2"
     [engines]="python3:python3 slurmctld:slurmctld slurmd:slurmd srun:slurm-client munged:munge"
     [lint]=""
 )

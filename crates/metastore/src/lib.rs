@@ -12,7 +12,7 @@ mod etcd;
 use async_trait::async_trait;
 
 pub use embedded::Embedded;
-pub use etcd::{Etcd, EtcdMember, EtcdSetupError, EtcdTls, Seat};
+pub use etcd::{Etcd, EtcdMember, EtcdSetupError, EtcdTls, MemberInfo};
 
 /// The value of one record.
 pub type Entry = Vec<u8>;

@@ -8,6 +8,7 @@ mod data;
 mod etcd;
 mod exec;
 mod host;
+mod recover_etcd;
 mod run;
 mod server;
 
@@ -34,6 +35,8 @@ pub enum Command {
     Host(host::Args),
     /// Run one etcd member, which never votes with an empty or old disk
     Etcd(etcd::Args),
+    /// Start etcd anew from its newest disk, after most members have lost theirs
+    RecoverEtcd(recover_etcd::Args),
     #[command(hide = true)]
     Exec(exec::Args),
     /// Print a shell's completion script
@@ -50,6 +53,7 @@ impl Command {
             Self::Server(args) => server::run(args),
             Self::Host(args) => host::run(args),
             Self::Etcd(args) => block_on(etcd::run(args)),
+            Self::RecoverEtcd(args) => recover_etcd::run(args, output),
             Self::Exec(args) => exec::run(args),
             Self::Completions(args) => completions::run(args, output),
         }

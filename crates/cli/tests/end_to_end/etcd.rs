@@ -6,29 +6,29 @@ use std::fs;
 use std::path::Path;
 
 use rustix::process::Signal;
-use trimtab_metastore::{EtcdMember, EtcdTls, Seat};
+use trimtab_metastore::{EtcdMember, EtcdTls, MemberInfo};
 
 use crate::support::{Background, Process, Workspace, digests, signal, wait_for, wait_until};
 
 const UP: &str = "cluster up --dir pool --hosts 2 --store etcd";
 
-/// The seats as `member` knows them, if it votes and has a majority.
-fn seats(workspace: &Workspace, member: &Process) -> Option<Vec<Seat>> {
+/// The members as `member` knows them, if it votes and has a majority.
+fn member_list(workspace: &Workspace, member: &Process) -> Option<Vec<MemberInfo>> {
     let [authority, certificate, key] =
         ["etcd-ca.pem", "etcd.pem", "etcd-key.pem"].map(|name| workspace.path("pool/control").join(name));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(async {
         let tls = EtcdTls { authority, certificate, key };
-        EtcdMember::new(&format!("https://{}", member.address), Some(&tls)).unwrap().seats().await.ok()
+        EtcdMember::new(&format!("https://{}", member.address), Some(&tls)).unwrap().members().await.ok()
     })
 }
 
-/// Waits until all three members vote, and gives their seats' ids.
+/// Waits until all three members vote, and gives their ids.
 fn voters(workspace: &Workspace) -> [u64; 3] {
     ["e0", "e1", "e2"].map(|id| {
         let member = workspace.process("pool", id);
-        let seats = wait_for(&format!("{id} to vote"), || seats(workspace, &member));
-        seats.iter().find(|seat| seat.name == id && !seat.is_learner).unwrap().id
+        let list = wait_for(&format!("{id} to vote"), || member_list(workspace, &member));
+        list.iter().find(|entry| entry.name == id && !entry.is_learner).unwrap().id
     })
 }
 
@@ -114,17 +114,19 @@ fn an_old_or_empty_disk_cannot_outvote_a_confirmed_write() {
         by_hand.extend([&forgetter, &laggard].map(|member| member.start_by_hand(&workspace)));
         // Several election timeouts, in which the two would choose a leader if both could vote.
         for _ in 0..25 {
-            assert!(seats(&workspace, &laggard).is_none() && seats(&workspace, &forgetter).is_none());
+            assert!(
+                member_list(&workspace, &laggard).is_none() && member_list(&workspace, &forgetter).is_none()
+            );
             std::thread::sleep(std::time::Duration::from_millis(200));
         }
         by_hand.push(repairer.start_by_hand(&workspace));
-        assert_ne!(voters(&workspace)[1], before[1], "the {disk} disk kept its seat");
+        assert_ne!(voters(&workspace)[1], before[1], "the {disk} disk kept its id");
         assert_eq!(users(&workspace), expected);
     }
 }
 
 #[test]
-fn the_newest_disk_refounds_the_cluster_and_with_none_the_hosts_rebuild_it() {
+fn recovery_restores_the_newest_disk_and_with_none_the_hosts_rebuild_the_store() {
     let workspace = Workspace::new();
     workspace.run(&format!("{UP} --no-restart"));
     let expected = digests(&workspace.run("submit job.toml --dir pool --hosts 2"));
@@ -138,6 +140,13 @@ fn the_newest_disk_refounds_the_cluster_and_with_none_the_hosts_rebuild_it() {
     // Two disks are lost while the third member runs.
     voters(&workspace);
     let _two = wipe(&members(&workspace)[..2]);
+    let log = || {
+        fs::read_to_string(workspace.path("pool/logs/e0.log")).unwrap()
+            + &fs::read_to_string(workspace.path("pool/logs/e2.log")).unwrap()
+    };
+    wait_until("a member to ask for the command", || log().contains("trimtab recover-etcd"));
+    assert!(members(&workspace).iter().all(|member| member_list(&workspace, member).is_none()));
+    workspace.run("recover-etcd --dir pool/etcd/e1");
     voters(&workspace);
     assert_eq!(users(&workspace), ["first"]);
 
@@ -148,6 +157,7 @@ fn the_newest_disk_refounds_the_cluster_and_with_none_the_hosts_rebuild_it() {
     workspace.run("cluster down --dir pool");
     copy(&workspace.path("pool/etcd"), &workspace.path("backup"));
     copy(&workspace.path("backup"), &workspace.path("pool/etcd"));
+    workspace.run("recover-etcd --dir pool --no-wait");
     workspace.run(&format!("{UP} --no-restart"));
     assert_eq!(users(&workspace), ["first", "second"]);
 
@@ -172,12 +182,12 @@ fn a_member_refuses_a_client_with_no_certificate() {
 }
 
 #[test]
-fn a_member_keeps_its_seat_only_if_its_disk_is_beyond_doubt() {
+fn a_member_keeps_its_id_only_if_its_disk_is_beyond_doubt() {
     let workspace = Workspace::new();
     workspace.run(&format!("{UP} --no-restart"));
     workspace.run("user add witness --dir pool");
     let mut by_hand = Vec::new();
-    let mut keeps_seat_after = |meddle: &dyn Fn(&Path)| {
+    let mut keeps_id_after = |meddle: &dyn Fn(&Path)| {
         let (before, member) = (voters(&workspace)[2], workspace.process("pool", "e2"));
         member.kill();
         meddle(&member.dir);
@@ -185,14 +195,24 @@ fn a_member_keeps_its_seat_only_if_its_disk_is_beyond_doubt() {
         workspace.successor("pool", &member);
         voters(&workspace)[2] == before
     };
-    assert!(keeps_seat_after(&|_| ()));
-    assert!(!keeps_seat_after(&|dir| fs::write(dir.join("boot"), "an earlier boot").unwrap()));
-    assert!(!keeps_seat_after(&|dir| fs::write(dir.join("data/member/snap/db"), [0xab; 40_000]).unwrap()));
-    // As rsync would put back the log alone, with its old date.
-    assert!(!keeps_seat_after(&|dir| {
-        for file in fs::read_dir(dir.join("data/member/wal")).unwrap() {
-            fs::File::open(file.unwrap().path()).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-        }
+    assert!(keeps_id_after(&|_| ()));
+    // With a majority, the command changes nothing.
+    assert!(keeps_id_after(&|dir| drop(
+        workspace.run(&format!("recover-etcd --no-wait --dir {}", dir.display()))
+    )));
+    assert!(!keeps_id_after(&|dir| fs::write(dir.join("boot"), "an earlier boot").unwrap()));
+    assert!(!keeps_id_after(&|dir| fs::write(dir.join("data/member/snap/db"), [0xab; 40_000]).unwrap()));
+    // A backup is put back in place, as by rsync: files that have not changed since are left alone.
+    let (member, backup) = (workspace.process("pool", "e2"), workspace.path("backup"));
+    signal(member.pid, Signal::STOP);
+    copy(&member.dir, &backup);
+    signal(member.pid, Signal::CONT);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert!(!keeps_id_after(&|dir| {
+        let mut rsync = std::process::Command::new("rsync");
+        assert!(
+            rsync.args(["--archive", "--delete"]).arg(backup.join(".")).arg(dir).status().unwrap().success()
+        );
     }));
     assert_eq!(users(&workspace), ["witness"]);
 }

@@ -160,7 +160,7 @@ pub fn find_program(name: &str) -> Option<std::path::PathBuf> {
     env::split_paths(&env::var_os("PATH")?).map(|folder| folder.join(name)).find(|file| file.is_file())
 }
 
-fn require_program(name: &str, flag: &str, remedy: &str) -> Outcome {
+pub(crate) fn require_program(name: &str, flag: &str, remedy: &str) -> Outcome {
     let missing = || Failure::bad_input(format!("{flag} needs `{name}` on PATH; install it with `{remedy}`"));
     find_program(name).map(drop).ok_or_else(missing)
 }

@@ -1,8 +1,11 @@
-//! A member's disk: whether it is the one that last voted.
+//! A member's folder, and whether it is the one that the member last ran on.
 //!
-//! A seal names the inode and change time of an empty file beside it, and the inode and birth time of the
-//! log's folder. No copy can have those, so a restored backup breaks the seal. A snapshot of the whole block
-//! device does not, but it takes a new boot or a new device to bring one back, so we note those too.
+//! etcd's data directory is opaque here: it is only ever created, moved or deleted as a whole.
+//!
+//! A *seal* is a file of ours that names the inode and change time of a second file, the stamp. No copy can have
+//! those, so a restored backup breaks the seal. A running member keeps making new seals, so that a tool such as rsync,
+//! which skips unchanged files, breaks them too. A snapshot of the whole block device does not, but it takes a new
+//! boot or a new device to bring one back, so we note those as well.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -11,11 +14,12 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use super::Member;
-use super::log::Log;
 
-const SEAL: &str = "seal";
-const STAMP: &str = "stamp";
+/// Two pairs of seal and stamp, renewed in turn, so that a power cut leaves one of them whole.
+const SEALS: [(&str, &str); 2] = [("seal", "stamp"), ("seal-2", "stamp-2")];
 const BOOT: &str = "boot";
+/// `trimtab recover-etcd` creates this file, and the member deletes it once it votes.
+pub const RECOVERY_REQUEST: &str = "recover";
 
 /// Whether a disk remembers all that its member acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -30,7 +34,7 @@ pub enum Age {
 
 pub struct Disk {
     dir: PathBuf,
-    /// A member that has moved cannot be reached at the address that its log holds.
+    /// A member that has moved cannot be reached at the address that the others know.
     address: String,
 }
 
@@ -45,78 +49,104 @@ impl Disk {
         self.dir.join("data")
     }
 
+    pub fn is_empty(&self) -> bool {
+        !fs::read_dir(self.data()).is_ok_and(|mut entries| entries.next().is_some())
+    }
+
     pub fn age(&self) -> Age {
-        let says = |name: &str, truth: io::Result<String>| {
-            fs::read_to_string(self.dir.join(name)).is_ok_and(|text| truth.is_ok_and(|truth| truth == text))
-        };
-        let log = self.log();
-        if !says(SEAL, self.identity()) || log.position().is_none() || log.was_put_back() {
+        if self.is_empty() || !SEALS.into_iter().any(|pair| self.is_intact(pair)) {
             Age::Unknown
-        } else if says(BOOT, self.boot()) {
+        } else if self.boot().is_ok_and(|boot| self.read(BOOT) == Some(boot)) {
             Age::Current
         } else {
             Age::CurrentUnlessSnapshot
         }
     }
 
-    /// MetaStore that this disk votes in this boot of the machine.
+    /// MetaStore that this disk is used in this boot of the machine.
     pub fn note_boot(&self) -> io::Result<()> {
         fs::write(self.dir.join(BOOT), self.boot()?)
     }
 
-    /// MetaStore that this very disk votes.
-    pub fn trust(&self) -> io::Result<()> {
-        self.distrust()?;
-        File::create(self.dir.join(STAMP))?.sync_all()?;
-        let mut seal = File::create(self.dir.join(SEAL))?;
-        seal.write_all(self.identity()?.as_bytes())?;
-        seal.sync_all()?;
-        self.note_boot()?;
-        File::open(&self.dir)?.sync_all()
-    }
-
-    pub fn distrust(&self) -> io::Result<()> {
-        unless_missing(fs::remove_file(self.dir.join(SEAL)))?;
-        File::open(&self.dir)?.sync_all()
-    }
-
-    /// Empties the disk, but keeps what it held until a new copy has caught up.
-    pub fn set_aside(&self) -> io::Result<()> {
-        self.distrust()?;
-        if self.data().exists() {
+    /// Gives the member a new, sealed data directory: the `restored` one, or else an empty one. The old one is kept
+    /// until the member votes again.
+    pub fn replace(&self, restored: Option<&Path>) -> io::Result<()> {
+        self.unseal()?;
+        if !self.is_empty() {
             self.discard_previous();
             fs::rename(self.data(), self.dir.join("previous"))?;
         }
-        Ok(())
+        match restored {
+            Some(restored) => fs::rename(restored, self.data())?,
+            None => fs::DirBuilder::new().recursive(true).mode(0o700).create(self.data())?,
+        }
+        self.note_boot()?;
+        SEALS.into_iter().try_for_each(|pair| self.write_seal(pair))
     }
 
-    pub fn discard_previous(&self) {
-        // If it stays, the next `set_aside` reports why.
+    /// Renews one seal, if the other is intact: the folder may have been swapped while we ran.
+    pub fn renew_seal(&self, turn: usize) -> io::Result<()> {
+        if self.is_intact(SEALS[(turn + 1) % 2]) { self.write_seal(SEALS[turn % 2]) } else { Ok(()) }
+    }
+
+    pub fn unseal(&self) -> io::Result<()> {
+        SEALS.into_iter().try_for_each(|(seal, _)| unless_missing(fs::remove_file(self.dir.join(seal))))?;
+        File::open(&self.dir)?.sync_all()
+    }
+
+    pub fn is_recovery_requested(&self) -> bool {
+        self.dir.join(RECOVERY_REQUEST).exists()
+    }
+
+    /// Deletes what a voting member no longer needs.
+    pub fn clean_up(&self) -> io::Result<()> {
+        self.discard_previous();
+        unless_missing(fs::remove_file(self.dir.join(RECOVERY_REQUEST)))
+    }
+
+    fn discard_previous(&self) {
+        // If it stays, the next `replace` reports why.
         let _ = fs::remove_dir_all(self.dir.join("previous"));
     }
 
-    pub fn log(&self) -> Log {
-        Log::read(&self.log_folder())
+    fn write_seal(&self, (seal, stamp): (&str, &str)) -> io::Result<()> {
+        let write = |name: &str, text: String| {
+            let mut file = File::create(self.dir.join(name))?;
+            file.write_all(text.as_bytes()).and_then(|()| file.sync_all())
+        };
+        write(stamp, self.data_identity()?)?;
+        write(seal, self.stamp_identity(stamp)?)?;
+        File::open(&self.dir)?.sync_all()
     }
 
-    fn log_folder(&self) -> PathBuf {
-        self.data().join("member/wal")
+    fn is_intact(&self, (seal, stamp): (&str, &str)) -> bool {
+        let check = || {
+            // Version 0.1 left its stamp empty, and put a third line in its seal.
+            let named_data = self.read(stamp)?;
+            let is_our_data = named_data.is_empty() || named_data == self.data_identity().ok()?;
+            Some(is_our_data && self.read(seal)?.starts_with(&self.stamp_identity(stamp).ok()?))
+        };
+        check() == Some(true)
+    }
+
+    fn read(&self, name: &str) -> Option<String> {
+        fs::read_to_string(self.dir.join(name)).ok()
     }
 
     fn boot(&self) -> io::Result<String> {
-        Ok(format!(
-            "{} {}",
-            fs::metadata(&self.dir)?.dev(),
-            fs::read_to_string("/proc/sys/kernel/random/boot_id")?
-        ))
+        let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+        Ok(format!("{} {boot_id}", fs::metadata(&self.dir)?.dev()))
     }
 
-    fn identity(&self) -> io::Result<String> {
-        let (stamp, log) = (fs::metadata(self.dir.join(STAMP))?, fs::metadata(self.log_folder())?);
-        let born =
-            log.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
-        let stamp = format!("{} {}.{}", stamp.ino(), stamp.ctime(), stamp.ctime_nsec());
-        Ok(format!("{}\n{stamp}\n{} {}\n", self.address, log.ino(), born.as_nanos()))
+    fn stamp_identity(&self, stamp: &str) -> io::Result<String> {
+        let stamp = fs::metadata(self.dir.join(stamp))?;
+        Ok(format!("{}\n{} {}.{}\n", self.address, stamp.ino(), stamp.ctime(), stamp.ctime_nsec()))
+    }
+
+    fn data_identity(&self) -> io::Result<String> {
+        let data = fs::metadata(self.data())?;
+        let born = data.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        Ok(format!("{} {}\n", data.ino(), born.unwrap_or_default().as_nanos()))
     }
 }
 

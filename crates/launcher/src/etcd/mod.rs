@@ -3,19 +3,21 @@
 //! Raft is safe only while a member remembers every write that it acknowledged. etcd cannot tell that its
 //! disk was wiped or restored from a backup, so this wrapper decides before every start:
 //!
-//! 1. If the [`disk`] is surely the one that we last voted with, we go on with it.
-//! 2. If the others have a majority without us, our disk is not needed. We give up our seat, join as a
-//!    learner with an empty disk, and get a vote once we have caught up.
+//! 1. If the [`disk`] is surely the one that we last ran on, we go on with it.
+//! 2. If the others have a majority without us, our disk is not needed. We remove our membership, join as a
+//!    learner with an empty disk, and are promoted once we have caught up.
 //! 3. If the only doubt is that the machine has restarted, we go on with the disk: this is a power cut.
 //!    Were it a snapshot after all, the hosts would notice that the store has gone back.
-//! 4. Otherwise we stand by. Once *every* member stands by, so that no write can be in flight, the one with
-//!    the longest log founds the cluster anew and the rest follow rule 2. That covers the first start,
-//!    the loss of two disks, and the loss of all three, which gives an empty store.
+//! 4. Otherwise we go on [`standby`], where we do not vote. If every member does so with an empty disk, one starts a
+//!    new cluster. If any disk has data, the majority is lost, and the members wait for `trimtab recover-etcd`.
+//!    The newest disk's [`snapshot`] then becomes the new cluster. The other members follow rule 2.
+//!
+//! Only etcd's flags, its membership API and `etcdctl` are used. Its files are never opened.
 
 mod disk;
-mod log;
 mod member;
 mod process;
+mod snapshot;
 mod standby;
 
 use std::time::Duration;
@@ -23,20 +25,27 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::select_ok;
 use tokio::time::{Instant, sleep};
-use trimtab_metastore::{EtcdMember, EtcdTls, MetaStoreError, Seat};
+use trimtab_metastore::{EtcdMember, EtcdTls, MemberInfo, MetaStoreError};
 
+pub use self::disk::RECOVERY_REQUEST;
 use self::disk::{Age, Disk};
 pub use self::member::Member;
 use self::process::{Etcd, Start, check_surroundings};
-use self::standby::Standby;
+use self::standby::{Contents, Next, Standby, Status};
+use crate::cluster::require_program;
 use crate::failure::{BadInput, Failure, Outcome};
 use crate::process::presence::Claim;
 
 const POLL: Duration = Duration::from_millis(100);
 /// How long members that are all up get to elect a leader, before we conclude that they cannot.
 const ELECTION_WAIT: Duration = Duration::from_secs(4);
-/// How long a learner waits for a majority that has gone, before it stands by.
-const LEARNER_PATIENCE: Duration = Duration::from_secs(10);
+/// How long another member's learner may be down before we take its place.
+const LEARNER_TIMEOUT: Duration = Duration::from_secs(10);
+/// How often a voting member checks that it still is one.
+const VOTER_POLL: Duration = Duration::from_secs(1);
+const SEAL_RENEWAL: Duration = Duration::from_millis(500);
+const MAJORITY_LOST: &str = "etcd has lost its majority: too many disks are empty, copies or moved. \
+    Run `trimtab recover-etcd --dir DIR` on one member, as docs/operations.md describes";
 
 /// One member's settings.
 pub struct Config {
@@ -63,19 +72,24 @@ pub async fn run(config: Config) -> Outcome {
     };
     check_surroundings(&config)?;
     loop {
-        let Some(mut etcd) = wrapper.start().await? else { continue };
+        let Some(start) = wrapper.prepare().await? else { continue };
+        let (is_fresh, is_alone) =
+            (!matches!(start, Start::Resume { .. }), matches!(start, Start::New | Start::Restored));
+        let mut etcd = Etcd::start(&config, &wrapper.disk.data(), start)?;
+        let mut has_voted = false;
         tokio::select! {
             ending = etcd.ended() => match ending? {
-                // By itself: it has found its disk damaged, or its seat gone.
-                ending if ending.code().is_some() => {
+                // By itself: it has found its disk damaged, or its membership gone.
+                ending if ending.code().is_some() && (has_voted || !is_fresh) => {
                     check_surroundings(&config)?;
                     tracing::warn!("etcd failed ({ending}); giving up this disk");
                 }
                 ending => return Err(ended(ending)),
             },
-            () = wrapper.stranded() => tracing::warn!("every other member has lost its disk; standing by with them"),
+            reason = wrapper.watch(is_alone, &mut has_voted) => tracing::warn!("{}; giving up this disk", reason?),
+            never = wrapper.renew_seals() => never,
         }
-        wrapper.disk.distrust()?;
+        wrapper.disk.unseal()?;
         etcd.stop(&config).await?;
     }
 }
@@ -88,44 +102,70 @@ struct Wrapper<'a> {
 }
 
 impl Wrapper<'_> {
-    /// Starts etcd by the first rule that applies. `None` asks for another try.
-    async fn start(&self) -> Outcome<Option<Etcd>> {
+    /// Readies the disk by the first rule that applies, and says how to start etcd. `None` asks for another try.
+    async fn prepare(&self) -> Outcome<Option<Start>> {
         let age = self.disk.age();
         if age != Age::Current
-            && let Some((helper, seats)) = self.majority_after_election().await
+            && let Some((helper, members)) = self.majority_after_election().await
         {
-            return self.rejoin(helper, &seats).await;
+            return self.rejoin(helper, &members).await;
         }
-        if age != Age::Unknown {
-            tracing::info!("going on with the disk that we last voted with");
-            self.disk.note_boot()?;
-            // Members that start together would each wait seconds for the others' answer.
-            let compare = self.majority().await.is_some();
-            return Ok(Some(Etcd::start(self.config, self.disk.data(), Start::Resume { compare })?));
+        if age == Age::Unknown {
+            return self.stand_by().await;
         }
-        let position = self.disk.log().position();
+        tracing::info!("going on with the disk that we last ran on");
+        self.disk.note_boot()?;
+        // Members that start together would each wait seconds for the others' answer.
+        Ok(Some(Start::Resume { compare: self.majority().await.is_some() }))
+    }
+
+    /// Rule 4. Gives `None` once the others have a majority.
+    async fn stand_by(&self) -> Outcome<Option<Start>> {
         tracing::info!(
             "this disk is empty or of unknown age; waiting for a majority, or for every other member"
         );
-        let standby = Standby::begin(self.config, position).await?;
-        loop {
-            if self.majority().await.is_some() {
-                return Ok(None);
-            }
-            if standby::positions(self.config)
-                .await
-                .is_some_and(|others| standby::founds(self.config, position, &others))
-            {
-                drop(standby);
-                return self.found(position.is_some()).await.map(Some);
+        let mut contents = if self.disk.is_empty() { Contents::Nothing } else { Contents::Unread };
+        let status = |contents| Status { contents, is_recovery_requested: self.disk.is_recovery_requested() };
+        let standby = Standby::begin(self.config, status(contents)).await?;
+        let mut has_warned = false;
+        while self.majority().await.is_none() {
+            standby.status.send_replace(status(contents));
+            let mut all = vec![(self.config.me.id.as_str(), status(contents))];
+            all.extend(standby::others(self.config).await);
+            match if all.len() > self.others.len() { standby::decide(&all) } else { Next::AwaitOthers } {
+                Next::AwaitOperator if !std::mem::replace(&mut has_warned, true) => {
+                    tracing::error!("{MAJORITY_LOST}");
+                }
+                Next::AwaitOperator | Next::AwaitOthers => {}
+                Next::TakeSnapshot => {
+                    require_program("etcdctl", "recovery", "apt-get install etcd-client")?;
+                    check_surroundings(self.config)?;
+                    contents = snapshot::save(self.config, &self.disk.data()).await?;
+                    tracing::warn!("recovering; this disk holds: {contents:?}");
+                }
+                Next::StartCluster => return self.start_cluster(contents).await.map(Some),
             }
             sleep(POLL).await;
         }
+        Ok(None)
     }
 
-    /// Another member that has a majority behind it, and the seats as it knows them.
-    async fn majority(&self) -> Option<(&EtcdMember, Vec<Seat>)> {
-        let ask = |other| async move { EtcdMember::seats(other).await.map(|seats| (other, seats)) }.boxed();
+    async fn start_cluster(&self, contents: Contents) -> Outcome<Start> {
+        if let Contents::Snapshot { revision } = contents {
+            tracing::warn!("starting a new cluster from this disk's snapshot, at revision {revision}");
+            self.disk.replace(Some(&snapshot::restore(self.config).await?))?;
+            Ok(Start::Restored)
+        } else {
+            tracing::warn!("starting a new cluster with an empty store");
+            self.disk.replace(None)?;
+            Ok(Start::New)
+        }
+    }
+
+    /// Another member that has a majority behind it, and the members as it knows them.
+    async fn majority(&self) -> Option<(&EtcdMember, Vec<MemberInfo>)> {
+        let ask =
+            |other| async move { EtcdMember::members(other).await.map(|members| (other, members)) }.boxed();
         if self.others.is_empty() {
             return None;
         }
@@ -133,7 +173,7 @@ impl Wrapper<'_> {
     }
 
     /// Our own end may have cost the others their leader, so enough of them get time to choose a new one.
-    async fn majority_after_election(&self) -> Option<(&EtcdMember, Vec<Seat>)> {
+    async fn majority_after_election(&self) -> Option<(&EtcdMember, Vec<MemberInfo>)> {
         let deadline = Instant::now() + ELECTION_WAIT;
         loop {
             let majority = self.majority().await;
@@ -147,59 +187,50 @@ impl Wrapper<'_> {
         }
     }
 
-    async fn rejoin(&self, helper: &EtcdMember, seats: &[Seat]) -> Outcome<Option<Etcd>> {
-        let (seat, seats) = match self.trade_seat(helper, seats).await? {
-            Ok(answer) => answer,
+    /// Rule 2. A learner's disk is sealed at once, because its promotion may take effect without our hearing of it.
+    async fn rejoin(&self, helper: &EtcdMember, members: &[MemberInfo]) -> Outcome<Option<Start>> {
+        match self.replace_membership(helper, members).await? {
+            Ok((id, members)) => {
+                tracing::info!("joining with an empty disk, and no vote until it has caught up");
+                self.disk.replace(None)?;
+                Ok(Some(Start::Join { id, members }))
+            }
             Err(refusal) => {
                 tracing::debug!("cannot join yet: {refusal}");
                 sleep(POLL).await;
-                return Ok(None);
+                Ok(None)
             }
-        };
-        tracing::info!("joining with an empty disk, and no vote until it has caught up");
-        self.disk.set_aside()?;
-        let mut etcd = Etcd::start(self.config, self.disk.data(), Start::Join { seat, seats })?;
-        let is_promoted = tokio::select! {
-            ending = etcd.ended() => return Err(ended(ending?)),
-            is_promoted = self.win_vote(seat) => is_promoted,
-        };
-        if !is_promoted {
-            etcd.stop(self.config).await?;
-            return Ok(None);
         }
-        self.disk.trust()?;
-        self.disk.discard_previous();
-        tracing::info!("caught up, and voting");
-        Ok(Some(etcd))
     }
 
-    /// Gives up our seat, if we have one, and asks for a learner's.
-    async fn trade_seat(
+    /// Removes our member, if there is one, and adds a learner in its place.
+    async fn replace_membership(
         &self,
         helper: &EtcdMember,
-        seats: &[Seat],
-    ) -> Outcome<Result<(u64, Vec<Seat>), MetaStoreError>> {
+        members: &[MemberInfo],
+    ) -> Outcome<Result<(u64, Vec<MemberInfo>), MetaStoreError>> {
         let peer_url = self.config.me.peer_url(self.config);
-        let is_ours = |seat: &Seat| seat.name == self.config.me.id || seat.peer_urls.contains(&peer_url);
-        for seat in seats {
+        let is_ours =
+            |member: &MemberInfo| member.name == self.config.me.id || member.peer_urls.contains(&peer_url);
+        for member in members {
             // etcd has room for one learner, and one that died would keep it for ever.
-            let is_abandoned = seat.is_learner && !is_ours(seat) && self.is_abandoned(seat).await;
-            if (is_ours(seat) || is_abandoned)
-                && let Err(refusal) = helper.remove(seat.id).await
+            let is_abandoned = member.is_learner && !is_ours(member) && self.is_abandoned(member).await;
+            if (is_ours(member) || is_abandoned)
+                && let Err(refusal) = helper.remove(member.id).await
             {
-                // The disk stays trusted: if the seat is still ours, the others may need our vote.
+                // The disk stays sealed: if we are still a member, the others may need our vote.
                 return Ok(Err(refusal));
             }
         }
-        self.disk.distrust()?;
+        self.disk.unseal()?;
         Ok(helper.add_learner(&peer_url).await)
     }
 
-    async fn is_abandoned(&self, seat: &Seat) -> bool {
+    async fn is_abandoned(&self, member: &MemberInfo) -> bool {
         let holder =
-            self.config.others.iter().find(|other| seat.peer_urls.contains(&other.peer_url(self.config)));
+            self.config.others.iter().find(|other| member.peer_urls.contains(&other.peer_url(self.config)));
         let Some(holder) = holder else { return false };
-        let deadline = Instant::now() + LEARNER_PATIENCE;
+        let deadline = Instant::now() + LEARNER_TIMEOUT;
         while !holder.is_listening().await {
             if Instant::now() > deadline {
                 return true;
@@ -209,79 +240,60 @@ impl Wrapper<'_> {
         false
     }
 
-    /// Asks for promotion until etcd agrees that we have caught up. Gives up if the seat or the majority goes.
-    async fn win_vote(&self, seat: u64) -> bool {
-        let mut majority_seen = Instant::now();
-        while majority_seen.elapsed() < LEARNER_PATIENCE {
-            if let Some((helper, seats)) = self.majority().await {
-                majority_seen = Instant::now();
-                match seats.iter().find(|known| known.id == seat) {
-                    None => return false,
-                    Some(ours) if !ours.is_learner => return true,
-                    // A seat gets its name once its holder runs and follows the leader.
-                    Some(ours) if !ours.name.is_empty() && helper.promote(seat).await.is_ok() => return true,
+    /// Has a learner promoted, and then watches over the member. Ends, with the reason, if its disk can never vote again.
+    async fn watch(&self, is_alone: bool, has_voted: &mut bool) -> Outcome<&'static str> {
+        let peer_url = self.config.me.peer_url(self.config);
+        let mut warn_at = Some(Instant::now() + ELECTION_WAIT);
+        loop {
+            // Only a voter with a majority behind it answers a probe.
+            if self.me.probe().await.is_ok() {
+                if !std::mem::replace(has_voted, true) {
+                    tracing::info!("caught up, and voting");
+                }
+                snapshot::discard(self.config);
+                self.disk.clean_up()?;
+                warn_at = Some(Instant::now() + ELECTION_WAIT);
+                sleep(VOTER_POLL).await;
+                continue;
+            }
+            if let Some((helper, members)) = self.majority().await {
+                match members.iter().find(|member| member.peer_urls.contains(&peer_url)) {
+                    None => return Ok("the others have a majority that we are no member of"),
+                    // A learner gets its name once it runs and follows the leader. etcd refuses while it is behind.
+                    Some(ours) if ours.is_learner && !ours.name.is_empty() => {
+                        drop(helper.promote(ours.id).await)
+                    }
                     Some(_) => {}
                 }
-            } else if self.me.probe().await.is_ok() {
-                return true;
+            } else if is_alone && !*has_voted {
+                // A new cluster's first member is a majority by itself, and is only slow to start.
+            } else if let Some(is_recovery_requested) = self.majority_on_standby().await {
+                if is_recovery_requested {
+                    return Ok("the majority is lost, and recovery was requested");
+                } else if warn_at.take_if(|at| *at < Instant::now()).is_some() {
+                    tracing::error!("{MAJORITY_LOST}");
+                }
             }
             sleep(POLL).await;
         }
-        false
     }
 
-    async fn found(&self, has_data: bool) -> Outcome<Etcd> {
-        tracing::warn!(
-            "founding the cluster {}",
-            if has_data { "anew from this disk, the newest" } else { "with an empty store" }
-        );
-        if has_data {
-            self.disk.log().commit_all()?;
-        } else {
-            self.disk.set_aside()?;
-        }
-        let mut etcd =
-            Etcd::start(self.config, self.disk.data(), if has_data { Start::Refound } else { Start::Found })?;
-        let settle_in = async {
-            // A refounded cluster remembers our old address, which may have changed.
-            let peer_url = self.config.me.peer_url(self.config);
-            loop {
-                if let Ok(seats) = self.me.seats().await
-                    && let Some(ours) = seats.iter().find(|seat| seat.name == self.config.me.id)
-                    && (ours.peer_urls.contains(&peer_url)
-                        || self.me.relocate(ours.id, &peer_url).await.is_ok())
-                {
-                    break;
-                }
-                sleep(POLL).await;
-            }
-        };
-        tokio::select! {
-            ending = etcd.ended() => {
-                let ending = ending?;
-                if ending.code().is_some() {
-                    check_surroundings(self.config)?;
-                    // Or this disk would win every round, and fail every time.
-                    self.disk.set_aside()?;
-                }
-                return Err(ended(ending));
-            }
-            () = settle_in => self.disk.trust()?,
-        }
-        Ok(etcd)
+    /// If most members stand by while we still have no majority, says whether recovery has been requested.
+    async fn majority_on_standby(&self) -> Option<bool> {
+        let waiting = standby::others(self.config).await;
+        let is_requested = waiting.iter().any(|(_, status)| status.is_recovery_requested);
+        let is_lost = 2 * waiting.len() > self.others.len() && self.me.probe().await.is_err();
+        is_lost.then(|| is_requested || self.disk.is_recovery_requested())
     }
 
-    /// Ends when we have no majority and never will, because every other member stands by.
-    async fn stranded(&self) {
+    async fn renew_seals(&self) -> ! {
+        let mut turn = 0;
         loop {
-            sleep(10 * POLL).await;
-            if !self.others.is_empty()
-                && self.me.probe().await.is_err()
-                && standby::positions(self.config).await.is_some()
-                && self.me.probe().await.is_err()
-            {
-                return;
+            sleep(SEAL_RENEWAL).await;
+            if let Err(error) = self.disk.renew_seal(turn) {
+                tracing::debug!("cannot renew a seal: {error}");
             }
+            turn += 1;
         }
     }
 }

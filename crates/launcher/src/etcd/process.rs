@@ -1,11 +1,11 @@
 //! The etcd program itself: its flags, and a child that dies with us.
 
 use std::net::{TcpListener, ToSocketAddrs};
-use std::path::PathBuf;
+use std::path::Path;
 use std::process::{Command, ExitStatus, Stdio};
 
 use anyhow::Context;
-use trimtab_metastore::Seat;
+use trimtab_metastore::MemberInfo;
 
 use super::Config;
 use crate::failure::{BadInput, Failure, Outcome};
@@ -34,27 +34,21 @@ const FLAGS: &[&str] = &[
 pub enum Start {
     /// From its own disk, as it was. With `compare`, it fails if its keys differ from the other members'.
     Resume { compare: bool },
-    /// As the learner in `seat`, with an empty disk.
-    Join { seat: u64, seats: Vec<Seat> },
+    /// As the learner with this id, with an empty disk.
+    Join { id: u64, members: Vec<MemberInfo> },
     /// Alone, with an empty disk.
-    Found,
-    /// Alone, with the keys on its disk.
-    Refound,
+    New,
+    /// Alone, from a restored snapshot.
+    Restored,
 }
 
 /// A running etcd.
 pub struct Etcd(tokio::process::Child);
 
 impl Etcd {
-    pub fn start(config: &Config, data: PathBuf, start: Start) -> Outcome<Self> {
+    pub fn start(config: &Config, data: &Path, start: Start) -> Outcome<Self> {
         let me = &config.me;
-        // By this name the program can be run even after an upgrade has replaced its file.
-        let mut command = Command::new("/proc/self/exe");
-        parent_watch::tie(&mut command)
-            .args(["exec", "--", "etcd", "--name", &me.id])
-            .args(FLAGS)
-            .arg("--data-dir")
-            .arg(data);
+        let mut command = etcd_command(config, data);
         command.args(["--listen-client-urls", &listen_url(config, &me.client_address())?]);
         command.args(["--listen-peer-urls", &listen_url(config, &me.peer_address())?]);
         command.args(["--advertise-client-urls", &me.client_url(config)]);
@@ -68,8 +62,8 @@ impl Etcd {
                 command.arg(format!("{side}key-file")).arg(&tls.key);
             }
         }
-        command.args(&config.flags).stdin(Stdio::null());
-        let child = tokio::process::Command::from(command).kill_on_drop(true).spawn()?;
+        command.args(&config.flags);
+        let child = command.spawn()?;
         if let (Some(claim), Some(pid)) = (&config.claim, child.id()) {
             claim.announce(pid, &me.client_address())?;
         }
@@ -90,6 +84,23 @@ impl Etcd {
         }
         Ok(())
     }
+}
+
+/// A command whose process ends when it is dropped, or when we end.
+pub fn tied_command(program: &str) -> tokio::process::Command {
+    // By this name the program can be run even after an upgrade has replaced its file.
+    let mut command = Command::new("/proc/self/exe");
+    parent_watch::tie(&mut command).args(["exec", "--", program]).stdin(Stdio::null());
+    let mut command = tokio::process::Command::from(command);
+    command.kill_on_drop(true);
+    command
+}
+
+/// etcd on the data directory `data`, without its addresses.
+pub fn etcd_command(config: &Config, data: &Path) -> tokio::process::Command {
+    let mut command = tied_command("etcd");
+    command.args(["--name", &config.me.id]).args(FLAGS).arg("--data-dir").arg(data);
+    command
 }
 
 /// Fails if etcd could not run on any disk, so that a sound one is never given up for such a reason.
@@ -121,24 +132,31 @@ fn listen_url(config: &Config, address: &str) -> anyhow::Result<String> {
     Ok(config.url(numeric().with_context(|| format!("cannot listen on {address}"))?))
 }
 
+fn alone(config: &Config) -> String {
+    format!("--initial-cluster={}={}", config.me.id, config.me.peer_url(config))
+}
+
+/// A fresh token gives a fresh cluster id, which no member of an earlier cluster will accept.
+pub fn new_cluster_flags(config: &Config) -> Outcome<Vec<String>> {
+    Ok(vec![alone(config), format!("--initial-cluster-token={:x}", getrandom::u64()?)])
+}
+
 fn cluster_flags(config: &Config, start: Start) -> Outcome<Vec<String>> {
-    let alone = format!("--initial-cluster={}={}", config.me.id, config.me.peer_url(config));
     let existing = "--initial-cluster-state=existing".to_owned();
     Ok(match start {
-        // If the log has vanished after all, "existing" fails where "new" would found a rival cluster.
+        // If the log has vanished after all, "existing" fails where "new" would start a rival cluster.
         Start::Resume { compare } => {
-            vec![alone, existing, format!("--experimental-initial-corrupt-check={compare}")]
+            vec![alone(config), existing, format!("--experimental-initial-corrupt-check={compare}")]
         }
-        Start::Refound => vec![alone, existing, "--force-new-cluster".to_owned()],
-        // A fresh token gives a fresh cluster id, which no member of an earlier cluster will accept.
-        Start::Found => vec![alone, format!("--initial-cluster-token={:x}", getrandom::u64()?)],
-        Start::Join { seat, seats } => {
-            let entry = |known: &Seat| {
-                let name = if known.id == seat { config.me.id.clone() } else { format!("{:x}", known.id) };
+        Start::Restored => vec![alone(config), existing],
+        Start::New => new_cluster_flags(config)?,
+        Start::Join { id, members } => {
+            let entry = |known: &MemberInfo| {
+                let name = if known.id == id { config.me.id.clone() } else { format!("{:x}", known.id) };
                 format!("{name}={}", known.peer_urls.concat())
             };
             vec![
-                format!("--initial-cluster={}", seats.iter().map(entry).collect::<Vec<_>>().join(",")),
+                format!("--initial-cluster={}", members.iter().map(entry).collect::<Vec<_>>().join(",")),
                 existing,
             ]
         }

@@ -10,7 +10,7 @@ use tonic::metadata::MetadataValue;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
 use tonic_prost::ProstCodec;
 
-use super::wire::{self, Seat};
+use super::wire::{self, MemberInfo};
 use crate::MetaStoreError;
 
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -81,7 +81,7 @@ impl EtcdMember {
     }
 
     /// The cluster's members, as of this call or later.
-    pub async fn seats(&self) -> Result<Vec<Seat>, MetaStoreError> {
+    pub async fn members(&self) -> Result<Vec<MemberInfo>, MetaStoreError> {
         // etcd 3.4 lists them from its own memory, which a linearizable read brings up to date.
         self.probe().await?;
         let answer: wire::MemberListResponse =
@@ -89,8 +89,8 @@ impl EtcdMember {
         Ok(answer.members)
     }
 
-    /// Makes a seat with no vote. Returns its id, and all the seats.
-    pub async fn add_learner(&self, peer_url: &str) -> Result<(u64, Vec<Seat>), MetaStoreError> {
+    /// Adds a member with no vote. Returns its id, and all the members.
+    pub async fn add_learner(&self, peer_url: &str) -> Result<(u64, Vec<MemberInfo>), MetaStoreError> {
         let request = wire::MemberAdd { peer_urls: vec![peer_url.to_owned()], is_learner: true };
         let answer: wire::MemberAddResponse =
             self.call("/etcdserverpb.Cluster/MemberAdd", request, CHANGE_TIMEOUT).await?;
@@ -98,18 +98,13 @@ impl EtcdMember {
     }
 
     /// Gives a learner its vote. etcd refuses while the learner is behind.
-    pub async fn promote(&self, seat: u64) -> Result<(), MetaStoreError> {
-        self.change("/etcdserverpb.Cluster/MemberPromote", seat, None).await
+    pub async fn promote(&self, id: u64) -> Result<(), MetaStoreError> {
+        self.change("/etcdserverpb.Cluster/MemberPromote", id).await
     }
 
-    /// Takes a seat away for good.
-    pub async fn remove(&self, seat: u64) -> Result<(), MetaStoreError> {
-        self.change("/etcdserverpb.Cluster/MemberRemove", seat, None).await
-    }
-
-    /// Changes where the other members look for a seat's holder.
-    pub async fn relocate(&self, seat: u64, peer_url: &str) -> Result<(), MetaStoreError> {
-        self.change("/etcdserverpb.Cluster/MemberUpdate", seat, Some(peer_url)).await
+    /// Removes a member for good.
+    pub async fn remove(&self, id: u64) -> Result<(), MetaStoreError> {
+        self.change("/etcdserverpb.Cluster/MemberRemove", id).await
     }
 
     pub(super) async fn range(&self, range: wire::Range) -> Result<wire::RangeResponse, MetaStoreError> {
@@ -120,13 +115,14 @@ impl EtcdMember {
         self.call("/etcdserverpb.KV/Txn", txn, CALL_TIMEOUT).await
     }
 
-    async fn change(
-        &self,
-        method: &'static str,
-        id: u64,
-        peer_url: Option<&str>,
-    ) -> Result<(), MetaStoreError> {
-        let request = wire::MemberChange { id, peer_urls: peer_url.map(str::to_owned).into_iter().collect() };
+    /// Adds an entry to the Raft log that changes no key.
+    pub(super) async fn write_nothing(&self) -> Result<(), MetaStoreError> {
+        let nothing = wire::Range { key: b"probe".to_vec(), range_end: Vec::new() };
+        self.call("/etcdserverpb.KV/DeleteRange", nothing, CALL_TIMEOUT).await.map(|wire::Empty {}| ())
+    }
+
+    async fn change(&self, method: &'static str, id: u64) -> Result<(), MetaStoreError> {
+        let request = wire::MemberChange { id };
         self.call(method, request, CHANGE_TIMEOUT).await.map(|wire::Empty {}| ())
     }
 

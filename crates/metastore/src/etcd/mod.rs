@@ -3,6 +3,8 @@
 //! - A read is harmless to repeat, so it goes to one member after another until any answers.
 //! - A swap is sent once. A second copy could land after the value had changed and changed back, so
 //!   when the first may be lost the caller gets an error, quickly, and reads to learn what happened.
+//! - A swap is followed by an empty write. etcd syncs the fact that an entry is committed only along with a later
+//!   entry, and recovery from one member's disk keeps only what that disk knows to be committed.
 //! - Nothing rests on etcd's leases or watches.
 
 mod member;
@@ -18,7 +20,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use self::member::CALL_TIMEOUT;
 pub use self::member::{EtcdMember, EtcdSetupError, EtcdTls};
-pub use self::wire::Seat;
+pub use self::wire::MemberInfo;
 use super::{Entry, MetaStore, MetaStoreError};
 
 /// How long a call may be out before we look elsewhere too.
@@ -126,9 +128,17 @@ impl MetaStore for Etcd {
             compare: wire::Compare::holds(self.full_key(key), expected),
             success: wire::Operation::set(self.full_key(key), new),
         };
+        let write = async {
+            let member = &self.members[favourite.member];
+            let answer = member.txn(txn).await?;
+            if answer.succeeded {
+                member.write_nothing().await?;
+            }
+            Ok(answer)
+        };
         let answer = tokio::select! {
             biased;
-            answer = self.members[favourite.member].txn(txn) => answer,
+            answer = write => answer,
             doubt = self.write_is_in_doubt(favourite) => Err(doubt),
         };
         if answer.is_err() {

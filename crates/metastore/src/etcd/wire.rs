@@ -106,9 +106,9 @@ pub struct TxnResponse {
     pub succeeded: bool,
 }
 
-/// One member's place in an etcd cluster.
+/// What an etcd cluster knows about one of its members.
 #[derive(Clone, Message)]
-pub struct Seat {
+pub struct MemberInfo {
     /// Chosen by etcd, and never used twice.
     #[prost(uint64, tag = "1")]
     pub id: u64,
@@ -126,7 +126,7 @@ pub struct Seat {
 #[derive(Clone, Message)]
 pub struct MemberListResponse {
     #[prost(message, repeated, tag = "2")]
-    pub members: Vec<Seat>,
+    pub members: Vec<MemberInfo>,
 }
 
 #[derive(Clone, Message)]
@@ -140,16 +140,14 @@ pub struct MemberAdd {
 #[derive(Clone, Message)]
 pub struct MemberAddResponse {
     #[prost(message, required, tag = "2")]
-    pub member: Seat,
+    pub member: MemberInfo,
     #[prost(message, repeated, tag = "3")]
-    pub members: Vec<Seat>,
+    pub members: Vec<MemberInfo>,
 }
 
-/// A request to remove or promote a member or, with `peer_urls`, to move it.
+/// A request to remove or promote a member.
 #[derive(Clone, Message)]
 pub struct MemberChange {
     #[prost(uint64, tag = "1")]
     pub id: u64,
-    #[prost(string, repeated, tag = "2")]
-    pub peer_urls: Vec<String>,
 }
