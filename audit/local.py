@@ -87,10 +87,10 @@ def timetable(controls, hosts, log):
     yield 255
     if WORKLOAD == "second":
         each(controls, "snapshot:etcd")
-        yield 270; log.note("outage"); each(controls, "roll_back:etcd", "start:etcd"); log.note("outage-over")
+        yield 270; log.note("outage"); each(controls, "roll_back:etcd", "start:etcd"); each(controls[:1], "recover:etcd"); log.note("outage-over")
         yield 290; each(controls, "snapshot:etcd"); each(hosts[8:9], "kill")
         yield 305; log.note("outage"); each(hosts + controls, "kill"); each(hosts, "census"); each(controls, "roll_back:etcd")
-        yield 308; each(controls + hosts[8:11], "start")
+        yield 308; each(controls + hosts[8:11], "start"); each(controls[:1], "recover:etcd")
         yield 328; each(hosts, "start"); log.note("outage-over")
         yield 350; each(hosts[9:10], "rot", "kill", "start")
         yield 370

@@ -108,6 +108,10 @@ class Machine:
         self.wipe(role)
         (self.disk / f"{role}.old").rename(self.disk / role)
 
+    def recover(self, role):
+        """The operator's part when most of etcd's disks are lost. It does not wait, so the timetable keeps its seconds."""
+        subprocess.run([self.pool / "trimtab", "recover-etcd", f"--dir={self.disk / role}", "--no-wait"], check=True, capture_output=True)
+
     def rot(self, role):
         """Flips a bit in the middle of every file."""
         for path in (self.disk / role).iterdir():

@@ -26,7 +26,8 @@ def prepare(folder, program, controls, hosts):
     """Each of `controls` runs a server and an etcd member. Each of `hosts` runs a host."""
     folder.mkdir(parents=True)
     shutil.copy(program, folder / "trimtab")
-    shutil.copy(shutil.which("etcd"), folder / "etcd")
+    for name in ("etcd", "etcdctl"):
+        shutil.copy(shutil.which(name), folder / name)
     sources = [f"--source={source}" for source in SOURCES]
     certify = Path(__file__).parent.parent / "examples/make-certificates.sh"
     for command in (

@@ -41,6 +41,8 @@ against the 5 s time limit.
 
 ## A member's disk may lie
 
+Recovery from a lost majority has [since changed](etcd-public-interfaces.md).
+
 A write that reached two of three members is lost if one of them forgets it and then votes with the third. etcd cannot see that its
 folder was restored from a backup, so `trimtab etcd` decides. `crates/cli/tests/end_to_end/etcd.rs` stages exactly that loss.
 

@@ -91,7 +91,12 @@ def old_store_and_one_witness(cluster):
 def etcd_kept_all(cluster):
     """Users outlive the store, so only the servers' logs tell etcd's memory from the hosts'."""
     logs = "".join(path.read_text() for path in (cluster.dir / "logs").glob("s?.log"))
-    return "leading" in logs and not re.search("record store (was lost or )?has gone back", logs), "no server had to mend the store"
+    return "leading" in logs and not re.search("store (was lost or )?has gone back", logs), "no server had to mend the store"
+
+
+def request_recovery(cluster):
+    """It does not wait, so that the time which recovery takes counts against the scenario's own limits."""
+    assert cluster("recover-etcd", "--no-wait")[0] == 0
 
 
 def etcd_member_forgets(cluster, old):
@@ -172,6 +177,8 @@ def orders_outlive(cluster, old, stores=("s0",)):
     for name in stores:
         cluster.replace_disk(name)
     cluster.start(*(name for name in cluster.processes if name not in HOSTS[2:]))
+    if old and "e0" in stores:
+        request_recovery(cluster)
     for returning, seconds in ((None, 25), ("h2", 12), ("h3", 6)):
         cluster.start(*filter(None, [returning]))
         wrong, right = watch(cluster, tokens, queue, seconds)
@@ -219,8 +226,9 @@ def two_etcd_disks_are_lost(cluster):
     for name in ("e0", "e2"):
         cluster.replace_disk(name)
     cluster.start("e0", "e1", "e2")
+    request_recovery(cluster)
     wrong, right = watch(cluster, {"ada": token}, queue, 60, enough=10)
-    yield not wrong and right == 10, f"the third founds the cluster anew: {right} right, {wrong}"
+    yield not wrong and right == 10, f"the third disk is restored as a new cluster: {right} right, {wrong}"
     yield etcd_kept_all(cluster)
 
 
