@@ -2,7 +2,7 @@
 # Runs every check and test, after installing what they need.
 #
 #   ./test.sh                all of it
-#   ./test.sh lint rust      some of: faults, python, rust, engines, lint
+#   ./test.sh lint rust      some of: faults, audit, python, rust, engines, lint
 #
 # System packages come from apt, through sudo unless you are root. Python packages go into a virtual
 # environment outside the checkout, which is kept for next time; TRIMTAB_VENV says where.
@@ -12,11 +12,12 @@
 set -euo pipefail
 cd "$(dirname "$0")"
 
-# The slowest come first. Only the first two take a copy of the program, so they must be built before the rest.
-all_parts=(faults python rust engines lint)
+# The slowest come first. Only the first three take a copy of the program, so they must be built before the rest.
+all_parts=(faults audit python rust engines lint)
 # PROGRAM:PACKAGE pairs.
 declare -A needs=(
-    [faults]="etcd:etcd-server etcdctl:etcd-client ip:iproute2 unshare:util-linux"
+    [faults]="etcd:etcd-server etcdctl:etcd-client ip:iproute2 unshare:util-linux openssl:openssl python3:python3"
+    [audit]="etcd:etcd-server etcdctl:etcd-client ip:iproute2 unshare:util-linux openssl:openssl python3:python3 update-ca-certificates:ca-certificates"
     [python]="python3:python3 chromium:chromium promtool:prometheus"
     [rust]="etcd:etcd-server etcdctl:etcd-client rsync:rsync curl:curl openssl:openssl ip:iproute2"
     [engines]="python3:python3 slurmctld:slurmctld slurmd:slurmd srun:slurm-client munged:munge"
@@ -26,12 +27,17 @@ venv=${TRIMTAB_VENV:-${XDG_CACHE_HOME:-$HOME/.cache}/trimtab/venv}
 export PATH=$venv/bin:$PATH:/usr/sbin
 
 build_faults() {
+    [[ ! -e $work/trimtab ]] || return 0
     cargo build --locked --workspace
     cp "${CARGO_TARGET_DIR:-target}"/debug/{trimtab,trimtab-chaos} "$work"
 }
 
 # One round of every fault against real processes. The simulator's share is among the Rust tests.
-run_faults() { "$work/trimtab-chaos" faults --dir "$work/faults"; }
+run_faults() { python3 audit/nemesis.py "$work/faults" --program "$work/trimtab"; }
+
+# Four users and their jobs under a timetable of faults, checked by code that shares nothing with trimtab.
+build_audit() { build_faults; }
+run_audit() { audit/run.sh short "$work/audit" "$work/trimtab"; }
 
 # Installed as users install it, but in the profile that the other tests build too.
 build_python() {
@@ -132,7 +138,7 @@ need "${wanted[@]}"
 declare -A running=()
 work=$(mktemp -d)
 trap stop_all EXIT
-if [[ ${wanted[*]} == *python3* ]]; then
+if [[ " ${parts[*]} " =~ \ (python|engines)\  ]]; then
     make_venv
     start pip
 fi

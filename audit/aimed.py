@@ -5,7 +5,8 @@ must be found `silent`, and those that must be `spared`. As in local.py, what ma
 """
 
 from client import Client
-from power import at_once, power_off, power_on, shell
+from power import at_once, power_off, power_on
+from testbed import cut_both_ways, shell
 
 
 class Aim:
@@ -39,13 +40,8 @@ class Aim:
             for machine in machines:
                 machine.do(*action.split(":"))
 
-    def cut(self, machine, others):
-        """Both ways, and without a word."""
-        for sender, receivers in [(machine, others), *((other, [machine]) for other in others)]:
-            sender.configure(f"neigh replace {receiver.address} lladdr 02:00:00:00:00:01 dev eth0" for receiver in receivers)
-
     def heal(self):
-        at_once(lambda machine: machine.learn_neighbours(), self.controls + self.hosts)
+        at_once(lambda machine: machine.heal(), self.controls + self.hosts)
 
     def plug(self, machines, switch):
         shell("ip -batch - <<END\n" + "".join(f"link set {machine.port} master {switch}\n" for machine in machines) + "END")
@@ -68,11 +64,11 @@ def third(controls, hosts, log):
     yield 10; each(hosts, "freeze", "census", "thaw")
     yield 18; frozen, peers = aim.host_and_peers(); each([frozen], "freeze"); fault("a host freezes", [frozen], peers)
     yield 31; dark, peers = aim.host_and_peers(); power_off([dark]); fault("a host loses power", [dark], peers)
-    yield 44; host, peers = aim.host_and_peers(); aim.cut(host, peers); fault("a host is cut from four peers", [], [host, *peers])
+    yield 44; host, peers = aim.host_and_peers(); cut_both_ways(host, peers); fault("a host is cut from four peers", [], [host, *peers])
     yield 64; each([frozen], "thaw"); power_on([dark])
     yield 77; aim.heal()
-    yield 84; host, peers = aim.host_and_peers(); aim.cut(host, [aim.leader()]); fault("a host is cut from the leader", [host], peers)
-    yield 98; host = aim.host(); aim.cut(host, [aim.leader()]); fault("another is cut from the leader", [host])
+    yield 84; host, peers = aim.host_and_peers(); cut_both_ways(host, [aim.leader()]); fault("a host is cut from the leader", [host], peers)
+    yield 98; host = aim.host(); cut_both_ways(host, [aim.leader()]); fault("another is cut from the leader", [host])
     yield 131; aim.heal()
     yield 138; each(hosts, "freeze", "census", "thaw")
     yield 146; host, peers = aim.host_and_peers(); group = [host, *peers]; others = [aim.named[host["id"]] for host in aim.roll()]

@@ -24,7 +24,7 @@ NO_ANSWER = (0, 429, 503)
 class Client:
     def __init__(self, pool, record):
         self.pool, self.log, self.seen = pool, Log(record, "clients"), set()
-        self.servers = json.loads((pool / "pool.json").read_text())["controls"]
+        self.servers = json.loads((pool / "pool.json").read_text())["servers"]
         self.trust = ssl.create_default_context(cafile=pool / "ca.pem")
         self.tokens = {"admin": (pool / "token").read_text(), "stranger": "tt_ada_" + "0" * 64}
 
@@ -88,13 +88,13 @@ class Client:
 
     def command(self, *arguments):
         """Starts the program as the administrator, with its output on a pipe."""
-        environment = {
-            **os.environ,
-            "TRIMTAB_URL": ",".join(f"https://{server}:7400" for server in self.servers),
-            "TRIMTAB_TOKEN": self.tokens["admin"],
-            "TRIMTAB_CA": str(self.pool / "ca.pem"),
-        }
-        return subprocess.Popen([self.pool / "trimtab", *arguments, "--json"], env=environment, stdout=subprocess.PIPE)
+        return subprocess.Popen([self.pool / "trimtab", *arguments, "--json"], env=environment(self.pool), stdout=subprocess.PIPE)
+
+
+def environment(pool):
+    """In which the program's commands reach the pool as its administrator."""
+    urls = ",".join(f"https://{server}:7400" for server in json.loads((pool / "pool.json").read_text())["servers"])
+    return {**os.environ, "TRIMTAB_URL": urls, "TRIMTAB_TOKEN": (pool / "token").read_text(), "TRIMTAB_CA": str(pool / "ca.pem")}
 
 
 def ledger(drops):

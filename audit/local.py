@@ -1,36 +1,30 @@
 """Records a whole audit on one machine: hosts, three servers and three etcd members, under a fixed timetable.
 
-It runs in namespaces of its own, so no packet, mount or process outlives it. Each "machine" has its own network
-stack and a small disk. Lost hosts and cut links stay so for over 30 s, so that recovery cannot wait for the healing.
+Lost hosts and cut links stay so for over 30 s, so that recovery cannot wait for the healing.
 The timetable never destroys a last copy. Where it takes away more than a pool can run without, it notes an outage.
-This one is for the first two workloads; aimed.py has the others.
+This one is for the workloads `short`, `first` and `second`; aimed.py has the others.
 """
 
 import argparse
-import os
+import itertools
 import subprocess
 import sys
 import time
 from pathlib import Path
 
+import testbed
 from aimed import TIMETABLES
 from common import AIMED, HOST_COUNT, WORKLOAD, Log
-from machine import Machine
-from power import PoweredMachine, shell
+from power import PoweredMachine
 from prepare import prepare
 
-CONTROLS = [f"10.9.0.{10 + index}" for index in range(3)]
-HOSTS = [f"10.9.0.{100 + index}" for index in range(HOST_COUNT)]
+CONTROLS, HOSTS = testbed.addresses(10, 3), testbed.addresses(100, HOST_COUNT)
 
 
 def build(folder, address):
     if AIMED:
         return PoweredMachine(folder, address, 400 if WORKLOAD == "large" and address in HOSTS else 600)
-    disk, port = folder / "disks" / address, "port" + address.split(".")[-1]
-    shell(f"""set -e; mkdir -p {disk}; mount -t tmpfs -o size=600m disk {disk}; ip netns add {address}
-        ip link add {port} type veth peer name eth0 netns {address}; ip link set {port} master switch up
-        ip -n {address} addr add {address}/24 dev eth0; ip -n {address} link set eth0 up; ip -n {address} link set lo up""")
-    return Machine(folder / "pool", address, disk, folder / "record", ["ip", "netns", "exec", address])
+    return testbed.LocalMachine(folder, address, 600)
 
 
 def timetable(controls, hosts, log):
@@ -42,11 +36,8 @@ def timetable(controls, hosts, log):
                 machine.do(*action.split(":"))
 
     def cut(senders, receivers):
-        """Packets one way go to a hardware address that nobody has, and so vanish without a word."""
         log.note("action", action="cut", machine=[machine.address for machine in senders], role="link")
-        for sender in senders:
-            for receiver in receivers:
-                shell(f"ip -n {sender.address} neigh replace {receiver.address} lladdr 02:00:00:00:00:01 dev eth0")
+        testbed.cut(itertools.product(senders, receivers))
 
     def isolate(machine):
         others = [other for other in controls + hosts if other is not machine]
@@ -55,11 +46,22 @@ def timetable(controls, hosts, log):
 
     def heal():
         log.note("action", action="heal", machine="all", role="link")
-        shell(";".join(f"ip -n {machine.address} neigh flush dev eth0 nud permanent" for machine in controls + hosts))
+        for machine in controls + hosts:
+            machine.heal()
 
     def census():
         each(hosts, "freeze", "census", "thaw")
 
+    if WORKLOAD == "short":
+        yield 10; census(); each(controls, "snapshot:etcd")
+        yield 14; each(hosts[1:2], "kill"); each(controls, "freeze:leader")
+        yield 20; isolate(hosts[2])
+        yield 52; heal(); each(hosts[1:2], "start"); each(controls, "thaw:server")
+        yield 62; census(); each(controls[:1], "wipe:etcd", "start:etcd")
+        yield 68; log.note("outage"); each(hosts + controls, "kill"); each(hosts, "census"); each(controls, "roll_back:etcd")
+        yield 71; each(hosts + controls, "start"); each(controls[:1], "recover:etcd"); log.note("outage-over")
+        yield 105
+        return
     yield 10; census()
     yield 14; each(hosts[1:2], "kill")
     yield 24; each(hosts[4:5], "freeze")
@@ -98,10 +100,8 @@ def timetable(controls, hosts, log):
 
 def record(folder, program):
     prepare(folder / "pool", program, CONTROLS, HOSTS)
-    shell("""set -e; mkdir -p /run/netns; mount -t tmpfs netns /run/netns; ip link set lo up
-        ip link add switch type bridge; ip addr add 10.9.0.1/24 dev switch; ip link set switch up""")
     if AIMED:
-        shell(f"set -e; mount --make-rshared /; mkdir {folder}/images; mount -t tmpfs images {folder}/images")
+        testbed.shell(f"set -e; mount --make-rshared /; mkdir {folder}/images; mount -t tmpfs images {folder}/images")
     controls, hosts = ([build(folder, address) for address in group] for group in (CONTROLS, HOSTS))
     for machine in controls + hosts:
         machine.do("start")
@@ -122,6 +122,5 @@ if __name__ == "__main__":
     parser.add_argument("folder", type=Path, help="a new folder")
     parser.add_argument("--program", default="target/release/trimtab")
     options = parser.parse_args()
-    if os.getpid() != 1:
-        os.execvp("unshare", ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", sys.executable, *sys.argv])
+    testbed.isolate()
     record(options.folder.resolve(), options.program)

@@ -16,7 +16,7 @@ import urllib.request
 from contextlib import suppress
 from pathlib import Path
 
-from common import RACKS, Log
+from common import Log
 from disks import inventory
 
 
@@ -25,12 +25,13 @@ class Machine:
         """`enter` is a command that runs its arguments on this machine."""
         self.pool, self.address, self.disk, self.record, self.enter = pool, address, disk, record, enter
         layout = json.loads((pool / "pool.json").read_text())
-        self.controls, self.hosts = layout["controls"], layout["hosts"]
-        self.roles = ["host"] if address in self.hosts else ["etcd", "server"]
+        self.servers, self.members, self.hosts, racks = (layout[key] for key in ("servers", "members", "hosts", "racks"))
+        self.everyone = sorted({*self.servers, *self.members, *self.hosts})
+        self.roles = [role for role, machines in (("etcd", self.members), ("server", self.servers), ("host", self.hosts)) if address in machines]
         self.log = Log(record, address)
         if address in self.hosts:
             index = self.hosts.index(address)
-            self.name, self.rack = f"h{index}", RACKS and f"r{index % RACKS}"
+            self.name, self.rack = f"h{index}", racks and f"r{index % racks}"
 
     def do(self, action, *roles):
         """The role `leader` means the server, if it leads. No role means all of them."""
@@ -48,20 +49,20 @@ class Machine:
             return b"leading" in urllib.request.urlopen(f"https://{self.address}:7400/v1/health", timeout=1, context=trust).read()
 
     def flags(self, role):
-        def every(pattern):
-            return ",".join(pattern.format(address, index=index) for index, address in enumerate(self.controls))
+        def every(machines, pattern):
+            return ",".join(pattern.format(address, index=index) for index, address in enumerate(machines))
 
         if role == "host":
-            ports = {"servers": every("{}:7401"), "listen": "0.0.0.0:7402", "advertise": f"{self.address}:7402"}
+            ports = {"servers": every(self.servers, "{}:7401"), "listen": "0.0.0.0:7402", "advertise": f"{self.address}:7402"}
             return {"id": self.name, **ports, "threads": 1, "rack": self.rack}
-        index, pool = self.controls.index(self.address), self.pool
+        index, pool = (self.members if role == "etcd" else self.servers).index(self.address), self.pool
         certificate, key, authority = pool / "pool.pem", pool / "pool-key.pem", pool / "ca.pem"
         store = {"etcd-ca": authority, "etcd-certificate": certificate, "etcd-key": key}
         if role == "etcd":
-            return {"id": f"e{index}", "members": every("e{index}={}:7410"), **store}
+            return {"id": f"e{index}", "members": every(self.members, "e{index}={}:7410"), **store}
         return {
             "id": f"s{index}", "listen": "0.0.0.0:7401", "api": "0.0.0.0:7400", "advertise-api": f"{self.address}:7400",
-            "store": every("https://{}:7410"), "data-root": pool / "data", "token-file": pool / "token",
+            "store": every(self.members, "https://{}:7410"), "data-root": pool / "data", "token-file": pool / "token",
             "tls-certificate": certificate, "tls-key": key, "tls-ca": authority, **store,
         }
 
@@ -80,9 +81,12 @@ class Machine:
         flags = {"dir": self.disk / role, "secret-file": self.pool / "secret", **self.flags(role)}
         command = [*self.enter, self.pool / "trimtab", role, *(f"--{name}={value}" for name, value in flags.items() if value)]
         environment = {**os.environ, "PATH": f"{self.pool}:{os.environ['PATH']}"}
-        with open(self.record / f"{self.address}.{role}.log", "ab") as output:
-            process = subprocess.Popen(command, env=environment, stdin=subprocess.DEVNULL, stdout=output, stderr=output, process_group=0)
+        process = self.spawn(command, environment, self.record / f"{self.address}.{role}.log")
         (self.record / f"{self.address}.{role}.pid").write_text(str(process.pid))
+
+    def spawn(self, command, environment, log):
+        with open(log, "ab") as output:
+            return subprocess.Popen(command, env=environment, stdin=subprocess.DEVNULL, stdout=output, stderr=output, process_group=0)
 
     def kill(self, role):
         self.signal(role, signal.SIGKILL)

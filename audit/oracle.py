@@ -4,6 +4,7 @@ It goes as far as the record went. Run again on the same folder, it resumes.
 """
 
 import argparse
+import itertools
 import json
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -28,6 +29,17 @@ def run(pool, folder, name, last, threads):
         subprocess.run([program, "export", name, model, where], check=True, capture_output=True)
     weights = (model / "model.safetensors").read_bytes()
     log.note("oracle-outputs", job=name, drops=fingerprint(drops), weights=fingerprint(weights))
+
+
+def write_clean_run(program, job_file, settings, folder, steps):
+    """Writes the records of a job's first steps on one host, as `trimtab-chaos check` reads them, and returns the file."""
+    command = [program, "run", job_file, *settings, f"--dir={folder / 'clean'}", "--hosts=1", "--json"]
+    with open(folder / "clean.log", "w") as log, subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log) as process:
+        records = list(itertools.islice(process.stdout, steps))
+        process.terminate()
+    assert len(records) == steps, f"the clean run stopped short; see {log.name}"
+    (folder / "clean.jsonl").write_bytes(b"".join(records))
+    return folder / "clean.jsonl"
 
 
 def answer(pool, folder, records, threads=2):

@@ -13,29 +13,16 @@ import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
-from machine import Machine
+from testbed import LocalMachine, shell
 
 EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
 
 
-def shell(commands):
-    subprocess.run(commands, shell=True, check=True)
-
-
-def hardware_address(address):
-    return f"02:00:00:00:01:{int(address.split('.')[-1]):02x}"
-
-
-class PoweredMachine(Machine):
+class PoweredMachine(LocalMachine):
     def __init__(self, folder, address, disk_mib):
         self.image, self.boot_id = folder / "images" / address, folder / "images" / f"{address}.boot"
-        self.port, self.disk_mib = "port" + address.split(".")[-1], disk_mib
         boot = f'mount --bind {self.boot_id} /proc/sys/kernel/random/boot_id && exec "$@"'
-        enter = ["ip", "netns", "exec", address, "sh", "-c", boot, "sh"]
-        super().__init__(folder / "pool", address, folder / "disks" / address, folder / "record", enter)
-        self.disk.mkdir(parents=True)
-        self.format()
-        self.boot()
+        super().__init__(folder, address, disk_mib, ["sh", "-c", boot, "sh"])
 
     def format(self):
         shell(f"rm -f {self.image}; truncate -s {self.disk_mib}M {self.image}; mkfs.ext4 -q -b 4096 -m 0 {self.image}")
@@ -47,19 +34,7 @@ class PoweredMachine(Machine):
 
     def boot(self):
         self.boot_id.write_text(f"{uuid.uuid4()}\n")
-        address = self.address
-        shell(f"""set -e; ip netns add {address}
-            ip link add {self.port} type veth peer name eth0 address {hardware_address(address)} netns {address}
-            ip link set {self.port} master switch up""")
-        self.configure([f"addr add {address}/24 dev eth0", "link set eth0 up", "link set lo up"])
-        self.learn_neighbours()
-
-    def configure(self, commands):
-        subprocess.run(["ip", "-n", self.address, "-batch", "-"], input="\n".join(commands), text=True, check=True)
-
-    def learn_neighbours(self):
-        """With no ARP, nothing tells a sender that a machine is off."""
-        self.configure(f"neigh replace {peer} lladdr {hardware_address(peer)} dev eth0" for peer in self.controls + self.hosts)
+        super().boot()
 
     def stop_the_disk(self):
         self.canary = uuid.uuid4().hex

@@ -10,8 +10,9 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from common import WORKLOAD
+from common import RACKS, WORKLOAD
 
+REPOSITORY = Path(__file__).resolve().parent.parent
 VOCABULARY = 256 if WORKLOAD == "first" else 320
 SOURCES = {
     "first": ["charmap=/usr/share/i18n/charmaps/GB18030.gz", "locales=/usr/share/i18n/locales", "tcl=/usr/share/tcltk"],
@@ -19,25 +20,28 @@ SOURCES = {
         "unicode=/usr/share/perl/5.36.0/unicore", "mime=/usr/share/mime/application",
         "keyboards=/usr/share/X11/xkb/symbols", "certificates=/usr/share/ca-certificates",
     ],
-}["first" if WORKLOAD == "first" else "second"]
+    "short": ["licenses=/usr/share/common-licenses", "certificates=/usr/share/ca-certificates"],
+}[WORKLOAD if WORKLOAD in ("first", "short") else "second"]
 
 
-def prepare(folder, program, controls, hosts):
-    """Each of `controls` runs a server and an etcd member. Each of `hosts` runs a host."""
+def install(folder, program, servers, hosts, members, racks):
+    """All but the data. The three lists give the addresses of the machines that run each kind of process."""
     folder.mkdir(parents=True)
     shutil.copy(program, folder / "trimtab")
     for name in ("etcd", "etcdctl"):
         shutil.copy(shutil.which(name), folder / name)
-    sources = [f"--source={source}" for source in SOURCES]
-    certify = Path(__file__).parent.parent / "examples/make-certificates.sh"
-    for command in (
-        [folder / "trimtab", "data", "prepare", folder / "data", f"--vocab={VOCABULARY}", *sources],
-        [certify, folder, ",".join(["pool", *controls])],
-    ):
-        subprocess.run(command, check=True, capture_output=True)
+    certify = REPOSITORY / "examples/make-certificates.sh"
+    subprocess.run([certify, folder, ",".join(["pool", *sorted({*servers, *members})])], check=True, capture_output=True)
     for name in ("secret", "token"):
         (folder / name).write_text(secrets.token_hex(32))
-    (folder / "pool.json").write_text(json.dumps({"controls": controls, "hosts": hosts}))
+    (folder / "pool.json").write_text(json.dumps({"servers": servers, "members": members, "hosts": hosts, "racks": racks}))
+
+
+def prepare(folder, program, controls, hosts):
+    """Each of `controls` runs a server and an etcd member. Each of `hosts` runs a host."""
+    install(folder, program, controls, hosts, controls, RACKS)
+    sources = [f"--source={source}" for source in SOURCES]
+    subprocess.run([folder / "trimtab", "data", "prepare", folder / "data", f"--vocab={VOCABULARY}", *sources], check=True, capture_output=True)
 
 
 if __name__ == "__main__":

@@ -8,7 +8,6 @@ mod books;
 mod check;
 mod load;
 mod order;
-pub mod pace;
 #[cfg(test)]
 mod tests;
 

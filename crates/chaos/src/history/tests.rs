@@ -174,11 +174,3 @@ fn a_history_survives_its_file() {
     write_lines(&path, &history).unwrap();
     assert_eq!(read_lines::<Observation>(&path).unwrap(), history);
 }
-
-#[test]
-fn pace_counts_kept_tokens_within_the_span() {
-    let steps: Vec<_> = (1..=10).map(step).collect();
-    assert_eq!(pace::goodput(&steps, 2.0, 6.0), 99.0);
-    assert_eq!(pace::quantile(&[3.0, 1.0, 2.0, 9.0], 0.5), 2.0);
-    assert_eq!(pace::quantile(&pace::step_seconds(&steps), 1.0), 1.0);
-}

@@ -9,19 +9,19 @@ use trimtab_checkpoint::files::{FileId, Kind};
 use super::copies::intact;
 use super::testbed::{Blow, Files, Node, Order, Testbed};
 use super::{HEALING_LIMIT_MS, Nemesis, RECOVERY_LIMIT_MS, Remedy, scarcest_now};
-use crate::dice::Dice;
 use crate::history::Status;
+use crate::rng::Rng;
 
 /// Flips a bit in, or cuts short, some or all of the files.
-pub(super) fn corrupt(mut files: Files, dice: &mut Dice) -> Files {
-    let odds = dice.pick(&[1, 2, 5]);
+pub(super) fn corrupt(mut files: Files, rng: &mut Rng) -> Files {
+    let odds = rng.pick(&[1, 2, 5]);
     for bytes in files.values_mut().filter(|bytes| !bytes.is_empty()) {
-        if dice.one_in(odds) {
-            let (mut spoiled, place) = (bytes.to_vec(), dice.index(bytes.len()));
-            if dice.one_in(4) {
+        if rng.one_in(odds) {
+            let (mut spoiled, place) = (bytes.to_vec(), rng.index(bytes.len()));
+            if rng.one_in(4) {
                 spoiled.truncate(place);
             } else {
-                spoiled[place] ^= 1 << dice.index(8);
+                spoiled[place] ^= 1 << rng.index(8);
             }
             *bytes = Bytes::from(spoiled);
         }
@@ -34,18 +34,18 @@ impl<T: Testbed> Nemesis<'_, T> {
     pub(super) fn spoil_disks(
         &mut self,
         hosts: &[Node],
-        spoil: impl Fn(Files, &mut Dice) -> Files,
+        spoil: impl Fn(Files, &mut Rng) -> Files,
     ) -> Option<Remedy> {
-        let blow = self.dice.pick(&[Blow::Freeze, Blow::Kill]);
+        let blow = self.rng.pick(&[Blow::Freeze, Blow::Kill]);
         self.strike(hosts, blow);
         let spoiled = self.replace_sparing_last_copies(hosts, spoil);
-        hosts.iter().for_each(|&host| self.bed.revive(host));
+        hosts.iter().for_each(|&host| self.testbed.revive(host));
         spoiled.then(Remedy::default)
     }
 
     /// Destroys the first of `hosts` and as many others as the job's copies should outlast.
     pub(super) fn destroy_disks(&mut self, hosts: &[Node]) -> Option<Remedy> {
-        let layout = self.bed.layout();
+        let layout = self.testbed.layout();
         let rack = hosts.iter().copied().filter(|&host| layout.rack(host) == layout.rack(hosts[0]));
         let victims: Vec<Node> = if layout.copies == 2 && layout.racks > 1 && self.calm {
             rack.collect()
@@ -63,31 +63,31 @@ impl<T: Testbed> Nemesis<'_, T> {
     /// Restarts every host without one shard of each recent step.
     pub(super) fn take_all_copies_away(&mut self) -> Option<Remedy> {
         // Files that are away could not be told from files that are lost.
-        let step = self.bed.witness().newest().filter(|_| self.calm)?.step;
+        let step = self.testbed.witness().newest().filter(|_| self.calm)?.step;
         let (hosts, job): (Vec<Node>, _) =
-            (self.bed.layout().hosts().collect(), self.bed.witness().job().clone());
+            (self.testbed.layout().hosts().collect(), self.testbed.witness().job().clone());
         self.strike(&hosts, Blow::Kill);
         let is_recent_shard = |name: &String| {
             FileId::parse(name).is_some_and(|id| id.job == job && id.kind == Kind::Shard && id.step >= step)
         };
         let wanted: Vec<String> =
-            self.bed.files(self.dice.pick(&hosts)).into_keys().filter(is_recent_shard).collect();
+            self.testbed.files(self.rng.pick(&hosts)).into_keys().filter(is_recent_shard).collect();
         let mut away = Vec::new();
         for &host in &hosts {
             let (taken, left): (Files, Files) =
-                self.bed.files(host).into_iter().partition(|(name, _)| wanted.contains(name));
-            self.bed.witness().excuse(taken.keys().cloned());
-            self.bed.replace_files(host, left);
+                self.testbed.files(host).into_iter().partition(|(name, _)| wanted.contains(name));
+            self.testbed.witness().excuse(taken.keys().cloned());
+            self.testbed.replace_files(host, left);
             away.push((host, taken));
         }
-        hosts.iter().for_each(|&host| self.bed.revive(host));
+        hosts.iter().for_each(|&host| self.testbed.revive(host));
         let says_what_is_lost = |status: Status| {
             ["stalled", "done"].contains(&&*status.state)
                 && status.reason.is_some_and(|reason| reason.contains(" at step "))
         };
         let said = wanted.is_empty()
-            || self.within(RECOVERY_LIMIT_MS, |bed| {
-                bed.witness().last_status().is_some_and(|(_, status)| says_what_is_lost(status))
+            || self.within(RECOVERY_LIMIT_MS, |testbed| {
+                testbed.witness().last_status().is_some_and(|(_, status)| says_what_is_lost(status))
             });
         let complaint = (!said).then(|| "the status does not say which chunks are lost".into());
         Some(Remedy { away, complaint, missed: wanted.is_empty(), ..Remedy::default() })
@@ -98,11 +98,11 @@ impl<T: Testbed> Nemesis<'_, T> {
         if !self.calm {
             return None;
         }
-        let drained = self.bed.order(Order::Drain(host), HEALING_LIMIT_MS);
+        let drained = self.testbed.order(Order::Drain(host), HEALING_LIMIT_MS);
         let remedy = self.strike(&[host], Blow::CutPower);
-        self.bed.replace_files(host, Files::new());
-        let (file, copies) = scarcest_now(self.bed);
-        let complaint = (!drained || copies < self.bed.layout().copies)
+        self.testbed.replace_files(host, Files::new());
+        let (file, copies) = scarcest_now(self.testbed);
+        let complaint = (!drained || copies < self.testbed.layout().copies)
             .then(|| format!("the drain did not end, or left {file} with {copies} copies"));
         Some(Remedy { order: Some(Order::Undrain(host)), complaint, ..remedy })
     }
@@ -110,13 +110,13 @@ impl<T: Testbed> Nemesis<'_, T> {
     fn replace_sparing_last_copies(
         &mut self,
         hosts: &[Node],
-        spoil: impl Fn(Files, &mut Dice) -> Files,
+        spoil: impl Fn(Files, &mut Rng) -> Files,
     ) -> bool {
-        let before: Vec<Files> = self.bed.layout().hosts().map(|host| self.bed.files(host)).collect();
+        let before: Vec<Files> = self.testbed.layout().hosts().map(|host| self.testbed.files(host)).collect();
         let mut after = before.clone();
         let mut lost = Vec::new();
         for &host in hosts {
-            after[host] = spoil(before[host].clone(), &mut self.dice);
+            after[host] = spoil(before[host].clone(), &mut self.rng);
             let kept = intact(&after[host]);
             lost.extend(intact(&before[host]).into_iter().filter(|name| !kept.contains(name)));
             // A file that is spoiled while it is being written still gets its final name.
@@ -129,13 +129,13 @@ impl<T: Testbed> Nemesis<'_, T> {
         }
         let left: Vec<_> = after.iter().map(intact).collect();
         let is_last = |name: &String| {
-            self.bed.witness().is_excused(name) && !left.iter().any(|disk| disk.contains(name))
+            self.testbed.witness().is_excused(name) && !left.iter().any(|disk| disk.contains(name))
         };
         if lost.iter().any(is_last) {
             return false;
         }
-        self.bed.witness().excuse(lost);
-        hosts.iter().for_each(|&host| self.bed.replace_files(host, after[host].clone()));
+        self.testbed.witness().excuse(lost);
+        hosts.iter().for_each(|&host| self.testbed.replace_files(host, after[host].clone()));
         true
     }
 }

@@ -176,15 +176,15 @@ fn both_ways(side: &[Node], other: &[Node]) -> Vec<(Node, Node)> {
 impl<T: Testbed> Nemesis<'_, T> {
     /// Returns what undoes the fault, or `None` if it found no victim.
     pub(super) fn inflict(&mut self, fault: Fault) -> Option<Remedy> {
-        let layout = self.bed.layout();
+        let layout = self.testbed.layout();
         let all: Vec<Node> = layout.all().collect();
         let all_but = |node: Node| layout.all().filter(|&other| other != node).collect::<Vec<_>>();
-        let hosts = self.dice.shuffled(layout.hosts());
-        let (host, leader) = (hosts[0], self.bed.leader());
+        let hosts = self.rng.shuffled(layout.hosts());
+        let (host, leader) = (hosts[0], self.testbed.leader());
         tracing::info!("{fault:?}, with {} and {} to hand", layout.name(host), layout.name(leader));
         match fault {
             Fault::KillIn(Phase::Recover) => Some(self.kill_during_recovery(host)),
-            Fault::KillIn(Phase::Commit) if self.dice.one_in(2) => {
+            Fault::KillIn(Phase::Commit) if self.rng.one_in(2) => {
                 self.ambush(Phase::Commit, Blow::Kill, Some(leader))
             }
             Fault::KillIn(phase) => self.ambush(phase, Blow::Kill, None),
@@ -198,18 +198,18 @@ impl<T: Testbed> Nemesis<'_, T> {
             Fault::HostIsolated => Some(self.cut(both_ways(&[host], &all_but(host)))),
             Fault::HostIsolatedOneWay => {
                 let pairs =
-                    self.dice.pick(&[one_way(&[host], &all_but(host)), one_way(&all_but(host), &[host])]);
+                    self.rng.pick(&[one_way(&[host], &all_but(host)), one_way(&all_but(host), &[host])]);
                 Some(self.cut(pairs))
             }
             Fault::LeaderIsolated => Some(self.cut(both_ways(&[leader], &all_but(leader)))),
             Fault::Split => {
-                let nodes = self.dice.shuffled(layout.all());
-                let (side, other) = nodes.split_at(1 + self.dice.index(nodes.len() - 1));
+                let nodes = self.rng.shuffled(layout.all());
+                let (side, other) = nodes.split_at(1 + self.rng.index(nodes.len() - 1));
                 Some(self.cut(both_ways(side, other)))
             }
             Fault::LinkCutOneWay => Some(self.cut(vec![(host, hosts[1])])),
             Fault::LeaderLinkCutOneWay => {
-                let pair = self.dice.pick(&[(host, leader), (leader, host)]);
+                let pair = self.rng.pick(&[(host, leader), (leader, host)]);
                 Some(self.cut(vec![pair]))
             }
             Fault::StoreMemberKilled => self.spare_member().map(|member| self.strike(&[member], Blow::Kill)),
@@ -219,7 +219,7 @@ impl<T: Testbed> Nemesis<'_, T> {
             }
             Fault::QuorumLost => {
                 let (members, blow) =
-                    (self.dice.shuffled(layout.store()), self.dice.pick(&[Blow::Kill, Blow::Freeze]));
+                    (self.rng.shuffled(layout.store()), self.rng.pick(&[Blow::Kill, Blow::Freeze]));
                 Some(self.strike(&members[..layout.store_count / 2 + 1], blow))
             }
             Fault::CommitUnanswered => self.silence_a_commit(leader),
@@ -228,13 +228,13 @@ impl<T: Testbed> Nemesis<'_, T> {
             }
             Fault::DiskWiped => self.spoil_disks(&[host], |_, _| Files::new()),
             Fault::DiskOld => {
-                let old = self.bed.files(host);
+                let old = self.testbed.files(host);
                 self.let_steps_pass();
                 self.spoil_disks(&[host], |_, _| old.clone())
             }
             Fault::DiskCorrupt => self.spoil_disks(&[host], super::disks::corrupt),
             Fault::DiskFull => {
-                self.bed.set_full(host, true);
+                self.testbed.set_full(host, true);
                 Some(Remedy { full: Some(host), ..Remedy::default() })
             }
             Fault::DisksDestroyed => self.destroy_disks(&hosts),
@@ -245,10 +245,10 @@ impl<T: Testbed> Nemesis<'_, T> {
             Fault::JobPaused => self.pause().map(|(remedy, _)| remedy),
             Fault::HostDrained => self.drain_and_remove(host),
             Fault::MemoryBitFlips => {
-                let site = self.dice.pick(&[TamperSite::State, TamperSite::Snapshot]);
+                let site = self.rng.pick(&[TamperSite::State, TamperSite::Snapshot]);
                 // Not on the host that may be computing wrongly, whose defect this would end in mid-step.
                 let host = hosts.into_iter().find(|&host| host != WRONG_HOST)?;
-                self.bed.set_defect(host, Some(Defect::FlipsOneBit(site))).then(Remedy::default)
+                self.testbed.set_defect(host, Some(Defect::FlipsOneBit(site))).then(Remedy::default)
             }
             Fault::HostComputesWrongly => self.restart_with(WRONG_HOST, Some(Defect::ComputesWrongly)),
             Fault::HostComputesNan => self.restart_with(WRONG_HOST, Some(Defect::ComputesNan)),
@@ -257,34 +257,34 @@ impl<T: Testbed> Nemesis<'_, T> {
 
     /// A host's first unit is always checked, so a defect that comes with a restart can spoil no saved step.
     pub(super) fn restart_with(&mut self, host: Node, defect: Option<Defect>) -> Option<Remedy> {
-        self.bed.set_defect(host, defect).then(|| {
-            self.bed.strike(&[host], Blow::Kill);
-            self.bed.revive(host);
+        self.testbed.set_defect(host, defect).then(|| {
+            self.testbed.strike(&[host], Blow::Kill);
+            self.testbed.revive(host);
             Remedy { defective: Some(host), ..Remedy::default() }
         })
     }
 
     pub(super) fn strike(&mut self, nodes: &[Node], blow: Blow) -> Remedy {
-        self.bed.strike(nodes, blow);
+        self.testbed.strike(nodes, blow);
         Remedy::reviving(nodes)
     }
 
     fn cut(&mut self, pairs: Vec<(Node, Node)>) -> Remedy {
-        self.bed.cut(&pairs);
+        self.testbed.cut(&pairs);
         Remedy { cuts: pairs, ..Remedy::default() }
     }
 
     fn ambush(&mut self, phase: Phase, blow: Blow, victim: Option<Node>) -> Option<Remedy> {
-        if self.bed.witness().has_seen_the_end() {
+        if self.testbed.witness().has_seen_the_end() {
             return None;
         }
-        let skip = self.dice.index(if matches!(phase, Phase::Commit | Phase::Recover) { 2 } else { 8 });
-        let victim = self.bed.ambush(Ambush { phase, skip, blow, victim }, AMBUSH_LIMIT_MS)?;
+        let skip = self.rng.index(if matches!(phase, Phase::Commit | Phase::Recover) { 2 } else { 8 });
+        let victim = self.testbed.ambush(Ambush { phase, skip, blow, victim }, AMBUSH_LIMIT_MS)?;
         Some(Remedy::reviving(&[victim]))
     }
 
     fn kill_during_recovery(&mut self, first: Node) -> Remedy {
-        self.bed.strike(&[first], Blow::Kill);
+        self.testbed.strike(&[first], Blow::Kill);
         let mut remedy = self
             .ambush(Phase::Recover, Blow::Kill, None)
             .unwrap_or(Remedy { missed: true, ..Remedy::default() });
@@ -294,38 +294,38 @@ impl<T: Testbed> Nemesis<'_, T> {
 
     fn flap(&mut self, host: Node) -> Remedy {
         for _ in 0..FLAPS {
-            self.bed.strike(&[host], Blow::Kill);
-            self.bed.wait(self.dice.any_scale(500));
-            self.bed.revive(host);
-            self.bed.wait(self.dice.within(100..=2000));
+            self.testbed.strike(&[host], Blow::Kill);
+            self.testbed.wait(self.rng.any_scale(500));
+            self.testbed.revive(host);
+            self.testbed.wait(self.rng.within(100..=2000));
         }
         Remedy::default()
     }
 
     /// A member whose loss leaves a quorum.
     fn spare_member(&mut self) -> Option<Node> {
-        let layout = self.bed.layout();
-        (layout.store_count >= 3).then(|| self.dice.shuffled(layout.store())[0])
+        let layout = self.testbed.layout();
+        (layout.store_count >= 3).then(|| self.rng.shuffled(layout.store())[0])
     }
 
     /// Cuts the store's answers to the leader, and looks in the store for a commit that got through.
     fn silence_a_commit(&mut self, leader: Node) -> Option<Remedy> {
-        let members: Vec<Node> = self.bed.layout().store().collect();
+        let members: Vec<Node> = self.testbed.layout().store().collect();
         let writer = self.ambush(Phase::Write, Blow::Freeze, None)?;
-        self.bed.wait(100);
-        let before = self.bed.committed_step();
+        self.testbed.wait(100);
+        let before = self.testbed.committed_step();
         let remedy = self.cut(one_way(&members, &[leader]));
         self.undo(writer);
-        let took_effect = self.within(2000, |bed| before.is_some() && bed.committed_step() > before);
+        let took_effect = self.within(2000, |testbed| before.is_some() && testbed.committed_step() > before);
         Some(Remedy { missed: !took_effect, ..remedy })
     }
 
     /// Also returns the step at which the job stands, if the pause was confirmed.
     pub(super) fn pause(&mut self) -> Option<(Remedy, Option<u64>)> {
-        self.bed.witness().newest().filter(|_| !self.bed.witness().has_seen_the_end())?;
-        let paused = self.bed.order(Order::Pause, 5000);
-        let step = self.bed.committed_step();
-        let moved = paused && step.is_some() && self.within(2000, |bed| bed.committed_step() > step);
+        self.testbed.witness().newest().filter(|_| !self.testbed.witness().has_seen_the_end())?;
+        let paused = self.testbed.order(Order::Pause, 5000);
+        let step = self.testbed.committed_step();
+        let moved = paused && step.is_some() && self.within(2000, |testbed| testbed.committed_step() > step);
         let complaint = moved.then(|| "a step was saved after `pause` had returned".into());
         Some((Remedy { order: Some(Order::Resume), complaint, ..Remedy::default() }, step.filter(|_| paused)))
     }

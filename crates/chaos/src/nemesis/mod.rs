@@ -17,8 +17,8 @@ pub use fault::Fault;
 pub use testbed::{Ambush, Blow, Defect, Files, Layout, Node, Order, Phase, Position, Testbed};
 pub use witness::Witness;
 
-use crate::dice::Dice;
 use crate::history::{Promise, Violation};
+use crate::rng::Rng;
 
 /// The promise: experts lost with a host are served again within 30 seconds.
 const RECOVERY_LIMIT_MS: u64 = 30_000;
@@ -58,8 +58,8 @@ pub struct Landed {
 
 /// One attack on one cluster.
 pub struct Nemesis<'a, T> {
-    bed: &'a mut T,
-    dice: Dice,
+    testbed: &'a mut T,
+    rng: Rng,
     /// No other fault is in force, and the last has been healed.
     calm: bool,
     /// The faults so far.
@@ -68,8 +68,8 @@ pub struct Nemesis<'a, T> {
 
 impl<'a, T: Testbed> Nemesis<'a, T> {
     /// `seed` chooses the victims and the timing.
-    pub fn new(bed: &'a mut T, seed: u64) -> Self {
-        Self { bed, dice: Dice::new(seed, "nemesis"), calm: false, landed: Vec::new() }
+    pub fn new(testbed: &'a mut T, seed: u64) -> Self {
+        Self { testbed, rng: Rng::new(seed, "nemesis"), calm: false, landed: Vec::new() }
     }
 
     /// Inflicts each fault on a whole cluster. The job must go on within 30 s despite every survivable one, and
@@ -77,21 +77,21 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
     pub fn one_at_a_time(&mut self, faults: &[Fault]) -> Result<(), Violation> {
         self.demand_health()?;
         for &fault in faults {
-            self.bed.wait(self.dice.any_scale(1000));
+            self.testbed.wait(self.rng.any_scale(1000));
             let Some(remedy) = self.inflict(fault) else { continue };
             self.heed(&remedy)?;
             let mut recovery_s = None;
             if fault.is_survivable() {
                 recovery_s = self.demand_progress(&format!("despite {fault:?}"))?;
-                self.bed.wait(self.dice.any_scale(2000));
+                self.testbed.wait(self.rng.any_scale(2000));
             } else {
-                self.bed.wait(self.dice.within(500..=12_000));
+                self.testbed.wait(self.rng.within(500..=12_000));
             }
             self.note(fault, &remedy, recovery_s);
             self.undo(remedy);
             self.demand_progress(&format!("after {fault:?}"))?;
             // A job that has ended makes no progress, so nothing else would show that its record is back.
-            if fault.erases_store() && self.bed.witness().has_seen_the_end() {
+            if fault.erases_store() && self.testbed.witness().has_seen_the_end() {
                 self.demand_answers()?;
             }
             self.demand_health()?;
@@ -104,12 +104,12 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
         let mut in_force: Vec<(f64, Remedy)> = Vec::new();
         self.calm = false;
         for &fault in faults {
-            let next_s = self.bed.now_s() + self.dice.any_scale(12_000) as f64 / 1e3;
+            let next_s = self.testbed.now_s() + self.rng.any_scale(12_000) as f64 / 1e3;
             self.undo_until(&mut in_force, next_s);
             let Some(remedy) = self.inflict(fault) else { continue };
             self.heed(&remedy)?;
             self.note(fault, &remedy, None);
-            in_force.push((self.bed.now_s() + self.dice.within(0..=20_000) as f64 / 1e3, remedy));
+            in_force.push((self.testbed.now_s() + self.rng.within(0..=20_000) as f64 / 1e3, remedy));
         }
         let last_s = in_force.iter().map(|(due_s, _)| *due_s).fold(0.0, f64::max);
         self.undo_until(&mut in_force, last_s);
@@ -121,7 +121,7 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
 
     /// Waits for the job's last step, and for all its copies.
     pub fn demand_the_end(&mut self) -> Result<(), Violation> {
-        if !self.within(HEALING_LIMIT_MS, |bed| bed.witness().has_seen_the_end()) {
+        if !self.within(HEALING_LIMIT_MS, |testbed| testbed.witness().has_seen_the_end()) {
             return Err(Promise::Finishes.broken(self.stuck("the job does not end, though all is healed")));
         }
         self.demand_health()
@@ -141,45 +141,46 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
     }
 
     fn undo_until(&mut self, in_force: &mut Vec<(f64, Remedy)>, until_s: f64) {
-        let wait_until = |bed: &mut T, instant_s: f64| bed.wait(((instant_s - bed.now_s()) * 1e3) as u64);
+        let wait_until =
+            |testbed: &mut T, instant_s: f64| testbed.wait(((instant_s - testbed.now_s()) * 1e3) as u64);
         in_force.sort_by(|a, b| a.0.total_cmp(&b.0));
         let due = in_force.partition_point(|(due_s, _)| *due_s <= until_s);
         for (due_s, remedy) in in_force.drain(..due) {
-            wait_until(self.bed, due_s);
+            wait_until(self.testbed, due_s);
             self.undo(remedy);
         }
-        wait_until(self.bed, until_s);
+        wait_until(self.testbed, until_s);
     }
 
     fn undo(&mut self, remedy: Remedy) {
         tracing::info!(stopped = ?remedy.stopped, cuts = remedy.cuts.len(), full = ?remedy.full, "undoing a fault");
-        self.bed.mend(&remedy.cuts);
+        self.testbed.mend(&remedy.cuts);
         if let Some(host) = remedy.full {
-            self.bed.set_full(host, false);
+            self.testbed.set_full(host, false);
         }
         if let Some(host) = remedy.defective {
             self.restart_with(host, None);
         }
         for (host, mut files) in remedy.away {
-            self.bed.strike(&[host], Blow::Freeze);
-            files.extend(self.bed.files(host));
-            self.bed.replace_files(host, files);
-            self.bed.revive(host);
+            self.testbed.strike(&[host], Blow::Freeze);
+            files.extend(self.testbed.files(host));
+            self.testbed.replace_files(host, files);
+            self.testbed.revive(host);
         }
-        self.dice.shuffled(remedy.stopped).into_iter().for_each(|node| self.bed.revive(node));
+        self.rng.shuffled(remedy.stopped).into_iter().for_each(|node| self.testbed.revive(node));
         if let Some(order) = remedy.order {
-            self.bed.order(order, RECOVERY_LIMIT_MS);
+            self.testbed.order(order, RECOVERY_LIMIT_MS);
         }
     }
 
     fn within(&mut self, limit_ms: u64, done: impl Fn(&T) -> bool) -> bool {
-        let deadline_s = self.bed.now_s() + limit_ms as f64 / 1e3;
+        let deadline_s = self.testbed.now_s() + limit_ms as f64 / 1e3;
         let mut pause_ms = POLL_MS;
-        while !done(self.bed) {
-            if self.bed.now_s() > deadline_s {
+        while !done(self.testbed) {
+            if self.testbed.now_s() > deadline_s {
                 return false;
             }
-            self.bed.wait(pause_ms);
+            self.testbed.wait(pause_ms);
             pause_ms = (pause_ms + POLL_MS).min(10 * POLL_MS);
         }
         true
@@ -187,9 +188,9 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
 
     /// One step may have been on its way already, so it takes two to show that the job goes on.
     fn two_steps_within(&mut self, limit_ms: u64) -> bool {
-        let from_s = self.bed.now_s();
-        self.within(limit_ms, |bed| {
-            bed.witness().saved_after(from_s).len() >= 2 || bed.witness().has_seen_the_end()
+        let from_s = self.testbed.now_s();
+        self.within(limit_ms, |testbed| {
+            testbed.witness().saved_after(from_s).len() >= 2 || testbed.witness().has_seen_the_end()
         })
     }
 
@@ -198,18 +199,18 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
     }
 
     fn demand_progress(&mut self, when: &str) -> Result<Option<f64>, Violation> {
-        let from_s = self.bed.now_s();
+        let from_s = self.testbed.now_s();
         if !self.two_steps_within(RECOVERY_LIMIT_MS) {
             return Err(Promise::Recovers.broken(self.stuck(&format!("no progress for 30 s {when}"))));
         }
-        Ok(self.bed.witness().saved_after(from_s).get(1).map(|step| step.saved_at - from_s))
+        Ok(self.testbed.witness().saved_after(from_s).get(1).map(|step| step.saved_at - from_s))
     }
 
     fn demand_answers(&mut self) -> Result<(), Violation> {
-        let from_s = self.bed.now_s();
-        let newest = self.bed.witness().newest().map(|step| step.step);
-        if self.within(HEALING_LIMIT_MS, |bed| {
-            bed.committed_step() >= newest && bed.witness().is_confirmed_after(from_s)
+        let from_s = self.testbed.now_s();
+        let newest = self.testbed.witness().newest().map(|step| step.step);
+        if self.within(HEALING_LIMIT_MS, |testbed| {
+            testbed.committed_step() >= newest && testbed.witness().is_confirmed_after(from_s)
         }) {
             return Ok(());
         }
@@ -217,17 +218,17 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
     }
 
     fn demand_health(&mut self) -> Result<(), Violation> {
-        let (layout, from_s) = (self.bed.layout(), self.bed.now_s());
-        let all_hosts_work = |bed: &T| {
-            let newest = bed.witness().newest().filter(|step| step.saved_at > from_s);
-            bed.witness().has_seen_the_end()
+        let (layout, from_s) = (self.testbed.layout(), self.testbed.now_s());
+        let all_hosts_work = |testbed: &T| {
+            let newest = testbed.witness().newest().filter(|step| step.saved_at > from_s);
+            testbed.witness().has_seen_the_end()
                 || newest.is_some_and(|step| step.layers[0].host_load.len() == layout.host_count)
         };
         if !self.within(HEALING_LIMIT_MS, all_hosts_work) {
             return Err(Promise::Recovers.broken(self.stuck("a host is not taken back in")));
         }
-        if !self.within(HEALING_LIMIT_MS, |bed| scarcest_now(bed).1 >= layout.copies) {
-            let (file, copies) = scarcest_now(self.bed);
+        if !self.within(HEALING_LIMIT_MS, |testbed| scarcest_now(testbed).1 >= layout.copies) {
+            let (file, copies) = scarcest_now(self.testbed);
             return Err(Promise::EnoughCopies.broken(format!("{file} was left with {copies} copies")));
         }
         self.calm = true;
@@ -237,22 +238,22 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
     fn stuck(&self, what: &str) -> String {
         format!(
             "at {:.3}, {what}; the last status was {:?}",
-            self.bed.now_s(),
-            self.bed.witness().last_status()
+            self.testbed.now_s(),
+            self.testbed.witness().last_status()
         )
     }
 }
 
 /// The scarcest file of the newest step, with no allowance for what the nemesis destroyed.
-fn scarcest_now(bed: &impl Testbed) -> (String, usize) {
-    let step = bed.witness().newest().map_or(0, |step| step.step);
+fn scarcest_now(testbed: &impl Testbed) -> (String, usize) {
+    let step = testbed.witness().newest().map_or(0, |step| step.step);
     // Twice, since a running job replaces its files while a real disk is being read.
-    let mut disks: Vec<Files> = bed.layout().hosts().map(|host| bed.files(host)).collect();
-    disks.iter_mut().enumerate().for_each(|(host, disk)| disk.extend(bed.files(host)));
+    let mut disks: Vec<Files> = testbed.layout().hosts().map(|host| testbed.files(host)).collect();
+    disks.iter_mut().enumerate().for_each(|(host, disk)| disk.extend(testbed.files(host)));
     let read =
         |id: &FileId| disks.iter().find_map(|disk| File::checked(id, disk.get(&id.to_string())?.clone()));
     copies::scarcest_file(
-        bed.witness().job(),
+        testbed.witness().job(),
         step,
         &disks.iter().map(copies::intact).collect::<Vec<_>>(),
         read,

@@ -30,14 +30,14 @@ impl<T: Testbed> Nemesis<'_, T> {
 
     /// Only on a whole cluster: the dead host may have the last copy of what other faults have thinned.
     pub(super) fn erase_store_and_kill(&mut self, host: Node) -> Option<Remedy> {
-        let to_old = self.dice.one_in(2);
+        let to_old = self.rng.one_in(2);
         self.calm.then(|| self.erase_store(to_old, Some(host)))?
     }
 
     pub(super) fn erase_store(&mut self, to_old: bool, dead: Option<Node>) -> Option<Remedy> {
         // Until then the disks need know nothing of the job.
-        self.bed.witness().newest()?;
-        let members: Vec<Node> = self.bed.layout().store().collect();
+        self.testbed.witness().newest()?;
+        let members: Vec<Node> = self.testbed.layout().store().collect();
         if to_old {
             let (disks, then) = self.age_a_copy(&members);
             self.can_be_noticed(&then).then(|| self.put_back(&members, disks))?;
@@ -50,9 +50,9 @@ impl<T: Testbed> Nemesis<'_, T> {
     }
 
     pub(super) fn forget_a_pause(&mut self) -> Option<Remedy> {
-        let layout = self.bed.layout();
-        let (members, job): (Vec<Node>, _) = (layout.store().collect(), self.bed.witness().job().clone());
-        self.bed.witness().newest()?;
+        let layout = self.testbed.layout();
+        let (members, job): (Vec<Node>, _) = (layout.store().collect(), self.testbed.witness().job().clone());
+        self.testbed.witness().newest()?;
         let (disks, then) = self.age_a_copy(&members);
         let (mut remedy, paused_at) = self.pause()?;
         let Some(paused_at) = paused_at.filter(|_| remedy.complaint.is_none() && self.can_be_noticed(&then))
@@ -60,7 +60,7 @@ impl<T: Testbed> Nemesis<'_, T> {
             return Some(Remedy { missed: true, ..remedy });
         };
         let submission_version = |host: Node| {
-            let files = self.bed.files(host).into_keys().filter_map(|name| FileId::parse(&name));
+            let files = self.testbed.files(host).into_keys().filter_map(|name| FileId::parse(&name));
             files.filter(|id| id.job == job && id.kind == Kind::Submission).map(|id| id.step).max()
         };
         let newest = layout.hosts().map(submission_version).max()?;
@@ -68,38 +68,38 @@ impl<T: Testbed> Nemesis<'_, T> {
         self.strike(&remedy.stopped, Blow::Kill);
         self.put_back(&members, disks);
         self.restart_some(&remedy.stopped);
-        let revived = self.within(REVIVAL_WATCH_MS, |bed| {
-            bed.witness().newest().is_some_and(|newest| newest.step > paused_at)
+        let revived = self.within(REVIVAL_WATCH_MS, |testbed| {
+            testbed.witness().newest().is_some_and(|newest| newest.step > paused_at)
         });
         remedy.complaint = revived.then(|| "an old store revived a job that was paused".into());
         Some(remedy)
     }
 
     pub(super) fn forget_a_leader(&mut self, leader: Node) -> Option<Remedy> {
-        let members: Vec<Node> = self.bed.layout().store().collect();
-        self.bed.witness().newest().filter(|_| !self.bed.witness().has_seen_the_end())?;
+        let members: Vec<Node> = self.testbed.layout().store().collect();
+        self.testbed.witness().newest().filter(|_| !self.testbed.witness().has_seen_the_end())?;
         self.strike(&[leader], Blow::Freeze);
         let (disks, then) = self.age_a_copy(&members);
         let missed = !self.can_be_noticed(&then);
         if !missed {
             self.put_back(&members, disks);
         }
-        self.bed.revive(leader);
+        self.testbed.revive(leader);
         Some(Remedy { missed, ..Remedy::default() })
     }
 
     /// Copies the disks of `members`, and lets the job move on.
     fn age_a_copy(&mut self, members: &[Node]) -> (Vec<Files>, Revision) {
         self.strike(members, Blow::Freeze);
-        let disks = members.iter().map(|&member| self.bed.files(member)).collect();
-        members.iter().for_each(|&member| self.bed.revive(member));
+        let disks = members.iter().map(|&member| self.testbed.files(member)).collect();
+        members.iter().for_each(|&member| self.testbed.revive(member));
         let revision = self.revision();
         self.let_steps_pass();
         (disks, revision)
     }
 
     fn revision(&self) -> Revision {
-        let record = self.bed.record("register").and_then(|bytes| serde_json::from_slice(&bytes).ok());
+        let record = self.testbed.record("register").and_then(|bytes| serde_json::from_slice(&bytes).ok());
         record
             .and_then(|record: serde_json::Value| Revision::deserialize(&record["edition"]).ok())
             .unwrap_or_default()
@@ -107,10 +107,10 @@ impl<T: Testbed> Nemesis<'_, T> {
 
     /// Whether any half of the hosts has one that knows better than `then`. On a whole cluster it must.
     fn can_be_noticed(&self, then: &Revision) -> bool {
-        let layout = self.bed.layout();
+        let layout = self.testbed.layout();
         let is_later = |id: FileId| id.kind == Kind::Register && id.step > then.number;
         let knows = |host: Node| {
-            intact(&self.bed.files(host)).iter().filter_map(|name| FileId::parse(name)).any(is_later)
+            intact(&self.testbed.files(host)).iter().filter_map(|name| FileId::parse(name)).any(is_later)
         };
         let unaware: Vec<String> =
             layout.hosts().filter(|&host| !knows(host)).map(|host| layout.name(host)).collect();
@@ -123,19 +123,20 @@ impl<T: Testbed> Nemesis<'_, T> {
     fn put_back(&mut self, members: &[Node], disks: Vec<Files>) {
         self.strike(members, Blow::Kill);
         for (&member, files) in members.iter().zip(disks) {
-            self.bed.replace_files(member, files);
+            self.testbed.replace_files(member, files);
         }
-        members.iter().for_each(|&member| self.bed.revive(member));
+        self.testbed.note_replaced_members(members);
+        members.iter().for_each(|&member| self.testbed.revive(member));
     }
 
     /// Sometimes the servers, or all the processes, forget too. The `dead` stay so.
     fn restart_some(&mut self, dead: &[Node]) {
-        let layout = self.bed.layout();
-        let forgetful = self.dice.pick(&[0..0, layout.servers(), 0..layout.servers().end]);
+        let layout = self.testbed.layout();
+        let forgetful = self.rng.pick(&[0..0, layout.servers(), 0..layout.servers().end]);
         self.strike(&forgetful.clone().collect::<Vec<_>>(), Blow::Kill);
-        for node in self.dice.shuffled(forgetful.filter(|node| !dead.contains(node))) {
-            self.bed.revive(node);
-            self.bed.wait(self.dice.any_scale(300));
+        for node in self.rng.shuffled(forgetful.filter(|node| !dead.contains(node))) {
+            self.testbed.revive(node);
+            self.testbed.wait(self.rng.any_scale(300));
         }
     }
 }

@@ -17,7 +17,7 @@ pub type Node = usize;
 pub type Files = BTreeMap<String, Bytes>;
 
 /// The shape of a cluster.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Deserialize)]
 pub struct Layout {
     /// How many hosts.
     pub host_count: usize,
@@ -73,7 +73,7 @@ impl Layout {
 }
 
 /// A way to stop a process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
 pub enum Blow {
     /// `kill -9`.
     Kill,
@@ -199,6 +199,8 @@ pub trait Testbed {
     fn files(&self, node: Node) -> Files;
     /// Makes a disk hold `files` and nothing else.
     fn replace_files(&mut self, node: Node, files: Files);
+    /// Says that these stopped members of the store have been given other disks, which an operator may have to act on.
+    fn note_replaced_members(&mut self, _members: &[Node]) {}
     /// Fills a host's disk, or makes room again.
     fn set_full(&mut self, host: Node, full: bool);
 

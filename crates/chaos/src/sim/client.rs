@@ -128,7 +128,7 @@ impl Client {
             self.audit(leader).await?;
             self.verify(leader).await?;
             self.errand.audit_wanted.store(false, Relaxed);
-        } else if self.life.world.roll(|dice| dice.one_in(AUDIT_ODDS)) {
+        } else if self.life.world.roll(|rng| rng.one_in(AUDIT_ODDS)) {
             self.audit(leader).await?;
         }
         Ok(())

@@ -51,7 +51,7 @@ impl Cluster {
         aim: Arc<Mutex<Aim>>,
     ) -> Self {
         let drive =
-            |_| Arc::new(Mutex::new(Drive::new(world.roll(|dice| dice.any_scale(weather.disk_ms_max)))));
+            |_| Arc::new(Mutex::new(Drive::new(world.roll(|rng| rng.any_scale(weather.disk_ms_max)))));
         let mut cluster = Self {
             weather,
             violations: Vec::new(),
@@ -71,7 +71,7 @@ impl Cluster {
                 .links
                 .with(|wires| wires.strangers.extend(pairs.map(|pair| (pair, weather.first_contact_ms))));
         }
-        world.roll(|dice| dice.shuffled(layout.all())).into_iter().for_each(|node| cluster.revive(node));
+        world.roll(|rng| rng.shuffled(layout.all())).into_iter().for_each(|node| cluster.revive(node));
         cluster
     }
 
@@ -112,7 +112,7 @@ impl Cluster {
         if blow == Blow::CutPower {
             self.links.with(|wires| wires.dark.insert(node));
             if let Some(drive) = self.drives.get(node) {
-                self.world.roll(|dice| drive.lock().lose_power(dice));
+                self.world.roll(|rng| drive.lock().lose_power(rng));
             }
         }
     }
@@ -130,7 +130,7 @@ impl Cluster {
             for process in self.processes.iter_mut().flatten() {
                 process.turn(roused.contains(&process.life.node));
                 if self.aim.lock().take_entered() {
-                    let computing_ms = self.world.roll(|dice| dice.within(0..=self.weather.phase_ms_max));
+                    let computing_ms = self.world.roll(|rng| rng.within(0..=self.weather.phase_ms_max));
                     process.busy_until_ms = self.world.now_ms() + computing_ms;
                 }
             }
@@ -166,13 +166,13 @@ impl Cluster {
     /// One small trouble that nobody undoes, because it passes.
     fn squall(&mut self) {
         let now_ms = self.world.now_ms();
-        self.next_squall_ms = now_ms + self.world.roll(|dice| dice.within(1..=2 * SQUALL_EVERY_MS));
+        self.next_squall_ms = now_ms + self.world.roll(|rng| rng.within(1..=2 * SQUALL_EVERY_MS));
         self.store.lock().mishap_odds = 0;
         if !self.weather.squalls {
             return;
         }
         let (kind, host, length_ms) =
-            self.world.roll(|dice| (dice.index(5), dice.index(self.drives.len()), dice.any_scale(30_000)));
+            self.world.roll(|rng| (rng.index(5), rng.index(self.drives.len()), rng.any_scale(30_000)));
         tracing::info!(
             host,
             length_ms,
@@ -180,10 +180,10 @@ impl Cluster {
             ["resets", "hung disk", "failing disk", "flaky store", "none"][kind]
         );
         match kind {
-            0 => self.links.reset_some(self.world.roll(|dice| dice.pick(&[2, 10, 40]))),
+            0 => self.links.reset_some(self.world.roll(|rng| rng.pick(&[2, 10, 40]))),
             1 => self.drives[host].lock().hung_until_ms = now_ms + length_ms,
             2 => self.drives[host].lock().failing_until_ms = now_ms + length_ms,
-            3 => self.store.lock().mishap_odds = self.world.roll(|dice| dice.pick(&[2, 10])),
+            3 => self.store.lock().mishap_odds = self.world.roll(|rng| rng.pick(&[2, 10])),
             _ => {}
         }
     }

@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use trimtab_checkpoint::files::Disk;
 
 use super::world::Life;
-use crate::dice::Dice;
 use crate::nemesis::Files;
+use crate::rng::Rng;
 
 const FREE_BYTES: u64 = 1 << 40;
 
@@ -79,11 +79,11 @@ impl Drive {
     }
 
     /// Keeps what was durable, and some of what was not.
-    pub fn lose_power(&mut self, dice: &mut Dice) {
+    pub fn lose_power(&mut self, rng: &mut Rng) {
         let names: BTreeSet<&String> = self.visible.keys().chain(self.durable.keys()).collect();
         let survivors = names.into_iter().filter_map(|name| {
-            let content = dice.pick(&[&self.visible, &self.durable]).get(name)?;
-            let bytes = if content.is_synced() { content.bytes.clone() } else { torn(&content.bytes, dice) };
+            let content = rng.pick(&[&self.visible, &self.durable]).get(name)?;
+            let bytes = if content.is_synced() { content.bytes.clone() } else { torn(&content.bytes, rng) };
             Some((name.clone(), bytes))
         });
         let survivors = survivors.collect();
@@ -95,9 +95,9 @@ impl Drive {
     }
 }
 
-fn torn(bytes: &Bytes, dice: &mut Dice) -> Bytes {
-    let mut kept = bytes[..dice.index(bytes.len() + 1)].to_vec();
-    if dice.one_in(2) {
+fn torn(bytes: &Bytes, rng: &mut Rng) -> Bytes {
+    let mut kept = bytes[..rng.index(bytes.len() + 1)].to_vec();
+    if rng.one_in(2) {
         kept.resize(bytes.len(), 0);
     }
     kept.into()
@@ -121,7 +121,7 @@ impl SimDisk {
         let latency_ms = {
             let drive = drive.lock();
             let hung_ms = drive.hung_until_ms.saturating_sub(life.world.now_ms());
-            hung_ms + life.world.roll(|dice| dice.any_scale(drive.latency_ms_max))
+            hung_ms + life.world.roll(|rng| rng.any_scale(drive.latency_ms_max))
         };
         let effect = move || {
             life.death().is_none().then(|| {

@@ -19,7 +19,7 @@ pub struct Hardware {
 pub fn tamper(site: TamperSite, bytes: &mut [u8]) {
     let Some(life) = running().filter(|_| !bytes.is_empty()) else { return };
     let mut hardware = life.world.hardware();
-    let index = |length| life.world.roll(|dice| dice.index(length));
+    let index = |length| life.world.roll(|rng| rng.index(length));
     match (hardware.defects.get(&life.node).copied(), site) {
         (Some(Defect::FlipsOneBit(target)), _) if target == site => {
             bytes[index(bytes.len())] ^= 1 << index(8);

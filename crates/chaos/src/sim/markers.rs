@@ -47,7 +47,7 @@ impl<S: Subscriber> Layer<S> for Markers {
         let Some((victim, blow)) = Ambush::springs(&mut aim.ambush, life.node, phase) else { return };
         aim.sprung = Some((victim, blow));
         // Either this very instant, or once the process has done all that it can without waiting.
-        if victim == life.node && blow != Blow::Freeze && life.world.roll(|dice| dice.one_in(2)) {
+        if victim == life.node && blow != Blow::Freeze && life.world.roll(|rng| rng.one_in(2)) {
             life.end(Death::from(blow));
         }
     }

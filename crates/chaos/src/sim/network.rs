@@ -71,12 +71,12 @@ impl Links {
     /// The time that one delivery takes.
     pub fn latency_ms(&self) -> u64 {
         let most = self.with(|wires| wires.latency_ms_max);
-        self.world.roll(|dice| dice.any_scale(most))
+        self.world.roll(|rng| rng.any_scale(most))
     }
 
     /// Resets about one connection in `odds`, as a firewall might.
     pub fn reset_some(&self, odds: usize) {
-        for pipe in self.pipes().iter().filter(|_| self.world.roll(|dice| dice.one_in(2 * odds))) {
+        for pipe in self.pipes().iter().filter(|_| self.world.roll(|rng| rng.one_in(2 * odds))) {
             reset(pipe);
         }
     }
@@ -163,7 +163,7 @@ impl Links {
         }
         let in_flight = pipe.bytes.len() - pipe.arrived_bytes;
         pipe.arrived_bytes +=
-            self.world.roll(|dice| if dice.one_in(8) { dice.index(in_flight + 1) } else { in_flight });
+            self.world.roll(|rng| if rng.one_in(8) { rng.index(in_flight + 1) } else { in_flight });
         self.world.trace((from, to, pipe.arrived_bytes));
         if pipe.arrived_bytes < pipe.bytes.len() {
             self.transmit(shared, &mut pipe, self.latency_ms());

@@ -46,7 +46,7 @@ impl Process {
         #[cfg(tokio_unstable)]
         builder.unhandled_panic(tokio::runtime::UnhandledPanic::ShutdownRuntime).rng_seed(
             tokio::runtime::RngSeed::from_bytes(
-                &life.world.roll(|dice| dice.within(0..=1 << 32)).to_le_bytes(),
+                &life.world.roll(|rng| rng.within(0..=1 << 32)).to_le_bytes(),
             ),
         );
         let runtime =

@@ -56,8 +56,8 @@ pub async fn server(layout: Layout, network: SimNetwork, store: SimMetaStore, cl
     let config = CoordinatorConfig {
         server_id: layout.name(life.node),
         api_url: address(life.node),
-        nonce: life.world.roll(|dice| dice.within(0..=1 << 62)),
-        expected_hosts: life.world.roll(|dice| dice.pick(&[0, layout.host_count])),
+        nonce: life.world.roll(|rng| rng.within(0..=1 << 62)),
+        expected_hosts: life.world.roll(|rng| rng.pick(&[0, layout.host_count])),
         trains: true,
         memory_bytes: MEMORY_BYTES,
         store: Arc::new(store),

@@ -3,8 +3,8 @@
 //! Each seed draws its faults from a random few kinds, not from all: a rare pair of faults then meets often
 //! (Groce et al., "Swarm Testing", 2012).
 
-use crate::dice::Dice;
 use crate::nemesis::{Fault, Layout};
+use crate::rng::Rng;
 
 /// Steps in each simulated job.
 pub const STEPS: u64 = 24;
@@ -85,8 +85,8 @@ impl Scenario {
 
     /// The scenario of `seed`, with a fault of memory or arithmetic before every third of its own.
     pub fn with_faulty_hardware(seed: u64) -> Self {
-        let (mut scenario, mut dice) = (Self::of(seed), Dice::new(seed, "hardware"));
-        let lead_in = |faults: &[Fault]| [&[dice.pick(&Fault::HARDWARE)], faults].concat();
+        let (mut scenario, mut rng) = (Self::of(seed), Rng::new(seed, "hardware"));
+        let lead_in = |faults: &[Fault]| [&[rng.pick(&Fault::HARDWARE)], faults].concat();
         scenario.faults = scenario.faults.chunks(3).flat_map(lead_in).collect();
         scenario
     }
@@ -94,46 +94,42 @@ impl Scenario {
     /// The scenario that `seed` stood for when there were only these `faults`, and so many `variants`.
     pub fn among(seed: u64, faults: &[Fault], variants: usize) -> Self {
         let scenario = Self::ordinary(seed, faults, variants);
-        if seed < FIRST_GALE { scenario } else { scenario.into_gale(&mut Dice::new(seed, "gale")) }
+        if seed < FIRST_GALE { scenario } else { scenario.into_gale(&mut Rng::new(seed, "gale")) }
     }
 
     /// Three times the faults, on more hosts, against a job slow enough to be under way through them all.
-    fn into_gale(mut self, dice: &mut Dice) -> Self {
-        let more = dice.index(4);
+    fn into_gale(mut self, rng: &mut Rng) -> Self {
+        let more = rng.index(4);
         (self.layout.host_count, self.hosts_wanted) =
             (self.layout.host_count + more, self.hosts_wanted + more);
-        self.faults = dice.shuffled(self.faults.repeat(3));
+        self.faults = rng.shuffled(self.faults.repeat(3));
         self.weather.phase_ms_max = 450;
         self
     }
 
     fn ordinary(seed: u64, faults: &[Fault], variants: usize) -> Self {
-        let dice = &mut Dice::new(seed, "scenario");
-        let (copies, storm) = (dice.pick(&[2, 2, 2, 3]), !dice.one_in(3));
-        let host_count = copies + 1 + dice.index(3);
-        let racks = dice.pick(&[1, 2, 3, host_count]);
+        let rng = &mut Rng::new(seed, "scenario");
+        let (copies, storm) = (rng.pick(&[2, 2, 2, 3]), !rng.one_in(3));
+        let host_count = copies + 1 + rng.index(3);
+        let racks = rng.pick(&[1, 2, 3, host_count]);
         let weather = Weather {
-            network_ms_max: dice.pick(&[1, 4, 30]),
+            network_ms_max: rng.pick(&[1, 4, 30]),
             first_contact_ms: 0,
-            window_bytes: dice.pick(&[1 << 11, 1 << 16, 1 << 20]),
-            disk_ms_max: dice.pick(&[1, 10, 100]),
-            phase_ms_max: dice.pick(&[20, 150, 300]),
-            squalls: storm && dice.one_in(2),
+            window_bytes: rng.pick(&[1 << 11, 1 << 16, 1 << 20]),
+            disk_ms_max: rng.pick(&[1, 10, 100]),
+            phase_ms_max: rng.pick(&[20, 150, 300]),
+            squalls: storm && rng.one_in(2),
         };
-        let mut kinds = dice.shuffled(faults.iter().copied());
-        kinds.truncate(dice.pick(&[2, 4, 8, faults.len()]));
+        let mut kinds = rng.shuffled(faults.iter().copied());
+        kinds.truncate(rng.pick(&[2, 4, 8, faults.len()]));
         Self {
-            layout: Layout { host_count, server_count: 2 + dice.index(2), store_count: 1, racks, copies },
+            layout: Layout { host_count, server_count: 2 + rng.index(2), store_count: 1, racks, copies },
             weather,
-            variant: dice.index(variants),
-            hosts_wanted: if storm {
-                host_count - dice.index(3).min(host_count - copies)
-            } else {
-                host_count
-            },
+            variant: rng.index(variants),
+            hosts_wanted: if storm { host_count - rng.index(3).min(host_count - copies) } else { host_count },
             storm,
-            faults: (0..dice.within(if storm { 3..=14 } else { 1..=3 })).map(|_| dice.pick(&kinds)).collect(),
-            has_rival: storm && dice.one_in(4),
+            faults: (0..rng.within(if storm { 3..=14 } else { 1..=3 })).map(|_| rng.pick(&kinds)).collect(),
+            has_rival: storm && rng.one_in(4),
             gone_hosts: 0,
         }
     }

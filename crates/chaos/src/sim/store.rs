@@ -55,9 +55,9 @@ impl SimMetaStore {
     ) -> Result<T, MetaStoreError> {
         let (world, store, links) = (self.life.world.clone(), self.store.clone(), self.links.clone());
         let (caller, store_node, odds) = (self.life.node, self.store_node, store.lock().mishap_odds);
-        let (mishap, late_ms) = world.roll(|dice| {
-            let mishap = dice.pick(&[Mishap::RequestLost, Mishap::AnswerLost, Mishap::RequestLate]);
-            ((odds > 0 && dice.one_in(odds)).then_some(mishap), TIMEOUT_MS + dice.any_scale(20_000))
+        let (mishap, late_ms) = world.roll(|rng| {
+            let mishap = rng.pick(&[Mishap::RequestLost, Mishap::AnswerLost, Mishap::RequestLate]);
+            ((odds > 0 && rng.one_in(odds)).then_some(mishap), TIMEOUT_MS + rng.any_scale(20_000))
         });
         let request_ms = if mishap == Some(Mishap::RequestLate) { late_ms } else { links.latency_ms() };
         let effect = move || {

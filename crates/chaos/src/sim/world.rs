@@ -14,8 +14,8 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
 use super::hardware::Hardware;
-use crate::dice::Dice;
 use crate::nemesis::{Blow, Node};
+use crate::rng::Rng;
 
 type Event = Box<dyn FnOnce() + Send>;
 
@@ -25,7 +25,7 @@ pub struct World(Arc<Mutex<State>>, Arc<Mutex<Hardware>>);
 
 struct State {
     now_ms: u64,
-    dice: Dice,
+    rng: Rng,
     trace: DefaultHasher,
     events: BTreeMap<(u64, u64), Event>,
     events_made: u64,
@@ -38,7 +38,7 @@ impl World {
         Self(
             Arc::new(Mutex::new(State {
                 now_ms: 0,
-                dice: Dice::new(seed, "world"),
+                rng: Rng::new(seed, "world"),
                 trace: DefaultHasher::new(),
                 events: BTreeMap::new(),
                 events_made: 0,
@@ -63,9 +63,9 @@ impl World {
         self.now_ms() as f64 / 1e3
     }
 
-    /// Draws from the world's dice.
-    pub fn roll<T>(&self, draw: impl FnOnce(&mut Dice) -> T) -> T {
-        draw(&mut self.0.lock().dice)
+    /// Draws from the world's rng.
+    pub fn roll<T>(&self, draw: impl FnOnce(&mut Rng) -> T) -> T {
+        draw(&mut self.0.lock().rng)
     }
 
     /// Adds something that happened, and when, to the trace.

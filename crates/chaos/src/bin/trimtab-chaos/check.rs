@@ -4,31 +4,33 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use trimtab_chaos::history::{Expected, Observation, Seen, Step, check, read_lines, worst_window};
-use trimtab_job::JobSpec;
+
+use crate::JobArgs;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The job file
-    job: PathBuf,
-    /// Change a key of the job file, as was done for the run
-    #[arg(long = "set", value_name = "KEY=VALUE")]
-    settings: Vec<String>,
-    /// The output of `trimtab run --hosts 1 --json` for the same job
+    #[command(flatten)]
+    job: JobArgs,
+    /// The step that the job must have reached [default: its last]
+    #[arg(long)]
+    last_step: Option<u64>,
+    /// The output of `trimtab run --hosts 1 --json` for the same job; without it, results are not compared
     #[arg(long, value_name = "FILE")]
-    clean: PathBuf,
+    clean: Option<PathBuf>,
     /// Outputs of `trimtab steps --json`, with or without --follow, in any order
     #[arg(long, value_name = "FILE", num_args = 1..)]
     steps: Vec<PathBuf>,
     /// Outputs of `trimtab drops --json`, taken after the job's end
     #[arg(long, value_name = "FILE", num_args = 1..)]
     drops: Vec<PathBuf>,
-    /// Timed observations, in the form of the fault runner's history.jsonl
+    /// Timed observations, as `attack` and `watch` write them
     #[arg(long, value_name = "FILE", num_args = 1..)]
     history: Vec<PathBuf>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let spec = JobSpec::read(&args.job, &args.settings)?;
+    let spec = args.job.read()?;
+    let last_step = args.last_step.unwrap_or(spec.steps);
     let mut history: Vec<Observation> = Vec::new();
     // Nobody knows when a bare file was fetched, so it may be as old as it likes.
     let untimed = |path: &PathBuf, seen| Observation {
@@ -41,13 +43,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         history.push(untimed(path, Seen::Steps(read_lines(path)?)));
     }
     for path in &args.drops {
-        history.push(untimed(path, Seen::Drops { through_step: spec.steps, dropped: read_lines(path)? }));
+        history.push(untimed(path, Seen::Drops { through_step: last_step, dropped: read_lines(path)? }));
     }
     for path in &args.history {
         history.extend(read_lines(path)?);
     }
-    let violations =
-        check(&history, &Expected { clean_steps: Some(read_lines(&args.clean)?), ..Expected::of(&spec) });
+    let clean_steps = args.clean.as_deref().map(read_lines).transpose()?;
+    let compared = if clean_steps.is_some() { "equal" } else { "were not compared with" };
+    let violations = check(&history, &Expected { last_step, clean_steps, ..Expected::of(&spec) });
     violations.iter().for_each(|violation| println!("{violation}"));
     ensure!(violations.is_empty(), "promises were broken");
 
@@ -56,9 +59,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let steps: Vec<&Step> = longest.into_iter().flatten().collect();
     let ratio = worst_window(&steps).map_or(f64::NAN, |busiest| busiest.ratio);
     println!(
-        "{} answers about {} steps keep every promise; the busiest host had {ratio:.3}x the mean",
+        "{} answers about {} steps keep every promise and {compared} a clean run; the busiest host had {ratio:.3}x the mean",
         history.len(),
-        spec.steps
+        last_step
     );
     Ok(())
 }

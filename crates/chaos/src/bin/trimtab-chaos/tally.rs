@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use trimtab_chaos::history::pace::quantile;
 use trimtab_chaos::nemesis::{Fault, Landed};
 
 pub fn print<'a>(landed: impl Iterator<Item = &'a Landed>) {
@@ -21,4 +20,12 @@ pub fn print<'a>(landed: impl Iterator<Item = &'a Landed>) {
         );
     }
     println!("{:<22}{:>7}", "all", by_fault.values().map(Vec::len).sum::<usize>());
+}
+
+/// The least of `values` that at least `share` of them do not exceed; NaN if there are none.
+fn quantile(values: &[f64], share: f64) -> f64 {
+    let mut sorted = values.to_vec();
+    sorted.sort_by(f64::total_cmp);
+    let rank = (share * sorted.len() as f64).ceil() as usize;
+    sorted.get(rank.saturating_sub(1)).copied().unwrap_or(f64::NAN)
 }

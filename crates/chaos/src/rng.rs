@@ -5,12 +5,12 @@ use std::ops::RangeInclusive;
 use trimtab_numerics::Random;
 
 /// A stream of draws.
-pub struct Dice {
+pub struct Rng {
     random: Random,
     draws: u64,
 }
 
-impl Dice {
+impl Rng {
     /// The stream for one `purpose` under `seed`.
     pub fn new(seed: u64, purpose: &str) -> Self {
         Self { random: Random::new(seed, purpose), draws: 0 }

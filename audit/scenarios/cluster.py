@@ -1,4 +1,4 @@
-"""A fresh local cluster for one drill. It signals only the pids in its own `cluster.json`, and those that it started."""
+"""A fresh local cluster for one scenario. It signals only the pids in its own `cluster.json`, and those that it started."""
 
 import itertools
 import json

@@ -4,6 +4,7 @@ import os
 import re
 import signal
 import subprocess
+import tempfile
 import time
 from collections import Counter
 
@@ -29,7 +30,7 @@ def live_hosts(cluster):
 
 def up_restarts_only_for_new_flags(cluster):
     plain = list(cluster.flags)
-    for flags in ([], ["--silence=6"], ["--silence=5"], ["--silence=10"]):
+    for flags in [[], *([f"--data-root={tempfile.mkdtemp(dir=cluster.folder)}"] for _ in range(3))]:
         before, cluster.flags = cluster.processes, list(plain)
         yield len(live := grow(cluster, *flags)) == 16, f"with {flags}, the leader hears {len(live)} of 16"
         kept = [cluster.processes[name]["pid"] == process["pid"] for name, process in before.items()]
@@ -128,5 +129,5 @@ def crowded_machine(cluster):
     yield len(digests) == 8 and digests == one_host(cluster, 8, *settings, job="wide"), "300 hosts give the digests of one"
 
 
-DRILLS = [up_restarts_only_for_new_flags, bystanders_fail_alone, four_hosts_freeze_together, rows_stay_in_districts, every_route]
+SCENARIOS = [up_restarts_only_for_new_flags, bystanders_fail_alone, four_hosts_freeze_together, rows_stay_in_districts, every_route]
 ALONE = [crowded_machine]

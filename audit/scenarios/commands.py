@@ -119,4 +119,4 @@ def intruders(cluster):
     yield code in (0, 413) and cluster.ask(token, "jobs") == (200, []), f"a body over 512 KiB is refused: {code}"
 
 
-DRILLS = [bad_input, intruders, same_bits, every_arithmetic, large_vocabulary, run_restarts]
+SCENARIOS = [bad_input, intruders, same_bits, every_arithmetic, large_vocabulary, run_restarts]

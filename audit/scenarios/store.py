@@ -290,7 +290,7 @@ def many_hosts_leave(cluster):
         yield queue == brief([done]) and hosts == HOSTS[3:] and cluster("verify", "job")[0] == 0, f"a leader with {disk} store lists {hosts}, and the job is whole"
 
 
-DRILLS = [
+SCENARIOS = [
     store_is_lost, old_server_returns_first, empty_server_returns_first, old_server_and_bystanders, empty_server_and_bystanders,
     old_store_and_one_witness, old_etcd_member, empty_etcd_member, two_etcd_disks_are_lost, orders_outlive_old_store,
     orders_outlive_empty_store, orders_outlive_old_etcd, orders_outlive_empty_etcd, orders_outlive_small_pool, hosts_are_forgotten,

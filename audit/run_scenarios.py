@@ -1,6 +1,6 @@
 """Promises that a random load would seldom meet, each set up on purpose in a fresh local cluster.
 
-A drill yields `(held, what)` as the checks of promises.py do. One that raises has broken.
+A scenario yields `(held, what)` as the checks of promises.py do. One that raises has broken.
 """
 
 import argparse
@@ -11,16 +11,16 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from drills import commands, hosts, shares, size, store
-from drills.cluster import Cluster
+from scenarios import commands, hosts, shares, size, store
+from scenarios.cluster import Cluster
 
 
-def run(pool, drill):
-    name, verdicts = drill.__name__, []
+def run(pool, scenario):
+    name, verdicts = scenario.__name__, []
     with tempfile.TemporaryDirectory() as folder:
         cluster = Cluster(pool, Path(folder), "etcd" if "etcd" in name else "embedded", 2 if "small_pool" in name else 5)
         try:
-            for verdict in drill(cluster):
+            for verdict in scenario(cluster):
                 verdicts.append(verdict)
         except Exception:
             verdicts.append((False, traceback.format_exc()))
@@ -35,11 +35,11 @@ def run(pool, drill):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("pool", type=Path, help="the folder from prepare.py")
-    parser.add_argument("--only", default="", help="a pattern for the drills' names")
+    parser.add_argument("--only", default="", help="a pattern for the scenarios' names")
     parser.add_argument("--parallel", type=int, default=1)
     options = parser.parse_args()
     kept = []
-    for drills, parallel in ((store.DRILLS + hosts.DRILLS + shares.DRILLS + commands.DRILLS + size.DRILLS, options.parallel), (size.ALONE, 1)):
+    for scenarios, parallel in ((store.SCENARIOS + hosts.SCENARIOS + shares.SCENARIOS + commands.SCENARIOS + size.SCENARIOS, options.parallel), (size.ALONE, 1)):
         with ThreadPoolExecutor(parallel) as workers:
-            kept += workers.map(lambda drill: run(options.pool.resolve(), drill), [drill for drill in drills if re.search(options.only, drill.__name__)])
+            kept += workers.map(lambda scenario: run(options.pool.resolve(), scenario), [scenario for scenario in scenarios if re.search(options.only, scenario.__name__)])
     sys.exit(not all(kept))

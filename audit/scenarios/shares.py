@@ -64,4 +64,4 @@ def unequal_memory(cluster):
     yield teams == [5, 5, 5], f"a job alone in the pool gets the small hosts too: {teams}"
 
 
-DRILLS = [priority_is_private, nobody_starves, unequal_memory]
+SCENARIOS = [priority_is_private, nobody_starves, unequal_memory]

@@ -28,16 +28,16 @@ struct Shared {
     program: Program,
     job: String,
     witness: Witness,
-    shelves: Vec<PathBuf>,
+    disks: Vec<PathBuf>,
     /// The pid of the running `steps --follow`, if any; `None` once the clients must stop.
     follower: Mutex<Option<u32>>,
 }
 
 impl Clients {
-    /// Starts a follower, a poller of status and a lister. `shelves` are the folders of the hosts' files.
-    pub fn start(program: Program, witness: Witness, shelves: Vec<PathBuf>) -> Self {
+    /// Starts a follower, a poller of status and a lister. `disks` are the folders of the hosts' files.
+    pub fn start(program: Program, witness: Witness, disks: Vec<PathBuf>) -> Self {
         let job = witness.job().to_string();
-        let shared = Arc::new(Shared { program, job, witness, shelves, follower: Mutex::new(Some(0)) });
+        let shared = Arc::new(Shared { program, job, witness, disks, follower: Mutex::new(Some(0)) });
         let repeat = |pause: Duration, ask: fn(&Shared, u64) -> anyhow::Result<()>| {
             let shared = shared.clone();
             thread::spawn(move || {
@@ -118,19 +118,19 @@ impl Shared {
 
     /// A file gets its name only once it is synced, so names are enough here. The simulator checks that they are.
     fn count_copies(&self, step: u64) {
-        let names = |shelf: &PathBuf| -> BTreeSet<String> {
-            let entries = fs::read_dir(shelf).into_iter().flatten().flatten();
+        let names = |disk: &PathBuf| -> BTreeSet<String> {
+            let entries = fs::read_dir(disk).into_iter().flatten().flatten();
             entries.filter_map(|entry| entry.file_name().into_string().ok()).collect()
         };
         let read = |id: &FileId| {
-            self.shelves
+            self.disks
                 .iter()
-                .find_map(|shelf| File::checked(id, fs::read(shelf.join(id.to_string())).ok()?.into()))
+                .find_map(|disk| File::checked(id, fs::read(disk.join(id.to_string())).ok()?.into()))
         };
         loop {
             let began = Instant::now();
-            let disks: Vec<_> = self.shelves.iter().map(names).collect();
-            let seen = self.witness.count_copies(step, &disks, read);
+            let listings: Vec<_> = self.disks.iter().map(names).collect();
+            let seen = self.witness.count_copies(step, &listings, read);
             if began.elapsed() < GLANCE_MAX {
                 return self.witness.record("disks", (now_s(), now_s()), seen);
             }

@@ -186,7 +186,7 @@ def rack_is_lost(cluster):
     yield from unharmed(cluster, *ENDLESS)
 
 
-DRILLS = [
+SCENARIOS = [
     every_copy_is_away, drain_and_archive, data_hangs, data_hangs_at_rank_0, data_hangs_from_the_start, disk_hangs, data_differs,
     host_flaps, rack_is_lost, archive_is_mended,
 ]

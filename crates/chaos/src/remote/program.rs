@@ -1,6 +1,5 @@
 //! Running the `trimtab` program as a user would.
 
-use std::ffi::OsString;
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -27,12 +26,11 @@ pub fn signal(pid: u32, signal: Signal) {
 }
 
 /// Runs a command to its end, and returns what it printed.
-pub fn stdout_of(command: &mut Command) -> anyhow::Result<String> {
+fn stdout_of(command: &mut Command) -> anyhow::Result<String> {
     let output = command
         .stdin(Stdio::null())
         .output()
         .with_context(|| format!("cannot run {:?}", command.get_program()))?;
-    // Without the command's environment, which holds a token.
     let (arguments, complaint): (Vec<_>, _) =
         (command.get_args().collect(), String::from_utf8_lossy(&output.stderr));
     ensure!(output.status.success(), "{arguments:?}: {}: {complaint}", output.status);
@@ -45,27 +43,15 @@ pub fn printed_steps(child: &mut Child) -> impl Iterator<Item = Step> + use<> {
     lines.map_while(|line| serde_json::from_str(&line.ok()?).ok())
 }
 
-/// The program, with what it needs to find one cluster.
+/// The path of the program. It finds its pool through this process's environment.
 #[derive(Clone)]
-pub struct Program {
-    /// The executable.
-    pub path: PathBuf,
-    /// Added to each command.
-    pub flags: Vec<OsString>,
-    /// Set for each command.
-    pub environment: Vec<(&'static str, OsString)>,
-}
+pub struct Program(pub PathBuf);
 
 impl Program {
-    /// The program, for the local cluster in `dir`.
-    pub fn for_dir(path: &Path, dir: &Path) -> Self {
-        Self { path: path.to_owned(), flags: vec!["--dir".into(), dir.into()], environment: Vec::new() }
-    }
-
     /// A command that prints JSON.
     pub fn command(&self, arguments: &[&str]) -> Command {
-        let mut command = Command::new(&self.path);
-        command.args(arguments).args(&self.flags).arg("--json").envs(self.environment.iter().cloned());
+        let mut command = Command::new(&self.0);
+        command.args(arguments).arg("--json");
         command
     }
 
@@ -74,10 +60,9 @@ impl Program {
         parse_lines(&stdout_of(&mut self.command(arguments))?)
     }
 
-    /// Queues a job, writing its file in `folder`, and returns its id.
-    pub fn submit(&self, spec: &JobSpec, folder: &Path) -> anyhow::Result<JobId> {
-        let file = folder.join("job.toml");
-        std::fs::write(&file, spec.to_toml())?;
+    /// Queues a job, which is written to `file`, and returns its id.
+    pub fn submit(&self, spec: &JobSpec, file: &Path) -> anyhow::Result<JobId> {
+        std::fs::write(file, spec.to_toml())?;
         let answer: Vec<serde_json::Value> = self.lines(&["submit", &file.to_string_lossy(), "--no-wait"])?;
         Ok(answer
             .first()
