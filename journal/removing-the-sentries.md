@@ -1,6 +1,6 @@
 # Removing the heartbeat sentries
 
-`ea8e7e9` is the last commit that has them, in `crates/runtime/src/heartbeat/`, `coordinator/sentries.rs` and `host/watch.rs`.
+`5d9de28` is the last commit that has them, in `crates/protocol/src/heartbeat/`, `crates/coordinator/src/sentries.rs` and `crates/host/src/watch.rs`.
 [The earlier entry](heartbeats.md) describes how they worked.
 
 **The problem.** Sentries relayed the heartbeats of a large pool, so that the leader heard 32 hosts instead of all of them. They took

@@ -1,0 +1,62 @@
+# Managing etcd through its public interfaces
+
+`256fd9e` is the last commit that has the old mechanism, in `crates/launcher/src/etcd/log.rs`. [The earlier entry](store.md#a-members-disk-may-lie) says why it was built.
+
+**The problem.** To recover from the loss of two disks in three, `trimtab etcd` parsed etcd's write-ahead log, appended a record that marked
+every entry as committed, and ran `--force-new-cluster` with nobody watching. It also looked at the log's files to recognise backups. That format is
+private to etcd and we had tested one version of it, so an upgrade of etcd could have made our recovery damage the only remaining disk.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Drop the wrapper, and document `etcdctl member` | A restored disk would vote before it had caught up, which we promise that it does not. |
+| Run `--force-new-cluster` and serve from the result | The member's keys can be ahead of its log, so members that replay the log would differ from it. |
+| Restore `member/snap/db` with `etcdctl` | This reads a private file, which also lags the log. |
+| **Start each disk alone on a private socket, save a snapshot, and restore the newest** | Built. It uses one flag and `etcdctl snapshot save`, `status` and `restore`. Revisions say which disk is newest. |
+
+Recovery now waits for `trimtab recover-etcd`. The command leaves a request in one member's folder, so it needs no addresses or certificates, and the
+members still act only when all of them have stopped serving. If every disk is empty there is nothing to lose, and this cannot be told from a first
+start, so that case needs no command. Replacing a single member is automatic, as before.
+
+## A confirmed write has to survive on one disk
+
+The forged record existed for a reason. etcd syncs the fact that an entry is committed only along with a later entry, and `--force-new-cluster` drops what
+the disk does not know to be committed. So our client now follows each successful swap with a write that changes nothing.
+
+In each trial below we added a user, killed all three members at once, replaced their disks with copies, and recovered. Latencies are medians of
+`commit_latency` in three alternating runs of 4 s, on three local members, with a load of about 50 on 32 cores.
+
+| | Trials in which etcd lost a write, and the hosts had to restore it | One commit |
+|---|---|---|
+| Swap alone | 6 of 8 | 4.4 to 5.5 ms |
+| **Swap, then an empty write** | 0 of 8 | 9.0 to 11.9 ms |
+
+The user survived all 16 trials, because the hosts also keep users. We pay the 6 ms so that one failure does not need both mechanisms. The next step is
+computed during a commit, so only a job with steps shorter than a commit is slowed.
+
+**A wrong guess:** the end-to-end test of recovery passed without the empty write, and we nearly left it out. The test runs `cluster down` between the write
+and the kill, which apparently gave etcd time to flush.
+
+From `cluster up` until all three members voted took 4 to 12 s in these trials. The new cluster has a majority after about 3 s. Most of the rest is a pause of 7 s
+before a member that has joined by snapshot answers clients.
+
+## Recognising a copy without etcd's files
+
+The seal is a file of ours that names the inode and change time of another. It used to name etcd's log folder as well, and now names the data directory. To notice
+`rsync` putting a backup back in place, which leaves unchanged files alone, we used to compare the log's times. Now a running member renews the seal twice a
+second, so any older backup has a different one. Folders sealed by version 0.1 are still accepted.
+
+**What is weaker.** Files that are overwritten inside `data/`, while the rest of the folder is left alone, are no longer recognised as a copy. Neither is a backup
+that is put back in place if it is from the member's last second. If such a member then outvotes a confirmed write, the hosts notice that the store has gone back.
+
+## Fault tests
+
+No limit, timetable or seed changed.
+
+| Before | Now |
+|---|---|
+| `the_newest_disk_refounds_the_cluster_and_with_none_the_hosts_rebuild_it` | `recovery_restores_the_newest_disk_and_with_none_the_hosts_rebuild_the_store` has the same faults and checks, and runs the command twice. It also checks that no member serves before the command, and that a log asks for it. |
+| `a_member_keeps_its_seat_only_if_its_disk_is_beyond_doubt` imitated `rsync` by changing the dates of the log's files. | `a_member_keeps_its_id_only_if_its_disk_is_beyond_doubt` puts a real backup of the folder back with `rsync`. Its other three cases are unchanged, and a new one checks that the command does nothing to a healthy cluster. Restoring the log alone is the gap described above. |
+| The audit's `two_etcd_disks_are_lost` and `orders_outlive_old_etcd`, and the two rollbacks in the timetable `second` | The same, with `recover-etcd --no-wait` as the members start. Recovery counts against their old limits. |
+| The nemesis's faults that replace most of etcd's disks, on real processes | The same. The testbed runs the command if most members have not voted since their disks were replaced, and some disk has data. |
