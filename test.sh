@@ -18,7 +18,8 @@ all_parts=(faults audit python rust engines lint)
 declare -A needs=(
     [faults]="etcd:etcd-server etcdctl:etcd-client ip:iproute2 unshare:util-linux openssl:openssl python3:python3"
     [audit]="etcd:etcd-server etcdctl:etcd-client ip:iproute2 unshare:util-linux openssl:openssl python3:python3 update-ca-certificates:ca-certificates"
-    [python]="python3:python3 chromium:chromium promtool:prometheus"
+    [python]="python3:python3 chromium:chromium promtool:prometheus radosgw:radosgw ceph-mon:ceph-mon
+        ceph-osd:ceph-osd etcd:etcd-server etcdctl:etcd-client bwrap:bubblewrap ip:iproute2 unshare:util-linux"
     [rust]="etcd:etcd-server etcdctl:etcd-client rsync:rsync curl:curl openssl:openssl ip:iproute2"
     [engines]="python3:python3 slurmctld:slurmctld slurmd:slurmd srun:slurm-client munged:munge"
     [lint]=""
@@ -130,7 +131,7 @@ done
 for part in "${all_parts[@]}"; do
     [[ $# == 0 || " $* " == *" $part "* ]] || continue
     parts+=("$part")
-    read -ra pairs <<<"${needs[$part]}"
+    read -ra pairs <<<"${needs[$part]//$'\n'/ }"
     wanted+=("${pairs[@]}")
 done
 need "${wanted[@]}"

@@ -122,7 +122,7 @@ def test_a_job_page_plots_the_saved_steps_and_zooms(pool, page):
     page.goto(f"{pool.url}/#/jobs/finished&token={pool.token}")
     expect(page.get_by_text(f"Saved steps 1–{STEPS}.")).to_be_visible()
     assert pool.token not in page.url
-    expect(page.locator(".plot canvas")).to_have_count(8)
+    expect(page.locator(".plot canvas")).to_have_count(11)
 
     loss = page.locator(".plot").first
     area = loss.locator(".u-over").bounding_box()
@@ -143,6 +143,75 @@ def test_a_job_page_plots_the_saved_steps_and_zooms(pool, page):
     before = heat_map.evaluate("canvas => canvas.toDataURL()")
     page.get_by_label("Layer").select_option(index=1)
     eventually(lambda: heat_map.evaluate("canvas => canvas.toDataURL()") != before)
+
+
+def test_two_runs_are_overlaid_with_the_keys_in_which_they_differ(pool, page):
+    # So long that each of its points covers two steps, and none lies where the other job has one.
+    longer = pool.submit("longer", "--set=steps=402", "--set=optimizer.lr=0.0002", "--set=model.experts=4")
+    page.goto(f"{pool.url}/#/&token={pool.token}")
+    expect(page.get_by_role("row", name="finished")).to_contain_text(f"{pool.records[-1]['loss']:.3f}")
+    for name in ("finished", "longer"):
+        page.get_by_label("Filter").fill(name)
+        expect(page.get_by_role("checkbox")).to_have_count(1)
+        page.get_by_label(f"Compare {name}").check()
+    page.get_by_role("button", name="Compare").click()
+    expect(page.get_by_text("Saved steps 1–402.")).to_be_visible()
+    headings = ["Job", "State", "Saved step", "steps", "model.experts", "optimizer.lr"]
+    assert sorted(page.get_by_role("columnheader").all_inner_texts()) == sorted(headings)
+
+    def plot(title):
+        return page.locator(".plot").filter(has=page.get_by_role("heading", name=title, exact=True))
+
+    def point_at(step, steps):
+        area = plot("Training loss").locator(".u-over").bounding_box()
+        page.mouse.move(area["x"] + area["width"] * (step - 0.5) / steps, area["y"] + 20, steps=4)
+
+    def shown(title):
+        return [float(figure) for figure in plot(title).locator(".legend b").all_inner_texts()]
+
+    def has_a_line_for_each(title):
+        return (
+            plot(title)
+            .locator("canvas")
+            .evaluate("""canvas => {
+            const { data } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
+            const has = (r, g, b) => data.some((_, at) => at % 4 == 0 && [r, g, b].every((c, i) => Math.abs(data[at + i] - c) < 4));
+            return has(0x0f, 0x7e, 0xa3) && has(0xe0, 0x8a, 0x1e);
+        }""")
+        )
+
+    eventually(lambda: has_a_line_for_each("Training loss"))
+    point_at(1, 402)
+    page.mouse.down()
+    point_at(40, 402)
+    page.mouse.up()
+    expect(page.get_by_role("button", name="Show all steps")).to_be_visible()
+    first, last = map(int, re.findall(r"\d+", page.get_by_text(re.compile("^Saved steps")).inner_text()))
+    point_at(16 - first + 1, last - first + 1)
+    expect(plot("Gradient norm")).to_contain_text("step 16")
+    at_16 = [pool.records[15], longer[15]]
+    for title, key in [
+        ("Training loss", "loss"),
+        ("Gradient norm", "gradient_norm"),
+        ("Learning rate", "learning_rate"),
+    ]:
+        assert shown(title) == pytest.approx([record[key] for record in at_16], rel=0.006)
+    assert shown("Held-out loss on code") == pytest.approx(
+        [it["heldout_by_source"]["code"] for it in at_16], abs=0.001
+    )
+
+    canvas = plot("Gradient norm").locator("canvas")
+    linear = canvas.evaluate("canvas => canvas.toDataURL()")
+    plot("Gradient norm").get_by_role("button", name="log").click()
+    eventually(lambda: canvas.evaluate("canvas => canvas.toDataURL()") != linear)
+    assert has_a_line_for_each("Gradient norm")
+    pool.ask("delete", "longer")
+
+
+def test_losses_and_logs_are_shown_to_the_owner_alone(pool):
+    for token, is_shown in [(pool.token, True), (pool.other_token, False)]:
+        assert ('"loss":' in pool.get("/v1/jobs", token)[1]) == is_shown
+        assert pool.get("/v1/jobs/finished/logs", token)[0] == (200 if is_shown else 403)
 
 
 def test_metrics_pass_promtool_and_show_only_what_the_caller_may_read(pool, running):
@@ -175,5 +244,7 @@ def test_a_lost_host_shows_without_reloading(pool, running, page):
         next(process["pid"] for process in pool.listing["processes"] if process["id"] == "h2"), signal.SIGKILL
     )
     expect(page.get_by_role("cell", name="h2 left")).to_be_visible()
+    page.get_by_text("Log", exact=True).click()
+    expect(page.locator(".log .warn").filter(has_text="h2").first).to_be_visible()
     page.get_by_role("link", name="Hosts").click()
     expect(page.get_by_role("row", name="h2")).to_contain_text("down")

@@ -9,7 +9,8 @@ import os
 import shutil
 import subprocess
 import sysconfig
-from collections.abc import Mapping
+import tempfile
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 Path = str | os.PathLike[str]
@@ -50,9 +51,36 @@ def run(*arguments: Path, env: Mapping[str, str] | None = None, timeout: float |
     except subprocess.TimeoutExpired:
         raise TimeoutError(f"`trimtab {arguments[0]}` did not end in {timeout} seconds") from None
     if done.returncode != 0:
-        kind = BadInput if done.returncode == _BAD_INPUT_STATUS else TrimtabError
-        raise kind(done.stderr.strip().removeprefix("error: "))
+        raise _failure(done.returncode, done.stderr)
     return [json.loads(line) for line in done.stdout.split("\n") if line]
+
+
+def stream(*arguments: Path, env: Mapping[str, str] | None = None) -> Iterator[Any]:
+    """Like `run`, but yields each object as it is printed. The command ends when the iterator is closed."""
+    command = [find_program(), "--json", *arguments]
+    with (
+        tempfile.TemporaryFile("w+", encoding="utf-8") as stderr,
+        subprocess.Popen(
+            command,
+            env={**os.environ, **(env or {})},
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=stderr,
+        ) as process,
+    ):
+        try:
+            yield from map(json.loads, process.stdout or ())
+            process.wait()
+        finally:
+            process.terminate()
+        if process.returncode != 0:
+            stderr.seek(0)
+            raise _failure(process.returncode, stderr.read())
+
+
+def _failure(status: int, stderr: str) -> TrimtabError:
+    kind = BadInput if status == _BAD_INPUT_STATUS else TrimtabError
+    return kind(stderr.strip().removeprefix("error: "))
 
 
 def options(**values: object) -> list[str]:

@@ -90,6 +90,10 @@ class Job:
         columns = ["step", "layer", "token", "expert", "reason"]
         return table(self._run("drops", *options(step=step)), first_columns=columns)
 
+    def logs(self) -> pd.DataFrame:
+        """What has happened to the job lately: starts, faults, waits and changes of hosts."""
+        return table(self._run("logs"), index="number", first_columns=["at", "level", "message"])
+
     def export(self, out: Path, step: int | None = None) -> int:
         """Writes a saved step, by default the newest, as a folder that transformers loads. Returns the step."""
         return int(self._run("export", out, *options(step=step))[0]["step"])

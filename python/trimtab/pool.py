@@ -3,11 +3,11 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, Self
 
 from ._job_file import JobFile, file_and_overrides
-from ._program import Path, options, run
+from ._program import Path, options, run, stream
 from .job import Job, table
 
 if TYPE_CHECKING:
@@ -59,6 +59,9 @@ class Pool:
 
     def _run(self, *arguments: Path, timeout: float | None = None) -> list[Any]:
         return run(*arguments, *options(dir=self.dir), env=self._env, timeout=timeout)
+
+    def _stream(self, *arguments: Path) -> Iterator[Any]:
+        return stream(*arguments, *options(dir=self.dir), env=self._env)
 
 
 class Cluster(Pool):

@@ -63,6 +63,7 @@ pub fn log_to_stderr() {
         .log_internal_errors(false);
     tracing_subscriber::registry()
         .with(log.with_filter(filter))
+        .with(trimtab_pool::collect_job_logs())
         .with(crate::timeline::from_environment())
         .init();
 }

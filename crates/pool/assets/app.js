@@ -4,6 +4,7 @@
 // called again at once, and `wake` asks for a refresh now.
 
 import { Refusal, token } from "./api.js";
+import { comparePage } from "./compare.js";
 import { element, notice } from "./dom.js";
 import { jobPage } from "./job.js";
 import { hostsPage, queuePage } from "./pool.js";
@@ -35,7 +36,9 @@ function open(problem) {
   signOut.hidden = !token.get();
   if (!token.get()) return main.append(signInForm(problem));
   if (section === "jobs" && job) current = jobPage(main, () => wake(), decodeURIComponent(job));
-  else current = section === "hosts" ? hostsPage(main) : queuePage(main);
+  else if (section === "compare" && job)
+    current = comparePage(main, () => wake(), job.split(",").map(decodeURIComponent));
+  else current = section === "hosts" ? hostsPage(main) : queuePage(main, () => wake());
   keepFresh(current);
 }
 

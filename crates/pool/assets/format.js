@@ -6,6 +6,8 @@ export const count = (value) => Math.round(value).toLocaleString("en");
 export const compact = (value) => compactFormat.format(value);
 export const short = (value) => String(Number(value.toPrecision(3)));
 export const loss = (value) => value.toFixed(3);
+export const shortLoss = (value) => String(Number(value.toFixed(3)));
+export const rate = (value) => (value === 0 ? "0" : Number(value.toPrecision(3)).toExponential());
 export const percent = (share) => `${Number((100 * share).toPrecision(2))}%`;
 export const times = (ratio) => `${ratio.toFixed(ratio < 10 ? 2 : 0)}×`;
 export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;

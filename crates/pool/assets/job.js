@@ -3,7 +3,7 @@
 import { get } from "./api.js";
 import { badge, element, notice, show, table, tile } from "./dom.js";
 import * as format from "./format.js";
-import { heatPlot, linePlot } from "./plots.js";
+import { heatPlot, heldoutSources, linePlot } from "./plots.js";
 
 const BALANCE_PROMISE = 1.3;
 const KINDS_OF_WORK = [
@@ -17,15 +17,30 @@ const KINDS_OF_WORK = [
   "evaluation",
 ];
 const NAMES_SHOWN = 6;
+const LOG_TONES = { warn: "span.warn", error: "span.bad" };
 
 const LINE_PLOTS = [
   {
     title: "Loss",
-    unit: (value) => String(Number(value.toFixed(3))),
+    unit: format.shortLoss,
     series: [
       { label: "training", value: (point) => point.loss },
       { label: "held-out", value: (point) => point.heldout_loss, dots: true },
     ],
+  },
+  {
+    title: "Gradient norm",
+    unit: format.short,
+    series: [
+      { label: "before clipping", value: (point) => point.gradient_norm, tint: 2 },
+      { label: "worst step", value: (point) => point.gradient_norm_peak, faint: true, tint: 5 },
+    ],
+  },
+  {
+    title: "Learning rate",
+    unit: format.rate,
+    floor: 0,
+    series: [{ label: "applied", value: (point) => point.learning_rate, tint: 3 }],
   },
   {
     title: "Goodput",
@@ -67,6 +82,12 @@ const LINE_PLOTS = [
   },
 ];
 
+const sourcesPlot = (sources) => ({
+  title: "Held-out loss by source",
+  unit: format.shortLoss,
+  series: sources.map((label) => ({ label, value: (point) => point.heldout_by_source[label], dots: true })),
+});
+
 const HEAT_PLOTS = [
   {
     title: "Demand for each expert, over its share",
@@ -98,6 +119,11 @@ const RECOVERY_COLUMNS = {
   Change: ({ left, joined }) =>
     [names(left, "left"), names(joined, "joined")].filter(Boolean).join("; ") || "the same hosts",
   Cause: (recovery) => recovery.cause,
+};
+
+const LOG_COLUMNS = {
+  Time: (line) => format.clock(line.at),
+  Event: (line) => element(LOG_TONES[line.level] ?? "span", line.message),
 };
 
 const largestSeen = new WeakMap();
@@ -137,14 +163,26 @@ export function jobPage(main, wake, id) {
     plots.map((plot) => plot.card),
   );
   const history = element("div.stack", { hidden: true }, element("div.row", span, showAll, layers), grid);
+  const logLines = element("div");
+  const log = element("details.card.log", { ontoggle: wake }, element("summary", "Log"), logLines);
   main.append(
     heading,
     notices,
     tiles,
     history,
     recoveries,
+    log,
     element("details.card", element("summary", "Job file"), jobFile),
   );
+
+  // The sources are known from the first evaluation on.
+  let bySource = null;
+  function addSourcesPlot(sources) {
+    if (bySource || sources.length === 0) return;
+    bySource = linePlot(sourcesPlot(sources), zoom);
+    plots[0].card.after(bySource.card);
+    plots.push(bySource);
+  }
 
   let drawn = null;
   async function drawHistory(job) {
@@ -166,6 +204,7 @@ export function jobPage(main, wake, id) {
     showAll.hidden = !view.range;
     show(span, describeSpan(timeline, hasMore));
     while (layers.length < timeline.layers) layers.add(new Option(`Heat maps of layer ${layers.length}`));
+    addSourcesPlot(heldoutSources(timeline.points));
     plots.forEach((plot) => plot.draw(timeline));
     return hasMore;
   }
@@ -178,6 +217,10 @@ export function jobPage(main, wake, id) {
     const digest =
       job.digest && element("code.muted.push", { title: job.digest }, `digest ${job.digest.slice(0, 16)}`);
     show(heading, element("h1", job.name), badge(job.state), element("span.muted", origin), digest);
+    if (log.open) {
+      const { lines } = await get(["jobs", job.id, "logs"]);
+      show(logLines, table(LOG_COLUMNS, lines.toReversed(), "Nothing has happened yet."));
+    }
     // The reason must show even when the history cannot be read, which may be the very trouble.
     const reason = job.reason && notice(job.state === "failed" ? "bad" : "warn", job.reason);
     const report = await get(["jobs", job.id, "report"]).catch((error) => {

@@ -1,6 +1,6 @@
 // Plots of a timeline, on uPlot. They share the step axis, the cursor and the zoom.
 //
-// Each is { card, draw(timeline), close() }.
+// Each is { card, draw(timeline), redraw(), close() }.
 
 import { element, show } from "./dom.js";
 import * as format from "./format.js";
@@ -9,20 +9,33 @@ const WHOLE_STEPS = [0, 1, 2, 3, 4, 5, 6, 7].flatMap((power) =>
   [1, 2, 5].map((first) => first * 10 ** power),
 );
 const HEADROOM = 1.12;
+const SERIES_COLOURS = 8;
 
 const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
 const channels = (name) => [1, 3, 5].map((at) => parseInt(colour(name).slice(at, at + 2), 16));
+const tintOf = (index) => colour(`series-${index % SERIES_COLOURS}`);
+
+export const middle = (point) => (point.first_step + point.last_step) / 2;
+export const heldoutSources = (points) =>
+  [...new Set(points.flatMap((point) => Object.keys(point.heldout_by_source)))].sort();
+
+export function swatch(index) {
+  const node = element("i");
+  node.style.background = tintOf(index);
+  return node;
+}
 
 /**
- * Lines, or with `stacked` areas. Each of `series` is { label, value(point), faint?, dots? }.
- * `floor` pins the bottom of the axis, `ceiling` is the least that its top may be, and `limit` draws a line.
+ * Lines, or with `stacked` areas. Each of `series` is { label, value(point), shown(point)?, faint?, dots? }, where
+ * `shown` is for the legend. `floor` pins the bottom of the axis, `ceiling` is the least that its top may be, and
+ * `limit` draws a line. A plot with no floor can be switched to a logarithmic axis.
  */
 export function linePlot({ title, series, unit, floor, ceiling = 0, limit, stacked }, zoom) {
-  const tint = (index) => colour(`series-${series[index].tint ?? index}`);
+  const tint = (index) => tintOf(series[index].tint ?? index);
   const range = (_, low, high) =>
     floor == null
       ? uPlot.rangeNum(low, high, 0.1, true)
-      : [floor, floor + HEADROOM * (Math.max(high ?? 0, limit?.value ?? 0, ceiling) - floor)];
+      : [floor, floor + HEADROOM * (Math.max(high ?? 0, limit?.value ?? 0, ceiling) - floor || 1)];
   const lines = series.map(({ faint, dots }, index) => ({
     stroke: tint(index) + (faint ? "66" : ""),
     fill: stacked ? tint(index) : undefined,
@@ -31,28 +44,38 @@ export function linePlot({ title, series, unit, floor, ceiling = 0, limit, stack
     points: dots ? { show: true, size: 5, fill: tint(index) } : { show: (plot) => plot.data[0].length === 1 },
   }));
   const legend = (timeline, index) =>
-    series.map(({ label, value }, order) => {
+    series.map(({ label, value, shown = value, tint }, order) => {
       const point =
         index == null ? timeline.points.findLast((point) => value(point) != null) : timeline.points[index];
-      const swatch = element("i");
-      swatch.style.background = tint(order);
-      return element(
-        "span",
-        swatch,
-        `${label} `,
-        element("b", point && value(point) != null ? unit(value(point)) : "–"),
-      );
+      const figure = element("b", point && shown(point) != null ? unit(shown(point)) : "–");
+      return element("span", swatch(tint ?? order), `${label} `, figure);
     });
+  const isLog = () => logSwitch?.ariaPressed === "true";
+  const height = (value) => (!isLog() ? (value ?? null) : value > 0 ? Math.log10(value) : null);
   const columns = ({ points }) => {
-    if (!stacked) return series.map(({ value }) => points.map(value));
+    if (!stacked) return series.map(({ value }) => points.map((point) => height(value(point))));
     const upTo = (point, last) => series.slice(0, last + 1).reduce((sum, { value }) => sum + value(point), 0);
     return series.map((_, last) => points.map((point) => upTo(point, last))).reverse();
   };
-  const overlay = (plot) => limit && drawLimit(plot, limit);
-  return frame(
-    { title, unit, range, lines: stacked ? lines.reverse() : lines, columns, legend, overlay },
+  const onclick = () => {
+    logSwitch.ariaPressed = String(!isLog());
+    plot.redraw();
+  };
+  const logSwitch = floor == null ? element("button.switch", { ariaPressed: "false", onclick }, "log") : null;
+  const plot = frame(
+    {
+      title,
+      control: logSwitch,
+      unit: (tick) => unit(isLog() ? 10 ** tick : tick),
+      range,
+      lines: stacked ? lines.reverse() : lines,
+      columns,
+      legend,
+      overlay: (plot) => limit && drawLimit(plot, limit),
+    },
     zoom,
   );
+  return plot;
 }
 
 /** Experts by steps. `scale(timeline)` gives { cells, shade(cell) from -1 to 1, text(cell), ends }. */
@@ -102,11 +125,11 @@ function paint({ cells, shade }, rows) {
   return canvas;
 }
 
-function frame({ title, isHeat, unit, range, lines, columns, legend, overlay }, zoom) {
+function frame({ title, control, isHeat, unit, range, lines, columns, legend, overlay }, zoom) {
   const [where, key, canvas] = [element("span.muted.push"), element("div.legend"), element("div.canvas")];
   const card = element(
     isHeat ? "section.card.plot.wide" : "section.card.plot",
-    element("div.row", element("h2", title), where),
+    element("div.row", element("h2", title), control, where),
     key,
     canvas,
   );
@@ -159,11 +182,11 @@ function frame({ title, isHeat, unit, range, lines, columns, legend, overlay }, 
     card,
     draw(next) {
       timeline = next;
-      plot.setData([
-        timeline.points.map((point) => (point.first_step + point.last_step) / 2),
-        ...columns(timeline),
-      ]);
+      plot.setData([timeline.points.map(middle), ...columns(timeline)]);
       describe(plot);
+    },
+    redraw() {
+      if (timeline) this.draw(timeline);
     },
     close() {
       resizer.disconnect();

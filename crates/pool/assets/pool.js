@@ -1,6 +1,7 @@
 // The two pages that every user may see: the queue and the hosts.
 
 import { get } from "./api.js";
+import { COMPARED_MAX, compareAddress } from "./compare.js";
 import { badge, element, jobLink, show, table, tile } from "./dom.js";
 import * as format from "./format.js";
 
@@ -20,6 +21,7 @@ const JOB_COLUMNS = {
       element("progress", { max: job.steps, value: job.saved_step }),
       `${format.count(job.saved_step)} / ${format.count(job.steps)}`,
     ),
+  Loss: (job) => (job.loss != null ? format.loss(job.loss) : null),
   Hosts: (job) => job.hosts && `${job.hosts.length} / ${job.hosts_wanted}`,
   Priority: (job) => job.priority,
   Submitted: (job) => format.clock(job.submitted_at),
@@ -38,9 +40,40 @@ const HOST_COLUMNS = {
   Reason: (host) => host.reason,
 };
 
-export function queuePage(main) {
+export function queuePage(main, wake) {
   const [tiles, active, ended] = [element("div.tiles"), element("div.card"), element("div.card")];
-  main.append(element("h1", "Queue"), tiles, active, ended);
+  const chosen = new Set();
+  const filter = element("input.push", {
+    type: "search",
+    placeholder: "Filter by name, id or user",
+    ariaLabel: "Filter",
+    oninput: wake,
+  });
+  const compare = element(
+    "button",
+    {
+      disabled: true,
+      title: `Tick 2 to ${COMPARED_MAX} jobs`,
+      onclick: () => (location.hash = compareAddress([...chosen])),
+    },
+    "Compare",
+  );
+  const choose = (id) => (event) => {
+    if (event.target.checked) chosen.add(id);
+    else chosen.delete(id);
+    compare.disabled = chosen.size < 2 || chosen.size > COMPARED_MAX;
+  };
+  const tick = ({ id, name }) =>
+    element("input", {
+      type: "checkbox",
+      ariaLabel: `Compare ${name}`,
+      checked: chosen.has(id),
+      onchange: choose(id),
+    });
+  const columns = { "": tick, ...JOB_COLUMNS };
+  const matches = (job) =>
+    `${job.name} ${job.id} ${job.user}`.toLowerCase().includes(filter.value.toLowerCase());
+  main.append(element("div.row", element("h1", "Queue"), filter, compare), tiles, active, ended);
   async function refresh() {
     const [jobs, hosts] = await Promise.all([get(["jobs"]), get(["hosts"])]);
     const [running, stalled] = [inState(jobs, "running"), inState(jobs, "stalled", "unconfirmed")];
@@ -53,16 +86,24 @@ export function queuePage(main) {
       tile("Stalled", stalled.length, "they go on by themselves", stalled.length > 0 && "warn"),
       tile("Hosts in use", inState(hosts, "busy").length, `of ${format.count(live)} connected`),
     );
-    const open = STATE_ORDER.flatMap((state) => inState(jobs, state));
+    const open = STATE_ORDER.flatMap((state) => inState(jobs, state)).filter(matches);
     const hint = ["Nothing is queued. ", element("code", "trimtab submit JOB.toml"), " adds a job."];
-    show(active, element("h2", "Active"), table(JOB_COLUMNS, open, hint));
-    const past = inState(jobs, "done", "failed", "cancelled").reverse();
+    show(
+      active,
+      element("h2", "Active"),
+      table(columns, open, filter.value ? "No active job matches." : hint),
+    );
+    const past = inState(jobs, "done", "failed", "cancelled").filter(matches).reverse();
     const heading =
       past.length > ENDED_SHOWN ? `Ended: the newest ${ENDED_SHOWN} of ${past.length}` : "Ended";
     show(
       ended,
       element("h2", heading),
-      table(JOB_COLUMNS, past.slice(0, ENDED_SHOWN), "No job has ended yet."),
+      table(
+        columns,
+        past.slice(0, ENDED_SHOWN),
+        filter.value ? "No ended job matches." : "No job has ended yet.",
+      ),
     );
   }
   return { title: "Queue", refresh };

@@ -34,6 +34,9 @@ pub struct JobStatus {
     pub hosts: Vec<String>,
     /// Unix time in seconds.
     pub submitted_at: f64,
+    /// The training loss of the newest saved step. Only the queue has it, for jobs that the caller may read.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub loss: Option<f64>,
 }
 
 /// A job in the queue.
@@ -318,4 +321,34 @@ pub struct Health {
 pub struct Problem {
     /// What went wrong, and what to do about it.
     pub error: String,
+}
+
+/// Which lines of a job's log to fetch.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct LogsQuery {
+    /// Only lines with a higher `number`.
+    pub after: Option<u64>,
+}
+
+/// Lines of a job's log, oldest first.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct LogsPage {
+    /// The job, no later than the lines.
+    pub job: JobStatus,
+    /// At most the newest 200.
+    pub lines: Vec<LogLine>,
+}
+
+/// One thing that happened to a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct LogLine {
+    /// Higher than that of every earlier line of the job.
+    pub number: u64,
+    /// Unix time in seconds.
+    pub at: f64,
+    /// `info`, `warn` or `error`.
+    pub level: String,
+    /// For people; its wording may change.
+    pub message: String,
 }

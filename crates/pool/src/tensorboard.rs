@@ -7,6 +7,7 @@ use std::path::PathBuf;
 
 use prost::Message;
 
+use crate::Scalars;
 use crate::api::{JobStatus, StepRecord};
 
 #[derive(Message)]
@@ -54,49 +55,17 @@ pub fn opening(job: &JobStatus) -> Vec<u8> {
 /// Turns consecutive step records into the rest of an event file.
 #[derive(Default)]
 pub struct Encoder {
-    previous_saved_at: Option<f64>,
+    scalars: Scalars,
 }
 
 impl Encoder {
     /// The bytes for the next step.
     pub fn step(&mut self, record: &StepRecord) -> Vec<u8> {
-        let gap_seconds =
-            self.previous_saved_at.replace(record.saved_at).map(|before| record.saved_at - before);
-        let values = scalars(record, gap_seconds)
-            .into_iter()
-            .map(|(tag, value)| Scalar { tag, value: Some(value as f32) });
+        let values =
+            self.scalars.of(record).into_iter().map(|(tag, value)| Scalar { tag, value: Some(value as f32) });
         let summary = Some(Summary { values: values.collect() });
         frame(&Event { wall_time: record.saved_at, step: record.step, file_version: None, summary })
     }
-}
-
-fn scalars(record: &StepRecord, gap_seconds: Option<f64>) -> Vec<(String, f64)> {
-    let kept_tokens = record.tokens as f64 * (1.0 - record.dropped_share());
-    let overall = [
-        ("loss/train", Some(record.loss)),
-        ("loss/heldout", record.heldout_loss),
-        ("optimizer/learning_rate", Some(record.learning_rate)),
-        ("optimizer/gradient_norm", Some(record.gradient_norm)),
-        ("balance/dropped_share", Some(record.dropped_share())),
-        ("balance/busiest_host", Some(record.busiest_host())),
-        ("balance/hottest_expert", Some(record.hottest_expert())),
-        ("speed/goodput", gap_seconds.filter(|&seconds| seconds > 0.0).map(|seconds| kept_tokens / seconds)),
-        ("speed/hosts", record.layers.first().map(|layer| layer.host_load.len() as f64)),
-    ];
-    let mut scalars: Vec<_> =
-        overall.into_iter().filter_map(|(tag, value)| Some((tag.into(), value?))).collect();
-    scalars
-        .extend(record.heldout_by_source.iter().map(|(source, &loss)| (format!("heldout/{source}"), loss)));
-    scalars.extend(record.seconds.parts().map(|(kind, seconds)| (format!("seconds/{kind}"), seconds)));
-    for (index, layer) in record.layers.iter().enumerate() {
-        let assignments = layer.demand.iter().sum::<u64>().max(1) as f64;
-        let counts =
-            [("dropped", layer.dropped), ("overridden", layer.overridden), ("spilled", layer.spilled)];
-        scalars.extend(
-            counts.map(|(what, count)| (format!("layer{index}/{what}_share"), count as f64 / assignments)),
-        );
-    }
-    scalars
 }
 
 fn frame(event: &Event) -> Vec<u8> {

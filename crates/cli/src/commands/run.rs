@@ -5,17 +5,18 @@
 //! - The cluster ends with this command, however this command ends.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
 use trimtab_data::Dataset;
 use trimtab_job::{Job, JobSpec};
 use trimtab_pool::Client;
-use trimtab_pool::api::{JobState, JobStatus, Submission};
+use trimtab_pool::api::{JobState, JobStatus, LogsQuery, Submission};
 use trimtab_train::NUMERICS_VERSION;
 
-use super::client::{Answered, JobFile, until_done};
+use super::client::{Answered, JobFile, default_folder, describe_estimate, until_done};
 use crate::output::Output;
 use trimtab_launcher::cluster::{
     ClusterLock, Folder, Layout, Lifetime, LocalSettings, Running, Settings, write_private,
@@ -32,6 +33,9 @@ pub struct Args {
     /// Where the cluster keeps the job's saved steps [default: runs/ and the job's name]
     #[arg(long)]
     dir: Option<PathBuf>,
+    /// Check the job and print what it needs, but start and write nothing
+    #[arg(long)]
+    dry_run: bool,
     #[command(flatten)]
     cluster: LocalSettings,
 }
@@ -47,7 +51,11 @@ struct Recorded {
 
 pub async fn run(args: Args, output: Output) -> Outcome {
     let job = load(&args.job)?;
-    let folder = Folder::at(&args.dir.unwrap_or_else(|| Path::new("runs").join(&job.spec.name)))?;
+    if args.dry_run {
+        let estimate = trimtab_pool::estimate(&job);
+        return output.result(&estimate, describe_estimate(&estimate));
+    }
+    let folder = Folder::at(&args.dir.unwrap_or_else(|| default_folder(&job.spec.name)))?;
     let settings = Settings {
         hosts: job.spec.hosts.unwrap_or(DEFAULT_HOSTS),
         data_roots: job.spec.clone().paths_mut().map(|(_, path)| path.clone()).collect(),
@@ -157,10 +165,13 @@ async fn train(cluster: &mut Running, lock: ClusterLock, job: &Job, output: Outp
     if status.saved_step > 0 && !status.state.has_ended() {
         output.note(format_args!("resuming after step {}", status.saved_step));
     }
-    tokio::select! {
+    let outcome = tokio::select! {
         outcome = until_done(&client, &status, output) => outcome,
-        failure = cluster.lost() => Err(failure),
-    }
+        failure = cluster.lost() => return Err(failure),
+    };
+    // Asking makes the server write the job's last lines, which it would lose when the cluster stops.
+    let _ = client.with_timeout(Duration::ZERO).logs(&status.id, LogsQuery::default()).await;
+    outcome
 }
 
 async fn submit(client: &Client, folder: &Folder, job: &Job) -> Outcome<JobStatus> {

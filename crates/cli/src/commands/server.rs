@@ -92,7 +92,7 @@ async fn serve(args: Args) -> Outcome {
         trains: !args.no_training,
         // The rest is for the server's own work, and for any hosts beside it.
         memory_bytes: memory::limit_bytes() / 2,
-        store,
+        store: store.clone(),
         endpoint,
         policy: Box::new(|| Box::new(FairShare::default())),
         platform: Platform::REAL,
@@ -106,7 +106,8 @@ async fn serve(args: Args) -> Outcome {
     let (role, roles) = watch::channel(Role::default());
     let listen = args.api.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
     let listen = listen.ok_or_else(|| Failure::bad_input(format!("--api {} names no address", args.api)))?;
-    let api = ApiConfig { listen, tls, admin_token, data_roots: args.data_roots, archive: args.archive };
+    let api =
+        ApiConfig { listen, tls, admin_token, data_roots: args.data_roots, archive: args.archive, store };
     tokio::select! {
         outcome = trimtab_pool::serve(api, roles) => match outcome {
             Err(ServeError::Settings(message)) => Err(Failure::bad_input(message)),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::support::{Workspace, digests, signal, wait_until};
+use crate::support::{Workspace, digests, signal, wait_for, wait_until};
 
 fn sum<'a>(numbers: impl IntoIterator<Item = &'a Value>) -> u64 {
     numbers.into_iter().map(|number| number.as_u64().unwrap()).sum()
@@ -34,6 +34,50 @@ fn every_digest_is_the_same_on_1_3_8_and_13_hosts() {
             );
         }
     }
+}
+
+#[test]
+fn a_run_is_sized_without_a_pool_and_found_by_its_name_with_its_log_and_loss() {
+    let workspace = Workspace::new();
+    let estimate = workspace.run("run job.toml --hosts 2 --dry-run");
+    assert!(!workspace.path("runs").exists());
+    let refused = workspace.try_run("status small");
+    assert!(refused.status == Some(2) && refused.stderr.contains("runs/small"), "{refused:?}");
+
+    let records = workspace.run("run job.toml --hosts 2");
+    assert_eq!(workspace.run("submit job.toml --hosts 2 --dry-run --dir runs/small"), estimate);
+    assert_eq!(workspace.run("status small")[0]["digest"], records[11]["digest"]);
+    // Each command starts the stopped cluster anew, so these come from the disks.
+    let loss = wait_for("the loss", || workspace.run("queue --dir runs/small")[0]["loss"].as_f64());
+    assert_eq!(loss, records[11]["loss"]);
+    let log = workspace.run("logs small");
+    let messages = Vec::from_iter(log.iter().map(|line| line["message"].as_str().unwrap()));
+    assert!(
+        messages.contains(&"submitted by=admin") && messages.ends_with(&["done at step 12"]),
+        "{messages:?}"
+    );
+    assert!(messages.iter().any(|message| message.starts_with("starting after step 0")), "{messages:?}");
+    assert_eq!(workspace.run("logs small --follow"), log);
+}
+
+#[test]
+fn a_followed_log_shows_a_fault_once_and_ends_with_the_job() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 3 --no-restart");
+    workspace.run("submit job.toml --dir pool --set steps=1000000 --no-wait");
+    let (_command, mut lines) = workspace.start("logs small --follow --dir pool");
+    let mut seen = Vec::new();
+    let mut read_until = |text: &str| {
+        let has_text = |line: &Value| line["message"].as_str().unwrap().contains(text);
+        assert!(lines.by_ref().inspect(|line| seen.push(line.clone())).any(|line| has_text(&line)), "{text}");
+    };
+    wait_until("a step", || workspace.run("status small --dir pool")[0]["saved_step"] != 0);
+    signal(workspace.process("pool", "h1").pid, Signal::KILL);
+    read_until("h1");
+    workspace.run("cancel small --dir pool");
+    read_until("cancelled at step");
+    seen.extend(lines);
+    assert!(workspace.run("logs small --dir pool").starts_with(&seen));
 }
 
 #[test]

@@ -16,8 +16,8 @@ use trimtab_weights::ExportFile;
 use self::transport::{Call, Transport};
 use crate::api::{
     Archived, Credentials, DropsPage, DropsQuery, EXPORTED_STEP_HEADER, Estimate, ExportQuery, HostStatus,
-    JobReport, JobStatus, NewUser, QueueEntry, RestoreQuery, Role, StepsPage, StepsQuery, Submission, Ticket,
-    User, Verification,
+    JobReport, JobStatus, LogsPage, LogsQuery, NewUser, QueueEntry, RestoreQuery, Role, StepsPage,
+    StepsQuery, Submission, Ticket, User, Verification,
 };
 use crate::token::{Token, random_hex};
 
@@ -96,6 +96,11 @@ impl Client {
     /// A page of saved steps.
     pub async fn steps(&self, job: &str, query: StepsQuery) -> Answer<StepsPage> {
         self.page(&["jobs", job, "steps"], &query).await
+    }
+
+    /// The newest lines of a job's log.
+    pub async fn logs(&self, job: &str, query: LogsQuery) -> Answer<LogsPage> {
+        self.page(&["jobs", job, "logs"], &query).await
     }
 
     /// A page of dropped assignments.

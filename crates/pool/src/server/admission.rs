@@ -92,7 +92,8 @@ pub(super) async fn on_disk<T: Send + 'static>(
     tokio::task::spawn_blocking(work).await.map_err(ApiError::internal)?
 }
 
-fn estimate(job: &Job) -> Estimate {
+/// What a job needs of each host.
+pub fn estimate(job: &Job) -> Estimate {
     let needs = |hosts| {
         let footprint = footprint(job, hosts);
         HostNeeds { hosts, memory_bytes: footprint.memory_bytes, disk_bytes: footprint.disk_bytes }

@@ -103,7 +103,9 @@ pub(super) async fn contents(saved: &Arc<SavedStep>, file: ExportFile) -> Result
     let once = |bytes: Vec<u8>| stream::once(future::ok(bytes.into()));
     let whole = match file {
         ExportFile::Config => {
-            config_json(&job.spec.model, job.vocab, from_data(job, |data| Ok(data.end_of_text())).await?)
+            // The weights stay usable when the data is gone. The tokenizer's files then report that.
+            let end_of_text = from_data(job, |data| Ok(data.end_of_text())).await.unwrap_or_default();
+            config_json(&job.spec.model, job.vocab, end_of_text)
         }
         ExportFile::Tokenizer => from_data(job, Dataset::tokenizer_json).await?,
         ExportFile::TokenizerConfig => {

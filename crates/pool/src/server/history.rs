@@ -14,7 +14,8 @@ use super::error::{ApiError, Path, Query, Reply};
 use super::jobs::find_own;
 use super::recent::summarize;
 use crate::api::{
-    DropsPage, DropsQuery, JobReport, Recent, StepRecord, StepsPage, StepsQuery, SuspectSteps, User,
+    DropsPage, DropsQuery, JobReport, LogsPage, LogsQuery, Recent, StepRecord, StepsPage, StepsQuery,
+    SuspectSteps, User,
 };
 
 const WAIT_MS_MAX: u32 = 10_000;
@@ -110,6 +111,25 @@ async fn first_look_at_the_disks(leader: &Leader) {
     while leader.jobs().iter().all(|job| job.copies.is_none() && job.generation > 0)
         && changes.changed().await.is_ok()
     {}
+}
+
+/// Fetch the newest lines of a job's log
+#[utoipa::path(
+    get, path = "/v1/jobs/{job}/logs", params(("job" = String, Path), LogsQuery),
+    responses((status = OK, body = LogsPage)),
+)]
+pub(super) async fn logs(
+    State(server): State<Server>,
+    caller: User,
+    Path(job): Path<String>,
+    Query(LogsQuery { after }): Query<LogsQuery>,
+) -> Reply<LogsPage> {
+    let leader = server.leader()?;
+    // First, so that the lines cover all that the status shows.
+    let view = leader.status(&find_own(&leader, &caller, &job)?.id)?;
+    let mut lines = server.logs.update(&leader, &view.id).await.map_err(ApiError::unavailable)?;
+    lines.retain(|line| Some(line.number) > after);
+    Ok(Json(LogsPage { job: (&view).into(), lines }))
 }
 
 /// Fetch the records of saved steps

@@ -36,6 +36,7 @@ impl From<&JobView> for JobStatus {
             hosts_wanted: crate::policy::hosts_wanted(job),
             hosts: view.hosts.iter().map(ToString::to_string).collect(),
             submitted_at: view.submission.submitted_at,
+            loss: None,
         }
     }
 }
@@ -75,12 +76,18 @@ pub(crate) fn find_own(leader: &Leader, caller: &User, job: &str) -> Result<JobV
 
 /// List every job, oldest first
 #[utoipa::path(get, path = "/v1/jobs", operation_id = "queue", responses((status = OK, body = Vec<QueueEntry>)))]
-pub(super) async fn list(State(server): State<Server>, _: User) -> Reply<Vec<QueueEntry>> {
+pub(super) async fn list(State(server): State<Server>, caller: User) -> Reply<Vec<QueueEntry>> {
     let leader = server.leader()?;
     let mut views = leader.queue()?;
     views.sort_by(|one, other| one.submission.submitted_at.total_cmp(&other.submission.submitted_at));
+    let may_read = |view: &JobView| caller.must_own(&view.submission.user).is_ok();
+    let readable: Vec<_> = views.iter().rev().filter(|view| view.is_current && may_read(view)).collect();
+    server.losses.fetch(&leader, &readable).await;
     let entry = |view: &JobView| match leader.check_current(view) {
-        Ok(()) => QueueEntry::Confirmed(view.into()),
+        Ok(()) => QueueEntry::Confirmed(JobStatus {
+            loss: server.losses.get(view).filter(|_| may_read(view)),
+            ..view.into()
+        }),
         Err(why) => {
             let JobStatus { id, name, user, submitted_at, .. } = view.into();
             let (state, reason) = (UnconfirmedState::Unconfirmed, why.to_string());
@@ -201,7 +208,7 @@ async fn change(server: &Server, caller: &User, job: &str, desired_state: Desire
         return Err(ApiError::conflict(format!("job {id} has failed; it can only be resumed or deleted")));
     }
     leader.desired_state(&id, desired_state.clone()).await?;
-    tracing::info!(by = caller.user, job = %id, ?desired_state, "changed");
+    tracing::info!(by = caller.user, job = %id, "asked to {}", format!("{desired_state:?}").to_lowercase());
     Ok(Json((&leader.status(&id)?).into()))
 }
 

@@ -19,6 +19,7 @@ mod init_weights;
 mod jobs;
 mod listener;
 mod long_tasks;
+mod losses;
 mod metrics;
 mod recent;
 mod routes;
@@ -28,12 +29,14 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+pub use admission::estimate;
 pub use listener::TlsFiles;
 pub use routes::openapi;
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
 use trimtab_coordinator::{Leader, Role};
+use trimtab_metastore::MetaStore;
 
 use self::data_roots::DataRoots;
 use self::error::ApiError;
@@ -41,6 +44,7 @@ use self::long_tasks::LongTasks;
 use crate::Token;
 use crate::archive::Archive;
 use crate::client::transport::http_client;
+use crate::job_log::JobLogs;
 
 /// Building a page of history takes tens of megabytes, so only this many are built at once.
 const HEAVY_READS_MAX: usize = 8;
@@ -58,6 +62,8 @@ pub struct ApiConfig {
     pub data_roots: Vec<PathBuf>,
     /// Where kept and last steps are copied to: a folder, or `s3://BUCKET/PREFIX`.
     pub archive: Option<String>,
+    /// Where the jobs' logs are kept.
+    pub store: Arc<dyn MetaStore>,
 }
 
 /// Why a server could not start.
@@ -86,6 +92,8 @@ pub(crate) struct Server {
     long_tasks: Arc<LongTasks>,
     summaries: Arc<dashboard::Summaries>,
     recent: Arc<recent::RecentCache>,
+    losses: Arc<losses::Losses>,
+    logs: Arc<JobLogs>,
 }
 
 impl Server {
@@ -130,7 +138,11 @@ pub async fn serve(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(),
         long_tasks: Arc::default(),
         summaries: Arc::default(),
         recent: Arc::default(),
+        losses: Arc::default(),
+        logs: Arc::new(JobLogs::new(config.store)),
     };
+    let (logs, role) = (server.logs.clone(), server.role.clone());
+    let _logging = AbortOnDropHandle::new(tokio::spawn(async move { logs.keep_current(role).await }));
     let _following = AbortOnDropHandle::new(tokio::spawn(dashboard::keep_current(server.clone())));
     let listener =
         TcpListener::bind(config.listen).await.map_err(|error| ServeError::Listen(config.listen, error))?;

@@ -56,6 +56,7 @@ fn led() -> OpenApiRouter<Server> {
         .routes(routes!(history::report))
         .routes(routes!(history::steps))
         .routes(routes!(history::drops))
+        .routes(routes!(history::logs))
         .routes(routes!(export::export))
         .routes(routes!(dashboard::timeline))
         .routes(routes!(metrics::metrics))

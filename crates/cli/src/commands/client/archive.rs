@@ -8,7 +8,7 @@ use crate::output::Output;
 use trimtab_launcher::failure::Outcome;
 
 pub async fn store(target: Target, output: Output) -> Outcome {
-    let archived = target.pool.connect().await?.client.archive(&target.job).await.answered()?;
+    let archived = target.connect().await?.client.archive(&target.job).await.answered()?;
     let Archived { id, step, files, copied_bytes } = &archived;
     let copied = HumanBytes(*copied_bytes);
     output.result(

@@ -13,7 +13,7 @@ pub enum Change {
 }
 
 pub async fn run(target: Target, change: Change, output: Output) -> Outcome {
-    let session = target.pool.connect().await?;
+    let session = target.connect().await?;
     let job = match change {
         Change::Pause => session.client.pause(&target.job).await,
         Change::Resume => session.client.resume(&target.job).await,
@@ -28,7 +28,7 @@ pub async fn run(target: Target, change: Change, output: Output) -> Outcome {
 }
 
 pub async fn delete(target: Target, output: Output) -> Outcome {
-    let session = target.pool.connect().await?;
+    let session = target.connect().await?;
     let id = session.client.status(&target.job).await.answered()?.id;
     session.client.delete(&id).await.answered()?;
     output.result(

@@ -16,7 +16,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, output: Output) -> Outcome {
-    let session = args.target.pool.connect().await?;
+    let session = args.target.connect().await?;
     let job = session.client.status(&args.target.job).await.answered()?;
     let (from_step, to_step) = args.step.map_or((1, job.saved_step), |step| (step, step));
     let mut next = (to_step > 0).then_some(DropsQuery { from_step, to_step, skip: None });

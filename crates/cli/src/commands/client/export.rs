@@ -24,7 +24,7 @@ pub struct Args {
 
 pub async fn run(Args { target, out, step }: Args, output: Output) -> Outcome {
     let staged = StagedFolder::create(&out).bad_input()?;
-    let session = target.pool.connect().await?;
+    let session = target.connect().await?;
     let job = session.client.status(&target.job).await.answered()?;
     let fetch = async |file: ExportFile, step| {
         session.client.export(&job.id, file, step, &staged.path().join(file.name())).await

@@ -16,7 +16,7 @@ use crate::output::Output;
 use trimtab_launcher::failure::{Failure, Outcome};
 
 /// A job that runs for weeks should not lose its watcher to a pool's restart.
-const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(3600);
+pub const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(3600);
 const POLL_WAIT_MS: u32 = 2000;
 /// Without a terminal there is no bar, but a line this often.
 const LINE_INTERVAL: Duration = Duration::from_secs(5);

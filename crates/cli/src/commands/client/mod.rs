@@ -6,6 +6,7 @@ mod drops;
 mod export;
 mod follow;
 mod hosts;
+mod logs;
 mod queue;
 mod status;
 mod steps;
@@ -15,7 +16,7 @@ mod tensorboard;
 mod user;
 mod verify;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use clap::Subcommand;
 use trimtab_pool::ClientError;
@@ -23,7 +24,7 @@ use trimtab_pool::api::JobStatus;
 
 use self::control::Change;
 pub use self::follow::until_done;
-pub use self::submit::JobFile;
+pub use self::submit::{JobFile, describe_estimate};
 use crate::output::Output;
 use trimtab_launcher::cluster::{self, Session};
 use trimtab_launcher::failure::{Failure, Outcome};
@@ -38,6 +39,8 @@ pub enum Command {
     Status(Target),
     /// Print the record of each saved step
     Steps(steps::Args),
+    /// Show what has happened to a job: starts, faults, waits and changes of hosts
+    Logs(logs::Args),
     /// List the assignments that were dropped
     Drops(drops::Args),
     /// Write a saved step as a folder that transformers loads
@@ -75,6 +78,7 @@ impl Command {
             Self::Queue(args) => queue::run(args, output).await,
             Self::Status(target) => status::run(target, output).await,
             Self::Steps(args) => steps::run(args, output).await,
+            Self::Logs(args) => logs::run(args, output).await,
             Self::Drops(args) => drops::run(args, output).await,
             Self::Tensorboard(args) => tensorboard::run(args, output).await,
             Self::Verify(target) => verify::run(target, output).await,
@@ -96,7 +100,7 @@ impl Command {
 /// Which pool a command is for.
 #[derive(clap::Args)]
 pub struct Pool {
-    /// The folder of a local cluster, running or not [default: TRIMTAB_URL and TRIMTAB_TOKEN]
+    /// The folder of a local cluster, running or not [default: TRIMTAB_URL and TRIMTAB_TOKEN, or else runs/JOB]
     #[arg(long, global = true)]
     dir: Option<PathBuf>,
 }
@@ -128,6 +132,30 @@ pub struct Target {
     pub job: String,
     #[command(flatten)]
     pub pool: Pool,
+}
+
+impl Target {
+    /// Where no pool is named, looks where `trimtab run` puts a job by default.
+    pub async fn connect(&self) -> Outcome<Session> {
+        let is_named =
+            self.pool.dir.is_some() || std::env::var_os("TRIMTAB_URL").is_some_and(|url| !url.is_empty());
+        let folder = default_folder(&self.job);
+        if is_named {
+            self.pool.connect().await
+        } else if folder.is_dir() {
+            cluster::connect(Some(&folder)).await
+        } else {
+            Err(Failure::bad_input(format!(
+                "there is no {}; give the --dir of a local cluster, or set TRIMTAB_URL and TRIMTAB_TOKEN",
+                folder.display()
+            )))
+        }
+    }
+}
+
+/// Where `trimtab run` keeps the job with this name.
+pub fn default_folder(name: &str) -> PathBuf {
+    Path::new("runs").join(name)
 }
 
 /// Gives a pool's refusal its exit status.

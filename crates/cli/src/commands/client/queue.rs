@@ -43,26 +43,40 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     let (ended, live): (Vec<_>, Vec<_>) = jobs.into_iter().partition(|job| job.state.has_ended());
     let hidden = if args.all { 0 } else { ended.len().saturating_sub(ENDED_SHOWN) };
     let rows = ended.into_iter().skip(hidden).chain(live).map(row).chain(unconfirmed);
-    output.text(columns(["ID", "NAME", "USER", "STATE", "STEP", "HOSTS", "PRIORITY", "REASON"], rows))?;
+    output.text(columns(
+        ["ID", "NAME", "USER", "STATE", "STEP", "LOSS", "HOSTS", "PRIORITY", "REASON"],
+        rows,
+    ))?;
     if hidden > 0 {
         output.note(format_args!("and {hidden} older jobs that have ended; --all shows them"));
     }
     Ok(())
 }
 
-fn row(job: &JobStatus) -> [String; 8] {
+fn row(job: &JobStatus) -> [String; 9] {
     [
         job.id.clone(),
         job.name.clone(),
         job.user.clone(),
         job.state.to_string(),
         format!("{}/{}", job.saved_step, job.steps),
+        job.loss.map_or("-".into(), |loss| format!("{loss:.4}")),
         format!("{}/{}", job.hosts.len(), job.hosts_wanted),
         job.priority.to_string(),
         job.reason.clone().unwrap_or_default(),
     ]
 }
 
-fn unconfirmed_row(job: UnconfirmedJob) -> [String; 8] {
-    [job.id, job.name, job.user, "unconfirmed".into(), "?".into(), "-".into(), "-".into(), job.reason]
+fn unconfirmed_row(job: UnconfirmedJob) -> [String; 9] {
+    [
+        job.id,
+        job.name,
+        job.user,
+        "unconfirmed".into(),
+        "?".into(),
+        "-".into(),
+        "-".into(),
+        "-".into(),
+        job.reason,
+    ]
 }

@@ -21,7 +21,7 @@ struct Status {
 }
 
 pub async fn run(target: Target, output: Output) -> Outcome {
-    let session = target.pool.connect().await?;
+    let session = target.connect().await?;
     // The state matters most when things are broken, so it does not wait for the report.
     let hasty = session.client.with_timeout(Duration::ZERO);
     let (job, mut report) = tokio::join!(session.client.status(&target.job), hasty.report(&target.job));

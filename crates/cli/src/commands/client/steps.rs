@@ -1,5 +1,9 @@
 //! `trimtab steps`: the record of each saved step.
 
+use std::collections::BTreeMap;
+
+use serde_json::json;
+use trimtab_pool::Scalars;
 use trimtab_pool::api::{JobState, StepRecord};
 
 use super::follow::{Feed, unfinished};
@@ -20,20 +24,31 @@ pub struct Args {
     /// Start at this step
     #[arg(long, value_name = "STEP", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     from: u64,
+    /// Print each step as the named numbers that TensorBoard, W&B and MLflow get
+    #[arg(long)]
+    scalars: bool,
 }
 
 pub async fn run(args: Args, output: Output) -> Outcome {
-    let session = args.target.pool.connect().await?;
+    let session = args.target.connect().await?;
     let job = session.client.status(&args.target.job).await.answered()?;
     // Nothing trains in a stopped cluster, so there is nothing to wait for.
     let follows = args.follow && !session.stopped;
     let mut feed = Feed::new(&session.client, &job, args.from - 1, follows);
-    if !output.json {
+    let mut scalars = args.scalars.then(Scalars::default);
+    if !output.json && !args.scalars {
         output.text(HEADING)?;
     }
     loop {
         let page = feed.next().await?;
-        page.steps.iter().try_for_each(|record| output.result(record, row(record)))?;
+        page.steps.iter().try_for_each(|record| match &mut scalars {
+            None => output.result(record, row(record)),
+            Some(scalars) => {
+                let scalars = BTreeMap::from_iter(scalars.of(record));
+                let line = json!({"step": record.step, "saved_at": record.saved_at, "scalars": scalars});
+                output.result(&line, &line)
+            }
+        })?;
         if !follows && feed.has_caught_up(&job) {
             return Ok(());
         }

@@ -67,7 +67,7 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     let session = args.pool.connect().await?;
     if args.dry_run {
         let estimate = session.client.estimate(&submission).await.answered()?;
-        return output.result(&estimate, describe(&estimate));
+        return output.result(&estimate, describe_estimate(&estimate));
     }
     let job = session.client.submit(submission).await.answered()?;
     let follow = args.pool.suggest(&format!("steps {} --follow", job.id));
@@ -84,7 +84,7 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     until_done(&session.client, &job, output).await
 }
 
-fn describe(estimate: &Estimate) -> String {
+pub fn describe_estimate(estimate: &Estimate) -> String {
     let needs = |HostNeeds { hosts, memory_bytes, disk_bytes }| {
         format!(
             "on {hosts} hosts, each needs {} of memory and {} of disk",

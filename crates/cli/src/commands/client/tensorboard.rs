@@ -27,7 +27,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, output: Output) -> Outcome {
-    let session = args.target.pool.connect().await?;
+    let session = args.target.connect().await?;
     let job = session.client.status(&args.target.job).await.answered()?;
     let path = args.out.join(tensorboard::file_path(&job));
     let created = path.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| File::create(&path));

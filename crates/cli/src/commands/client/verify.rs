@@ -7,7 +7,7 @@ use crate::output::Output;
 use trimtab_launcher::failure::{Failure, Outcome};
 
 pub async fn run(target: Target, output: Output) -> Outcome {
-    let session = target.pool.connect().await?;
+    let session = target.connect().await?;
     let found = session.client.verify(&target.job).await.answered()?;
     output.result(&found, describe(&found))?;
     match found.problems.first() {

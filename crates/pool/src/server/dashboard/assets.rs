@@ -19,6 +19,7 @@ const ASSETS: &[(&str, &str)] = &assets![
     "style.css",
     "api.js",
     "app.js",
+    "compare.js",
     "dom.js",
     "format.js",
     "job.js",

@@ -29,7 +29,7 @@ pub(super) struct TimelineQuery {
     from_step: Option<u64>,
     /// Default the newest saved step.
     to_step: Option<u64>,
-    /// The layer for the heat maps, from 0.
+    /// The layer for the heat maps, from 0. Past the last layer they are left out.
     layer: Option<usize>,
 }
 

@@ -53,6 +53,14 @@ pub struct Point {
     pub loss: f32,
     /// The newest held-out loss among them.
     pub heldout_loss: Option<f32>,
+    /// The same for each source.
+    pub heldout_by_source: BTreeMap<String, f32>,
+    /// The mean learning rate.
+    pub learning_rate: f32,
+    /// The mean norm of the gradient, before clipping.
+    pub gradient_norm: f32,
+    /// That norm in the worst step.
+    pub gradient_norm_peak: f32,
     /// Tokens per second, less the share dropped. Time spent on recoveries is included.
     pub goodput: Option<f32>,
     /// The mean share of assignments dropped.
@@ -125,6 +133,10 @@ struct Bucket {
     steps: u64,
     loss_sum: f64,
     heldout_loss: Option<f64>,
+    heldout_by_source: BTreeMap<String, f32>,
+    learning_rate_sum: f64,
+    gradient_norm_sum: f64,
+    gradient_norm_peak: f64,
     /// The tokens of the steps for which the time of the previous save is known.
     timed_tokens: f64,
     timed_seconds: f64,
@@ -224,6 +236,14 @@ impl Bucket {
             steps: 1,
             loss_sum: record.loss,
             heldout_loss: record.heldout_loss,
+            heldout_by_source: record
+                .heldout_by_source
+                .iter()
+                .map(|(name, &loss)| (name.clone(), loss as f32))
+                .collect(),
+            learning_rate_sum: record.learning_rate,
+            gradient_norm_sum: record.gradient_norm,
+            gradient_norm_peak: record.gradient_norm,
             timed_tokens: gap_seconds.map_or(0.0, |_| record.tokens as f64 * (1.0 - dropped_share)),
             timed_seconds: gap_seconds.unwrap_or(0.0),
             dropped_share_sum: dropped_share,
@@ -239,6 +259,10 @@ impl Bucket {
         self.steps += later.steps;
         self.loss_sum += later.loss_sum;
         self.heldout_loss = later.heldout_loss.or(self.heldout_loss);
+        self.heldout_by_source.extend(later.heldout_by_source);
+        self.learning_rate_sum += later.learning_rate_sum;
+        self.gradient_norm_sum += later.gradient_norm_sum;
+        self.gradient_norm_peak = self.gradient_norm_peak.max(later.gradient_norm_peak);
         self.timed_tokens += later.timed_tokens;
         self.timed_seconds += later.timed_seconds;
         self.dropped_share_sum += later.dropped_share_sum;
@@ -259,6 +283,10 @@ impl Bucket {
             last_step: first_step + self.steps - 1,
             loss: mean(self.loss_sum),
             heldout_loss: self.heldout_loss.map(|loss| loss as f32),
+            heldout_by_source: self.heldout_by_source.clone(),
+            learning_rate: mean(self.learning_rate_sum),
+            gradient_norm: mean(self.gradient_norm_sum),
+            gradient_norm_peak: self.gradient_norm_peak as f32,
             goodput: (self.timed_seconds > 0.0).then(|| (self.timed_tokens / self.timed_seconds) as f32),
             dropped_share: mean(self.dropped_share_sum),
             dropped_share_peak: self.dropped_share_peak as f32,
@@ -337,6 +365,7 @@ mod tests {
             record.layers[0].demand[301] = 30;
             if step == 77_777 {
                 record.layers[0].host_load.insert("a".into(), 150);
+                record.gradient_norm = 9.0;
             }
             summary.push(record);
         }
@@ -347,6 +376,7 @@ mod tests {
         for (point, column) in points.iter().zip(demand_percent) {
             let is_bad = (point.first_step..=point.last_step).contains(&77_777);
             assert_eq!((point.busiest_host, point.goodput), (if is_bad { 1.5 } else { 1.0 }, Some(50.0)));
+            assert_eq!(point.gradient_norm_peak, if is_bad { 9.0 } else { 0.0 });
             assert_eq!((column.len(), column[149], column[150]), (256, 100, 299));
         }
     }

@@ -1,0 +1,142 @@
+// Several jobs on the same axes, and the keys in which their job files differ.
+
+import { get } from "./api.js";
+import { badge, element, jobLink, show, table } from "./dom.js";
+import * as format from "./format.js";
+import { heldoutSources, linePlot, middle, swatch } from "./plots.js";
+
+/** One for each colour. */
+export const COMPARED_MAX = 8;
+/** No model has this layer, so the server leaves the heat maps out. */
+const NO_LAYER = 1 << 30;
+
+const PLOTS = [
+  { title: "Training loss", unit: format.shortLoss, value: (point) => point.loss },
+  { title: "Held-out loss", unit: format.shortLoss, value: (point) => point.heldout_loss, dots: true },
+  { title: "Gradient norm", unit: format.short, value: (point) => point.gradient_norm },
+  { title: "Learning rate", unit: format.rate, floor: 0, value: (point) => point.learning_rate },
+  {
+    title: "Dropped assignments",
+    unit: format.percent,
+    floor: 0,
+    ceiling: 0.001,
+    value: (point) => point.dropped_share,
+  },
+  { title: "Goodput", unit: format.compact, floor: 0, ceiling: 1, value: (point) => point.goodput },
+];
+
+const sourcePlot = (source) => ({
+  title: `Held-out loss on ${source}`,
+  unit: format.shortLoss,
+  value: (point) => point.heldout_by_source[source],
+  dots: true,
+});
+
+export const compareAddress = (ids) => `#/compare/${ids.map(encodeURIComponent).join(",")}`;
+
+export function comparePage(main, wake, ids) {
+  const runs = ids.slice(0, COMPARED_MAX).map((id) => ({ id, points: [], drawn: null }));
+  const [summary, grid, span] = [element("div.card"), element("div.plots"), element("span.muted")];
+  const showAll = element("button", { hidden: true, onclick: () => zoom(null) }, "Show all steps");
+  main.append(element("h1", "Compare"), summary, element("div.row", span, showAll), grid);
+  const plots = new Map();
+  let range = null;
+  function zoom(next) {
+    range = next;
+    wake();
+  }
+
+  function draw() {
+    const timeline = overlay(runs);
+    if (timeline.points.length === 0) return;
+    const sources = heldoutSources(runs.flatMap((run) => run.points));
+    for (const { value, dots, ...plot } of [...PLOTS, ...sources.map(sourcePlot)]) {
+      if (plots.has(plot.title)) continue;
+      const series = runs.map((run, index) => ({
+        label: label(run, runs),
+        dots,
+        value: ({ exact }) => exact[index] && value(exact[index]),
+        shown: ({ around }) => around[index] && value(around[index]),
+      }));
+      plots.set(plot.title, linePlot({ ...plot, series }, zoom));
+      grid.append(plots.get(plot.title).card);
+    }
+    plots.forEach((plot) => plot.draw(timeline));
+    showAll.hidden = !range;
+    const steps = [timeline.from_step, timeline.to_step].map(format.count).join("–");
+    show(span, `Saved steps ${steps}. Drag across a plot to zoom.`);
+  }
+
+  async function refresh() {
+    const haveMore = await Promise.all(runs.map((run) => update(run, range)));
+    show(summary, table(columns(runs), runs));
+    draw();
+    return haveMore.includes(true);
+  }
+  return { title: "Compare", refresh, close: () => plots.forEach((plot) => plot.close()) };
+}
+
+/** Fetches what is new of one job, and resolves to whether there is more to fetch. */
+async function update(run, range) {
+  run.job = await get(["jobs", run.id]);
+  run.keys ??= dottedKeys((await get(["jobs", run.id, "report"])).job_file);
+  const lastStep = Math.min(run.job.saved_step, range?.to_step ?? Infinity);
+  const wanted = JSON.stringify([range, lastStep]);
+  if (wanted === run.drawn) return false;
+  const hasSteps = lastStep >= (range?.from_step ?? 1);
+  const timeline = hasSteps && (await get(["jobs", run.id, "timeline"], { layer: NO_LAYER, ...range }));
+  const hasMore = hasSteps && timeline.to_step < lastStep;
+  Object.assign(run, { points: hasSteps ? timeline.points : [], drawn: hasMore ? null : wanted });
+  return hasMore;
+}
+
+/**
+ * One timeline with a point wherever any job has one. Longer jobs have wider points, so each holds for every job
+ * the point that is drawn `exact`ly there, if any, and the point `around` it, for the legend.
+ */
+function overlay(runs) {
+  const all = runs.flatMap((run) => run.points);
+  const points = [...new Map(all.map((point) => [middle(point), point]))]
+    .sort(([one], [other]) => one - other)
+    .map(([step, { first_step, last_step }]) => {
+      const around = runs.map((run) => run.points.find((point) => step < point.last_step + 0.5));
+      const exact = around.map((point) => (point && middle(point) === step ? point : null));
+      return { first_step, last_step, exact, around };
+    });
+  const from_step = Math.min(...all.map((point) => point.first_step));
+  return { from_step, to_step: Math.max(...all.map((point) => point.last_step)), points, recoveries: [] };
+}
+
+function label({ job }, runs) {
+  return runs.filter((run) => run.job.name === job.name).length > 1 ? `${job.name} ${job.id}` : job.name;
+}
+
+function columns(runs) {
+  const keys = new Set(runs.flatMap((run) => [...run.keys.keys()]));
+  const differs = (key) => key !== "name" && new Set(runs.map((run) => run.keys.get(key))).size > 1;
+  const column = (key) => [key, (run) => element("code", run.keys.get(key) ?? "–")];
+  return {
+    Job: (run) =>
+      element(
+        "span.legend",
+        element("span", swatch(runs.indexOf(run)), jobLink(run.job.id, label(run, runs))),
+      ),
+    State: ({ job }) => badge(job.state),
+    "Saved step": ({ job }) => format.count(job.saved_step),
+    ...Object.fromEntries([...keys].filter(differs).map(column)),
+  };
+}
+
+/** The server writes job files with one key on each line. Tables that repeat have their values joined. */
+function dottedKeys(jobFile) {
+  const keys = new Map();
+  let prefix = "";
+  for (const line of jobFile.split("\n")) {
+    const [heading, pair] = [line.match(/^\[+([^\]]+)\]+$/), line.match(/^(\S+) = (.*)$/)];
+    if (heading) prefix = `${heading[1]}.`;
+    if (!pair) continue;
+    const key = prefix + pair[1];
+    keys.set(key, keys.has(key) ? `${keys.get(key)}; ${pair[2]}` : pair[2]);
+  }
+  return keys;
+}

@@ -1,0 +1,227 @@
+//! Each job's log: the changes of its state, and every line that a leading server wrote about it.
+//!
+//! The newest lines of each job are one small record in the metadata store, so they outlive the server that wrote
+//! them. Invariants:
+//! - Nothing that trains or commits waits for the log, and no decision reads it. Lines may be lost with a server or
+//!   with the store.
+//! - A job's lines have rising numbers, so a follower sees each once.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt::{Debug, Write};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tracing::field::{Field, Visit};
+use tracing::{Level, Subscriber};
+use tracing_subscriber::filter::filter_fn;
+use tracing_subscriber::layer::{Context, Layer};
+use tracing_subscriber::registry::LookupSpan;
+use trimtab_checkpoint::JobId;
+use trimtab_coordinator::{JobState, JobView, Leader, LeaderError, Role};
+use trimtab_metastore::{MetaStore, MetaStoreError};
+
+use crate::api::LogLine;
+
+const KEY_PREFIX: &str = "logs/";
+const LINES_MAX: usize = 200;
+const LOG_BYTES_MAX: usize = 16 << 10;
+const MESSAGE_CHARS_MAX: usize = 2000;
+const PENDING_JOBS_MAX: usize = 4096;
+const WRITE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Lines that are not in the store yet. It is global because the process's log subscriber is.
+static PENDING: Mutex<BTreeMap<JobId, VecDeque<LogLine>>> = Mutex::new(BTreeMap::new());
+
+/// Collects the `tracing` events of level info or above that have a `job` field.
+pub fn collect_job_logs<S: Subscriber + for<'a> LookupSpan<'a>>() -> impl Layer<S> {
+    Collector.with_filter(filter_fn(|event| {
+        *event.level() <= Level::INFO && event.fields().field("job").is_some()
+    }))
+}
+
+struct Collector;
+
+impl<S: Subscriber> Layer<S> for Collector {
+    fn on_event(&self, event: &tracing::Event, _: Context<S>) {
+        let mut fields = Fields::default();
+        event.record(&mut fields);
+        if let Ok(job) = fields.job.parse() {
+            add_pending(job, [line(*event.metadata().level(), &(fields.message + &fields.others))]);
+        }
+    }
+}
+
+#[derive(Default)]
+struct Fields {
+    job: String,
+    message: String,
+    others: String,
+}
+
+impl Visit for Fields {
+    fn record_str(&mut self, field: &Field, value: &str) {
+        self.record_debug(field, &format_args!("{value}"));
+    }
+
+    fn record_debug(&mut self, field: &Field, value: &dyn Debug) {
+        let _ = match field.name() {
+            "job" => write!(self.job, "{value:?}"),
+            "message" => write!(self.message, "{value:?}"),
+            name => write!(self.others, " {name}={value:?}"),
+        };
+    }
+}
+
+fn line(level: Level, message: &str) -> LogLine {
+    let at = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
+    let (level, message) = (level.as_str().to_lowercase(), message.chars().take(MESSAGE_CHARS_MAX).collect());
+    LogLine { number: 0, at, level, message }
+}
+
+fn add_pending(job: JobId, lines: impl IntoIterator<Item = LogLine>) {
+    let mut pending = PENDING.lock();
+    if pending.len() < PENDING_JOBS_MAX || pending.contains_key(&job) {
+        let waiting = pending.entry(job).or_default();
+        waiting.extend(lines);
+        waiting.drain(..waiting.len().saturating_sub(LINES_MAX));
+    }
+}
+
+/// What the store holds for one job.
+#[derive(Default, Serialize, Deserialize)]
+struct Log {
+    /// Tells a job from a deleted one that had its id.
+    submitted_at: f64,
+    /// The [`state_key`] that was logged last.
+    state: String,
+    lines: VecDeque<LogLine>,
+}
+
+impl Log {
+    fn append(&mut self, mut line: LogLine) {
+        // A write that timed out may have happened, and its lines are offered again.
+        if self.lines.iter().any(|old| old.at == line.at && old.message == line.message) {
+            return;
+        }
+        // From the clock, so that numbers go on rising even if the store is lost.
+        line.number = self.lines.back().map_or(0, |last| last.number + 1).max((line.at * 1e6) as u64);
+        self.lines.push_back(line);
+        let bytes = |lines: &VecDeque<LogLine>| lines.iter().map(|line| line.message.len()).sum::<usize>();
+        while self.lines.len() > LINES_MAX || bytes(&self.lines) > LOG_BYTES_MAX {
+            self.lines.pop_front();
+        }
+    }
+}
+
+/// Without digits, so that a reason that counts down is logged once.
+fn state_key(view: &JobView) -> String {
+    let reason = view.reason.as_deref().unwrap_or_default().replace(|c: char| c.is_ascii_digit(), "");
+    format!("{} {reason}", view.state)
+}
+
+fn state_line(view: &JobView) -> LogLine {
+    let level = match view.state {
+        JobState::Failed => Level::ERROR,
+        JobState::Stalled => Level::WARN,
+        _ => Level::INFO,
+    };
+    let reason = view.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
+    line(level, &format!("{} at step {}{reason}", view.state, view.saved_step))
+}
+
+/// Reads and writes the logs in the store.
+pub(crate) struct JobLogs {
+    store: Arc<dyn MetaStore>,
+    /// Held from reading a record to writing it back.
+    writing: tokio::sync::Mutex<()>,
+}
+
+impl JobLogs {
+    pub fn new(store: Arc<dyn MetaStore>) -> Self {
+        Self { store, writing: tokio::sync::Mutex::default() }
+    }
+
+    /// Writes what is new about a job, and returns its whole log. Removes the log of a job that is deleted.
+    pub async fn update(&self, leader: &Leader, id: &JobId) -> Result<Vec<LogLine>, MetaStoreError> {
+        let _writing = self.writing.lock().await;
+        let (pending, view) = (PENDING.lock().get(id).cloned().unwrap_or_default(), leader.job(id));
+        let key = format!("{KEY_PREFIX}{id}");
+        let old = self.store.get(&key).await?;
+        let log = match view {
+            Ok(view) => Some(updated(old.as_deref(), &view, pending.iter().cloned())),
+            Err(LeaderError::NotFound(_)) => None,
+            Err(error) => return Err(MetaStoreError(error.to_string())),
+        };
+        let new = log.as_ref().map(|log| serde_json::to_vec(log).expect("plain data always encodes"));
+        if new != old && !self.store.swap(&key, old.as_deref(), new.as_deref()).await? {
+            return Err(MetaStoreError("another server wrote to the job's log meanwhile".into()));
+        }
+        PENDING.lock().retain(|job, waiting| {
+            waiting.retain(|line| job != id || !pending.contains(line));
+            !waiting.is_empty()
+        });
+        Ok(log.map(|log| log.lines.into()).unwrap_or_default())
+    }
+
+    /// While this server leads, writes new lines and changes of state as they come.
+    pub async fn keep_current(&self, role: watch::Receiver<Role>) {
+        // The state last written for each job that has not ended.
+        let mut written = BTreeMap::<JobId, String>::new();
+        loop {
+            tokio::time::sleep(WRITE_INTERVAL).await;
+            let Role::Leading(leader) = role.borrow().clone() else {
+                written.clear();
+                continue;
+            };
+            let mut due: BTreeMap<JobId, Option<String>> =
+                PENDING.lock().keys().map(|id| (id.clone(), None)).collect();
+            for view in leader.jobs().into_iter().filter(|view| view.is_current) {
+                let state = (!view.state.has_ended()).then(|| state_key(&view));
+                if written.get(&view.id) != state.as_ref() || due.contains_key(&view.id) {
+                    due.insert(view.id, state);
+                }
+            }
+            for (id, state) in due {
+                if self.update(&leader, &id).await.is_ok() {
+                    written.remove(&id);
+                    written.extend(state.map(|state| (id, state)));
+                }
+            }
+        }
+    }
+}
+
+fn updated(stored: Option<&[u8]>, view: &JobView, lines: impl Iterator<Item = LogLine>) -> Log {
+    let submitted_at = view.submission.submitted_at;
+    let stored = stored.and_then(|bytes| serde_json::from_slice::<Log>(bytes).ok());
+    let mut log = stored
+        .filter(|log| log.submitted_at == submitted_at)
+        .unwrap_or(Log { submitted_at, ..Log::default() });
+    lines.for_each(|line| log.append(line));
+    if view.is_current && log.state != state_key(view) {
+        log.state = state_key(view);
+        log.append(state_line(view));
+    }
+    log
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_log_is_bounded_takes_a_line_once_and_numbers_rise_when_the_clock_falls() {
+        let mut log = Log::default();
+        for index in 0..1000 {
+            let line = LogLine { at: f64::from(2000 - index), ..line(Level::INFO, &format!("{index:100}")) };
+            log.append(line.clone());
+            log.append(line);
+        }
+        let kept = Vec::from_iter(log.lines.iter().map(|line| line.message.trim().parse::<usize>().unwrap()));
+        assert_eq!(kept, Vec::from_iter(1000 - LOG_BYTES_MAX / 100..1000));
+        assert!(log.lines.iter().is_sorted_by(|earlier, later| earlier.number < later.number));
+    }
+}

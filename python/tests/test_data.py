@@ -1,0 +1,188 @@
+"""Prepared data against the libraries that its formats belong to: NumPy, transformers and lm-eval."""
+
+import json
+import math
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import pytest
+import torch
+from transformers import AutoModelForCausalLM, AutoTokenizer, PreTrainedTokenizerFast
+
+import trimtab
+from trimtab._program import run
+
+ROOT = Path(__file__).parents[2]
+MODEL = "model = { layers = 1, hidden = 16, heads = 2, seq_len = 32, experts = 4, expert_width = 8 }"
+# `[` and `]` become the generation tags, or nothing.
+CHATML = """{{ bos_token }}
+{% if tools %}
+    {% for tool in tools %}{{ tool | tojson }}{% endfor %}
+{% endif %}
+{% for message in messages %}
+<|im_start|>{{ message.role }}
+    {% if message.role == "assistant" %}
+[THINK{{ message.content.strip() }}<|im_end|>
+]
+    {% else %}
+{{ message.content | trim }}<|im_end|>
+    {% endif %}
+{% endfor %}
+{% if add_generation_prompt %}
+<|im_start|>assistant
+{% endif %}"""
+THINKS_IN_THE_LAST_TURN = "{{ '<think></think>' if loop.last }}"
+
+
+def chatml(tagged, think=""):
+    opening, closing = ("{% generation %}", "{% endgeneration %}") if tagged else ("", "{# #}")
+    return CHATML.replace("[", opening).replace("]", closing).replace("THINK", think)
+
+
+def conversations():
+    for n in range(60):
+        turns = [{"role": "system", "content": "Sé breve."}] * (n % 2)
+        for m in range(1 + n % 3):
+            turns += [
+                {"role": "user", "content": f"{n} + {m}?"},
+                {"role": "assistant", "content": f" 是 {n + m}"},
+            ]
+        yield turns
+
+
+def write_jsonl(path, records):
+    path.write_text("".join(json.dumps(record) + "\n" for record in records))
+    return path
+
+
+def train_and_export(folder, data, *settings):
+    (folder / "job.toml").write_text(
+        f"name = 'job'\nsteps = 3\ntokens_per_step = 256\n{MODEL}\ndata.path = '{data}'"
+    )
+    flags = [f"--set={setting}" for setting in settings]
+    records = run("run", folder / "job.toml", "--hosts=2", "--threads=1", f"--dir={folder}/run", *flags)
+    run("export", "job", folder / "model", f"--dir={folder}/run")
+    return records
+
+
+@pytest.fixture(scope="module")
+def tokenizer_file(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("tokenizer")
+    trimtab.prepare(folder, {"prose": ROOT / "CONTRIBUTING.md"}, vocab=400)
+    return folder / "tokenizer.json"
+
+
+@pytest.fixture
+def chat_tokenizer(tokenizer_file):
+    tokenizer = PreTrainedTokenizerFast(tokenizer_file=str(tokenizer_file))
+    tokenizer.add_special_tokens({"bos_token": "<s>", "eos_token": "<|im_end|>"})
+    tokenizer.add_tokens(["<|im_start|>"], special_tokens=True)
+    return tokenizer
+
+
+@pytest.mark.parametrize("dtype", ["<u2", "<i4", ">i8"])
+def test_numpy_arrays_are_taken_as_they_are(tmp_path, dtype):
+    tokens = np.random.default_rng(0).integers(50_000, size=(30, 20))
+    np.save(tmp_path / "0.npy", tokens[:10].astype(dtype))
+    np.save(tmp_path / "1.npy", tokens[10:].astype(dtype).ravel())
+    trimtab.prepare(tmp_path / "data", {"ids": tmp_path}, vocab=50_000)
+    assert np.array_equal(np.fromfile(tmp_path / "data/ids.tokens", "<u2"), tokens.ravel())
+
+
+@pytest.mark.parametrize(
+    ("array", "cut", "complaint"),
+    [
+        (np.arange(99), 1, "header says 792"),
+        (np.arange(99.0), 0, "not integers"),
+        (np.arange(99) - 1, 0, "holds the token -1"),
+        (np.zeros((9, 11), int).T, 0, "Fortran order"),
+    ],
+)
+def test_a_bad_array_is_named(tmp_path, array, cut, complaint):
+    np.save(tmp_path / "a.npy", array)
+    os.truncate(tmp_path / "a.npy", (tmp_path / "a.npy").stat().st_size - cut)
+    with pytest.raises(trimtab.BadInput, match=f"a.npy: .*{complaint}"):
+        trimtab.prepare(tmp_path / "data", {"ids": tmp_path / "a.npy"})
+
+
+@pytest.mark.parametrize(
+    ("tagged", "think", "kind"),
+    [
+        (True, "", "jsonl"),
+        (False, "", "jsonl"),
+        (False, THINKS_IN_THE_LAST_TURN, "jsonl"),
+        (False, "", "parquet"),
+    ],
+)
+def test_conversations_get_the_tokens_and_the_mask_that_transformers_gives(
+    tmp_path, chat_tokenizer, tagged, think, kind
+):
+    chat_tokenizer.chat_template = chatml(tagged, think)
+    chat_tokenizer.save_pretrained(tmp_path / "tokenizer")
+    tools = [{"name": "süm", "arguments": ["<a>", 1.5, None]}] if kind == "jsonl" else None
+    records = [{"messages": messages, "tools": tools} for messages in conversations()]
+    source = tmp_path / f"chat.{kind}"
+    write_jsonl(source, records) if kind == "jsonl" else pd.DataFrame(records).to_parquet(source)
+    trimtab.prepare(tmp_path / "data", {"chat": source}, tokenizer=tmp_path / "tokenizer")
+
+    options = {"tools": tools, "chat_template": chatml(True, think), "return_assistant_tokens_mask": True}
+    expected = [chat_tokenizer.apply_chat_template(messages, **options) for messages in conversations()]
+    tokens, mask = (np.concatenate([it[key] for it in expected]) for key in ("input_ids", "assistant_masks"))
+    # So few tokens are held out only at the end, and these are the first of the others.
+    job = {"steps": 1, "tokens_per_step": 2048, "model": {"seq_len": 64}}
+    batches = trimtab.Batches(job | {"data": {"path": str(tmp_path / "data"), "order": "sequential"}})
+    assert np.array_equal(batches.train(1).tokens[:, :-1].ravel(), tokens[:2048])
+    assert np.array_equal(batches.targets(1).ravel(), np.where(mask, tokens, -100)[1:2049])
+    assert 0.1 < mask.mean() < 0.5
+
+
+@pytest.mark.parametrize(
+    ("template", "complaint"),
+    [
+        ("{% if %}", "not valid Jinja"),
+        ("{{ raise_exception('roles must alternate') }}", "line 1 is refused .*roles must alternate"),
+        ("{{ messages | length }}{% for m in messages %}{{ m.content }}{% endfor %}", "line 1 .*generation"),
+    ],
+)
+def test_a_template_that_gives_no_clear_mask_is_refused(tmp_path, template, complaint):
+    source = write_jsonl(tmp_path / "chat.jsonl", ({"messages": it} for it in conversations()))
+    (tmp_path / "template.jinja").write_text(template)
+    with pytest.raises(trimtab.BadInput, match=complaint):
+        trimtab.prepare(tmp_path / "data", {"chat": source}, chat_template=tmp_path / "template.jinja")
+
+
+@pytest.mark.parametrize("vocab", [256, 400])
+def test_lm_eval_scores_an_export_with_no_extra_arguments(tmp_path, vocab):
+    data = trimtab.prepare(tmp_path / "data", {"prose": ROOT / "journal"}, vocab=vocab)
+    train_and_export(tmp_path, data["path"])
+    model = AutoModelForCausalLM.from_pretrained(tmp_path / "model")
+    tokenizer = AutoTokenizer.from_pretrained(tmp_path / "model")
+    assert len(tokenizer) == vocab and model.generation_config.eos_token_id == data["end_of_text"]
+    # Ā is also how a byte-level tokenizer spells the zero byte, which stands in where there is no such token.
+    text = "Ā step is saved.\n"
+    assert tokenizer.decode(tokenizer.encode(text), skip_special_tokens=True) == text
+
+    files = {"test": str(write_jsonl(tmp_path / "task.jsonl", [{"text": text}]))}
+    task = {"dataset_path": "json", "dataset_kwargs": {"data_files": files}, "test_split": "test"}
+    task |= {"doc_to_text": "text", "doc_to_target": "text"}
+    (tmp_path / "tasks").mkdir()
+    for name, keys in {
+        "score": {"output_type": "loglikelihood_rolling"},
+        "write": {"output_type": "generate_until", "generation_kwargs": {"until": ["."], "max_gen_toks": 4}},
+    }.items():
+        (tmp_path / f"tasks/{name}.yaml").write_text(json.dumps(task | keys | {"task": name}))
+    command = ["--model=hf", "--model_args=pretrained=model", "--tasks=tasks", "--output_path=scores"]
+    offline = os.environ | {"HF_HUB_OFFLINE": "1", "HF_HOME": str(tmp_path / "hf")}
+    subprocess.run(
+        [sys.executable, "-m", "lm_eval", *command, "--device=cpu"], cwd=tmp_path, env=offline, check=True
+    )
+
+    results = json.loads(next((tmp_path / "scores").rglob("results*.json")).read_text())["results"]
+    tokens = torch.tensor([[tokenizer.eos_token_id, *tokenizer.encode(text)]])
+    bits = model(tokens, labels=tokens).loss.item() * (tokens.numel() - 1) / math.log(2)
+    assert results["score"]["bits_per_byte,none"] == pytest.approx(bits / len(text.encode()), rel=1e-4)
+    assert "write" in results
