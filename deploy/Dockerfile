@@ -1,0 +1,25 @@
+# One image for hosts, servers, etcd members and clients. From the repository's root:
+#
+#   docker build -f deploy/Dockerfile -t trimtab .
+ARG BUILD_IMAGE=rust:1-bookworm
+ARG BASE_IMAGE=debian:bookworm-slim
+
+FROM ${BUILD_IMAGE} AS build
+RUN apt-get update && apt-get install -y --no-install-recommends python3-venv && rm -rf /var/lib/apt/lists/*
+WORKDIR /source
+COPY . .
+RUN deploy/build-wheel.sh /wheels
+
+FROM ${BASE_IMAGE}
+# Debian's etcd is the version that the tests use. tini is there because process 1 would ignore SIGTERM.
+RUN apt-get update \
+    && apt-get install -y --no-install-recommends ca-certificates etcd-client etcd-server python3-venv tini \
+    && rm -rf /var/lib/apt/lists/* \
+    && useradd --uid 10001 --create-home --home-dir /var/lib/trimtab trimtab
+ENV PATH=/opt/trimtab/bin:$PATH
+COPY --from=build /wheels /wheels
+RUN python3 -m venv /opt/trimtab && pip install --no-cache-dir --only-binary :all: /wheels/*.whl
+USER 10001
+WORKDIR /var/lib/trimtab
+ENTRYPOINT ["tini", "--", "trimtab"]
+CMD ["--help"]

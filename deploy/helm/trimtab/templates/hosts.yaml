@@ -1,0 +1,37 @@
+{{- $hosts := .Values.hosts }}
+{{ include "trimtab.statefulSet" (list . "host" $hosts) }}
+      containers:
+        - name: host
+          {{- include "trimtab.container" . | nindent 10 }}
+            - name: POD_IP
+              valueFrom: { fieldRef: { fieldPath: status.podIP } }
+            - name: NODE_NAME
+              valueFrom: { fieldRef: { fieldPath: spec.nodeName } }
+          args:
+            - host
+            - --id=$(POD_NAME)
+            - --dir=/var/lib/trimtab/host
+            - --servers={{ include "trimtab.pods" (list . "server" .Values.servers.replicas "%s.%s:7401") }}
+            # An address and not a name, since DNS may give a restarted pod's old one for a while.
+            - --listen=$(POD_IP):7402
+            - --rack=$(NODE_NAME)
+            - --threads={{ $hosts.cpus }}
+            {{- if .Values.encrypt }}
+            - --encrypt
+            {{- end }}
+            {{- range $hosts.extraArgs }}
+            - {{ quote . }}
+            {{- end }}
+          ports:
+            - { name: peers, containerPort: 7402 }
+          # No limit on processor time, since throttling would delay heartbeats too.
+          resources:
+            requests: { cpu: {{ quote $hosts.cpus }}, memory: {{ $hosts.memory }} }
+            limits: { memory: {{ $hosts.memory }} }
+          readinessProbe:
+            tcpSocket: { port: peers }
+          livenessProbe:
+            tcpSocket: { port: peers }
+            timeoutSeconds: 5
+            failureThreshold: 6
+      {{- include "trimtab.volumes" (list . (list "secret") true) | nindent 6 }}

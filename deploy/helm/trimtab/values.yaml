@@ -1,0 +1,75 @@
+# docs/deployment.md explains these.
+
+image:
+  # Required: where you pushed the image of deploy/Dockerfile.
+  repository: ""
+  # The chart's appVersion if empty.
+  tag: ""
+  pullPolicy: IfNotPresent
+  pullSecrets: []
+
+hosts:
+  # Raise it, or use `kubectl scale`, to grow the pool. Drain hosts before lowering it.
+  replicas: 4
+  # Each host requests this many cores, and trains on as many threads.
+  cpus: 8
+  memory: 32Gi
+  # For checkpoints, and for the cache of data on S3.
+  storage: 200Gi
+  storageClassName: ""
+  # `required` puts at most one host on a node. Copies of a checkpoint go to different nodes either way.
+  antiAffinity: preferred
+  extraArgs: []
+  nodeSelector: {}
+  tolerations: []
+
+servers:
+  replicas: 2
+  resources:
+    requests: { cpu: "1", memory: 4Gi }
+    limits: { memory: 4Gi }
+  antiAffinity: required
+  extraArgs: []
+  nodeSelector: {}
+  tolerations: []
+
+etcd:
+  # 1, 3 or 5. It cannot be changed after the first install.
+  replicas: 3
+  resources:
+    requests: { cpu: 500m, memory: 1Gi }
+  storage: 8Gi
+  storageClassName: ""
+  antiAffinity: required
+  nodeSelector: {}
+  tolerations: []
+
+data:
+  # The s3://BUCKET/PREFIX addresses under which jobs may read.
+  s3Roots: []
+  # A ReadWriteMany or ReadOnlyMany claim, which is mounted at /data and under which jobs may read too.
+  existingClaim: ""
+
+s3:
+  # A Secret whose keys are AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_REGION, AWS_ENDPOINT_URL and so on.
+  existingSecret: ""
+
+# An s3://BUCKET/PREFIX to which kept and last steps are copied.
+archive: ""
+
+# Whether to encrypt the connections of hosts. The API and etcd always use TLS.
+encrypt: false
+
+# A Secret with `secret`, `token`, `ca.crt`, `tls.crt` and `tls.key`. If empty, the first install makes one.
+# Tools that only render the chart, such as Argo CD, cannot read that one back, and need this.
+existingSecret: ""
+
+service:
+  type: ClusterIP
+  annotations: {}
+  # More names for the certificate that the first install makes, such as that of a load balancer.
+  extraNames: []
+
+# For credentials that come with a pod's identity.
+serviceAccountName: ""
+clusterDomain: cluster.local
