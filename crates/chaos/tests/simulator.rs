@@ -57,6 +57,11 @@ fn faulty_memory_and_arithmetic_change_no_step_whatever_else_fails() {
 }
 
 #[test]
+fn jobs_get_round_dead_links_whatever_else_fails() {
+    assert_all_pass(0..40u64, Scenario::with_dead_links);
+}
+
+#[test]
 fn a_seed_replays_exactly_with_other_data_folders_and_neighbours() {
     let other = Simulator::new().unwrap();
     let hashes: Vec<u64> = (0..6).map(|seed| run(seed).trace_hash).collect();

@@ -4,17 +4,18 @@ use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use trimtab_chaos::history::Step;
-use trimtab_chaos::nemesis::{Blow, Node, Testbed};
+use trimtab_chaos::nemesis::{Blow, Node, Order, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 
 const HOSTS: usize = 16;
 
 static SIMULATOR: LazyLock<Simulator> = LazyLock::new(|| Simulator::new().unwrap());
 
-/// Runs `script` on a calm cluster once `ada`'s job trains on the `hosts_wanted` that it asks for.
+/// Runs `script` on a calm cluster once `ada`'s job trains on all its hosts.
 fn on_a_running_job(hosts_wanted: usize, settings: &[&str], script: impl FnOnce(&mut Scripted<'_>)) {
     let mut scenario = Scenario { hosts_wanted, ..Scenario::clean(0) };
-    (scenario.layout.host_count, scenario.layout.copies, scenario.weather.phase_ms_max) = (HOSTS, 2, 100);
+    (scenario.layout.host_count, scenario.layout.copies, scenario.weather.phase_ms_max) =
+        (hosts_wanted, 2, 100);
     scenario.layout.racks = 2;
     SIMULATOR.run_script(1, &scenario, settings, |cluster| {
         await_a_step_on(cluster, hosts_wanted);
@@ -102,6 +103,23 @@ fn links_that_die_in_mid_job_stall_it_once() {
 
         cluster.mend(&dead_links);
         await_a_step_on(cluster, HOSTS);
+    });
+}
+
+/// Hosts that have had no link lately give each other longer to connect, and the longer the larger the job.
+#[test]
+fn a_link_that_died_while_idle_costs_no_more_than_one_in_use() {
+    on_a_running_job(80, &["tokens_per_step=2048"], |cluster| {
+        await_a_step_on(cluster, 80);
+        assert!(cluster.order(Order::Pause, 5000));
+        cluster.cut(&between(&[1], &Vec::from_iter(2..70)));
+        cluster.wait(20_000);
+
+        let resumed_s = cluster.now_s();
+        assert!(cluster.order(Order::Resume, 5000));
+        await_a_step_on(cluster, 79);
+        let stall_s = newest(cluster).saved_at - resumed_s;
+        assert!(stall_s <= 15.0, "{stall_s}");
     });
 }
 

@@ -46,6 +46,10 @@ pub enum Fault {
     LinkCutOneWay,
     /// A host cannot send to the leading server, or the reverse, and nothing else is cut.
     LeaderLinkCutOneWay,
+    /// A host is cut off, and comes back unable to reach two others.
+    HostReturnsWithDeadLinks,
+    /// Three links between healthy hosts die at once.
+    SeveralLinksCut,
     /// One member of the store is killed.
     StoreMemberKilled,
     /// One member of the store comes back with an empty disk.
@@ -136,6 +140,9 @@ impl Fault {
         Self::HostDrained,
     ];
 
+    /// Faults that need more hosts than [`Self::ALL`] does, and so have scenarios of their own.
+    pub const DEAD_LINKS: [Self; 2] = [Self::HostReturnsWithDeadLinks, Self::SeveralLinksCut];
+
     /// Whether a cluster with this one fault must go on saving steps before it is undone.
     pub fn is_survivable(self) -> bool {
         use Fault::*;
@@ -208,6 +215,8 @@ impl<T: Testbed> Nemesis<'_, T> {
                 Some(self.cut(both_ways(side, other)))
             }
             Fault::LinkCutOneWay => Some(self.cut(vec![(host, hosts[1])])),
+            Fault::HostReturnsWithDeadLinks => Some(self.return_with_dead_links(&hosts)),
+            Fault::SeveralLinksCut => self.cut_several_links(&hosts),
             Fault::LeaderLinkCutOneWay => {
                 let pair = self.rng.pick(&[(host, leader), (leader, host)]);
                 Some(self.cut(vec![pair]))

@@ -6,6 +6,7 @@
 mod copies;
 mod disks;
 mod fault;
+mod links;
 mod store;
 mod testbed;
 mod witness;

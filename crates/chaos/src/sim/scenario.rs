@@ -97,6 +97,17 @@ impl Scenario {
         if seed < FIRST_GALE { scenario } else { scenario.into_gale(&mut Rng::new(seed, "gale")) }
     }
 
+    /// The scenario of `seed` on three more hosts, with dead links before and among its faults.
+    pub fn with_dead_links(seed: u64) -> Self {
+        let (mut scenario, rng) = (Self::of(seed), &mut Rng::new(seed, "links"));
+        scenario.layout.host_count += 3;
+        scenario.hosts_wanted += 3;
+        for place in [0, 1 + rng.index(scenario.faults.len())] {
+            scenario.faults.insert(place, rng.pick(&Fault::DEAD_LINKS));
+        }
+        scenario
+    }
+
     /// Three times the faults, on more hosts, against a job slow enough to be under way through them all.
     fn into_gale(mut self, rng: &mut Rng) -> Self {
         let more = rng.index(4);

@@ -71,7 +71,12 @@ pub(crate) async fn drive(term: Arc<Term>, job: JobId) -> Result<(), Deposed> {
             Ok(mut generation) => {
                 // The hosts are at work meanwhile.
                 register_sync::announce_run(&term, &job, generation.manifest_holders.clone()).await?;
-                let ending = driver.watch(&mut generation).await?;
+                let members = generation.members.clone();
+                let ending = tokio::select! {
+                    biased;
+                    ending = driver.watch(&mut generation) => ending?,
+                    never = links::probe_when_overdue(&term, &job, &members) => match never {},
+                };
                 generation.dismiss(&term);
                 ending
             }

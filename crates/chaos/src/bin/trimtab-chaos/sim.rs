@@ -21,6 +21,9 @@ pub struct Args {
     /// Also flip bits in memory, and make a host compute wrongly
     #[arg(long)]
     faulty_hardware: bool,
+    /// Also cut several links between hosts, in a larger cluster
+    #[arg(long, conflicts_with = "faulty_hardware")]
+    dead_links: bool,
     /// Print what happens, as in `info` or `debug,phase=off,disk=trace`
     #[arg(long, default_value = "off")]
     log: Targets,
@@ -29,7 +32,11 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (simulator, began) = (Simulator::new()?, Instant::now());
     let play = |seed| {
-        let scenario = if args.faulty_hardware { Scenario::with_faulty_hardware } else { Scenario::of };
+        let scenario = match (args.faulty_hardware, args.dead_links) {
+            (true, _) => Scenario::with_faulty_hardware,
+            (_, true) => Scenario::with_dead_links,
+            _ => Scenario::of,
+        };
         let outcome = simulator.run_scenario(seed, &scenario(seed), &args.log);
         outcome.violations.iter().for_each(|violation| println!("seed {seed}: {violation}"));
         outcome

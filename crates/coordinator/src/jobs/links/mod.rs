@@ -1,7 +1,7 @@
 //! Keeping jobs off links between hosts that do not work.
 //!
 //! Any two hosts of a job may have to talk, so the leader has hosts probe each other on three occasions: before hosts
-//! join a job that can run without them, after a job has met a dead link, and while a host is left out for one.
+//! join a job that can run without them, when a job has met a dead link or its step is overdue, and while a host is left out for one.
 //!
 //! Invariants:
 //! - A job that can go on is never stopped for a host that has not been seen to reach all its other hosts.
@@ -10,14 +10,16 @@
 //! - A wrong result costs time and nothing else. Results end with the term, and the next leader probes for itself.
 
 mod cover;
+mod investigation;
 mod sweep;
 
-use std::{cmp::Reverse, collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use trimtab_checkpoint::{HostId, JobId};
 
+pub(super) use self::investigation::{Investigation, probe_when_overdue};
 use self::{
     cover::{Cover, DeadLinks},
     sweep::{Sweep, Timeout},
@@ -26,10 +28,6 @@ use crate::election::store::Deposed;
 use crate::jobs::schedule::reschedule;
 use crate::term::{State, Term};
 
-/// A link can pass every probe and still fail in use. Finding that out again costs every host of the job a whole
-/// timeout, and doing without one host costs only its share. So the larger the job, the longer the wait.
-const PENALTY_PER_HOST: Duration = Duration::from_secs(2);
-const PENALTY_MIN: Duration = Duration::from_secs(20);
 const RECHECK_PAUSE: Duration = Duration::from_secs(2);
 /// Bounds the cost of rechecking. Once these work, any others are found before the host joins a running job.
 const DEAD_LINKS_KEPT_PER_HOST: usize = 8;
@@ -81,55 +79,6 @@ pub(super) async fn verify_joining(term: Arc<Term>, job: JobId) -> Result<(), De
     reschedule(&term);
     term.announce();
     Ok(())
-}
-
-/// What a job's driver remembers from one investigation to the next, until a step is saved.
-#[derive(Default)]
-pub(super) struct Investigation {
-    was_inconclusive: bool,
-}
-
-impl Investigation {
-    /// After some links have ended a generation, probes every pair of its `hosts` and leaves out enough of them that no
-    /// dead link remains. The first failure closes all other links, so `reported` is rarely complete.
-    pub async fn run(&mut self, term: &Term, hosts: &[HostId], reported: &[(HostId, HostId)]) {
-        let ends = reported.iter().flat_map(|(reporter, peer)| [reporter, peer]);
-        let hosts: Vec<HostId> =
-            hosts.iter().chain(ends).collect::<BTreeSet<_>>().into_iter().cloned().collect();
-        let sweep = Sweep::of(term, &hosts, &[]);
-        let timeout = if self.was_inconclusive { Timeout::Long } else { Timeout::Short };
-        let found = sweep.run(term, timeout).await;
-
-        // The ends of a link take turns at being left out, in case the fault is one that probes cannot see.
-        let offences: Vec<u32> = {
-            let state = term.state.lock();
-            let of = |host| state.hosts.get(sweep.id(host)).map_or(0, |host| host.backoff.offences());
-            (0..sweep.host_count()).map(of).collect()
-        };
-        let reported: Vec<(usize, usize)> = reported
-            .iter()
-            .filter_map(|(reporter, peer)| sweep.index(reporter).zip(sweep.index(peer)))
-            .collect();
-        let with_reported = |mut dead: DeadLinks| {
-            dead.extend(reported.iter().copied());
-            dead.cover(|host| Some(Reverse(offences[host])))
-        };
-        let mut cover = with_reported(found);
-        self.was_inconclusive = timeout == Timeout::Short && is_implausible(&cover, &sweep);
-        if self.was_inconclusive {
-            cover = with_reported(DeadLinks::default());
-        }
-
-        let (state, now) = (&mut *term.state.lock(), Instant::now());
-        let penalty = PENALTY_PER_HOST.saturating_mul(hosts.len() as u32).max(PENALTY_MIN);
-        for (&host, peers) in &cover {
-            let was_reported = reported.iter().any(|&(reporter, peer)| host == reporter || host == peer);
-            if let Some(entry) = state.hosts.get_mut(sweep.id(host)).filter(|_| was_reported) {
-                entry.backoff.set_aside(now, penalty, format!("its link with {} failed", sweep.id(peers[0])));
-            }
-        }
-        leave_out(state, &sweep, &cover);
-    }
 }
 
 fn leave_out(state: &mut State, sweep: &Sweep, cover: &Cover) {
