@@ -15,6 +15,7 @@ use crate::term::job::{Copies, JobEntry};
 
 const NOT_KNOWN_CURRENT: &str = "the hosts that could confirm its saved step are away, and it may have saved more; bring them \
                          back, or forget those that are gone for good";
+const NAMED_PEERS_MAX: usize = 4;
 
 /// Where a job stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema, strum::Display)]
@@ -190,8 +191,12 @@ pub(crate) fn host(id: &HostId, host: &HostEntry, quarantined_for: Option<String
     let doubt = host.backoff.doubt(now).map(|(until, why)| match &host.backoff.dead_links[..] {
         [] => format!("{why}; for {} s more", (until - now).as_secs()),
         peers => {
-            let peers: Vec<&str> = peers.iter().map(HostId::as_str).collect();
-            format!("{why} ({}); it is used again once it can", peers.join(", "))
+            let named: Vec<&str> = peers.iter().take(NAMED_PEERS_MAX).map(HostId::as_str).collect();
+            format!(
+                "{why} ({} in all, such as {}); it is used again once it can",
+                peers.len(),
+                named.join(", ")
+            )
         }
     });
     let state = match session {

@@ -17,7 +17,7 @@ use crate::jobs::blame::Verdict;
 use crate::jobs::ranks::in_rank_order;
 use crate::jobs::restore::{Restored, restore};
 use crate::jobs::schedule::offers;
-use crate::jobs::{records, recoveries};
+use crate::jobs::{links, records, recoveries};
 use crate::record::JobRecord;
 use crate::term::host::HostEntry;
 use crate::term::{State, Term};
@@ -132,6 +132,7 @@ impl Generation {
         let sessions: BTreeMap<HostId, u64> =
             involved.filter_map(|peer| Some((peer.id.clone(), session(state, &peer.id)?))).collect();
         let manifest_holders = assignments[0].copyset.iter().map(|peer| peer.id.clone()).collect();
+        let assignments = links::read_over_dead_links_last(state, assignments);
         // Room for one prepared step, and one fault from each host.
         let (reports, inbox) = mpsc::channel(members.len() + 1);
         for (member, assignment) in members.iter().zip(assignments) {

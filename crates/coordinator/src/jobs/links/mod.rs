@@ -17,7 +17,9 @@ use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration}
 
 use futures::future::join_all;
 use tokio::time::sleep;
+use trimtab_checkpoint::files::Peer;
 use trimtab_checkpoint::{HostId, JobId};
+use trimtab_protocol::Assignment;
 
 pub(super) use self::investigation::{Investigation, probe_when_overdue};
 use self::{
@@ -30,7 +32,7 @@ use crate::term::{State, Term};
 
 const RECHECK_PAUSE: Duration = Duration::from_secs(2);
 /// Bounds the cost of rechecking. Once these work, any others are found before the host joins a running job.
-const DEAD_LINKS_KEPT_PER_HOST: usize = 8;
+const LINKS_RECHECKED_PER_HOST: usize = 8;
 
 /// Whether a result would leave out so many hosts that slow probes are a likelier cause than dead links.
 fn is_implausible(cover: &Cover, sweep: &Sweep) -> bool {
@@ -90,9 +92,22 @@ fn leave_out(state: &mut State, sweep: &Sweep, cover: &Cover) {
         let Some(entry) = state.hosts.get_mut(sweep.id(host)) else { continue };
         let (count, first) = (peers.len(), sweep.id(peers[0]));
         tracing::warn!(host = %sweep.id(host), "set aside: it cannot reach {count} of the other hosts, such as {first}");
-        let kept = peers.iter().take(DEAD_LINKS_KEPT_PER_HOST);
-        entry.backoff.dead_links = kept.map(|&peer| sweep.id(peer).clone()).collect();
+        entry.backoff.dead_links = peers.iter().map(|&peer| sweep.id(peer).clone()).collect();
     }
+}
+
+/// A host that is left out still serves its files, and a reader that tries it over a dead link waits out a timeout.
+pub(super) fn read_over_dead_links_last(state: &State, mut assignments: Vec<Assignment>) -> Vec<Assignment> {
+    for Assignment { members, rank, sources, .. } in &mut assignments {
+        let is_cut_off = |holder: &Peer| {
+            state
+                .hosts
+                .get(&holder.id)
+                .is_some_and(|host| host.backoff.dead_links.contains(&members[*rank].id))
+        };
+        sources.iter_mut().for_each(|source| source.holders.sort_by_key(is_cut_off));
+    }
+    assignments
 }
 
 /// Probes the dead links for as long as they keep a host out.
@@ -109,7 +124,8 @@ pub(super) async fn recheck(term: &Term) -> Result<Infallible, Deposed> {
 }
 
 async fn recheck_host(term: &Term, id: &HostId, peers: &[HostId]) {
-    let sweep = Sweep::of(term, std::slice::from_ref(id), peers);
+    let sweep =
+        Sweep::of(term, std::slice::from_ref(id), &peers[..peers.len().min(LINKS_RECHECKED_PER_HOST)]);
     if sweep.index(id).is_some()
         && sweep.run(term, Timeout::Long).await.is_empty()
         && sweep.index(id).is_some()
