@@ -36,7 +36,7 @@ its owner's included; even is 25%. *Turns*: starts and stops of one of two jobs 
 - **The threshold on growth earned nothing, and was removed** (it is in `8804cc8`). The last row is what runs now.
 
 Priority orders only a user's own jobs. Anyone can write `priority = 1000000`, so across users it would undo fair share.
-Recent use is not stored: it halves every ten minutes anyway, and a new leader starts everyone level.
+Recent use was at first not stored, since it halves every ten minutes anyway. That let a restart end a user's turn: see [a-new-leader.md](a-new-leader.md).
 
 A round for 1,000 hosts and 5,000 jobs took 5.7 ms on a busy machine, with the model's own work.
 

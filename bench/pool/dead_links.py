@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """What dead links cost a job with short steps, on real host processes that each have a network namespace. Needs root.
 
-First some hosts are cut off, and return unable to reach two of the others. Then one link dies in mid-job.
+First eight hosts are cut off, and return unable to reach two of the others. Then one link dies in mid-job.
 A cut is a routing rule that drops packets, so that the sender hears nothing. Exits with 1 if a limit is passed.
 """
 

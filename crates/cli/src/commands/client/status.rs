@@ -63,7 +63,7 @@ fn lines(Status { job, report }: &Status) -> Vec<(&'static str, String)> {
             (
                 "faults",
                 format!(
-                    "{count} lately; the last cost {:.1} s before step {}: {}",
+                    "{count} lately; the last left {:.1} s between step {} and the one before: {}",
                     last.seconds, last.step, last.cause
                 ),
             )

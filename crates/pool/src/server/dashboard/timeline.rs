@@ -90,7 +90,7 @@ pub struct Interruption {
     pub left: Vec<String>,
     /// Hosts among them that are new.
     pub joined: Vec<String>,
-    /// What went wrong, if the server that leads now saw it happen.
+    /// What went wrong, for the latest recoveries.
     pub cause: Option<String>,
 }
 

@@ -1,0 +1,74 @@
+# Dead links between healthy hosts
+
+**The problem.** On 128 machines, 16 hosts came back from a partition with a few of their links still dead. The leader
+stopped a healthy job to add them, and the job saved nothing for 54 s, and later for 34 s. There were three causes.
+
+1. Starting a generation was the only test of a link, so every test stopped the job.
+2. The first failure closes all of a host's links, so each attempt found one or two of the dead ones. With so little
+   evidence, the healthy end was usually the one left out.
+3. The host came back after a fixed time, whether or not its links had healed.
+
+## What was built
+
+The leader asks hosts to *probe* each other: to open a fresh connection and complete the handshake
+([`probe.rs`](../crates/protocol/src/probe.rs), [`jobs/links/`](../crates/coordinator/src/jobs/links/mod.rs)).
+
+| When | Which pairs | What follows |
+|---|---|---|
+| Hosts are to join a job that can run without them | Each new host with every host of the job, while the job trains | New hosts that pass join; the others are left out |
+| A dead link has ended a generation, or a step is overdue | All pairs of the job | A greedy vertex cover of the dead links is left out |
+| A host is left out | Up to eight of its dead links, continually | It is offered again when they work |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Open the next generation's links beside the running one, then switch | It proves only the links of one placement, and only if the data path lists them in advance. Leaving a host out changes the placement, so it takes several rounds. Not built. |
+| Probe all pairs before every start | A job that is not running has nothing to protect, and on some networks opening many paths at once is itself slow ([real-machines.md](real-machines.md)). Not built. |
+| Probe each host once, when it joins the pool | The proof goes stale while the host is idle, and a new leader would have to probe every pair. Not built. |
+| After a failure, probe only from the two ends that were reported | It misses dead links elsewhere. Two machines of eight hosts each have 64 links between them, and this finds 15. Not built. |
+| **Probe on the three occasions above** | Built. It knows nothing of which pairs a job uses. |
+
+**Which end to leave out.** When eight returning hosts cannot reach two others, the smallest cover is the two. We leave out
+the eight all the same, since the two are known to work and removing them would restart the job. The exception is a result that would leave out
+more than a quarter of the hosts, even with a 10 s timeout in place of 3 s. Then one member that takes no new connections is the likelier cause.
+After a failure in mid-job there is no such history, and the hosts with the most dead links go.
+
+**Cost.** Probing 1,000 peers took 1.2 s and 0.23 CPU-seconds for both ends together, over loopback without encryption. That is
+each host's share when all pairs of 1,000 hosts are probed. The leader sends each host one list, as it does to start a generation.
+All pairs at that size have not been run.
+
+## Results
+
+`bench/pool/dead_links.py` runs 72 host processes, each in its own network namespace, and holds each fault for 180 s. Each figure is
+one run, on a machine so busy with other work that the median step varied from 0.2 to 0.9 s.
+
+| Longest waits for a saved step | `ea8e7e9` | Now |
+|---|---|---|
+| Eight hosts return, unable to reach two others | 20.3 s and 18.0 s; the two healthy hosts were left out | 1.4 s; the eight were left out |
+| One link dies in mid-job | 8.7 s | 11.7 s |
+
+So **a single dead link costs 3 s more than it did,** which is the time taken to look for others. In that run of `ea8e7e9` the host
+came back at a rank that did not need the link. In the simulator (`crates/chaos/tests/stalls.rs`, 16 hosts):
+
+| Waits of over 5 s | `ea8e7e9` | Now |
+|---|---|---|
+| Three hosts return unable to reach two others; the next 90 s | 14.0 and 25.0 s | none |
+| Six links die at once; the next 120 s | 14.1, 16.9, 8.6, 8.8 and 11.3 s | 10.5 s |
+
+## What the first version missed
+
+- **A link that died while idle.** Hosts give a peer that they have not talked to lately 6 s, and 6 s more for every 64 hosts, so a job
+  of 80 lost 18.5 s. The leader now also probes when a step is overdue, which brought that to 10.6 s. I had expected the hosts' own timeout to be
+  enough, since I had thought only of links in use.
+- **Restoring over a dead link.** When both holders of a shard were left out, a reader could try the one that it could not reach, and wait 6 s for each
+  batch of chunks. The worst of 600 seeds took 23.7 s to its second step, and 17.2 s once such holders were tried last.
+- **A race that was there before.** The change of timing made seed 24,747 fail: a rack was destroyed 1.9 s after the other rack had come back, while repair
+  was still copying a kept step to it. Repair had waited 0.7 s first, a pause meant for hosts that have just crashed. After an arrival it now waits
+  0.1 s. The window is shorter, and no repair can close it.
+
+## Limits
+
+- A probe is a handshake. A link that passes small packets and drops large ones is found only in use, and then its two ends take turns at being left out, as before.
+- A host that is left out is idle, even if another job would not need its dead links.
+- A new leader does not inherit the dead links. A running job is safe, since hosts are probed before they join it, but a job that starts may meet one, once.
