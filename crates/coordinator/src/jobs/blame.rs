@@ -1,15 +1,17 @@
-//! From what a generation's hosts reported, to who should sit the next one out.
+//! Decides, from the faults that a generation's hosts reported, whom to leave out and whether the job has failed.
+//! No I/O and no clock.
 //!
-//! A wrong verdict costs time and nothing else, so this only has to converge: whatever keeps generations
-//! from saving steps must end up blamed on somebody.
+//! A wrong verdict on a host only costs time. The rules therefore only have to converge: whatever keeps generations
+//! from saving steps must eventually be blamed on a host or on the job.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use trimtab_checkpoint::HostId;
-
 use trimtab_protocol::Fault;
 use trimtab_train::StepRecord;
 
+/// After this many failures that may be the job's own, with no step saved between them, the job fails.
+const REFUSALS_MAX: u32 = 8;
 const DISK_PENALTY: Duration = Duration::from_secs(5);
 /// One flipped bit or one crash says little about a host. The penalty doubles if it happens again.
 const MALFUNCTION_PENALTY: Duration = Duration::from_secs(5);
@@ -27,58 +29,92 @@ pub(crate) enum Verdict {
     Avoid { host: HostId, why: String },
 }
 
-/// Judges those of `faults` that name a culprit. Which end of a link is at fault is for [`super::links`] to find.
-pub(crate) fn judge(faults: &[(HostId, Fault)]) -> Vec<Verdict> {
-    let (mut verdicts, mut disks) = (Vec::new(), BTreeMap::new());
-    for (reporter, fault) in faults {
-        match fault {
-            Fault::Disk(host, why) => drop(disks.insert(host, why)),
-            Fault::Data(_) => {
-                verdicts.push(Verdict::Avoid { host: reporter.clone(), why: fault.to_string() })
-            }
-            Fault::Cut(_)
-            | Fault::Closed(_)
-            | Fault::Unreadable(_)
-            | Fault::Diverged { .. }
-            | Fault::Corrupt(..)
-            | Fault::WrongResult(..)
-            | Fault::Disputed { .. }
-            | Fault::Panicked
-            | Fault::Refused(_) => {}
-        }
-    }
-    verdicts.extend(disks.into_iter().map(|(host, why)| Verdict::SetAside {
-        host: host.clone(),
-        penalty: DISK_PENALTY,
-        why: why.clone(),
-    }));
-    verdicts
+/// The evidence against the job itself since its last saved step.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Suspicion {
+    /// The number of generations that ended with a fault which may be the job's own.
+    pub refusals: u32,
+    /// A step that diverged or was disputed, and the report. It is retried with every unit cross-checked.
+    pub unconfirmed: Option<(u64, String)>,
 }
 
-/// Sets aside those of a generation's `hosts` that crashed or had damaged memory, and one side of each dispute.
+#[derive(Debug)]
+pub(crate) struct Judgement {
+    pub verdicts: Vec<Verdict>,
+    /// The likeliest cause, in words for the job's owner.
+    pub cause: String,
+    pub is_fatal: bool,
+    pub suspicion: Suspicion,
+}
+
+/// Judges the `faults`, of which there is at least one, that ended a generation of `hosts` hosts.
 ///
-/// By their `offences`, the two sides take turns at being left out, so that each is compared with other hosts.
-pub(crate) fn malfunctions(
+/// `offences` says how often a host was set aside before. Which end of a failed link is at fault is not decided here,
+/// because that takes probes: see [`failed_links`].
+pub(crate) fn judge(
     faults: &[(HostId, Fault)],
     hosts: usize,
     offences: impl Fn(&HostId) -> u32,
-) -> Vec<Verdict> {
-    let panics = faults.iter().filter(|(_, fault)| *fault == Fault::Panicked).count();
-    let blamed = faults.iter().filter_map(|(reporter, fault)| match fault {
-        Fault::Corrupt(host, what) => Some((host, format!("{what} failed its checksum"))),
-        Fault::Disputed { hosts, .. } => {
-            Some((hosts.iter().min_by_key(|host| offences(host))?, fault.to_string()))
-        }
-        // A step that crashes on most hosts is the job's fault, and must not take them from other jobs.
-        Fault::Panicked if 2 * panics <= hosts => Some((reporter, fault.to_string())),
-        _ => None,
-    });
-    let set_aside = |(host, why): (&HostId, String)| Verdict::SetAside {
-        host: host.clone(),
-        penalty: MALFUNCTION_PENALTY,
-        why,
+    mut suspicion: Suspicion,
+) -> Judgement {
+    // One fault causes others, so the most specific report is taken as the cause.
+    let vagueness = |(_, fault): &&(HostId, Fault)| match fault {
+        Fault::Corrupt(..) => 0,
+        Fault::Disputed { .. } => 1,
+        Fault::Diverged { .. } => 2,
+        Fault::Closed(_) => 4,
+        _ => 3,
     };
-    BTreeMap::from_iter(blamed).into_iter().map(set_aside).collect()
+    let (host, fault) = faults.iter().min_by_key(vagueness).expect("a fault ended the generation");
+    let (mut cause, mut is_confirmed) = (format!("host {host} reports that {fault}"), false);
+    match fault {
+        // The retry is checked in full, because another sample might let the same error through.
+        Fault::Disputed { step, .. } => suspicion.unconfirmed = Some((*step, fault.to_string())),
+        // Training is deterministic, so a real divergence happens again in the same way, and a bit flip does not.
+        Fault::Diverged { step, why } => {
+            is_confirmed = suspicion.unconfirmed.replace((*step, why.clone())) == suspicion.unconfirmed;
+            cause.clone_from(why);
+        }
+        _ => {}
+    }
+    let may_be_the_job = matches!(
+        fault,
+        Fault::Refused(_) | Fault::Panicked | Fault::Diverged { .. } | Fault::Disputed { .. }
+    );
+    suspicion.refusals += u32::from(may_be_the_job);
+    let is_fatal = is_confirmed || suspicion.refusals >= REFUSALS_MAX;
+    Judgement { verdicts: verdicts(faults, hosts, offences), cause, is_fatal, suspicion }
+}
+
+/// The verdicts on the hosts that `faults` name, with at most one for each host and kind of fault.
+fn verdicts(faults: &[(HostId, Fault)], hosts: usize, offences: impl Fn(&HostId) -> u32) -> Vec<Verdict> {
+    let panics = faults.iter().filter(|(_, fault)| *fault == Fault::Panicked).count();
+    let (mut verdicts, mut disks, mut malfunctions) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
+    for (reporter, fault) in faults {
+        match fault {
+            Fault::Data(_) => {
+                verdicts.push(Verdict::Avoid { host: reporter.clone(), why: fault.to_string() })
+            }
+            Fault::Disk(host, why) => drop(disks.insert(host, why.clone())),
+            Fault::Corrupt(host, what) => {
+                drop(malfunctions.insert(host, format!("{what} failed its checksum")))
+            }
+            // The two sides take turns at being left out, so that each is compared with other hosts.
+            Fault::Disputed { hosts: [first, second], .. } => {
+                let host = if offences(first) <= offences(second) { first } else { second };
+                malfunctions.insert(host, fault.to_string());
+            }
+            // A step that crashes on most hosts is the job's fault, and must not take them from other jobs.
+            Fault::Panicked if 2 * panics <= hosts => drop(malfunctions.insert(reporter, fault.to_string())),
+            _ => {}
+        }
+    }
+    for (blamed, penalty) in [(disks, DISK_PENALTY), (malfunctions, MALFUNCTION_PENALTY)] {
+        let set_aside =
+            |(host, why): (&HostId, String)| Verdict::SetAside { host: host.clone(), penalty, why };
+        verdicts.extend(blamed.into_iter().map(set_aside));
+    }
+    verdicts
 }
 
 /// The links that `faults` complain of, given in the order in which they were reported.
@@ -118,9 +154,47 @@ mod tests {
     #[test]
     fn a_crash_is_blamed_on_its_host_unless_most_hosts_crash() {
         let faults = ["a", "b", "c"].map(|host| (id(host), Fault::Panicked));
-        let verdicts = malfunctions(&faults[..1], 4, |_| 0);
-        assert!(matches!(&verdicts[..], [Verdict::SetAside { host, .. }] if *host == id("a")));
-        assert_eq!(malfunctions(&faults, 4, |_| 0), []);
+        let found = verdicts(&faults[..1], 4, |_| 0);
+        assert!(matches!(&found[..], [Verdict::SetAside { host, .. }] if *host == id("a")));
+        assert_eq!(verdicts(&faults, 4, |_| 0), []);
+    }
+
+    /// Whether the job has failed after each of `faults`, which each end one generation.
+    fn fatal_after(faults: impl IntoIterator<Item = Fault>) -> Vec<bool> {
+        let next = |suspicion: &mut Suspicion, fault| {
+            let faults = [(id("b"), Fault::Closed(id("a"))), (id("a"), fault)];
+            let judgement = judge(&faults, 4, |_| 0, suspicion.clone());
+            *suspicion = judgement.suspicion;
+            Some(judgement.is_fatal)
+        };
+        faults.into_iter().scan(Suspicion::default(), next).collect()
+    }
+
+    #[test]
+    fn a_divergence_fails_the_job_only_when_it_repeats_exactly() {
+        let reports = [(7, "loss"), (7, "router"), (8, "router"), (8, "router")];
+        let faults = reports.map(|(step, why)| Fault::Diverged { step, why: why.into() });
+        assert_eq!(fatal_after(faults), [false, false, false, true]);
+    }
+
+    #[test]
+    fn refusals_fail_the_job_in_the_end_and_the_faults_of_hosts_never_do() {
+        let first_fatal = |fault: Fault| fatal_after(vec![fault; 20]).iter().position(|&is_fatal| is_fatal);
+        assert_eq!(first_fatal(Fault::Refused(String::new())), Some(7));
+        assert_eq!(first_fatal(Fault::Disk(id("a"), String::new())), None);
+        assert_eq!(first_fatal(Fault::Corrupt(id("a"), String::new())), None);
+    }
+
+    #[test]
+    fn the_sides_of_a_dispute_take_turns() {
+        let faults = [(id("c"), Fault::Disputed { step: 3, hosts: [id("a"), id("b")], what: String::new() })];
+        for (offender, blamed) in [("a", "b"), ("b", "a")] {
+            let judgement = judge(&faults, 4, |host| u32::from(*host == id(offender)), Suspicion::default());
+            assert!(
+                matches!(&judgement.verdicts[..], [Verdict::SetAside { host, .. }] if *host == id(blamed))
+            );
+            assert_eq!(judgement.suspicion.unconfirmed.map(|(step, _)| step), Some(3));
+        }
     }
 
     #[test]

@@ -13,6 +13,7 @@ use trimtab_protocol::{CommitAck, Fault, Order, Report};
 use trimtab_train::StepRecord;
 
 use crate::election::store::Deposed;
+use crate::jobs::blame::Suspicion;
 use crate::jobs::generation::{Ending, Generation};
 use crate::jobs::links::Investigation;
 use crate::jobs::schedule::reschedule;
@@ -28,8 +29,6 @@ const RETRY_FIRST: Duration = Duration::from_millis(25);
 const RETRY_MAX: Duration = Duration::from_secs(2);
 /// A job is called stalled once this many generations in a row have failed without saving a step.
 const STALLED_AFTER_GENERATIONS: u32 = 3;
-/// A step that fails its checks this often is no accident, and the job fails.
-const REFUSALS_MAX: u32 = 8;
 /// Speeds are noisy while a generation warms up.
 const SPEED_SETTLES_AFTER: Duration = Duration::from_secs(20);
 const RECENT_RECORDS: usize = 128;
@@ -253,40 +252,17 @@ impl Driver {
         Ok((format!("host {culprit} computed {what} wrongly, and was quarantined"), false))
     }
 
-    /// The likeliest cause, and whether it is the end of the job.
+    /// Carries out the judgement on `faults`. Returns the likeliest cause, and whether it is the end of the job.
     fn judge(&mut self, faults: &[(HostId, Fault)]) -> (String, bool) {
         let state = &mut *self.term.state.lock();
+        let live = &state.jobs[&self.job].live;
+        let before = Suspicion { refusals: self.refusals, unconfirmed: live.unconfirmed.clone() };
         let offences = |id: &HostId| state.hosts.get(id).map_or(0, |host| host.backoff.offences());
-        let malfunctions = blame::malfunctions(faults, state.jobs[&self.job].live.grant.len(), offences);
-        for verdict in blame::judge(faults).into_iter().chain(malfunctions) {
-            state.apply(&self.job, verdict);
-        }
-        let weight = |(_, fault): &&(HostId, Fault)| match fault {
-            Fault::Corrupt(..) => 0,
-            Fault::Disputed { .. } => 1,
-            Fault::Diverged { .. } => 2,
-            Fault::Closed(_) => 4,
-            _ => 3,
-        };
-        let (host, fault) = faults.iter().min_by_key(weight).expect("a report opened the window");
-        let may_be_the_job = matches!(
-            fault,
-            Fault::Refused(_) | Fault::Panicked | Fault::Diverged { .. } | Fault::Disputed { .. }
-        );
-        self.refusals += u32::from(may_be_the_job);
-        if let Fault::Disputed { step, .. } = fault {
-            // Another sample might let the same error through.
-            state.job(&self.job).live.unconfirmed = Some((*step, fault.to_string()));
-        }
-        match fault {
-            Fault::Diverged { step, why } => {
-                let report = (*step, why.clone());
-                let is_confirmed =
-                    state.job(&self.job).live.unconfirmed.replace(report.clone()) == Some(report);
-                (why.clone(), is_confirmed || self.refusals >= REFUSALS_MAX)
-            }
-            _ => (format!("host {host} reports that {fault}"), self.refusals >= REFUSALS_MAX),
-        }
+        let judgement = blame::judge(faults, live.grant.len(), offences, before);
+        judgement.verdicts.into_iter().for_each(|verdict| state.apply(&self.job, verdict));
+        self.refusals = judgement.suspicion.refusals;
+        state.job(&self.job).live.unconfirmed = judgement.suspicion.unconfirmed;
+        (judgement.cause, judgement.is_fatal)
     }
 }
 
