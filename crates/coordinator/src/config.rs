@@ -8,10 +8,10 @@ use trimtab_protocol::Platform;
 
 use crate::policy::Policy;
 
-/// Everything that a server's coordinating half is made of.
+/// What a coordinator is built from.
 pub struct CoordinatorConfig {
-    /// Names this server. It must be unique, and the same after a restart, which then need not wait
-    /// for its own old lease.
+    /// Names this server. It must be unique and stay the same across restarts, so that a restarted server
+    /// need not wait for its own old lease to expire.
     pub server_id: String,
     /// Where this server's API listens, for the other servers to forward to.
     pub api_url: String,
@@ -19,7 +19,7 @@ pub struct CoordinatorConfig {
     pub nonce: u64,
     /// How many hosts to wait for, briefly, before the first decision; 0 if that is not known.
     pub expected_hosts: usize,
-    /// Whether jobs get hosts. Without, the pool only answers questions and repairs.
+    /// Whether jobs get hosts. If not, the pool only answers requests and repairs files.
     pub trains: bool,
     /// The memory that `verify` may use to recompute a step in this process.
     pub memory_bytes: u64,
@@ -27,8 +27,8 @@ pub struct CoordinatorConfig {
     pub store: Arc<dyn MetaStore>,
     /// The network and the pool's secret.
     pub endpoint: Endpoint,
-    /// Makes the scheduler, anew for each term.
+    /// Creates the scheduler for each new term.
     pub policy: Box<dyn Fn() -> Box<dyn Policy> + Send + Sync>,
-    /// Where it computes.
+    /// Its compute threads and clock.
     pub platform: Platform,
 }

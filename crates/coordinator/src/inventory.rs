@@ -1,7 +1,7 @@
-//! Asking every present host what it holds.
+//! A snapshot of which host holds which file, with the operations that read, copy and remove those files.
 //!
-//! This is the only source of locations. A host that does not answer is left out, so an inventory may
-//! undercount copies, and never counts one that the disk did not list.
+//! This is the only source of file locations. A host that does not answer is left out, so an inventory may
+//! count too few copies, but never counts one that the disk did not list.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -13,7 +13,7 @@ use trimtab_checkpoint::saved::{Site, repair_targets};
 use trimtab_checkpoint::{HostId, JobId};
 
 const TIMEOUT: Duration = Duration::from_secs(8);
-/// A host that is already in doubt must not hold up every recovery.
+/// The timeout for a host that is already in backoff, which must not delay every recovery.
 const TIMEOUT_IN_DOUBT: Duration = Duration::from_secs(2);
 
 pub(crate) struct HostInventory {
@@ -38,7 +38,7 @@ pub(crate) struct Holders {
 pub(crate) struct Inventory {
     /// The hosts that answered, sorted by id.
     pub hosts: Vec<HostInventory>,
-    /// The hosts that are present and did not.
+    /// The hosts that are connected but did not answer.
     pub unanswered: Vec<HostId>,
     pub jobs: BTreeMap<JobId, BTreeMap<FileId, Holders>>,
     client: FileClient,
@@ -105,7 +105,7 @@ impl Inventory {
         self.jobs.get(&file.job).and_then(|files| files.get(file)).cloned().unwrap_or_default()
     }
 
-    /// Where to read `file`, likeliest first.
+    /// The hosts from which `file` can be read, most reliable first.
     pub fn sources(&self, file: &FileId) -> Vec<Peer> {
         let Holders { mut intact, damaged } = self.holders(file);
         intact.sort_by_key(|&host| self.hosts[host].doubted);
@@ -116,13 +116,13 @@ impl Inventory {
         self.client.fetch(file, &self.sources(file)).await
     }
 
-    /// The intact copies of `file` on hosts that are staying.
+    /// The hosts that have an intact copy of `file` and are not draining.
     pub fn lasting_holders(&self, file: &FileId) -> Vec<usize> {
         self.holders(file).intact.into_iter().filter(|&host| !self.hosts[host].draining).collect()
     }
 
-    /// Brings `file` up to `copies` lasting copies as far as the hosts allow, mending damaged ones on
-    /// the way. It is copied between hosts unless its `content` is given. Returns its lasting holders.
+    /// Replicates `file` until `copies` hosts that are not draining have it, if possible, and replaces
+    /// damaged copies. It is copied from host to host unless its `content` is given. Returns those holders.
     pub async fn replicate(&self, file: &FileId, content: Option<&File>, copies: usize) -> Vec<usize> {
         let Holders { intact, damaged } = self.holders(file);
         let mut holders = self.lasting_holders(file);
@@ -146,7 +146,7 @@ impl Inventory {
             if targets.is_empty() && holders.len() < copies {
                 targets = repair_targets(&sites, &holders, open, copies);
             }
-            // When the sources are what fails, every target would.
+            // The attempts are limited, because if the sources are at fault then every target would fail.
             if targets.is_empty() || tried.len() > 2 * copies + 2 {
                 return holders;
             }
@@ -168,7 +168,7 @@ impl Inventory {
         matches!(outcome, Some(Ok(())))
     }
 
-    /// Removes `files` wherever they are. A failure only leaves work for the next time.
+    /// Removes `files` from every host. A failure is ignored, because the next repair pass tries again.
     pub async fn remove(&self, files: Vec<&FileId>) {
         self.remove_where(files, |_, _| true).await;
     }

@@ -33,7 +33,7 @@ pub struct Offer {
     pub domain: String,
     /// The memory that a job may use.
     pub memory_bytes: u64,
-    /// Its free disk space, once it has been surveyed.
+    /// Its free disk space at the last inventory.
     pub free_bytes: Option<u64>,
 }
 

@@ -1,10 +1,13 @@
-//! A job's record in the store.
+//! A job's record in the metadata store. Swapping this record is what commits a step.
 //!
 //! Invariants:
-//! - `generation` and the saved step never go down.
-//! - Every change is one compare-and-swap, and carries the writer's term, so that no two leaders ever
-//!   write the same value.
-//! - A change of desired state raises the generation: no step is committed after a pause or a cancel has returned.
+//! - The generation, the saved step and the submission's version never go down.
+//! - Every change is one compare-and-swap and includes the writer's term, so no two leaders ever write the
+//!   same value.
+//! - A change of desired state raises the generation, so no step is committed after a pause or a cancel has
+//!   returned.
+//!
+//! The `serde` renames keep the field names that earlier versions stored.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -13,7 +16,7 @@ use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_job::Job;
 
-/// What should become of a job.
+/// The state that a job should be in.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DesiredState {
     /// Train it to its last step.
@@ -28,7 +31,8 @@ pub enum DesiredState {
     Delete,
 }
 
-/// What was submitted. A copy lives on the hosts' disks too, from which a lost store is rebuilt.
+/// A submitted job, with its owner and its desired state. The hosts' disks hold copies, from which a lost
+/// metadata store is rebuilt.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Submission {
     /// Who owns the job.
@@ -37,7 +41,7 @@ pub struct Submission {
     pub job: Arc<Job>,
     /// Unix time in seconds.
     pub submitted_at: f64,
-    /// What should become of it.
+    /// The state that it should be in.
     #[serde(rename = "wish")]
     pub desired_state: DesiredState,
     /// Counts the changes of desired state.
@@ -48,8 +52,8 @@ pub struct Submission {
     pub stop_marker: Option<StopMarker>,
 }
 
-/// The end of a stopped job's record. A step may have been durable and not yet committed when the job was
-/// stopped, and without this a rebuilt store would take it for saved.
+/// The generation and saved step at which a job was stopped. A later step may have been durable but not
+/// committed at that moment, and without this marker a rebuilt store would adopt it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StopMarker {
     #[serde(rename = "epoch")]
@@ -135,7 +139,7 @@ impl JobRecord {
         Self { submission, generation, ..self.clone() }
     }
 
-    /// Takes up a submission from the disks, with all that it proves.
+    /// Replaces the submission with one from the disks, and moves forward to its stop marker.
     pub fn with_submission(mut self, submission: Submission) -> Self {
         if let Some(StopMarker { generation, saved }) = submission.stop_marker.clone() {
             self.generation = self.generation.max(generation);

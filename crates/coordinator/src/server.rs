@@ -1,4 +1,4 @@
-//! The life of one server: it stands for election, leads for a term, and stands again.
+//! The main loop of a server: it runs for election, leads for one term, and starts over.
 
 use std::sync::Arc;
 
@@ -32,7 +32,7 @@ pub enum Role {
     Leading(Leader),
 }
 
-/// Stands for election, and leads when it wins, until the future is dropped. Hosts call on `acceptor`.
+/// Runs for election and leads whenever it wins, until the future is dropped. Hosts connect to `acceptor`.
 pub async fn serve(config: CoordinatorConfig, mut acceptor: Acceptor, role: watch::Sender<Role>) {
     let (config, memory) = (Arc::new(config), Memory::default());
     for round in 0_u64.. {
@@ -61,7 +61,7 @@ pub async fn serve(config: CoordinatorConfig, mut acceptor: Acceptor, role: watc
     }
 }
 
-/// Leads until the store disagrees, or the future is dropped.
+/// Leads until the store differs from what this term expects, or the future is dropped.
 async fn lead(
     config: &Arc<CoordinatorConfig>,
     id: u128,
@@ -74,7 +74,7 @@ async fn lead(
     let _ends_with_this_future = term.over.clone().drop_guard();
 
     let work = async {
-        // A store that has gone back looks healthy until it is compared with the disks.
+        // A store that was rolled back looks healthy until it is compared with the disks.
         membership::await_hosts(&term).await;
         let imports = ImportLock::default();
         let mut repairer = Repairer::new(term.clone(), imports.clone());

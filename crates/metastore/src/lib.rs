@@ -1,10 +1,11 @@
-//! The metadata store: a few small values that the whole pool agrees on.
+//! The metadata store: a linearizable key-value store for the few small records that the whole pool must
+//! agree on. It holds the leader's lease, the list of hosts, the register and one record for each job.
 //!
-//! Invariants, on every implementation:
+//! Every implementation guarantees the following:
 //! - Calls are linearizable, and a swap that returned `true` survives a power cut.
-//! - A swap compares values, never revisions, so a store that was rolled back or rebuilt cannot make
-//!   an old state look like a new one.
-//! - Every call ends in bounded time. An error says nothing of whether a swap took effect.
+//! - A swap compares values and not etcd revisions, so a store that was rolled back or rebuilt cannot make an
+//!   old state look like a new one.
+//! - Every call returns in bounded time. After an error, a swap may or may not have taken effect.
 
 mod embedded;
 mod etcd;
@@ -35,7 +36,8 @@ pub trait MetaStore: Send + Sync + 'static {
     ) -> Result<bool, MetaStoreError>;
 }
 
-/// The store gave no answer. A swap that ends this way may have happened, or may yet: read to find out.
+/// The store did not answer. A swap that fails this way may have been applied, or may still be. Read the key
+/// to find out.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the metadata store gave no answer: {0}")]
 pub struct MetaStoreError(pub String);

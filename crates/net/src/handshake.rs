@@ -26,27 +26,27 @@ pub const PROTOCOL_VERSION: u32 = 5;
 
 const MAGIC: [u8; 8] = *b"trimtab\n";
 const GREETING_BYTES: usize = 45;
-/// Room for the longest purpose.
+/// The size of the purpose field, which fits the longest encoding.
 const PURPOSE_BYTES: usize = 48;
 const DIALLER: &str = "trimtab dialler's proof";
 const LISTENER: &str = "trimtab listener's proof";
 
-/// What a connection is for, so that one port serves everything.
+/// What a connection is for. It lets one port serve every protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
-    /// Between a host and the leading server.
+    /// Control messages between a host and the leader.
     Control,
     /// Requests for a host's files.
     Files,
-    /// A link of a mesh; hand it to `MeshListener::deliver`.
+    /// A link between two members of a mesh. Pass it to `MeshListener::deliver`.
     Mesh {
-        /// Which mesh.
+        /// The id of the mesh.
         id: u128,
         /// The dialler's rank.
         from: usize,
         /// The rank that the dialler means to reach.
         to: usize,
-        /// The dialler only shows that it is waiting, and hangs up.
+        /// If set, the dialler only signals that it is waiting for a link, and then disconnects.
         knock: bool,
     },
     /// A test of the path between two hosts, or the leader's request for such tests.
@@ -79,7 +79,7 @@ impl Greeting {
     }
 }
 
-/// One end's side of the handshake. The caller bounds the time.
+/// What one end needs to run the handshake. The caller is responsible for a timeout.
 pub(super) struct Credentials {
     secret: Secret,
     encrypt: bool,
@@ -117,7 +117,8 @@ impl Credentials {
     pub async fn admit(&self, mut stream: Box<dyn Stream>) -> Result<(Purpose, Connection), ConnectionError> {
         let theirs = Greeting::read(&mut stream).await?;
         let ours = Greeting::new(self.encrypt);
-        // Greet even another version, so that it too can say what is wrong.
+        // The greeting is sent even to a peer of another version, so that the peer can report the mismatch
+        // too.
         write(&mut stream, &ours.0).await?;
         theirs.check_version()?;
         if self.encrypt || theirs.wants_encryption() {
@@ -136,7 +137,7 @@ impl Credentials {
         Ok((purpose, Connection::new(stream)))
     }
 
-    /// A `blake3::Hash` compares in constant time.
+    /// Returns a `blake3::Hash`, because that type compares in constant time.
     fn proof(&self, role: &str, transcript: &[u8]) -> blake3::Hash {
         blake3::keyed_hash(&self.secret.derive(role), transcript)
     }

@@ -1,10 +1,11 @@
-//! Where copies go.
+//! Decides which hosts store the copies of a file.
 //!
 //! Invariants:
-//! - The copies of a file are on different hosts, and in as many failure domains as there are.
-//! - Hosts form few sets of partners. Data is lost only if a whole set is, so few sets means that few
-//!   combinations of failures lose any (Cidon et al., "Copysets", 2013).
-//! - Sets lie in blocks of members whose width is a power of two, so one member more or less changes few of them.
+//! - The copies of a file are on different hosts, and in as many failure domains as possible.
+//! - Hosts form few distinct copysets. Data is lost only if a whole copyset fails, so few combinations of
+//!   failures lose any (Cidon et al., "Copysets", 2013).
+//! - Copysets lie within blocks of ranks whose width is a power of two, so adding or removing a host changes
+//!   few of them.
 
 use std::collections::BTreeSet;
 
@@ -33,7 +34,8 @@ pub fn copysets(sites: &[Site<'_>], members: usize, copies: usize) -> Vec<Vec<us
         }
         let mut set = vec![founder];
         while set.len() < copies {
-            // Neighbours by name tend to share a switch or a rack, whether or not they say so.
+            // Hosts with adjacent names often share a switch or a rack, even if their failure domains do not
+            // say so.
             let far_away = (founder + set.len() * stride) % sites.len();
             let preference = |&site: &usize| {
                 let repeats_domain = set.iter().any(|&taken| sites[taken].domain == sites[site].domain);
@@ -55,10 +57,10 @@ pub fn copysets(sites: &[Site<'_>], members: usize, copies: usize) -> Vec<Vec<us
     sets
 }
 
-/// The sites that should get a file which `holders` have, for it to be safe again.
+/// Chooses the sites that should receive a file which `holders` have, to bring it back to enough copies.
 ///
-/// `writable` says which sites can take it. Sites are tried in turn from the first holder on, so
-/// that files which shared their hosts before a loss share them after it.
+/// `writable` says which sites can take it. Sites are tried in order from the first holder, so that files
+/// which shared their hosts before a loss share them after it.
 pub fn repair_targets(
     sites: &[Site<'_>],
     holders: &[usize],

@@ -1,6 +1,6 @@
-//! Taking in a job that was saved by another pool.
+//! Imports a job that another pool saved.
 //!
-//! Invariant: the job's record appears only once every file that its manifest names has all its copies.
+//! Invariant: the job's record is created only once every file that its manifest names has all its copies.
 
 use tokio::sync::OwnedRwLockReadGuard;
 use trimtab_checkpoint::JobId;
@@ -25,7 +25,8 @@ impl Leader {
     pub async fn begin_import(&self, id: &JobId) -> Result<Importing, LeaderError> {
         let importing = Importing(self.imports.clone().read_owned().await);
         self.check_may_change(id)?;
-        // Files that are there already may be later than the archive's, and the sweep could not tell them apart.
+        // Existing files may be newer than the archive's, and the sweep could not tell them from imported
+        // ones.
         if self.term.inventory(Some(id)).await.jobs.is_empty() {
             self.term.state.lock().register.imports.insert(id.clone());
         }
@@ -36,7 +37,7 @@ impl Leader {
     /// Stores one file of a job that [`Leader::import`] is about to add.
     pub async fn import_file(&self, file: &File, copies: usize) -> Result<(), LeaderError> {
         let mut inventory = self.term.present_hosts();
-        // Copies go to the first hosts that will do, so each file starts at a host of its own.
+        // Copies go to the first suitable hosts, so the list is rotated for each file to spread the load.
         let first =
             u16::from_le_bytes(*file.id().hash().as_bytes().first_chunk().expect("a hash has 32 bytes"));
         let first = usize::from(first) % inventory.hosts.len().max(1);

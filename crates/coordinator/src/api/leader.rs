@@ -1,8 +1,8 @@
-//! The handle through which the API reaches the leading server.
+//! The handle through which the HTTP API calls the leader.
 //!
-//! A change returns only once it is in the store and this server is seen still to lead. Views come
-//! from memory: call [`Leader::confirm`] *after* taking one and before showing it, and a deposed
-//! leader can never show a client the past.
+//! A change returns only once it is in the store and this server has been confirmed as still the leader.
+//! Views are read from memory. Call [`Leader::confirm`] *after* taking a view and before returning it to a
+//! client, so that a deposed leader never returns stale data.
 
 use std::{sync::Arc, time::Duration};
 
@@ -25,7 +25,8 @@ use crate::repair::sweep::ImportLock;
 use crate::term::Term;
 use crate::{election, membership, register_sync};
 
-/// How long a client waits for a submission to reach the disks. The repairer finishes what this leaves.
+/// How long a client waits for a submission to reach the disks. The repairer makes any copies that are still
+/// missing.
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Why a request was not carried out.
@@ -37,7 +38,7 @@ pub enum LeaderError {
     /// It names something that does not exist.
     #[error("{0}")]
     NotFound(String),
-    /// It makes no sense for the job as it is.
+    /// It conflicts with the job's current state.
     #[error("{0}")]
     Conflict(String),
     /// The files that it needs are on hosts that are away.
@@ -107,20 +108,20 @@ impl Leader {
             .ok_or_else(|| no_such_job(id))
     }
 
-    /// One job, for a client that will rely on its saved step. While the store is behind the disks, they prove
-    /// only a lower bound, and the client may have seen a later step: better no answer than that one.
+    /// One job, for a client that will rely on its saved step. It fails while the store is behind the disks,
+    /// because they prove only a lower bound and the client may already have seen a later step.
     pub fn status(&self, id: &JobId) -> Result<JobView, LeaderError> {
         let view = self.job(id).or_else(|unknown| self.check_no_job_is_hidden().and(Err(unknown)))?;
         self.check_current(&view)?;
         Ok(view)
     }
 
-    /// Every job, or no answer: a list that left one out would say that it was lost. Of a job that is not
-    /// current, the step and the state must not be shown.
+    /// Every job, or an error, because a list that left one out would suggest that it was lost. The caller
+    /// must not show the step or the state of a job that is not current.
     pub fn queue(&self) -> Result<Vec<JobView>, LeaderError> {
         self.check_informed()?;
         let views = self.jobs();
-        // A loss may have come to light meanwhile.
+        // A loss of the store may have been detected meanwhile.
         self.check_informed().map(|()| views)
     }
 
@@ -134,7 +135,7 @@ impl Leader {
         Err(LeaderError::Unavailable(format!("job {}: {why}", view.id)))
     }
 
-    /// Fails until enough hosts have been heard. Before that the store may be empty or old unnoticed.
+    /// Fails until enough hosts have reported. Before that, an empty or old store could go unnoticed.
     pub(super) fn check_quorum(&self) -> Result<(), LeaderError> {
         if self.term.state.lock().register.has_quorum {
             return Ok(());
@@ -297,8 +298,9 @@ impl Leader {
         let change =
             |record: Option<&JobRecord>| decide(record).map_err(|error| refusal = Some(error)).ok()?;
         records::update(&self.term, id, change).await?;
-        // So that the change outlives even the loss of the store. If this request repeats one that was cut short,
-        // the record is as it should be and the disks may not be.
+        // The submission goes to the disks so that the change survives the loss of the store. That is done
+        // even if the record did not change, because this request may be the retry of one that was
+        // interrupted.
         let submission = self.term.state.lock().jobs.get(id).map(|entry| entry.record.submission.clone());
         if let Some(submission) = submission.filter(|_| refusal.is_none()) {
             let (file, hosts) = (submission.to_file(id), self.term.present_hosts());
@@ -318,8 +320,8 @@ impl Leader {
     }
 }
 
-/// Completes a submission's copies the moment that there are hosts for them. The repairer would too, but an inventory that waits
-/// for a dying host can hold it up for seconds, just when the one copy is at risk.
+/// Completes a submission's copies as soon as there are hosts for them. The repairer would too, but a dying
+/// host can delay its inventory for seconds, just when the only copy is at risk.
 async fn copy_when_hosts_come(term: Arc<Term>, submission: File, copies: usize) {
     let (mut changes, FileId { job, step: version, .. }) = (term.control.subscribe(), submission.id());
     while term.with_job(job, |entry| entry.record.submission.version == *version) {

@@ -1,4 +1,4 @@
-//! Users, as the API sees them. They live in the register, so they outlive the store as jobs do.
+//! The users of the pool. They are kept in the register, so they survive the loss of the store as jobs do.
 
 use crate::api::leader::{Leader, LeaderError};
 use crate::register::accounts::{Account, Accounts};

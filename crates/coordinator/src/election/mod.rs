@@ -1,8 +1,9 @@
-//! Which server leads.
+//! Leader election with a lease in the metadata store.
 //!
-//! The lease is a record that its holder keeps changing. A rival takes it once it has stood still for
-//! `LAPSE` on the rival's own clock, so no two clocks are ever compared. Two servers may both believe
-//! that they lead; the swaps on the job records make that harmless.
+//! The leader renews the lease by changing its value. Another server takes it over once the value has not
+//! changed for `LAPSE` on that server's own clock, so no two clocks are ever compared. Two servers may
+//! briefly both believe that they lead. That is harmless, because every write is a compare-and-swap: see
+//! [`store`].
 
 pub(crate) mod store;
 
@@ -39,13 +40,13 @@ impl Lease {
     }
 }
 
-/// How the lease has been kept, by its holder's clock.
+/// The renewals of the lease, by the leader's own clock.
 #[derive(Clone, Copy)]
 pub(crate) struct Tenure {
     /// When the last renewal that succeeded was sent.
     renewed_at: Instant,
-    /// How often it stood still for so long that a rival may have led meanwhile. The store would show that,
-    /// unless it has gone back since.
+    /// How often the lease went unrenewed for so long that another server may have led meanwhile. The store
+    /// would show that, but not if it has been rolled back since.
     pub past_lapses: u64,
 }
 
@@ -54,7 +55,7 @@ impl Tenure {
         Self { renewed_at: Instant::now(), past_lapses: 0 }
     }
 
-    /// Counting one that is under way.
+    /// The number of lapses, including one that is in progress.
     pub fn lapses(&self) -> u64 {
         self.past_lapses + u64::from(self.renewed_at.elapsed() >= LAPSE)
     }

@@ -32,7 +32,7 @@ use crate::jobs::schedule::reschedule;
 use crate::term::Term;
 
 const TICK: Duration = Duration::from_millis(250);
-/// Hosts tend to come and go together, and one decision serves them all.
+/// Hosts often join or leave together, so the scheduler waits this long to handle them in one decision.
 const SETTLE: Duration = Duration::from_millis(10);
 
 /// Runs the jobs until the term ends.

@@ -31,7 +31,8 @@ pub(crate) async fn load(store: &TermStore) -> Result<BTreeMap<JobId, JobEntry>,
                 store.expect(&key, Some(stored));
             }
             _ => {
-                // Its submission and manifests are on the disks, and it is rebuilt from those like any lost record.
+                // The record is then rebuilt from the submission and the manifests on the disks, like any
+                // lost record.
                 tracing::error!("the record {key} cannot be read; setting it aside");
                 store.inner.swap(&format!("unreadable/{key}"), None, Some(&stored)).await?;
                 store.inner.swap(&key, Some(&stored), None).await?;
@@ -59,7 +60,7 @@ pub(crate) async fn update(
     let record = JobRecord { term_id: term.id, ..changed };
     let bytes = serde_json::to_vec(&record).expect("plain data always encodes");
 
-    // In a task of its own: a caller that is dropped mid-swap must not leave the mirror behind the store.
+    // The swap runs in its own task, so that cancelling the caller cannot leave memory behind the store.
     let (term, id) = (term.clone(), id.clone());
     let swap = tokio::spawn(async move {
         stored.swap(bytes).await?;
@@ -72,10 +73,10 @@ pub(crate) async fn update(
     swap.await.unwrap_or(Err(Deposed))
 }
 
-/// Rereads the records that have come to rest, and ends the term if the store has lost their last change.
+/// Rereads the records that have stopped changing, and ends the term if the store has lost their last write.
 ///
-/// The lease shows a store that has gone back, unless it went back by less than one beat. A running job's next
-/// swap would show that too, but a job that has just ended or paused has no next swap.
+/// Renewing the lease detects a rollback, unless the store went back by less than one renewal. A running
+/// job's next swap would detect that too, but a job that has just ended or been paused has no next swap.
 pub(crate) async fn confirm_last_writes(term: &Term) -> Result<(), Deposed> {
     let at_rest = |entry: &JobEntry| entry.live.written_at.is_some_and(|at| at.elapsed() > LAPSE);
     let ids: Vec<JobId> =

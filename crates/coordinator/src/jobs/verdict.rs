@@ -1,4 +1,4 @@
-//! Carrying out what `blame` has decided.
+//! Carries out the verdicts of `blame` on the state of the term.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use trimtab_checkpoint::{HostId, JobId};
 use crate::jobs::blame::Verdict;
 use crate::term::State;
 
-/// How long a job keeps off a host that it was told to avoid.
+/// How long a job avoids a host after a [`Verdict::Avoid`].
 const AVOID_FOR: Duration = Duration::from_secs(30);
 
 impl State {

@@ -1,10 +1,10 @@
-//! The hosts of the pool, and the connection to each.
+//! Tracks the hosts of the pool, and serves the control connection of each.
 //!
 //! Invariants:
-//! - A host is present exactly while its session lives. A new connection under the same id ends the
-//!   old session, so a restart is never mistaken for continuity. If the old one then calls again, two
-//!   processes share the id, and it is refused.
-//! - The store remembers only which hosts exist, which are draining, and which are forgotten while the register
+//! - A host is present exactly while its session is open. A new connection with the same id ends the old
+//!   session, so a restart is always noticed. If the old process then connects again, two processes share the
+//!   id, and it is refused.
+//! - The store records only which hosts exist, which are draining, and which are forgotten while the register
 //!   still lists them.
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
@@ -31,7 +31,7 @@ use crate::term::host::{HostEntry, Session};
 use crate::term::{State, Term};
 
 const KEY: &str = "hosts";
-/// A new leader stops waiting for hosts once none has come for this long.
+/// A new leader stops waiting for hosts once none has connected for this long.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(3);
 const ARRIVAL_WAIT_MAX: Duration = Duration::from_secs(60);
 const REMEMBER_EVERY: Duration = Duration::from_millis(500);
@@ -103,7 +103,8 @@ fn greet(term: &Term, numerics: u32, peer: &Peer) -> Greeting {
              would differ; run the same version of trimtab on both"
         ));
     }
-    // A host that restarts elsewhere leaves nothing behind that could call again.
+    // A host that restarted at another address leaves no process that could reconnect, so this must be a
+    // duplicate id.
     match term.state.lock().hosts.get(&peer.id).and_then(|host| host.session.as_ref()) {
         Some(twin) if twin.displaced.as_ref() == Some(&peer.address) => Err(format!(
             "the host at {} also calls itself {}; give each host an --id of its own",
@@ -134,7 +135,7 @@ pub(crate) async fn await_hosts(term: &Term) {
             let state = term.state.lock();
             (state.hosts.values().filter(|host| host.session.is_some()).count(), state.hosts.len())
         };
-        // A store that knew no hosts may have been lost, and then only the launcher knows how many there are.
+        // A store with no hosts may have been lost, and then only `expected_hosts` says how many there are.
         let count_is_known =
             term.config.expected_hosts > 0 || term.store.lock(KEY).await.last_seen().is_some();
         if count_is_known && present >= known.max(term.config.expected_hosts) {
@@ -198,7 +199,7 @@ pub(crate) async fn remember(term: &Arc<Term>) -> Result<Infallible, Deposed> {
 /// Writes the list of hosts to the store, if it has changed.
 pub(crate) async fn store(term: &Arc<Term>) -> Result<(), Deposed> {
     let term = term.clone();
-    // In a task of its own, for the same reason as a job's swap.
+    // The swap runs in its own task, so that it cannot be cancelled halfway.
     let write = tokio::spawn(async move {
         let mut stored = term.store.lock(KEY).await;
         let listing = term.state.lock().listing();

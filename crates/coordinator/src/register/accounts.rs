@@ -1,7 +1,7 @@
-//! The users of the pool. Pure.
+//! The users of the pool and the hashes of their tokens.
 //!
-//! Invariant: tokens are only ever added and revoked, and a revocation is never undone. So two copies merge in
-//! any order, and no old copy can bring a token back.
+//! Invariant: tokens are only added and revoked, and a revocation is never undone. Two copies therefore merge
+//! in any order, and an old copy cannot bring a token back.
 
 use std::collections::BTreeMap;
 

@@ -1,6 +1,7 @@
-//! One revision of the register, as the store and every host's disk keep it. Pure.
+//! One revision of the register, as it is kept in the store and on every host's disk.
 //!
-//! Its size grows with the hosts, the users and the running jobs, but not with the jobs that wait or have ended.
+//! Its size grows with the number of hosts, users and running jobs, but not with the jobs that wait or have
+//! ended.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,12 +21,12 @@ pub(crate) fn register_id() -> JobId {
 pub(crate) struct Revision {
     /// 0 before the first.
     pub number: u64,
-    /// Its writer, so that every term makes a revision.
+    /// The term that wrote it. Including this makes every term write at least one revision.
     pub term_id: u128,
     /// The hosts that were present, and so were sent this revision.
     pub present: BTreeSet<HostId>,
     pub away: BTreeSet<HostId>,
-    /// Those of either kind that train nothing.
+    /// The hosts in either list that are draining, and so train nothing.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub draining: BTreeSet<HostId>,
     /// The jobs that may save steps without a new revision.
@@ -39,7 +40,7 @@ pub(crate) struct Revision {
     pub imports: BTreeSet<JobId>,
 }
 
-/// Where to ask how far a running job has come, and what its record has reached at least.
+/// For a running job: which hosts know its newest step, and lower bounds for its record.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Run {
     /// Each of these has the manifest of a step before that step is committed.

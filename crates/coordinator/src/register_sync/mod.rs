@@ -24,7 +24,8 @@ use crate::register::{Memory, Register};
 use crate::term::{State, Term};
 
 const KEY: &str = "register";
-/// Longer than a frozen host stays present. Only disks that hang on half the hosts make anyone wait this long.
+/// The longest wait for most hosts to store a revision. It is longer than a frozen host stays connected, so
+/// it only expires if the disks of half of the hosts hang.
 const SPREAD_TIMEOUT: Duration = Duration::from_secs(5);
 const OBSERVE_EVERY: Duration = Duration::from_millis(500);
 
@@ -60,7 +61,7 @@ pub(crate) async fn load(store: &TermStore, state: &mut State) -> Result<(), Met
     Ok(())
 }
 
-/// Lets a server that does not lead keep up with the store.
+/// Keeps `memory` up to date on a server that is not the leader.
 pub(crate) async fn observe(store: &dyn MetaStore, memory: &Memory) -> Infallible {
     loop {
         if let Ok(bytes) = store.get(KEY).await {
@@ -77,7 +78,7 @@ fn remember(memory: &Memory, revision: &Revision) {
     }
 }
 
-/// Makes it known that the next steps of `job` will be found on `manifest_holders`.
+/// Publishes a revision which says that the next manifests of `job` will be on `manifest_holders`.
 pub(crate) async fn announce_run(
     term: &Arc<Term>,
     job: &JobId,
@@ -111,17 +112,19 @@ pub(crate) async fn announce_adoption(
     if is_news { announce_run(term, job, holders).await } else { Ok(()) }
 }
 
-/// Returns once a revision that describes the pool as it is now is safe. Without a quorum it does nothing.
+/// Publishes a revision that describes the pool as it is now, and returns once it is safe. Without a quorum
+/// it does nothing.
 pub(crate) async fn publish(term: &Arc<Term>) -> Result<(), Deposed> {
     let (term, (safe, is_safe)) = (term.clone(), oneshot::channel());
-    // In a task of its own, for the same reason as a job's swap, and so that slow disks are not waited for.
+    // The write runs in its own task, so that it cannot be cancelled halfway and the caller need not wait for
+    // slow disks.
     tokio::spawn(async move { term.over.run_until_cancelled(write(&term, safe)).await });
     is_safe.await.map_err(|_| Deposed)
 }
 
 async fn write(term: &Term, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
     let mut stored = term.store.lock(KEY).await;
-    // A lapse is judged by the hosts of the revision before it. The wait ends with that verdict, or with the term.
+    // A lapse is cleared by the hosts of the revision before it, so no new one may be written until then.
     while term.has_lapsed() {
         sleep(POLL).await;
     }
@@ -149,7 +152,7 @@ async fn write(term: &Term, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
         let register = &mut term.state.lock().register;
         remember(&register.memory, &next.revision);
         register.read.insert(file.id().clone());
-        // A later one may have turned up on a disk meanwhile.
+        // A later revision may have been found on a disk meanwhile.
         if next.revision.number >= register.head.number {
             (register.head, register.is_spread) = (next.revision, false);
         }
@@ -158,7 +161,8 @@ async fn write(term: &Term, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
     let (file, hosts) = (&file, &term.present_hosts());
     let put = |host| async move { hosts.write(host, file.id(), Some(file)).await.then_some(host) };
     let mut puts: FuturesUnordered<_> = hosts.hosts.iter().map(put).collect();
-    // Most of the last revision's hosts, for a leader that starts from that one; and most of this one's.
+    // Wait for most of the previous revision's hosts, since a leader may start from that one, and most of
+    // this one's.
     let (mut copies, mut votes) = (0, 0);
     let most = async {
         while (2 * votes <= voters.len() || 2 * copies <= hosts.hosts.len())

@@ -1,6 +1,6 @@
-//! The revisions on the hosts' disks: reading what they know, and keeping each disk current.
+//! Reads the revisions on the hosts' disks, and keeps each disk up to date.
 //!
-//! Invariant: a revision leaves a disk only once it has been read, and that disk holds a later one.
+//! Invariant: a revision is removed from a disk only after it has been read, and that disk holds a later one.
 
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
 
@@ -20,7 +20,8 @@ pub(crate) async fn examine(term: &Term, inventory: &Inventory) {
     read(term, inventory, |file| file.step >= number).await;
 }
 
-/// After each lapse of the lease, ends the term unless half the hosts show that no other has begun.
+/// After each lapse of the lease, ends the term unless half of the hosts confirm that no other term has
+/// begun.
 pub(crate) async fn clear_lapses(term: &Term) -> Result<Infallible, Deposed> {
     let mut tenure = term.tenure.clone();
     loop {
@@ -60,7 +61,7 @@ async fn read(term: &Term, inventory: &Inventory, wanted: impl Fn(&FileId) -> bo
 
 /// Publishes what has changed, gives the newest revision to the hosts that lack it, and clears away older ones.
 pub(crate) async fn tend(term: &Arc<Term>, inventory: &Inventory) -> Result<(), Deposed> {
-    // An old one may come from a history that the store has lost, and know of a revocation.
+    // Even an old revision may come from a history that the store has lost, and contain a revoked token.
     read(term, inventory, |_| true).await;
     let before = {
         let state = &mut *term.state.lock();

@@ -1,10 +1,10 @@
-//! Looking after every job's files, whether it runs, waits or has finished.
+//! Re-replicates and garbage collects the files of every job, whether it is running, waiting or finished.
 //!
 //! Invariants:
-//! - Only what [`Needs`] calls garbage is removed, which is safe however stale this leader's view is.
-//! - A surplus copy is never removed, so two leaders cannot each remove a different one.
-//! - A host is drained only once all that it holds of any job is either safe elsewhere or surely unsaved.
-//! - Steps are pinned before the inventory, so a file that is missing from it is really missing.
+//! - Only files that [`Needs`] calls garbage are removed, which is safe however stale this leader's view is.
+//! - A surplus copy is never removed, because two leaders could each remove a different one.
+//! - A host is drained only once each of its files has enough copies elsewhere, or belongs to no saved step.
+//! - Steps are pinned before the inventory is taken, so a file that the inventory lacks is really missing.
 
 mod needs;
 pub(crate) mod sweep;
@@ -37,7 +37,7 @@ use crate::term::job::{Copies, Pin};
 
 const PASS_EVERY: Duration = Duration::from_secs(10);
 const PASS_EVERY_WHILE_UNSAFE: Duration = Duration::from_secs(1);
-/// Long enough for a crashed process to come back with its disk, which spares the copying.
+/// This gives a crashed process time to come back with its disk, which avoids copying its files.
 const PAUSE_BEFORE_PASS: Duration = Duration::from_millis(700);
 /// A host that arrives may be the first in a second rack, and until it has its copies one rack holds them all.
 const PAUSE_AFTER_ARRIVAL: Duration = Duration::from_millis(100);
@@ -125,7 +125,8 @@ impl Repairer {
         Ok(())
     }
 
-    /// Returns whether everything is as safe as it should be.
+    /// Runs one pass over all jobs. Returns whether every file has all its copies and every drain is
+    /// complete.
     async fn pass(&mut self) -> Result<bool, Deposed> {
         confirm_last_writes(&self.term).await?;
         let (snapshots, mut drained) = self.snapshot();
@@ -161,7 +162,7 @@ impl Repairer {
         Ok(all_safe)
     }
 
-    /// The files of jobs that may yet turn up with the submission of a host that is away.
+    /// The files of unknown jobs whose submission may still be on an absent host.
     fn unclaimed<'a>(&self, inventory: &'a Inventory) -> Vec<&'a FileId> {
         let state = self.term.state.lock();
         let may_turn_up = |id: &&JobId| {
@@ -212,7 +213,8 @@ impl Repairer {
             let id = id.clone();
             let manifest = match known.remove(&id) {
                 Some(manifest) => Some(manifest),
-                // Of an earlier step only the state matters, and its lists would add up quadratically.
+                // Only the state of an earlier step matters, and keeping its lists would take quadratic
+                // memory.
                 None => read_manifest(inventory, &id).await.ok().map(|manifest| match next {
                     0 => Arc::new(manifest),
                     _ => Arc::new(Manifest {
@@ -236,7 +238,8 @@ impl Repairer {
         manifests
     }
 
-    /// Repairs and collects one job. Returns how safe it is, and the files of which no copy can be spared.
+    /// Repairs and garbage collects one job. Returns its replication status, and the files that need every
+    /// copy they have.
     async fn keep(
         &self,
         id: &JobId,

@@ -1,7 +1,7 @@
-//! Which of a job's files must exist, and which may go. Pure.
+//! Decides which of a job's files must exist and which are garbage. No I/O.
 //!
-//! Invariant: only files that no present or future manifest can name are garbage: those of steps up to the
-//! saved one that its manifest does not name. That holds however stale the record is.
+//! Invariant: a file is garbage only if no present or future manifest can name it. Those are the files of
+//! steps up to the saved one that the saved manifest does not name. This holds however stale the record is.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -66,8 +66,8 @@ impl<'a> Needs<'a> {
         }
     }
 
-    /// Whether `file` may belong to a saved step although no manifest in hand names it, so that nothing repairs
-    /// it. The job is known to have saved `known_step`, which may be past the record.
+    /// Whether `file` may belong to a saved step although no readable manifest names it, so that it is not
+    /// repaired. The job is known to have saved `known_step`, which may be later than the record says.
     pub fn is_in_doubt(&self, file: &FileId, known_step: u64) -> bool {
         match self.record.saved_step() {
             _ if self.named.contains(file) || file.kind == Kind::Submission => false,
@@ -77,7 +77,8 @@ impl<'a> Needs<'a> {
         }
     }
 
-    /// What an unreadable manifest names is unknown: for an earlier step its shards, for the newest anything.
+    /// An unreadable manifest of an earlier step may name any shard of that step. The newest may name any
+    /// file.
     fn unread_may_name(&self, file: &FileId) -> bool {
         self.unread.contains(&file.step) || self.unread.contains(&self.record.saved_step())
     }

@@ -15,7 +15,7 @@ use crate::term::{State, Term};
 /// Imports hold this for reading, and a sweep for writing.
 pub(crate) type ImportLock = Arc<RwLock<()>>;
 
-/// The right to remove what imports that were cut short have left. No import runs while it lives.
+/// The right to remove the files of interrupted imports. No import runs while it exists.
 pub(crate) struct Sweep<'a> {
     term: &'a Term,
     _no_import: RwLockWriteGuard<'a, ()>,
@@ -32,7 +32,7 @@ impl<'a> Sweep<'a> {
     pub async fn finish(self, inventory: &Inventory) {
         let leftovers: Vec<&FileId> = {
             let State { register, jobs, hosts, .. } = &mut *self.term.state.lock();
-            // Until then an import may have ended well, and the store have forgotten that.
+            // An import may have succeeded, and the store may have lost its record.
             if !register.is_settled() {
                 return;
             }

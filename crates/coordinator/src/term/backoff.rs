@@ -1,9 +1,9 @@
-//! How far a host is trusted with work.
+//! Exponential backoff for hosts that make generations fail.
 //!
-//! A host that has cost a job a generation is left out for a while, twice as long each time, until it has
-//! earned its record back by saving steps. So the share of time that a flapping host, a bad link or a
-//! full disk can take from a job falls toward zero, and a single crash costs its host nothing.
-//! Doubt is only ever about speed: a doubted host still serves files, and trains if nobody else can.
+//! Such a host is left out for a while, twice as long each time, until it has saved steps without trouble
+//! again. The share of a job's time that a flapping host, a bad link or a full disk can waste therefore falls
+//! toward zero, and a single crash costs its host nothing. Backoff only affects speed: a host in backoff (a
+//! *doubted* host) still serves its files, and trains if a job cannot run without it.
 
 use std::time::Duration;
 
@@ -26,12 +26,12 @@ pub(crate) struct Backoff {
 }
 
 impl Backoff {
-    /// It vanished from a generation.
+    /// Notes that the host disconnected during a generation.
     pub fn lost(&mut self) {
         self.losses += 1;
     }
 
-    /// It has connected. After repeated losses it must first show that it can stay.
+    /// Notes that the host has connected. After repeated losses it must first stay connected for a while.
     pub fn arrived(&mut self, now: Instant) {
         let until =
             now + if self.losses > 1 { doubled(FLAP_PENALTY, self.losses - 1) } else { Duration::ZERO };
@@ -41,13 +41,13 @@ impl Backoff {
         }
     }
 
-    /// It is present, and ended a generation all the same.
+    /// Notes that the host made a generation fail although it is still connected.
     pub fn set_aside(&mut self, now: Instant, penalty: Duration, why: String) {
         (self.trusted_from, self.why) = (Some(now + doubled(penalty, self.offences)), why);
         self.offences += 1;
     }
 
-    /// A step that it took part in was saved.
+    /// Notes that a step which the host took part in was saved.
     pub fn served(&mut self, now: Instant) {
         if self.trusted_from.is_none_or(|from| now >= from + FORGIVEN_AFTER) {
             (self.losses, self.offences) = (0, 0);

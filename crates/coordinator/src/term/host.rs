@@ -34,7 +34,7 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    /// Sends an order, or ends the session: an order is never silently lost.
+    /// Sends an order, or ends the session if the queue is full. An order is never silently lost.
     pub fn order(&self, order: Order) {
         if self.orders.try_send(order).is_err() {
             self.gone.cancel();

@@ -1,9 +1,8 @@
-//! One spell of leading, and all that the leader knows during it.
+//! One term of a leader: what it knows of hosts and jobs, and the signals that wake its tasks.
 //!
 //! Invariants:
-//! - `State::jobs` mirrors the store: a record changes here only after its swap has succeeded.
-//! - A term that finds the store other than it left it ends. It never merges or guesses; the next term
-//!   reads everything again.
+//! - `State::jobs` mirrors the store. A record changes here only after its swap has succeeded.
+//! - All other state is soft. It is dropped with the term, and the next term rebuilds it.
 //! - The lock on the state is never held across an await.
 
 pub(crate) mod backoff;
@@ -31,8 +30,8 @@ use crate::term::job::JobEntry;
 
 pub(crate) struct State {
     pub hosts: BTreeMap<HostId, HostEntry>,
-    /// Those that an administrator has given up.
-    /// Each has the number of the newest revision at the time. A later one that names the host shows that it came back.
+    /// The hosts that an administrator has declared gone, each with the number of the newest revision at the
+    /// time. A later revision that names the host shows that it came back.
     pub forgotten: BTreeMap<HostId, u64>,
     pub jobs: BTreeMap<JobId, JobEntry>,
     pub policy: Box<dyn Policy>,
@@ -41,7 +40,8 @@ pub(crate) struct State {
     /// When the hosts that jobs had under the last leader stop being reserved for them. Set by the first decision.
     pub reserved_until: Option<Instant>,
     pub register: Register,
-    /// Whether the hosts that this store has never known are too few to have every copy of a submission.
+    /// Whether the expected hosts that have never joined are too few to hold every copy of some unknown job's
+    /// submission.
     pub knows_every_job: bool,
 }
 
@@ -75,7 +75,7 @@ pub(crate) struct Term {
     pub control: watch::Sender<()>,
     /// Fires when anything that a client could see changes.
     pub progress: watch::Sender<()>,
-    /// Asks the repairer to look soon.
+    /// Asks the repairer for a pass soon.
     pub repair: tokio::sync::Notify,
     pub over: CancellationToken,
     pub store: TermStore,
@@ -154,7 +154,7 @@ impl Term {
         self.state.lock().hosts.len().max(self.config.expected_hosts)
     }
 
-    /// Whether another server may have led since this term began, for all that is known yet.
+    /// Whether the lease has lapsed, and the hosts have not yet confirmed that no other server led meanwhile.
     pub fn has_lapsed(&self) -> bool {
         let lapses = self.tenure.borrow().lapses();
         lapses != self.state.lock().register.cleared_lapses && !planted(Bug::TrustsAnOldLease)

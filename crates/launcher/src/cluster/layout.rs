@@ -1,7 +1,7 @@
-//! What a cluster's folder remembers from one start to the next.
+//! The settings that a cluster's folder remembers from one start to the next.
 //!
-//! A start never loses sight of what an earlier one saved: every host that the cluster ever had is
-//! started again, if only to serve its disk, and neither the store nor the hosts' disks can be moved.
+//! A restart never loses access to saved data. Every host that the cluster ever had is started again, if only
+//! to serve its disk, and neither the metadata store nor the hosts' disks can be moved.
 
 use std::collections::BTreeMap;
 use std::mem::discriminant;

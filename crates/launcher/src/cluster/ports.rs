@@ -1,8 +1,9 @@
-//! Ports that stay a cluster's own while its processes die and come back.
+//! Reserves ports for a cluster, so that they stay free while its processes restart.
 //!
-//! The supervisor keeps a socket bound to each port and never listens on it. Linux lets a second socket
-//! bind and listen there if both set SO_REUSEADDR, and gives the port to nobody who asks for any free one.
-//! So clusters that start side by side cannot collide, and a dead process's port just refuses connections.
+//! The supervisor keeps a socket bound to each port and never listens on it. Linux lets a second socket bind
+//! and listen there if both set SO_REUSEADDR, but never assigns the port to a socket that asks for any free
+//! one. Clusters that start at the same time therefore cannot collide, and a dead process's port refuses
+//! connections.
 
 use std::io;
 use std::net::Ipv4Addr;

@@ -14,13 +14,13 @@ use super::wire::{self, MemberInfo};
 use crate::MetaStoreError;
 
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
-/// A member that takes longer over an empty read is as good as gone.
+/// A member that takes longer than this for an empty read is treated as down.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
-/// Raft silently drops a change of members while another is under way, so the caller must try again.
+/// Raft silently drops a membership change while another is in progress, so the caller must retry.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 const ANSWER_BYTES_MAX: usize = 256 << 20;
 
-/// PEM files for TLS in both directions.
+/// The PEM files for mutual TLS.
 #[derive(Clone, Debug)]
 pub struct EtcdTls {
     /// The authority that signed the members' certificates.
@@ -133,7 +133,7 @@ impl EtcdMember {
         limit: Duration,
     ) -> Result<Answer, MetaStoreError> {
         let mut request = tonic::Request::new(message);
-        // A member with no leader then refuses at once, where it would otherwise wait for one.
+        // With this header, a member that has no leader fails the call at once instead of waiting for one.
         request.metadata_mut().insert("hasleader", MetadataValue::from_static("true"));
         let mut client =
             tonic::client::Grpc::new(self.channel.clone()).max_decoding_message_size(ANSWER_BYTES_MAX);

@@ -23,13 +23,14 @@ pub use self::member::{EtcdMember, EtcdSetupError, EtcdTls};
 pub use self::wire::MemberInfo;
 use super::{Entry, MetaStore, MetaStoreError};
 
-/// How long a call may be out before we look elsewhere too.
+/// How long a call may be outstanding before another member is tried as well.
 const TIMEOUT: Duration = Duration::from_millis(250);
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(25);
-/// A swap goes straight to a member that answered this lately. Otherwise a read finds a live one first.
+/// A swap goes directly to a member that has answered within this time. Otherwise a read first finds a live
+/// member.
 const TRUST: Duration = Duration::from_millis(500);
 
-/// Records under one prefix of an etcd cluster.
+/// A metadata store under one key prefix of an etcd cluster.
 pub struct Etcd {
     members: Vec<EtcdMember>,
     prefix: String,
@@ -84,7 +85,8 @@ impl Etcd {
         }
     }
 
-    /// Ends when a write sent to `favourite` is likely lost: the member is cut off, or its leader has changed.
+    /// Returns when a write sent to `favourite` has probably been lost, because that member is cut off or the
+    /// Raft leader has changed.
     async fn write_is_in_doubt(&self, favourite: Favourite) -> MetaStoreError {
         loop {
             sleep(TIMEOUT).await;

@@ -1,9 +1,9 @@
-//! Getting one answer out of a pool whose servers come and go.
+//! Sends requests to a pool whose servers may fail.
 //!
 //! Invariants:
-//! - Every request of the API may be repeated, so anything short of a clear answer is tried again, on the
-//!   next server, until the timeout runs out.
-//! - A token is never sent in the clear to anything but loopback, nor to where a redirect points.
+//! - Every request of the API is idempotent. Without a definite answer it is retried on the next server,
+//!   until the timeout expires.
+//! - A token is never sent unencrypted except to loopback, and redirects are never followed.
 
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
@@ -23,11 +23,12 @@ use crate::Token;
 use crate::api::Problem;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-/// A frozen server is replaced in about this long, so with another to ask there is no point in waiting longer.
+/// A frozen leader is replaced in about this time, so the client does not wait longer if it has another
+/// server to try.
 const FIRST_TRY_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(20);
 const RETRY_DELAY_MAX: Duration = Duration::from_millis(500);
-/// An outage shorter than this is not worth a word.
+/// A shorter outage is not reported to the user.
 const QUIET_OUTAGE: Duration = Duration::from_secs(3);
 
 /// How to reach a pool.
@@ -47,7 +48,7 @@ pub enum ClientError {
     /// The client's own settings are wrong.
     #[error("{0}")]
     Settings(String),
-    /// The pool understood, and said no.
+    /// The pool understood the request and refused it.
     #[error("{message}")]
     Refused {
         /// The HTTP status.
@@ -60,7 +61,7 @@ pub enum ClientError {
     Unavailable {
         /// How long the client tried.
         seconds: u64,
-        /// What the last try met.
+        /// The error of the last attempt.
         last: String,
     },
     /// A download cannot be stored.

@@ -1,4 +1,4 @@
-//! What the scheduler remembers: each user's recent use, and how long each job has had its hosts.
+//! What the scheduler remembers: each user's recent usage, and how long each job has had its hosts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -8,17 +8,17 @@ use serde::{Deserialize, Serialize};
 use super::shares::Shares;
 use super::{Claim, Grant};
 
-/// Use is forgotten at this pace, which bounds how long a heavy user can be kept waiting.
+/// Usage decays with this half-life, which bounds how long a heavy user can be kept waiting.
 const HALF_LIFE: Duration = Duration::from_secs(600);
-/// A running user keeps their place until their use is a quarter above a rival's, and [`GRACE`] more.
-/// Turns so lengthen as the users' histories grow, while a newcomer gets in at once.
+/// A user with running jobs keeps their place until their usage exceeds a rival's by a quarter plus
+/// [`GRACE`]. Turns therefore get longer as usage accumulates, while a new user gets hosts at once.
 const INCUMBENT_DISCOUNT: f64 = 0.8;
 const GRACE: Duration = Duration::from_secs(5);
-/// A job keeps its hosts this many times as long as it took to save its first step on them, which
-/// bounds the share of its time that changes can cost, whether its steps take milliseconds or minutes.
+/// A job keeps its hosts for this multiple of the time that it took to save its first step on them. This
+/// bounds the share of its time lost to resizing, whether its steps take milliseconds or minutes.
 const SETTLE_FACTOR: u32 = 5;
 const SETTLE_MIN: Duration = Duration::from_secs(3);
-/// Even a job that saves nothing gives way in the end.
+/// Even a job that saves no step can be resized after this long.
 const SETTLE_MAX: Duration = Duration::from_secs(1800);
 
 #[derive(Clone, Debug, Default)]
@@ -35,7 +35,7 @@ pub struct Usage(BTreeMap<String, Account>);
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Account {
     used_host_seconds: f64,
-    /// What the user pays for each second, in hosts; 0 while their first job waits.
+    /// The usage charged for each second, in hosts. It is 0 while the user's first job waits.
     charge_hosts: f64,
 }
 
@@ -44,7 +44,7 @@ struct Account {
 struct Tenure {
     began: Duration,
     saved_step_then: u64,
-    /// From its beginning to its first saved step.
+    /// The time from getting these hosts to saving the first step on them.
     start_up: Option<Duration>,
     hosts: usize,
 }
@@ -75,7 +75,7 @@ impl History {
         }
     }
 
-    /// Users take their turns in the order of this figure, lowest first.
+    /// The user's position in the fair-share order. Lower goes first.
     pub(super) fn standing(&self, user: &str) -> f64 {
         let Account { used_host_seconds, charge_hosts } =
             self.accounts.get(user).copied().unwrap_or_default();
@@ -86,7 +86,8 @@ impl History {
         }
     }
 
-    /// Whether changing the job's hosts now wastes little: it has settled, or has just lost a host anyway.
+    /// Whether changing the job's hosts now wastes little, because it has settled or has just lost a host
+    /// anyway.
     pub(super) fn may_change(&self, claim: &Claim) -> bool {
         let Some(tenure) = self.tenures.get(&claim.id) else { return true };
         let settling = tenure.start_up.map_or(SETTLE_MAX, |start_up| start_up * SETTLE_FACTOR);
@@ -109,9 +110,9 @@ impl History {
         }
 
         self.accounts.values_mut().for_each(|account| account.charge_hosts = 0.0);
-        // Whoever runs pays for at least an even share: else a user with one small job would never
-        // fall behind, and a job that needs the whole pool would wait for ever. Backfill is free while
-        // a user's first job waits: else their own small jobs would starve it.
+        // A user with a running job is charged at least an even share. Otherwise a user with one small job
+        // would never fall behind, and a job that needs the whole pool would wait for ever. Backfill is free
+        // while a user's first job waits, or their own small jobs would starve it.
         let even_share = pool_size as f64 / shares.queues.len().max(1) as f64;
         for queue in shares.queues.iter().filter(|queue| !grants[queue[0]].hosts.is_empty()) {
             let hosts: usize = queue.iter().map(|&job| grants[job].hosts.len()).sum();

@@ -27,7 +27,7 @@ pub use self::reason::Reason;
 pub struct Host {
     /// Its machine or rack.
     pub failure_domain: String,
-    /// What it can give a job.
+    /// The memory and disk space that a job may use.
     pub room: Room,
 }
 
@@ -52,7 +52,7 @@ impl Room {
 pub struct Claim {
     /// The job's id.
     pub id: String,
-    /// Whose share it draws on.
+    /// The user whose fair share it counts against.
     pub user: String,
     /// Orders the jobs of one user; higher goes first.
     pub priority: i64,
@@ -66,13 +66,14 @@ pub struct Claim {
     pub held: Vec<usize>,
     /// Hosts that it must not get.
     pub avoid: Vec<usize>,
-    /// Its newest saved step, which shows whether it has got going.
+    /// Its newest saved step, which shows whether it is making progress.
     pub saved_step: u64,
 }
 
 impl Claim {
     fn suits(&self, index: usize, host: &Host) -> bool {
-        // Room is not asked of a host that the job has: its own files are what filled the disk.
+        // A host that the job already has needs no free room, because the job's own files may be what fills
+        // its disk.
         (host.room.holds(self.need) || self.held.contains(&index)) && !self.avoid.contains(&index)
     }
 }
@@ -86,7 +87,7 @@ pub struct Grant {
     pub reason: Option<Reason>,
 }
 
-/// Makes the decisions, one round after another.
+/// The scheduler, with the history that it carries from one round to the next.
 #[derive(Clone, Debug, Default)]
 pub struct Scheduler {
     history: History,
@@ -103,7 +104,7 @@ impl Scheduler {
         self.history.usage()
     }
 
-    /// One grant for each claim. `claims` are oldest first, and `now` never goes back.
+    /// Returns one grant for each claim. `claims` must be oldest first, and `now` must never decrease.
     pub fn decide(&mut self, now: Duration, claims: &[Claim], hosts: &[Host]) -> Vec<Grant> {
         self.history.observe(now, claims);
         let shares = shares::divide(claims, hosts, &self.history);

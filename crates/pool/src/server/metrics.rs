@@ -1,8 +1,8 @@
-//! `/metrics`, in Prometheus's text format.
+//! The `/metrics` route, in Prometheus's text format.
 //!
-//! Each scrape is made afresh from the leader's view, so it shows saved steps only, and nothing is left over
-//! from a job that has gone. No series is per expert or per host, and a job has series only while it has hosts
-//! or is in trouble, so their number stays small however large the pool and the queue.
+//! Each scrape is computed from the leader's current view, so it shows only saved steps and nothing of
+//! deleted jobs. There are no series for single experts or hosts, and a job has series only while it has
+//! hosts or is in trouble. The number of series therefore stays small for any size of pool and queue.
 
 use axum::extract::State;
 use axum::http::header;
