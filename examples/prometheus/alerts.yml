@@ -54,4 +54,4 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No server of the pool answers"
-          remedy: "Check the servers and the record store's quorum. Saved steps are safe meanwhile."
+          remedy: "Check the servers and the metadata store's quorum. Saved steps are safe meanwhile."
