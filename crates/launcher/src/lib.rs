@@ -5,7 +5,10 @@
 //! - [`process`]: what each of those processes does about its parent, its memory and its folder.
 //! - [`failure`]: how a command fails, and with which exit status.
 
-#![allow(missing_docs, reason = "only this workspace uses the crate, so fields whose names say it all have no comment")]
+#![allow(
+    missing_docs,
+    reason = "only this workspace uses the crate, so fields whose names say it all have no comment"
+)]
 
 pub mod cluster;
 pub mod etcd;

@@ -3,7 +3,10 @@
 //! Both reach the world only through a network, a disk, a metadata store and a [`Platform`], so that a
 //! simulator can run all of their code.
 
-#![allow(missing_docs, reason = "only this workspace uses the crate, so fields whose names say it all have no comment")]
+#![allow(
+    missing_docs,
+    reason = "only this workspace uses the crate, so fields whose names say it all have no comment"
+)]
 
 mod messages;
 mod platform;

@@ -81,7 +81,7 @@ impl Platform {
         tokio::select! {
             biased;
             value = receiver => value.map_err(|_| Crashed::Panicked),
-            () = watchdog.bark() => Err(Crashed::Hung(Arc::downgrade(&watchdog))),
+            () = watchdog.hung() => Err(Crashed::Hung(Arc::downgrade(&watchdog))),
         }
     }
 }

@@ -36,11 +36,11 @@ impl Watchdog {
     }
 
     /// Returns once the watched future hangs.
-    pub async fn bark(&self) {
-        self.bark_with(TICK, switches_while_asleep).await;
+    pub async fn hung(&self) {
+        self.hung_with(TICK, switches_while_asleep).await;
     }
 
-    async fn bark_with(&self, tick: Duration, switches_while_asleep: impl Fn() -> Option<u64>) {
+    async fn hung_with(&self, tick: Duration, switches_while_asleep: impl Fn() -> Option<u64>) {
         let (mut last, mut still_ticks) = ((0, None), 0);
         while still_ticks < HUNG_AFTER_TICKS {
             tokio::time::sleep(tick).await;
@@ -78,8 +78,8 @@ mod tests {
 
     use super::*;
 
-    /// Whether the dog barks at a thread that repeats `work` within one call, until it has been looked at often.
-    async fn barks_at(work: fn(&mpsc::Receiver<()>)) -> bool {
+    /// Whether the watchdog reports a thread that repeats `work` within one call, until it has been looked at often.
+    async fn is_reported(work: fn(&mpsc::Receiver<()>)) -> bool {
         let (dog, (look, looks), (tell, told)) =
             (Arc::new(Watchdog::default()), mpsc::channel(), mpsc::channel());
         let (watched, (_busy, is_busy)) = (dog.clone(), mpsc::channel::<()>());
@@ -100,15 +100,15 @@ mod tests {
         };
         tokio::select! {
             biased;
-            () = dog.bark_with(Duration::from_millis(2), sample) => true,
+            () = dog.hung_with(Duration::from_millis(2), sample) => true,
             _ = had_enough.wait_for(|&looks| looks > 40 * HUNG_AFTER_TICKS) => false,
         }
     }
 
     #[tokio::test]
     async fn only_a_thread_that_neither_runs_nor_wakes_has_hung() {
-        assert!(barks_at(|_| std::thread::park()).await);
-        assert!(!barks_at(|_| std::hint::spin_loop()).await, "a huge task");
-        assert!(!barks_at(|looks| looks.recv().unwrap_or_default()).await, "a slow file server");
+        assert!(is_reported(|_| std::thread::park()).await);
+        assert!(!is_reported(|_| std::hint::spin_loop()).await, "a huge task");
+        assert!(!is_reported(|looks| looks.recv().unwrap_or_default()).await, "a slow file server");
     }
 }

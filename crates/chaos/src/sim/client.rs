@@ -156,8 +156,8 @@ impl Client {
         let Some(order) = self.errand.orders.lock().front().copied() else { return Ok(()) };
         let id = |host| format!("h{host}").parse::<HostId>().expect("a valid id");
         let outcome = match order {
-            Order::Pause => leader.desired_state(&self.id, DesiredState::Pause).await,
-            Order::Resume => leader.desired_state(&self.id, DesiredState::Run).await,
+            Order::Pause => leader.set_desired_state(&self.id, DesiredState::Pause).await,
+            Order::Resume => leader.set_desired_state(&self.id, DesiredState::Run).await,
             Order::Drain(host) => leader.drain(&id(host), true).await,
             Order::Undrain(host) => leader.drain(&id(host), false).await,
         };

@@ -226,7 +226,11 @@ impl Leader {
     }
 
     /// Pauses, resumes, cancels or deletes a job. No step is committed after a stop has returned.
-    pub async fn desired_state(&self, id: &JobId, desired_state: DesiredState) -> Result<(), LeaderError> {
+    pub async fn set_desired_state(
+        &self,
+        id: &JobId,
+        desired_state: DesiredState,
+    ) -> Result<(), LeaderError> {
         self.change(id, |record| {
             let record = record.ok_or_else(|| no_such_job(id))?;
             let refuse =

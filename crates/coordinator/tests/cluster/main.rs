@@ -236,7 +236,7 @@ async fn a_drained_host_can_leave_and_a_deleted_job_frees_its_space() {
 
     let leader = cluster.start_without_store(&[2, 3]).await;
     assert_eq!(problems(&leader).await, [""; 0]);
-    leader.desired_state(&id(), DesiredState::Delete).await.unwrap();
+    leader.set_desired_state(&id(), DesiredState::Delete).await.unwrap();
     until(async || cluster.files(2).len() == 1 && cluster.files(3).len() == 1).await;
 
     // The old disks still hold the whole job, and must not bring it back.

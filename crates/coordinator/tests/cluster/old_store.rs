@@ -51,7 +51,7 @@ async fn hosts_that_never_held_a_cancelled_job_keep_an_old_store_from_reviving_i
     job.spec.min_hosts = Some(99);
     let leader = cluster.start("store", &ALL).await;
     leader.submit(&id(), "ada", job).await.unwrap();
-    cluster.restart_from("store", &ALL).await.desired_state(&id(), DesiredState::Cancel).await.unwrap();
+    cluster.restart_from("store", &ALL).await.set_desired_state(&id(), DesiredState::Cancel).await.unwrap();
     cluster.stop().await;
     let (holders, others): (Vec<usize>, Vec<usize>) = ALL.iter().partition(|&&host| {
         cluster.files(host).iter().any(|path| path.to_string_lossy().contains("job.000000002."))
@@ -59,7 +59,7 @@ async fn hosts_that_never_held_a_cancelled_job_keep_an_old_store_from_reviving_i
 
     let leader = cluster.restart_from("store", &others).await;
     assert!(is_withheld(leader.status(&id())) && is_withheld(leader.check_informed()));
-    assert!(is_withheld(leader.desired_state(&id(), DesiredState::Pause).await));
+    assert!(is_withheld(leader.set_desired_state(&id(), DesiredState::Pause).await));
     cluster.start_host(holders[0]).await;
     until(async || leader.status(&id()).is_ok()).await;
     assert_eq!(leader.status(&id()).unwrap().state, JobState::Cancelled);
@@ -180,7 +180,7 @@ async fn a_last_write_that_the_store_lost_is_made_again() {
         Arc::new(LosesAPause(Embedded::open(&cluster.folder.path().join("store")).unwrap(), false.into()));
     let leader = cluster.start_on(store.clone(), &[0, 1]).await;
     leader.submit(&id(), "ada", job).await.unwrap();
-    leader.desired_state(&id(), DesiredState::Pause).await.unwrap();
+    leader.set_desired_state(&id(), DesiredState::Pause).await.unwrap();
     assert!(store.1.load(Relaxed));
     until(async || is_pause(store.get("jobs/job").await.unwrap().as_deref())).await;
 }

@@ -12,8 +12,8 @@ use rustix::process::Signal;
 use trimtab_net::Secret;
 use trimtab_pool::Token;
 
+use super::backend::sweep;
 use super::certificates;
-use super::engine::sweep;
 use super::folder::{Folder, create_private, write_private};
 use super::layout::{Layout, Lifetime};
 use super::processes::Role;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use trimtab_metastore::EtcdMember;
 
 use super::folder::{Folder, write_private};
-use super::settings::{Engine, Settings, Store};
+use super::settings::{Backend, Settings, Store};
 use crate::failure::{BadInput, Failure, Outcome};
 
 /// How long a cluster runs.
@@ -109,7 +109,7 @@ impl Layout {
         visit.settings.local.no_restart = false;
         if visit.settings.host_disks.is_none() {
             // Every disk can be read from here, so there is no need to queue for machines.
-            visit.settings.on = Engine::Local;
+            visit.settings.on = Backend::Local;
         }
         visit.check_needs()?;
         Ok(visit)
@@ -140,10 +140,10 @@ impl Layout {
             }
         }
         match self.settings.on {
-            Engine::Local => Ok(()),
+            Backend::Local => Ok(()),
             _ if self.settings.local.pin => Err(Failure::bad_input("--pin is for --on local; leave it out")),
-            Engine::Slurm => require_program("srun", "--on slurm", "apt-get install slurm-wlm"),
-            Engine::Ray => require_program("ray", "--on ray", "pip install ray"),
+            Backend::Slurm => require_program("srun", "--on slurm", "apt-get install slurm-wlm"),
+            Backend::Ray => require_program("ray", "--on ray", "pip install ray"),
         }
     }
 }

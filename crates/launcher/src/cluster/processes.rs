@@ -13,7 +13,7 @@ use trimtab_metastore::EtcdTls;
 use super::certificates;
 use super::folder::Folder;
 use super::layout::{Layout, Lifetime};
-use super::settings::{Engine, Store};
+use super::settings::{Backend, Store};
 
 /// With this many threads on each core, a process may wait seconds to run, and must not be taken for dead.
 /// See journal/crowding.md.
@@ -88,7 +88,7 @@ impl Layout {
 
     /// Whether the supervisor starts such processes itself.
     pub fn is_local(&self, role: Role) -> bool {
-        role != Role::Host || self.settings.on == Engine::Local
+        role != Role::Host || self.settings.on == Backend::Local
     }
 
     pub fn api_urls(&self) -> Vec<String> {
@@ -114,7 +114,7 @@ impl Layout {
         self.settings.local.threads.map_or(shared_out.max(1), usize::from)
     }
 
-    /// The port is 0 for a host that an engine places, since only its own machine can choose one.
+    /// The port is 0 for a host that a backend places, since only its own machine can choose one.
     fn address(&self, role: Role, index: usize) -> SocketAddr {
         let ip = if role == Role::Host { self.ip_for_hosts() } else { LOOPBACK };
         SocketAddr::new(ip, self.ports.get(&role.id(index)).copied().unwrap_or(0))

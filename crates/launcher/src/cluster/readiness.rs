@@ -13,7 +13,7 @@ use super::control::Running;
 use super::layout::{Layout, Lifetime};
 use super::listing::Listing;
 use super::processes::Role;
-use super::settings::Engine;
+use super::settings::Backend;
 use crate::failure::{BadInput, Failure, Outcome};
 use crate::process::exists;
 
@@ -58,7 +58,7 @@ impl Running {
                     (fewest, progress) = (missing.len(), Instant::now());
                 }
             }
-            let is_queued = self.layout.settings.on != Engine::Local && silence.is_none();
+            let is_queued = self.layout.settings.on != Backend::Local && silence.is_none();
             let mut is_hopeless = progress.elapsed() > if is_queued { TIMEOUT_WITH_A_QUEUE } else { TIMEOUT };
             if last_look.max(progress).elapsed() > LOOK_INTERVAL {
                 last_look = Instant::now();
@@ -140,7 +140,7 @@ impl Running {
 
     /// A host that Ray never started has no log, but Ray's driver has.
     fn last_words(&self, id: &str) -> String {
-        let is_unstarted = self.layout.settings.on == Engine::Ray && !self.folder.log(id).exists();
+        let is_unstarted = self.layout.settings.on == Backend::Ray && !self.folder.log(id).exists();
         self.folder.last_words(if is_unstarted { "ray" } else { id })
     }
 }

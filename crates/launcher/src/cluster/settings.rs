@@ -48,7 +48,7 @@ pub struct Settings {
 
     /// What places the hosts. Servers and etcd stay on this machine
     #[arg(long, value_enum, default_value_t)]
-    pub on: Engine,
+    pub on: Backend,
 
     /// Jobs may read only under these folders
     #[arg(long = "data-root", value_name = "FOLDER")]
@@ -94,7 +94,7 @@ fn url_or_absolute(place: &str) -> std::io::Result<String> {
 /// What places processes on machines.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
-pub enum Engine {
+pub enum Backend {
     /// Child processes on this machine
     #[default]
     Local,

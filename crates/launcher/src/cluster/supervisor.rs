@@ -11,8 +11,8 @@ use anyhow::Context;
 use tokio::signal::unix::{SignalKind, signal};
 use trimtab_pool::Token;
 
+use super::backend::{Ending, Launcher};
 use super::control::ClusterLock;
-use super::engine::{Ending, Launcher};
 use super::folder::Folder;
 use super::layout::{Layout, Lifetime};
 use super::listing::Listing;

@@ -207,7 +207,7 @@ async fn change(server: &Server, caller: &User, job: &str, desired_state: Desire
     if state == JobState::Failed && desired_state != DesiredState::Run {
         return Err(ApiError::conflict(format!("job {id} has failed; it can only be resumed or deleted")));
     }
-    leader.desired_state(&id, desired_state.clone()).await?;
+    leader.set_desired_state(&id, desired_state.clone()).await?;
     tracing::info!(by = caller.user, job = %id, "asked to {}", format!("{desired_state:?}").to_lowercase());
     Ok(Json((&leader.status(&id)?).into()))
 }
@@ -232,7 +232,7 @@ pub(super) async fn delete(
     if let Some(folder) = folder_of(&view) {
         remove_if_unused(&leader, folder, Some(&id)).await;
     }
-    leader.desired_state(&id, DesiredState::Delete).await?;
+    leader.set_desired_state(&id, DesiredState::Delete).await?;
     tracing::info!(by = caller.user, job = %id, "deleted");
     Ok(StatusCode::NO_CONTENT)
 }

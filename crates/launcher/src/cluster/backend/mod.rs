@@ -17,7 +17,7 @@ use self::ray::Ray;
 use super::folder::Folder;
 use super::layout::{Layout, Lifetime};
 use super::processes::Process;
-use super::settings::Engine;
+use super::settings::Backend;
 use crate::failure::{Failure, Outcome};
 use crate::process::presence::{self, Presence};
 use crate::process::{exists, parent_watch, signal};
@@ -38,7 +38,7 @@ pub enum Ending {
 }
 
 impl Ending {
-    /// Engines report a signal as a status that is negative, or above 128.
+    /// Backends report a signal as a status that is negative, or above 128.
     fn of_status(status: Option<i32>) -> Self {
         match status {
             Some(0) => Self::Finished,
@@ -85,19 +85,19 @@ impl Launcher {
             .as_ref()
             .and_then(|_| Presence::last(&self.folder.presences().join(&process.id)));
         let machine = last.as_ref().map(|last| last.machine.as_str());
-        match if self.layout.is_local(process.role) { Engine::Local } else { settings.on } {
-            Engine::Local => {
+        match if self.layout.is_local(process.role) { Backend::Local } else { settings.on } {
+            Backend::Local => {
                 let mut command = Command::new(&process.argv[0]);
                 if self.layout.lifetime != Lifetime::UntilDown {
                     parent_watch::tie(&mut command);
                 }
                 self.spawn(&process.id, command.args(&process.argv[1..]), Signal::KILL).map(Some)
             }
-            Engine::Slurm => {
+            Backend::Slurm => {
                 let mut srun = slurm::srun(&self.layout, process, self.threads, machine);
                 self.spawn(&process.id, &mut srun, Signal::TERM).map(|_| None)
             }
-            Engine::Ray => {
+            Backend::Ray => {
                 let ray = match &mut self.ray {
                     Some(ray) => ray,
                     none => none.insert(Ray::start(self.folder.open_log("ray")?)?),
@@ -149,7 +149,7 @@ impl Launcher {
 
 /// Ends every process of the folder's cluster, and waits until they are gone. It needs no supervisor.
 pub fn sweep(folder: &Folder, layout: &Layout) -> Outcome {
-    if layout.settings.on == Engine::Slurm {
+    if layout.settings.on == Backend::Slurm {
         slurm::cancel(layout);
     }
     let mut taken: Vec<_> =
