@@ -14,6 +14,7 @@ mod precision;
 mod prefetch;
 mod product;
 mod random;
+mod rounding;
 mod row_precision;
 mod vector;
 
@@ -24,5 +25,6 @@ pub use precision::Precision;
 pub use prefetch::prefetch;
 pub use product::{Left, LeftView, Products, Right, RightView, Rounding};
 pub use random::Random;
+pub use rounding::{add_rounded, power_of_two};
 pub use row_precision::RowPrecision;
 pub use vector::{LANES, Vector, add_scaled, dot, scale, transpose_square};

@@ -1,0 +1,164 @@
+//! The traits that an engine implements.
+//!
+//! Invariants:
+//! - Every result is a function of the call's arguments and the job, to the bit. It never depends on the host, the
+//!   thread, or what else was computed before.
+//! - Calls block, and come from any of the host's compute threads at once.
+
+use std::any::Any;
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::{ChunkId, ModelDescription, UnitGradient};
+
+/// A target that adds nothing to the loss, like PyTorch's `ignore_index`.
+pub const IGNORED_TARGET: u32 = u32::MAX;
+
+/// The model's own code failed. The message is shown to the job's owner.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct EngineError(pub String);
+
+/// One job's model and optimizer. It holds no weights.
+pub trait Engine: Send + Sync {
+    /// The model's shape and costs.
+    fn description(&self) -> &ModelDescription;
+
+    /// The name of the tensor that holds a chunk's parameter at `offset`, for messages.
+    fn tensor_name(&self, chunk: ChunkId, offset: usize) -> String;
+
+    /// Draws a chunk's weights from the job's seed.
+    fn initial_weights(&self, chunk: ChunkId, weights: &mut [f32]) -> Result<(), EngineError>;
+
+    /// Arranges a stage's flat vector for computing.
+    fn load_stage(&self, stage: usize, parameters: Vec<f32>) -> Result<Arc<dyn Weights>, EngineError>;
+
+    /// Arranges a routed expert's flat vector for computing.
+    fn load_expert(&self, layer: usize, parameters: &[f32]) -> Result<Arc<dyn Weights>, EngineError>;
+
+    /// Begins the dense computation of a token chunk: whole sequences, with the next token of each position.
+    fn begin_pass(&self, inputs_t: Vec<u32>, targets_t: Vec<u32>, options: PassOptions) -> Box<dyn Pass>;
+
+    /// Runs a routed expert on one expert chunk. `unit` keys any randomness, and is the same in the backward pass.
+    fn expert_forward(
+        &self,
+        weights: &dyn Weights,
+        unit: u64,
+        inputs_rd: &[f32],
+        outputs_rd: &mut [f32],
+    ) -> Result<(), EngineError>;
+
+    /// Takes one expert chunk back through `gate * expert(input)`. `d_rows_rd` comes in as the gradient of the MoE
+    /// layer's output at each row's token, and leaves as the gradient of the row's input. `gates_r` comes in as the
+    /// gates, and leaves as their gradient.
+    fn expert_backward(
+        &self,
+        weights: &dyn Weights,
+        unit: u64,
+        inputs_rd: &[f32],
+        d_rows_rd: &mut [f32],
+        gates_r: &mut [f32],
+        gradient: &mut UnitGradient,
+    ) -> Result<(), EngineError>;
+
+    /// The learning rate of `step`, counted from 1.
+    fn learning_rate(&self, step: u64) -> f64;
+
+    /// What the mean gradient is multiplied by before the update, given its norm over the whole model.
+    fn clip_factor(&self, gradient_norm: f64) -> f64;
+
+    /// Applies the clipped mean `gradient` of `step` to a chunk's state.
+    fn update(
+        &self,
+        chunk: ChunkId,
+        step: u64,
+        gradient: &[f32],
+        state: &mut [f32],
+    ) -> Result<(), EngineError>;
+
+    /// For each [`SCALE_BLOCK`](crate::SCALE_BLOCK) parameters of a chunk, the root mean square that the optimizer
+    /// has seen in their recent gradients, given its state after `step`. Zero means that it does not know.
+    /// Gradients are rounded to a small fraction of this.
+    fn gradient_rms(&self, chunk: ChunkId, step: u64, state: &[f32]) -> Vec<f32>;
+}
+
+/// The weights of one stage or one expert, in whatever form the engine computes with.
+pub trait Weights: Any + Send + Sync {
+    /// Reads all of them from memory. Any one flipped bit must change the result.
+    fn checksum(&self) -> u64;
+}
+
+/// How a pass is to run. Only `unit` may change a result.
+#[derive(Clone, Copy, Debug)]
+pub struct PassOptions {
+    /// Keys any randomness. It differs for every token chunk of every step.
+    pub unit: u64,
+    /// Whether a backward pass follows. Otherwise this is an evaluation.
+    pub training: bool,
+    /// Whether to keep only each layer's input, and recompute the rest in the backward pass.
+    pub recompute: bool,
+}
+
+/// What comes back from an MoE layer in the backward pass. A dropped assignment contributes zeros.
+#[derive(Clone, Copy)]
+pub struct MoeGradient<'a> {
+    /// The gradient of [`Pass::expert_inputs`], added up over each token's choices.
+    pub d_inputs_td: &'a [f32],
+    /// The gradient of [`Pass::gates`].
+    pub d_gates_tk: &'a [f32],
+    /// For the `aux` controller, the `c` with which each token adds `c[e] * score[e] / sum(score)` to the loss.
+    pub aux_e: Option<&'a [f32]>,
+}
+
+/// The activations of one token chunk. Gradients are those of the sum of its tokens' losses.
+///
+/// For each MoE layer in turn the step calls [`forward`](Self::forward), then [`route`](Self::route) until every token
+/// is routed, then reads the inputs and gates, and calls [`add_moe_output`](Self::add_moe_output). After the last it calls
+/// [`loss_and_backward`](Self::loss_and_backward). Then, from the last MoE layer to the first, it reads
+/// [`d_moe_output`](Self::d_moe_output) and calls [`backward`](Self::backward).
+///
+/// `stages` always holds the weights of the stage at hand and of all earlier ones.
+pub trait Pass: Send {
+    /// Runs stage `layer`, up to the input of that MoE layer's router.
+    fn forward(&mut self, stages: &[Arc<dyn Weights>], layer: usize) -> Result<(), EngineError>;
+
+    /// Scores a run of the chunk's tokens, and calls `choose(scores_te, experts_tk)` once to have their experts filled
+    /// in. Scores lie between 0 and 1. How the tokens are cut into runs must not change them.
+    fn route(
+        &mut self,
+        stages: &[Arc<dyn Weights>],
+        tokens: Range<usize>,
+        choose: &mut dyn FnMut(&[f32], &mut [u32]),
+    ) -> Result<(), EngineError>;
+
+    /// `[t, d]`: the rows that go to the experts of the current layer.
+    fn expert_inputs(&self) -> &[f32];
+
+    /// `[t, k]`: the weight of each choice in the current layer's output.
+    fn gates(&mut self) -> Result<Vec<f32>, EngineError>;
+
+    /// Takes the current layer's output: for each token, the sum of gate times expert output.
+    fn add_moe_output(&mut self, output_td: &[f32]) -> Result<(), EngineError>;
+
+    /// Runs the last stage forward only, and returns the summed loss of each sequence.
+    fn losses(&mut self, stages: &[Arc<dyn Weights>]) -> Result<Vec<f64>, EngineError>;
+
+    /// Runs the last stage forward and backward, and returns the summed loss.
+    fn loss_and_backward(
+        &mut self,
+        stages: &[Arc<dyn Weights>],
+        gradient: &mut UnitGradient,
+    ) -> Result<f64, EngineError>;
+
+    /// `[t, d]`: the gradient of the output of the MoE layer that the backward pass has reached.
+    fn d_moe_output(&self) -> &[f32];
+
+    /// Runs stage `layer` backward, and frees its activations. It may add to that stage's gradient and to earlier ones.
+    fn backward(
+        &mut self,
+        stages: &[Arc<dyn Weights>],
+        layer: usize,
+        moe: MoeGradient,
+        gradient: &mut UnitGradient,
+    ) -> Result<(), EngineError>;
+}

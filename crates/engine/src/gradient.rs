@@ -1,0 +1,135 @@
+//! Gradient sums whose result does not depend on the order of adding.
+//!
+//! A *unit* is a token chunk or an expert chunk. Its `f32` gradient is divided by a power of two, rounded
+//! stochastically to an integer, and added to 32-bit sums that all threads share. Every block of [`SCALE_BLOCK`]
+//! parameters has its own power of two, which is fixed before the step begins.
+//!
+//! Invariants:
+//! - The rounding depends only on the unit's key, so any host may compute any unit.
+//! - A unit adds to each parameter at most once.
+//! - [`ChunkGradient::bound`] is at least the magnitude of every partial sum, in any order. While it is below 2^31
+//!   nothing has wrapped. It depends on the units alone, so whether a step overflows does not depend on the hosts.
+
+use parking_lot::Mutex;
+use trimtab_numerics::{Path, View, add_rounded};
+
+/// Consecutive parameters of a chunk that share a scale. A chunk's last block may be short.
+pub const SCALE_BLOCK: usize = 64;
+
+/// The sum of some units' gradients for one checkpoint chunk.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ChunkGradient {
+    /// One for each parameter, or empty if nothing has been added.
+    pub sums: Vec<i32>,
+    /// The saturating sum, over the units, of each one's largest integer.
+    pub bound: u64,
+    /// The first parameter whose gradient was not finite in some unit.
+    pub not_finite_at: Option<u32>,
+}
+
+impl ChunkGradient {
+    /// Accounts for the units of another partial sum, whose values the caller adds.
+    pub fn merge_bounds(&mut self, bound: u64, not_finite_at: Option<u32>) {
+        self.bound = self.bound.saturating_add(bound);
+        self.not_finite_at = self.not_finite_at.into_iter().chain(not_finite_at).min();
+    }
+}
+
+/// One host's sums for one flat vector: a stage, or a routed expert.
+pub struct GradientSums {
+    chunks: Vec<ChunkSums>,
+}
+
+struct ChunkSums {
+    start: usize,
+    parameters: usize,
+    /// What each block's gradient is multiplied by before it is rounded.
+    factors: Vec<f32>,
+    gradient: Mutex<ChunkGradient>,
+}
+
+impl GradientSums {
+    /// Takes each chunk's number of parameters and, for each of its blocks, the exponent of what an integer of 1 means.
+    pub fn new<'a>(chunks: impl IntoIterator<Item = (usize, &'a [i16])>) -> Self {
+        let mut end = 0;
+        let chunk = |(parameters, exponents): (usize, &[i16])| {
+            assert_eq!(exponents.len(), usize::div_ceil(parameters, SCALE_BLOCK));
+            let factors =
+                exponents.iter().map(|&exponent| trimtab_numerics::power_of_two(-exponent)).collect();
+            end += parameters;
+            ChunkSums { start: end - parameters, parameters, factors, gradient: Mutex::default() }
+        };
+        Self { chunks: chunks.into_iter().map(chunk).collect() }
+    }
+
+    /// Removes and returns what has been added to a chunk.
+    pub fn take(&self, chunk: usize) -> ChunkGradient {
+        std::mem::take(&mut self.chunks[chunk].gradient.lock())
+    }
+
+    /// Gives access to a chunk's sums, to add those of another host.
+    pub fn with<T>(&self, chunk: usize, work: impl FnOnce(&mut ChunkGradient) -> T) -> T {
+        work(&mut self.chunks[chunk].gradient.lock())
+    }
+}
+
+/// Where one unit adds its gradient during one call to the engine.
+pub struct UnitGradient<'a> {
+    vectors: &'a [&'a GradientSums],
+    /// Added before rounding to nearest. It is the same for all of a unit's values, and uniform over units.
+    dither: f32,
+    /// By vector and chunk, the largest integer so far. A vector's list is empty until it is used.
+    largest: Vec<Vec<u64>>,
+    path: Path,
+}
+
+impl<'a> UnitGradient<'a> {
+    /// `vectors` are the stages up to the one at hand, or one expert alone. `unit` must be uniformly distributed.
+    pub fn new(vectors: &'a [&'a GradientSums], unit: u64) -> Self {
+        // Strictly inside (-0.5, 0.5), so that a gradient of zero stays zero.
+        let dither = ((unit >> 48) as f32 + 0.5) / 65_536.0 - 0.5;
+        Self { vectors, dither, largest: vec![Vec::new(); vectors.len()], path: Path::chosen() }
+    }
+
+    /// Adds `tile` to a vector. Its first value belongs at `offset`, and its rows are `stride` apart.
+    pub fn add(&mut self, vector: usize, offset: usize, stride: usize, tile: View) {
+        let (chunks, largest, dither) =
+            (&self.vectors[vector].chunks, &mut self.largest[vector], self.dither);
+        largest.resize(chunks.len(), 0);
+        let (mut row, mut column) = (0, 0);
+        while row < tile.height() && tile.width() > 0 {
+            let index = chunks.partition_point(|chunk| chunk.start <= offset + row * stride + column) - 1;
+            let ChunkSums { start, parameters, factors, gradient } = &chunks[index];
+            assert!(offset + row * stride + column < start + parameters, "a tile lies outside its vector");
+            let gradient = &mut *gradient.lock();
+            gradient.sums.resize(*parameters, 0);
+            while row < tile.height() && offset + row * stride + column < start + parameters {
+                let at = offset + row * stride + column - start;
+                let values = &tile.row(row)[column..tile.width().min(column + parameters - at)];
+                let sums = &mut gradient.sums[at..][..values.len()];
+                let magnitude = add_rounded::<SCALE_BLOCK>(self.path, values, factors, at, dither, sums);
+                if magnitude.is_finite() {
+                    largest[index] = largest[index].max((magnitude as u64).saturating_add(1));
+                } else {
+                    // Finite values can overflow when they are scaled, and a larger scale cures that.
+                    let first = values.iter().position(|value| !value.is_finite());
+                    gradient.merge_bounds(u64::MAX, first.map(|first| (at + first) as u32));
+                }
+                column += values.len();
+                if column == tile.width() {
+                    (row, column) = (row + 1, 0);
+                }
+            }
+        }
+    }
+}
+
+impl Drop for UnitGradient<'_> {
+    fn drop(&mut self) {
+        for (vector, largest) in self.vectors.iter().zip(&self.largest) {
+            for (chunk, &largest) in vector.chunks.iter().zip(largest).filter(|(_, largest)| **largest > 0) {
+                chunk.gradient.lock().merge_bounds(largest, None);
+            }
+        }
+    }
+}

@@ -1,0 +1,19 @@
+//! The interface between the training step and a model.
+//!
+//! An [`Engine`] owns a model's layers, activations and optimizer. The step owns everything else: routing control,
+//! capacity, dispatch, gradient sums, saving and recovery. It knows a model only by its [`ModelDescription`].
+//!
+//! The step cuts a model at its MoE layers. With `L` of them there are `L + 1` dense *stages*: stage 0 runs from the
+//! embedding to the first router, stage `s` from the output of MoE layer `s - 1` to router `s`, and stage `L` ends in
+//! the loss. Layers without experts are simply part of a stage.
+//!
+//! Tensors are row-major `f32`, and their names end in their dimensions, as in torchtitan: `t` tokens, `d` hidden
+//! size, `e` experts, `k` choices of a token, `r` rows of one expert.
+
+mod description;
+mod engine;
+mod gradient;
+
+pub use description::{ChunkId, ChunkSize, ModelDescription, Stage};
+pub use engine::{Engine, EngineError, IGNORED_TARGET, MoeGradient, Pass, PassOptions, Weights};
+pub use gradient::{ChunkGradient, GradientSums, SCALE_BLOCK, UnitGradient};
