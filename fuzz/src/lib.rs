@@ -4,9 +4,8 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use trimtab_data::Dataset;
-use trimtab_collectives::Lane;
 use trimtab_job::Job;
-use trimtab_train::{StepOutput, TrainError, Trainer};
+use trimtab_train::{Checkpoint, Compute, StepOutput, TrainError, Trainer};
 
 pub static DATA: LazyLock<Arc<Dataset>> = LazyLock::new(|| {
     let folder = format!("{}/target/data-{}", env!("CARGO_MANIFEST_DIR"), std::process::id());
@@ -30,8 +29,8 @@ pub fn train(
     steps: u64,
 ) -> Result<StepOutput, TrainError> {
     block_on(async {
-        let mut trainer =
-            Trainer::start(Arc::new(job.clone()), DATA.clone(), Lane::solo(), 1, saved).await?;
+        let saved = saved.map(|(step, chunks)| Checkpoint { step, chunks: chunks.into_iter().collect() });
+        let mut trainer = Trainer::alone(Arc::new(job.clone()), DATA.clone(), Compute::default(), saved).await?;
         for _ in 1..steps {
             trainer.step().await?;
         }

@@ -16,7 +16,7 @@ PATIENCE_S = 120
 HOSTS = 3
 JOB = f"steps = 6\nhosts = {HOSTS}\ndata.path = 'data'"
 COMPLAINTS = "select name, value from stats where severity != 'info' and value > 0"
-LAPS = "include perfetto module slices.with_context; select process_name, name, dur from thread_slice"
+TASKS = "include perfetto module slices.with_context; select process_name, category, extract_arg(arg_set_id, 'args.cpu_micros') from thread_slice"
 ROWS = """async sql => {
   const result = await app.trace.engine.query(sql), rows = [];
   for (const row = result.iter({}); row.valid(); row.next())
@@ -35,7 +35,7 @@ def serve(route):
         route.abort()
 
 
-def test_perfetto_shows_every_lap_of_every_host(tmp_path, shell_env):
+def test_perfetto_shows_every_task_and_message_of_every_host(tmp_path, shell_env):
     trace = tmp_path / "trace.json"
 
     def trimtab(*arguments):
@@ -44,7 +44,7 @@ def test_perfetto_shows_every_lap_of_every_host(tmp_path, shell_env):
 
     (tmp_path / "job.toml").write_text(JOB)
     trimtab("data", "prepare", "data", f"--source=code={Path(__file__).parents[2] / 'crates/pool/src'}")
-    records = [json.loads(line) for line in trimtab("run", "job.toml", "--json").splitlines()]
+    records = [json.loads(line) for line in trimtab("run", "job.toml", "--threads=1", "--json").splitlines()]
 
     with sync_playwright() as playwright:
         browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
@@ -55,12 +55,14 @@ def test_perfetto_shows_every_lap_of_every_host(tmp_path, shell_env):
         page.set_input_files("input.trace_file", trace)
         page.wait_for_function("() => window.app?.trace !== undefined")
         complaints = page.evaluate(ROWS, COMPLAINTS)
-        laps = page.evaluate(ROWS, LAPS)
+        tasks = page.evaluate(ROWS, TASKS)
+        [[arrows]] = page.evaluate(ROWS, "select count(*) from flow")
 
     assert complaints == []
-    assert len(laps) == trace.read_text().count('"ph":"X"')
-    assert {host for host, *_ in laps} == {f"h{index}" for index in range(HOSTS)}
+    assert int(arrows) > 0.9 * trace.read_text().count('"flow_in"') > 0
+    assert len(tasks) == trace.read_text().count('"ph":"X"')
+    assert {host for host, *_ in tasks} == {f"h{index}" for index in range(HOSTS)}
     for phase in ("dense", "experts"):
-        shown_s = sum(int(nanos) for _, name, nanos in laps if name == phase) / 1e9
+        shown_s = sum(int(micros) for _, category, micros in tasks if category == phase) / 1e6
         recorded_s = HOSTS * sum(record["seconds"][phase] for record in records)
         assert shown_s == pytest.approx(recorded_s, rel=0.2)

@@ -17,6 +17,8 @@ pub struct BalanceConfig {
     pub controller: ControllerKind,
     /// An expert takes this many times its share of the global batch and drops the rest; `inf` drops nothing.
     pub capacity_factor: f64,
+    /// Whether each batch partition is held to its own part of that capacity, or the whole batch to all of it.
+    pub capacity_scope: CapacityScope,
     /// Steps by which global counts reach the controller late.
     pub count_lag: CountLag,
     /// Slices that a step is routed in; see [`BalanceConfig::slices_wanted`].
@@ -37,6 +39,16 @@ pub struct BalanceConfig {
     pub quantile: QuantileConfig,
     /// Settings of the `aux` controller.
     pub aux: AuxConfig,
+}
+
+/// How an expert's capacity is shared among the partitions of the batch. With one partition the two are the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum CapacityScope {
+    /// Each partition has an allowance in proportion to its tokens, and never waits for another's counts.
+    Partition,
+    /// An expert drops exactly its demand beyond capacity. Each microbatch waits for the counts of all earlier ones.
+    Batch,
 }
 
 /// The rule that sets the router's bias. All but `Steer` are there for comparison.
@@ -195,6 +207,11 @@ impl BalanceConfig {
         self.slices.unwrap_or(if large_sample { 8 } else { 16 })
     }
 
+    /// Whether the bias is corrected within a step.
+    pub fn steers(&self) -> bool {
+        self.controller == ControllerKind::Steer
+    }
+
     /// Tokens that steer together, or `None` for the whole batch.
     ///
     /// While global counts are late, each group has only its own to steer by.
@@ -228,6 +245,7 @@ impl Default for BalanceConfig {
         Self {
             controller: ControllerKind::Steer,
             capacity_factor: 1.25,
+            capacity_scope: CapacityScope::Partition,
             count_lag: CountLag::Fixed(0),
             slices: None,
             group_tokens: None,

@@ -96,6 +96,8 @@ pub enum LedgerError {
 pub enum DropReason {
     /// The expert's queue was full.
     Capacity,
+    /// The token's batch partition had used up its part of the expert's capacity.
+    Allowance,
 }
 
 /// One dropped assignment.

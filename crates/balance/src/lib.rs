@@ -6,7 +6,7 @@
 //! 1. [`Controller::steering`] for each group of sequences.
 //! 2. For each slice, [`Steering::choose`] on this host's rows; sum the slice's statistics over the
 //!    group's hosts; [`Steering::nudge`]. Then [`Steering::report`], on one host of the group.
-//! 3. Scan the counts over all hosts. [`Queues`] says which assignments fit the [`capacity`], and
+//! 3. Keep the assignments that fit the [`capacity`], or a batch partition's [`allowance`] of it.
 //!    [`Plan`] says which host computes them.
 //! 4. Senders and experts keep the [`Books`], which must balance before the step is saved.
 //! 5. Sum the step's statistics over all hosts; [`Controller::finish_step`].
@@ -21,9 +21,9 @@ mod plan;
 mod select;
 mod tile;
 
-pub use capacity::{DROP_SHARE_WARNED, Queues, capacity, drop_warning};
+pub use capacity::{DROP_SHARE_WARNED, allowance, capacity, drop_warning};
 pub use config::*;
-pub use control::{Controller, Shape, StateError, Steering};
+pub use control::{Controller, RoundSetting, Shape, StateError, Steering};
 pub use ledger::{Books, DropReason, DropRecord, LedgerError, Tally, decode_drops, encode_drops};
-pub use plan::{Plan, Portion, can_plan_apart};
+pub use plan::{Plan, Portion};
 pub use select::top_k;

@@ -15,8 +15,6 @@ use std::ops::Range;
 const TOLERANCE_PERCENT: u64 = 3;
 /// The most that a fast host is given, in percent of the mean.
 const CEILING_PERCENT: u64 = 125;
-/// Above this percentage of the job's mean, some hosts gain more by sharing with all than by keeping apart.
-const APART_PERCENT_MAX: u64 = 110;
 
 /// A run of one queue, and the host that computes it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -87,12 +85,6 @@ impl Plan {
     pub fn loads(&self) -> &[u64] {
         &self.loads
     }
-}
-
-/// Whether hosts whose mean load is `mean_rows` can be planned by themselves, in a job whose mean is `job_mean_rows`.
-pub fn can_plan_apart(mean_rows: u64, job_mean_rows: u64, block_rows: u64) -> bool {
-    mean_rows * 100 <= job_mean_rows * APART_PERCENT_MAX
-        && (mean_rows + block_rows) * 100 <= job_mean_rows * CEILING_PERCENT
 }
 
 /// The rows that each host should compute: in proportion to its speed, as far as the ceiling allows.

@@ -1,4 +1,4 @@
-//! Capacity against a plain recount, and books that must notice every wrong row.
+//! Allowances, and books that must notice every wrong row.
 
 use proptest::prelude::*;
 use trimtab_balance::*;
@@ -11,39 +11,13 @@ fn tally(assignments: &[(u64, u32)]) -> Tally {
 
 proptest! {
     #[test]
-    fn hosts_take_the_places_of_one_global_queue(
-        // [host][slice] lists of chosen experts
-        chosen in prop::collection::vec(prop::array::uniform3(prop::collection::vec(0..5u32, 0..30)), 1..6),
-        capacity in 0..60u64,
-        earlier in prop::array::uniform5(0..20u64),
-        zones in 1..4usize,
-    ) {
-        let queue = |host: usize, expert: u32| host * zones / chosen.len() * 5 + expert as usize;
-        let counts_of = |hosts: &[[Vec<u32>; 3]]| {
-            let mut counts = vec![0; 3 * zones * 5];
-            for (host, slices) in hosts.iter().enumerate() {
-                for (slice, experts) in slices.iter().enumerate() {
-                    experts.iter().for_each(|&expert| counts[slice * zones * 5 + queue(host, expert)] += 1);
-                }
-            }
-            counts
-        };
-        let view = |host| Queues::new(&counts_of(&chosen[..host]), &counts_of(&chosen), zones, &earlier, capacity);
-        let mut views: Vec<Queues> = (0..chosen.len()).map(view).collect();
-        let (mut queued, mut places, mut dropped) = ([0; 5], vec![0; zones * 5], 0);
-        for slice in 0..3 {
-            for (host, (view, slices)) in views.iter_mut().zip(&chosen).enumerate() {
-                for &expert in &slices[slice] {
-                    let queue = queue(host, expert);
-                    let fits = earlier[expert as usize] + queued[expert as usize] < capacity;
-                    prop_assert_eq!(view.take_place(slice, queue), fits.then_some(places[queue]));
-                    places[queue] += 1;
-                    queued[expert as usize] += 1;
-                    dropped += u64::from(!fits);
-                }
-            }
+    fn allowances_add_up_to_the_capacity(capacity: u64, runs in prop::collection::vec(1..100_000u64, 1..20)) {
+        let (tokens, mut end, mut total) = (runs.iter().sum(), 0, 0);
+        for run in runs {
+            total += allowance(capacity, end..end + run, tokens);
+            end += run;
         }
-        prop_assert!(views.iter().all(|view| view.demand() == queued && view.dropped() == dropped));
+        prop_assert_eq!(total, capacity);
     }
 
     #[test]

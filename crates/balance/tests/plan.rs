@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use proptest::prelude::*;
-use trimtab_balance::{Plan, can_plan_apart};
+use trimtab_balance::Plan;
 
 #[derive(Debug)]
 struct Case {
@@ -86,7 +86,7 @@ proptest! {
         job_mean_percent in 80..130u64,
     ) {
         let job_mean = case.mean() as u64 * job_mean_percent / 100;
-        if can_plan_apart(case.mean().ceil() as u64, job_mean, case.block_rows) {
+        if case.mean().ceil() + case.block_rows as f64 <= 1.25 * job_mean as f64 {
             let plan = Plan::new(&case.kept, case.block_rows, &case.homes, &case.speeds, job_mean, true);
             prop_assert!(busiest(&plan) <= 1.25 * job_mean as f64);
         }

@@ -1,13 +1,13 @@
 //! `TRIMTAB_TRACE=trace.json`: what every host did when, in the Trace Event format that Perfetto opens.
 //!
 //! All processes append to the one file, a whole line in each write. The format lets the closing bracket be
-//! missing, so the file is complete however they end. A process's laps never overlap: Perfetto would drop them.
+//! missing, so the file is complete however they end. Each message is an arrow from its sender to its receiver,
+//! and `bench/critical_path.py` follows those back from the end of a step.
 
 use std::fmt::Debug;
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde_json::json;
@@ -33,7 +33,6 @@ pub fn name_process(host: &str) {
 
 struct Timeline {
     file: File,
-    last_end_micros: AtomicU64,
 }
 
 impl Timeline {
@@ -44,16 +43,7 @@ impl Timeline {
             file.write_all(b"[\n")?;
         }
         file.unlock()?;
-        Ok(Self { file, last_end_micros: AtomicU64::new(0) })
-    }
-
-    /// A lap's start and length. Its age was taken a moment ago, so it may seem to begin before the last one ended.
-    fn place(&self, ago_micros: u64, micros: u64) -> (u64, u64) {
-        let now_micros = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64;
-        let start = now_micros.saturating_sub(ago_micros);
-        let end = start + micros;
-        let start = start.max(self.last_end_micros.fetch_max(end, Ordering::Relaxed));
-        (start, end.saturating_sub(start))
+        Ok(Self { file })
     }
 }
 
@@ -61,31 +51,44 @@ impl<S: Subscriber> Layer<S> for Timeline {
     fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
         let (mut fields, process) = (Fields::default(), std::process::id());
         event.record(&mut fields);
-        let line = if let Some(host) = fields.host {
-            json!({ "name": "process_name", "ph": "M", "pid": process, "args": { "name": host } })
-        } else {
-            let (start, micros) = self.place(fields.ago_micros, fields.micros);
-            json!({ "name": fields.phase, "ph": "X", "ts": start, "dur": micros, "pid": process, "tid": process })
+        let now_micros = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64;
+        let Fields { host, name, phase, index, micros, cpu_micros, flow } = fields;
+        let mut line = match (host, flow) {
+            (Some(host), _) => json!({ "name": "process_name", "ph": "M", "args": { "name": host } }),
+            (_, Some((end, id))) => {
+                json!({ "name": name, "cat": "message", "ph": "X", "ts": now_micros, "dur": 1, "bind_id": id, end: true })
+            }
+            _ => {
+                json!({ "name": name, "cat": phase, "ph": "X", "ts": now_micros - micros, "dur": micros, "args": { "index": index, "cpu_micros": cpu_micros } })
+            }
         };
+        (line["pid"], line["tid"]) = (process.into(), rustix::thread::gettid().as_raw_nonzero().get().into());
         // A full disk must not stop training.
         let _ = (&self.file).write_all(format!("{line},\n").as_bytes());
     }
 }
 
-/// An event names the host, or else describes a lap.
+/// An event names the host, or describes a task or one end of a message.
 #[derive(Default)]
 struct Fields {
     host: Option<String>,
+    name: String,
     phase: String,
-    ago_micros: u64,
+    index: u64,
     micros: u64,
+    cpu_micros: u64,
+    /// Which end of a message this is, in the format's words, and the id that joins the two.
+    flow: Option<(&'static str, u64)>,
 }
 
 impl Visit for Fields {
     fn record_u64(&mut self, field: &Field, value: u64) {
         match field.name() {
-            "ago_micros" => self.ago_micros = value,
+            "index" => self.index = value,
             "micros" => self.micros = value,
+            "cpu_micros" => self.cpu_micros = value,
+            "sent" => self.flow = Some(("flow_out", value)),
+            "received" => self.flow = Some(("flow_in", value)),
             _ => {}
         }
     }
@@ -93,10 +96,13 @@ impl Visit for Fields {
     fn record_str(&mut self, field: &Field, value: &str) {
         match field.name() {
             "host" => self.host = Some(value.to_owned()),
+            "name" => value.clone_into(&mut self.name),
             "phase" => value.clone_into(&mut self.phase),
             _ => {}
         }
     }
 
-    fn record_debug(&mut self, _: &Field, _: &dyn Debug) {}
+    fn record_debug(&mut self, field: &Field, value: &dyn Debug) {
+        self.record_str(field, &format!("{value:?}"));
+    }
 }

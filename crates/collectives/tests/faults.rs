@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout};
-use trimtab_collectives::{Lane, Mesh, MeshError, MeshErrorKind, MeshListener, MeshOptions};
+use trimtab_collectives::{Communicator, Mesh, MeshError, MeshErrorKind, MeshListener, MeshOptions, Tag};
 use trimtab_net::{Endpoint, InMemory, Listener, Network, Secret, Stream, Tcp};
 
 const SECRET: Secret = Secret::from_bytes([1; 32]);
@@ -106,13 +106,13 @@ async fn linked_pair() -> (Flawed, [Mesh; 2]) {
     let network = Flawed::default();
     let hosts = Hosts::listening(network.clone(), &["a", "b"]).await;
     let meshes = [hosts.join(0), hosts.join(1)];
-    assert_eq!(join_all(meshes.iter().map(|mesh| count(mesh.lane(3)))).await, [Ok(2); 2]);
+    assert_eq!(join_all(meshes.iter().map(|mesh| count(mesh.communicator(3)))).await, [Ok(2); 2]);
     (network, meshes)
 }
 
-async fn count(mut lane: Lane) -> Result<i64, MeshError> {
+async fn count(member: Communicator) -> Result<i64, MeshError> {
     let mut members = [1];
-    lane.all_reduce(&mut members).await.map(|()| members[0])
+    member.all_reduce(&mut members).await.map(|()| members[0])
 }
 
 fn error<T>(peer: usize, kind: MeshErrorKind) -> Result<T, MeshError> {
@@ -128,9 +128,9 @@ async fn any_member_may_join_late_or_compute_for_long() {
             delay(25).await;
             let mesh = hosts.join(rank);
             delay(600).await;
-            count(mesh.lane(0)).await?;
+            count(mesh.communicator(0)).await?;
             delay(600).await;
-            count(mesh.lane(1)).await
+            count(mesh.communicator(1)).await
         }));
         assert_eq!(counts.await, [Ok(3); 3]);
     }
@@ -145,7 +145,10 @@ async fn a_member_that_never_joins_is_given_up_on_and_a_dead_one_sooner() {
                 hosts.addresses[1 - rank] = "nobody".into();
             }
             let started = Instant::now();
-            assert_eq!(count(hosts.join(rank).lane(0)).await, error(1 - rank, MeshErrorKind::Unreachable));
+            assert_eq!(
+                count(hosts.join(rank).communicator(0)).await,
+                error(1 - rank, MeshErrorKind::Unreachable)
+            );
             assert!(wait.contains(&started.elapsed()), "{:?}", started.elapsed());
         }
     }
@@ -159,7 +162,7 @@ async fn only_first_contact_in_a_large_mesh_may_be_slow() {
     network.slow_to_connect.store(true, Relaxed);
     let count_in = async |id| {
         let meshes: Vec<Mesh> = (0..64).map(|rank| hosts.join_mesh(id, rank)).collect();
-        join_all(meshes.iter().map(|mesh| count(mesh.lane(0)))).await
+        join_all(meshes.iter().map(|mesh| count(mesh.communicator(0)))).await
     };
     assert_eq!(count_in(1).await, [Ok(64); 64]);
 
@@ -173,15 +176,15 @@ async fn only_first_contact_in_a_large_mesh_may_be_slow() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_one_way_cut_is_found_by_whoever_waits_and_fails_every_lane() {
+async fn a_one_way_cut_is_found_by_whoever_waits_and_fails_every_channel() {
     for waiter in 0..2 {
         let (network, meshes) = linked_pair().await;
         network.cut.store(true, Relaxed);
         let started = Instant::now();
-        let outcomes = join_all([0, 1].map(|lane| count(meshes[waiter].lane(lane)))).await;
+        let outcomes = join_all([0, 1].map(|channel| count(meshes[waiter].communicator(channel)))).await;
         assert_eq!(outcomes, [error(1 - waiter, MeshErrorKind::Silent); 2]);
         assert!((seconds(5)..seconds(7)).contains(&started.elapsed()));
-        assert_eq!(count(meshes[waiter].lane(2)).await, outcomes[0]);
+        assert_eq!(count(meshes[waiter].communicator(2)).await, outcomes[0]);
     }
 }
 
@@ -194,7 +197,7 @@ async fn a_slow_link_is_not_silent_and_an_idle_one_carries_nothing() {
 
     network.slow.store(true, Relaxed);
     let sizes = join_all(meshes.iter().map(async |mesh| {
-        Ok::<_, MeshError>(mesh.lane(0).all_gather(vec![1; 3 << 20].into()).await?.concat().len())
+        Ok::<_, MeshError>(mesh.communicator(0).all_gather(vec![1; 3 << 20].into()).await?.concat().len())
     }));
     assert_eq!(sizes.await, [Ok(6 << 20); 2]);
 }
@@ -212,68 +215,71 @@ async fn a_link_opened_ahead_is_never_idle_for_long() {
 
 #[tokio::test(start_paused = true)]
 async fn a_death_reaches_every_member_without_a_timeout() {
-    let mut meshes = Mesh::in_process(24, MeshOptions::default()).await;
-    assert_eq!(join_all(meshes.iter().map(|mesh| count(mesh.lane(0)))).await, [Ok(24); 24]);
+    let mut meshes = Mesh::in_process(24).await;
+    assert_eq!(join_all(meshes.iter().map(|mesh| count(mesh.communicator(0)))).await, [Ok(24); 24]);
     meshes.remove(5);
     let outcomes =
-        timeout(seconds(1), join_all(meshes.iter().map(|mesh| count(mesh.lane(1))))).await.unwrap();
+        timeout(seconds(1), join_all(meshes.iter().map(|mesh| count(mesh.communicator(1))))).await.unwrap();
     assert!(outcomes.iter().all(|outcome| outcome.unwrap_err().kind == MeshErrorKind::Closed));
 }
 
 #[tokio::test(start_paused = true)]
 async fn what_a_peer_sent_before_leaving_is_still_read() {
     let (_, [reader, leaver]) = linked_pair().await;
-    leaver.lane(0).gather("last words".into()).await.unwrap();
+    leaver.communicator(0).gather("last words".into()).await.unwrap();
     leaver.close().await;
-    let mut lane = reader.lane(0);
-    assert_eq!(lane.gather(Bytes::new()).await.unwrap().unwrap()[1], "last words");
-    assert_eq!(lane.gather(Bytes::new()).await, error(1, MeshErrorKind::Closed));
+    let member = reader.communicator(0);
+    assert_eq!(member.gather(Bytes::new()).await.unwrap().unwrap()[1], "last words");
+    assert_eq!(member.gather(Bytes::new()).await, error(1, MeshErrorKind::Closed));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lane_that_runs_ahead_is_held_back_and_blocks_no_other() {
+async fn messages_that_nobody_has_asked_for_block_no_others_and_are_bounded() {
     for (message_bytes, messages) in [(0, 2000), (8 << 20, 12)] {
         let (_, [root, leaf]) = linked_pair().await;
-        let sent = Arc::new(AtomicUsize::new(0));
-        let (mut lane, progress) = (leaf.lane(1), sent.clone());
-        tokio::spawn(async move {
-            for _ in 0..messages {
-                lane.gather(vec![0; message_bytes].into()).await.unwrap();
-                progress.fetch_add(1, Relaxed);
-            }
-        });
-        sleep(seconds(60)).await;
-        assert!((1..messages / 2).contains(&sent.load(Relaxed)));
-        assert_eq!(join_all([count(root.lane(0)), count(leaf.lane(0))]).await, [Ok(2); 2]);
-        let mut lane = root.lane(1);
+        let ahead = leaf.communicator(1);
         for _ in 0..messages {
-            assert_eq!(lane.gather(Bytes::new()).await.unwrap().unwrap()[1].len(), message_bytes);
+            ahead.gather(vec![0; message_bytes].into()).await.unwrap();
+        }
+        assert_eq!(join_all([count(root.communicator(0)), count(leaf.communicator(0))]).await, [Ok(2); 2]);
+        let behind = root.communicator(1);
+        for _ in 0..messages {
+            assert_eq!(behind.gather(Bytes::new()).await.unwrap().unwrap()[1].len(), message_bytes);
         }
     }
+    let (_, [root, leaf]) = linked_pair().await;
+    let runaway = leaf.communicator(1);
+    for sequence in 0..1 << 19 {
+        let _ = runaway.send(0, Tag { sequence, kind: 0, indices: [0; 3] }, Vec::new());
+        if sequence % 4096 == 0 {
+            sleep(seconds(1)).await;
+        }
+    }
+    assert_eq!(count(root.communicator(0)).await, error(1, MeshErrorKind::Protocol));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_cancelled_collective_cannot_be_followed() {
     let (_, meshes) = linked_pair().await;
-    let mut lane = meshes[0].lane(0);
-    assert!(timeout(seconds(1), lane.scan(&[1])).await.is_err());
-    assert_eq!(lane.scan(&[1]).await, error(0, MeshErrorKind::Protocol));
+    let member = meshes[0].communicator(0);
+    assert!(timeout(seconds(1), member.all_reduce(&mut [1])).await.is_err());
+    assert_eq!(member.all_reduce(&mut [1]).await, error(0, MeshErrorKind::Protocol));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn lanes_run_over_tcp_from_threads_that_have_no_runtime() {
+async fn communicators_run_over_tcp_from_threads_that_have_no_runtime() {
     let hosts = Hosts::listening(Tcp, &["127.0.0.1:0"; 5]).await;
     let meshes: Vec<Mesh> = (0..5).map(|rank| hosts.join(rank)).collect();
-    let work = async |mut lane: Lane| {
+    let work = async |member: Communicator| {
         for round in 0..20 {
-            let outgoing = vec![Bytes::from(vec![round + lane.rank() as u8; 100_000]); 5];
-            let incoming = lane.all_to_all(outgoing).await.unwrap();
+            let incoming =
+                member.all_gather(vec![round + member.rank() as u8; 100_000].into()).await.unwrap();
             assert!((round..).zip(incoming).all(|(byte, part)| part == vec![byte; 100_000]));
         }
     };
     std::thread::scope(|scope| {
-        for lane in meshes.iter().flat_map(|mesh| [mesh.lane(0), mesh.lane(1)]) {
-            scope.spawn(move || futures::executor::block_on(work(lane)));
+        for member in meshes.iter().flat_map(|mesh| [mesh.communicator(0), mesh.communicator(1)]) {
+            scope.spawn(move || futures::executor::block_on(work(member)));
         }
     });
 }

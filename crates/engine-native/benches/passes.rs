@@ -1,112 +1,202 @@
-//! Nanoseconds a token in each pass, on one core, with no routing decisions and no exchange.
+//! Nanoseconds a token in each call to the engine, on one core, with no routing decisions and no exchange.
 //!
-//! `cargo bench -p trimtab-engine-native -- [tide|tide-128|tide-1000|large|vocab-32k|vocab-150k] [bf16|f32]`. `TRIMTAB_SIMD` picks
-//! the path.
+//! `cargo bench -p trimtab-engine-native -- [tide|tide-128|tide-1000|reef|large|vocab-150k] [bf16|f32] [recompute]`.
+//! `TRIMTAB_SIMD` picks the path. The calls come in the order of a real step and every expert has its own weights and
+//! sums, so the caches are as cold as they would be there, and a profile of this program has a real step's proportions.
 
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
-use trimtab_engine_native::{
-    DenseWeights, ExpertWeights, Model, ModelConfig, Precision, RoutedGradient, Scratch, Tape,
-};
+use trimtab_engine::*;
+use trimtab_engine_native::{ModelConfig, NativeEngine, NativeJob, Precision};
 use trimtab_numerics::{Path, Random};
 
-const TOKENS: f64 = 65_536.0;
-const PASS_TIME: Duration = Duration::from_secs(2);
-const PACK_TOKENS: usize = 1024;
-const BLOCK_ROWS: usize = 512;
+const RUN_TIME: Duration = Duration::from_secs(5);
+const CHUNK_TOKENS: usize = 1024;
+const ROUTED_TOGETHER: usize = 128;
+const EXPERT_CHUNK_ROWS: usize = 256;
+/// What one core computes in a step of the reference jobs, and how many experts of a layer it holds.
+const STEP_TOKENS: usize = 4096;
+const EXPERTS_HELD: usize = 8;
 
 fn main() {
     let given = |word: &str| std::env::args().any(|argument| argument == word);
     let tide = ModelConfig::default();
+    let reef = ModelConfig { layers: 8, hidden: 512, heads: 8, seq_len: 1024, ..tide };
     let shapes = [
         ("tide-128", ModelConfig { experts: 512, ..tide }, 1024),
         ("tide-1000", ModelConfig { experts: 4000, ..tide }, 1024),
-        ("large", ModelConfig { hidden: 256, heads: 4, layers: 4, top_k: 4, seq_len: 512, ..tide }, 1024),
-        ("vocab-32k", ModelConfig { hidden: 256, heads: 4, ..tide }, 32_000),
+        ("reef", ModelConfig { experts: 64, top_k: 8, expert_width: 128, ..reef }, 32_768),
+        ("large", ModelConfig { layers: 2, hidden: 1024, top_k: 4, expert_width: 704, ..reef }, 32_000),
         ("vocab-150k", tide.clone(), 150_000),
     ];
-    let (name, config, vocab) =
+    let (name, model, vocab) =
         shapes.into_iter().find(|shape| given(shape.0)).unwrap_or(("tide", tide, 1024));
     let precision = [("bf16", Precision::Bf16), ("f32", Precision::F32)]
         .into_iter()
         .find_map(|(name, precision)| given(name).then_some(precision))
         .unwrap_or_default();
     println!("{name}, {precision:?}, {}", Path::chosen());
-    let total = passes(&Model::new(&config, vocab, 1 << 18, precision), vocab);
-    println!("{total:8.0} ns a token, {:.0} tokens/s", 1e9 / total);
+    let job =
+        NativeJob { model: &model, vocab, precision, optimizer: &Default::default(), steps: 9, seed: 1 };
+    let (engine, mut timer) = (NativeEngine::new(job), Timer::default());
+    let held = Held::load(&engine, &mut timer);
+    let (start, mut unit) = (Instant::now(), 0);
+    while unit < 3 || start.elapsed() < RUN_TIME {
+        token_chunk(
+            &engine,
+            &held,
+            vocab,
+            PassOptions { unit, training: true, recompute: given("recompute") },
+            &mut timer,
+        );
+        timer.end_round();
+        unit += 1;
+    }
+    timer.print();
 }
 
-/// Prints and returns the processor's nanoseconds a token of the fastest call. All passes see the same tokens, so a profile of this
-/// program has a real step's proportions.
-fn time(name: &str, calls_per_token: f64, mut pass: impl FnMut()) -> f64 {
-    let timed = |_| {
+/// The processor's time in each kind of call, in the round in which that was least.
+#[derive(Default)]
+struct Timer {
+    /// A name, this round's nanoseconds, and the least so far.
+    calls: Vec<(&'static str, f64, f64)>,
+}
+
+impl Timer {
+    fn time<R>(&mut self, name: &'static str, call: impl FnOnce() -> R) -> R {
         let start = clock_gettime(ClockId::ThreadCPUTime);
-        pass();
+        let result = call();
         let spent = clock_gettime(ClockId::ThreadCPUTime) - start;
-        (spent.tv_sec as f64 * 1e9 + spent.tv_nsec as f64) * calls_per_token
-    };
-    let start = Instant::now();
-    let calls =
-        (0..(TOKENS * calls_per_token) as usize).take_while(|&call| call < 3 || start.elapsed() < PASS_TIME);
-    let nanoseconds = calls.map(timed).fold(f64::INFINITY, f64::min);
-    println!("{nanoseconds:8.0} {name}");
-    nanoseconds
+        let index = self.calls.iter().position(|call| call.0 == name).unwrap_or_else(|| {
+            self.calls.push((name, 0.0, f64::INFINITY));
+            self.calls.len() - 1
+        });
+        self.calls[index].1 += spent.tv_sec as f64 * 1e9 + spent.tv_nsec as f64;
+        result
+    }
+
+    fn end_round(&mut self) {
+        for (_, spent, least) in self.calls.iter_mut().filter(|call| call.1 > 0.0) {
+            *least = least.min(std::mem::take(spent));
+        }
+    }
+
+    fn print(&self) {
+        let mut total = 0.0;
+        for (name, _, least) in &self.calls {
+            if name.starts_with("a step") {
+                println!("{:10.0} {name}, over {STEP_TOKENS} tokens", least / STEP_TOKENS as f64);
+            } else {
+                println!("{:10.0} {name}", least / CHUNK_TOKENS as f64);
+                total += least / CHUNK_TOKENS as f64;
+            }
+        }
+        println!("{total:10.0} ns a token without the step's own costs, {:.0} tokens/s", 1e9 / total);
+    }
 }
 
-fn passes(model: &Model, vocab: usize) -> f64 {
-    let ModelConfig { hidden, top_k, experts, layers, .. } = *model.config();
-    let (random, choices) = (Random::new(1, "bench"), PACK_TOKENS * top_k);
-    let draw = |len, bound| {
-        (0..len as u64).map(|index| random.below(index, bound as u64) as u32).collect::<Vec<_>>()
-    };
-    let (tokens, chosen) = (draw(PACK_TOKENS, vocab), draw(choices, experts));
-    let rows: Vec<f32> =
-        (0..choices * hidden).map(|index| random.normal(index as u64) as f32 * 0.1).collect();
-    let (mut weights, mut expert, mut tape, mut scratch) =
-        <(DenseWeights, ExpertWeights, Tape, Scratch)>::default();
-    let (weights, scratch, parameters) = (&mut weights, &mut scratch, model.initial_expert(1, 0, 0));
-    model.load_dense(&model.initial_dense(1), weights);
-    let mut gradient = vec![0; model.dense_layout().parameters().max(parameters.len())];
-    let (mut stream, mut outputs) = (vec![0.0; PACK_TOKENS * hidden], rows.clone());
-    let (scores, mut d_scores, mut all_scores) =
-        (vec![0.5; choices], vec![0.0; choices], vec![0.0; 128 * experts]);
-    let (pack, block) = (&rows[..PACK_TOKENS * hidden], &rows[..BLOCK_ROWS * hidden]);
-    let (once, each_layer) = (1.0 / PACK_TOKENS as f64, layers as f64 / PACK_TOKENS as f64);
-    let each_block = (layers * top_k) as f64 / BLOCK_ROWS as f64;
+/// The weights and gradient sums of one host.
+struct Held {
+    stages: Vec<std::sync::Arc<dyn Weights>>,
+    stage_sums: Vec<GradientSums>,
+    experts: Vec<(std::sync::Arc<dyn Weights>, GradientSums)>,
+}
 
-    time("embedding, both ways", once, || {
-        model.embed(weights, &tokens, &mut stream);
-        model.embed_backward(&tokens, &stream, &mut gradient).unwrap();
-    }) + time("layer forward", each_layer, || {
-        stream.copy_from_slice(pack);
-        model.layer_forward(weights, 0, &mut stream, &mut tape, scratch);
-    }) + time("router scores", each_layer, || {
-        pack.chunks(128 * hidden)
-            .for_each(|rows| model.router_scores(weights, 0, rows, &mut all_scores, scratch));
-    }) + time("loading an expert, twice a block", each_block, || {
-        model.load_expert_forward(&parameters, &mut expert);
-        model.load_expert(&parameters, &mut expert)
-    }) + time("experts forward", each_block, || {
-        model.expert_forward(&expert, block, &mut outputs[..block.len()], scratch)
-    }) + time("gates, both ways", each_layer, || {
-        model.combine(&scores, &rows, &mut stream);
-        model.combine_backward(&scores, pack, &mut outputs, &mut d_scores);
-    }) + time("head, both ways", once, || {
-        stream.copy_from_slice(pack);
-        model.head_backward(weights, &mut stream, &tokens, &mut gradient, scratch).unwrap();
-    }) + time("experts backward", each_block, || {
-        outputs[..block.len()].copy_from_slice(block);
-        model.expert_backward(&expert, block, &mut outputs[..block.len()], &mut gradient, scratch).unwrap();
-    }) + time("layer backward", each_layer, || {
-        stream.copy_from_slice(pack);
-        let routed = RoutedGradient {
-            experts: &chosen,
-            scores: &scores,
-            d_scores: &d_scores,
-            d_inputs: &rows,
-            aux: None,
+impl Held {
+    fn load(engine: &dyn Engine, timer: &mut Timer) -> Self {
+        let description = engine.description();
+        let initial = |chunk| {
+            let mut weights = vec![0.0; description.size_of(chunk).parameters];
+            engine.initial_weights(chunk, &mut weights).unwrap();
+            weights
         };
-        model.layer_backward(weights, 0, &tape, &routed, &mut stream, &mut gradient, scratch).unwrap();
-    })
+        let sums = |chunks: &[ChunkSize]| {
+            let exponents = vec![-12; chunks[0].parameters.div_ceil(SCALE_BLOCK)];
+            GradientSums::new(
+                chunks.iter().map(|it| (it.parameters, &exponents[..it.parameters.div_ceil(SCALE_BLOCK)])),
+            )
+        };
+        let mut held = Self { stages: Vec::new(), stage_sums: Vec::new(), experts: Vec::new() };
+        for (stage, Stage { chunks, .. }) in description.stages.iter().enumerate() {
+            let parameters =
+                (0..chunks.len()).flat_map(|index| initial(ChunkId::Dense { stage, index })).collect();
+            held.stages
+                .push(timer.time("a step's load_stage", || engine.load_stage(stage, parameters).unwrap()));
+            held.stage_sums.push(sums(chunks));
+            timer.time("a step's checksum", || held.stages[stage].checksum());
+        }
+        let chunk = ChunkId::Expert { layer: 0, expert: 0 };
+        let (parameters, mut state) = (initial(chunk), vec![0.1; description.expert.state_values]);
+        for _ in 0..description.moe_layers() * EXPERTS_HELD {
+            let weights = timer.time("a step's load_expert", || engine.load_expert(0, &parameters).unwrap());
+            timer.time("a step's checksum", || weights.checksum());
+            timer.time("a step's update of experts", || {
+                engine.update(chunk, 1, &parameters, &mut state).unwrap();
+                engine.gradient_rms(chunk, 1, &state)
+            });
+            held.experts.push((weights, sums(&[description.expert])));
+        }
+        held
+    }
+}
+
+/// Every expert chunk takes the first rows of the token chunk, and one expert's results stand in for all.
+fn token_chunk(engine: &dyn Engine, held: &Held, vocab: usize, options: PassOptions, timer: &mut Timer) {
+    let ModelDescription { hidden, experts, top_k, .. } = *engine.description();
+    let (layers, stages, random) =
+        (held.stages.len() - 1, &held.stages[..], Random::new(options.unit, "bench"));
+    let draw =
+        |first: u64| (first..).take(CHUNK_TOKENS).map(|at| random.below(at, vocab as u64) as u32).collect();
+    let stage_sums: Vec<_> = held.stage_sums.iter().collect();
+    let expert_chunks = |layer: usize| {
+        let chunks = CHUNK_TOKENS * top_k / EXPERT_CHUNK_ROWS;
+        (0..chunks)
+            .map(move |chunk| (chunk, &held.experts[layer * EXPERTS_HELD + chunk * EXPERTS_HELD / chunks]))
+    };
+    let (mut pass, chunk_len) = (engine.begin_pass(draw(0), draw(1), options), EXPERT_CHUNK_ROWS * hidden);
+    let (mut rows_td, mut sent) = (vec![0.0; CHUNK_TOKENS * hidden], Vec::new());
+    let place = |chunk: usize| chunk % (CHUNK_TOKENS / EXPERT_CHUNK_ROWS) * chunk_len;
+    for layer in 0..layers {
+        timer.time("layers forward", || pass.forward(stages, layer).unwrap());
+        let mut chosen = (0..).map(|at| (at * 37 % experts) as u32);
+        timer.time("routing and gates", || {
+            for tokens in trimtab_numerics::tiles(CHUNK_TOKENS, ROUTED_TOGETHER) {
+                pass.route(stages, tokens, &mut |_, experts_tk| {
+                    experts_tk.fill_with(|| chosen.next().unwrap())
+                })
+                .unwrap();
+            }
+            pass.gates().unwrap()
+        });
+        sent.push(pass.expert_inputs()[..chunk_len].to_vec());
+        timer.time("experts forward", || {
+            for (chunk, (weights, _)) in expert_chunks(layer) {
+                engine
+                    .expert_forward(&**weights, 0, &sent[layer], &mut rows_td[place(chunk)..][..chunk_len])
+                    .unwrap();
+            }
+        });
+        timer.time("layers forward", || pass.add_moe_output(&rows_td).unwrap());
+    }
+    timer.time("head, both ways", || {
+        pass.loss_and_backward(stages, &mut UnitGradient::new(&stage_sums, 0)).unwrap()
+    });
+    let mut gates_tk = vec![0.0; CHUNK_TOKENS * top_k];
+    for layer in (0..layers).rev() {
+        gates_tk.fill(1.0 / top_k as f32);
+        timer.time("experts backward", || {
+            for ((chunk, (weights, sums)), gates_r) in
+                expert_chunks(layer).zip(gates_tk.chunks_mut(EXPERT_CHUNK_ROWS))
+            {
+                let (d_rows_rd, sums) = (&mut rows_td[place(chunk)..][..chunk_len], [sums]);
+                d_rows_rd.copy_from_slice(&pass.d_moe_output()[..chunk_len]);
+                let gradient = &mut UnitGradient::new(&sums, 0);
+                engine.expert_backward(&**weights, 0, &sent[layer], d_rows_rd, gates_r, gradient).unwrap();
+            }
+        });
+        let moe = MoeGradient { d_inputs_td: &rows_td, d_gates_tk: &gates_tk, aux_e: None };
+        let gradient = &mut UnitGradient::new(&stage_sums[..=layer], 0);
+        timer.time("layers backward", || pass.backward(stages, layer, moe, gradient).unwrap());
+    }
 }

@@ -14,7 +14,7 @@ pub struct Unsupported {
     needed: String,
 }
 
-/// What precedes the names of [`crate::Layout::of_expert`].
+/// What precedes the names of [`crate::ModelLayout::expert`].
 pub fn expert_prefix(layer: usize, expert: usize) -> String {
     format!("model.layers.{layer}.mlp.experts.{expert}.")
 }

@@ -1,70 +1,19 @@
 //! AdamW as `torch.optim.AdamW` does it, after `clip_grad_norm_`.
 //!
-//! An update is lane by lane, so it does not matter how a vector is cut up or which host updates it.
+//! A chunk's state is its weights, then their first moments, then their second moments. Each parameter is updated
+//! by itself, so it does not matter how a vector is cut into chunks.
 
-use std::ops::AddAssign;
+use trimtab_engine::SCALE_BLOCK;
+use trimtab_numerics::{Path, Vector, dispatch, for_lanes, math};
 
-use trimtab_numerics::{LANES, Path, math};
+use crate::OptimizerConfig;
 
-use crate::{Model, OptimizerConfig};
+pub(crate) const STATE_VALUES_PER_PARAMETER: usize = 3;
 
-/// An exact sum of squares, in four limbs of 32 bits with the point after the second. The spare bits of each
-/// limb take the carries, so limbs can go through an all-reduce as they are.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct SquaredNorm(pub [i64; 4]);
-
-const LIMB: f64 = (1u64 << 32) as f64;
-
-impl SquaredNorm {
-    fn new(value: f64) -> Self {
-        let fixed = (value * LIMB * LIMB) as u128;
-        Self([0, 32, 64, 96].map(|shift| i64::from((fixed >> shift) as u32)))
-    }
-
-    fn value(self) -> f64 {
-        self.0.iter().rev().fold(0.0, |sum, limb| sum * LIMB + *limb as f64) / (LIMB * LIMB)
-    }
-}
-
-impl AddAssign for SquaredNorm {
-    fn add_assign(&mut self, other: Self) {
-        self.0 = std::array::from_fn(|limb| self.0[limb] + other.0[limb]);
-    }
-}
-
-impl Model {
-    /// The squared norm of the mean gradient, given a step's complete sums for one whole expert or for the whole
-    /// dense vector. Those are the units: how else a vector is cut must not depend on the hosts.
-    pub fn squared_norm(&self, gradient: &[i64]) -> SquaredNorm {
-        let mut squares = [0.0; LANES];
-        self.path().run(
-            #[inline(always)]
-            || {
-                let (whole, rest) = gradient.as_chunks::<LANES>();
-                let mut add = |sums: &[i64]| {
-                    squares.iter_mut().zip(sums).for_each(|(square, &sum)| *square += sum as f64 * sum as f64)
-                };
-                whole.iter().for_each(|sums| add(sums));
-                add(rest);
-            },
-        );
-        SquaredNorm::new(squares.iter().sum::<f64>() * self.mean_of_one() * self.mean_of_one())
-    }
-
-    /// What a fixed-point sum of 1 adds to a mean over the step's tokens.
-    fn mean_of_one(&self) -> f64 {
-        self.value_of(1) / self.tokens_per_step as f64
-    }
-}
-
-/// One step of AdamW, with its rate and clipping settled.
+/// The constants of one step of AdamW.
 #[derive(Clone, Copy, Debug)]
-pub struct AdamW {
+pub(crate) struct AdamW {
     path: Path,
-    learning_rate: f64,
-    gradient_norm: f64,
-    /// From a fixed-point sum to the clipped mean.
-    gradient_scale: f32,
     betas: [f32; 2],
     one_minus_betas: [f32; 2],
     weight_kept: f32,
@@ -74,16 +23,12 @@ pub struct AdamW {
 }
 
 impl AdamW {
-    /// `norm` covers the dense vector and every expert. `step` counts from 1, in a job of `steps`.
-    pub fn new(model: &Model, config: &OptimizerConfig, step: u64, steps: u64, norm: SquaredNorm) -> Self {
-        let (learning_rate, gradient_norm) = (config.learning_rate(step, steps), norm.value().sqrt());
-        let clip = (config.clip_norm / (gradient_norm + 1e-6)).min(1.0);
+    /// `step` counts from 1, in a job of `steps`.
+    pub fn new(path: Path, config: &OptimizerConfig, step: u64, steps: u64) -> Self {
+        let learning_rate = config.learning_rate(step, steps);
         let [first_bias, second_bias] = config.betas.map(|beta| 1.0 - math::pow(beta, step as f64));
         Self {
-            path: model.path(),
-            learning_rate,
-            gradient_norm,
-            gradient_scale: (model.mean_of_one() * clip) as f32,
+            path,
             betas: config.betas.map(|beta| beta as f32),
             one_minus_betas: config.betas.map(|beta| (1.0 - beta) as f32),
             weight_kept: (1.0 - learning_rate * config.weight_decay) as f32,
@@ -93,29 +38,14 @@ impl AdamW {
         }
     }
 
-    /// This step's rate.
-    pub fn learning_rate(&self) -> f64 {
-        self.learning_rate
-    }
-
-    /// The norm of the mean gradient, before clipping.
-    pub fn gradient_norm(&self) -> f64 {
-        self.gradient_norm
-    }
-
-    /// Updates any run of a vector. The error is the offset, in that run, of a weight that is no longer finite;
-    /// [`crate::Layout::tensor_at`] names it.
-    pub fn update(
-        &self,
-        gradient: &[i64],
-        weights: &mut [f32],
-        first_moment: &mut [f32],
-        second_moment: &mut [f32],
-    ) -> Result<(), usize> {
-        assert!([weights.len(), first_moment.len(), second_moment.len()] == [gradient.len(); 3]);
+    /// Updates a chunk. The error is the offset of a weight that is no longer finite.
+    pub fn update(&self, gradient: &[f32], state: &mut [f32]) -> Result<(), usize> {
+        assert_eq!(state.len(), gradient.len() * STATE_VALUES_PER_PARAMETER);
+        let (weights, moments) = state.split_at_mut(gradient.len());
+        let (first, second) = moments.split_at_mut(gradient.len());
         let finite = self.path.run(
             #[inline(always)]
-            || self.update_lanes(gradient, weights, first_moment, second_moment),
+            || self.update_lanes(gradient, weights, first, second),
         );
         if finite { Ok(()) } else { Err(weights.iter().take_while(|weight| weight.is_finite()).count()) }
     }
@@ -123,7 +53,7 @@ impl AdamW {
     #[inline(always)]
     fn update_lanes(
         self,
-        gradient: &[i64],
+        gradient: &[f32],
         weights: &mut [f32],
         first: &mut [f32],
         second: &mut [f32],
@@ -131,8 +61,7 @@ impl AdamW {
         // The moments of a row that no token uses decay for ever, and subnormals are slow.
         let flush = |moment: f32| if moment.abs() < 1e-36 { 0.0 } else { moment };
         let mut finite = true;
-        for (((sum, weight), first), second) in gradient.iter().zip(weights).zip(first).zip(second) {
-            let gradient = *sum as f32 * self.gradient_scale;
+        for (((&gradient, weight), first), second) in gradient.iter().zip(weights).zip(first).zip(second) {
             *first = flush(self.betas[0] * *first + self.one_minus_betas[0] * gradient);
             *second = flush(self.betas[1] * *second + self.one_minus_betas[1] * gradient * gradient);
             let direction = *first / (second.sqrt() * self.root_correction + self.eps);
@@ -141,4 +70,21 @@ impl AdamW {
         }
         finite
     }
+
+    /// The root of the mean bias-corrected second moment in each block of a chunk, given its state after this step.
+    pub fn gradient_rms(&self, state: &[f32]) -> Vec<f32> {
+        let second = &state[state.len() / STATE_VALUES_PER_PARAMETER * 2..];
+        dispatch!(self.path, block_roots(second, self.root_correction))
+    }
+}
+
+#[inline(always)]
+fn block_roots<V: Vector>(second: &[f32], correction: f32) -> Vec<f32> {
+    let mut roots = Vec::with_capacity(second.len().div_ceil(SCALE_BLOCK));
+    for block in second.chunks(SCALE_BLOCK) {
+        let mut sum = V::splat(0.0);
+        for_lanes!(block.len(), |at| sum = sum + V::read(block, at));
+        roots.push((sum.sum() / block.len() as f32).sqrt() * correction);
+    }
+    roots
 }

@@ -1,8 +1,12 @@
 //! Parameters arranged for the kernels. They are derived from the flat vectors, and never saved.
 
-use trimtab_numerics::{Products, Right, View};
+use std::any::Any;
+use std::sync::Arc;
 
-use crate::Model;
+use trimtab_engine::Weights;
+use trimtab_numerics::{Checksum, Products, Right, View};
+
+use crate::model::Model;
 
 /// A linear layer `y = x W^T`, packed for both directions.
 #[derive(Default)]
@@ -15,115 +19,138 @@ pub(crate) struct Linear {
 
 impl Linear {
     /// Takes an `[outputs, inputs]` matrix from the start of `parameters`.
-    fn load(&mut self, products: Products, parameters: &[f32], outputs: usize, inputs: usize) {
-        self.load_forward(products, parameters, outputs, inputs);
-        self.backward.pack(products, View::new(&parameters[..outputs * inputs], inputs));
+    fn load(products: Products, parameters: &[f32], outputs: usize, inputs: usize) -> Self {
+        let (mut linear, matrix) = (Self::default(), View::new(&parameters[..outputs * inputs], inputs));
+        linear.forward.pack_transposed(products, matrix);
+        linear.backward.pack(products, matrix);
+        linear
     }
 
-    /// Leaves `backward` empty, so that no product can use an earlier matrix.
-    fn load_forward(&mut self, products: Products, parameters: &[f32], outputs: usize, inputs: usize) {
-        self.forward.pack_transposed(products, View::new(&parameters[..outputs * inputs], inputs));
-        self.backward.reshape(products, 0, 0);
+    pub fn bytes(products: Products, outputs: usize, inputs: usize) -> usize {
+        Right::bytes(products, inputs, outputs) + Right::bytes(products, outputs, inputs)
+    }
+
+    fn add_to(&self, checksum: &mut Checksum) {
+        self.forward.add_to(checksum);
+        self.backward.add_to(checksum);
     }
 }
 
-/// One expert, from [`Model::load_expert`]. Loading costs about as much as ten rows do, so each thread can
-/// keep one of these and load it for every block.
-#[derive(Default)]
-pub struct ExpertWeights {
-    pub(crate) width: usize,
-    pub(crate) gate: Linear,
-    pub(crate) up: Linear,
-    pub(crate) down: Linear,
+/// A routed expert, or a layer's shared experts.
+pub(crate) struct ExpertWeights {
+    pub width: usize,
+    pub gate: Linear,
+    pub up: Linear,
+    pub down: Linear,
 }
 
 impl ExpertWeights {
-    /// Each matrix, with its parameters and its numbers of outputs and inputs.
-    fn matrices<'a>(
-        &mut self,
-        parameters: &'a [f32],
-        hidden: usize,
-        width: usize,
-    ) -> [(&mut Linear, &'a [f32], usize, usize); 3] {
-        self.width = width;
-        [
-            (&mut self.gate, parameters, width, hidden),
-            (&mut self.up, &parameters[width * hidden..], width, hidden),
-            (&mut self.down, &parameters[2 * width * hidden..], hidden, width),
-        ]
-    }
-
-    fn load(&mut self, products: Products, parameters: &[f32], hidden: usize, width: usize) {
-        for (linear, parameters, outputs, inputs) in self.matrices(parameters, hidden, width) {
-            linear.load(products, parameters, outputs, inputs);
+    pub fn load(products: Products, parameters: &[f32], hidden: usize, width: usize) -> Self {
+        Self {
+            width,
+            gate: Linear::load(products, parameters, width, hidden),
+            up: Linear::load(products, &parameters[width * hidden..], width, hidden),
+            down: Linear::load(products, &parameters[2 * width * hidden..], hidden, width),
         }
     }
+
+    pub fn bytes(products: Products, hidden: usize, width: usize) -> usize {
+        if width == 0 { 0 } else { 3 * Linear::bytes(products, width, hidden) }
+    }
+
+    fn add_to(&self, checksum: &mut Checksum) {
+        [&self.gate, &self.up, &self.down].into_iter().for_each(|linear| linear.add_to(checksum));
+    }
 }
 
-/// All but the routed experts, from [`Model::load_dense`].
-#[derive(Default)]
-pub struct DenseWeights {
-    /// The dense vector up to the head, for the tensors that are read by rows: embedding, norms and routers.
-    parameters: Vec<f32>,
-    hidden: usize,
-    pub(crate) layers: Vec<LayerWeights>,
-    pub(crate) head: Linear,
+impl Weights for ExpertWeights {
+    fn checksum(&self) -> u64 {
+        let mut checksum = Checksum::default();
+        self.add_to(&mut checksum);
+        checksum.finish()
+    }
 }
 
-#[derive(Default)]
+/// Any stage but the last.
 pub(crate) struct LayerWeights {
+    /// `[vocab, hidden]` in stage 0, and empty in the others.
+    pub embedding: Vec<f32>,
+    pub attention_norm: Vec<f32>,
     pub qkv: Linear,
     pub out: Linear,
+    pub expert_norm: Vec<f32>,
     pub router: Linear,
+    /// `[experts, hidden]`, for the backward pass, which reads only the rows of the chosen experts.
+    pub router_rows: Vec<f32>,
     pub shared: Option<ExpertWeights>,
 }
 
-impl DenseWeights {
-    /// Whether the values that are kept as they were loaded still equal those of `parameters`.
-    pub fn matches(&self, parameters: &[f32]) -> bool {
-        self.parameters.iter().zip(parameters).all(|(copy, source)| copy.to_bits() == source.to_bits())
-    }
-
-    /// The `hidden` values at `offset` of the dense vector.
-    #[inline(always)]
-    pub(crate) fn row_at(&self, offset: usize) -> &[f32] {
-        &self.parameters[offset..][..self.hidden]
+impl LayerWeights {
+    pub fn load(model: &Model, layer: usize, mut parameters: Vec<f32>) -> Self {
+        let (products, offsets, config) = (model.products, model.layout.layers[layer], &model.config);
+        let (hidden, shared_width) = (config.hidden, config.shared_width());
+        let rows = |offset: usize, count: usize| parameters[offset..][..count * hidden].to_vec();
+        Self {
+            attention_norm: rows(offsets.attention_norm, 1),
+            qkv: Linear::load(products, &parameters[offsets.qkv..], 3 * hidden, hidden),
+            out: Linear::load(products, &parameters[offsets.out..], hidden, hidden),
+            expert_norm: rows(offsets.expert_norm, 1),
+            router: Linear::load(products, &parameters[offsets.router..], config.experts, hidden),
+            router_rows: rows(offsets.router, config.experts),
+            shared: (shared_width > 0)
+                .then(|| ExpertWeights::load(products, &parameters[offsets.shared..], hidden, shared_width)),
+            embedding: {
+                // The embedding is all that precedes the layer, so it can stay where it is.
+                parameters.truncate(offsets.attention_norm);
+                parameters.shrink_to_fit();
+                parameters
+            },
+        }
     }
 }
 
-impl Model {
-    /// Arranges the dense vector for the passes, once a step.
-    pub fn load_dense(&self, parameters: &[f32], weights: &mut DenseWeights) {
-        assert_eq!(parameters.len(), self.dense_layout().parameters());
-        let (products, hidden, shared_width) =
-            (self.products, self.config.hidden, self.config.shared_width());
-        parameters[..self.offsets.head].clone_into(&mut weights.parameters);
-        weights.hidden = hidden;
-        weights.layers.resize_with(self.config.layers, LayerWeights::default);
-        for (layer, offsets) in weights.layers.iter_mut().zip(&self.offsets.layers) {
-            layer.qkv.load(products, &parameters[offsets.qkv..], 3 * hidden, hidden);
-            layer.out.load(products, &parameters[offsets.out..], hidden, hidden);
-            layer.router.load(products, &parameters[offsets.router..], self.config.experts, hidden);
-            layer.shared = (shared_width > 0).then(|| layer.shared.take().unwrap_or_default());
-            if let Some(shared) = &mut layer.shared {
-                shared.load(products, &parameters[offsets.shared..], hidden, shared_width);
-            }
+impl Weights for LayerWeights {
+    fn checksum(&self) -> u64 {
+        let mut checksum = Checksum::default();
+        for rows in [&self.embedding, &self.attention_norm, &self.expert_norm, &self.router_rows] {
+            checksum.add(rows);
         }
-        weights.head.load(products, &parameters[self.offsets.head..], self.vocab, hidden);
+        [&self.qkv, &self.out, &self.router].into_iter().for_each(|linear| linear.add_to(&mut checksum));
+        self.shared.iter().for_each(|shared| shared.add_to(&mut checksum));
+        checksum.finish()
     }
+}
 
-    /// Arranges a routed expert's vector for the passes.
-    pub fn load_expert(&self, parameters: &[f32], weights: &mut ExpertWeights) {
-        assert_eq!(parameters.len(), self.expert_layout().parameters());
-        weights.load(self.products, parameters, self.config.hidden, self.config.expert_width);
-    }
+/// The last stage.
+pub(crate) struct HeadWeights {
+    pub norm: Vec<f32>,
+    pub head: Linear,
+}
 
-    /// As [`Self::load_expert`], for [`Self::expert_forward`] alone.
-    pub fn load_expert_forward(&self, parameters: &[f32], weights: &mut ExpertWeights) {
-        assert_eq!(parameters.len(), self.expert_layout().parameters());
-        let matrices = weights.matrices(parameters, self.config.hidden, self.config.expert_width);
-        for (linear, parameters, outputs, inputs) in matrices {
-            linear.load_forward(self.products, parameters, outputs, inputs);
+impl HeadWeights {
+    pub fn load(model: &Model, parameters: &[f32]) -> Self {
+        let hidden = model.config.hidden;
+        Self {
+            norm: parameters[model.layout.head_norm..][..hidden].to_vec(),
+            head: Linear::load(model.products, &parameters[model.layout.head..], model.vocab, hidden),
         }
     }
+}
+
+impl Weights for HeadWeights {
+    fn checksum(&self) -> u64 {
+        let mut checksum = Checksum::default();
+        checksum.add(&self.norm);
+        self.head.add_to(&mut checksum);
+        checksum.finish()
+    }
+}
+
+/// Weights as the type that this engine loaded them as.
+pub(crate) fn downcast<T: Weights>(weights: &dyn Weights) -> &T {
+    (weights as &dyn Any).downcast_ref().expect("the step passes back the weights that this engine loaded")
+}
+
+pub(crate) fn stage<T: Weights>(stages: &[Arc<dyn Weights>], stage: usize) -> &T {
+    downcast(&*stages[stage])
 }

@@ -5,7 +5,7 @@
 //! - Training is never more than `UNSAVED_STEPS_MAX` ahead of the last commit.
 //! - A step that diverges is reported only after every step before it is saved.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -15,15 +15,14 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 use trimtab_checkpoint::files::{FileClient, FileError, Peer};
-use trimtab_collectives::{Lane, Mesh, MeshError, MeshErrorKind};
+use trimtab_collectives::{Communicator, Mesh, MeshError, MeshErrorKind};
 
 use super::{Host, saver::Saver};
-use trimtab_protocol::{Assignment, CommitAck, Crashed, Fault, GenerationId, Platform, Report, Source};
-use trimtab_train::{Checks, StepOutput, TrainError, Trainer};
+use trimtab_protocol::{Assignment, CommitAck, Crashed, Fault, GenerationId, Report, Source};
+use trimtab_train::{Checkpoint, Checks, Compute, StepOutput, TrainError, Trainer};
 
-/// The trainer takes its lanes from this one on.
-const TRAIN_LANE: usize = 0;
-const SAVE_LANE: usize = trimtab_train::LANES;
+const TRAIN_CHANNEL: u8 = 0;
+const SAVE_CHANNEL: u8 = 1;
 /// One step being saved, and the next being computed.
 const UNSAVED_STEPS_MAX: usize = 2;
 const READS_AT_ONCE: usize = 4;
@@ -90,13 +89,17 @@ async fn train_and_save(
     let chunks = load(&host.files, &assignment.sources).await?;
 
     let (computed, mut to_save) = mpsc::channel::<Computed>(UNSAVED_STEPS_MAX);
-    let threads = host.config.info.threads;
-    let training =
-        train(assignment.clone(), mesh.lane(TRAIN_LANE), threads, host.config.platform, chunks, computed);
-    let training =
-        async { host.config.platform.compute(training).await.map_err(|crash| blame(host, crash))? };
+    let (assigned, communicator) = (assignment.clone(), mesh.communicator(TRAIN_CHANNEL));
+    let checks = Checks {
+        seed: assignment.mesh_id,
+        confirm_step: assignment.confirm_step,
+        tamper: host.config.platform.tamper,
+    };
+    let training = |compute| train(assigned, communicator, compute, checks, chunks, computed);
+    let training = host.config.platform.train(host.config.info.threads, training);
+    let training = async { training.await.map_err(|crash| blame(host, crash))? };
     let saving = async {
-        let mut saver = Saver::start(host, assignment, mesh.lane(SAVE_LANE)).await;
+        let mut saver = Saver::start(host, assignment, mesh.communicator(SAVE_CHANNEL)).await;
         while let Some((output, permit)) = to_save.recv().await {
             let commit_ack = saver.save(output?, line).await?;
             drop(permit);
@@ -107,7 +110,7 @@ async fn train_and_save(
     futures::try_join!(saving, training).map(drop)
 }
 
-async fn load(files: &FileClient, sources: &[Source]) -> Result<Vec<(u32, Bytes)>, Fault> {
+async fn load(files: &FileClient, sources: &[Source]) -> Result<BTreeMap<u32, Bytes>, Fault> {
     let mut reads = Vec::new();
     for Source { file, chunks, holders } in sources {
         reads.extend(chunks.iter().map(|chunk| async move {
@@ -122,19 +125,19 @@ async fn load(files: &FileClient, sources: &[Source]) -> Result<Vec<(u32, Bytes)
 
 async fn train(
     assignment: Arc<Assignment>,
-    lane: Lane,
-    threads: usize,
-    platform: Platform,
-    chunks: Vec<(u32, Bytes)>,
+    communicator: Communicator,
+    compute: Compute,
+    checks: Checks,
+    chunks: BTreeMap<u32, Bytes>,
     computed: mpsc::Sender<Computed>,
 ) -> Result<(), Fault> {
-    let Assignment { job, members, saved_step, mesh_id, confirm_step, .. } = &*assignment;
+    let Assignment { job, members, placement, saved_step, .. } = &*assignment;
     let fault = |error| train_fault(members, error);
     let data = job.open_data().map_err(|error| Fault::Data(error.to_string()))?;
-    let saved = (*saved_step > 0).then_some((*saved_step, chunks));
-    let mut trainer = Trainer::start(job.clone(), data, lane, threads, saved).await.map_err(fault)?;
-    trainer.use_processor_clock(platform.processor_time);
-    trainer.set_checks(Checks { seed: *mesh_id, confirm_step: *confirm_step, tamper: platform.tamper });
+    let saved = (*saved_step > 0).then_some(Checkpoint { step: *saved_step, chunks });
+    let starting = Trainer::start(job.clone(), data, communicator, placement.clone(), compute, saved);
+    let mut trainer = starting.await.map_err(fault)?;
+    trainer.set_checks(checks);
 
     let unsaved = Arc::new(Semaphore::new(UNSAVED_STEPS_MAX));
     for _ in *saved_step..job.spec.steps {

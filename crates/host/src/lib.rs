@@ -168,7 +168,7 @@ async fn obey(
             None => {}
             Some(Order::Start(assignment)) => {
                 let id = assignment.generation.clone();
-                *last_rank = Some(LastRank { generation: id.clone(), rank: assignment.rank });
+                *last_rank = Some(assignment.last_rank());
                 // One step at most awaits its commit.
                 let (commit_acks, inbox) = mpsc::channel(1);
                 let line =

@@ -11,7 +11,7 @@ use trimtab_checkpoint::saved::{Contribution, Manifest, Segment, Shard, history}
 use trimtab_job::Job;
 
 use trimtab_protocol::{Assignment, Fault, GenerationId};
-use trimtab_train::{NUMERICS_VERSION, Pieces, StepRecord};
+use trimtab_train::{Chunks, NUMERICS_VERSION, StepRecord};
 
 /// The files that describe one step.
 pub(super) struct Entry {
@@ -70,7 +70,7 @@ impl ManifestWriter {
         let mut chunks: Vec<u32> =
             shards.iter().flat_map(|shard| &shard.chunks).map(|chunk| chunk.index).collect();
         chunks.sort_unstable();
-        if record.step != self.manifest.step + 1 || !chunks.into_iter().eq(0..Pieces::of(&self.job).count()) {
+        if record.step != self.manifest.step + 1 || !chunks.into_iter().eq(0..Chunks::of(&self.job).count()) {
             return Err(Fault::Refused(format!(
                 "the shards are not exactly the state of step {}",
                 self.manifest.step + 1

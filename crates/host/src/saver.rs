@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use trimtab_checkpoint::files::{BlobStoreError, File, FileError, FileId, Kind};
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::{ChangedChunk, HashedChunk, Shard, pack_shards};
-use trimtab_collectives::Lane;
+use trimtab_collectives::Communicator;
 
 use super::{
     Host,
@@ -26,7 +26,7 @@ use super::{
 };
 use trimtab_protocol::{Assignment, CommitAck, Fault, Report};
 use trimtab_train as train;
-use trimtab_train::{HostReport, Pieces, StepOutput, StepSummary};
+use trimtab_train::{Chunks, HostReport, StepOutput, StepSummary};
 
 /// Buffers of ever new sizes, such as history's, pile up in an allocator that keeps freed memory. Counted in steps,
 /// since a step pays to get its own back.
@@ -46,19 +46,19 @@ struct Acknowledgement {
 pub(super) struct Saver<'a> {
     host: &'a Host,
     assignment: &'a Assignment,
-    lane: Lane,
+    communicator: Communicator,
     retention: Retention,
     /// On rank 0 alone.
     manifest_writer: Option<ManifestWriter>,
 }
 
 impl<'a> Saver<'a> {
-    pub async fn start(host: &'a Host, assignment: &'a Assignment, lane: Lane) -> Self {
+    pub async fn start(host: &'a Host, assignment: &'a Assignment, communicator: Communicator) -> Self {
         let manifest_writer = match assignment.rank {
             0 => Some(ManifestWriter::resume(assignment, &host.files).await),
             _ => None,
         };
-        Self { host, assignment, lane, retention: Retention::default(), manifest_writer }
+        Self { host, assignment, communicator, retention: Retention::default(), manifest_writer }
     }
 
     /// Returns once the step is committed.
@@ -71,13 +71,14 @@ impl<'a> Saver<'a> {
 
         let acknowledgement = encode(&Acknowledgement { step, shards, report });
         let gathered =
-            self.lane.gather(acknowledgement).await.map_err(|error| link_fault(members, &error))?;
+            self.communicator.gather(acknowledgement).await.map_err(|error| link_fault(members, &error))?;
         let commit_ack = match gathered {
             Some(acknowledgements) => encode(&self.commit(step, summary, &acknowledgements, line).await?),
             None => Bytes::new(),
         };
-        let commit_ack: CommitAck =
-            decode(&self.lane.broadcast(commit_ack).await.map_err(|error| link_fault(members, &error))?)?;
+        let commit_ack: CommitAck = decode(
+            &self.communicator.broadcast(commit_ack).await.map_err(|error| link_fault(members, &error))?,
+        )?;
         if commit_ack.step != step {
             return Err(Fault::Refused(format!(
                 "step {step} got the commit ack of step {}",
@@ -157,7 +158,7 @@ impl<'a> Saver<'a> {
             |content| File::new(generation.job.clone(), step, generation.number, Kind::Shard, content);
         let write = |packed: Result<(Shard, File), ChangedChunk>| async move {
             let (shard, file) = packed.map_err(|ChangedChunk(index)| {
-                let chunk = Pieces::of(job).describe(index);
+                let chunk = Chunks::of(job).describe(index);
                 self.corrupt(format!("the snapshot of {chunk}"))
             })?;
             // The benchmark's build, which shows what saving costs, keeps only records and manifests.

@@ -19,7 +19,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let spec = JobSpec::read(Path::new(file), overrides)?;
     let data = Arc::new(Dataset::open(&spec.data.path)?);
     let job = Job::bind(spec, &data)?;
-    let (batches, geometry) = (job.batches(data.clone())?, job.geometry());
+    let (batches, geometry) = (job.batches(data.clone())?, job.batch_layout());
     let mut out = BufWriter::new(std::io::stdout().lock());
     let mut tokens = vec![0; geometry.seq_len + 1];
     for step in 1..=job.spec.steps {

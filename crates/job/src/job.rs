@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trimtab_data::{BatchShape, Batches, Dataset, Heldout};
 
-use crate::{Geometry, JobError, JobSpec};
+use crate::{BatchLayout, JobError, JobSpec};
 
 /// A job. One that arrives through serde has been checked like a job file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -41,8 +41,8 @@ impl Job {
     }
 
     /// The units of this job's steps.
-    pub fn geometry(&self) -> Geometry {
-        self.spec.geometry()
+    pub fn batch_layout(&self) -> BatchLayout {
+        self.spec.batch_layout()
     }
 
     /// The fewest hosts to go on with.
@@ -73,7 +73,7 @@ impl Job {
     /// The job's training sequences. Fails if `data` is not the job's.
     pub fn batches(&self, data: Arc<Dataset>) -> Result<Batches, JobError> {
         self.check_data(&data)?;
-        let Geometry { sequences, seq_len, .. } = self.geometry();
+        let BatchLayout { sequences, seq_len, .. } = self.batch_layout();
         Ok(Batches::new(data, &self.spec.data, self.spec.seed, BatchShape { sequences, seq_len })?)
     }
 
@@ -94,6 +94,6 @@ mod as_toml {
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<JobSpec, D::Error> {
-        JobSpec::parse(&String::deserialize(deserializer)?, &[]).map_err(D::Error::custom)
+        JobSpec::parse_saved(&String::deserialize(deserializer)?).map_err(D::Error::custom)
     }
 }

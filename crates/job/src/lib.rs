@@ -2,21 +2,23 @@
 //!
 //! - A [`JobSpec`] that parses is within every limit; one that does not is refused with its key and a remedy.
 //! - [`Job::fingerprint`] covers all that the result depends on, and nothing else.
-//! - Nothing about hosts reaches the [`Geometry`], so nothing about them reaches the arithmetic.
+//! - Nothing about hosts reaches the [`BatchLayout`], so nothing about them reaches the arithmetic.
 //!
 //! docs/job-file.md is the reference for its keys.
 
+mod batch_layout;
+mod engine;
 mod error;
 mod fingerprint;
-mod geometry;
 mod init;
 mod job;
 mod limits;
 mod parse;
 mod spec;
 
+pub use batch_layout::BatchLayout;
+pub use engine::{Import, ImportSum};
 pub use error::JobError;
-pub use geometry::Geometry;
 pub use init::InitConfig;
 pub use job::Job;
-pub use spec::{EvalConfig, ExchangeConfig, JobSpec, NumericsConfig, SaveConfig};
+pub use spec::{EvalConfig, ExchangeConfig, JobSpec, NumericsConfig, ParallelismConfig, SaveConfig};

@@ -5,7 +5,7 @@
 
 use std::ops::RangeInclusive;
 
-use crate::{Geometry, InitConfig, JobError, JobSpec};
+use crate::{BatchLayout, InitConfig, JobError, JobSpec};
 
 const STEPS_MAX: u64 = 1 << 31;
 const ASSIGNMENTS_PER_STEP_MAX: u64 = 1 << 31;
@@ -15,7 +15,9 @@ const EVAL_TOKENS_MAX: u64 = 1 << 30;
 const NAME_BYTES_MAX: usize = 64;
 /// Every step's record and manifest list each expert of each layer.
 const EXPERTS_IN_ALL_LAYERS_MAX: u64 = 1 << 20;
-/// Every host scans a count for each slice, zone and expert.
+/// Every host works out who computes each microbatch.
+const MICROBATCHES_MAX: u64 = 1 << 20;
+/// A host keeps a count for each expert in each routing round, and a bias for each in each balance group.
 const COUNTS_PER_LAYER_MAX: u64 = 1 << 22;
 /// An expert travels whole, with its optimizer state.
 const EXPERT_PARAMETERS_MAX: u64 = 1 << 26;
@@ -39,8 +41,7 @@ impl JobSpec {
         for (key, hosts) in [("hosts", self.hosts), ("min_hosts", self.min_hosts)] {
             within(key, hosts.unwrap_or(1) as u64, 1..=HOSTS_MAX)?;
         }
-        within("exchange.waves", self.exchange.waves.unwrap_or(1) as u64, 1..=Geometry::WAVES_MAX as u64)?;
-        self.check_zones()?;
+        self.check_parallelism()?;
         self.check_batch()?;
         self.check_model_size(0)
     }
@@ -60,15 +61,16 @@ impl JobSpec {
         Err(JobError::key("name", problem))
     }
 
-    fn check_zones(&self) -> Result<(), JobError> {
-        within("exchange.district_hosts", self.exchange.district_hosts.unwrap_or(1) as u64, 1..=HOSTS_MAX)?;
-        match self.exchange.zones {
-            Some(zones) if !zones.is_power_of_two() || zones > Geometry::ZONES_MAX => Err(JobError::key(
-                "exchange.zones",
-                format!("is {zones}: set it to a power of two, from 1 to {}", Geometry::ZONES_MAX),
-            )),
-            _ => Ok(()),
-        }
+    fn check_parallelism(&self) -> Result<(), JobError> {
+        let keys = self.parallelism;
+        [
+            ("parallelism.microbatch_tokens", keys.microbatch_tokens, ASSIGNMENTS_PER_STEP_MAX),
+            ("parallelism.partition_tokens", keys.partition_tokens, ASSIGNMENTS_PER_STEP_MAX),
+            ("parallelism.expert_parallel_size", keys.expert_parallel_size, HOSTS_MAX),
+            ("parallelism.microbatches_in_flight", keys.microbatches_in_flight, MICROBATCHES_MAX),
+        ]
+        .into_iter()
+        .try_for_each(|(key, value, most)| within(key, value.unwrap_or(1) as u64, 1..=most))
     }
 
     fn check_batch(&self) -> Result<(), JobError> {
@@ -80,9 +82,15 @@ impl JobSpec {
                 format!("is {tokens}: make it a multiple of model.seq_len ({seq_len}), such as {nearest}");
             return Err(JobError::key("tokens_per_step", problem));
         }
-        let Geometry { slices, zones, .. } = self.geometry();
-        let counts = (slices * zones) as u64 * self.model.experts as u64;
-        at_most("balance.slices", "times exchange.zones times model.experts", counts, COUNTS_PER_LAYER_MAX)
+        let BatchLayout { microbatches, rounds, balance_groups, .. } = self.batch_layout();
+        at_most(
+            "tokens_per_step",
+            "over parallelism.microbatch_tokens",
+            microbatches as u64,
+            MICROBATCHES_MAX,
+        )?;
+        let counts = rounds.max(balance_groups) as u64 * self.model.experts as u64;
+        at_most("model.experts", "times the routing rounds or balance groups", counts, COUNTS_PER_LAYER_MAX)
     }
 
     pub(crate) fn check_model_size(&self, vocab: usize) -> Result<(), JobError> {

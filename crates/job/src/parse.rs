@@ -7,15 +7,40 @@ use std::path::{Path, PathBuf};
 use toml::{Table, Value};
 use trimtab_engine_native::ModelConfig;
 
-use crate::{JobError, JobSpec};
+use crate::{ExchangeConfig, JobError, JobSpec};
 
 const FILE_BYTES_MAX: usize = 256 << 10;
 /// The default batch is as many whole sequences as fit in this.
 const DEFAULT_TOKENS_PER_STEP: i64 = 16_384;
+/// Keys of `[exchange]` that no longer exist, each with the key of `[parallelism]` that took its place.
+const RETIRED_KEYS: [(&str, &str); 3] = [
+    ("waves", "microbatch_tokens"),
+    ("zones", "partition_tokens"),
+    ("district_hosts", "expert_parallel_size"),
+];
 
 impl JobSpec {
     /// Parses a job file, applies `KEY=VALUE` overrides in order, and checks the result.
     pub fn parse(text: &str, overrides: &[String]) -> Result<Self, JobError> {
+        let (spec, retired) = Self::parse_any_version(text, overrides)?;
+        match retired.iter().zip(RETIRED_KEYS).find(|(value, _)| value.is_some()) {
+            Some((_, (old, new))) => Err(JobError::key(
+                format!("exchange.{old}"),
+                format!("has been replaced by parallelism.{new}; set that, or leave it out"),
+            )),
+            None => Ok(spec),
+        }
+    }
+
+    /// Parses what [`JobSpec::to_toml`] wrote, in this version or an earlier one.
+    pub fn parse_saved(text: &str) -> Result<Self, JobError> {
+        let (mut spec, [waves, zones, district_hosts]) = Self::parse_any_version(text, &[])?;
+        spec.exchange = ExchangeConfig { waves, zones, district_hosts, ..spec.exchange };
+        Ok(spec)
+    }
+
+    /// Also returns the values of [`RETIRED_KEYS`].
+    fn parse_any_version(text: &str, overrides: &[String]) -> Result<(Self, [Option<i64>; 3]), JobError> {
         if text.len() > FILE_BYTES_MAX {
             return Err(JobError::Syntax(format!("it is longer than {FILE_BYTES_MAX} bytes")));
         }
@@ -27,9 +52,11 @@ impl JobSpec {
         table.entry("data").or_insert_with(|| Table::new().into());
         let tokens_per_step = default_tokens_per_step(&table);
         table.entry("tokens_per_step").or_insert(tokens_per_step.into());
+        let retired = RETIRED_KEYS
+            .map(|(old, _)| table.get_mut("exchange")?.as_table_mut()?.remove(old)?.as_integer().or(Some(0)));
         let spec: Self = serde_path_to_error::deserialize(table).map_err(explain)?;
         spec.validate()?;
-        Ok(spec)
+        Ok((spec, retired))
     }
 
     /// [`JobSpec::parse`] on a file. A relative path in it is taken from the working directory, or,

@@ -40,9 +40,12 @@ pub struct JobSpec {
     /// The controller and the experts' capacity.
     #[serde(default)]
     pub balance: BalanceConfig,
-    /// How rows travel.
+    /// How tokens travel.
     #[serde(default)]
     pub exchange: ExchangeConfig,
+    /// How the batch is cut, and how the hosts share it.
+    #[serde(default)]
+    pub parallelism: ParallelismConfig,
     /// How finely the model computes.
     #[serde(default)]
     pub numerics: NumericsConfig,
@@ -86,6 +89,8 @@ impl JobSpec {
         };
         spec.balance.spill = true;
         spec.exchange.district_hosts = None;
+        let ParallelismConfig { microbatch_tokens, partition_tokens, .. } = self.parallelism;
+        spec.parallelism = ParallelismConfig { microbatch_tokens, partition_tokens, ..Default::default() };
         spec.paths_mut().for_each(|(_, path)| path.clear());
         spec
     }
@@ -94,6 +99,11 @@ impl JobSpec {
     pub fn factors(&self) -> Precision {
         let exact = self.exchange.precision == RowPrecision::F32;
         self.numerics.factors.unwrap_or(if exact { Precision::F32 } else { Precision::Int16 })
+    }
+
+    /// Whether weights are used as they are, and gradients are summed far more finely than training needs.
+    pub fn rounds_nothing(&self) -> bool {
+        self.factors() == Precision::F32
     }
 
     /// The folders that the job reads, each with its key.
@@ -114,12 +124,29 @@ impl JobSpec {
 pub struct ExchangeConfig {
     /// What rows are rounded to on their way to and from experts, whether they travel or stay.
     pub precision: RowPrecision,
-    /// Parts of the batch that are under way at once, so that one computes while another's rows travel.
-    pub waves: Option<usize>,
-    /// Runs of the batch whose rows never share a block, so that each can stay among a part of the hosts.
-    pub zones: Option<usize>,
-    /// The fewest hosts that keep the rows of some zones among themselves. Never changes the result.
-    pub district_hosts: Option<usize>,
+    // Only jobs that an earlier version saved have these. They are part of such a job's fingerprint.
+    #[serde(skip_deserializing)]
+    pub(crate) waves: Option<i64>,
+    #[serde(skip_deserializing)]
+    pub(crate) zones: Option<i64>,
+    #[serde(skip_deserializing)]
+    pub(crate) district_hosts: Option<i64>,
+}
+
+/// The `[parallelism]` section. Whatever is left out is chosen by cost. Only the first two keys change the result.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ParallelismConfig {
+    /// About how many tokens visit the experts together.
+    pub microbatch_tokens: Option<usize>,
+    /// The fewest tokens that are routed independently of the rest of the batch.
+    pub partition_tokens: Option<usize>,
+    /// About how many hosts share one replica of the experts.
+    pub expert_parallel_size: Option<usize>,
+    /// Microbatches that an expert-parallel group works on at once.
+    pub microbatches_in_flight: Option<usize>,
+    /// Whether activations are recomputed in the backward pass.
+    pub recompute: Option<bool>,
 }
 
 /// The `[numerics]` section.

@@ -27,7 +27,7 @@ fn the_fingerprint_covers_what_changes_the_result_and_nothing_else() {
     let harmless =
         "name=x hosts=3 min_hosts=1 priority=9 save.copies=3 balance.spill=false eval.every=1 data.path=/x";
     let same = job(&harmless.split(' ').collect::<Vec<_>>());
-    assert_eq!((same.fingerprint(), same.geometry()), (plain.fingerprint(), plain.geometry()));
+    assert_eq!((same.fingerprint(), same.batch_layout()), (plain.fingerprint(), plain.batch_layout()));
     for change in [
         "seed=2",
         "steps=9",
@@ -100,15 +100,15 @@ proptest! {
     ) {
         let Ok(spec) = JobSpec::parse(LEAST, &overrides) else { return Ok(()) };
         prop_assert_eq!(&JobSpec::parse(&spec.to_toml(), &[]).unwrap(), &spec);
-        let units = spec.geometry();
+        let units = spec.batch_layout();
         prop_assert_eq!(units.tokens(), spec.tokens_per_step);
         for sequence in (0..units.sequences).take(100) {
-            let wave = units.wave_of(sequence / units.pack_sequences);
-            prop_assert!(units.slices_in(wave).contains(&units.slice_of(sequence)));
+            let rounds = (0..units.rounds).map(|round| units.round_positions(sequence, round).len());
+            prop_assert_eq!(rounds.sum::<usize>(), units.seq_len);
+            prop_assert!(units.balance_group_of(sequence) < units.balance_groups);
         }
-        for last in [units.pack(units.packs() - 1), units.group(units.groups() - 1)] {
-            prop_assert!(!last.is_empty() && last.end == units.sequences);
-        }
+        let sequences = (0..units.microbatches).map(|microbatch| units.sequences_in(microbatch));
+        prop_assert_eq!(sequences.sum::<usize>(), units.sequences);
     }
 }
 

@@ -2,10 +2,10 @@
 //!
 //! - [`Vector`] and [`dispatch!`]: one kernel, compiled for each [`Path`].
 //! - [`Products`]: matrix products with one order of addition.
-//! - [`FixedPoint`]: sums across hosts, as integers.
+//! - [`add_rounded`]: values as integers, whose sums do not depend on their order.
 //! - [`Random`] and [`math`]: draws and elementary functions that are the same everywhere.
 
-mod fixed_point;
+mod checksum;
 pub mod math;
 mod matrix;
 #[doc(hidden)]
@@ -18,7 +18,7 @@ mod rounding;
 mod row_precision;
 mod vector;
 
-pub use fixed_point::{FixedPoint, Overflow};
+pub use checksum::Checksum;
 pub use matrix::{Matrix, Strided, View, ViewMut, tiles};
 pub use path::{Path, UnknownPath};
 pub use precision::Precision;

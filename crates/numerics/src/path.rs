@@ -33,10 +33,13 @@ pub struct UnknownPath {
 }
 
 impl Path {
+    /// The path that every processor has.
+    pub const PORTABLE: Self = Self(Instructions::Portable);
+
     /// Every path of this processor, the portable one first.
     pub fn available() -> Vec<Self> {
         #[allow(unused_mut)]
-        let mut paths = vec![Self(Instructions::Portable)];
+        let mut paths = vec![Self::PORTABLE];
         #[cfg(target_arch = "x86_64")]
         {
             use std::arch::is_x86_feature_detected as has;

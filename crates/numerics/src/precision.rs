@@ -95,7 +95,7 @@ pub(crate) fn to_bf16(value: f32) -> u16 {
 }
 
 #[inline(always)]
-fn from_bf16(bytes: [u8; 2]) -> f32 {
+pub(crate) fn from_bf16(bytes: [u8; 2]) -> f32 {
     f32::from_bits(u32::from(u16::from_le_bytes(bytes)) << 16)
 }
 

@@ -20,9 +20,9 @@ const SHIFTER: f32 = 12_582_912.0;
 #[serde(rename_all = "lowercase")]
 pub enum RowPrecision {
     /// A byte a value, and a scale for every 32.
+    #[default]
     Int8,
     /// Rounded to nearest, ties to even.
-    #[default]
     Bf16,
     /// Not rounded.
     F32,
@@ -63,6 +63,42 @@ impl RowPrecision {
             Self::F32 => Precision::F32.decode(bytes, values),
         }
     }
+
+    /// Adds `factor` times an encoded row to `sums`.
+    #[inline]
+    pub fn add_scaled(self, bytes: &[u8], factor: f32, sums: &mut [f32]) {
+        assert_eq!(bytes.len(), self.bytes(sums.len()));
+        Path::chosen().run(
+            #[inline(always)]
+            || match self {
+                Self::Int8 => {
+                    let (runs, rest) = sums.as_chunks_mut::<RUN>();
+                    let (encoded, encoded_rest) = bytes.as_chunks::<{ SCALE_BYTES + RUN }>();
+                    for (run, encoded) in runs.iter_mut().zip(encoded) {
+                        add_run(encoded, factor, run);
+                        std::hint::black_box(());
+                    }
+                    add_run(encoded_rest, factor, rest);
+                }
+                Self::Bf16 => add_values(bytes, factor, sums, crate::precision::from_bf16),
+                Self::F32 => add_values(bytes, factor, sums, f32::from_le_bytes),
+            },
+        );
+    }
+}
+
+#[inline(always)]
+fn add_values<const N: usize>(bytes: &[u8], factor: f32, sums: &mut [f32], decode: impl Fn([u8; N]) -> f32) {
+    for (sum, &value) in sums.iter_mut().zip(bytes.as_chunks().0) {
+        *sum = decode(value).mul_add(factor, *sum);
+    }
+}
+
+#[inline(always)]
+fn add_run(bytes: &[u8], factor: f32, sums: &mut [f32]) {
+    let Some((scale, bytes)) = bytes.split_first_chunk::<SCALE_BYTES>() else { return };
+    let step = f32::from_bits(u32::from(u16::from_le_bytes(*scale)) << 16) * (1.0 / STEPS);
+    add_values(bytes, step * factor, sums, |[byte]| f32::from(byte as i8));
 }
 
 /// Whole runs get a loop of their own, whose length the compiler knows.

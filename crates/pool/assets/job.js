@@ -12,7 +12,9 @@ const KINDS_OF_WORK = [
   "steering",
   "experts",
   "exchange",
+  "optimizer",
   "waiting",
+  "kernel",
   "saving",
   "evaluation",
 ];

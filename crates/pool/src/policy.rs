@@ -26,14 +26,9 @@ struct Size {
     need: Room,
 }
 
-/// Hosts are levelled a block at a time, which keeps them within 1.25x only if each has this many in a wave.
-const BLOCKS_PER_HOST_MIN: usize = 4;
-
 /// The hosts that the job asks for, as far as its steps can be shared evenly among them.
 pub(crate) fn hosts_wanted(job: &Job) -> usize {
-    let geometry = job.geometry();
-    let blocks = geometry.tokens() * job.spec.model.top_k / (geometry.waves * geometry.block_rows);
-    job.spec.hosts.unwrap_or(0).min(blocks / BLOCKS_PER_HOST_MIN).max(job.min_hosts())
+    job.spec.hosts.unwrap_or(0).min(trimtab_train::hosts_max(job)).max(job.min_hosts())
 }
 
 fn too_small_for_its_hosts(job: &Job) -> Option<String> {

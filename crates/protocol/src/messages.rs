@@ -17,6 +17,7 @@ use trimtab_checkpoint::{HostId, JobId};
 use trimtab_collectives::MeshOptions;
 use trimtab_job::Job;
 use trimtab_net::Sender;
+use trimtab_train::Placement;
 
 pub const MESSAGE_BYTES_MAX: usize = 256 << 20;
 /// Messages that may wait for a connection. A peer that lets more pile up is cut off.
@@ -76,6 +77,8 @@ pub struct GenerationId {
 pub struct LastRank {
     pub generation: GenerationId,
     pub rank: usize,
+    /// The checkpoint chunks that it owned.
+    pub owned_chunks: Vec<u32>,
 }
 
 /// From the leader to a host.
@@ -115,12 +118,14 @@ pub struct Assignment {
     pub mesh_id: u128,
     pub job: Arc<Job>,
     pub members: Arc<[Peer]>,
+    /// The expert-parallel groups, and the owner of each chunk.
+    pub placement: Arc<Placement>,
     pub rank: usize,
     /// The hosts that keep this one's files, itself first.
     pub copyset: Vec<Peer>,
     /// The step to go on from; 0 for fresh weights.
     pub saved_step: u64,
-    /// The chunks of that step which this host reads, and passes to their homes.
+    /// Where to read the chunks of that step which this host owns.
     pub sources: Vec<Source>,
     /// For rank 0 alone, which continues the history.
     pub head: Option<Head>,
@@ -128,6 +133,14 @@ pub struct Assignment {
     pub times_quarantined: Vec<u32>,
     /// A step in which every unit must be computed again on another host.
     pub confirm_step: Option<u64>,
+}
+
+impl Assignment {
+    /// What is remembered of it, so that the next generation moves as little as it can.
+    pub fn last_rank(&self) -> LastRank {
+        let owned_chunks = self.placement.owned_by(self.rank).collect();
+        LastRank { generation: self.generation.clone(), rank: self.rank, owned_chunks }
+    }
 }
 
 /// Where some saved chunks can be read.

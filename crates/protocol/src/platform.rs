@@ -3,12 +3,13 @@
 
 use std::{
     sync::{Arc, Weak},
-    time::{Duration, SystemTime, UNIX_EPOCH},
+    time::{SystemTime, UNIX_EPOCH},
 };
 
-use rustix::time::{ClockId, clock_gettime};
 use tokio::{runtime::Handle, sync::oneshot};
 use trimtab_checkpoint::sabotage::{NO_TAMPERING, Tamper};
+
+use trimtab_train::{Clocks, Compute};
 
 use crate::watchdog::{THREAD_NAME, Watchdog};
 
@@ -21,8 +22,8 @@ pub struct Platform {
     pub compute_nice: u8,
     /// Seconds since 1970. Shown to people, never used in a decision.
     pub unix_time_s: fn() -> f64,
-    /// The processor time that this process has used. Likewise only shown.
-    pub processor_time: fn() -> Duration,
+    /// What the step measures its time and this host's speed with. They never reach a result.
+    pub clocks: Clocks,
     /// Has the allocator give back the memory that it keeps for reuse.
     pub release_memory: fn(),
     /// How a fault test makes this host's hardware faulty.
@@ -48,7 +49,7 @@ impl Platform {
         compute_thread: true,
         compute_nice: 0,
         unix_time_s: || SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64(),
-        processor_time: || clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default(),
+        clocks: Clocks::REAL,
         release_memory: || (),
         tamper: NO_TAMPERING,
     };
@@ -58,12 +59,23 @@ impl Platform {
         self,
         work: impl Future<Output = T> + Send + 'static,
     ) -> Result<T, Crashed> {
+        self.train(0, |_| work).await
+    }
+
+    /// Like [`Self::compute`], for a trainer with so many compute threads.
+    pub async fn train<T: Send + 'static, Work: Future<Output = T> + Send + 'static>(
+        self,
+        threads: usize,
+        work: impl FnOnce(Compute) -> Work,
+    ) -> Result<T, Crashed> {
         if !self.compute_thread {
-            return Ok(work.await);
+            return Ok(work(Compute { clocks: self.clocks, ..Compute::default() }).await);
         }
         let (mut sender, receiver) = oneshot::channel();
         let (runtime, watchdog) = (Handle::current(), Arc::new(Watchdog::default()));
-        let watched = watchdog.clone();
+        let (watched, of_tasks) = (watchdog.clone(), watchdog.clone());
+        let run_task = Arc::new(move |task| of_tasks.watch_call(task));
+        let work = work(Compute { threads, clocks: self.clocks, run_task });
         let run = move || {
             // On Linux this holds for the calling thread and those that it starts, not for the process.
             if let Err(error) = rustix::process::nice(self.compute_nice.into()) {

@@ -1,7 +1,7 @@
 //! Detects a computation that hangs, as opposed to one that is slow.
 //!
 //! No fixed limit on the length of a step would suit every job, so the watchdog reads thread states from the
-//! kernel. A computation hangs if it stays inside one poll while no compute thread runs, is runnable or is
+//! kernel. A computation hangs if it stays inside one poll or task while no compute thread runs, is runnable or is
 //! woken. Examples are a read from a dead file server and a deadlock. Waiting for a peer happens between
 //! polls, and the mesh's timeouts cover it.
 
@@ -19,20 +19,24 @@ const TICK: Duration = Duration::from_secs(1);
 /// hung.
 const HUNG_AFTER_TICKS: u32 = 12;
 
-/// Counts the starts and ends of a future's polls, so the count is odd during a poll.
+/// Watches calls: the polls of a future, and the tasks that it gives to other threads.
 #[derive(Debug, Default)]
-pub struct Watchdog(AtomicU64);
+pub struct Watchdog {
+    begun: AtomicU64,
+    ended: AtomicU64,
+}
 
 impl Watchdog {
     pub async fn watch<T>(&self, work: impl Future<Output = T>) -> T {
         let mut work = pin!(work);
-        std::future::poll_fn(|context| {
-            self.0.fetch_add(1, Relaxed);
-            let outcome = work.as_mut().poll(context);
-            self.0.fetch_add(1, Relaxed);
-            outcome
-        })
-        .await
+        std::future::poll_fn(|context| self.watch_call(|| work.as_mut().poll(context))).await
+    }
+
+    pub fn watch_call<T>(&self, call: impl FnOnce() -> T) -> T {
+        self.begun.fetch_add(1, Relaxed);
+        let outcome = call();
+        self.ended.fetch_add(1, Relaxed);
+        outcome
     }
 
     /// Returns once the watched future hangs.
@@ -41,11 +45,11 @@ impl Watchdog {
     }
 
     async fn hung_with(&self, tick: Duration, switches_while_asleep: impl Fn() -> Option<u64>) {
-        let (mut last, mut still_ticks) = ((0, None), 0);
+        let (mut last, mut still_ticks) = (([0; 2], None), 0);
         while still_ticks < HUNG_AFTER_TICKS {
             tokio::time::sleep(tick).await;
-            let calls = self.0.load(Relaxed);
-            let is_one_long_call = calls % 2 == 1 && calls == last.0;
+            let calls = [&self.begun, &self.ended].map(|count| count.load(Relaxed));
+            let is_one_long_call = calls[0] > calls[1] && calls == last.0;
             let now = (calls, is_one_long_call.then(&switches_while_asleep).flatten());
             still_ticks = if now.1.is_some() && now == last { still_ticks + 1 } else { 0 };
             last = now;

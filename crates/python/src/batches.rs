@@ -43,7 +43,7 @@ impl Batches {
 
     fn train<'py>(&self, py: Python<'py>, step: u64) -> PyResult<Sequences<'py>> {
         self.check_step(step)?;
-        self.collect(py, self.job.geometry().sequences, |index, tokens| {
+        self.collect(py, self.job.batch_layout().sequences, |index, tokens| {
             self.batches.read(step, index, tokens)
         })
     }

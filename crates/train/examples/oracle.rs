@@ -14,16 +14,19 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use safetensors::tensor::{Dtype, TensorView};
 use trimtab_balance::{Controller, Shape, top_k};
-use trimtab_collectives::Lane;
+use trimtab_collectives::Communicator;
 use trimtab_data::{Dataset, write_synthetic};
-use trimtab_engine_native::{DenseWeights, ExpertWeights, Layout, Model, Scratch, Tape, hugging_face};
+use trimtab_engine::{Engine, Pass, PassOptions};
+use trimtab_engine_native::{Layout, ModelLayout, NativeEngine, hugging_face};
 use trimtab_job::{Job, JobSpec};
-use trimtab_train::{NamedTensor, Pieces, StepRecord, Trainer, close_books, named_tensors};
+use trimtab_train::{
+    Checkpoint, Compute, HostShape, NamedTensor, Placement, StepRecord, Trainer, close_books, named_tensors,
+};
 
 const VOCAB: usize = 301;
 
-/// Every piece of a step's state, by number.
-type State = Vec<(u32, Bytes)>;
+/// Every chunk of a step's state, by number.
+type State = BTreeMap<u32, Bytes>;
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
@@ -42,15 +45,15 @@ async fn main() -> Result<()> {
         fs::create_dir_all(&folder)?;
         let config = hugging_face::config_json(&job.spec.model, job.vocab);
         fs::write(folder.join("config.json"), config.to_string())?;
-        let weights = named_tensors(&job, state.clone())?;
-        let logits = logits(&job, &weights, &batch(&job, &data, step + 1)?);
+        let weights = named_tensors(&job, &state)?;
+        let logits = logits(&job, &weights, &batch(&job, &data, step + 1)?)?;
         let figures = serde_json::json!({ "record": record, "batch": batch(&job, &data, step)? });
         fs::write(folder.join("step.json"), figures.to_string())?;
         write_tensors(&folder.join("model.safetensors"), &weights)?;
         write_tensors(&folder.join("next_logits.safetensors"), &[logits])?;
         write_tensors(&folder.join("exp_avg.safetensors"), &moment(&job, &state, 1)?)?;
         write_tensors(&folder.join("exp_avg_sq.safetensors"), &moment(&job, &state, 2)?)?;
-        saved = Some((step, state));
+        saved = Some(Checkpoint { step, chunks: state });
     }
     Ok(())
 }
@@ -59,28 +62,30 @@ async fn take_step(
     job: &Arc<Job>,
     data: &Arc<Dataset>,
     hosts: usize,
-    saved: Option<(u64, State)>,
+    saved: Option<Checkpoint>,
 ) -> Result<(StepRecord, State)> {
-    let on_host = async |lane: Lane| {
-        let mut saved = saved.clone();
-        if let Some((_, state)) = &mut saved {
-            state.retain(|(piece, _)| Pieces::of(job).home(*piece, hosts) == lane.rank());
-        }
-        let mut trainer = Trainer::start(job.clone(), data.clone(), lane, 1, saved).await?;
+    let placement = Arc::new(Placement::fresh(job, HostShape::uniform(hosts, 1, 1)));
+    let on_host = async |communicator| {
+        let (job, data, placement) = (job.clone(), data.clone(), placement.clone());
+        let mut trainer =
+            Trainer::start(job, data, communicator, placement, Compute::default(), saved.clone()).await?;
         trainer.step().await.map(|output| (output, trainer))
     };
     let (outputs, _trainers): (Vec<_>, Vec<_>) =
-        try_join_all(Lane::in_process(hosts).await.into_iter().map(on_host)).await?.into_iter().unzip();
+        try_join_all(Communicator::in_process(hosts).await.into_iter().map(on_host))
+            .await?
+            .into_iter()
+            .unzip();
     let ids: Vec<String> = (0..hosts).map(|rank| format!("h{rank}")).collect();
     let reports = outputs.iter().map(|output| output.report.clone()).collect();
     let (record, _) = close_books(job, outputs.first().context("no hosts")?.summary.clone(), &ids, reports)?;
-    let pieces = outputs
+    let chunks = outputs
         .iter()
         .flat_map(|output| output.chunks.iter().map(|(index, bytes, _)| (*index, bytes.clone())));
-    Ok((record, pieces.collect::<BTreeMap<_, _>>().into_iter().collect()))
+    Ok((record, chunks.collect()))
 }
 
-/// The controllers are the last pieces.
+/// The controllers are the last chunks.
 fn plant_bias(job: &Job, state: &mut State) {
     let model = &job.spec.model;
     for (layer, (_, bytes)) in state.iter_mut().rev().take(model.layers).rev().enumerate() {
@@ -95,20 +100,20 @@ fn plant_bias(job: &Job, state: &mut State) {
     }
 }
 
-/// A piece holds weights, first moments and second moments; rotating it puts a moment in the weights' place.
+/// A chunk holds weights, first moments and second moments; rotating it puts a moment in the weights' place.
 fn moment(job: &Job, state: &State, order: usize) -> Result<Vec<NamedTensor>> {
     let mut rotated = state.clone();
     for (_, bytes) in rotated.iter_mut().rev().skip(job.spec.model.layers) {
         let (before, after) = bytes.split_at(bytes.len() / 3 * order);
         *bytes = [after, before].concat().into();
     }
-    Ok(named_tensors(job, rotated)?)
+    Ok(named_tensors(job, &rotated)?)
 }
 
 /// Each sequence with its last target.
 fn batch(job: &Job, data: &Arc<Dataset>, step: u64) -> Result<Vec<Vec<u32>>> {
     let batches = job.batches(data.clone())?;
-    let mut sequences = vec![vec![0; job.spec.model.seq_len + 1]; job.geometry().sequences];
+    let mut sequences = vec![vec![0; job.spec.model.seq_len + 1]; job.batch_layout().sequences];
     for (sequence, tokens) in sequences.iter_mut().enumerate() {
         batches.read(step, sequence, tokens)?;
     }
@@ -116,9 +121,9 @@ fn batch(job: &Job, data: &Arc<Dataset>, step: u64) -> Result<Vec<Vec<u32>>> {
 }
 
 /// The trainer never holds a batch's logits, so these come from the same passes, called in the plainest way.
-fn logits(job: &Job, tensors: &[NamedTensor], batch: &[Vec<u32>]) -> NamedTensor {
+fn logits(job: &Job, tensors: &[NamedTensor], batch: &[Vec<u32>]) -> Result<NamedTensor> {
     let config = &job.spec.model;
-    let model = Model::new(config, job.vocab, job.spec.tokens_per_step as u64, job.spec.factors());
+    let (engine, layout) = (NativeEngine::new(job.native()), ModelLayout::new(config, job.vocab));
     let named: BTreeMap<&str, &[f32]> =
         tensors.iter().map(|tensor| (&*tensor.name, &*tensor.values)).collect();
     let flat = |prefix: &str, layout: &Layout| -> Vec<f32> {
@@ -130,38 +135,37 @@ fn logits(job: &Job, tensors: &[NamedTensor], batch: &[Vec<u32>]) -> NamedTensor
             .copied()
             .collect()
     };
-    let (mut dense, mut expert, mut tape, mut scratch) =
-        <(DenseWeights, ExpertWeights, Tape, Scratch)>::default();
-    model.load_dense(&flat("", model.dense_layout()), &mut dense);
+    let stages =
+        layout.stages.iter().enumerate().map(|(stage, layout)| engine.load_stage(stage, flat("", layout)));
+    let stages = stages.collect::<Result<Vec<_>, _>>()?;
     let tokens: Vec<u32> = batch.iter().flat_map(|sequence| &sequence[..config.seq_len]).copied().collect();
-    let mut stream = vec![0.0; tokens.len() * config.hidden];
-    model.embed(&dense, &tokens, &mut stream);
-    let (mut scores, mut chosen) = (vec![0.0; config.experts], vec![0; config.top_k]);
-    let mut outputs = vec![0.0; config.top_k * config.hidden];
+    let options = PassOptions { unit: 0, training: false, recompute: false };
+    let mut pass = engine.begin_native_pass(tokens.clone(), tokens.clone(), options);
     for layer in 0..config.layers {
-        model.layer_forward(&dense, layer, &mut stream, &mut tape, &mut scratch);
-        for (normed, row) in tape.normed().chunks(config.hidden).zip(stream.chunks_mut(config.hidden)) {
-            model.router_scores(&dense, layer, normed, &mut scores, &mut scratch);
-            top_k(&scores, named[&*hugging_face::bias_tensor(config, layer).0], config.top_k, &mut chosen);
-            for (&choice, output) in chosen.iter().zip(outputs.chunks_mut(config.hidden)) {
-                model.load_expert(
-                    &flat(&hugging_face::expert_prefix(layer, choice as usize), model.expert_layout()),
-                    &mut expert,
-                );
-                model.expert_forward(&expert, normed, output, &mut scratch);
-            }
-            model.combine(
-                &chosen.iter().map(|&choice| scores[choice as usize]).collect::<Vec<_>>(),
-                &outputs,
-                row,
-            );
+        pass.forward(&stages, layer)?;
+        let (bias, mut chosen_tk) = (named[&*hugging_face::bias_tensor(config, layer).0], Vec::new());
+        pass.route(&stages, 0..tokens.len(), &mut |scores_te, experts_tk| {
+            top_k(scores_te, bias, config.top_k, experts_tk);
+            chosen_tk.extend_from_slice(experts_tk);
+        })?;
+        let (mut output_td, mut output_d) =
+            (vec![0.0; tokens.len() * config.hidden], vec![0.0; config.hidden]);
+        for (assignment, (&expert, gate)) in chosen_tk.iter().zip(pass.gates()?).enumerate() {
+            let weights = flat(&hugging_face::expert_prefix(layer, expert as usize), &layout.expert);
+            let row =
+                assignment / config.top_k * config.hidden..(assignment / config.top_k + 1) * config.hidden;
+            engine.expert_forward(
+                &*engine.load_expert(layer, &weights)?,
+                0,
+                &pass.expert_inputs()[row.clone()],
+                &mut output_d,
+            )?;
+            output_td[row].iter_mut().zip(&output_d).for_each(|(sum, output)| *sum += gate * output);
         }
+        pass.add_moe_output(&output_td)?;
     }
-    NamedTensor {
-        name: "logits".into(),
-        shape: vec![batch.len(), config.seq_len, job.vocab],
-        values: model.logits(&dense, &stream, &mut scratch),
-    }
+    let shape = vec![batch.len(), config.seq_len, job.vocab];
+    Ok(NamedTensor { name: "logits".into(), shape, values: pass.logits(&stages) })
 }
 
 fn write_tensors(file: &Path, tensors: &[NamedTensor]) -> Result<()> {

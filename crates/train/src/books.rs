@@ -8,12 +8,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trimtab_balance::{Books, DropReason, DropRecord, Tally, decode_drops, encode_drops};
-use trimtab_engine_native::ModelConfig;
+use trimtab_balance::{Books, DropRecord, decode_drops, encode_drops};
 use trimtab_job::Job;
 
 use super::TrainError;
-use super::packs::Pack;
 use super::record::{Breakdown, LayerRecord, SourceRecord, StepRecord};
 
 /// What all hosts know of a step, and know alike.
@@ -42,61 +40,6 @@ pub struct HostReport {
     pub(super) not_finite: Option<(u32, String)>,
     pub(super) seconds: Breakdown,
     pub(super) bytes_sent: u64,
-}
-
-/// A host's books and drops while a step is under way.
-pub(super) struct Ledger {
-    step: u64,
-    pub books: Vec<Books>,
-    pub spilled: Vec<u64>,
-    pub drops: Vec<DropRecord>,
-    pub sources: Vec<SourceRecord>,
-}
-
-impl Ledger {
-    pub fn new(step: u64, layers: usize, sources: usize) -> Self {
-        let sources = vec![SourceRecord::default(); sources];
-        Self {
-            step,
-            books: vec![Books::default(); layers],
-            spilled: vec![0; layers],
-            drops: Vec::new(),
-            sources,
-        }
-    }
-
-    /// Enters where the tokens of `packs` came from.
-    pub fn enter_sources(&mut self, config: &ModelConfig, packs: &[Pack]) {
-        for &source in packs.iter().flat_map(|pack| &pack.sources) {
-            self.sources[source].tokens += config.seq_len as u64;
-        }
-    }
-
-    /// Enters what the router chose for `packs` in `layer`, and which of those assignments were `dropped`.
-    pub fn enter_routed(
-        &mut self,
-        config: &ModelConfig,
-        packs: &[Pack],
-        layer: usize,
-        dropped: &[(u32, u32)],
-    ) {
-        let (top_k, seq_len) = (config.top_k, config.seq_len);
-        let mut routed = Tally::default();
-        for pack in packs {
-            let tokens = (pack.sequences.start * seq_len) as u64..;
-            for (token, chosen) in tokens.zip(pack.layers[layer].experts.chunks_exact(top_k)) {
-                chosen.iter().for_each(|&expert| routed.add(token, expert));
-            }
-        }
-        self.books[layer].routed.merge(routed);
-        for &(assignment, expert) in dropped {
-            let token = assignment as usize / top_k;
-            let pack = &packs[packs.partition_point(|pack| pack.first_assignment <= assignment) - 1];
-            self.sources[pack.sources[token / seq_len - pack.sequences.start]].dropped += 1;
-            let (step, layer, token) = (self.step, layer as u32, token as u64);
-            self.drops.push(DropRecord { step, layer, token, expert, reason: DropReason::Capacity });
-        }
-    }
 }
 
 /// Checks a step against every host's report, given in order of rank with the hosts' ids.
@@ -145,7 +88,7 @@ pub fn close_books(
 
 /// Decodes the ledger that [`close_books`] gave for `step`, in order of layer, token and expert.
 pub fn read_ledger(step: u64, bytes: &[u8]) -> Result<Vec<DropRecord>, TrainError> {
-    decode_drops(step, bytes).map_err(|error| TrainError::BadPiece(format!("in step {step}, {error}")))
+    decode_drops(step, bytes).map_err(|error| TrainError::BadChunk(format!("in step {step}, {error}")))
 }
 
 pub(super) fn by_name<T>(names: &[String], values: impl IntoIterator<Item = T>) -> BTreeMap<String, T> {

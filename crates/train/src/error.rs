@@ -2,6 +2,7 @@
 
 use trimtab_collectives::MeshError;
 use trimtab_data::DataError;
+use trimtab_engine::EngineError;
 use trimtab_job::JobError;
 
 /// Why a trainer could not start, or a step could not be completed.
@@ -16,15 +17,15 @@ pub enum TrainError {
     /// This host's copy of the data, or of the initial weights, is not the job's.
     #[error(transparent)]
     Job(#[from] JobError),
-    /// A value left the range of exact sums. The job fails once other hosts have confirmed it.
+    /// A value is not finite. The job fails once other hosts have confirmed it.
     #[error(
-        "training diverged at step {step}: {tensor} is too large or not finite; lower optimizer.lr, or \
+        "training diverged at step {step}: {tensor} is not finite; lower optimizer.lr, or \
          lengthen optimizer.warmup_steps"
     )]
     Diverged {
         /// The step that cannot be saved.
         step: u64,
-        /// What first went out of range.
+        /// What first stopped being finite.
         tensor: String,
     },
     /// A host's memory was damaged. The step can be tried again from the saved copies.
@@ -58,8 +59,44 @@ pub enum TrainError {
     Refused(String),
     /// Saved bytes do not fit the job.
     #[error("the saved state cannot be used: {0}")]
-    BadPiece(String),
+    BadChunk(String),
     /// The operating system refused the compute threads.
     #[error("cannot start compute threads ({0}); lower --threads")]
-    Threads(#[from] rayon::ThreadPoolBuildError),
+    Threads(std::io::Error),
+    /// The model's own code failed.
+    #[error("the model failed: {0}")]
+    Engine(#[from] EngineError),
+}
+
+/// Why a task on a compute thread failed. Such a task does not know its host's rank.
+#[derive(Debug)]
+pub(crate) enum TaskError {
+    Corrupt(&'static str),
+    /// Another host's message does not hold what it should.
+    Garbled {
+        from: usize,
+    },
+    Engine(EngineError),
+    Import(JobError),
+}
+
+impl TaskError {
+    pub fn on(self, rank: usize) -> TrainError {
+        match self {
+            Self::Corrupt(what) => TrainError::Corrupt { rank, what: what.to_owned() },
+            Self::Garbled { from } => garbled(from),
+            Self::Engine(error) => error.into(),
+            Self::Import(error) => error.into(),
+        }
+    }
+}
+
+impl From<EngineError> for TaskError {
+    fn from(error: EngineError) -> Self {
+        Self::Engine(error)
+    }
+}
+
+pub(crate) fn garbled(from: usize) -> TrainError {
+    TrainError::Refused(format!("rank {from} sent something other than what the counts announced"))
 }

@@ -83,7 +83,7 @@ pub struct LayerRecord {
     pub host_load: BTreeMap<String, u64>,
     /// Assignments that the router would not have made without the bias.
     pub overridden: u64,
-    /// Assignments processed away from their expert's home, and from its copy in their district.
+    /// Assignments processed by a host that holds no replica of their expert.
     pub spilled: u64,
     /// Each expert's saved bias in ten-thousandths, rounded: for plots. An export has the exact values.
     pub bias_e4: Vec<i32>,
@@ -98,46 +98,64 @@ pub struct SourceRecord {
     pub dropped: u64,
 }
 
-/// Wall-clock seconds by kind of work. Every moment of a step falls under exactly one.
+/// Wall-clock seconds of a host's mean compute thread, by kind of work. Every moment of a step falls under exactly one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(default)]
 pub struct Breakdown {
-    /// Reading the batch, attention, combine, head and optimizer, with their backward passes.
+    /// Embedding, attention, combine and head, with their backward passes.
     pub dense: f64,
     /// Router scores and top-k.
     pub routing: f64,
-    /// The controller's nudges, capacity and the spill plan.
+    /// The controller's updates, capacity and the spill plan.
     pub steering: f64,
     /// The experts, forward and backward.
     pub experts: f64,
-    /// Laying rows out for the wire and moving bytes.
+    /// Laying tokens, weights and gradients out for the wire, and the process's own share of moving bytes.
     pub exchange: f64,
-    /// Idle in a collective until a slower host arrives.
-    pub waiting: f64,
-    /// Encoding the state, and waiting for earlier steps to be saved.
+    /// The gradient's norm, the update, and the checksums and hashes of the state.
+    pub optimizer: f64,
+    /// Waiting for earlier steps to be saved.
     pub saving: f64,
     /// Held-out evaluation.
     pub evaluation: f64,
+    /// No task was ready, and the machine had an idle core.
+    pub waiting: f64,
+    /// The machine's cores were taken by the kernel, by other processes or by the hypervisor.
+    pub kernel: f64,
 }
 
 impl Breakdown {
     /// Each kind of work with its name, in the order of the fields.
-    pub fn parts(&self) -> [(&'static str, f64); 8] {
+    pub fn parts(&self) -> [(&'static str, f64); 10] {
         [
             ("dense", self.dense),
             ("routing", self.routing),
             ("steering", self.steering),
             ("experts", self.experts),
             ("exchange", self.exchange),
-            ("waiting", self.waiting),
+            ("optimizer", self.optimizer),
             ("saving", self.saving),
             ("evaluation", self.evaluation),
+            ("waiting", self.waiting),
+            ("kernel", self.kernel),
         ]
     }
 
     /// The same kinds in the same order as [`Self::parts`].
-    pub(super) fn parts_mut(&mut self) -> [&mut f64; 8] {
-        let Self { dense, routing, steering, experts, exchange, waiting, saving, evaluation } = self;
-        [dense, routing, steering, experts, exchange, waiting, saving, evaluation]
+    pub(crate) fn parts_mut(&mut self) -> [&mut f64; 10] {
+        let Self {
+            dense,
+            routing,
+            steering,
+            experts,
+            exchange,
+            optimizer,
+            saving,
+            evaluation,
+            waiting,
+            kernel,
+        } = self;
+        [dense, routing, steering, experts, exchange, optimizer, saving, evaluation, waiting, kernel]
     }
 
     /// The mean over hosts, to the microsecond.

@@ -1,36 +1,42 @@
-//! One training step, from top to bottom. Every host runs this same code, and the hosts meet at each collective.
+//! One training step, from top to bottom. Every host runs this same code.
 //!
-//! A step is applied to memory only after the all-reduce that ends its backward pass, and it exists only once
-//! [`close_books`](super::close_books) has passed it and the saver has committed it.
-
-use std::sync::Arc;
+//! A step is a stream of microbatches, of which each expert-parallel group has only a few in flight. Weights arrive and
+//! gradients leave alongside them, bucket by bucket. All hosts meet once, in the all-reduce of the gradient's norm.
+//!
+//! Invariant: a step changes the state only after that all-reduce, and it is visible only once
+//! [`close_books`](crate::close_books) has passed it and the saver has committed it.
 
 use bytes::Bytes;
-use futures::future::{try_join, try_join_all};
+use futures::future::{try_join_all, try_join4};
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use trimtab_balance::{Queues, Tally, capacity, encode_drops};
-use trimtab_checkpoint::sabotage::TamperSite;
-use trimtab_engine_native::AdamW;
+use tokio::sync::Semaphore;
+use trimtab_balance::encode_drops;
+use trimtab_job::BatchLayout;
 
-use super::baton::Baton;
-use super::books::{HostReport, Ledger, StepSummary, by_name};
-use super::courier::{Copies, Courier, Depot};
-use super::dispatch::{Inbound, Outbound, Schedule};
-use super::experts::ExpertGradients;
-use super::packs::Division;
-use super::record::{LayerRecord, StepRecord};
-use super::stopwatch::Phase;
-use super::totals::Totals;
-use super::wave::{Routed, Wave};
-use super::worker::reset_words;
-use super::{TrainError, Trainer};
+use crate::accounting::Accounts;
+use crate::batch::{Batch, Microbatch, Reader};
+use crate::books::{HostReport, StepSummary, by_name};
+use crate::chunks::Bucket;
+use crate::exec::Peers;
+use crate::placement::Schedule;
+use crate::record::{LayerRecord, StepRecord};
+use crate::replicas::LoadedModel;
+use crate::routing::lead_routing;
+use crate::state::{Gradients, Snapshot};
+use crate::totals::Totals;
+use crate::{TrainError, Trainer, microbatch};
+
+/// Each attempt can widen a gradient's range by 35 bits, so this many cover all of `f32`.
+const ATTEMPTS_MAX: u32 = 8;
 
 /// One host's result of a step.
 #[derive(Clone, Debug)]
 pub struct StepOutput {
     /// Counts from 1.
     pub step: u64,
-    /// The checkpoint chunks that this rank saves: index, bytes and BLAKE3 hash. The saver drops each as soon as it can.
+    /// The checkpoint chunks that this host owns: number, bytes and hash. If they are large, the next step's update
+    /// waits until they have been dropped.
     pub chunks: Vec<(u32, Bytes, blake3::Hash)>,
     /// The same on all ranks.
     pub summary: StepSummary,
@@ -38,294 +44,176 @@ pub struct StepOutput {
     pub report: HostReport,
 }
 
-/// The rules for one visit to the experts.
-#[derive(Clone, Copy)]
-pub(super) struct Limits {
-    /// The most assignments that an expert takes from the whole batch.
-    pub capacity: u64,
-    pub spill: bool,
-}
-
-/// What the waves of a step add up on this host.
-pub(super) struct Sums {
-    pub layers: Vec<Baton<Routed>>,
-    depots: Vec<Depot>,
-    pub ledger: Mutex<Ledger>,
-    expert_gradients: Mutex<ExpertGradients>,
-}
-
-/// A wave's forward visit to one layer's experts, which its backward pass retraces.
-pub(super) struct Visit {
-    schedule: Schedule,
-    copies: Arc<Copies>,
-    outbound: Outbound,
-    inbound: Inbound,
-    /// The experts' outputs for this host's tokens.
-    outputs: Vec<Bytes>,
-    processed: Tally,
-}
-
 impl Trainer {
     /// Takes the next step, together with all other ranks.
     pub async fn step(&mut self) -> Result<StepOutput, TrainError> {
-        let (job, step) = (self.job.clone(), self.state.step + 1);
-        let tokens = self.geometry.tokens() as u64;
-        let bytes_sent_before = self.bytes_sent();
-        self.watch.restart(Phase::Dense);
-        (self.samples.tamper)(TamperSite::State, bytemuck::cast_slice_mut(&mut self.state.dense.weights));
+        let (step, bytes_sent_before) = (self.state.step + 1, self.peers.communicator().bytes_sent());
+        let (accounts, gradients, totals) = self.gradients_in_range().await?;
 
-        // This host's share of the batch goes up and down the layers, in waves side by side. Beside them the courier
-        // takes experts to the other districts, if there are any, and brings their gradients home.
-        let division = Division::new(self.geometry, self.districts, &self.pace.pack_shares());
-        let (sums, mut tracks) = (self.zeroed_sums(&division), std::mem::take(&mut self.tracks));
-        let mut courier = self.courier.take().expect("a trainer is spent after a step that did not end");
-        let waves = try_join_all(self.waves(&mut tracks, &division).map(|wave| wave.train(&sums)));
-        try_join(courier.run(self, &sums.depots, &sums.expert_gradients), waves).await?;
-        (self.tracks, self.courier) = (tracks, Some(courier));
-        self.verify_weights()?;
-        self.cross_check().await?;
-
-        // One all-reduce, after which every host makes the same update to all that is replicated.
-        let (ledger, expert_gradients) = (sums.ledger.into_inner(), sums.expert_gradients.into_inner());
-        let (statistics, layers) = (sums.layers.into_iter().map(Baton::into_inner).enumerate())
-            .map(|(layer, routed)| (self.step_statistics(layer, &routed.groups), routed.record))
-            .unzip();
-        let expert_rows = ledger.books.iter().map(|books| books.forward.count as u64).sum();
-        let totals = self.sum_over_hosts(&expert_gradients, expert_rows, statistics).await?;
-        let optimizer =
-            AdamW::new(&self.kernels.model, &job.spec.optimizer, step, job.spec.steps, totals.squared_norm);
+        let (engine, targets) = (self.context.engine.clone(), accounts.targets());
+        let gradient_norm = totals.squared_norm.value().sqrt() / targets;
+        let snapshot =
+            self.state.update(&self.context, gradients, engine.clip_factor(gradient_norm) / targets).await?;
         let mut record = StepRecord {
             step,
-            tokens,
-            loss: self.kernels.model.value_of(totals.loss) / tokens as f64,
-            learning_rate: optimizer.learning_rate(),
-            gradient_norm: optimizer.gradient_norm(),
-            layers,
+            tokens: self.layout.tokens() as u64,
+            loss: accounts.loss.value() / targets,
+            learning_rate: engine.learning_rate(step),
+            gradient_norm,
+            layers: self.update_controllers(&accounts),
             ..StepRecord::default()
         };
-        self.update_replicated(&optimizer, totals, &mut record.layers)?;
-        let not_finite = self.update_experts(&optimizer, &expert_gradients).await;
-        self.state.step = step;
+        self.speeds.observe(&totals.rates, totals.expert_time_share());
 
-        if job.spec.eval.is_due(step, job.spec.steps) {
-            self.watch.charge_all_to(Some(Phase::Evaluation));
+        if self.context.job.spec.eval.is_due(step, self.context.job.spec.steps) {
             let losses = self.evaluate().await?;
-            self.watch.charge_all_to(None);
-            let weights = self.batches.weights(step);
-            record.heldout_loss = Some(losses.iter().zip(weights).map(|(loss, weight)| loss * weight).sum());
+            record.heldout_loss =
+                Some(losses.iter().zip(self.batches.weights(step)).map(|(loss, weight)| loss * weight).sum());
             record.heldout_by_source = by_name(&self.source_names, losses);
         }
-        let output = self.hand_over(record, ledger, not_finite, self.bytes_sent() - bytes_sent_before);
-        self.state.verify(self.pieces, self.rank).map(|()| output)
+        let bytes_sent = self.peers.communicator().bytes_sent() - bytes_sent_before;
+        Ok(self.hand_over(record, accounts, snapshot, bytes_sent))
     }
-}
 
-impl Wave<'_> {
-    /// Up through the layers, the loss, and back down.
-    async fn train(mut self, sums: &Sums) -> Result<(), TrainError> {
-        let Trainer { job, batches, state, .. } = self.trainer;
-        let (model, balance) = (&job.spec.model, &job.spec.balance);
-        let capacity =
-            capacity(balance.capacity_factor, job.spec.tokens_per_step as u64, model.top_k, model.experts);
-        self.read_packs(|sequence, tokens| batches.read(state.step + 1, sequence, tokens))?;
-        sums.ledger.lock().enter_sources(model, self.packs);
-
-        let mut visits = Vec::new();
-        for layer in 0..model.layers {
-            visits.push(self.layer_forward(layer, Limits { capacity, spill: balance.spill }, sums).await?);
+    /// Computes the next step's gradients, again with other scales for as long as any is out of range.
+    async fn gradients_in_range(&mut self) -> Result<(Accounts, Gradients, Totals), TrainError> {
+        let step = self.state.step + 1;
+        for attempt in 0..ATTEMPTS_MAX {
+            let peers = self.peers.next_pass();
+            let read = |sequence, inputs: &mut [u32], targets: &mut [u32]| {
+                self.batches.read_example(step, sequence, inputs, targets)
+            };
+            let (mut accounts, mut gradients) = self.pass(peers, step, self.layout, true, &read).await?;
+            let rescalings = self.state.rescalings(&gradients, attempt);
+            let totals = self.sum_over_hosts(&mut accounts, &mut gradients, rescalings.len()).await?;
+            if totals.rescaled_chunks == 0 {
+                return Ok((accounts, gradients, totals));
+            }
+            tracing::debug!(
+                step,
+                chunks = totals.rescaled_chunks,
+                "redoing the step with other gradient scales"
+            );
+            self.state.rescale(&rescalings).map_err(|error| error.on(self.context.rank))?;
         }
-        self.head_backward().await;
-        self.announce("backward");
-        for visit in visits.into_iter().rev() {
-            self.layer_backward(visit, sums).await?;
+        Err(TrainError::Diverged { step, tensor: "the gradient".to_owned() })
+    }
+
+    /// One pass over a batch. Returns this host's accounts, and the complete gradients of the chunks that it owns.
+    pub(crate) async fn pass(
+        &self,
+        peers: Peers,
+        step: u64,
+        layout: BatchLayout,
+        is_training: bool,
+        read: Reader<'_>,
+    ) -> Result<(Accounts, Gradients), TrainError> {
+        let (context, replicas, parallelism) =
+            (&self.context, &self.replicas, &self.context.placement.parallelism);
+        let batch = Batch {
+            context,
+            peers,
+            step,
+            is_training,
+            layout,
+            read,
+            schedule: Schedule::new(&layout, context.model().top_k, &parallelism.groups, &self.speeds, step),
+            speeds: &self.speeds,
+            controllers: &self.state.controllers,
+            model: LoadedModel::empty(context.model().moe_layers()),
+            accounts: Mutex::new(Accounts::new(&self.state.controllers, self.source_names.len())),
+        };
+        let (Batch { peers, model, .. }, mine) = (&batch, &batch.schedule.microbatches_of[context.group()]);
+
+        // Weights go out from their owners, and microbatches start on each layer as soon as it has arrived.
+        let owned = self.state.working_copies();
+        let weights = replicas.broadcast(context, peers, &owned, model);
+
+        let passes: Vec<Semaphore> = context.chunks.buckets().map(|_| Semaphore::new(0)).collect();
+        let passed = |bucket: Bucket| passes[bucket.index()].add_permits(1);
+        let microbatches = stream::iter(0..mine.len())
+            .map(|turn| microbatch::run(&batch, Microbatch { number: mine[turn], turn }, &passed))
+            .buffer_unordered(parallelism.memory.microbatches_in_flight)
+            .try_collect::<()>();
+
+        // A bucket's gradients leave when the last microbatch has passed it backward.
+        let reduce = async |bucket: Bucket| {
+            drop(passes[bucket.index()].acquire_many(mine.len() as u32).await);
+            replicas.reduce(context, peers, model, bucket).await
+        };
+        let reductions = try_join_all(context.chunks.buckets().rev().filter(|_| is_training).map(reduce));
+
+        let ((), (), (), gradients) =
+            try_join4(weights, lead_routing(&batch), microbatches, reductions).await?;
+        if !is_training {
+            try_join_all(context.chunks.buckets().map(|bucket| replicas.check(context, model, bucket)))
+                .await?;
         }
-        Ok(())
+        Ok((batch.accounts.into_inner(), gradients.into_iter().flatten().collect()))
     }
 
-    pub(super) async fn layer_forward(
-        &mut self,
-        layer: usize,
-        limits: Limits,
-        sums: &Sums,
-    ) -> Result<Visit, TrainError> {
-        self.attend(layer).await;
-
-        // Earlier waves steer first, and have first claim on capacity.
-        let mut routed = self.turn.wait(sums.layers[layer].take(self.number)).await;
-        self.announce("counts");
-        let mut last_slice = self.steer(layer, &mut routed.groups).await?;
-        let schedule = self.schedule(layer, &routed.record.demand, limits, &mut last_slice).await?;
-        routed.groups.nudge(&last_slice);
-        schedule.add_figures(&mut routed.record);
-        drop(routed);
-
-        let copies = self.turn.wait(sums.depots[layer].copies()).await;
-        let visit = self.visit_experts(schedule, copies).await?;
-        let mut ledger = sums.ledger.lock();
-        ledger.enter_routed(&self.trainer.job.spec.model, self.packs, layer, &visit.outbound.dropped);
-        ledger.books[layer].forward.merge(visit.processed);
-        ledger.spilled[layer] += visit.inbound.spilled_rows();
-        Ok(visit)
-    }
-
-    /// Counts first. From them, and the demand of `earlier` waves, every host derives the same drops and plan.
-    /// `statistics` are summed over the hosts in the same round.
-    pub(super) async fn schedule(
-        &mut self,
-        layer: usize,
-        earlier: &[u64],
-        limits: Limits,
-        statistics: &mut [i64],
-    ) -> Result<Schedule, TrainError> {
-        let counts = self.count(layer);
-        let scan = self.turn.wait(self.peers.scan(&counts, statistics)).await?;
-        self.turn.enter(Phase::Steering);
-        let zones = self.division.geometry.zones;
-        Ok(self.plan(
-            layer,
-            Queues::new(&scan.before, &scan.total, zones, earlier, limits.capacity),
-            limits.spill,
-        ))
-    }
-
-    /// Then rows, with the weights of any expert that is lent. What comes back is added to the stream.
-    pub(super) async fn visit_experts(
-        &mut self,
-        mut schedule: Schedule,
-        copies: Arc<Copies>,
-    ) -> Result<Visit, TrainError> {
-        let (kernels, layer, districts) = (&self.trainer.kernels, schedule.layer, schedule.districts);
-        let (row_bytes, parameters) = (kernels.format.bytes(), kernels.model.expert_layout().parameters());
-        self.announce("dispatch");
-        self.turn.enter(Phase::Exchange);
-        let outbound = schedule.seat(self.packs, &self.division.geometry, row_bytes);
-        let parcels = self.dispatch_parcels(&schedule, &outbound, &copies).await;
-        let parcels = self.turn.wait(self.peers.all_to_all(districts, parcels)).await?;
-        let inbound = schedule.receive(parcels, row_bytes, parameters)?;
-
-        let (outputs, processed) = self.experts_forward(layer, &inbound, &copies).await?;
-        self.announce("combine");
-        let outputs = self.turn.wait(self.peers.all_to_all(districts, outputs)).await?;
-        self.combine(layer, &outbound, &outputs).await?;
-        Ok(Visit { schedule, copies, outbound, inbound, outputs, processed })
-    }
-
-    /// Retraces a visit, and then the layer's attention.
-    async fn layer_backward(&mut self, visit: Visit, sums: &Sums) -> Result<(), TrainError> {
-        let Visit { schedule, copies, outbound, inbound, outputs, .. } = visit;
-        let (Trainer { state, geometry, .. }, layer, districts) =
-            (self.trainer, schedule.layer, schedule.districts);
-        let d_outputs = self.combine_backward(layer, &outbound, outputs).await?;
-        let d_outputs = self.turn.wait(self.peers.all_to_all(districts, d_outputs)).await?;
-
-        let (d_inputs, processed) =
-            self.experts_backward(layer, inbound, &copies, d_outputs, &sums.expert_gradients).await?;
-        sums.ledger.lock().books[layer].backward.merge(processed);
-        let mut d_inputs = self.turn.wait(self.peers.all_to_all(districts, d_inputs)).await?;
-        self.collect_lent_gradients(&schedule, &mut d_inputs, &sums.expert_gradients)?;
-        sums.depots[layer].note_wave_done();
-
-        // The controller's coefficients are for the mean loss, and the model's gradients are of the sum.
-        let all_routed = self.turn.wait(sums.layers[layer].take(geometry.waves)).await;
-        let mut aux = state.controllers[layer].aux_coefficients(&all_routed.record.demand);
-        drop(all_routed);
-        aux.iter_mut().flatten().for_each(|coefficient| *coefficient *= geometry.tokens() as f32);
-        self.attend_backward(layer, &outbound, d_inputs, aux.as_deref()).await
-    }
-
-    /// Logs the start of a phase, which fault tests aim their kills at.
-    fn announce(&self, phase: &'static str) {
-        tracing::debug!(target: "phase", step = self.trainer.state.step + 1, phase);
-    }
-}
-
-impl Trainer {
-    pub(super) fn zeroed_sums(&self, division: &Division) -> Sums {
-        for mut worker in self.crew.scratches() {
-            reset_words(&mut worker.dense_gradient, self.kernels.model.dense_layout().parameters());
+    /// The mean held-out loss of each source, as an exported model would score: the saved bias, and no drops.
+    async fn evaluate(&mut self) -> Result<Vec<f64>, TrainError> {
+        let (peers, layout) = (self.peers.next_pass(), self.layout.for_evaluation(self.heldout.sequences()));
+        let read = |sequence, inputs: &mut [u32], targets: &mut [u32]| {
+            self.heldout.read_example(sequence, inputs, targets)
+        };
+        let (mut accounts, _) = self.pass(peers, self.state.step, layout, false, &read).await?;
+        accounts.all_reduce(self.peers.communicator(), Vec::new()).await?;
+        let losses: Vec<f64> =
+            accounts.heldout.iter().map(|it| it.loss.value() / it.targets.max(1) as f64).collect();
+        if losses.iter().any(|loss| !loss.is_finite()) {
+            return Err(TrainError::Diverged {
+                step: self.state.step,
+                tensor: "the held-out loss".to_owned(),
+            });
         }
-        let ledger = Ledger::new(self.state.step + 1, self.job.spec.model.layers, self.source_names.len());
-        let depots = (0..self.job.spec.model.layers).map(|_| Depot::new(self.districts)).collect();
-        Sums {
-            layers: self.batons(division),
-            depots,
-            ledger: Mutex::new(ledger),
-            expert_gradients: Mutex::default(),
-        }
+        Ok(losses)
     }
 
-    fn verify_weights(&self) -> Result<(), TrainError> {
-        self.state.verify(self.pieces, self.rank)?;
-        let damaged =
-            || TrainError::Corrupt { rank: self.rank, what: "the working copy of the dense weights".into() };
-        self.kernels.dense.matches(&self.state.dense.weights).then_some(()).ok_or_else(damaged)
-    }
-
-    /// Updates dense weights, controllers and speeds, and completes each layer's figures.
-    fn update_replicated(
-        &mut self,
-        optimizer: &AdamW,
-        totals: Totals,
-        layers: &mut [LayerRecord],
-    ) -> Result<(), TrainError> {
-        let (step, model) = (self.state.step + 1, &self.kernels.model);
-        self.state.dense.update(optimizer, &totals.dense_gradient).map_err(|offset| {
-            TrainError::Diverged { step, tensor: model.dense_layout().tensor_at(offset).name.clone() }
-        })?;
-        model.load_dense(&self.state.dense.weights, &mut self.kernels.dense);
-
-        self.watch.enter(Phase::Steering);
-        for ((controller, statistics), layer) in
-            self.state.controllers.iter_mut().zip(&totals.statistics).zip(layers)
-        {
-            layer.overridden = controller.finish_step(step, &layer.demand, statistics);
-            layer.bias_e4 = controller.bias().iter().map(|bias| (bias * 1e4).round() as i32).collect();
+    /// Gives the controllers the global counts, and returns each layer's figures.
+    fn update_controllers(&mut self, accounts: &Accounts) -> Vec<LayerRecord> {
+        let mut records = Vec::new();
+        for (controller, layer) in self.state.controllers.iter_mut().zip(&accounts.layers) {
+            let demand: Vec<u64> = layer.demand_e.iter().map(|&demand| demand as u64).collect();
+            let overridden = controller.finish_step(self.state.step, &demand, &layer.statistics);
+            let bias_e4 = controller.bias().iter().map(|bias| (bias * 1e4).round() as i32).collect();
+            records.push(LayerRecord {
+                demand,
+                dropped: layer.dropped as u64,
+                overridden,
+                bias_e4,
+                ..LayerRecord::default()
+            });
         }
-        self.pace.observe(&totals.rates);
-        Ok(())
+        records
     }
 
     fn hand_over(
         &mut self,
         record: StepRecord,
-        ledger: Ledger,
-        not_finite: Option<(u32, String)>,
+        accounts: Accounts,
+        snapshot: Snapshot,
         bytes_sent: u64,
     ) -> StepOutput {
-        self.watch.enter(Phase::Saving);
-        let (step, Ledger { books, spilled, drops, sources, .. }) = (record.step, ledger);
-        let (pieces, hashes, mut bytes) = self.state.encode(self.pieces, self.rank, self.hosts);
-        (self.samples.tamper)(TamperSite::Snapshot, &mut bytes);
-        let bytes = Bytes::from(bytes);
-        let chunks = pieces
-            .into_iter()
-            .zip(hashes)
-            .map(|((index, at), hash)| (index, bytes.slice(at), hash))
-            .collect();
-        let (drops, replica_hash) = (encode_drops(drops).into(), self.state.replica_hash());
-        let seconds = self.watch.take();
+        let (step, pool) = (record.step, &self.context.pool);
+        let chunks = self.state.to_chunks(&self.context, &snapshot.hashes);
         let report = HostReport {
             step,
-            books,
-            spilled,
-            drops,
-            sources,
-            replica_hash,
-            not_finite,
-            seconds,
+            books: accounts.layers.iter().map(|layer| layer.books).collect(),
+            spilled: accounts.layers.iter().map(|layer| layer.spilled).collect(),
+            drops: encode_drops(accounts.drops).into(),
+            sources: accounts.sources,
+            replica_hash: self.state.replica_hash(),
+            not_finite: snapshot.not_finite,
+            seconds: pool.timer.take(pool.threads()),
             bytes_sent,
         };
         let summary = StepSummary {
             record,
             source_names: self.source_names.clone(),
-            speeds: self.pace.speeds().to_vec(),
+            speeds: self.speeds.measured().to_vec(),
         };
         StepOutput { step, chunks, summary, report }
-    }
-
-    /// A running total.
-    fn bytes_sent(&self) -> u64 {
-        let waves = self.tracks.iter().map(|track| track.peers.bytes_sent());
-        waves.chain(self.courier.as_ref().map(Courier::bytes_sent)).sum()
     }
 }

@@ -1,110 +1,109 @@
-//! The one all-reduce that ends a step's backward pass.
+//! The one all-reduce of a step, which ends its backward pass.
 //!
-//! All of it is integers, so every host ends with the same totals however they were added. What cannot be
-//! added, such as a fault or a speed, goes in a word of its host's own.
+//! It is short: the gradients themselves have already gone to their owners.
 
-use std::num::NonZeroU64;
+use crate::accounting::Accounts;
+use crate::chunks::Bucket;
+use crate::exact_sum::ExactSum;
+use crate::state::Gradients;
+use crate::{TrainError, Trainer};
 
-use trimtab_engine_native::SquaredNorm;
-
-use super::experts::ExpertGradients;
-use super::stopwatch::Phase;
-use super::worker::{Fault, drain_words};
-use super::{TrainError, Trainer};
-
-/// A step that computes for less than this says more about the scheduler than about the host.
+/// A step that computes for less than this says more about the kernel's scheduler than about the host.
 const MEASURABLE_SECONDS: f64 = 0.02;
+/// A gradient that is not finite is named in one word: its bucket, its chunk, and its offset there.
+const CHUNK_BITS: u32 = 24;
+const OFFSET_BITS: u32 = 27;
+const BUCKET_MAX: usize = (1 << (63 - CHUNK_BITS - OFFSET_BITS)) - 2;
 
-/// Sums over the whole batch.
-pub(super) struct Totals {
-    pub dense_gradient: Vec<i64>,
-    /// Of the dense gradient and all experts' together.
-    pub squared_norm: SquaredNorm,
-    pub loss: i64,
-    /// The controller's statistics, by layer.
-    pub statistics: Vec<Vec<i64>>,
-    /// Work per second, by rank; 0 where it could not be measured.
+/// Sums over all hosts, beside those in [`Accounts`].
+#[derive(Default)]
+pub(crate) struct Totals {
+    /// Of the gradient of the summed loss.
+    pub squared_norm: ExactSum,
+    /// Chunks whose gradient did not suit its scales.
+    pub rescaled_chunks: i64,
+    /// Multiply-adds a second, by rank; 0 where it could not be measured.
     pub rates: Vec<i64>,
+    /// Microseconds of computing: all of it, and the experts' part.
+    busy_micros: [i64; 2],
+}
+
+impl Totals {
+    pub fn expert_time_share(&self) -> f64 {
+        self.busy_micros[1] as f64 / self.busy_micros[0].max(1) as f64
+    }
 }
 
 impl Trainer {
-    /// Sums every host's part of the step. Fails on all hosts alike if any unit was out of range.
-    pub(super) async fn sum_over_hosts(
-        &mut self,
-        expert_gradients: &ExpertGradients,
-        expert_rows: u64,
-        mut statistics: Vec<Vec<i64>>,
+    /// Sums every host's part of the step. Fails on all hosts alike if the loss or any gradient is not finite.
+    pub(crate) async fn sum_over_hosts(
+        &self,
+        accounts: &mut Accounts,
+        gradients: &mut Gradients,
+        rescaled_chunks: usize,
     ) -> Result<Totals, TrainError> {
-        self.watch.enter(Phase::Dense);
-        let mut squared_norm = SquaredNorm::default();
-        for gradient in expert_gradients.values() {
-            squared_norm += self.kernels.model.squared_norm(gradient);
-        }
-        let (mut words, mut loss) = (Vec::new(), [0]);
-        for mut worker in self.crew.scratches() {
-            if words.is_empty() {
-                words = std::mem::take(&mut worker.dense_gradient);
+        let seconds = self.context.pool.timer.task_seconds();
+        let busy_s = seconds.dense + seconds.routing + seconds.experts;
+        let mut totals = Totals {
+            squared_norm: self.state.squared_norm(&self.context, gradients).await,
+            rescaled_chunks: rescaled_chunks as i64,
+            rates: self.my_word(if busy_s < MEASURABLE_SECONDS {
+                0
+            } else {
+                self.macs_per_second(accounts, busy_s)
+            }),
+            busy_micros: [busy_s, seconds.experts].map(|seconds| (seconds * 1e6) as i64),
+        };
+        let mut not_finite = self.my_word(self.first_not_finite(gradients).unwrap_or(0));
+        let Totals { squared_norm, rescaled_chunks, rates, busy_micros } = &mut totals;
+        let extras = vec![
+            &mut squared_norm.0[..],
+            std::slice::from_mut(rescaled_chunks),
+            rates,
+            busy_micros,
+            &mut not_finite,
+        ];
+        accounts.all_reduce(self.peers.communicator(), extras).await?;
+
+        let tensor = match not_finite.into_iter().max().filter(|&word| word > 0) {
+            _ if !accounts.loss.value().is_finite() => "the loss".to_owned(),
+            Some(word) => {
+                let (chunk, offset) = ((word >> OFFSET_BITS) % (1 << CHUNK_BITS), word % (1 << OFFSET_BITS));
+                format!(
+                    "the gradient of {}",
+                    self.context.engine.tensor_name(self.context.chunks.id(chunk as u32), offset as usize)
+                )
             }
-            drain_words(&mut words, &mut worker.dense_gradient);
-            loss[0] += std::mem::take(&mut worker.loss);
-        }
-        let mut faults = self.my_fault();
-        let mut rates = self.my_word(self.work_per_second(expert_rows));
-
-        let mut extras: Vec<&mut [i64]> = vec![&mut squared_norm.0, &mut loss, &mut faults, &mut rates];
-        extras.extend(statistics.iter_mut().map(Vec::as_mut_slice));
-        extras.iter().for_each(|extra| words.extend_from_slice(extra));
-        self.all_reduce(&mut words).await?;
-        for extra in extras.into_iter().rev() {
-            let start = words.len() - extra.len();
-            extra.copy_from_slice(&words[start..]);
-            words.truncate(start);
-        }
-
-        self.check_faults(self.state.step + 1, &faults)?;
-        squared_norm += self.kernels.model.squared_norm(&words);
-        Ok(Totals { dense_gradient: words, squared_norm, loss: loss[0], statistics, rates })
+            None => return Ok(totals),
+        };
+        Err(TrainError::Diverged { step: self.state.step + 1, tensor })
     }
 
-    /// An all-reduce outside the waves.
-    pub(super) async fn all_reduce(&mut self, words: &mut [i64]) -> Result<(), TrainError> {
-        self.watch.enter_wave(0, None);
-        self.tracks[0].peers.all_reduce(words).await?;
-        self.watch.enter(Phase::Dense);
-        Ok(())
+    /// The greatest word is the first in the backward pass, so it names the cause and not a consequence.
+    fn first_not_finite(&self, gradients: &Gradients) -> Option<i64> {
+        let word = |(&chunk, gradient): (&u32, &trimtab_engine::ChunkGradient)| {
+            let bucket = Bucket::of(self.context.chunks.id(chunk)).index().min(BUCKET_MAX) as i64 + 1;
+            Some(
+                (bucket << CHUNK_BITS | i64::from(chunk)) << OFFSET_BITS | i64::from(gradient.not_finite_at?),
+            )
+        };
+        gradients.iter().filter_map(word).max()
     }
 
-    /// A word for each host, with this host's first fault in its own.
-    pub(super) fn my_fault(&self) -> Vec<i64> {
-        let first = self.crew.scratches().filter_map(|mut worker| worker.fault.take()).min();
-        self.my_word(first.map_or(0, |fault| fault.0.get() as i64))
+    /// With all of this host's threads at work.
+    fn macs_per_second(&self, accounts: &Accounts, busy_s: f64) -> i64 {
+        let model = self.context.model();
+        let tokens: u64 = accounts.sources.iter().map(|source| source.tokens).sum();
+        let rows: i64 = accounts.layers.iter().map(|layer| layer.books.forward.count).sum();
+        let macs = tokens as f64 * model.dense_macs_per_token as f64
+            + rows as f64 * model.expert_macs_per_row as f64;
+        (macs / busy_s * self.context.pool.threads() as f64) as i64
     }
 
-    /// Fails with the first of all hosts' faults, if there is one.
-    pub(super) fn check_faults(&self, step: u64, faults: &[i64]) -> Result<(), TrainError> {
-        let first = faults.iter().filter_map(|&word| NonZeroU64::new(word as u64)).map(Fault).min();
-        first.map_or(Ok(()), |fault| {
-            Err(TrainError::Diverged { step, tensor: fault.describe(&self.kernels.model) })
-        })
-    }
-
+    /// A word for each host, with `word` in this host's.
     fn my_word(&self, word: i64) -> Vec<i64> {
-        let mut words = vec![0; self.hosts];
-        words[self.rank] = word;
+        let mut words = vec![0; self.context.placement.hosts.len()];
+        words[self.context.rank] = word;
         words
-    }
-
-    /// Multiplications by a weight, or by a key or value, for each second of computing in this step.
-    fn work_per_second(&self, expert_rows: u64) -> i64 {
-        let (model, config) = (&self.kernels.model, &self.job.spec.model);
-        let looked_up = self.job.vocab * config.hidden;
-        let attention = config.layers * config.seq_len * config.hidden;
-        let per_token = model.dense_layout().parameters() - looked_up + attention;
-        let tokens: usize = self.packs().map(|pack| pack.inputs.len()).sum();
-        let work =
-            tokens as f64 * per_token as f64 + expert_rows as f64 * model.expert_layout().parameters() as f64;
-        let seconds = self.watch.seconds();
-        let computing = seconds.dense + seconds.routing + seconds.experts;
-        if computing < MEASURABLE_SECONDS { 0 } else { (work / computing) as i64 }
     }
 }

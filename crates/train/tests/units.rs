@@ -15,13 +15,13 @@ fn the_units_of_a_job_change_only_with_the_numerics_version() {
                      model = {{ experts = {experts}, top_k = {top_k} }}"
                 );
                 let spec = JobSpec::parse(&file, &[more.into()]).unwrap();
-                hasher.update(format!("{:?} {:?}", spec.geometry(), spec.factors()).as_bytes());
+                hasher.update(format!("{:?} {:?}", spec.batch_layout(), spec.factors()).as_bytes());
             }
         }
     }
     assert_eq!(
         (NUMERICS_VERSION, &hasher.finalize().to_hex()[..16]),
-        (3, "cf003d77b5899056"),
+        (4, "43ee1e424837f868"),
         "if any job now gets other bits, raise NUMERICS_VERSION, or its saved steps would be resumed with them"
     );
 }

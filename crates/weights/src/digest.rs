@@ -1,24 +1,36 @@
-//! The digest of a model's weights: the hash of the sum of its tensors' hashes.
+//! The digest of a model's weights: the hash of a sum with one term for each value.
 //!
-//! A sum, so that each host hashes only the tensors that it loads, and one all-reduce checks them
-//! all. It covers names and f32 values, and not how they are spread over files. It guards against
-//! accidents, not against someone who chooses the weights to collide.
+//! A term depends on the tensor's name, the value's index and its f32 bits. So each host adds up only the values that
+//! it loads, however the tensors are cut among hosts or files, and one all-reduce checks them all. One wrong value
+//! always changes the sum. It guards against accidents, not against someone who chooses the weights to collide.
 
-/// The sum of the hashes of some tensors. Sums over disjoint sets add, with wrapping.
+use std::ops::AddAssign;
+
+use trimtab_numerics::Random;
+
+/// The sum of the terms of some values. Sums over disjoint sets add, with wrapping.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct TensorSum(pub [i64; 4]);
+pub struct TensorSum(pub [i64; 2]);
 
 impl TensorSum {
-    /// Adds one tensor.
-    pub fn add(&mut self, name: &str, values: &[f32]) {
-        let hash = blake3::keyed_hash(blake3::hash(name.as_bytes()).as_bytes(), bytemuck::cast_slice(values));
-        for (sum, word) in self.0.iter_mut().zip(hash.as_bytes().as_chunks().0) {
-            *sum = sum.wrapping_add(i64::from_le_bytes(*word));
-        }
+    /// The sum for the values of a tensor from index `first` on.
+    pub(crate) fn of(name: &str, first: usize, values: &[f32]) -> Self {
+        Self([0, 1].map(|word| {
+            let terms = Random::new(word, name);
+            let term =
+                |(index, value): (u64, &f32)| terms.bits(index.rotate_left(32) ^ u64::from(value.to_bits()));
+            (first as u64..).zip(values).map(term).fold(0, i64::wrapping_add_unsigned)
+        }))
     }
 
-    /// The digest in hex, once every tensor of the model is in the sum.
+    /// The digest in hex, once every value of the model is in the sum.
     pub fn digest(&self) -> String {
         blake3::hash(self.0.map(i64::to_le_bytes).as_flattened()).to_string()
+    }
+}
+
+impl AddAssign for TensorSum {
+    fn add_assign(&mut self, other: Self) {
+        self.0 = std::array::from_fn(|word| self.0[word].wrapping_add(other.0[word]));
     }
 }

@@ -1,4 +1,4 @@
-//! Reads a model folder, tensor by tensor: an export, or what transformers' `save_pretrained` made
+//! Reads a model folder, in parts of tensors: an export, or what transformers' `save_pretrained` made
 //! of one, in one file or several, in f32, bf16 or f16.
 //!
 //! Nothing in the folder is trusted. Every size is checked before it is used, and no name in it
@@ -21,6 +21,8 @@ use crate::{ExportFile, FolderError, TensorSum};
 const INDEX_FILE: &str = "model.safetensors.index.json";
 /// As in the safetensors library.
 const JSON_BYTES_MAX: u64 = 100_000_000;
+/// Bounds the memory that taking a digest needs.
+const READ_VALUES: usize = 1 << 18;
 
 /// A Hugging Face folder, open for reading.
 #[derive(Debug)]
@@ -73,42 +75,56 @@ impl ModelFolder {
         Ok(path.exists() && read_json(&path)?["model"]["vocab"] != theirs["model"]["vocab"])
     }
 
-    /// Reads one tensor as f32, and adds it to `sum`. An empty tensor need not be in the folder.
-    pub fn read(&self, name: &str, shape: &[usize], sum: &mut TensorSum) -> Result<Vec<f32>, FolderError> {
-        if shape.contains(&0) {
-            return Ok(Vec::new());
-        }
+    /// Fills `values` with those of a tensor from index `first` on, and returns their share of the digest.
+    pub fn read(
+        &self,
+        name: &str,
+        shape: &[usize],
+        first: usize,
+        values: &mut [f32],
+    ) -> Result<TensorSum, FolderError> {
+        assert!(first + values.len() <= shape.iter().product());
         let Some((shard, info)) = self.tensors.get(name).filter(|(_, info)| info.shape == shape) else {
             let problem = format!("has no tensor {name} of shape {shape:?}; export the model again");
             return Err(FolderError::new(&self.path, problem));
         };
-        let (Shard { path, file, data_offset }, (start, end)) = (&self.shards[*shard], info.data_offsets);
-        let mut bytes = vec![0; end - start];
-        file.read_exact_at(&mut bytes, data_offset + start as u64).map_err(unreadable(path))?;
-        let values: Vec<f32> = match info.dtype {
-            Dtype::F32 => bytes.as_chunks().0.iter().map(|it| f32::from_le_bytes(*it)).collect(),
-            Dtype::BF16 => bytes.as_chunks().0.iter().map(|it| bf16::from_le_bytes(*it).to_f32()).collect(),
-            Dtype::F16 => bytes.as_chunks().0.iter().map(|it| f16::from_le_bytes(*it).to_f32()).collect(),
+        let Shard { path, file, data_offset } = &self.shards[*shard];
+        let (value_bytes, decode): (usize, Decode) = match info.dtype {
+            Dtype::F32 => (4, |bytes, values| decode(bytes, values, f32::from_le_bytes)),
+            Dtype::BF16 => (2, |bytes, values| decode(bytes, values, |it| bf16::from_le_bytes(it).to_f32())),
+            Dtype::F16 => (2, |bytes, values| decode(bytes, values, |it| f16::from_le_bytes(it).to_f32())),
             other => return Err(FolderError::new(path, format!("holds {name} as {other}; save it as F32"))),
         };
+        let (mut bytes, start) =
+            (vec![0; values.len() * value_bytes], info.data_offsets.0 + first * value_bytes);
+        file.read_exact_at(&mut bytes, data_offset + start as u64).map_err(unreadable(path))?;
+        decode(&bytes, values);
         if !values.iter().all(|value| value.is_finite()) {
             return Err(FolderError::new(
                 path,
                 format!("has values in {name} that are not finite; use another"),
             ));
         }
-        sum.add(name, &values);
-        Ok(values)
+        Ok(TensorSum::of(name, first, values))
     }
 
     /// Reads every tensor, and gives their digest. Check [`ModelFolder::config`] first.
     pub fn digest(&self) -> Result<String, FolderError> {
-        let mut sum = TensorSum::default();
+        let (mut sum, mut values) = (TensorSum::default(), vec![0.0; READ_VALUES]);
         for (name, shape) in crate::tensors(&self.config, self.vocab) {
-            self.read(&name, &shape, &mut sum)?;
+            let len: usize = shape.iter().product();
+            for first in (0..len).step_by(READ_VALUES) {
+                sum += self.read(&name, &shape, first, &mut values[..READ_VALUES.min(len - first)])?;
+            }
         }
         Ok(sum.digest())
     }
+}
+
+type Decode = fn(&[u8], &mut [f32]);
+
+fn decode<const BYTES: usize>(bytes: &[u8], values: &mut [f32], one: impl Fn([u8; BYTES]) -> f32) {
+    values.iter_mut().zip(bytes.as_chunks().0).for_each(|(value, bytes)| *value = one(*bytes));
 }
 
 fn shard_names(folder: &Path) -> Result<BTreeSet<String>, FolderError> {

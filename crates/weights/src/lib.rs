@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 pub use digest::TensorSum;
 pub use export::{ExportFile, config_json, safetensors_header, tokenizer_config_json};
 pub use import::ModelFolder;
-use trimtab_engine_native::{Gate, Layout, ModelConfig, hugging_face};
+use trimtab_engine_native::{Gate, Layout, ModelConfig, ModelLayout, hugging_face};
 
 /// A folder that cannot be used. The message names the file and the remedy.
 #[derive(Debug, thiserror::Error)]
@@ -28,18 +28,18 @@ impl FolderError {
 }
 
 /// The name and shape of every tensor, in the order of an export: the experts layer by layer, the
-/// dense vector, and each layer's bias. A saved step's pieces come in the same order.
+/// dense stages, and each layer's bias. A saved step's chunks come in the same order.
 pub fn tensors(config: &ModelConfig, vocab: usize) -> Vec<(String, Vec<usize>)> {
     let mut tensors = Vec::new();
     let mut add = |prefix: &str, layout: &Layout| {
         tensors.extend(layout.tensors().iter().map(|it| (format!("{prefix}{}", it.name), it.shape.clone())));
     };
-    let expert_layout = Layout::of_expert(config);
+    let layout = ModelLayout::new(config, vocab);
     for layer in 0..config.layers {
         (0..config.experts)
-            .for_each(|expert| add(&hugging_face::expert_prefix(layer, expert), &expert_layout));
+            .for_each(|expert| add(&hugging_face::expert_prefix(layer, expert), &layout.expert));
     }
-    add("", &Layout::of_dense(config, vocab));
+    layout.stages.iter().for_each(|stage| add("", stage));
     tensors.extend((0..config.layers).map(|layer| hugging_face::bias_tensor(config, layer)));
     if config.gate == Gate::Softmax {
         // Without shared experts, Glm4Moe expects empty tensors for them and Ernie4_5_Moe expects none.

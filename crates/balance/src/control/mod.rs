@@ -10,7 +10,7 @@ mod steering;
 
 use serde::{Deserialize, Serialize};
 
-pub use steering::Steering;
+pub use steering::{RoundSetting, Steering};
 
 use crate::{BalanceConfig, ControllerKind, Nudge, margins};
 

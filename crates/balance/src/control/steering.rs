@@ -27,6 +27,13 @@ const DITHER_MAX: f64 = 0.03;
 /// Biases are summed over groups in these units.
 const REPORT_UNITS: f64 = (1u64 << 28) as f64;
 
+/// All of a [`Steering`] that changes within a step and affects a choice.
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+pub struct RoundSetting {
+    bias: Vec<f32>,
+    dither_scale: f32,
+}
+
 /// Routes one group of one layer through one step.
 #[derive(Clone, Debug)]
 pub struct Steering {
@@ -92,6 +99,20 @@ impl Steering {
     /// The bias that routes the current slice. `trimtab.torch` limits DeepSeek's groups by it.
     pub fn bias(&self) -> &[f32] {
         &self.bias
+    }
+
+    /// What another host needs to route the current slice as this one would.
+    pub fn setting(&self) -> RoundSetting {
+        RoundSetting {
+            bias: self.bias.clone(),
+            dither_scale: self.dither.as_ref().map_or(0.0, |it| it.scale),
+        }
+    }
+
+    /// Routes the current slice as the `Steering` that gave `setting` would. Only [`Self::choose`] may follow.
+    pub fn adopt(&mut self, setting: RoundSetting) {
+        self.bias = setting.bias;
+        self.dither.iter_mut().for_each(|dither| dither.scale = setting.dither_scale);
     }
 
     /// Chooses experts for consecutive tokens of the current slice, and adds to both statistics.

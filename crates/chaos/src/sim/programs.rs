@@ -23,7 +23,7 @@ const PLATFORM: Platform = Platform {
     compute_thread: false,
     compute_nice: 0,
     unix_time_s: || running().map_or(0.0, |life| life.world.now_s()),
-    processor_time: Default::default,
+    clocks: trimtab_train::Clocks::STOPPED,
     release_memory: || (),
     tamper: super::hardware::tamper,
 };

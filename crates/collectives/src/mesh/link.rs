@@ -1,66 +1,73 @@
-//! The queues between a member's lanes and its connection to one peer.
+//! The queues between a member's communicators and its connection to one peer.
 //!
-//! Flow control is by lane and at the sender, so the reader never has to stop: one lane's backlog cannot
-//! block another lane or a ping. A lane sends up to a window, then asks for a new one, which the peer grants
-//! once its own lane has taken every message. So each queue holds at most a window and one message.
+//! The reader never stops, so a message that nobody has asked for yet cannot block a later one, or a ping.
 
-use std::collections::VecDeque;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
-
-use super::{Mesh, MeshErrorKind};
+use tokio::sync::{Notify, oneshot};
 use trimtab_net::Activity;
 
-const WINDOW_BYTES: usize = 32 << 20;
-/// Every message counts as at least this much, which bounds their number too.
-const MESSAGE_COST_MIN_BYTES: usize = WINDOW_BYTES / 512;
+use super::MeshErrorKind;
 
-/// What one lane sends to one peer in one round.
-pub(crate) struct Message {
-    /// Says which collective it belongs to, so that members who disagree fail instead of misreading.
-    pub tag: u8,
-    pub parts: Vec<Bytes>,
+/// Messages that may wait in each of a link's queues. It is far above what a step has in flight.
+const QUEUED_MESSAGES_MAX: usize = 1 << 18;
+
+/// The name of a message. What its fields mean is up to the two ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Tag {
+    /// Tells apart the repetitions of one exchange.
+    pub sequence: u64,
+    /// Anything but 255, which the collectives use.
+    pub kind: u8,
+    /// Tell apart the messages of one kind.
+    pub indices: [u32; 3],
 }
 
-impl Message {
-    pub fn bytes(&self) -> usize {
-        self.parts.iter().map(Bytes::len).sum()
-    }
+impl Tag {
+    pub(crate) const COLLECTIVE: u8 = u8::MAX;
 
-    fn cost_bytes(&self) -> usize {
-        self.bytes().max(MESSAGE_COST_MIN_BYTES)
+    /// A collective's message is reported to its own sender under this tag, once the network has taken it.
+    pub(crate) fn of_written(self) -> Self {
+        Self { indices: [1; 3], ..self }
     }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    pub channel: u8,
+    pub tag: Tag,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Signal {
     Ping,
     Pong,
-    AskWindow { lane: usize },
-    GrantWindow { lane: usize },
 }
 
 pub(super) enum Item {
     Signal(Signal),
-    Message { lane: usize, message: Message },
+    Message(Envelope, Vec<Bytes>),
 }
 
 pub(crate) struct Link {
     pub peer: usize,
     pub(super) activity: Arc<Activity>,
     state: Mutex<State>,
-    wake_lanes: [Notify; Mesh::LANES],
     wake_writer: Notify,
     wake_closer: Notify,
 }
 
 #[derive(Default)]
 struct State {
-    lanes: [LaneState; Mesh::LANES],
+    /// Messages that have arrived before anybody asked for them.
+    inbox: BTreeMap<Envelope, Vec<Bytes>>,
+    /// Those that were asked for first.
+    receivers: BTreeMap<Envelope, oneshot::Sender<Vec<Bytes>>>,
     outbox: VecDeque<Item>,
     connected: bool,
     kept_warm: bool,
@@ -68,85 +75,51 @@ struct State {
     ended: bool,
 }
 
-#[derive(Default)]
-struct LaneState {
-    inbox: VecDeque<Message>,
-    sent_in_window_bytes: usize,
-    received_in_window_bytes: usize,
-    owes_window: bool,
-    unwritten_messages: usize,
-    /// The lane is blocked on this link.
-    waiting: bool,
-}
-
-impl State {
-    fn signal(&mut self, signal: Signal) {
-        if !self.outbox.iter().any(|item| matches!(item, Item::Signal(queued) if *queued == signal)) {
-            self.outbox.push_back(Item::Signal(signal));
-        }
-    }
-}
-
-/// The lanes' side.
+/// The communicators' side.
 impl Link {
-    /// Queues a message, waiting first for a new window if the last is used up.
-    pub async fn send(&self, lane: usize, message: Message) -> Result<(), MeshErrorKind> {
-        if self.state.lock().lanes[lane].sent_in_window_bytes >= WINDOW_BYTES {
-            self.signal(Signal::AskWindow { lane });
-            self.wait(lane, |state| (state.lanes[lane].sent_in_window_bytes == 0).then_some(())).await?;
-        }
+    pub fn send(&self, envelope: Envelope, parts: Vec<Bytes>) -> Result<(), MeshErrorKind> {
         let mut state = self.state.lock();
         if state.ended {
             return Err(MeshErrorKind::Closed);
         }
-        state.lanes[lane].sent_in_window_bytes += message.cost_bytes();
-        state.lanes[lane].unwritten_messages += 1;
-        state.outbox.push_back(Item::Message { lane, message });
+        if state.outbox.len() >= QUEUED_MESSAGES_MAX {
+            return Err(MeshErrorKind::Silent);
+        }
+        state.outbox.push_back(Item::Message(envelope, parts));
+        drop(state);
         self.wake_writer.notify_one();
         Ok(())
     }
 
     /// Messages that arrived before the link ended are still delivered.
-    pub async fn receive(&self, lane: usize) -> Result<Message, MeshErrorKind> {
-        self.wait(lane, |state| {
-            let message = state.lanes[lane].inbox.pop_front()?;
-            self.grant_if_due(state, lane);
-            Some(message)
-        })
-        .await
-    }
-
-    /// Waits until the network has taken all of the lane's messages.
-    pub async fn flush(&self, lane: usize) -> Result<(), MeshErrorKind> {
-        self.wait(lane, |state| (state.lanes[lane].unwritten_messages == 0).then_some(())).await
-    }
-
-    async fn wait<T>(
-        &self,
-        lane: usize,
-        mut ready: impl FnMut(&mut State) -> Option<T>,
-    ) -> Result<T, MeshErrorKind> {
-        loop {
-            {
-                let mut state = self.state.lock();
-                let outcome = ready(&mut state);
-                state.lanes[lane].waiting = outcome.is_none();
-                if outcome.is_some() || state.ended {
-                    return outcome.ok_or(MeshErrorKind::Closed);
-                }
-            }
-            self.wake_lanes[lane].notified().await;
+    pub async fn receive(&self, envelope: Envelope) -> Result<Vec<Bytes>, MeshErrorKind> {
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut state = self.state.lock();
+            match state.inbox.remove(&envelope) {
+                Some(parts) => return Ok(parts),
+                None if state.ended => return Err(MeshErrorKind::Closed),
+                None => state.receivers.insert(envelope, sender),
+            };
         }
+        receiver.await.map_err(|_| MeshErrorKind::Closed)
     }
 
-    fn grant_if_due(&self, state: &mut State, lane: usize) {
-        let queue = &mut state.lanes[lane];
-        if queue.owes_window && queue.inbox.is_empty() {
-            queue.owes_window = false;
-            queue.received_in_window_bytes = 0;
-            state.signal(Signal::GrantWindow { lane });
-            self.wake_writer.notify_one();
+    /// Takes in a message from the peer.
+    pub fn deliver(&self, envelope: Envelope, parts: Vec<Bytes>) -> Result<(), MeshErrorKind> {
+        let mut state = self.state.lock();
+        if let Some(receiver) = state.receivers.remove(&envelope) {
+            drop(state);
+            // A receiver that has been cancelled no longer needs it.
+            let _ = receiver.send(parts);
+            return Ok(());
         }
+        let has_room = state.inbox.len() < QUEUED_MESSAGES_MAX;
+        match state.inbox.entry(envelope) {
+            Entry::Vacant(entry) if has_room => entry.insert(parts),
+            _ => return Err(MeshErrorKind::Protocol),
+        };
+        Ok(())
     }
 }
 
@@ -157,14 +130,16 @@ impl Link {
             peer,
             activity: Arc::default(),
             state: Mutex::default(),
-            wake_lanes: Default::default(),
             wake_writer: Notify::new(),
             wake_closer: Notify::new(),
         }
     }
 
     pub(super) fn signal(&self, signal: Signal) {
-        self.state.lock().signal(signal);
+        let outbox = &mut self.state.lock().outbox;
+        if !outbox.iter().any(|item| matches!(item, Item::Signal(queued) if *queued == signal)) {
+            outbox.push_front(Item::Signal(signal));
+        }
         self.wake_writer.notify_one();
     }
 
@@ -181,37 +156,19 @@ impl Link {
         }
     }
 
-    pub(super) fn note_written(&self, lane: usize) {
-        self.state.lock().lanes[lane].unwritten_messages -= 1;
-        self.wake_lanes[lane].notify_one();
+    pub(super) fn note_written(&self, Envelope { channel, tag }: Envelope) {
+        if tag.kind == Tag::COLLECTIVE {
+            // A full inbox fails the link when the peer's next message comes.
+            let _ = self.deliver(Envelope { channel, tag: tag.of_written() }, Vec::new());
+        }
     }
 
     pub(super) fn note_read(&self, item: Item) -> Result<(), MeshErrorKind> {
-        use Signal::{AskWindow, GrantWindow, Ping, Pong};
-        let lane = match item {
-            Item::Signal(Ping) => {
-                self.signal(Pong);
-                return Ok(());
-            }
-            Item::Signal(Pong) => return Ok(()),
-            Item::Signal(AskWindow { lane } | GrantWindow { lane }) | Item::Message { lane, .. } => lane,
-        };
-        let mut state = self.state.lock();
-        let queue = state.lanes.get_mut(lane).ok_or(MeshErrorKind::Protocol)?;
         match item {
-            Item::Message { .. } if queue.received_in_window_bytes >= WINDOW_BYTES => {
-                return Err(MeshErrorKind::Protocol);
-            }
-            Item::Message { message, .. } => {
-                queue.received_in_window_bytes += message.cost_bytes();
-                queue.inbox.push_back(message);
-            }
-            Item::Signal(GrantWindow { .. }) => queue.sent_in_window_bytes = 0,
-            Item::Signal(_) => queue.owes_window = true,
+            Item::Signal(Signal::Ping) => self.signal(Signal::Pong),
+            Item::Signal(Signal::Pong) => {}
+            Item::Message(envelope, parts) => self.deliver(envelope, parts)?,
         }
-        self.grant_if_due(&mut state, lane);
-        drop(state);
-        self.wake_lanes[lane].notify_one();
         Ok(())
     }
 
@@ -219,10 +176,10 @@ impl Link {
         self.state.lock().connected = true;
     }
 
-    /// Whether a lane is blocked on a peer that could be pinged.
+    /// Whether a message is awaited from a peer that could be pinged.
     pub(super) fn is_awaited(&self) -> bool {
         let state = self.state.lock();
-        state.connected && !state.ended && state.lanes.iter().any(|lane| lane.waiting)
+        state.connected && !state.ended && state.receivers.values().any(|receiver| !receiver.is_closed())
     }
 
     pub(super) fn keep_warm(&self) {
@@ -242,8 +199,9 @@ impl Link {
 
     /// Records that nothing more will be read or written.
     pub(super) fn end(&self) {
-        self.state.lock().ended = true;
-        self.wake_lanes.iter().for_each(Notify::notify_one);
+        let mut state = self.state.lock();
+        state.ended = true;
+        state.receivers.clear();
         self.wake_closer.notify_one();
     }
 

@@ -1,6 +1,6 @@
 //! Deciding when to ping a peer and when to give up on it.
 //!
-//! Only a link that a lane is blocked on is judged, so an idle mesh sends nothing unless it is kept warm.
+//! Only a link on which a message is awaited is judged, so an idle mesh sends nothing unless it is kept warm.
 //! Time is counted in the supervisor's own ticks, so a process that was itself frozen or starved does not wake up
 //! and blame others.
 

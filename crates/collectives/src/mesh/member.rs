@@ -1,17 +1,19 @@
-//! The state that a member's lanes share with its I/O tasks. A link is made once and never replaced.
+//! The state that a member's communicators share with its I/O tasks. A link is made once and never replaced.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::{Link, Mesh, MeshError, MeshOptions};
+use super::{Link, MeshError, MeshOptions};
 
 pub(crate) struct Member {
     pub rank: usize,
     pub size: usize,
     pub options: MeshOptions,
+    /// Holds the messages that the member sends to itself. It has no connection.
+    loopback: Arc<Link>,
     state: Mutex<State>,
     /// Wakes the supervisor when a link is added or the mesh fails.
     pub(super) changed: Notify,
@@ -21,21 +23,31 @@ pub(crate) struct Member {
 struct State {
     links: BTreeMap<usize, Arc<Link>>,
     unstarted: Vec<Arc<Link>>,
-    claimed_lanes: [bool; Mesh::LANES],
+    claimed_channels: BTreeSet<u8>,
     failure: Option<MeshError>,
 }
 
 impl Member {
     pub fn new(rank: usize, size: usize, options: MeshOptions) -> Self {
-        Self { rank, size, options, state: Mutex::default(), changed: Notify::new() }
+        Self {
+            rank,
+            size,
+            options,
+            loopback: Arc::new(Link::new(rank)),
+            state: Mutex::default(),
+            changed: Notify::new(),
+        }
     }
 
     /// The link to `peer`, which starts to open if this is the first need of it.
     pub fn link(&self, peer: usize) -> Result<Arc<Link>, MeshError> {
-        assert!(peer < self.size && peer != self.rank, "rank {} has no peer {peer}", self.rank);
+        assert!(peer < self.size, "rank {} has no peer {peer}", self.rank);
         let State { links, unstarted, failure, .. } = &mut *self.state.lock();
         if let Some(failure) = failure {
             return Err(*failure);
+        }
+        if peer == self.rank {
+            return Ok(self.loopback.clone());
         }
         let link = links.entry(peer).or_insert_with(|| {
             let link = Arc::new(Link::new(peer));
@@ -48,7 +60,7 @@ impl Member {
 
     /// Starts to open the links to `peers`, and has them pinged when idle.
     pub fn open_links(&self, peers: impl IntoIterator<Item = usize>) {
-        // A mesh that has failed says so to its lanes.
+        // A mesh that has failed says so to its communicators.
         peers.into_iter().map_while(|peer| self.link(peer).ok()).for_each(|link| link.keep_warm());
     }
 
@@ -56,7 +68,7 @@ impl Member {
     pub fn fail(&self, error: MeshError) -> MeshError {
         let mut state = self.state.lock();
         let first = *state.failure.get_or_insert(error);
-        state.links.values().for_each(|link| link.end());
+        state.links.values().chain([&self.loopback]).for_each(|link| link.end());
         self.changed.notify_one();
         first
     }
@@ -73,8 +85,7 @@ impl Member {
         std::mem::take(&mut self.state.lock().unstarted)
     }
 
-    pub(crate) fn claim_lane(&self, index: usize) {
-        let taken = std::mem::replace(&mut self.state.lock().claimed_lanes[index], true);
-        assert!(!taken, "lane {index} was already taken");
+    pub(super) fn claim_channel(&self, channel: u8) {
+        assert!(self.state.lock().claimed_channels.insert(channel), "channel {channel} was already taken");
     }
 }

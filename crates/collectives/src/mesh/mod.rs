@@ -1,9 +1,9 @@
-//! The hosts of one generation, joined by links that open when a collective first needs them.
+//! The hosts of one generation, joined by links that open when a message first needs them.
 //!
-//! - All I/O runs in tasks on the runtime where [`Mesh::join`] was called. Lanes only move messages in and
-//!   out of queues, so they may be awaited from any thread, and a host that computes still answers pings.
-//! - A mesh fails once and for good: every lane returns the first error, and every link closes, which in
-//!   turn fails the members that wait for this one.
+//! - All I/O runs in tasks on the runtime where [`Mesh::join`] was called. Communicators only move messages in and out
+//!   of queues, so they may be awaited from any thread, and a host that computes still answers pings.
+//! - A mesh fails once and for good. Every call then returns the first error, and every link closes, which in turn
+//!   fails the members that wait for this one.
 //! - A peer that closes its link is an error only when something more is needed from it.
 
 mod acquaintances;
@@ -15,25 +15,20 @@ mod member;
 mod pump;
 mod supervisor;
 
-use std::fmt::Display;
-use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
 
-pub(crate) use link::{Link, Message};
+pub use link::Tag;
+pub(crate) use link::{Envelope, Link};
 pub use listener::MeshListener;
 pub(crate) use member::Member;
 
-use crate::collectives::neighbours;
-use crate::{Lane, Route, Summing};
 use trimtab_net::{Endpoint, InMemory, Secret};
 
-/// More members than this on one machine surely share cores. Then what counts is the messages of all of them
-/// together, and not the longest chain.
-const UNCROWDED_SIZE_MAX: usize = 256;
+use crate::{Communicator, tree};
 
 /// Settings that all the members of a mesh must share.
 #[derive(Clone, Copy, Debug)]
@@ -42,48 +37,12 @@ pub struct MeshOptions {
     pub heartbeat_timeout: Duration,
     /// How long to wait for a peer whose process answers but has not joined the mesh yet.
     pub join_timeout: Duration,
-    /// How an all-to-all travels. The default is `TRIMTAB_EXCHANGE`, if that is set.
-    pub route: Route,
-    /// How short vectors are summed. The default is `TRIMTAB_SUMS`, if that is set.
-    pub summing: Summing,
-    /// Whether an all-to-all shrinks bf16 rows, without loss. `None`: only if the members are on several
-    /// machines. The default is `TRIMTAB_SHRINK`, `true` or `false`, if that is set.
-    pub shrink_rows: Option<bool>,
 }
 
 impl Default for MeshOptions {
     fn default() -> Self {
-        Self {
-            heartbeat_timeout: Duration::from_secs(6),
-            join_timeout: Duration::from_secs(30),
-            route: from_environment("TRIMTAB_EXCHANGE").unwrap_or_default(),
-            summing: from_environment("TRIMTAB_SUMS").unwrap_or_default(),
-            shrink_rows: from_environment("TRIMTAB_SHRINK"),
-        }
+        Self { heartbeat_timeout: Duration::from_secs(6), join_timeout: Duration::from_secs(30) }
     }
-}
-
-impl MeshOptions {
-    /// Settles what was left open. It goes by the addresses alone, so members agree without talking.
-    fn settled_for(mut self, addresses: &[String]) -> Self {
-        let machine = |rank: usize| addresses[rank].rsplit_once(':').map(|(machine, _port)| machine);
-        let spans_machines = (0..addresses.len()).any(|rank| machine(rank) != machine(0));
-        let crowded = !spans_machines && addresses.len() > UNCROWDED_SIZE_MAX;
-        self.shrink_rows.get_or_insert(spans_machines);
-        if crowded && self.route == Route::Auto {
-            self.route = Route::Hubs;
-        }
-        if self.route == Route::Hubs || (crowded && self.summing == Summing::Auto) {
-            self.summing = Summing::Heads;
-        }
-        self
-    }
-}
-
-/// Such a variable must be set on every host or on none.
-fn from_environment<Setting: FromStr<Err: Display>>(variable: &str) -> Option<Setting> {
-    let setting = std::env::var(variable).ok()?.parse();
-    setting.inspect_err(|error| tracing::warn!("ignoring {variable}: {error}")).ok()
 }
 
 /// The first thing that went wrong in a mesh, as this member saw it.
@@ -108,21 +67,18 @@ pub enum MeshErrorKind {
     /// No link could be made: the peer's process does not answer, or it never joined.
     #[error("could not be reached")]
     Unreachable,
-    /// The peer sent a damaged message, or one that belongs to another collective.
+    /// The peer sent a damaged message, or one that it should not have sent.
     #[error("sent a damaged or unexpected message")]
     Protocol,
 }
 
-/// This process's place in a mesh. Its links close when it and all its lanes have been dropped.
+/// This process's place in a mesh. Its links close when it and all its communicators have been dropped.
 pub struct Mesh {
     member: Arc<Member>,
     supervisor: Arc<AbortOnDropHandle<()>>,
 }
 
 impl Mesh {
-    /// How many lanes a mesh has.
-    pub const LANES: usize = 6;
-
     /// Takes place `rank` among the processes listening at `addresses`. Returns at once: members may join
     /// in any order. `id` must never have been used for another mesh.
     pub fn join(
@@ -134,7 +90,6 @@ impl Mesh {
         options: MeshOptions,
     ) -> Self {
         assert!(rank < addresses.len(), "rank {rank} is outside a mesh of {}", addresses.len());
-        let options = options.settled_for(&addresses);
         let member = Arc::new(Member::new(rank, addresses.len(), options));
         let caller = establish::Caller::new(
             endpoint.clone(),
@@ -149,12 +104,12 @@ impl Mesh {
     }
 
     /// All the members of a mesh inside this process, in order of rank.
-    pub async fn in_process(size: usize, options: MeshOptions) -> Vec<Self> {
+    pub async fn in_process(size: usize) -> Vec<Self> {
         let endpoint = Endpoint::new(Arc::new(InMemory::default()), Secret::generate(), false);
         let addresses: Vec<String> = (0..size).map(|rank| rank.to_string()).collect();
         // Members share threads here, so one that computes can keep another from answering.
         let day = Duration::from_secs(24 * 3600);
-        let options = MeshOptions { heartbeat_timeout: day, join_timeout: day, ..options };
+        let options = MeshOptions { heartbeat_timeout: day, join_timeout: day };
         let mut meshes = Vec::with_capacity(size);
         for (rank, address) in addresses.iter().enumerate() {
             let acceptor = endpoint.listen(address).await.expect("the addresses of a new network are free");
@@ -170,18 +125,17 @@ impl Mesh {
         meshes
     }
 
-    /// Lane `index`, which may be taken once. Each lane has its own order of collectives, and never waits
-    /// for another lane.
-    pub fn lane(&self, index: usize) -> Lane {
-        self.member.claim_lane(index);
-        Lane::new(self.member.clone(), index, Some(self.supervisor.clone()))
+    /// The communicator of `channel`, which may be taken once. Channels share links, and nothing else.
+    pub fn communicator(&self, channel: u8) -> Communicator {
+        self.member.claim_channel(channel);
+        Communicator::new(self.member.clone(), channel, Some(self.supervisor.clone()))
     }
 
     /// Starts to open every link that the collectives will need. Left to them, each round of the first step would
     /// wait for its own slowest first contact. These links are pinged when idle, or a long wait for one of them,
     /// or a long step, would let the network forget the paths of all the others.
     pub fn open_links(&self) {
-        self.member.open_links(neighbours(self.member.rank, self.member.size, self.member.options.route));
+        self.member.open_links(tree::peers(self.member.rank, self.member.size));
     }
 
     /// How many peers this member has needed a link to.

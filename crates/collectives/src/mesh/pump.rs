@@ -7,17 +7,17 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::MeshErrorKind;
-use super::link::{Item, Link, Message, Signal};
+use super::link::{Envelope, Item, Link, Signal};
 use trimtab_net::PAYLOAD_ALIGNMENT;
 use trimtab_net::{ConnectionError, Receiver, Sender};
 
-/// Far above any round of a job that fits in a host's memory.
+/// Far above any message of a job that fits in a host's memory.
 const FRAME_BYTES_MAX: usize = 16 << 30;
 
 #[derive(Serialize, Deserialize)]
 enum Head {
     Signal(Signal),
-    Message { lane: usize, tag: u8, part_bytes: Vec<usize> },
+    Message { envelope: Envelope, part_bytes: Vec<usize> },
 }
 
 /// Runs until the peer's direction ends; an error means that the peer broke the protocol.
@@ -50,14 +50,14 @@ async fn write_all(link: &Link, sender: &mut Sender) -> Result<(), ConnectionErr
     while let Some(item) = link.next_to_write().await {
         match item {
             Item::Signal(signal) => sender.send(&Head::Signal(signal), Bytes::new()).await?,
-            Item::Message { lane, message: Message { tag, parts } } => {
-                let head = Head::Message { lane, tag, part_bytes: parts.iter().map(Bytes::len).collect() };
+            Item::Message(envelope, parts) => {
+                let head = Head::Message { envelope, part_bytes: parts.iter().map(Bytes::len).collect() };
                 let slices: Vec<&[u8]> = parts
                     .iter()
                     .flat_map(|part| [&part[..], &PADDING[..padding_after(part.len())]])
                     .collect();
                 sender.send_slices(&head, &slices).await?;
-                link.note_written(lane);
+                link.note_written(envelope);
             }
         }
     }
@@ -68,9 +68,9 @@ async fn read_all(link: &Link, receiver: &mut Receiver) -> Result<(), MeshErrorK
     loop {
         let item = match receiver.receive(FRAME_BYTES_MAX).await {
             Ok((Head::Signal(signal), _)) => Item::Signal(signal),
-            Ok((Head::Message { lane, tag, part_bytes }, payload)) => {
+            Ok((Head::Message { envelope, part_bytes }, payload)) => {
                 let parts = split(&payload, &part_bytes).ok_or(MeshErrorKind::Protocol)?;
-                Item::Message { lane, message: Message { tag, parts } }
+                Item::Message(envelope, parts)
             }
             Err(ConnectionError::Closed | ConnectionError::Io(_)) => return Ok(()),
             Err(error) => {

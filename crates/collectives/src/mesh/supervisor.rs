@@ -96,7 +96,7 @@ impl Supervisor {
 }
 
 impl Drop for Supervisor {
-    /// If the runtime shuts down, lanes on other threads must not wait for ever.
+    /// If the runtime shuts down, communicators on other threads must not wait for ever.
     fn drop(&mut self) {
         self.member.fail(MeshError { peer: self.member.rank, kind: MeshErrorKind::Closed });
     }

@@ -53,7 +53,7 @@ impl SavedStep {
             .map_err(|error| LeaderError::Unavailable(format!("{id} cannot be read: {error}")))
     }
 
-    /// One chunk of the state, numbered as in [`train::Pieces`].
+    /// One chunk of the state, numbered as in [`train::Chunks`].
     pub async fn chunk(&self, index: u32) -> Result<Bytes, LeaderError> {
         self.chunk_of(&self.manifest, index).await
     }

@@ -2,16 +2,14 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use bytes::Bytes;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::saved::{Manifest, history, state_digest};
-use trimtab_collectives::Lane;
 use trimtab_job::Job;
 use trimtab_train as train;
-use trimtab_train::{NUMERICS_VERSION, Pieces, StepRecord, TrainError, Trainer};
+use trimtab_train::{Checkpoint, Chunks, Compute, NUMERICS_VERSION, StepRecord, TrainError, Trainer};
 
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::reading::{SavedStep, garbled};
@@ -152,21 +150,27 @@ async fn recompute(saved: &SavedStep) -> Result<blake3::Hash, String> {
     let mut before = None;
     if let Some(previous) = &manifest.previous {
         let previous = read_manifest(&saved.inventory, previous).await?;
-        let mut chunks = Vec::new();
-        for index in 0..Pieces::of(&job).count() {
-            chunks.push((index, saved.chunk_of(&previous, index).await.map_err(|error| error.to_string())?));
+        let mut chunks = std::collections::BTreeMap::new();
+        for index in 0..Chunks::of(&job).count() {
+            chunks.insert(index, saved.chunk_of(&previous, index).await.map_err(|error| error.to_string())?);
         }
-        before = Some((previous.step, chunks));
+        before = Some(Checkpoint { step: previous.step, chunks });
     }
-    let work = step_alone(job, before);
-    config.platform.compute(work).await.map_err(|crash| crash.to_string())?.map_err(|error| error.to_string())
+    let work = |compute| step_alone(job, compute, before);
+    config
+        .platform
+        .train(1, work)
+        .await
+        .map_err(|crash| crash.to_string())?
+        .map_err(|error| error.to_string())
 }
 
 async fn step_alone(
     job: Arc<Job>,
-    before: Option<(u64, Vec<(u32, Bytes)>)>,
+    compute: Compute,
+    before: Option<Checkpoint>,
 ) -> Result<blake3::Hash, TrainError> {
     let data = job.open_data()?;
-    let output = Trainer::start(job, data, Lane::solo(), 1, before).await?.step().await?;
+    let output = Trainer::alone(job, data, compute, before).await?.step().await?;
     Ok(state_digest(output.step, output.chunks.iter().map(|(index, _, hash)| (*index, *hash))))
 }

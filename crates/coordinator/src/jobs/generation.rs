@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{sync::mpsc, time::Instant};
 use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_protocol::{Assignment, Fault, GenerationId, LastRank, Order, Report};
+use trimtab_protocol::{Assignment, Fault, GenerationId, Order, Report};
 
 use crate::election::store::Deposed;
 use crate::jobs::assign::assignments;
@@ -124,7 +124,14 @@ impl Generation {
 
         let name = blake3::hash(format!("{} {} {}", term.id, id.job, id.number).as_bytes());
         let mesh_id = u128::from_le_bytes(*name.as_bytes().first_chunk().expect("a hash has 32 bytes"));
-        let mut assignments = assignments(restored, &id, mesh_id, &hosts, members.len());
+        let trainer = |member| {
+            state
+                .hosts
+                .get(member)
+                .and_then(|host| Some((&host.session.as_ref()?.info, host.last_rank.as_ref())))
+        };
+        let trainers: Vec<_> = members.iter().filter_map(trainer).collect();
+        let mut assignments = assignments(restored, &id, mesh_id, &hosts, &trainers);
         assignments.iter_mut().for_each(|assignment| assignment.confirm_step = confirm_step);
         assignments[0].times_quarantined =
             members.iter().map(|id| state.register.quarantine.count(id)).collect();
@@ -137,7 +144,7 @@ impl Generation {
         let (reports, inbox) = mpsc::channel(members.len() + 1);
         for (member, assignment) in members.iter().zip(assignments) {
             if let Some(HostEntry { session: Some(session), last_rank, .. }) = state.hosts.get_mut(member) {
-                *last_rank = Some(LastRank { generation: id.clone(), rank: assignment.rank });
+                *last_rank = Some(assignment.last_rank());
                 session.generation = Some((id.clone(), reports.clone()));
                 session.order(Order::Start(Box::new(assignment)));
             }

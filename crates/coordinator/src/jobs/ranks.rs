@@ -50,7 +50,11 @@ mod tests {
             for (rank, host) in ranked.iter().enumerate() {
                 last_ranks.insert(
                     host.clone(),
-                    LastRank { generation: GenerationId { job: job.clone(), number }, rank },
+                    LastRank {
+                        generation: GenerationId { job: job.clone(), number },
+                        rank,
+                        owned_chunks: Vec::new(),
+                    },
                 );
             }
             ranked.iter().map(HostId::to_string).collect::<String>()

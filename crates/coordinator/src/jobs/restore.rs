@@ -13,7 +13,7 @@ use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::saved::{Manifest, Shard, adoptable, proven_step};
 use trimtab_job::Job;
-use trimtab_train::{NUMERICS_VERSION, Pieces};
+use trimtab_train::{Chunks, NUMERICS_VERSION};
 
 use crate::election::store::Deposed;
 use crate::inventory::Inventory;
@@ -198,7 +198,7 @@ pub(crate) async fn salvage(term: &Term, inventory: &Inventory, shard: &Shard) -
 
 pub(crate) fn describe_loss(job: &Job, step: u64, mut lost: Vec<u32>) -> String {
     lost.sort_unstable();
-    let chunks = Pieces::of(job);
+    let chunks = Chunks::of(job);
     let named: Vec<String> =
         lost.iter().take(NAMED_CHUNKS_MAX).map(|&chunk| chunks.describe(chunk)).collect();
     let more = match lost.len() - named.len() {

@@ -1,30 +1,37 @@
 //! Causal self-attention with its norm and its residual, one sequence at a time.
 //!
 //! Scores exist for one head and one tile of queries at a time, against only the keys that the tile may see. The
-//! backward pass recomputes them from the tape.
+//! backward pass recomputes them from the saved queries and keys.
 
 use std::f32::consts::LOG2_E;
 use std::ops::Range;
 
+use trimtab_engine::UnitGradient;
 use trimtab_numerics::{
-    LANES, Matrix, Products, Right, Vector, View, ViewMut, add_scaled, dispatch, for_lanes, tiles,
+    LANES, Matrix, Precision, Products, Right, Vector, View, ViewMut, add_scaled, dispatch, for_lanes, tiles,
 };
 
 use super::{Factors, norm, rope, softmax};
-use crate::gradient::Sums;
-use crate::{DenseWeights, Model, OutOfRange};
+use crate::ModelConfig;
+use crate::model::Model;
+use crate::weights::LayerWeights;
 
 /// Part of the numerics: the gradients of keys and values add tile after tile, from the last to the first.
 const TILE_QUERIES: usize = 32;
 
 #[derive(Default)]
-pub(super) struct Tape {
-    input: Vec<f32>,
+pub(crate) struct SavedAttention {
     /// For each token its queries, keys, values and what it attended to, encoded like rows that travel.
     /// They are only ever factors of products.
     heads: Vec<u8>,
     /// `[sequence, head, position]`.
     softmaxes: Vec<Softmax>,
+}
+
+impl SavedAttention {
+    pub fn bytes_per_token(config: &ModelConfig, precision: Precision) -> usize {
+        4 * config.hidden * precision.value_bytes() + config.heads * size_of::<Softmax>()
+    }
 }
 
 /// What turns a query's scores into its probabilities again.
@@ -41,6 +48,7 @@ pub(super) struct Scratch {
     heads: Matrix,
     d_heads: Matrix,
     d_weights: [Matrix; 3],
+    softmaxes: Vec<Softmax>,
     head: HeadScratch,
 }
 
@@ -58,22 +66,19 @@ struct HeadScratch {
 impl Model {
     pub(super) fn attention_forward(
         &self,
-        weights: &DenseWeights,
-        layer: usize,
-        stream: &mut [f32],
-        tape: &mut Tape,
+        weights: &LayerWeights,
+        hidden_td: &mut [f32],
+        mut saved: Option<&mut SavedAttention>,
         scratch: &mut Scratch,
     ) {
         let (products, hidden, seq_len) = (self.products, self.config.hidden, self.config.seq_len);
-        assert!(stream.len().is_multiple_of(seq_len * hidden));
-        (*stream).clone_into(&mut tape.input);
-        tape.heads.resize(stream.len() * 4 * self.precision.value_bytes(), 0);
-        tape.softmaxes.resize(stream.len() / self.config.head_dim(), Softmax::default());
-        let mut taped_rows = tape.heads.chunks_exact_mut(4 * hidden * self.precision.value_bytes());
-        let mut softmaxes = tape.softmaxes.chunks_exact_mut(seq_len);
-        let (norm_weight, weights) =
-            (weights.row_at(self.offsets.layers[layer].attention_norm), &weights.layers[layer]);
-        for sequence in stream.chunks_exact_mut(seq_len * hidden) {
+        assert!(hidden_td.len().is_multiple_of(seq_len * hidden));
+        let (norm_weight, row_bytes) = (&weights.attention_norm, 4 * hidden * self.precision.value_bytes());
+        scratch.softmaxes.resize(self.config.heads * seq_len, Softmax::default());
+        if let Some(saved) = &mut saved {
+            saved.heads = vec![0; hidden_td.len() / hidden * row_bytes];
+        }
+        for (index, sequence) in hidden_td.chunks_exact_mut(seq_len * hidden).enumerate() {
             let mut rows = ViewMut::new(scratch.rows.flat(sequence.len()), hidden);
             let mut heads = scratch.heads.shaped(seq_len, 4 * hidden);
             dispatch!(self.path(), norm::forward(norm_weight, sequence, rows.view_mut()));
@@ -84,7 +89,7 @@ impl Model {
                 &mut scratch.head.factors,
             );
             dispatch!(self.path(), rope::turn(&self.rope, heads.columns_mut(0..2 * hidden), 1.0));
-            for (head, softmaxes) in (0..self.config.heads).zip(&mut softmaxes) {
+            for (head, softmaxes) in scratch.softmaxes.chunks_exact_mut(seq_len).enumerate() {
                 self.attend(head, heads.view_mut(), softmaxes, &mut scratch.head);
             }
             weights.out.apply(
@@ -94,37 +99,42 @@ impl Model {
                 &mut scratch.head.factors,
             );
             dispatch!(self.path(), add_scaled(sequence, 1.0, scratch.rows.flat(seq_len * hidden)));
-            for (position, taped) in (0..seq_len).zip(&mut taped_rows) {
-                self.precision.encode(heads.row(position), taped);
+            if let Some(saved) = &mut saved {
+                saved.softmaxes.extend(&scratch.softmaxes);
+                let rows = saved.heads[index * seq_len * row_bytes..].chunks_exact_mut(row_bytes);
+                (0..seq_len)
+                    .zip(rows)
+                    .for_each(|(position, row)| self.precision.encode(heads.row(position), row));
             }
         }
     }
 
+    #[allow(clippy::too_many_arguments)]
     pub(super) fn attention_backward(
         &self,
-        weights: &DenseWeights,
+        weights: &LayerWeights,
         layer: usize,
-        tape: &Tape,
-        d_stream: &mut [f32],
-        sums: &mut Sums,
+        input_td: &[f32],
+        saved: &SavedAttention,
+        d_hidden_td: &mut [f32],
+        gradient: &mut UnitGradient,
         scratch: &mut Scratch,
-    ) -> Result<(), OutOfRange> {
+    ) {
         let (products, hidden, seq_len) = (self.products, self.config.hidden, self.config.seq_len);
-        assert_eq!(d_stream.len(), tape.input.len());
-        let offsets = self.offsets.layers[layer];
-        let (norm_weight, weights) = (weights.row_at(offsets.attention_norm), &weights.layers[layer]);
+        assert_eq!(d_hidden_td.len(), input_td.len());
+        let (offsets, norm_weight) = (self.layout.layers[layer], &weights.attention_norm);
         let [d_norm, d_qkv, d_out] = &mut scratch.d_weights;
         let (mut d_norm, mut d_qkv, mut d_out) =
             (d_norm.zeroed(1, hidden), d_qkv.zeroed(3 * hidden, hidden), d_out.zeroed(hidden, hidden));
-        let mut taped_rows = tape.heads.chunks_exact(4 * hidden * self.precision.value_bytes());
-        let mut softmaxes = tape.softmaxes.chunks_exact(seq_len);
+        let mut saved_rows = saved.heads.chunks_exact(4 * hidden * self.precision.value_bytes());
+        let mut softmaxes = saved.softmaxes.chunks_exact(seq_len);
         for (input, d_sequence) in
-            tape.input.chunks(seq_len * hidden).zip(d_stream.chunks_mut(seq_len * hidden))
+            input_td.chunks(seq_len * hidden).zip(d_hidden_td.chunks_mut(seq_len * hidden))
         {
             let (mut heads, mut d_heads) =
                 (scratch.heads.shaped(seq_len, 4 * hidden), scratch.d_heads.shaped(seq_len, 4 * hidden));
-            for (position, taped) in (0..seq_len).zip(&mut taped_rows) {
-                self.precision.decode(taped, heads.row_mut(position));
+            for (position, row) in (0..seq_len).zip(&mut saved_rows) {
+                self.precision.decode(row, heads.row_mut(position));
             }
             let (attended, d_attended) =
                 (heads.columns(3 * hidden..4 * hidden), d_heads.columns_mut(3 * hidden..4 * hidden));
@@ -158,11 +168,9 @@ impl Model {
                 norm::backward(norm_weight, input, d_normed.view(), d_sequence, d_norm.row_mut(0))
             );
         }
-        sums.add(offsets.out, d_out.view())?;
-        for rows in tiles(3 * hidden, hidden) {
-            sums.add(offsets.qkv + rows.start * hidden, d_qkv.rows(rows))?;
-        }
-        sums.add(offsets.attention_norm, d_norm.view())
+        gradient.add(layer, offsets.attention_norm, hidden, d_norm.view());
+        gradient.add(layer, offsets.qkv, hidden, d_qkv.view());
+        gradient.add(layer, offsets.out, hidden, d_out.view());
     }
 
     /// Where one head's queries, keys, values and result lie in a row of `4 * hidden`.

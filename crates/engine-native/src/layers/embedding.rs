@@ -1,44 +1,37 @@
-//! The token embedding. Each token is a unit of its own, so a pack never touches rows that it does not use.
+//! The token embedding. A token chunk adds to the gradient of only those rows that it uses.
 
-use trimtab_numerics::{Vector, dispatch};
+use trimtab_engine::UnitGradient;
+use trimtab_numerics::{View, add_scaled, dispatch};
 
-use crate::{DenseWeights, Model, OutOfRange};
+use crate::model::Model;
+use crate::weights::LayerWeights;
 
 impl Model {
-    /// Starts a pack's `stream`. Tokens must lie within the vocabulary.
-    pub fn embed(&self, weights: &DenseWeights, tokens: &[u32], stream: &mut [f32]) {
-        assert_eq!(stream.len(), tokens.len() * self.config.hidden);
-        for (token, row) in tokens.iter().zip(stream.chunks_exact_mut(self.config.hidden)) {
-            row.copy_from_slice(weights.row_at(self.embedding_of(*token)));
+    /// Returns the first hidden states. Tokens must lie within the vocabulary.
+    pub fn embed(&self, weights: &LayerWeights, tokens_t: &[u32]) -> Vec<f32> {
+        let hidden = self.config.hidden;
+        let mut hidden_td = Vec::with_capacity(tokens_t.len() * hidden);
+        for &token in tokens_t {
+            hidden_td.extend_from_slice(&weights.embedding[token as usize * hidden..][..hidden]);
         }
+        hidden_td
     }
 
-    /// Ends a pack's backward pass.
-    pub fn embed_backward(
-        &self,
-        tokens: &[u32],
-        d_stream: &[f32],
-        gradient: &mut [i64],
-    ) -> Result<(), OutOfRange> {
-        dispatch!(self.path(), Self::add_to_embeddings(self, tokens, d_stream, gradient))
-    }
-
-    #[inline(always)]
-    fn add_to_embeddings<V: Vector>(
-        &self,
-        tokens: &[u32],
-        d_stream: &[f32],
-        gradient: &mut [i64],
-    ) -> Result<(), OutOfRange> {
-        let mut sums = self.dense_sums(gradient, tokens.len());
-        for (token, d_row) in tokens.iter().zip(d_stream.chunks_exact(self.config.hidden)) {
-            sums.add_token::<V>(self.embedding_of(*token), d_row, 1.0)?;
+    /// Adds to each row once, with the sum over that token's positions in order.
+    pub fn embed_backward(&self, tokens_t: &[u32], d_hidden_td: &[f32], gradient: &mut UnitGradient) {
+        let (hidden, d_hidden_td) = (self.config.hidden, View::new(d_hidden_td, self.config.hidden));
+        let mut uses: Vec<u64> =
+            (0..).zip(tokens_t).map(|(at, &token)| u64::from(token) << 32 | at).collect();
+        uses.sort_unstable();
+        let (token_of, d_row_of) = (|key: &u64| key >> 32, |key: u64| d_hidden_td.row(key as u32 as usize));
+        let mut sum = vec![0.0; hidden];
+        for uses in uses.chunk_by(|a, b| token_of(a) == token_of(b)) {
+            sum.copy_from_slice(d_row_of(uses[0]));
+            for &key in &uses[1..] {
+                dispatch!(self.path(), add_scaled(&mut sum, 1.0, d_row_of(key)));
+            }
+            let offset = self.layout.embedding + token_of(&uses[0]) as usize * hidden;
+            gradient.add(0, offset, hidden, View::new(&sum, hidden));
         }
-        Ok(())
-    }
-
-    fn embedding_of(&self, token: u32) -> usize {
-        assert!((token as usize) < self.vocab);
-        self.offsets.embedding + token as usize * self.config.hidden
     }
 }

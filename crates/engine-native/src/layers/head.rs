@@ -4,13 +4,13 @@
 //! rows, so the size of a band changes no bit.
 
 use std::f32::consts::LOG2_E;
-use std::ops::Range;
 
-use trimtab_numerics::{LANES, Matrix, Vector, View, ViewMut, dispatch, math, tiles};
+use trimtab_engine::{IGNORED_TARGET, UnitGradient};
+use trimtab_numerics::{LANES, Matrix, Vector, ViewMut, dispatch, math, tiles};
 
 use super::{Factors, norm, softmax};
-use crate::gradient::Sums;
-use crate::{DenseWeights, Model, OutOfRange};
+use crate::model::Model;
+use crate::weights::HeadWeights;
 
 const TILE_ROWS: usize = 64;
 /// Words of the vocabulary whose gradient is packed and used while it is in the cache.
@@ -22,31 +22,39 @@ const CACHED_WEIGHTS: usize = 1 << 18;
 const BAND_LOGITS_MAX: usize = 32 << 20;
 
 #[derive(Default)]
-pub(super) struct Scratch {
+pub(crate) struct Scratch {
     factors: Factors,
     normed: Matrix,
     logits: Matrix,
     d_normed: Matrix,
+    d_rows: Matrix,
     d_weight: Matrix,
     d_norm_weight: Matrix,
 }
 
+/// Logits and, if they take several bands, the head's gradient, for a token chunk of about a thousand tokens.
+pub(crate) fn head_scratch_bytes_per_token(vocab: usize, hidden: usize) -> usize {
+    const TOKENS: usize = 1024;
+    let values =
+        if vocab * TOKENS <= BAND_LOGITS_MAX { vocab } else { (BAND_LOGITS_MAX + vocab * hidden) / TOKENS };
+    values * size_of::<f32>()
+}
+
 impl Model {
-    /// Turns a pack's `stream` into its gradient, and returns the fixed-point sum of its tokens' losses.
+    /// Turns `hidden_td` into its gradient, and returns each token's loss.
     pub fn head_backward(
         &self,
-        weights: &DenseWeights,
-        stream: &mut [f32],
+        weights: &HeadWeights,
+        hidden_td: &mut [f32],
         targets: &[u32],
-        gradient: &mut [i64],
-        scratch: &mut super::Scratch,
-    ) -> Result<i64, OutOfRange> {
-        let (hidden, band_rows, mut loss) = (self.config.hidden, self.band_rows(targets.len()), 0);
-        assert_eq!(stream.len(), targets.len() * hidden);
-        let (mut sums, head) = (self.dense_sums(gradient, targets.len()), &mut scratch.head);
+        gradient: &mut UnitGradient,
+        head: &mut Scratch,
+    ) -> Vec<f32> {
+        let (hidden, band_rows, mut losses) = (self.config.hidden, self.band_rows(targets.len()), Vec::new());
+        assert_eq!(hidden_td.len(), targets.len() * hidden);
         head.d_norm_weight.zeroed(1, hidden);
         for band in tiles(targets.len(), band_rows) {
-            let rows = &mut stream[band.start * hidden..band.end * hidden];
+            let rows = &mut hidden_td[band.start * hidden..band.end * hidden];
             let mut logits = head.logits.shaped(band.len(), self.vocab);
             self.project(
                 weights,
@@ -55,12 +63,11 @@ impl Model {
                 logits.view_mut(),
                 &mut head.factors,
             );
-            loss += self.cross_entropy(logits, &targets[band.clone()])?;
+            self.cross_entropy(logits, &targets[band.clone()], &mut losses);
             let last = band.end == targets.len();
-            self.project_backward(weights, band.len(), band.start == 0, last.then_some(&mut sums), head)?;
+            self.project_backward(weights, band.len(), band.start == 0, last.then_some(&mut *gradient), head);
 
-            let (norm_weight, d_rows) =
-                (weights.row_at(self.offsets.head_norm), scratch.d_normed.flat(rows.len()));
+            let (norm_weight, d_rows) = (&weights.norm, head.d_rows.flat(rows.len()));
             let (d_normed, mut d_norm_weight) =
                 (head.d_normed.shaped(band.len(), hidden), head.d_norm_weight.shaped(1, hidden));
             d_rows.fill(0.0);
@@ -70,23 +77,23 @@ impl Model {
             );
             rows.copy_from_slice(d_rows);
             if last {
-                sums.add(self.offsets.head_norm, d_norm_weight.view())?;
+                gradient.add(self.config.layers, self.layout.head_norm, hidden, d_norm_weight.view());
             }
         }
-        Ok(loss)
+        losses
     }
 
     /// From a band's `normed` and `logits`, which hold their gradient, writes `d_normed` and adds to `d_weight`.
-    /// The last band is given `sums`, and moves each chunk of `d_weight` there while it is in the cache.
+    /// The last band is given `gradient`, and moves each chunk of `d_weight` there while it is in the cache.
     fn project_backward(
         &self,
-        weights: &DenseWeights,
+        weights: &HeadWeights,
         rows: usize,
         first: bool,
-        mut sums: Option<&mut Sums>,
+        mut gradient: Option<&mut UnitGradient>,
         Scratch { factors, normed, logits, d_normed, d_weight, .. }: &mut Scratch,
-    ) -> Result<(), OutOfRange> {
-        let (products, hidden, only_band) = (self.products, self.config.hidden, first && sums.is_some());
+    ) {
+        let (products, hidden, only_band) = (self.products, self.config.hidden, first && gradient.is_some());
         let (d_logits, mut d_normed) = (logits.shaped(rows, self.vocab), d_normed.shaped(rows, hidden));
         let mut d_weight = d_weight.shaped(if only_band { CHUNK_WORDS } else { self.vocab }, hidden);
         factors.inputs.pack(products, normed.shaped(rows, hidden).view());
@@ -101,11 +108,15 @@ impl Model {
                 let (resume, inputs) = (!first || tile.start > 0, factors.inputs.rows(tile));
                 products.accumulate(factors.d_outputs.transposed(), inputs, d_weight.view_mut(), resume);
             }
-            if let Some(sums) = &mut sums {
-                sums.add(self.offsets.head + words.start * hidden, d_weight.view())?;
+            if let Some(gradient) = &mut gradient {
+                gradient.add(
+                    self.config.layers,
+                    self.layout.head + words.start * hidden,
+                    hidden,
+                    d_weight.view(),
+                );
             }
         }
-        Ok(())
     }
 
     /// How many of `rows` to take at once. While the weights fit in the cache, the logits should too. Beyond that
@@ -118,40 +129,32 @@ impl Model {
         rows.div_ceil(bands).max(1).next_multiple_of(TILE_ROWS)
     }
 
-    /// Writes the fixed-point sum of losses of each sequence, for evaluation.
+    /// Each token's loss, for evaluation.
     pub fn head_losses(
         &self,
-        weights: &DenseWeights,
-        stream: &[f32],
+        weights: &HeadWeights,
+        hidden_td: &[f32],
         targets: &[u32],
-        losses: &mut [i64],
-        scratch: &mut super::Scratch,
-    ) -> Result<(), OutOfRange> {
-        let (hidden, seq_len) = (self.config.hidden, self.config.seq_len);
-        assert!(stream.len() == targets.len() * hidden && targets.len() == losses.len() * seq_len);
-        let Scratch { factors, normed, logits, .. } = &mut scratch.head;
-        for ((rows, targets), loss) in
-            stream.chunks(seq_len * hidden).zip(targets.chunks(seq_len)).zip(losses)
-        {
-            *loss = 0;
-            let band_rows = self.band_rows(seq_len);
-            for (rows, targets) in rows.chunks(band_rows * hidden).zip(targets.chunks(band_rows)) {
-                let mut logits = logits.shaped(targets.len(), self.vocab);
-                self.project(weights, rows, normed.shaped(targets.len(), hidden), logits.view_mut(), factors);
-                *loss += self.cross_entropy(logits, targets)?;
-            }
+        scratch: &mut Scratch,
+    ) -> Vec<f32> {
+        let (hidden, band_rows, mut losses) = (self.config.hidden, self.band_rows(targets.len()), Vec::new());
+        assert_eq!(hidden_td.len(), targets.len() * hidden);
+        let Scratch { factors, normed, logits, .. } = scratch;
+        for (rows, targets) in hidden_td.chunks(band_rows * hidden).zip(targets.chunks(band_rows)) {
+            let mut logits = logits.shaped(targets.len(), self.vocab);
+            self.project(weights, rows, normed.shaped(targets.len(), hidden), logits.view_mut(), factors);
+            self.cross_entropy(logits, targets, &mut losses);
         }
-        Ok(())
+        losses
     }
 
     /// All of `[tokens, vocab]`, for tests and tools.
-    pub fn logits(&self, weights: &DenseWeights, stream: &[f32], scratch: &mut super::Scratch) -> Vec<f32> {
-        let (tokens, Scratch { factors, normed, .. }) =
-            (stream.len() / self.config.hidden, &mut scratch.head);
+    pub fn logits(&self, weights: &HeadWeights, hidden_td: &[f32], scratch: &mut Scratch) -> Vec<f32> {
+        let (tokens, Scratch { factors, normed, .. }) = (hidden_td.len() / self.config.hidden, scratch);
         let mut logits = vec![0.0; tokens * self.vocab];
         self.project(
             weights,
-            stream,
+            hidden_td,
             normed.shaped(tokens, self.config.hidden),
             ViewMut::new(&mut logits, self.vocab),
             factors,
@@ -161,16 +164,13 @@ impl Model {
 
     fn project(
         &self,
-        weights: &DenseWeights,
+        weights: &HeadWeights,
         rows: &[f32],
         mut normed: ViewMut,
         mut logits: ViewMut,
         factors: &mut Factors,
     ) {
-        dispatch!(
-            self.path(),
-            norm::forward(weights.row_at(self.offsets.head_norm), rows, normed.view_mut())
-        );
+        dispatch!(self.path(), norm::forward(&weights.norm, rows, normed.view_mut()));
         factors.left.pack(self.products, normed.view());
         for words in tiles(self.vocab, PROJECTED_WORDS) {
             for tile in tiles(normed.height(), TILE_ROWS) {
@@ -181,23 +181,16 @@ impl Model {
         }
     }
 
-    /// Turns `logits` into their gradient, and returns the sum of losses. Each token is a unit of its own.
-    fn cross_entropy(&self, mut logits: ViewMut, targets: &[u32]) -> Result<i64, OutOfRange> {
-        let tile =
-            |rows: Range<usize>| self.cross_entropy_of_tile(logits.rows_mut(rows.clone()), &targets[rows]);
-        tiles(targets.len(), TILE_ROWS).map(tile).sum()
-    }
-
-    fn cross_entropy_of_tile(&self, mut logits: ViewMut, targets: &[u32]) -> Result<i64, OutOfRange> {
-        let (mut losses, mut sums) = ([0.0; TILE_ROWS], [0; TILE_ROWS]);
-        for (row, (target, loss)) in targets.iter().zip(&mut losses).enumerate() {
-            *loss = dispatch!(
-                self.path(),
-                cross_entropy(logits.row_lines_mut(row), self.vocab, *target as usize)
-            );
+    /// Turns `logits` into their gradient, and appends each token's loss.
+    fn cross_entropy(&self, mut logits: ViewMut, targets: &[u32], losses: &mut Vec<f32>) {
+        for (row, &target) in targets.iter().enumerate() {
+            losses.push(if target == IGNORED_TARGET {
+                logits.row_mut(row).fill(0.0);
+                0.0
+            } else {
+                dispatch!(self.path(), cross_entropy(logits.row_lines_mut(row), self.vocab, target as usize))
+            });
         }
-        let added = self.point.add(self.path(), View::new(&losses, TILE_ROWS), 1, &mut sums, TILE_ROWS);
-        added.map(|()| sums.iter().sum()).map_err(|_| OutOfRange::LOSS)
     }
 }
 

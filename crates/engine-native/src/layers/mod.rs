@@ -12,94 +12,125 @@ mod rope;
 mod router;
 mod softmax;
 
+use std::cell::Cell;
+
+pub(crate) use attention::SavedAttention;
+pub(crate) use expert::ExpertPlace;
+pub(crate) use head::head_scratch_bytes_per_token;
 pub(crate) use rope::Rope;
-pub use router::RoutedGradient;
+pub(crate) use router::Choices;
+use trimtab_engine::{MoeGradient, PassOptions, UnitGradient};
 use trimtab_numerics::{Left, Matrix, Products, Right, View, ViewMut, add_scaled, dispatch, tiles};
 
-use crate::weights::Linear;
-use crate::{DenseWeights, Model, OutOfRange};
+use crate::model::Model;
+use crate::weights::{LayerWeights, Linear};
 
-/// One thread's working memory. Nothing in it outlives a call.
+/// One thread's working memory. No result depends on what an earlier call left in it.
 #[derive(Default)]
-pub struct Scratch {
+pub(crate) struct Scratch {
     attention: attention::Scratch,
-    expert: expert::Scratch,
-    head: head::Scratch,
-    router: router::Scratch,
+    pub expert: expert::Scratch,
+    pub head: head::Scratch,
+    pub router: router::Scratch,
+    normed: Matrix,
     d_normed: Matrix,
     shared_rows: Matrix,
     d_norm_weight: Matrix,
 }
 
-/// What the backward pass of one layer needs of one pack. Reuse it from step to step.
-#[derive(Default)]
-pub struct Tape {
-    attention: attention::Tape,
-    /// The stream after attention.
-    middle: Vec<f32>,
-    normed: Vec<f32>,
+/// Lends `work` the calling thread's scratch.
+pub(crate) fn with_scratch<R>(work: impl FnOnce(&mut Scratch) -> R) -> R {
+    thread_local!(static SCRATCH: Cell<Option<Box<Scratch>>> = const { Cell::new(None) });
+    let mut scratch = SCRATCH.take().unwrap_or_default();
+    let result = work(&mut scratch);
+    SCRATCH.set(Some(scratch));
+    result
 }
 
-impl Tape {
-    /// `[tokens, hidden]`: the input of the router and the experts.
-    pub fn normed(&self) -> &[f32] {
-        &self.normed
-    }
+/// What the backward pass of one layer needs of one token chunk. An evaluation leaves it empty.
+#[derive(Default)]
+pub(crate) struct SavedLayer {
+    input_td: Vec<f32>,
+    /// Attention's activations and the hidden states after it, unless they are to be recomputed.
+    after_attention: Option<(SavedAttention, Vec<f32>)>,
 }
 
 impl Model {
-    /// Adds attention and the shared experts to a pack's `stream`, and fills `tape`.
+    /// Adds attention and the shared experts to `hidden_td`, and writes the input of the router and the experts.
     pub fn layer_forward(
         &self,
-        weights: &DenseWeights,
-        layer: usize,
-        stream: &mut [f32],
-        tape: &mut Tape,
+        weights: &LayerWeights,
+        hidden_td: &mut [f32],
+        normed_td: &mut [f32],
+        options: PassOptions,
         scratch: &mut Scratch,
-    ) {
-        let hidden = self.config.hidden;
-        self.attention_forward(weights, layer, stream, &mut tape.attention, &mut scratch.attention);
-        (*stream).clone_into(&mut tape.middle);
-        tape.normed.resize(stream.len(), 0.0);
-        let norm_weight = weights.row_at(self.offsets.layers[layer].expert_norm);
-        dispatch!(self.path(), norm::forward(norm_weight, stream, ViewMut::new(&mut tape.normed, hidden)));
-        if let Some(shared) = &weights.layers[layer].shared {
-            let outputs = scratch.shared_rows.flat(stream.len());
-            self.swiglu_forward(shared, &tape.normed, outputs, &mut scratch.expert);
-            dispatch!(self.path(), add_scaled(stream, 1.0, outputs));
+    ) -> SavedLayer {
+        let input_td = if options.training { hidden_td.to_vec() } else { Vec::new() };
+        let mut attention = (options.training && !options.recompute).then(SavedAttention::default);
+        self.attention_forward(weights, hidden_td, attention.as_mut(), &mut scratch.attention);
+        let after_attention = attention.map(|attention| (attention, hidden_td.to_vec()));
+        let normed = ViewMut::new(normed_td, self.config.hidden);
+        dispatch!(self.path(), norm::forward(&weights.expert_norm, hidden_td, normed));
+        if let Some(shared) = &weights.shared {
+            let outputs_td = scratch.shared_rows.flat(hidden_td.len());
+            self.expert_forward(shared, normed_td, outputs_td, &mut scratch.expert);
+            dispatch!(self.path(), add_scaled(hidden_td, 1.0, outputs_td));
         }
+        SavedLayer { input_td, after_attention }
     }
 
-    /// Takes a pack's `d_stream` back through the router, the shared experts and attention.
+    /// Takes `d_hidden_td` back through the router, the shared experts and attention.
     #[allow(clippy::too_many_arguments)]
     pub fn layer_backward(
         &self,
-        weights: &DenseWeights,
+        weights: &LayerWeights,
         layer: usize,
-        tape: &Tape,
-        routed: &RoutedGradient,
-        d_stream: &mut [f32],
-        gradient: &mut [i64],
+        SavedLayer { input_td, after_attention }: SavedLayer,
+        choices: &Choices,
+        moe: MoeGradient,
+        d_hidden_td: &mut [f32],
+        gradient: &mut UnitGradient,
         scratch: &mut Scratch,
-    ) -> Result<(), OutOfRange> {
-        let (hidden, offsets) = (self.config.hidden, self.offsets.layers[layer]);
-        let sums = &mut self.dense_sums(gradient, d_stream.len() / hidden);
-        let d_normed = scratch.d_normed.flat(d_stream.len());
-        self.router_backward(weights, layer, &tape.normed, routed, d_normed, sums, &mut scratch.router)?;
-        if let Some(shared) = &weights.layers[layer].shared {
-            let d_rows = scratch.shared_rows.flat(d_stream.len());
-            d_rows.copy_from_slice(d_stream);
-            self.swiglu_backward(shared, &tape.normed, d_rows, sums, offsets.shared, &mut scratch.expert)?;
-            dispatch!(self.path(), add_scaled(d_normed, 1.0, d_rows));
-        }
-        let mut d_weight = scratch.d_norm_weight.zeroed(1, hidden);
-        let (norm_weight, d_normed) = (weights.row_at(offsets.expert_norm), View::new(d_normed, hidden));
+    ) {
+        let (hidden, offsets) = (self.config.hidden, self.layout.layers[layer]);
+        let (attention, middle_td) = after_attention.unwrap_or_else(|| {
+            let (mut attention, mut middle_td) = (SavedAttention::default(), input_td.clone());
+            self.attention_forward(weights, &mut middle_td, Some(&mut attention), &mut scratch.attention);
+            (attention, middle_td)
+        });
+        let (normed_td, d_normed_td) =
+            (scratch.normed.flat(input_td.len()), scratch.d_normed.flat(input_td.len()));
         dispatch!(
             self.path(),
-            norm::backward(norm_weight, &tape.middle, d_normed, d_stream, d_weight.row_mut(0))
+            norm::forward(&weights.expert_norm, &middle_td, ViewMut::new(normed_td, hidden))
         );
-        sums.add(offsets.expert_norm, d_weight.view())?;
-        self.attention_backward(weights, layer, &tape.attention, d_stream, sums, &mut scratch.attention)
+        let d_router =
+            self.router_backward(weights, normed_td, choices, moe, d_normed_td, &mut scratch.router);
+        gradient.add(layer, offsets.router, hidden, d_router.view());
+        if let Some(shared) = &weights.shared {
+            let (d_rows_td, gates_t) =
+                (scratch.shared_rows.flat(input_td.len()), &mut vec![1.0; input_td.len() / hidden]);
+            d_rows_td.copy_from_slice(d_hidden_td);
+            let place = ExpertPlace { gradient, vector: layer, offset: offsets.shared };
+            self.expert_backward(shared, normed_td, d_rows_td, gates_t, place, &mut scratch.expert);
+            dispatch!(self.path(), add_scaled(d_normed_td, 1.0, d_rows_td));
+        }
+        let (mut d_weight, d_normed) =
+            (scratch.d_norm_weight.zeroed(1, hidden), View::new(d_normed_td, hidden));
+        dispatch!(
+            self.path(),
+            norm::backward(&weights.expert_norm, &middle_td, d_normed, d_hidden_td, d_weight.row_mut(0))
+        );
+        gradient.add(layer, offsets.expert_norm, hidden, d_weight.view());
+        self.attention_backward(
+            weights,
+            layer,
+            &input_td,
+            &attention,
+            d_hidden_td,
+            gradient,
+            &mut scratch.attention,
+        );
     }
 }
 

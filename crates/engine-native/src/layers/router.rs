@@ -5,132 +5,136 @@
 //! score: the auxiliary loss of `aux`, and a softmax with one choice, whose gate is the probability itself.
 
 use std::f32::consts::LOG2_E;
+use std::ops::Range;
 
+use trimtab_engine::MoeGradient;
 use trimtab_numerics::{Matrix, Vector, View, ViewMut, add_scaled, dispatch, dot, for_lanes, scale, tiles};
 
 use super::{Factors, softmax};
-use crate::gradient::Sums;
-use crate::{DenseWeights, Gate, Model, OutOfRange};
+use crate::model::Model;
+use crate::weights::LayerWeights;
+use crate::{Gate, ModelConfig};
 
 const TILE_ROWS: usize = 32;
 
-/// What came back to a pack from its experts. All but `aux` go by choice.
-pub struct RoutedGradient<'a> {
-    /// The chosen experts.
-    pub experts: &'a [u32],
-    /// Their raw scores, dropped or not.
-    pub scores: &'a [f32],
-    /// From [`Model::combine_backward`].
-    pub d_scores: &'a [f32],
-    /// From [`Model::expert_backward`]; zeros where dropped.
-    pub d_inputs: &'a [f32],
-    /// One coefficient `c` for each expert. It adds `sum(c * scores) / sum(scores)` to each token's loss.
-    pub aux: Option<&'a [f32]>,
+/// The experts that a token chunk chose in one layer, dropped or not.
+pub(crate) struct Choices {
+    experts_tk: Vec<u32>,
+    pub scores_tk: Vec<f32>,
+}
+
+impl Choices {
+    pub fn new(assignments: usize) -> Self {
+        Self { experts_tk: vec![0; assignments], scores_tk: vec![0.0; assignments] }
+    }
 }
 
 #[derive(Default)]
-pub(super) struct Scratch {
+pub(crate) struct Scratch {
     factors: Factors,
+    logits: Matrix,
     scores: Matrix,
     d_weight: Matrix,
 }
 
 impl Model {
-    /// Writes `[rows, experts]` scores for any run of rows of [`crate::Tape::normed`].
-    pub fn router_scores(
+    /// Scores a run of `tokens`, and records in `choices` what `choose` picks for them.
+    pub fn route(
         &self,
-        weights: &DenseWeights,
-        layer: usize,
-        normed: &[f32],
-        scores: &mut [f32],
-        scratch: &mut super::Scratch,
+        weights: &LayerWeights,
+        normed_td: &[f32],
+        tokens: Range<usize>,
+        choose: &mut dyn FnMut(&[f32], &mut [u32]),
+        choices: &mut Choices,
+        scratch: &mut Scratch,
     ) {
-        let (normed, mut scores) =
-            (View::new(normed, self.config.hidden), ViewMut::new(scores, self.config.experts));
-        assert_eq!(normed.height(), scores.height());
-        let Scratch { factors, scores: logits, .. } = &mut scratch.router;
-        for rows in tiles(normed.height(), TILE_ROWS) {
-            let mut logits = logits.shaped(rows.len(), self.config.experts);
-            weights.layers[layer].router.apply(
+        let ModelConfig { hidden, experts, top_k, .. } = self.config;
+        let normed = View::new(&normed_td[tokens.start * hidden..tokens.end * hidden], hidden);
+        let scores_te = scratch.scores.flat(tokens.len() * experts);
+        for rows in tiles(tokens.len(), TILE_ROWS) {
+            let mut logits = scratch.logits.shaped(rows.len(), experts);
+            weights.router.apply(
                 self.products,
                 normed.rows(rows.clone()),
                 logits.view_mut(),
-                factors,
+                &mut scratch.factors,
             );
-            dispatch!(self.path(), score(self.config.gate, logits, scores.rows_mut(rows)));
+            dispatch!(
+                self.path(),
+                score(self.config.gate, logits, ViewMut::new(scores_te, experts).rows_mut(rows))
+            );
+        }
+        let assignments = tokens.start * top_k..tokens.end * top_k;
+        let (experts_tk, scores_tk) =
+            (&mut choices.experts_tk[assignments.clone()], &mut choices.scores_tk[assignments]);
+        choose(scores_te, experts_tk);
+        let by_token = experts_tk.chunks_exact(top_k).zip(scores_tk.chunks_exact_mut(top_k));
+        for ((experts_k, scores_k), scores_e) in by_token.zip(scores_te.chunks_exact(experts)) {
+            experts_k.iter().zip(scores_k).for_each(|(&expert, score)| *score = scores_e[expert as usize]);
         }
     }
 
-    /// Writes `d_normed`: the router's part, and then each choice's.
-    #[allow(clippy::too_many_arguments)]
-    pub(super) fn router_backward(
+    /// Writes `d_normed_td`, the sum of what comes back from the routed experts and the router. Returns the gradient
+    /// of the router's weights.
+    pub(super) fn router_backward<'a>(
         &self,
-        weights: &DenseWeights,
-        layer: usize,
-        normed: &[f32],
-        routed: &RoutedGradient,
-        d_normed: &mut [f32],
-        sums: &mut Sums,
-        scratch: &mut Scratch,
-    ) -> Result<(), OutOfRange> {
-        let (hidden, offset) = (self.config.hidden, self.offsets.layers[layer].router);
-        assert!(
-            routed.d_inputs.len() == normed.len() * self.config.top_k
-                && routed.d_inputs.len() == routed.experts.len() * hidden
-        );
-        let (normed, mut d_normed) = (View::new(normed, hidden), ViewMut::new(d_normed, hidden));
-        let gate = self.config.gate;
-        let gate_is_probability = gate == Gate::Softmax && self.config.top_k == 1;
-        if routed.aux.is_none() && !gate_is_probability {
-            return dispatch!(
+        weights: &LayerWeights,
+        normed_td: &[f32],
+        choices: &Choices,
+        moe: MoeGradient,
+        d_normed_td: &mut [f32],
+        scratch: &'a mut Scratch,
+    ) -> ViewMut<'a> {
+        let ModelConfig { hidden, experts, top_k, .. } = self.config;
+        assert_eq!(moe.d_inputs_td.len(), normed_td.len());
+        let (normed, d_logits_tk) =
+            (View::new(normed_td, hidden), self.gates_backward(&choices.scores_tk, moe.d_gates_tk));
+        let mut d_weight = scratch.d_weight.zeroed(experts, hidden);
+        let gate_is_probability = self.config.gate == Gate::Softmax && top_k == 1;
+        if moe.aux_e.is_none() && !gate_is_probability {
+            d_normed_td.copy_from_slice(moe.d_inputs_td);
+            let (router, d_normed) =
+                (View::new(&weights.router_rows, hidden), ViewMut::new(d_normed_td, hidden));
+            dispatch!(
                 self.path(),
-                sparse_backward(gate, weights, offset, normed, routed, d_normed, sums)
+                sparse_backward(
+                    router,
+                    normed,
+                    &choices.experts_tk,
+                    &d_logits_tk,
+                    d_normed,
+                    d_weight.view_mut()
+                )
             );
+            return d_weight;
         }
-        let router = &weights.layers[layer].router;
-        let mut d_weight = scratch.d_weight.zeroed(self.config.experts, hidden);
+        let aux_e = moe.aux_e.unwrap_or_default();
         for rows in tiles(normed.height(), TILE_ROWS) {
             let (inputs, mut logits) =
-                (normed.rows(rows.clone()), scratch.scores.shaped(rows.len(), self.config.experts));
-            router.apply(self.products, inputs, logits.view_mut(), &mut scratch.factors);
-            match (gate, routed.aux) {
-                (Gate::Sigmoid, Some(aux)) => {
-                    dispatch!(self.path(), sigmoid_aux_backward(aux, logits.view_mut()))
-                }
-                _ => {
-                    let first_choice = gate_is_probability.then_some(rows.start);
-                    dispatch!(self.path(), softmax_backward(routed, first_choice, logits.view_mut()));
+                (normed.rows(rows.clone()), scratch.logits.shaped(rows.len(), experts));
+            weights.router.apply(self.products, inputs, logits.view_mut(), &mut scratch.factors);
+            let gate_terms = if gate_is_probability { &d_logits_tk[rows.clone()] } else { &[] };
+            match self.config.gate {
+                Gate::Sigmoid => dispatch!(self.path(), sigmoid_aux_backward(aux_e, logits.view_mut())),
+                Gate::Softmax => {
+                    dispatch!(self.path(), softmax_backward(aux_e, gate_terms, logits.view_mut()))
                 }
             }
-            for choice in rows.start * self.config.top_k..rows.end * self.config.top_k {
-                logits.row_mut(choice / self.config.top_k - rows.start)[routed.experts[choice] as usize] +=
-                    routed.d_logit(gate, choice);
+            let assignments = choices.experts_tk.iter().zip(&d_logits_tk).skip(rows.start * top_k);
+            for (at, (&expert, d_logit)) in assignments.take(rows.len() * top_k).enumerate() {
+                logits.row_mut(at / top_k)[expert as usize] += d_logit;
             }
-            router.back(
+            weights.router.back(
                 self.products,
                 inputs,
                 logits.view(),
-                d_normed.rows_mut(rows),
+                ViewMut::new(d_normed_td, hidden).rows_mut(rows),
                 d_weight.view_mut(),
                 &mut scratch.factors,
             );
         }
-        for (choice, d_input) in routed.d_inputs.chunks_exact(hidden).enumerate() {
-            dispatch!(self.path(), add_scaled(d_normed.row_mut(choice / self.config.top_k), 1.0, d_input));
-        }
-        sums.add(offset, d_weight.view())
-    }
-}
-
-impl RoutedGradient<'_> {
-    /// For a softmax, this leaves out what flows through the denominator.
-    #[inline(always)]
-    fn d_logit(&self, gate: Gate, choice: usize) -> f32 {
-        let d_log_score = self.d_scores[choice] * self.scores[choice];
-        match gate {
-            Gate::Softmax => d_log_score,
-            Gate::Sigmoid => d_log_score * (1.0 - self.scores[choice]),
-        }
+        dispatch!(self.path(), add_scaled(d_normed_td, 1.0, moe.d_inputs_td));
+        d_weight
     }
 }
 
@@ -151,43 +155,35 @@ fn score<V: Vector>(gate: Gate, mut logits: ViewMut, mut scores: ViewMut) {
     }
 }
 
-/// Each assignment is a unit of its own. A token chooses an expert at most once, so the range check holds.
+/// Adds to `d_normed` and `d_weight`, one assignment after another.
 #[inline(always)]
 fn sparse_backward<V: Vector>(
-    gate: Gate,
-    weights: &DenseWeights,
-    offset: usize,
+    router: View,
     normed: View,
-    routed: &RoutedGradient,
+    experts_tk: &[u32],
+    d_logits_tk: &[f32],
     mut d_normed: ViewMut,
-    sums: &mut Sums,
-) -> Result<(), OutOfRange> {
-    let (hidden, top_k) = (normed.width(), routed.experts.len() / normed.height().max(1));
+    mut d_weight: ViewMut,
+) {
+    let top_k = experts_tk.len() / normed.height().max(1);
     for token in 0..normed.height() {
-        let d_normed = d_normed.row_mut(token);
-        for_lanes!(hidden, |at| {
-            V::splat(0.0).write(d_normed, at);
-        });
         for choice in token * top_k..(token + 1) * top_k {
-            let (d_logit, row_offset) =
-                (routed.d_logit(gate, choice), offset + routed.experts[choice] as usize * hidden);
-            add_scaled::<V>(d_normed, d_logit, weights.row_at(row_offset));
-            add_scaled::<V>(d_normed, 1.0, &routed.d_inputs[choice * hidden..]);
-            sums.add_token::<V>(row_offset, normed.row(token), d_logit)?;
+            let (expert, d_logit) = (experts_tk[choice] as usize, d_logits_tk[choice]);
+            add_scaled::<V>(d_normed.row_mut(token), d_logit, router.row(expert));
+            add_scaled::<V>(d_weight.row_mut(expert), d_logit, normed.row(token));
         }
     }
-    Ok(())
 }
 
-/// Turns a softmax's logits into the part of their gradient that [`RoutedGradient::d_logit`] leaves out: the
-/// auxiliary loss's, and, if each row has one choice from `first_choice` on, the denominator's.
+/// Turns a softmax's logits into the part of their gradient that `gates_backward` leaves out: the auxiliary loss's,
+/// and the denominator's if each row has one choice, whose logit's gradient is then in `gate_terms`.
 #[inline(always)]
-fn softmax_backward<V: Vector>(routed: &RoutedGradient, first_choice: Option<usize>, mut logits: ViewMut) {
-    let (experts, coefficients) = (logits.width(), routed.aux.unwrap_or_default());
+fn softmax_backward<V: Vector>(coefficients: &[f32], gate_terms: &[f32], mut logits: ViewMut) {
+    let experts = logits.width();
     for row in 0..logits.height() {
         let (_, total) = softmax::exponentiate::<V>(logits.row_lines_mut(row), experts, LOG2_E);
         let (powers, per_total) = (logits.row_mut(row), 1.0 / total);
-        let gate_term = first_choice.map_or(0.0, |first| routed.d_logit(Gate::Softmax, first + row));
+        let gate_term = gate_terms.get(row).copied().unwrap_or(0.0);
         let mean_d_score = V::splat(dot::<V>(coefficients, powers) * per_total + gate_term);
         for_lanes!(experts, |at| {
             let score = V::read(powers, at) * V::splat(per_total);

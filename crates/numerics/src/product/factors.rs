@@ -11,7 +11,7 @@ use super::integers::{SPAN, SPAN_WORDS};
 use super::packing::{self, Place};
 use super::{Products, Rounding};
 use crate::matrix::Aligned;
-use crate::{LANES, View};
+use crate::{Checksum, LANES, View};
 
 /// Columns of a [`Right`] that lie together.
 pub(super) const PANEL: usize = 4 * LANES;
@@ -216,12 +216,28 @@ impl Right {
     /// Sets the shape, for [`Self::pack_rows`] to fill.
     #[inline]
     pub fn reshape(&mut self, products: Products, height: usize, width: usize) {
+        self.shape = Self::shape(products, height, width);
+        self.scales.grow_to(self.shape.scales());
+        self.words.grow_to(width.div_ceil(PANEL) * self.shape.panel_step);
+    }
+
+    #[inline(always)]
+    fn shape(products: Products, height: usize, width: usize) -> Shape {
         let shape = Shape::new(products, width, height);
         let panel_step = shape.words(height.next_multiple_of(SPAN)) * PANEL;
-        self.shape =
-            Shape { outer_step: 1, word_step: PANEL, panel_step, span_step: SPAN_WORDS * PANEL, ..shape };
-        self.scales.grow_to(shape.scales());
-        self.words.grow_to(width.div_ceil(PANEL) * self.shape.panel_step);
+        Shape { outer_step: 1, word_step: PANEL, panel_step, span_step: SPAN_WORDS * PANEL, ..shape }
+    }
+
+    /// The memory that a packed matrix of this size takes.
+    pub fn bytes(products: Products, height: usize, width: usize) -> usize {
+        let shape = Self::shape(products, height, width);
+        (shape.scales() + width.div_ceil(PANEL) * shape.panel_step) * size_of::<f32>()
+    }
+
+    /// Adds all of its memory to `checksum`.
+    pub fn add_to(&self, checksum: &mut Checksum) {
+        checksum.add(&self.words);
+        checksum.add(&self.scales);
     }
 
     /// Fills the rows from `first` on, cut as for [`Self::rows`].

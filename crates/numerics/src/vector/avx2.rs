@@ -7,7 +7,7 @@
 use std::arch::x86_64::*;
 use std::ops::{Add, Div, Mul, Sub};
 
-use super::{INTEGER_SHIFTER, LANES, LEAST_FACTOR_BITS, Vector};
+use super::{LANES, LEAST_FACTOR_BITS, Vector};
 
 #[doc(hidden)]
 #[derive(Clone, Copy)]
@@ -221,30 +221,6 @@ impl Vector for Avx2 {
     #[inline(always)]
     fn round_factor(self) -> Self {
         Self(round_factor(self.0), round_factor(self.1))
-    }
-
-    #[inline(always)]
-    fn add_as_integers(self, scale: f32, sums: &mut [i64; LANES]) {
-        let mut scaled = [0.0; LANES];
-        (self * Self::splat(scale)).store(&mut scaled);
-        for (four, sums) in scaled.as_chunks::<4>().0.iter().zip(sums.as_chunks_mut::<4>().0) {
-            unsafe {
-                let (shifter, sums) = (_mm256_set1_pd(INTEGER_SHIFTER), sums.as_mut_ptr().cast());
-                let shifted = _mm256_add_pd(_mm256_cvtps_pd(_mm_loadu_ps(four.as_ptr())), shifter);
-                let integers = _mm256_sub_epi64(_mm256_castpd_si256(shifted), _mm256_castpd_si256(shifter));
-                _mm256_storeu_si256(sums, _mm256_add_epi64(_mm256_loadu_si256(sums), integers));
-            }
-        }
-    }
-
-    #[inline(always)]
-    fn exceeds(self, limit: f32) -> bool {
-        unsafe {
-            let (sign, limit) = (_mm256_set1_ps(-0.0), _mm256_set1_ps(limit));
-            let low = _mm256_cmp_ps::<_CMP_NLE_UQ>(_mm256_andnot_ps(sign, self.0), limit);
-            let high = _mm256_cmp_ps::<_CMP_NLE_UQ>(_mm256_andnot_ps(sign, self.1), limit);
-            _mm256_movemask_ps(_mm256_or_ps(low, high)) != 0
-        }
     }
 
     #[inline(always)]

@@ -129,24 +129,6 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
-    fn add_as_integers(self, scale: f32, sums: &mut [i64; LANES]) {
-        let Avx2(low, high) = (self * Self::splat(scale)).halves();
-        for (half, sums) in [low, high].into_iter().zip(sums.as_chunks_mut::<8>().0) {
-            unsafe {
-                _mm512_storeu_epi64(
-                    sums.as_mut_ptr(),
-                    _mm512_add_epi64(_mm512_loadu_epi64(sums.as_ptr()), _mm512_cvtps_epi64(half)),
-                )
-            };
-        }
-    }
-
-    #[inline(always)]
-    fn exceeds(self, limit: f32) -> bool {
-        unsafe { _mm512_cmp_ps_mask::<_CMP_NLE_UQ>(_mm512_abs_ps(self.0), _mm512_set1_ps(limit)) != 0 }
-    }
-
-    #[inline(always)]
     fn zip(self, other: Self) -> [Self; 2] {
         unsafe {
             let low = _mm512_setr_epi32(0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23);

@@ -24,10 +24,6 @@ pub const LANES: usize = 16;
 /// `vdpbf16ps` differs from two fused multiply-adds.
 pub(crate) const LEAST_FACTOR_BITS: u32 = (127 - 56) << 23;
 
-/// Adding 1.5 * 2^52 to a double below 2^51 leaves the nearest integer in its low bits, on processors that cannot
-/// convert vectors to `i64`.
-const INTEGER_SHIFTER: f64 = (3u64 << 51) as f64;
-
 /// `for_lanes!(len, |at| body)` runs `body` at the start of each vector in a row of `len` values. A last, partial
 /// vector gets its own copy of the body, which lets the compiler drop the checks from the main loop.
 #[macro_export]
@@ -77,10 +73,6 @@ pub trait Vector:
     fn low_bits_as_exponent(self) -> Self;
     /// Rounds to bfloat16, ties to even, and then to zero if below 2^-56.
     fn round_factor(self) -> Self;
-    /// Adds each lane times `scale`, rounded to nearest even, to its sum. Beyond 2^51 the paths may differ.
-    fn add_as_integers(self, scale: f32, sums: &mut [i64; LANES]);
-    /// Whether any lane is NaN or further from zero than `limit`.
-    fn exceeds(self, limit: f32) -> bool;
     /// Interleaves lanes: `self[0], other[0], self[1], other[1]` and so on.
     fn zip(self, other: Self) -> [Self; 2];
     /// Correctly rounded.

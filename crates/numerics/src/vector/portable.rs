@@ -4,7 +4,7 @@ use std::ops::{Add, Div, Mul, Sub};
 
 use bytemuck::must_cast;
 
-use super::{INTEGER_SHIFTER, LANES, LEAST_FACTOR_BITS, Vector};
+use super::{LANES, LEAST_FACTOR_BITS, Vector};
 use crate::precision::to_bf16;
 
 #[doc(hidden)]
@@ -151,19 +151,6 @@ impl Vector for Portable {
             let bits = u32::from(to_bf16(self.0[lane])) << 16;
             if bits & 0x7fff_ffff < LEAST_FACTOR_BITS { 0.0 } else { f32::from_bits(bits) }
         })
-    }
-
-    #[inline(always)]
-    fn add_as_integers(self, scale: f32, sums: &mut [i64; LANES]) {
-        for (sum, value) in sums.iter_mut().zip(self.0) {
-            let shifted = f64::from(value * scale) + INTEGER_SHIFTER;
-            *sum = sum.wrapping_add(shifted.to_bits().wrapping_sub(INTEGER_SHIFTER.to_bits()) as i64);
-        }
-    }
-
-    #[inline(always)]
-    fn exceeds(self, limit: f32) -> bool {
-        !self.0.iter().all(|value| value.abs() <= limit)
     }
 
     #[inline(always)]

@@ -21,7 +21,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use trimtab_coordinator::SavedStep;
 use trimtab_data::{DataError, Dataset};
 use trimtab_job::Job;
-use trimtab_train::{Pieces, exported_bytes};
+use trimtab_train::{Chunks, exported_bytes};
 use trimtab_weights::{ExportFile, config_json, safetensors_header, tokenizer_config_json};
 
 use super::Server;
@@ -121,15 +121,16 @@ pub(super) async fn contents(saved: &Arc<SavedStep>, file: ExportFile) -> Result
 }
 
 fn weights(saved: Arc<SavedStep>) -> Contents {
-    let chunks = Pieces::of(saved.job());
+    let chunks = Chunks::saved_under(saved.job(), saved.manifest().numerics);
+    let count = chunks.count();
     let read = move |number| {
-        let saved = saved.clone();
+        let (saved, chunks) = (saved.clone(), chunks.clone());
         async move {
-            exported_bytes(saved.job(), chunks, number, saved.chunk(number).await?)
+            exported_bytes(saved.job(), &chunks, number, saved.chunk(number).await?)
                 .map_err(ApiError::internal)
         }
     };
-    let weights = stream::iter(0..chunks.count()).map(read).buffered(CHUNKS_IN_FLIGHT);
+    let weights = stream::iter(0..count).map(read).buffered(CHUNKS_IN_FLIGHT);
     weights.inspect_err(|error| tracing::warn!(%error, "an export broke off")).boxed()
 }
 

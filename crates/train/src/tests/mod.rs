@@ -1,7 +1,10 @@
 //! Whole steps on meshes inside this process. A run on one host is the oracle for every other.
 
+mod accounting;
 mod causality;
-mod ledger;
+mod corruption;
+mod placement;
+mod range;
 mod same_result;
 
 use std::collections::BTreeMap;
@@ -9,25 +12,27 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-pub(super) use ledger::Tamper;
 use tempfile::TempDir;
-use trimtab_collectives::Lane;
+use trimtab_collectives::Communicator;
 use trimtab_data::{Dataset, write_synthetic};
 use trimtab_job::{Job, JobSpec};
 
 use super::*;
 
-/// Sizes that divide nothing evenly: 7 experts, 150 sequences in packs of 2, two waves of 38 and 37 packs, and a shared expert.
+/// Sizes that divide nothing evenly: 7 experts, 150 sequences in chunks of 2, two microbatches of 38 and 37 chunks, and a shared expert.
 const JOB: &str = r#"
 steps = 4
 tokens_per_step = 1800
 model = { layers = 2, hidden = 20, heads = 2, seq_len = 12, experts = 7, top_k = 2, expert_width = 24, shared_experts = 1 }
 optimizer = { warmup_steps = 2, lr = 1e-2 }
 balance = { capacity_factor = 1.0 }
-exchange = { waves = 2 }
+parallelism = { microbatch_tokens = 900 }
 data = { path = "set by the test" }
 eval = { every = 2, tokens = 600 }
 "#;
+
+/// Four partitions of three microbatches each.
+const PARTITIONS: [&str; 2] = ["parallelism.partition_tokens=450", "parallelism.microbatch_tokens=150"];
 
 struct Fixture {
     job: Arc<Job>,
@@ -39,7 +44,7 @@ struct Fixture {
 struct Saved {
     record: StepRecord,
     ledger: Bytes,
-    pieces: BTreeMap<u32, Bytes>,
+    chunks: BTreeMap<u32, Bytes>,
 }
 
 struct Cluster {
@@ -57,24 +62,34 @@ impl Fixture {
         Self { job: Arc::new(job), data: Arc::new(data), _folder: folder }
     }
 
+    /// With no `threads`, each host computes inside its own future.
     async fn start(&self, hosts: usize, threads: usize, from: Option<&Saved>) -> Cluster {
-        let start = |lane: Lane| {
-            // Any rank may read any piece.
-            let read_here = |saved: &Saved| {
-                let mine =
-                    saved.pieces.iter().filter(|&(&piece, _)| piece as usize / 2 % hosts == lane.rank());
-                (saved.record.step, mine.map(|(&piece, bytes)| (piece, bytes.clone())).collect())
-            };
-            let saved = from.map(read_here);
-            Trainer::start(self.job.clone(), self.data.clone(), lane, threads, saved)
+        self.start_on(HostShape::uniform(hosts, 3, threads.max(1) as u32), threads, from).await
+    }
+
+    async fn start_on(&self, hosts: Vec<HostShape>, threads: usize, from: Option<&Saved>) -> Cluster {
+        let (communicators, placement) =
+            (Communicator::in_process(hosts.len()).await, Arc::new(Placement::fresh(&self.job, hosts)));
+        let start = |communicator| {
+            let saved =
+                from.map(|saved| Checkpoint { step: saved.record.step, chunks: saved.chunks.clone() });
+            let compute = Compute { threads, ..Compute::default() };
+            Trainer::start(
+                self.job.clone(),
+                self.data.clone(),
+                communicator,
+                placement.clone(),
+                compute,
+                saved,
+            )
         };
-        let trainers = try_join_all(Lane::in_process(hosts).await.into_iter().map(start)).await.unwrap();
+        let trainers = try_join_all(communicators.into_iter().map(start)).await.unwrap();
         Cluster { job: self.job.clone(), trainers }
     }
 
-    /// The digest of every step of a run on `hosts` one-thread hosts.
+    /// The digest of every step of a run on `hosts` hosts.
     async fn digests(&self, hosts: usize) -> Vec<String> {
-        self.start(hosts, 1, None).await.finish().await
+        self.start(hosts, 0, None).await.finish().await
     }
 }
 
@@ -85,11 +100,29 @@ impl Cluster {
         let ids: Vec<String> = (0..outputs.len()).map(|rank| format!("h{rank}")).collect();
         let reports = outputs.iter().map(|output| output.report.clone()).collect();
         let (record, ledger) = close_books(&self.job, outputs[0].summary.clone(), &ids, reports)?;
-        let pieces: BTreeMap<u32, Bytes> = (outputs.iter())
+        let chunks: BTreeMap<u32, Bytes> = (outputs.iter())
             .flat_map(|output| output.chunks.iter().map(|(index, bytes, _)| (*index, bytes.clone())))
             .collect();
-        assert!(pieces.keys().copied().eq(0..Pieces::of(&self.job).count()));
-        Ok(Saved { record, ledger, pieces })
+        assert!(chunks.keys().copied().eq(0..Chunks::of(&self.job).count()));
+        Ok(Saved { record, ledger, chunks })
+    }
+
+    /// Every host's accounts of the next step's pass, which changes no state. `change` may alter a sequence's inputs.
+    async fn rehearse(
+        &mut self,
+        change: impl Fn(usize, &mut [u32]) + Sync,
+    ) -> Vec<crate::accounting::Accounts> {
+        let rehearse = async |trainer: &mut Trainer| {
+            let (peers, step) = (trainer.peers.next_pass(), trainer.last_step() + 1);
+            let read = |sequence, inputs: &mut [u32], targets: &mut [u32]| {
+                trainer
+                    .batches
+                    .read_example(step, sequence, inputs, targets)
+                    .inspect(|_| change(sequence, inputs))
+            };
+            trainer.pass(peers, step, trainer.layout, true, &read).await.unwrap().0
+        };
+        join_all(self.trainers.iter_mut().map(rehearse)).await
     }
 
     /// Takes the job's remaining steps, and returns their digests.
@@ -110,19 +143,32 @@ impl Saved {
         for layer in &mut record.layers {
             (layer.host_load, layer.spilled) = Default::default();
         }
-        let everything = postcard::to_stdvec(&(record, &self.ledger, &self.pieces)).unwrap();
+        let everything = postcard::to_stdvec(&(record, &self.ledger, &self.chunks)).unwrap();
         blake3::hash(&everything).to_hex()[..16].to_owned()
     }
 
     fn state_digest(&self) -> String {
-        blake3::hash(&self.pieces.values().flatten().copied().collect::<Vec<u8>>()).to_hex()[..16].to_owned()
+        blake3::hash(&self.chunks.values().flatten().copied().collect::<Vec<u8>>()).to_hex()[..16].to_owned()
     }
+}
+
+/// The batch's tokens in canonical order.
+fn canonical_order(job: &Job) -> Vec<usize> {
+    let layout = job.batch_layout();
+    let round = |token: usize| {
+        (0..layout.rounds).position(|round| {
+            layout.round_positions(token / layout.seq_len, round).contains(&(token % layout.seq_len))
+        })
+    };
+    let mut tokens: Vec<usize> = (0..layout.tokens()).collect();
+    tokens.sort_by_key(|&token| (layout.microbatch_of(token / layout.seq_len), round(token).unwrap()));
+    tokens
 }
 
 #[tokio::test]
 async fn loss_falls_and_the_record_adds_up() {
     let fixture = Fixture::new(&["steps=30", "eval.every=15", "balance.capacity_factor=1.25"]);
-    let mut cluster = fixture.start(3, 1, None).await;
+    let mut cluster = fixture.start(3, 0, None).await;
     let mut records = Vec::new();
     for _ in 0..30 {
         records.push(cluster.step().await.unwrap().record);
@@ -145,7 +191,7 @@ async fn every_rank_names_the_same_diverged_tensor_on_any_number_of_hosts() {
     let fixture = Fixture::new(&["optimizer.lr=1e12", "eval.every=100", "steps=20"]);
     let mut messages = Vec::new();
     for hosts in [1, 3, 9] {
-        let mut cluster = fixture.start(hosts, 1, None).await;
+        let mut cluster = fixture.start(hosts, 0, None).await;
         let until_error = async |trainer: &mut Trainer| loop {
             if let Err(error) = trainer.step().await {
                 assert!(matches!(error, TrainError::Diverged { step: 2..20, .. }), "{error}");
@@ -158,29 +204,29 @@ async fn every_rank_names_the_same_diverged_tensor_on_any_number_of_hosts() {
 }
 
 #[tokio::test]
-async fn saved_pieces_decode_to_named_tensors_unless_one_is_missing_or_short() {
+async fn saved_chunks_decode_to_named_tensors_unless_one_is_missing_or_short() {
     let fixture = Fixture::new(&[]);
-    let saved = fixture.start(2, 1, None).await.step().await.unwrap();
-    let pieces: Vec<(u32, Bytes)> = saved.pieces.into_iter().collect();
-    let tensors = named_tensors(&fixture.job, pieces.clone()).unwrap();
+    let saved = fixture.start(2, 0, None).await.step().await.unwrap();
+    let chunks = saved.chunks;
+    let tensors = named_tensors(&fixture.job, &chunks).unwrap();
     let trained = tensors.iter().filter(|tensor| !tensor.name.ends_with("bias"));
     assert_eq!(
         trained.map(|tensor| tensor.values.len() as u64).sum::<u64>(),
         footprint(&fixture.job, 2).parameters
     );
     assert!(tensors.iter().any(|tensor| tensor.name == "model.layers.1.mlp.experts.6.down_proj.weight"));
-    for victim in 0..pieces.len() {
-        let (mut without, mut short) = (pieces.clone(), pieces.clone());
-        without.remove(victim);
-        short[victim].1 = short[victim].1.slice(4..);
+    for victim in 0..chunks.len() as u32 {
+        let (mut without, mut short) = (chunks.clone(), chunks.clone());
+        without.remove(&victim);
+        short.insert(victim, chunks[&victim].slice(4..));
         for damaged in [without, short] {
-            assert!(matches!(named_tensors(&fixture.job, damaged), Err(TrainError::BadPiece(_))));
+            assert!(matches!(named_tensors(&fixture.job, &damaged), Err(TrainError::BadChunk(_))));
         }
     }
 }
 
 #[tokio::test]
 async fn a_step_can_move_to_another_thread() {
-    let mut trainer = Fixture::new(&[]).start(1, 1, None).await.trainers.remove(0);
+    let mut trainer = Fixture::new(&[]).start(1, 0, None).await.trainers.remove(0);
     assert_eq!(tokio::spawn(async move { trainer.step().await }).await.unwrap().unwrap().step, 1);
 }

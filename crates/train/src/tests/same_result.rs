@@ -6,20 +6,22 @@ use trimtab_numerics::Path;
 
 use super::*;
 
-/// The state after the last step of [`JOB`], in one wave and in two. If this must change, raise
+/// The state after the last step of [`JOB`], in one partition and in four. If this must change, raise
 /// [`NUMERICS_VERSION`] with it.
-const GOLDEN: (u32, [&str; 2]) = (3, ["19c8d039745449de", "f712730b057b83bf"]);
+const GOLDEN: (u32, [&str; 2]) = (4, ["f217f1ef164e78cd", "795938c57fc4f45b"]);
 
 #[tokio::test]
 async fn golden_digest() {
-    for (waves, digest) in ["exchange.waves=1", "exchange.waves=2"].into_iter().zip(GOLDEN.1) {
-        let fixture = Fixture::new(&[waves]);
-        let mut cluster = fixture.start(3, 1, None).await;
+    let mut digests = Vec::new();
+    for overrides in [&[][..], &PARTITIONS] {
+        let fixture = Fixture::new(overrides);
+        let mut cluster = fixture.start(3, 0, None).await;
         for _ in 1..fixture.job.spec.steps {
             cluster.step().await.unwrap();
         }
-        assert_eq!((NUMERICS_VERSION, &*cluster.step().await.unwrap().state_digest()), (GOLDEN.0, digest));
+        digests.push(cluster.step().await.unwrap().state_digest());
     }
+    assert_eq!((NUMERICS_VERSION, [&*digests[0], &*digests[1]]), GOLDEN);
 }
 
 /// A process chooses its path once, so each gets a process of its own.
@@ -38,11 +40,11 @@ fn on_every_vector_path_of_this_processor() {
 async fn on_any_number_of_hosts() {
     let jobs: [&[&str]; 6] = [
         &[],
-        &["exchange.waves=1", "numerics.factors='bf16'"],
-        &["exchange.waves=4", "balance.slices=7", "exchange.precision='int8'"],
+        &["parallelism.microbatch_tokens=1800", "numerics.factors='bf16'"],
+        &["parallelism.microbatch_tokens=450", "balance.slices=7", "exchange.precision='bf16'"],
         &["exchange.precision='f32'", "model.top_k=1", "balance.capacity_factor=inf"],
         &["model.experts=37", "model.top_k=8", "model.shared_experts=0", "steps=2"],
-        // Fewer packs than hosts.
+        // Fewer token chunks than hosts.
         &["tokens_per_step=60"],
     ];
     for overrides in jobs {
@@ -70,7 +72,7 @@ async fn with_every_controller_and_lag_across_restarts_on_other_hosts() {
         let oracle = fixture.digests(1).await;
         let mut saved = None;
         for (hosts, expected) in [4, 13, 1, 5].into_iter().zip(&oracle) {
-            let step = fixture.start(hosts, 1, saved.as_ref()).await.step().await.unwrap();
+            let step = fixture.start(hosts, 0, saved.as_ref()).await.step().await.unwrap();
             assert_eq!(&step.digest(), expected, "{overrides:?} on {hosts} hosts");
             saved = Some(step);
         }
@@ -81,42 +83,81 @@ async fn with_every_controller_and_lag_across_restarts_on_other_hosts() {
 }
 
 #[tokio::test]
-async fn in_any_districts_across_restarts_on_other_hosts() {
-    let jobs: [&[&str]; 4] = [
-        &["exchange.zones=4", "balance.capacity_factor=1.25"],
-        &["exchange.zones=8", "model.experts=37", "balance.count_lag=1", "balance.group_tokens=400"],
-        // Later zones lose so much to capacity that districts must often share their work.
-        &["exchange.zones=4", "balance.controller='none'", "balance.capacity_factor=0.6"],
-        &["exchange.zones=64", "exchange.waves=3", "model.experts=3", "eval.every=1"],
+async fn in_any_groups_across_restarts_on_other_hosts() {
+    let jobs: [&[&str]; 5] = [
+        &["balance.capacity_factor=1.25"],
+        &["balance.capacity_scope='batch'"],
+        &["model.experts=37", "balance.count_lag=1", "balance.group_tokens=100"],
+        &["balance.controller='none'", "balance.capacity_factor=0.6"],
+        &[
+            "parallelism.partition_tokens=1800",
+            "parallelism.microbatch_tokens=75",
+            "model.experts=3",
+            "eval.every=1",
+        ],
     ];
-    for overrides in jobs {
-        let oracle = Fixture::new(overrides).digests(1).await;
-        for district_hosts in ["exchange.district_hosts=1", "exchange.district_hosts=6"] {
-            let (fixture, mut saved) = (Fixture::new(&[overrides, &[district_hosts]].concat()), None);
+    let choices: [&[&str]; 3] = [
+        &[],
+        &["parallelism.expert_parallel_size=2", "parallelism.microbatches_in_flight=1"],
+        &["parallelism.expert_parallel_size=6", "parallelism.recompute=true"],
+    ];
+    for overrides in jobs.map(|overrides| [&PARTITIONS, overrides].concat()) {
+        let oracle = Fixture::new(&overrides).digests(1).await;
+        for choice in choices {
+            let (fixture, mut saved) = (Fixture::new(&[&overrides, choice].concat()), None);
             for (hosts, expected) in [8, 25, 13, 24].into_iter().zip(&oracle) {
-                let step = fixture.start(hosts, 1, saved.as_ref()).await.step().await.unwrap();
-                assert_eq!(&step.digest(), expected, "{overrides:?}, {district_hosts}, on {hosts} hosts");
-                assert!(
-                    step.record.busiest_host() <= 1.25,
-                    "{overrides:?}, {district_hosts}, on {hosts} hosts"
-                );
+                let step = fixture.start(hosts, 0, saved.as_ref()).await.step().await.unwrap();
+                assert_eq!(&step.digest(), expected, "{overrides:?}, {choice:?}, on {hosts} hosts");
+                // A group whose microbatches lose nothing to capacity is that much above the mean for this one step.
+                for LayerRecord { host_load, .. } in step.record.layers.iter().filter(|_| choice.is_empty()) {
+                    let busiest = *host_load.values().max().unwrap() as usize;
+                    assert!(busiest * hosts <= 3600 * 6 / 5, "{host_load:?} with {overrides:?}");
+                }
                 saved = Some(step);
             }
         }
     }
 }
 
+/// With one partition, the last microbatches are the ones that find the experts full.
 #[tokio::test]
-async fn districts_keep_their_rows() {
-    for (district_hosts, rows_travel) in
-        [("exchange.district_hosts=1", false), ("exchange.district_hosts=4", true)]
-    {
-        let keys = ["exchange.zones=4", "balance.capacity_factor=inf", "eval.every=100", district_hosts];
-        let mut cluster = Fixture::new(&keys).start(4, 1, None).await;
+async fn groups_take_turns_at_the_microbatches_that_drop_most() {
+    let keys = [
+        "parallelism.microbatch_tokens=450",
+        "parallelism.expert_parallel_size=1",
+        "balance.capacity_factor=0.5",
+    ];
+    let (mut cluster, mut loads) = (Fixture::new(&keys).start(4, 0, None).await, [0; 4]);
+    for _ in 0..4 {
+        let record = cluster.step().await.unwrap().record;
+        assert!(record.busiest_host() > 1.5);
+        loads.iter_mut().zip(record.layers[0].host_load.values()).for_each(|(sum, load)| *sum += load);
+    }
+    assert!(loads.iter().all(|&load| 4 * load * 10 < 11 * loads.iter().sum::<u64>()), "{loads:?}");
+}
+
+#[tokio::test]
+async fn with_too_little_memory_to_keep_anything() {
+    let fixture = Fixture::new(&PARTITIONS);
+    let hosts = HostShape::uniform(5, 1, 2).into_iter().map(|host| HostShape { memory_bytes: 0, ..host });
+    let cluster = fixture.start_on(hosts.collect(), 2, None).await;
+    let plan = cluster.trainers[0].context.placement.parallelism.memory;
+    assert_eq!(plan, MemoryPlan { microbatches_in_flight: 1, recompute: true, keep_experts_loaded: false });
+    assert_eq!(cluster.finish().await, fixture.digests(1).await);
+}
+
+#[tokio::test]
+async fn tokens_stay_in_their_group() {
+    for (size, hosts_reached) in [(1, 1), (2, 2), (4, 4)] {
+        let size = format!("parallelism.expert_parallel_size={size}");
+        let mut cluster = Fixture::new(&[PARTITIONS[0], PARTITIONS[1], &size]).start(4, 0, None).await;
+        let reached = Arc::new(parking_lot::Mutex::new(std::collections::BTreeSet::new()));
+        let noted = reached.clone();
+        cluster.trainers[1].peers.tamper = Some(Arc::new(move |to, kind, _, _| {
+            noted.lock().extend((kind == exec::Kind::Dispatch).then_some(to));
+        }));
         cluster.step().await.unwrap();
-        // The second wave's lane carries its rows, and a little for its counts.
-        let (sent_bytes, row_bytes) = (cluster.trainers[1].tracks[1].peers.bytes_sent(), 8 * 450 * 44);
-        assert_eq!(sent_bytes > row_bytes / 2, rows_travel, "{sent_bytes} bytes with {district_hosts}");
+        assert_eq!(reached.lock().len(), hosts_reached);
     }
 }
 
@@ -124,7 +165,7 @@ async fn districts_keep_their_rows() {
 async fn without_spill_and_with_threads() {
     let (spilling, staying) = (Fixture::new(&[]), Fixture::new(&["balance.spill=false"]));
     for (fixture, spills) in [(&spilling, true), (&staying, false)] {
-        let record = fixture.start(5, 1, None).await.step().await.unwrap().record;
+        let record = fixture.start(5, 0, None).await.step().await.unwrap().record;
         assert_eq!(record.layers[0].spilled > 0, spills);
     }
     let oracle = spilling.digests(1).await;
@@ -138,12 +179,13 @@ async fn without_spill_and_with_threads() {
 async fn when_a_slow_host_is_given_less() {
     let fixture = Fixture::new(&["balance.count_lag=1", "balance.group_tokens=400"]);
     let oracle = fixture.digests(1).await;
-    let mut cluster = fixture.start(8, 1, None).await;
+    let mut cluster = fixture.start(8, 0, None).await;
     for trainer in &mut cluster.trainers {
-        (0..20).for_each(|_| trainer.pace.observe(&[10, 10, 5, 10, 10, 10, 10, 10]));
+        (0..20).for_each(|_| trainer.speeds.observe(&[10, 10, 5, 10, 10, 10, 10, 10], 0.5));
     }
+    let chunks: Vec<usize> = cluster.rehearse(|_, _| ()).await.iter().map(|it| it.routes.len()).collect();
     let first = cluster.step().await.unwrap();
-    assert!(3 * cluster.trainers[2].packs().count() < 2 * cluster.trainers[0].packs().count());
+    assert!(3 * chunks[2] < 2 * chunks[0], "{chunks:?}");
     let loads = &first.record.layers[0].host_load;
     assert!(3 * loads["h2"] < 2 * loads["h0"] && first.record.busiest_host() <= 1.25, "{loads:?}");
     assert_eq!([vec![first.digest()], cluster.finish().await].concat(), oracle);
@@ -152,10 +194,10 @@ async fn when_a_slow_host_is_given_less() {
 #[tokio::test]
 async fn whether_or_not_it_evaluates() {
     let mut states = Vec::new();
-    // The second sample takes two rounds.
+    // The second sample is larger than a batch.
     for eval in [["eval.every=100", "eval.tokens=600"], ["eval.every=1", "eval.tokens=100000"]] {
         let fixture = Fixture::new(&eval);
-        let mut cluster = fixture.start(2, 1, None).await;
+        let mut cluster = fixture.start(2, 0, None).await;
         cluster.step().await.unwrap();
         states.push(cluster.step().await.unwrap().state_digest());
     }

@@ -1,0 +1,171 @@
+//! The [`Engine`] of the native model.
+
+use std::sync::Arc;
+
+use trimtab_engine::{
+    ChunkId, Engine, EngineError, ModelDescription, Pass, PassOptions, UnitGradient, Weights,
+};
+use trimtab_numerics::{Path, Precision, Random};
+
+use crate::layers::{ExpertPlace, with_scratch};
+use crate::model::Model;
+use crate::optimizer::AdamW;
+use crate::weights::{ExpertWeights, HeadWeights, LayerWeights, downcast};
+use crate::{ModelConfig, NativePass, OptimizerConfig};
+
+/// What the engine needs to know of a job. The configurations must be valid.
+#[derive(Clone, Copy, Debug)]
+pub struct NativeJob<'a> {
+    /// The model's sizes.
+    pub model: &'a ModelConfig,
+    /// The data set's vocabulary.
+    pub vocab: usize,
+    /// What the inputs of matrix products are rounded to.
+    pub precision: Precision,
+    /// AdamW's settings.
+    pub optimizer: &'a OptimizerConfig,
+    /// The length of the learning rate's schedule.
+    pub steps: u64,
+    /// Keys the initial weights.
+    pub seed: u64,
+}
+
+/// One job's native model and optimizer.
+pub struct NativeEngine {
+    model: Arc<Model>,
+    description: ModelDescription,
+    optimizer: OptimizerConfig,
+    steps: u64,
+    seed: u64,
+}
+
+impl NativeEngine {
+    /// An engine that computes with the fastest instructions of this processor.
+    pub fn new(job: NativeJob) -> Self {
+        Self::on_path(job, Path::chosen())
+    }
+
+    pub(crate) fn on_path(job: NativeJob, path: Path) -> Self {
+        Self {
+            model: Arc::new(Model::new(job.model, job.vocab, job.precision, path)),
+            description: job.description(),
+            optimizer: job.optimizer.clone(),
+            steps: job.steps,
+            seed: job.seed,
+        }
+    }
+
+    /// [`Engine::begin_pass`], for tests and tools that also want [`NativePass::logits`].
+    pub fn begin_native_pass(
+        &self,
+        inputs_t: Vec<u32>,
+        targets_t: Vec<u32>,
+        options: PassOptions,
+    ) -> NativePass {
+        NativePass::new(self.model.clone(), inputs_t, targets_t, options)
+    }
+
+    fn adamw(&self, step: u64) -> AdamW {
+        AdamW::new(self.model.path(), &self.optimizer, step, self.steps)
+    }
+}
+
+impl Engine for NativeEngine {
+    fn description(&self) -> &ModelDescription {
+        &self.description
+    }
+
+    fn tensor_name(&self, chunk: ChunkId, offset: usize) -> String {
+        let part = self.model.layout.parts_of(chunk).find(|part| part.in_chunk.contains(&offset));
+        part.map_or_else(|| format!("parameter {offset} of {chunk:?}"), |part| part.name)
+    }
+
+    /// Draws are keyed by the tensor's name, so changing one size leaves the other tensors as they were.
+    fn initial_weights(&self, chunk: ChunkId, weights: &mut [f32]) -> Result<(), EngineError> {
+        assert_eq!(weights.len(), self.description.size_of(chunk).parameters);
+        for part in self.model.layout.parts_of(chunk) {
+            let (random, is_norm) = (Random::new(self.seed, &part.name), part.shape.len() == 1);
+            let (config, is_router) = (&self.model.config, part.name.ends_with(".mlp.gate.weight"));
+            let std = if is_router { config.router_init_std() } else { config.init_std };
+            for (index, weight) in (part.first as u64..).zip(&mut weights[part.in_chunk]) {
+                *weight = if is_norm { 1.0 } else { (random.normal(index) * std) as f32 };
+            }
+        }
+        Ok(())
+    }
+
+    fn load_stage(&self, stage: usize, parameters: Vec<f32>) -> Result<Arc<dyn Weights>, EngineError> {
+        assert_eq!(parameters.len(), self.model.layout.stages[stage].parameters());
+        Ok(if stage < self.model.config.layers {
+            Arc::new(LayerWeights::load(&self.model, stage, parameters))
+        } else {
+            Arc::new(HeadWeights::load(&self.model, &parameters))
+        })
+    }
+
+    fn load_expert(&self, _layer: usize, parameters: &[f32]) -> Result<Arc<dyn Weights>, EngineError> {
+        assert_eq!(parameters.len(), self.model.layout.expert.parameters());
+        let ModelConfig { hidden, expert_width, .. } = self.model.config;
+        Ok(Arc::new(ExpertWeights::load(self.model.products, parameters, hidden, expert_width)))
+    }
+
+    fn begin_pass(&self, inputs_t: Vec<u32>, targets_t: Vec<u32>, options: PassOptions) -> Box<dyn Pass> {
+        Box::new(self.begin_native_pass(inputs_t, targets_t, options))
+    }
+
+    fn expert_forward(
+        &self,
+        weights: &dyn Weights,
+        _unit: u64,
+        inputs_rd: &[f32],
+        outputs_rd: &mut [f32],
+    ) -> Result<(), EngineError> {
+        let weights = downcast(weights);
+        with_scratch(|scratch| {
+            self.model.expert_forward(weights, inputs_rd, outputs_rd, &mut scratch.expert)
+        });
+        Ok(())
+    }
+
+    fn expert_backward(
+        &self,
+        weights: &dyn Weights,
+        _unit: u64,
+        inputs_rd: &[f32],
+        d_rows_rd: &mut [f32],
+        gates_r: &mut [f32],
+        gradient: &mut UnitGradient,
+    ) -> Result<(), EngineError> {
+        let (weights, place) = (downcast(weights), ExpertPlace { gradient, vector: 0, offset: 0 });
+        with_scratch(|scratch| {
+            self.model.expert_backward(weights, inputs_rd, d_rows_rd, gates_r, place, &mut scratch.expert);
+        });
+        Ok(())
+    }
+
+    fn learning_rate(&self, step: u64) -> f64 {
+        self.optimizer.learning_rate(step, self.steps)
+    }
+
+    fn clip_factor(&self, gradient_norm: f64) -> f64 {
+        (self.optimizer.clip_norm / (gradient_norm + 1e-6)).min(1.0)
+    }
+
+    fn update(
+        &self,
+        chunk: ChunkId,
+        step: u64,
+        gradient: &[f32],
+        state: &mut [f32],
+    ) -> Result<(), EngineError> {
+        let diverged =
+            |offset| EngineError(format!("{} is no longer finite", self.tensor_name(chunk, offset)));
+        self.adamw(step).update(gradient, state).map_err(diverged)
+    }
+
+    fn gradient_rms(&self, chunk: ChunkId, step: u64, state: &[f32]) -> Vec<f32> {
+        assert_eq!(state.len(), self.description.size_of(chunk).state_values);
+        // Before the first step the moments are zeros, and have no bias correction.
+        self.adamw(step.max(1)).gradient_rms(state)
+    }
+}

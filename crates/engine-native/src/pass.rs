@@ -1,0 +1,152 @@
+//! One token chunk on its way through the dense stages and back.
+//!
+//! Invariants:
+//! - `hidden_td` holds the hidden states until the loss, and their gradient from then on.
+//! - Recomputing calls the same code as the forward pass did, so it changes no bit.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use trimtab_engine::{EngineError, MoeGradient, Pass, PassOptions, UnitGradient, Weights};
+use trimtab_numerics::{add_scaled, dispatch};
+
+use crate::layers::{Choices, SavedLayer, with_scratch};
+use crate::model::Model;
+use crate::weights::{HeadWeights, stage};
+
+/// The [`Pass`] of the native model.
+pub struct NativePass {
+    model: Arc<Model>,
+    options: PassOptions,
+    inputs_t: Vec<u32>,
+    targets_t: Vec<u32>,
+    hidden_td: Vec<f32>,
+    /// The input of the current layer's router and experts.
+    normed_td: Vec<f32>,
+    /// One for each layer that has run forward and not yet backward.
+    layers: Vec<(SavedLayer, Choices)>,
+}
+
+impl NativePass {
+    pub(crate) fn new(
+        model: Arc<Model>,
+        inputs_t: Vec<u32>,
+        targets_t: Vec<u32>,
+        options: PassOptions,
+    ) -> Self {
+        assert!(inputs_t.len() == targets_t.len() && inputs_t.len().is_multiple_of(model.config.seq_len));
+        let (hidden_td, normed_td, layers) = Default::default();
+        Self { model, options, inputs_t, targets_t, hidden_td, normed_td, layers }
+    }
+
+    /// `[t, vocab]`, for tests and tools. It may be called wherever [`Pass::losses`] may.
+    pub fn logits(&self, stages: &[Arc<dyn Weights>]) -> Vec<f32> {
+        with_scratch(|scratch| self.model.logits(self.head(stages), &self.hidden_td, &mut scratch.head))
+    }
+
+    fn head<'a>(&self, stages: &'a [Arc<dyn Weights>]) -> &'a HeadWeights {
+        stage(stages, self.model.config.layers)
+    }
+}
+
+impl Pass for NativePass {
+    fn forward(&mut self, stages: &[Arc<dyn Weights>], layer: usize) -> Result<(), EngineError> {
+        assert_eq!(layer, self.layers.len());
+        let (model, weights) = (&*self.model, stage(stages, layer));
+        if layer == 0 {
+            self.hidden_td = model.embed(weights, &self.inputs_t);
+            self.normed_td = vec![0.0; self.hidden_td.len()];
+        }
+        let saved = with_scratch(|scratch| {
+            model.layer_forward(weights, &mut self.hidden_td, &mut self.normed_td, self.options, scratch)
+        });
+        self.layers.push((saved, Choices::new(self.inputs_t.len() * model.config.top_k)));
+        Ok(())
+    }
+
+    fn route(
+        &mut self,
+        stages: &[Arc<dyn Weights>],
+        tokens: Range<usize>,
+        choose: &mut dyn FnMut(&[f32], &mut [u32]),
+    ) -> Result<(), EngineError> {
+        let layer = self.layers.len() - 1;
+        let (weights, (_, choices)) = (stage(stages, layer), &mut self.layers[layer]);
+        with_scratch(|scratch| {
+            self.model.route(weights, &self.normed_td, tokens, choose, choices, &mut scratch.router);
+        });
+        Ok(())
+    }
+
+    fn expert_inputs(&self) -> &[f32] {
+        &self.normed_td
+    }
+
+    fn gates(&mut self) -> Result<Vec<f32>, EngineError> {
+        let (_, choices) = &self.layers[self.layers.len() - 1];
+        Ok(self.model.gates(&choices.scores_tk))
+    }
+
+    fn add_moe_output(&mut self, output_td: &[f32]) -> Result<(), EngineError> {
+        assert_eq!(output_td.len(), self.hidden_td.len());
+        dispatch!(self.model.path(), add_scaled(&mut self.hidden_td, 1.0, output_td));
+        Ok(())
+    }
+
+    fn losses(&mut self, stages: &[Arc<dyn Weights>]) -> Result<Vec<f64>, EngineError> {
+        let losses_t = with_scratch(|scratch| {
+            self.model.head_losses(self.head(stages), &self.hidden_td, &self.targets_t, &mut scratch.head)
+        });
+        Ok(losses_t.chunks(self.model.config.seq_len).map(sum_of).collect())
+    }
+
+    fn loss_and_backward(
+        &mut self,
+        stages: &[Arc<dyn Weights>],
+        gradient: &mut UnitGradient,
+    ) -> Result<f64, EngineError> {
+        assert!(self.options.training && self.layers.len() == self.model.config.layers);
+        self.normed_td = Vec::new();
+        let (weights, hidden_td) = (self.head(stages), &mut self.hidden_td);
+        let losses_t = with_scratch(|scratch| {
+            self.model.head_backward(weights, hidden_td, &self.targets_t, gradient, &mut scratch.head)
+        });
+        Ok(losses_t.chunks(self.model.config.seq_len).map(sum_of).sum())
+    }
+
+    fn d_moe_output(&self) -> &[f32] {
+        &self.hidden_td
+    }
+
+    fn backward(
+        &mut self,
+        stages: &[Arc<dyn Weights>],
+        layer: usize,
+        moe: MoeGradient,
+        gradient: &mut UnitGradient,
+    ) -> Result<(), EngineError> {
+        assert_eq!(layer + 1, self.layers.len());
+        let (model, weights, (saved, choices)) =
+            (&*self.model, stage(stages, layer), self.layers.remove(layer));
+        with_scratch(|scratch| {
+            model.layer_backward(
+                weights,
+                layer,
+                saved,
+                &choices,
+                moe,
+                &mut self.hidden_td,
+                gradient,
+                scratch,
+            );
+        });
+        if layer == 0 {
+            model.embed_backward(&self.inputs_t, &std::mem::take(&mut self.hidden_td), gradient);
+        }
+        Ok(())
+    }
+}
+
+fn sum_of(losses: &[f32]) -> f64 {
+    losses.iter().copied().map(f64::from).sum()
+}

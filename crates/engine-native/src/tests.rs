@@ -1,0 +1,395 @@
+//! Whole steps through the [`Engine`] trait. Gradients are right, and no bit depends on the path, on recomputing, on
+//! what the scratch held before, or on a row's neighbours.
+
+use std::sync::Arc;
+
+use trimtab_engine::*;
+use trimtab_numerics::{Path, Random};
+
+use crate::Precision::{Bf16, F32, Int16};
+use crate::*;
+
+const VOCAB: usize = 203;
+/// What an integer of 1 means in the tests' gradient sums.
+const EXPONENT: i16 = -20;
+
+fn odd_sizes() -> ModelConfig {
+    ModelConfig {
+        gate: crate::Gate::Sigmoid,
+        layers: 2,
+        hidden: 69,
+        heads: 3,
+        seq_len: 45,
+        experts: 19,
+        top_k: 3,
+        expert_width: 83,
+        shared_experts: 1,
+        init_std: 0.1,
+    }
+}
+
+fn draws(purpose: &str, count: usize, bound: usize) -> Vec<u32> {
+    (0..count as u64).map(|index| Random::new(1, purpose).below(index, bound as u64) as u32).collect()
+}
+
+fn bits(values: &[f32]) -> Vec<u32> {
+    values.iter().map(|value| value.to_bits()).collect()
+}
+
+fn new_sums(chunks: &[ChunkSize]) -> GradientSums {
+    let exponents: Vec<_> =
+        chunks.iter().map(|it| vec![EXPONENT; it.parameters.div_ceil(SCALE_BLOCK)]).collect();
+    GradientSums::new(
+        chunks.iter().zip(&exponents).map(|(chunk, exponents)| (chunk.parameters, &exponents[..])),
+    )
+}
+
+/// A model with one token chunk. One expert stands in for all, and tokens choose experts by their position.
+struct Rig {
+    engine: NativeEngine,
+    /// The stages' parameters, and then the expert's.
+    vectors: Vec<Vec<f32>>,
+    inputs_t: Vec<u32>,
+    targets_t: Vec<u32>,
+    aux: bool,
+    recompute: bool,
+    routed_together: usize,
+}
+
+/// All that a step produced.
+#[derive(PartialEq)]
+struct Outcome {
+    loss: f64,
+    aux_loss: f64,
+    logits: Vec<u32>,
+    /// For each of the rig's vectors.
+    gradients: Vec<Vec<ChunkGradient>>,
+}
+
+impl Outcome {
+    fn gradient(&self, vector: usize) -> Vec<f32> {
+        let sums = self.gradients[vector].iter().flat_map(|chunk| &chunk.sums);
+        sums.map(|&sum| sum as f32 * trimtab_numerics::power_of_two(EXPONENT)).collect()
+    }
+}
+
+impl Rig {
+    fn new(config: &ModelConfig, precision: Precision) -> Self {
+        Self::with(config, VOCAB, 3, precision, Path::chosen())
+    }
+
+    fn with(model: &ModelConfig, vocab: usize, sequences: usize, precision: Precision, path: Path) -> Self {
+        let job = NativeJob { model, vocab, precision, optimizer: &Default::default(), steps: 10, seed: 1 };
+        let engine = NativeEngine::on_path(job, path);
+        let initial = |chunk| {
+            let mut weights = vec![0.0; engine.description().size_of(chunk).parameters];
+            engine.initial_weights(chunk, &mut weights).unwrap();
+            weights
+        };
+        let stage = |(stage, it): (usize, &Stage)| {
+            (0..it.chunks.len()).flat_map(|index| initial(ChunkId::Dense { stage, index })).collect()
+        };
+        let mut vectors: Vec<Vec<f32>> = engine.description().stages.iter().enumerate().map(stage).collect();
+        vectors.push(initial(ChunkId::Expert { layer: 0, expert: 0 }));
+        let [inputs_t, targets_t] =
+            ["inputs", "targets"].map(|it| draws(it, sequences * model.seq_len, vocab));
+        Self {
+            engine,
+            vectors,
+            inputs_t,
+            targets_t,
+            aux: false,
+            recompute: false,
+            routed_together: usize::MAX,
+        }
+    }
+
+    fn expert(&self) -> Arc<dyn Weights> {
+        self.engine.load_expert(0, &self.vectors[self.vectors.len() - 1]).unwrap()
+    }
+
+    fn step(&self) -> Outcome {
+        let (engine, description, tokens) = (&self.engine, self.engine.description(), self.inputs_t.len());
+        let (layers, &ModelDescription { hidden, experts, top_k, .. }) =
+            (description.moe_layers(), description);
+        let load = |stage: usize| engine.load_stage(stage, self.vectors[stage].clone()).unwrap();
+        let (stages, expert): (Vec<_>, _) = ((0..=layers).map(load).collect(), self.expert());
+        let chunks = description.stages.iter().map(|stage| &stage.chunks[..]);
+        let chunks: Vec<_> = chunks.chain([std::slice::from_ref(&description.expert)]).collect();
+        let sums: Vec<_> = chunks.iter().map(|chunks| new_sums(chunks)).collect();
+        let sums: Vec<_> = sums.iter().collect();
+        let aux_e: Vec<f32> = draws("aux", experts, 100).iter().map(|&draw| draw as f32 / 50.0).collect();
+
+        let options = PassOptions { unit: 0, training: true, recompute: self.recompute };
+        let mut pass = engine.begin_native_pass(self.inputs_t.clone(), self.targets_t.clone(), options);
+        let (mut sent, mut aux_loss) = (Vec::new(), 0.0);
+        for layer in 0..layers {
+            pass.forward(&stages[..=layer], layer).unwrap();
+            for run in trimtab_numerics::tiles(tokens, self.routed_together) {
+                let mut choose = |scores_te: &[f32], experts_tk: &mut [u32]| {
+                    for (at, expert) in (run.start * top_k..).zip(experts_tk) {
+                        *expert = ((at + at / top_k + layer) % experts) as u32;
+                    }
+                    for scores in scores_te.chunks(experts) {
+                        let weighted: f32 = scores.iter().zip(&aux_e).map(|(score, c)| score * c).sum();
+                        aux_loss += f64::from(weighted / scores.iter().sum::<f32>());
+                    }
+                };
+                pass.route(&stages[..=layer], run.clone(), &mut choose).unwrap();
+            }
+            // A token's first choice is kept, and the others are dropped.
+            let gates_t: Vec<f32> = pass.gates().unwrap().into_iter().step_by(top_k).collect();
+            let (inputs_td, mut outputs_td) = (pass.expert_inputs().to_vec(), vec![0.0; tokens * hidden]);
+            engine.expert_forward(&*expert, 0, &inputs_td, &mut outputs_td).unwrap();
+            outputs_td.iter_mut().enumerate().for_each(|(at, output)| *output *= gates_t[at / hidden]);
+            pass.add_moe_output(&outputs_td).unwrap();
+            sent.push((inputs_td, gates_t));
+        }
+        let (logits, losses) = (bits(&pass.logits(&stages)), pass.losses(&stages).unwrap());
+        let unit = |vectors| UnitGradient::new(&sums[vectors], 1 << 63);
+        let loss = pass.loss_and_backward(&stages, &mut unit(0..layers + 1)).unwrap();
+        assert!(loss.is_nan() || loss == losses.iter().sum::<f64>());
+        for (layer, (inputs_td, mut gates_t)) in sent.into_iter().enumerate().rev() {
+            let (mut d_td, gradient) = (pass.d_moe_output().to_vec(), &mut unit(layers + 1..layers + 2));
+            engine.expert_backward(&*expert, 0, &inputs_td, &mut d_td, &mut gates_t, gradient).unwrap();
+            let d_gate = |at: usize| if at.is_multiple_of(top_k) { gates_t[at / top_k] } else { 0.0 };
+            let d_gates_tk = &(0..tokens * top_k).map(d_gate).collect::<Vec<_>>();
+            let moe = MoeGradient { d_inputs_td: &d_td, d_gates_tk, aux_e: self.aux.then_some(&aux_e) };
+            pass.backward(&stages[..=layer], layer, moe, &mut unit(0..layer + 1)).unwrap();
+        }
+        let take = |(sums, chunks): (&&GradientSums, &[ChunkSize])| {
+            let take = |(index, size): (usize, &ChunkSize)| {
+                let mut chunk = sums.take(index);
+                chunk.sums.resize(size.parameters, 0);
+                chunk
+            };
+            chunks.iter().enumerate().map(take).collect()
+        };
+        let aux_loss = if self.aux { aux_loss } else { 0.0 };
+        Outcome { loss, aux_loss, logits, gradients: sums.iter().zip(chunks).map(take).collect() }
+    }
+
+    /// The expert's state after two updates, and what the optimizer then says of its gradients.
+    fn updated(&self, outcome: &Outcome) -> Vec<u32> {
+        let (chunk, vector) = (ChunkId::Expert { layer: 0, expert: 0 }, self.vectors.len() - 1);
+        let mut state = self.vectors[vector].clone();
+        state.resize(self.engine.description().expert.state_values, 0.0);
+        (1..=2)
+            .for_each(|step| self.engine.update(chunk, step, &outcome.gradient(vector), &mut state).unwrap());
+        bits(&[self.engine.gradient_rms(chunk, 2, &state), state].concat())
+    }
+}
+
+fn softmax_sizes() -> ModelConfig {
+    ModelConfig { gate: crate::Gate::Softmax, hidden: 66, ..odd_sizes() }
+}
+
+/// Long enough for several tiles of queries, keys and words.
+fn long_sizes() -> ModelConfig {
+    ModelConfig {
+        layers: 1,
+        hidden: 136,
+        heads: 2,
+        seq_len: 300,
+        experts: 70,
+        expert_width: 150,
+        ..odd_sizes()
+    }
+}
+
+#[test]
+fn every_path_gives_the_same_bits_whatever_the_scratch_held() {
+    let short = ModelConfig { seq_len: 1, top_k: 1, ..odd_sizes() };
+    let soil = [F32, Int16].map(|precision| {
+        let mut rig = Rig { aux: true, ..Rig::with(&long_sizes(), 2100, 2, precision, Path::chosen()) };
+        rig.vectors.iter_mut().for_each(|vector| vector.fill(f32::NAN));
+        rig
+    });
+    for (config, vocab) in [
+        (odd_sizes(), VOCAB),
+        (ModelConfig::default(), 256),
+        (short, VOCAB),
+        (softmax_sizes(), VOCAB),
+        (ModelConfig { top_k: 1, ..softmax_sizes() }, VOCAB),
+        (long_sizes(), 2001),
+    ] {
+        for (precision, aux) in [(Int16, false), (Bf16, true), (F32, false), (Int16, true)] {
+            let run = |path| {
+                let rig = Rig { aux, ..Rig::with(&config, vocab, 2, precision, path) };
+                let outcome = rig.step();
+                (rig.updated(&outcome), outcome)
+            };
+            let expected = std::thread::scope(|scope| scope.spawn(|| run(Path::chosen())).join().unwrap());
+            for path in Path::available() {
+                assert!(soil.iter().all(|rig| rig.step().loss.is_nan()));
+                assert!(run(path) == expected, "{path}, {precision:?}, {config:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn neither_recomputing_nor_the_runs_of_routing_change_a_bit() {
+    for precision in [Int16, Bf16, F32] {
+        let rig = || Rig::new(&odd_sizes(), precision);
+        assert!(rig().step() == Rig { recompute: true, ..rig() }.step());
+        assert!(rig().step() == Rig { routed_together: 7, ..rig() }.step());
+    }
+}
+
+/// Each tensor is moved along its own gradient, where the slope of the loss must be that gradient's norm.
+#[test]
+fn every_tensors_gradient_is_the_slope_of_the_loss() {
+    let one_choice = ModelConfig { top_k: 1, shared_experts: 0, ..odd_sizes() };
+    for (config, vocab, aux) in [
+        (odd_sizes(), VOCAB, true),
+        (one_choice, VOCAB, false),
+        (softmax_sizes(), VOCAB, true),
+        (ModelConfig { top_k: 1, ..softmax_sizes() }, VOCAB, false),
+        (long_sizes(), 2001, false),
+    ] {
+        let mut rig = Rig { aux, ..Rig::with(&config, vocab, 2, F32, Path::chosen()) };
+        rig.targets_t.iter_mut().step_by(5).for_each(|target| *target = IGNORED_TARGET);
+        let (outcome, layout) = (rig.step(), ModelLayout::new(&config, vocab));
+        for (vector, layout) in layout.stages.iter().chain([&layout.expert]).enumerate() {
+            let (original, gradient) = (rig.vectors[vector].clone(), outcome.gradient(vector));
+            for Tensor { name, range, .. } in layout.tensors().iter().filter(|it| !it.range.is_empty()) {
+                let norm = gradient[range.clone()].iter().map(|value| value * value).sum::<f32>().sqrt();
+                let [before, after] = [-0.01, 0.01].map(|distance| {
+                    range.clone().for_each(|at| rig.vectors[vector][at] += distance * gradient[at] / norm);
+                    let moved = rig.step();
+                    rig.vectors[vector].clone_from(&original);
+                    moved.loss + moved.aux_loss
+                });
+                let slope = (after - before) / 0.02;
+                assert!((slope / f64::from(norm) - 1.0).abs() < 0.005, "{name}: {slope} against {norm}");
+            }
+        }
+    }
+}
+
+#[test]
+fn rounded_products_stay_close_to_exact_ones() {
+    let step = |precision| Rig::with(&long_sizes(), 2001, 2, precision, Path::chosen()).step();
+    let (exact, layout) = (step(F32), ModelLayout::new(&long_sizes(), 2001));
+    for rounded in [Int16, Bf16].map(step) {
+        assert!((rounded.loss / exact.loss - 1.0).abs() < 1e-4);
+        for (vector, layout) in layout.stages.iter().chain([&layout.expert]).enumerate() {
+            let (exact, rounded) = (exact.gradient(vector), rounded.gradient(vector));
+            for Tensor { name, range, .. } in layout.tensors() {
+                let squares =
+                    |term: &dyn Fn(usize) -> f32| range.clone().map(|at| term(at).powi(2)).sum::<f32>();
+                let error = (squares(&|at| rounded[at] - exact[at]) / squares(&|at| exact[at])).sqrt();
+                assert!(error < 0.02, "{name}: {error}");
+            }
+        }
+    }
+}
+
+#[test]
+fn ignored_targets_give_no_loss_and_no_gradient() {
+    let mut rig = Rig::new(&odd_sizes(), Int16);
+    rig.targets_t.fill(IGNORED_TARGET);
+    let outcome = rig.step();
+    assert_eq!(outcome.loss, 0.0);
+    let is_zero = |chunk: &ChunkGradient| chunk.bound <= 2 && chunk.sums.iter().all(|&sum| sum == 0);
+    assert!(outcome.gradients.iter().flatten().all(is_zero));
+}
+
+#[test]
+fn a_row_does_not_depend_on_the_rows_beside_it() {
+    for rig in [Int16, Bf16].map(|precision| Rig::new(&odd_sizes(), precision)) {
+        let (expert, hidden, sums) =
+            (rig.expert(), odd_sizes().hidden, new_sums(&[rig.engine.description().expert]));
+        let inputs: Vec<f32> =
+            draws("rows", 150 * hidden, 1000).iter().map(|&it| it as f32 / 500.0 - 1.0).collect();
+        let in_runs_of = |rows: usize| {
+            let (mut outputs, mut d_rows, mut gates) =
+                (inputs.clone(), inputs.clone(), inputs[..150].to_vec());
+            for run in trimtab_numerics::tiles(150, rows) {
+                let (at, vectors) = (run.start * hidden..run.end * hidden, [&sums]);
+                let (inputs, gradient) = (&inputs[at.clone()], &mut UnitGradient::new(&vectors, 0));
+                rig.engine.expert_forward(&*expert, 0, inputs, &mut outputs[at.clone()]).unwrap();
+                rig.engine
+                    .expert_backward(&*expert, 0, inputs, &mut d_rows[at], &mut gates[run], gradient)
+                    .unwrap();
+            }
+            bits(&[outputs, d_rows, gates].concat())
+        };
+        assert!(in_runs_of(150) == in_runs_of(1) && in_runs_of(150) == in_runs_of(7));
+    }
+}
+
+#[test]
+fn a_later_token_does_not_touch_an_earlier_one() {
+    for (config, positions) in [(odd_sizes(), (1..45).step_by(1)), (long_sizes(), (1..300).step_by(21))] {
+        let mut rig = Rig::with(&config, VOCAB, 1, Int16, Path::chosen());
+        let mut before = rig.step().logits;
+        for position in positions.rev() {
+            rig.inputs_t[position] = (rig.inputs_t[position] + 1) % VOCAB as u32;
+            let (after, changed) = (rig.step().logits, position * VOCAB);
+            assert!(before[..changed] == after[..changed] && before != after, "{position}");
+            before = after;
+        }
+    }
+}
+
+#[test]
+fn a_run_that_diverges_is_not_hidden() {
+    let layout = ModelLayout::new(&odd_sizes(), VOCAB);
+    for precision in [Int16, Bf16] {
+        for (name, factor) in
+            [("model.layers.0.self_attn.q_proj.weight", f32::NAN), ("model.embed_tokens.weight", 1e30)]
+        {
+            let mut rig = Rig::new(&odd_sizes(), precision);
+            let tensor = layout.stages[0].tensors().iter().find(|it| it.name == name).unwrap();
+            rig.vectors[0][tensor.range.clone()].iter_mut().for_each(|weight| *weight *= factor);
+            let outcome = rig.step();
+            assert!(
+                outcome.loss.is_nan() && outcome.gradients.iter().all(|it| it[0].not_finite_at.is_some())
+            );
+        }
+    }
+    let (rig, parameters) = (Rig::new(&odd_sizes(), F32), layout.expert.parameters());
+    let mut gradient = vec![0.0; parameters];
+    gradient[parameters - 1] = f32::INFINITY;
+    let error = rig.engine.update(
+        ChunkId::Expert { layer: 1, expert: 2 },
+        1,
+        &gradient,
+        &mut vec![0.0; 3 * parameters],
+    );
+    assert_eq!(error.unwrap_err().0, "model.layers.1.mlp.experts.2.down_proj.weight is no longer finite");
+}
+
+#[test]
+fn the_optimizer_knows_the_size_of_a_steady_gradient() {
+    let (rig, chunk) = (Rig::new(&odd_sizes(), F32), ChunkId::Dense { stage: 2, index: 0 });
+    let size = rig.engine.description().size_of(chunk);
+    let gradient: Vec<f32> = (0..size.parameters).map(|at| -((at / SCALE_BLOCK) as f32)).collect();
+    let mut state = vec![0.0; size.state_values];
+    assert!(rig.engine.gradient_rms(chunk, 0, &state).iter().all(|&rms| rms == 0.0));
+    for step in 1..4 {
+        rig.engine.update(chunk, step, &gradient, &mut state).unwrap();
+        let rms = rig.engine.gradient_rms(chunk, step, &state);
+        assert_eq!(rms.len(), size.parameters.div_ceil(SCALE_BLOCK));
+        assert!(rms.iter().enumerate().all(|(block, rms)| (rms - block as f32).abs() <= 1e-5 * rms));
+    }
+}
+
+#[test]
+fn a_changed_parameter_changes_the_checksum() {
+    let (mut rig, layout) = (Rig::new(&odd_sizes(), Int16), ModelLayout::new(&odd_sizes(), VOCAB));
+    let checksum = |rig: &Rig, vector: usize| match vector {
+        3 => rig.expert().checksum(),
+        _ => rig.engine.load_stage(vector, rig.vectors[vector].clone()).unwrap().checksum(),
+    };
+    for (vector, layout) in layout.stages.iter().chain([&layout.expert]).enumerate() {
+        for tensor in layout.tensors() {
+            let before = checksum(&rig, vector);
+            assert_eq!(before, checksum(&rig, vector));
+            rig.vectors[vector][tensor.range.end - 1] += 1.0;
+            assert_ne!(before, checksum(&rig, vector), "{}", tensor.name);
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! How a step's batch is cut into token chunks, microbatches, partitions and routing rounds.
+//!
+//! Invariant: the layout comes from the job file alone, never from `hosts`. Floating-point sums happen inside a token
+//! chunk or an expert chunk, and exact ones across them, so changing anything here changes every job's result.
+//!
+//! Token chunks are dealt round the microbatches, and microbatches round the partitions, so that each is a sample of
+//! the whole batch. *Canonical order* is (microbatch, routing round, sequence, position, choice).
+
+use std::ops::Range;
+
+use crate::JobSpec;
+
+/// Enough rows for matrix products to run at full speed, and few enough to stay in cache.
+const CHUNK_TOKENS: usize = 1024;
+/// Small jobs get smaller token chunks, so that there are this many to share among hosts.
+const CHUNKS_WANTED: usize = 64;
+
+/// A partition steers by its own counts, so it must be a fair sample of the batch and of every expert's load.
+const PARTITION_TOKENS_MIN: usize = 32_768;
+const PARTITION_ROWS_PER_EXPERT_MIN: usize = 1024;
+
+/// With fewer rows than this, adding an expert's gradient to the sums costs a large part of computing it.
+const MICROBATCH_ROWS_PER_EXPERT_MIN: usize = 256;
+/// Within these bounds a microbatch gives each expert twice that.
+const MICROBATCH_TOKENS: Range<usize> = 4096..8192;
+
+/// Larger than the usual load of an expert in a microbatch, which is then one chunk.
+const EXPERT_CHUNK_ROWS_MAX: usize = 768;
+const EXPERT_CHUNK_ROWS_MIN: usize = 4;
+/// Small jobs get smaller expert chunks, so that spill can level their hosts.
+const EXPERT_CHUNKS_PER_STEP_WANTED: usize = 512;
+const EXPERT_CHUNKS_PER_MICROBATCH_WANTED: usize = 16;
+
+/// A routing round of fewer whole sequences than this is a poor sample, so it takes a run of every sequence instead.
+const ROUND_SEQUENCES_MIN: usize = 4;
+
+/// How a job's batch is cut. A token's index is `sequence * seq_len + position`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BatchLayout {
+    /// Sequences in a step.
+    pub sequences: usize,
+    /// Tokens in a sequence.
+    pub seq_len: usize,
+    /// Consecutive sequences whose dense gradients are summed in floating point. The last chunk may be short.
+    pub chunk_sequences: usize,
+    /// Parts of the batch that visit the experts separately. A multiple of `partitions`, and at most the token chunks.
+    pub microbatches: usize,
+    /// Parts of the batch that are routed independently of each other.
+    pub partitions: usize,
+    /// How often the bias is corrected in each microbatch.
+    pub rounds: usize,
+    /// Parts of each partition that have a bias of their own.
+    pub balance_groups: usize,
+    /// Consecutive rows of one expert in one microbatch, whose gradients are summed in floating point.
+    pub expert_chunk_rows: usize,
+}
+
+impl JobSpec {
+    /// The layout of this job's steps.
+    pub fn batch_layout(&self) -> BatchLayout {
+        let (tokens, seq_len, top_k) = (self.tokens_per_step, self.model.seq_len, self.model.top_k);
+        let sequences = tokens / seq_len;
+        let chunk_sequences = (CHUNK_TOKENS / seq_len).min(sequences / CHUNKS_WANTED).max(1);
+        let chunks = sequences.div_ceil(chunk_sequences);
+        let tokens_for = |rows_per_expert: usize| rows_per_expert * self.model.experts / top_k;
+
+        let group_tokens = self.balance.group_tokens_wanted();
+        let partition_tokens = self.parallelism.partition_tokens.unwrap_or_else(|| {
+            tokens_for(PARTITION_ROWS_PER_EXPERT_MIN).max(PARTITION_TOKENS_MIN).max(group_tokens.unwrap_or(0))
+        });
+        let partitions = (tokens / partition_tokens).clamp(1, chunks);
+        let partition_tokens = tokens / partitions;
+
+        let microbatch_tokens = self.parallelism.microbatch_tokens.unwrap_or_else(|| {
+            let least = tokens_for(MICROBATCH_ROWS_PER_EXPERT_MIN);
+            (2 * least).clamp(MICROBATCH_TOKENS.start, MICROBATCH_TOKENS.end).max(least)
+        });
+        let in_partition = nearest_quotient(partition_tokens, microbatch_tokens).min(chunks / partitions);
+        let microbatches = partitions * in_partition;
+
+        let slices = self.balance.slices_wanted(tokens * top_k / self.model.experts);
+        let assignments = tokens * top_k;
+        let expert_chunk_rows = (assignments / EXPERT_CHUNKS_PER_STEP_WANTED)
+            .min(assignments / microbatches / EXPERT_CHUNKS_PER_MICROBATCH_WANTED);
+        BatchLayout {
+            sequences,
+            seq_len,
+            chunk_sequences,
+            microbatches,
+            partitions,
+            rounds: if self.balance.steers() { slices.div_ceil(in_partition) } else { 1 },
+            balance_groups: group_tokens
+                .map_or(1, |wanted| nearest_quotient(partition_tokens, wanted).min(sequences / partitions)),
+            expert_chunk_rows: match expert_chunk_rows {
+                EXPERT_CHUNK_ROWS_MAX.. => EXPERT_CHUNK_ROWS_MAX,
+                rows => 1 << rows.max(EXPERT_CHUNK_ROWS_MIN).ilog2(),
+            },
+        }
+    }
+}
+
+/// At least 1.
+fn nearest_quotient(total: usize, part: usize) -> usize {
+    ((total + part / 2) / part).max(1)
+}
+
+impl BatchLayout {
+    /// The layout of a held-out sample: microbatches as large as in training, routed in one round.
+    pub fn for_evaluation(&self, sequences: usize) -> Self {
+        let microbatches = sequences.div_ceil(self.chunk_sequences).div_ceil(self.chunks_in(0));
+        Self { sequences, microbatches, partitions: microbatches, rounds: 1, balance_groups: 1, ..*self }
+    }
+
+    /// Tokens in a step.
+    pub fn tokens(&self) -> usize {
+        self.sequences * self.seq_len
+    }
+
+    /// Token chunks in a step.
+    pub fn token_chunks(&self) -> usize {
+        self.sequences.div_ceil(self.chunk_sequences)
+    }
+
+    /// Token chunks in a microbatch. None has more than microbatch 0.
+    pub fn chunks_in(&self, microbatch: usize) -> usize {
+        (self.token_chunks() - microbatch).div_ceil(self.microbatches)
+    }
+
+    /// The sequences of a microbatch's token chunk.
+    pub fn chunk(&self, microbatch: usize, index: usize) -> Range<usize> {
+        let first = (index * self.microbatches + microbatch) * self.chunk_sequences;
+        first..self.sequences.min(first + self.chunk_sequences)
+    }
+
+    /// Sequences in a microbatch.
+    pub fn sequences_in(&self, microbatch: usize) -> usize {
+        let last = self.chunks_in(microbatch) - 1;
+        last * self.chunk_sequences + self.chunk(microbatch, last).len()
+    }
+
+    /// The partition that a microbatch belongs to.
+    pub fn partition_of(&self, microbatch: usize) -> usize {
+        microbatch % self.partitions
+    }
+
+    /// A partition's microbatches, in the order in which they are routed.
+    pub fn microbatches_of(&self, partition: usize) -> impl Iterator<Item = usize> + Clone + use<> {
+        (partition..self.microbatches).step_by(self.partitions)
+    }
+
+    /// Tokens in a partition.
+    pub fn partition_tokens(&self, partition: usize) -> usize {
+        self.microbatches_of(partition).map(|it| self.sequences_in(it)).sum::<usize>() * self.seq_len
+    }
+
+    /// The microbatch that holds a sequence.
+    pub fn microbatch_of(&self, sequence: usize) -> usize {
+        sequence / self.chunk_sequences % self.microbatches
+    }
+
+    /// A sequence's balance group within its partition.
+    pub fn balance_group_of(&self, sequence: usize) -> usize {
+        let (microbatch, index) = (self.microbatch_of(sequence), self.index_in_microbatch(sequence));
+        match self.sequences_in(microbatch) {
+            // Runs of sequences keep down the number of groups that each host takes part in.
+            sequences if sequences >= self.balance_groups => index * self.balance_groups / sequences,
+            sequences => (microbatch / self.partitions * sequences + index) % self.balance_groups,
+        }
+    }
+
+    /// The positions of a sequence that are routed in a round. Over all rounds they tile it in order.
+    pub fn round_positions(&self, sequence: usize, round: usize) -> Range<usize> {
+        let in_group = self.sequences / self.microbatches / self.balance_groups;
+        if in_group < self.rounds * ROUND_SEQUENCES_MIN {
+            round * self.seq_len / self.rounds..(round + 1) * self.seq_len / self.rounds
+        } else if self.index_in_microbatch(sequence) % self.rounds == round {
+            0..self.seq_len
+        } else {
+            0..0
+        }
+    }
+
+    fn index_in_microbatch(&self, sequence: usize) -> usize {
+        sequence / self.chunk_sequences / self.microbatches * self.chunk_sequences
+            + sequence % self.chunk_sequences
+    }
+}

@@ -1,0 +1,60 @@
+//! Initial weights, read one checkpoint chunk at a time.
+
+use std::fs;
+
+use trimtab_engine::ChunkId;
+use trimtab_job::{ImportSum, InitConfig, Job, JobSpec};
+use trimtab_weights::{ExportFile, ModelFolder, config_json, safetensors_header};
+
+/// The weights and biases in the order of an export, and the sum of their shares of the digest.
+fn read_all(job: &Job) -> (Vec<f32>, ImportSum) {
+    let (import, description) = (job.import().unwrap().unwrap(), job.description());
+    let (layers, experts) = (description.moe_layers(), description.experts);
+    let experts =
+        (0..layers * experts).map(|at| ChunkId::Expert { layer: at / experts, expert: at % experts });
+    let dense = (0..=layers).flat_map(|stage| {
+        (0..description.stages[stage].chunks.len()).map(move |index| ChunkId::Dense { stage, index })
+    });
+    let chunks = experts.chain(dense).map(|chunk| {
+        let mut weights = vec![0.0; description.size_of(chunk).parameters];
+        let sum = import.weights(chunk, &mut weights).unwrap();
+        (weights, sum)
+    });
+    let (mut all, mut total) = (Vec::new(), [0i64; 2]);
+    for (values, sum) in chunks.chain((0..layers).map(|layer| import.bias(layer).unwrap())) {
+        all.extend(values);
+        total = [0, 1].map(|word| total[word].wrapping_add(sum[word]));
+    }
+    (all, total)
+}
+
+#[test]
+fn the_chunks_are_an_exports_body_and_their_sum_shows_any_change() {
+    let text = "steps = 1\ndata.path = 'data'\n[model]\nhidden = 70\nexperts = 3\nshared_experts = 1";
+    let mut job =
+        Job { spec: JobSpec::parse(text, &[]).unwrap(), vocab: 4001, data_digest: blake3::hash(b"") };
+    assert!(job.import().unwrap().is_none());
+    let (folder, (header, file_bytes)) =
+        (tempfile::tempdir().unwrap(), safetensors_header(&job.spec.model, job.vocab));
+    let write = |values: &[f32]| {
+        let bytes = header.iter().copied().chain(values.iter().flat_map(|value| value.to_le_bytes()));
+        fs::write(folder.path().join(ExportFile::Weights.name()), bytes.collect::<Vec<_>>()).unwrap();
+    };
+    let values: Vec<f32> = (0..(file_bytes as usize - header.len()) / 4).map(|at| at as f32).collect();
+    write(&values);
+    fs::write(folder.path().join(ExportFile::Config.name()), config_json(&job.spec.model, job.vocab, None))
+        .unwrap();
+    let digest = ModelFolder::open(folder.path()).unwrap().digest().unwrap();
+    job.spec.init =
+        Some(InitConfig { path: Some(folder.path().into()), digest: Some(digest), ..InitConfig::default() });
+
+    let (import, (read, sum)) = (job.import().unwrap().unwrap(), read_all(&job));
+    assert!(read == values);
+    import.check(sum).unwrap();
+    for at in [0, values.len() / 2, values.len() - 2] {
+        let mut swapped = values.clone();
+        swapped.swap(at, at + 1);
+        write(&swapped);
+        assert!(import.check(read_all(&job).1).unwrap_err().to_string().contains("put those back"));
+    }
+}

@@ -1,0 +1,98 @@
+//! What one host counts during a pass, and the all-reduce that ends it.
+//!
+//! Invariant: all that is summed over the hosts is integers, so every host ends with the same totals however they were
+//! added. What cannot be added, such as a speed, goes in a word of its host's own.
+
+use trimtab_balance::{Books, Controller, DropRecord};
+use trimtab_collectives::Communicator;
+
+use crate::TrainError;
+use crate::exact_sum::ExactSum;
+use crate::record::SourceRecord;
+
+#[derive(Default)]
+pub(crate) struct Accounts {
+    pub layers: Vec<LayerAccounts>,
+    pub drops: Vec<DropRecord>,
+    /// By data source.
+    pub sources: Vec<SourceRecord>,
+    pub heldout: Vec<SourceLoss>,
+    /// The sum over this host's tokens, in training.
+    pub loss: ExactSum,
+    /// The experts of each token chunk and their encoded inputs, by layer and first token.
+    #[cfg(test)]
+    pub routes: std::collections::BTreeMap<(usize, u32), (Vec<u32>, Vec<u8>)>,
+}
+
+pub(crate) struct LayerAccounts {
+    /// What this host routed and processed. Its drops are tallied from the published records.
+    pub books: Books,
+    /// Rows that this host computed with a shadow expert.
+    pub spilled: u64,
+    /// Of the partitions that this host leads.
+    pub demand_e: Vec<i64>,
+    pub dropped: i64,
+    /// What the controller is told at the end of the step.
+    pub statistics: Vec<i64>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct SourceLoss {
+    /// In an evaluation.
+    pub loss: ExactSum,
+    /// Tokens whose loss counts.
+    pub targets: i64,
+}
+
+impl Accounts {
+    pub fn new(controllers: &[Controller], sources: usize) -> Self {
+        let layer = |controller: &Controller| LayerAccounts {
+            books: Books::default(),
+            spilled: 0,
+            demand_e: vec![0; controller.bias().len()],
+            dropped: 0,
+            statistics: vec![0; controller.step_words()],
+        };
+        Self {
+            layers: controllers.iter().map(layer).collect(),
+            sources: vec![SourceRecord::default(); sources],
+            heldout: vec![SourceLoss::default(); sources],
+            ..Self::default()
+        }
+    }
+
+    pub fn note_sequence(&mut self, source: usize, tokens: usize, targets: usize) {
+        self.sources[source].tokens += tokens as u64;
+        self.heldout[source].targets += targets as i64;
+    }
+
+    /// Replaces the losses, the targets, and each layer's demand, drop count and statistics by their sums over all
+    /// hosts. `extras` are summed with them.
+    pub async fn all_reduce(
+        &mut self,
+        communicator: &Communicator,
+        extras: Vec<&mut [i64]>,
+    ) -> Result<(), TrainError> {
+        let mut fields = extras;
+        fields.push(&mut self.loss.0);
+        for source in &mut self.heldout {
+            fields.extend([&mut source.loss.0[..], std::slice::from_mut(&mut source.targets)]);
+        }
+        for layer in &mut self.layers {
+            fields.extend([
+                &mut layer.demand_e[..],
+                std::slice::from_mut(&mut layer.dropped),
+                &mut layer.statistics,
+            ]);
+        }
+        let mut words: Vec<i64> = fields.iter().flat_map(|field| field.iter().copied()).collect();
+        communicator.all_reduce(&mut words).await?;
+        fields.into_iter().flatten().zip(words).for_each(|(word, sum)| *word = sum);
+        Ok(())
+    }
+
+    /// The tokens whose loss counts, or 1 if there are none.
+    pub fn targets(&self) -> f64 {
+        self.heldout.iter().map(|source| source.targets).sum::<i64>().max(1) as f64
+    }
+}

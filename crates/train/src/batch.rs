@@ -1,0 +1,100 @@
+//! One pass over one batch on one host: what its microbatches share.
+
+use std::ops::Range;
+
+use parking_lot::Mutex;
+use trimtab_balance::Controller;
+use trimtab_data::DataError;
+use trimtab_engine::Pass;
+use trimtab_job::BatchLayout;
+use trimtab_numerics::Random;
+
+use crate::accounting::Accounts;
+use crate::chunks::Bucket;
+use crate::context::Context;
+use crate::exec::{Peers, Phase, Task, URGENT};
+use crate::placement::{Schedule, Speeds};
+use crate::replicas::LoadedModel;
+
+/// Fills in a sequence's inputs and targets, and returns its data source.
+pub(crate) type Reader<'a> = &'a (dyn Fn(usize, &mut [u32], &mut [u32]) -> Result<usize, DataError> + Sync);
+
+pub(crate) struct Batch<'a> {
+    pub context: &'a Context,
+    pub peers: Peers,
+    pub step: u64,
+    /// Otherwise it is an evaluation: the saved bias, no drops, and no backward pass.
+    pub is_training: bool,
+    pub layout: BatchLayout,
+    pub read: Reader<'a>,
+    pub schedule: Schedule,
+    pub speeds: &'a Speeds,
+    pub controllers: &'a [Controller],
+    pub model: LoadedModel,
+    pub accounts: Mutex<Accounts>,
+}
+
+/// One microbatch of this host's group.
+#[derive(Clone, Copy)]
+pub(crate) struct Microbatch {
+    pub number: usize,
+    /// Its place in the order in which the group takes its microbatches.
+    pub turn: usize,
+}
+
+/// Which way a microbatch is passing a bucket.
+#[derive(Clone, Copy)]
+pub(crate) enum Direction {
+    Forward,
+    Backward,
+}
+
+/// A token chunk on its way through the model.
+pub(crate) struct TokenChunk {
+    pub pass: Box<dyn Pass>,
+    /// Keys its randomness, and the rounding of its gradients.
+    pub unit: u64,
+    pub sequences: Range<usize>,
+    /// Indices in the step's batch.
+    pub tokens: Range<u32>,
+    /// The data source of each sequence.
+    pub sources: Vec<usize>,
+    /// In the layer at hand.
+    pub experts_tk: Vec<u32>,
+    /// For each layer that is still to be passed backward.
+    pub gates_tk: Vec<Vec<f32>>,
+    /// What goes to the experts next: the encoded inputs, or the output's gradient.
+    pub rows: Vec<u8>,
+}
+
+impl Batch<'_> {
+    /// The work of a microbatch on a bucket. The microbatches in flight take each bucket in turn, breadth first, so one
+    /// computes while another's tokens travel, and the last ones finish each bucket's gradient at nearly the same time.
+    pub fn task(&self, microbatch: Microbatch, direction: Direction, bucket: Bucket) -> Task {
+        let buckets = 2 * self.context.model().moe_layers() + 1;
+        let (position, name) = match (direction, bucket) {
+            (Direction::Forward, _) => (bucket.index(), "forward"),
+            (Direction::Backward, _) => (2 * buckets - bucket.index(), "backward"),
+        };
+        let window = microbatch.turn / self.context.placement.parallelism.memory.microbatches_in_flight;
+        let phase = if matches!(bucket, Bucket::Stage(_)) { Phase::Dense } else { Phase::Experts };
+        let priority = ((window as u64) << 32) + 2 + 2 * position as u64;
+        Task { priority, ..self.urgent(microbatch.number, phase, name) }
+    }
+
+    /// Work that other hosts, or the next routing round, are waiting for.
+    pub fn urgent(&self, microbatch: usize, phase: Phase, name: &'static str) -> Task {
+        let phase = if self.is_training { phase } else { Phase::Evaluation };
+        Task { phase, priority: URGENT, name, index: microbatch }
+    }
+
+    /// Gives each of this step's units of some kind a key of its own.
+    pub fn unit_keys(&self, kind: &str) -> Random {
+        Random::new(self.context.job.spec.seed, kind).fork(self.step)
+    }
+
+    /// Logs the start of a phase, which fault tests aim their kills at.
+    pub fn announce(&self, phase: &'static str) {
+        tracing::debug!(target: "phase", step = self.step, phase);
+    }
+}

@@ -1,0 +1,44 @@
+//! What stays the same on one host throughout a generation.
+
+use std::sync::Arc;
+
+use trimtab_engine::{Engine, ModelDescription};
+use trimtab_job::Job;
+
+use crate::exec::ComputePool;
+use crate::placement::Holders;
+use crate::rows::RowFormat;
+use crate::{Checks, Chunks, Placement};
+
+pub(crate) struct Context {
+    pub job: Arc<Job>,
+    pub engine: Arc<dyn Engine>,
+    pub chunks: Chunks,
+    pub format: RowFormat,
+    pub placement: Arc<Placement>,
+    pub holders: Holders,
+    pub rank: usize,
+    pub checks: Checks,
+    pub pool: ComputePool,
+}
+
+impl Context {
+    pub fn model(&self) -> &ModelDescription {
+        self.chunks.description()
+    }
+
+    /// The number of this host's expert-parallel group.
+    pub fn group(&self) -> usize {
+        self.holders.coordinates[self.rank].group
+    }
+
+    /// A group's ranks, by `ep_rank`.
+    pub fn ranks_of(&self, group: usize) -> &[u32] {
+        &self.placement.parallelism.groups[group]
+    }
+
+    /// The rank in `group` that holds an expert.
+    pub fn holder(&self, group: usize, layer: usize, expert: usize) -> usize {
+        self.ranks_of(group)[self.holders.of_layer(group, layer)[expert] as usize] as usize
+    }
+}

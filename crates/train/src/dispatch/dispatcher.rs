@@ -1,0 +1,279 @@
+//! A token holder's side of one layer of one microbatch: it sends rows out, and adds up those that come back.
+//!
+//! Invariant: a token's rows are added in the order of its choices, and a dropped assignment adds nothing.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use trimtab_balance::{CapacityScope, DropReason, DropRecord, Tally};
+use trimtab_numerics::prefetch;
+
+use super::permutation::{Destination, Permutation, Slot};
+use super::{GATE_BYTES, Header};
+use crate::TrainError;
+use crate::batch::{Batch, TokenChunk};
+use crate::error::{TaskError, garbled};
+use crate::exec::{Kind, Phase, encode};
+use crate::packing::pack;
+use crate::routing::DispatchPlan;
+use crate::rows::RowFormat;
+
+/// Rows lie scattered over buffers far larger than the cache, so they are fetched this many assignments ahead.
+const ROWS_AHEAD: usize = 16;
+
+/// It lives from a layer's forward pass to its backward pass.
+pub(crate) struct Dispatcher {
+    indices: [usize; 3],
+    routes: Arc<Routes>,
+}
+
+/// What the compute threads need of a dispatcher.
+struct Routes {
+    plan: DispatchPlan,
+    permutation: Permutation,
+    format: RowFormat,
+    top_k: usize,
+    /// Tokens in every chunk but the batch's last.
+    chunk_tokens: usize,
+    /// The group's ranks.
+    ranks: Vec<u32>,
+}
+
+/// The rows that have come back from the experts: their outputs, or the gradients of their inputs.
+pub(crate) struct Returned {
+    routes: Arc<Routes>,
+    by_run: Vec<Bytes>,
+    row_bytes: usize,
+}
+
+impl Dispatcher {
+    /// Sends the rows of `chunks` to the hosts that `plan` names, and accounts for the assignments.
+    pub async fn dispatch(
+        batch: &Batch<'_>,
+        (microbatch, layer): (usize, usize),
+        mut chunks: Vec<TokenChunk>,
+        plan: DispatchPlan,
+    ) -> Result<(Self, Vec<TokenChunk>), TrainError> {
+        let (context, layout) = (batch.context, batch.layout);
+        let (ranks, format) = (context.ranks_of(context.group()).to_vec(), context.format);
+        let (top_k, holders_e) =
+            (context.model().top_k, context.holders.of_layer(context.group(), layer).to_vec());
+        let permute = move || {
+            let permutation = Permutation::new(&layout, &chunks, &plan, holders_e.len(), ranks.len())?;
+            let routes = Routes {
+                plan,
+                permutation,
+                format,
+                top_k,
+                chunk_tokens: layout.chunk_sequences * layout.seq_len,
+                ranks,
+            };
+            let messages: Vec<_> =
+                (0..routes.ranks.len()).map(|to| routes.dispatch_message(&chunks, to, &holders_e)).collect();
+            chunks.iter_mut().for_each(|chunk| chunk.rows = Vec::new());
+            Some((routes, messages, routed_tally(&chunks, top_k), chunks))
+        };
+        let permuted = context.pool.run(batch.urgent(microbatch, Phase::Exchange, "permute"), permute).await;
+        let misfit = || garbled(batch.schedule.routing_leader(layout.partition_of(microbatch), layer));
+        let (routes, messages, routed, chunks) = permuted.ok_or_else(misfit)?;
+
+        let dispatcher = Self { indices: [microbatch, layer, 0], routes: Arc::new(routes) };
+        dispatcher.send(batch, Kind::Dispatch, messages.into_iter().map(Some).collect())?;
+        dispatcher.account(batch, &chunks, routed);
+        Ok((dispatcher, chunks))
+    }
+
+    /// Sends the gradient of the layer's output, which `chunks` have encoded, along the same routes.
+    pub async fn dispatch_gradients(
+        &self,
+        batch: &Batch<'_>,
+        mut chunks: Vec<TokenChunk>,
+    ) -> Result<Vec<TokenChunk>, TrainError> {
+        let routes = self.routes.clone();
+        let permute = move || {
+            let gates_tk: Vec<f32> =
+                chunks.iter_mut().flat_map(|it| it.gates_tk.pop().expect("one for each layer")).collect();
+            let message = |to: &Destination| {
+                let gates =
+                    to.assignments.iter().flat_map(|&assignment| gates_tk[assignment as usize].to_le_bytes());
+                (!to.runs.is_empty())
+                    .then(|| vec![routes.gather_rows(&chunks, to), Vec::from_iter(gates).into()])
+            };
+            let messages = routes.permutation.destinations.iter().map(message).collect();
+            chunks.iter_mut().for_each(|chunk| chunk.rows = Vec::new());
+            (messages, chunks)
+        };
+        let task = batch.urgent(self.indices[0], Phase::Exchange, "permute");
+        let (messages, chunks) = batch.context.pool.run(task, permute).await;
+        self.send(batch, Kind::OutputGradients, messages).map(|()| chunks)
+    }
+
+    pub async fn outputs(&self, batch: &Batch<'_>) -> Result<Returned, TrainError> {
+        self.receive(batch, Kind::Combine, self.routes.format.bytes()).await
+    }
+
+    pub async fn input_gradients(&self, batch: &Batch<'_>) -> Result<Returned, TrainError> {
+        self.receive(batch, Kind::InputGradients, self.routes.format.bytes() + GATE_BYTES).await
+    }
+
+    /// `messages` is by `ep_rank`.
+    fn send(&self, batch: &Batch, kind: Kind, messages: Vec<Option<Vec<Bytes>>>) -> Result<(), TrainError> {
+        let mut addressed: Vec<_> = self.routes.ranks.iter().zip(messages).collect();
+        // Everyone starts with the host after themselves, so that no host is everyone's first.
+        addressed.rotate_left(batch.context.holders.coordinates[batch.context.rank].ep_rank + 1);
+        let mut addressed = addressed.into_iter().filter_map(|(&rank, parts)| Some((rank as usize, parts?)));
+        addressed.try_for_each(|(rank, parts)| batch.peers.send(rank, kind, self.indices, parts))
+    }
+
+    async fn receive(&self, batch: &Batch<'_>, kind: Kind, row_bytes: usize) -> Result<Returned, TrainError> {
+        let Routes { plan, permutation, ranks, .. } = &*self.routes;
+        let used = || {
+            ranks
+                .iter()
+                .map(|&rank| rank as usize)
+                .zip(&permutation.destinations)
+                .filter(|(_, it)| !it.runs.is_empty())
+        };
+        let receiving: Vec<_> =
+            used().map(|(rank, _)| batch.peers.receive(rank, kind, self.indices)).collect();
+        let messages = try_join_all(receiving).await?;
+        let mut by_run = vec![Bytes::new(); plan.runs.len()];
+        for ((rank, destination), parts) in used().zip(messages) {
+            let expected =
+                destination.runs.iter().map(|&run| plan.runs[run as usize].rows as usize * row_bytes);
+            if !expected.eq(parts.iter().map(Bytes::len)) {
+                return Err(garbled(rank));
+            }
+            destination.runs.iter().zip(parts).for_each(|(&run, part)| by_run[run as usize] = part);
+        }
+        Ok(Returned { routes: self.routes.clone(), by_run, row_bytes })
+    }
+
+    fn account(&self, batch: &Batch, chunks: &[TokenChunk], routed: Tally) {
+        let (Routes { permutation, top_k, chunk_tokens, .. }, layer) = (&*self.routes, self.indices[1]);
+        let has_allowance = batch.layout.partitions > 1
+            && batch.context.job.spec.balance.capacity_scope == CapacityScope::Partition;
+        let reason = if has_allowance { DropReason::Allowance } else { DropReason::Capacity };
+        let mut accounts = batch.accounts.lock();
+        accounts.layers[layer].books.routed.merge(routed);
+        for &(assignment, expert) in &permutation.dropped {
+            let (chunk, offset) = (
+                &chunks[assignment as usize / top_k / chunk_tokens],
+                assignment as usize / top_k % chunk_tokens,
+            );
+            accounts.sources[chunk.sources[offset / batch.layout.seq_len]].dropped += 1;
+            let token = u64::from(chunk.tokens.start) + offset as u64;
+            accounts.drops.push(DropRecord { step: batch.step, layer: layer as u32, token, expert, reason });
+        }
+    }
+}
+
+fn routed_tally(chunks: &[TokenChunk], top_k: usize) -> Tally {
+    let mut routed = Tally::default();
+    for (token, experts_k) in
+        chunks.iter().flat_map(|it| it.tokens.clone().zip(it.experts_tk.chunks_exact(top_k)))
+    {
+        experts_k.iter().for_each(|&expert| routed.add(u64::from(token), expert));
+    }
+    routed
+}
+
+impl Routes {
+    fn dispatch_message(&self, chunks: &[TokenChunk], ep_rank: usize, holders_e: &[u32]) -> Vec<Bytes> {
+        let to = &self.permutation.destinations[ep_rank];
+        let is_lender = |expert: u32| holders_e.get(expert as usize) == Some(&(ep_rank as u32));
+        let header = Header {
+            tokens: to.tokens.len() as u32,
+            runs: to
+                .runs
+                .iter()
+                .map(|&run| self.plan.runs[run as usize])
+                .map(|run| (run.expert, run.rows))
+                .collect(),
+            loans: self.plan.loans.iter().filter(|loan| is_lender(loan.expert)).copied().collect(),
+        };
+        let indices = self.locate(to).map(|(chunk, offset)| chunks[chunk].tokens.start + offset as u32);
+        let gaps: Vec<u32> =
+            indices.scan(0, |last, index| Some(index - std::mem::replace(last, index))).collect();
+        vec![encode(&header), pack(&gaps), pack(&to.rows), self.gather_rows(chunks, to)]
+    }
+
+    fn gather_rows(&self, chunks: &[TokenChunk], to: &Destination) -> Bytes {
+        let row_bytes = self.format.bytes();
+        let mut rows = Vec::with_capacity(to.tokens.len() * row_bytes);
+        for (chunk, offset) in self.locate(to) {
+            rows.extend_from_slice(&chunks[chunk].rows[offset * row_bytes..][..row_bytes]);
+        }
+        rows.into()
+    }
+
+    /// The chunk of each of a destination's tokens, and its offset there.
+    fn locate(&self, to: &Destination) -> impl Iterator<Item = (usize, usize)> {
+        let chunk_tokens = self.chunk_tokens as u32;
+        to.tokens.iter().map(move |&token| ((token / chunk_tokens) as usize, (token % chunk_tokens) as usize))
+    }
+}
+
+impl Returned {
+    /// The layer's output for the holder's chunk at `index`: for each token, the sum of gate times expert output.
+    pub fn combine(
+        &self,
+        index: usize,
+        chunk: &TokenChunk,
+        gates_tk: &[f32],
+        output_td: &mut Vec<f32>,
+    ) -> Result<(), TaskError> {
+        self.add_rows(index, chunk, output_td, |assignment, _| gates_tk[assignment])
+    }
+
+    /// Writes the gradient of the experts' inputs for the holder's chunk at `index`, and returns that of its gates.
+    pub fn gradients(
+        &self,
+        index: usize,
+        chunk: &TokenChunk,
+        d_inputs_td: &mut Vec<f32>,
+    ) -> Result<Vec<f32>, TaskError> {
+        let mut d_gates_tk = vec![0.0; chunk.experts_tk.len()];
+        self.add_rows(index, chunk, d_inputs_td, |assignment, row| {
+            d_gates_tk[assignment] =
+                f32::from_le_bytes(*row.last_chunk().expect("the row's length was checked"));
+            1.0
+        })?;
+        Ok(d_gates_tk)
+    }
+
+    pub fn aux_e(&self) -> Option<&[f32]> {
+        self.routes.plan.aux_e.as_deref()
+    }
+
+    /// `factor` is given each kept assignment of the chunk, and its row.
+    fn add_rows(
+        &self,
+        index: usize,
+        chunk: &TokenChunk,
+        sums_td: &mut Vec<f32>,
+        mut factor: impl FnMut(usize, &[u8]) -> f32,
+    ) -> Result<(), TaskError> {
+        let Routes { plan, permutation, format, top_k, chunk_tokens, ranks } = &*self.routes;
+        let slots = &permutation.slots[index * chunk_tokens * top_k..][..chunk.experts_tk.len()];
+        let row_at = |slot: &Slot| {
+            Some(&self.by_run.get(slot.run as usize)?[slot.row as usize * self.row_bytes..][..self.row_bytes])
+        };
+        sums_td.clear();
+        sums_td.resize(chunk.tokens.len() * format.hidden, 0.0);
+        let mut assignment = 0;
+        for (token, sums_d) in chunk.tokens.clone().zip(sums_td.chunks_exact_mut(format.hidden)) {
+            for slot in &slots[assignment..assignment + top_k] {
+                prefetch(slots.get(assignment + ROWS_AHEAD).and_then(row_at).unwrap_or_default());
+                if let Some(row) = row_at(slot) {
+                    let from = || ranks[plan.runs[slot.run as usize].ep_rank as usize] as usize;
+                    let added = format.add_scaled(token, row, factor(assignment, row), sums_d);
+                    added.map_err(|_| TaskError::Garbled { from: from() })?;
+                }
+                assignment += 1;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,432 @@
+//! An expert host's side of one layer of one microbatch: it runs its experts on the rows that it receives.
+//!
+//! A *segment* is the run of an expert's queue that this host computes. It starts at the start of an expert chunk, and
+//! is the token holders' runs end to end. Where spill has brought a segment here, the expert's holder lends a shadow of
+//! its weights, and gets their gradient back.
+//!
+//! Invariant: the tallies are taken from the rows that really went through an expert.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use trimtab_balance::Tally;
+use trimtab_checkpoint::sabotage::{Bug, planted};
+use trimtab_engine::{Engine, UnitGradient};
+use trimtab_numerics::{Random, prefetch};
+
+use super::{GATE_BYTES, Header};
+use crate::TrainError;
+use crate::batch::{Batch, Direction, Microbatch};
+use crate::chunks::Bucket;
+use crate::error::{TaskError, garbled};
+use crate::exec::{Kind, Phase};
+use crate::packing::unpack;
+use crate::replicas::{CopyShape, LoadedExpert, WorkingCopy, add_packed_gradient, pack_gradient};
+use crate::routing::Loan;
+use crate::rows::RowFormat;
+
+const ROWS_AHEAD: usize = 16;
+
+/// It lives from a layer's forward pass to its backward pass.
+pub(crate) struct Experts {
+    microbatch: Microbatch,
+    layer: usize,
+    work: Arc<Work>,
+    segments: Vec<Arc<Segment>>,
+    /// The experts that this host has lent.
+    loans: Vec<Loan>,
+}
+
+/// What the compute threads need for all segments.
+struct Work {
+    engine: Arc<dyn Engine>,
+    format: RowFormat,
+    chunk_rows: usize,
+    unit_keys: Random,
+    /// By token holder.
+    inbound: Vec<Inbound>,
+}
+
+/// One token holder's dispatch message.
+struct Inbound {
+    rank: usize,
+    header: Header,
+    /// By row: the token's index in the batch.
+    tokens: Vec<u32>,
+    /// By assignment.
+    row_of: Vec<u32>,
+    inputs: Bytes,
+}
+
+/// One token holder's message of output gradients.
+#[derive(Default)]
+struct InboundGradients {
+    /// By row.
+    d_outputs: Bytes,
+    /// By assignment.
+    gates: Bytes,
+}
+
+struct Segment {
+    number: u32,
+    expert: Arc<LoadedExpert>,
+    /// The rank that lent the expert, if this host does not hold it.
+    lender: Option<usize>,
+    /// Each token holder that has some of it, with those of its assignments.
+    runs: Vec<(usize, Range<usize>)>,
+}
+
+/// One row of a segment.
+#[derive(Clone, Copy)]
+struct Row {
+    holder: u32,
+    assignment: u32,
+    /// In the holder's messages.
+    index: u32,
+    token: u32,
+}
+
+impl Experts {
+    /// Receives the layer's dispatch messages, runs the experts, and sends their outputs back.
+    pub async fn forward(
+        batch: &Batch<'_>,
+        microbatch: Microbatch,
+        layer: usize,
+    ) -> Result<Self, TrainError> {
+        let (context, indices) = (batch.context, [microbatch.number, layer, 0]);
+        let receive = async |rank| {
+            let parts = batch.peers.receive(rank, Kind::Dispatch, indices).await?;
+            Inbound::open(rank, parts, context.format, context.model().experts).ok_or_else(|| garbled(rank))
+        };
+        let holders = &batch.schedule.token_holders[microbatch.number];
+        let mut inbound = try_join_all(holders.iter().map(|holder| receive(holder.rank))).await?;
+        let loans = std::mem::take(&mut inbound[0].header.loans);
+        lend(batch, indices, &loans).await?;
+        let segments = segments(batch, indices, &inbound).await?;
+
+        let work = Arc::new(Work {
+            engine: context.engine.clone(),
+            format: context.format,
+            chunk_rows: batch.layout.expert_chunk_rows,
+            unit_keys: batch.unit_keys("expert chunk").fork(layer as u64),
+            inbound,
+        });
+        let experts = Self { microbatch, layer, work: work.clone(), segments, loans };
+        let processed = experts.run(batch, Direction::Forward, move |segment| work.forward(&segment)).await?;
+        let accounts = &mut batch.accounts.lock().layers[layer];
+        accounts.books.forward.merge(processed);
+        accounts.spilled +=
+            experts.segments.iter().filter(|it| it.lender.is_some()).map(|it| it.rows() as u64).sum::<u64>();
+        Ok(experts)
+    }
+
+    /// Receives the output gradients, and sends the input gradients back. Afterwards the sums of the experts that this
+    /// host holds include all of this microbatch, wherever it was computed.
+    pub async fn backward(self, batch: &Batch<'_>) -> Result<(), TrainError> {
+        let (work, indices) = (self.work.clone(), [self.microbatch.number, self.layer, 0]);
+        let receive = async |inbound: &Inbound| {
+            if inbound.header.runs.is_empty() {
+                return Ok(InboundGradients::default());
+            }
+            match <[Bytes; 2]>::try_from(
+                batch.peers.receive(inbound.rank, Kind::OutputGradients, indices).await?,
+            ) {
+                Ok([d_outputs, gates])
+                    if d_outputs.len() == inbound.inputs.len()
+                        && gates.len() == inbound.row_of.len() * GATE_BYTES =>
+                {
+                    Ok(InboundGradients { d_outputs, gates })
+                }
+                _ => Err(garbled(inbound.rank)),
+            }
+        };
+        let mut receiving = Vec::new();
+        self.work.inbound.iter().for_each(|inbound| receiving.push(receive(inbound)));
+        let gradients = try_join_all(receiving).await?;
+        let processed =
+            self.run(batch, Direction::Backward, move |segment| work.backward(&segment, &gradients)).await?;
+        batch.accounts.lock().layers[self.layer].books.backward.merge(processed);
+        self.settle_loans(batch).await
+    }
+
+    /// Computes every segment, and sends each token holder the rows of its runs.
+    async fn run(
+        &self,
+        batch: &Batch<'_>,
+        direction: Direction,
+        compute: impl Fn(Arc<Segment>) -> Result<(Bytes, Tally), TaskError> + Send + Sync + 'static,
+    ) -> Result<Tally, TrainError> {
+        let task = batch.task(self.microbatch, direction, Bucket::Experts(self.layer));
+        let results = batch.context.pool.try_map(task, self.segments.clone(), compute).await;
+        let (mut replies, mut processed) = (vec![Vec::new(); self.work.inbound.len()], Tally::default());
+        for (segment, (mut rows, tally)) in
+            self.segments.iter().zip(results.map_err(|error| error.on(batch.context.rank))?)
+        {
+            let row_bytes = rows.len() / segment.rows();
+            segment
+                .runs
+                .iter()
+                .for_each(|(holder, run)| replies[*holder].push(rows.split_to(run.len() * row_bytes)));
+            processed.merge(tally);
+        }
+        let kind = if matches!(direction, Direction::Forward) { Kind::Combine } else { Kind::InputGradients };
+        for (inbound, parts) in self.work.inbound.iter().zip(replies).filter(|(_, parts)| !parts.is_empty()) {
+            batch.peers.send(inbound.rank, kind, [self.microbatch.number, self.layer, 0], parts)?;
+        }
+        Ok(processed)
+    }
+
+    /// Returns the gradients of the shadows to their lenders, and takes in those of the experts that this host lent.
+    async fn settle_loans(&self, batch: &Batch<'_>) -> Result<(), TrainError> {
+        let (context, microbatch) = (batch.context, self.microbatch.number);
+        let task = batch.urgent(microbatch, Phase::Exchange, "spill");
+        for segment in &self.segments {
+            let (Some(lender), sums) = (segment.lender, segment.expert.sums.clone()) else { continue };
+            let packed = context.pool.run(task, move || pack_gradient(&sums.take(0))).await;
+            batch.peers.send(
+                lender,
+                Kind::ShadowGradient,
+                [microbatch, self.layer, segment.number as usize],
+                vec![packed],
+            )?;
+        }
+        for loan in &self.loans {
+            let borrower = context.ranks_of(context.group())[loan.borrower_ep_rank as usize] as usize;
+            let parts = batch
+                .peers
+                .receive(borrower, Kind::ShadowGradient, [microbatch, self.layer, loan.expert as usize])
+                .await?;
+            let expert = batch.model.experts(self.layer).await[&loan.expert].clone();
+            let add = move || {
+                expert.sums.with(0, |sum| add_packed_gradient(sum, expert.copy.parameters(), parts.first()?))
+            };
+            context.pool.run(task, add).await.ok_or_else(|| garbled(borrower))?;
+        }
+        Ok(())
+    }
+}
+
+async fn lend(
+    batch: &Batch<'_>,
+    [microbatch, layer, _]: [usize; 3],
+    loans: &[Loan],
+) -> Result<(), TrainError> {
+    let (context, held) = (batch.context, batch.model.experts(layer).await);
+    for loan in loans {
+        let borrower = context.ranks_of(context.group()).get(loan.borrower_ep_rank as usize);
+        let (Some(expert), Some(&borrower)) = (held.get(&loan.expert).cloned(), borrower) else {
+            return Err(garbled(batch.schedule.token_holders[microbatch][0].rank));
+        };
+        let pack = move || expert.copy.difference_from(None).map_err(TaskError::from);
+        let weights = context.pool.run(batch.urgent(microbatch, Phase::Exchange, "spill"), pack).await;
+        let weights = weights.map_err(|error| error.on(context.rank))?;
+        batch.peers.send(
+            borrower as usize,
+            Kind::ShadowWeights,
+            [microbatch, layer, loan.expert as usize],
+            vec![weights],
+        )?;
+    }
+    Ok(())
+}
+
+/// The segments that the dispatch messages make up, by expert, each with its weights.
+async fn segments(
+    batch: &Batch<'_>,
+    [microbatch, layer, _]: [usize; 3],
+    inbound: &[Inbound],
+) -> Result<Vec<Arc<Segment>>, TrainError> {
+    let mut runs: BTreeMap<u32, Vec<(usize, Range<usize>)>> = BTreeMap::new();
+    for (holder, inbound) in inbound.iter().enumerate() {
+        let mut start = 0;
+        for &(expert, rows) in &inbound.header.runs {
+            runs.entry(expert).or_default().push((holder, start..start + rows as usize));
+            start += rows as usize;
+        }
+    }
+    let (context, held, mut segments) = (batch.context, batch.model.experts(layer).await, Vec::new());
+    for (number, runs) in runs {
+        let (expert, lender) = match held.get(&number) {
+            Some(expert) => (expert.clone(), None),
+            None => {
+                let lender = context.holder(context.group(), layer, number as usize);
+                let parts = batch
+                    .peers
+                    .receive(lender, Kind::ShadowWeights, [microbatch, layer, number as usize])
+                    .await?;
+                let shape = CopyShape {
+                    parameters: context.model().expert.parameters,
+                    is_exact: context.job.spec.rounds_nothing(),
+                };
+                let engine = context.engine.clone();
+                let load = move || {
+                    let copy = parts.first().and_then(|weights| WorkingCopy::after(None, shape, weights));
+                    LoadedExpert::new(
+                        &*engine,
+                        layer,
+                        Arc::new(copy.ok_or(TaskError::Garbled { from: lender })?),
+                        false,
+                    )
+                };
+                let shadow = context.pool.run(batch.urgent(microbatch, Phase::Exchange, "spill"), load).await;
+                (Arc::new(shadow.map_err(|error| error.on(context.rank))?), Some(lender))
+            }
+        };
+        segments.push(Arc::new(Segment { number, expert, lender, runs }));
+    }
+    Ok(segments)
+}
+
+impl Inbound {
+    /// `None` unless the parts agree with each other.
+    fn open(rank: usize, parts: Vec<Bytes>, format: RowFormat, experts: usize) -> Option<Self> {
+        let [header, gaps, row_of, inputs] = <[Bytes; 4]>::try_from(parts).ok()?;
+        let header: Header = postcard::from_bytes(&header).ok()?;
+        let mut tokens = unpack(&gaps, header.tokens as usize)?;
+        tokens.iter_mut().fold(0u32, |last, token| {
+            *token = token.wrapping_add(last);
+            *token
+        });
+        let row_of = unpack(&row_of, header.runs.iter().map(|&(_, rows)| rows as usize).sum())?;
+        let is_valid = inputs.len() == tokens.len() * format.bytes()
+            && row_of.iter().all(|&row| row < header.tokens)
+            && header.runs.iter().all(|&(expert, rows)| (expert as usize) < experts && rows > 0)
+            && header.runs.is_sorted_by(|a, b| a.0 < b.0);
+        is_valid.then_some(Self { rank, header, tokens, row_of, inputs })
+    }
+}
+
+impl Segment {
+    fn rows(&self) -> usize {
+        self.runs.iter().map(|(_, run)| run.len()).sum()
+    }
+}
+
+thread_local! {
+    /// An expert chunk's inputs, and its outputs or gradients.
+    static BUFFERS: RefCell<[Vec<f32>; 2]> = RefCell::default();
+}
+
+impl Work {
+    fn forward(&self, segment: &Segment) -> Result<(Bytes, Tally), TaskError> {
+        let (mut rows, row_bytes) = (self.rows_of(segment), self.format.bytes());
+        if planted(Bug::RepeatedRow) && rows.len() > 1 {
+            rows[1] = rows[0];
+        }
+        let mut replies = vec![0; rows.len() * row_bytes];
+        segment.expert.with_weights(&*self.engine, |weights| {
+            BUFFERS.with_borrow_mut(|[inputs_rd, outputs_rd]| {
+                for (rows, replies) in
+                    rows.chunks(self.chunk_rows).zip(replies.chunks_mut(self.chunk_rows * row_bytes))
+                {
+                    self.decode(rows, |holder| &self.inbound[holder].inputs, inputs_rd)?;
+                    outputs_rd.resize(inputs_rd.len(), 0.0);
+                    self.engine.expert_forward(weights, self.unit(segment, rows), inputs_rd, outputs_rd)?;
+                    self.encode(rows, outputs_rd, replies);
+                }
+                Ok(())
+            })
+        })?;
+        Ok((replies.into(), tally(segment, &rows)))
+    }
+
+    fn backward(
+        &self,
+        segment: &Segment,
+        gradients: &[InboundGradients],
+    ) -> Result<(Bytes, Tally), TaskError> {
+        let (rows, row_bytes) = (self.rows_of(segment), self.format.bytes() + GATE_BYTES);
+        let gate = |row: &Row| {
+            f32::from_le_bytes(gradients[row.holder as usize].gates.as_chunks().0[row.assignment as usize])
+        };
+        let (mut replies, sums) = (vec![0; rows.len() * row_bytes], [&*segment.expert.sums]);
+        segment.expert.with_weights(&*self.engine, |weights| {
+            BUFFERS.with_borrow_mut(|[inputs_rd, d_rows_rd]| {
+                for (rows, replies) in
+                    rows.chunks(self.chunk_rows).zip(replies.chunks_mut(self.chunk_rows * row_bytes))
+                {
+                    self.decode(rows, |holder| &self.inbound[holder].inputs, inputs_rd)?;
+                    self.decode(rows, |holder| &gradients[holder].d_outputs, d_rows_rd)?;
+                    let (unit, mut gates_r) =
+                        (self.unit(segment, rows), Vec::from_iter(rows.iter().map(gate)));
+                    let gradient = &mut UnitGradient::new(&sums, unit);
+                    self.engine.expert_backward(
+                        weights,
+                        unit,
+                        inputs_rd,
+                        d_rows_rd,
+                        &mut gates_r,
+                        gradient,
+                    )?;
+                    self.encode(rows, d_rows_rd, replies);
+                    for (reply, d_gate) in replies.chunks_exact_mut(row_bytes).zip(gates_r) {
+                        reply[row_bytes - GATE_BYTES..].copy_from_slice(&d_gate.to_le_bytes());
+                    }
+                }
+                Ok(())
+            })
+        })?;
+        Ok((replies.into(), tally(segment, &rows)))
+    }
+
+    fn rows_of(&self, segment: &Segment) -> Vec<Row> {
+        let mut rows = Vec::with_capacity(segment.rows());
+        for (holder, run) in &segment.runs {
+            let Inbound { tokens, row_of, .. } = &self.inbound[*holder];
+            rows.extend(run.clone().map(|assignment| {
+                let index = row_of[assignment];
+                Row {
+                    holder: *holder as u32,
+                    assignment: assignment as u32,
+                    index,
+                    token: tokens[index as usize],
+                }
+            }));
+        }
+        rows
+    }
+
+    /// An expert chunk is named by its expert and its first token.
+    fn unit(&self, segment: &Segment, rows: &[Row]) -> u64 {
+        self.unit_keys.fork(u64::from(segment.number)).bits(u64::from(rows[0].token))
+    }
+
+    /// `message` gives a token holder's encoded rows.
+    fn decode<'a>(
+        &self,
+        rows: &[Row],
+        message: impl Fn(usize) -> &'a Bytes,
+        values_rd: &mut Vec<f32>,
+    ) -> Result<(), TaskError> {
+        let row_bytes = self.format.bytes();
+        let bytes = |row: &Row| &message(row.holder as usize)[row.index as usize * row_bytes..][..row_bytes];
+        values_rd.resize(rows.len() * self.format.hidden, 0.0);
+        for (at, (row, values_d)) in
+            rows.iter().zip(values_rd.chunks_exact_mut(self.format.hidden)).enumerate()
+        {
+            prefetch(rows.get(at + ROWS_AHEAD).map_or(&[], bytes));
+            let misplaced = |_| TaskError::Garbled { from: self.inbound[row.holder as usize].rank };
+            self.format.decode(row.token, bytes(row), values_d).map_err(misplaced)?;
+        }
+        Ok(())
+    }
+
+    fn encode(&self, rows: &[Row], values_rd: &[f32], replies: &mut [u8]) {
+        let by_row = values_rd
+            .chunks_exact(self.format.hidden)
+            .zip(replies.chunks_exact_mut(replies.len() / rows.len()));
+        rows.iter()
+            .zip(by_row)
+            .for_each(|(row, (values_d, reply))| self.format.encode(row.token, values_d, reply));
+    }
+}
+
+fn tally(segment: &Segment, rows: &[Row]) -> Tally {
+    let mut processed = Tally::default();
+    rows.iter().for_each(|row| processed.add(u64::from(row.token), segment.number));
+    processed
+}

@@ -1,0 +1,12 @@
+//! How a host runs a step. One thread polls the step's futures, which only pass messages and hand out tasks. All
+//! arithmetic runs on the compute pool, so a message never waits for it.
+
+mod peers;
+mod pool;
+mod timing;
+
+pub(crate) use peers::{Kind, Peers, decode, encode};
+pub use pool::{Compute, TaskRunner};
+pub(crate) use pool::{ComputePool, Task, URGENT};
+pub use timing::{Clocks, TIMELINE_TARGET};
+pub(crate) use timing::{Phase, Timer};

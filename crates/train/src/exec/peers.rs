@@ -1,0 +1,140 @@
+//! The messages of one pass over a batch.
+//!
+//! Invariant: a message is named by its pass, its kind and its indices, and between two hosts no name is used twice.
+//! So a host may wait for any message at any time, whatever else has arrived. Messages to itself take the same form.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+use trimtab_collectives::{Communicator, Tag};
+
+use super::TIMELINE_TARGET;
+use crate::TrainError;
+use crate::error::garbled;
+
+/// What a message is. The comments give its indices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    /// Bucket, level of the tree, batch.
+    Weights,
+    Gradients,
+    /// Microbatch, layer, round.
+    Bias,
+    Counts,
+    /// Microbatch, layer.
+    Demand,
+    Room,
+    Plan,
+    Dispatch,
+    Combine,
+    OutputGradients,
+    InputGradients,
+    /// Microbatch, layer, expert.
+    ShadowWeights,
+    ShadowGradient,
+}
+
+#[derive(Clone)]
+pub(crate) struct Peers {
+    communicator: Communicator,
+    /// Counts this generation's passes: steps, steps that are redone, and evaluations.
+    pass: u64,
+    #[cfg(test)]
+    pub tamper: Option<Tamper>,
+}
+
+/// Damages a message before it is sent. It is given the receiver, the kind and the indices.
+#[cfg(test)]
+pub(crate) type Tamper = std::sync::Arc<dyn Fn(usize, Kind, [usize; 3], &mut Vec<Bytes>) + Send + Sync>;
+
+impl Peers {
+    pub fn new(communicator: Communicator) -> Self {
+        Self {
+            communicator,
+            pass: 0,
+            #[cfg(test)]
+            tamper: None,
+        }
+    }
+
+    /// Begins another pass. All hosts do so equally often.
+    pub fn next_pass(&mut self) -> Self {
+        self.pass += 1;
+        self.clone()
+    }
+
+    pub fn rank(&self) -> usize {
+        self.communicator.rank()
+    }
+
+    pub fn communicator(&self) -> &Communicator {
+        &self.communicator
+    }
+
+    /// Queues a message, and returns at once.
+    pub fn send(
+        &self,
+        to: usize,
+        kind: Kind,
+        indices: [usize; 3],
+        parts: Vec<Bytes>,
+    ) -> Result<(), TrainError> {
+        #[cfg(test)]
+        let parts = self.tamper.iter().fold(parts, |mut parts, tamper| {
+            tamper(to, kind, indices, &mut parts);
+            parts
+        });
+        let tag = self.tag(kind, indices);
+        if to != self.rank() {
+            tracing::trace!(target: TIMELINE_TARGET, name = ?kind, sent = flow_id(self.rank(), to, tag));
+        }
+        Ok(self.communicator.send(to, tag, parts)?)
+    }
+
+    pub async fn receive(
+        &self,
+        from: usize,
+        kind: Kind,
+        indices: [usize; 3],
+    ) -> Result<Vec<Bytes>, TrainError> {
+        let tag = self.tag(kind, indices);
+        let parts = self.communicator.receive(from, tag).await?;
+        if from != self.rank() {
+            tracing::trace!(target: TIMELINE_TARGET, name = ?kind, received = flow_id(from, self.rank(), tag));
+        }
+        Ok(parts)
+    }
+
+    /// Receives a message of one part that [`encode`] made.
+    pub async fn receive_value<Value: DeserializeOwned>(
+        &self,
+        from: usize,
+        kind: Kind,
+        indices: [usize; 3],
+    ) -> Result<Value, TrainError> {
+        match &self.receive(from, kind, indices).await?[..] {
+            [part] => decode(from, part),
+            _ => Err(garbled(from)),
+        }
+    }
+
+    fn tag(&self, kind: Kind, indices: [usize; 3]) -> Tag {
+        Tag { sequence: self.pass, kind: kind as u8, indices: indices.map(|index| index as u32) }
+    }
+}
+
+/// Joins the two ends of a message in the trace. It is short enough for JSON.
+fn flow_id(from: usize, to: usize, tag: Tag) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    (from, to, tag).hash(&mut hasher);
+    hasher.finish() >> 12
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("plain data always encodes").into()
+}
+
+pub(crate) fn decode<Value: DeserializeOwned>(from: usize, bytes: &[u8]) -> Result<Value, TrainError> {
+    postcard::from_bytes(bytes).map_err(|_| garbled(from))
+}

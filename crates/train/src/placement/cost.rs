@@ -1,0 +1,210 @@
+//! Choosing the expert-parallel groups by their estimated step time.
+//!
+//! Hosts are listed by rack and machine, and cut into runs. Every number of groups is tried, with equal runs and with
+//! runs of whole machines. Keeping the load promise comes first, then fitting the memory, then speed.
+//!
+//! The constants describe ordinary virtual machines (`journal/placement.md`). Only their ratios matter.
+
+use std::collections::BTreeMap;
+
+use trimtab_engine::ModelDescription;
+use trimtab_job::{BatchLayout, Job};
+
+use super::memory::MemoryModel;
+use super::schedule::{load_per_microbatch, microbatch_counts};
+use super::{HostShape, Parallelism};
+use crate::rows::RowFormat;
+
+/// The most expert work that a host is planned to have, over the mean. It leaves room for groups that drop unequally.
+const PLANNED_LOAD_MAX: f64 = 1.2;
+
+const THREAD_MACS_PER_S: f64 = 6e10;
+const LINK_BYTES_PER_S: f64 = 250e6;
+/// A rack's uplink carries this part of what its machines' links could.
+const RACK_UPLINK_SHARE: f64 = 0.25;
+/// What a thread copies through a socket, to another machine or not.
+const SOCKET_BYTES_PER_S: f64 = 1e9;
+/// A message to another machine costs as much as this many bytes.
+const MESSAGE_BYTES: f64 = 50e3;
+/// A replica's weights and gradient together, on the wire.
+pub(super) const WIRE_BYTES_PER_PARAMETER: f64 = 1.8;
+/// Unpacking a replica's weights, arranging them, and packing their gradient.
+const REPLICA_S_PER_PARAMETER: f64 = 4e-9;
+/// What recomputing activations adds to the dense work.
+const RECOMPUTE_COST: f64 = 1.3;
+
+struct Candidate {
+    parallelism: Parallelism,
+    /// How far the busiest host is above the load promise, and the fullest above its memory.
+    overload: f64,
+    excess_bytes: u64,
+    step_s: f64,
+}
+
+struct CostModel<'a> {
+    job: &'a Job,
+    hosts: &'a [HostShape],
+    model: ModelDescription,
+    layout: BatchLayout,
+    memory: MemoryModel,
+}
+
+pub(super) fn cheapest(job: &Job, hosts: &[HostShape]) -> Parallelism {
+    let (model, layout) = (job.description(), job.batch_layout());
+    let costs = CostModel { job, hosts, memory: MemoryModel::new(job, &model), model, layout };
+    let mut ranks: Vec<u32> = (0..hosts.len() as u32).collect();
+    ranks.sort_by_key(|&rank| (hosts[rank as usize].rack, hosts[rank as usize].machine));
+    let machines: Vec<&[u32]> =
+        ranks.chunk_by(|&a, &b| hosts[a as usize].machine == hosts[b as usize].machine).collect();
+
+    let most = hosts.len().min(layout.microbatches);
+    let counts = match job.spec.parallelism.expert_parallel_size {
+        // Without spill, all of an expert's work stays with its owner.
+        _ if !job.spec.balance.spill => vec![1],
+        Some(size) => vec![(hosts.len() / size).clamp(1, most)],
+        None => counts_worth_trying(most, hosts.len(), machines.len(), layout.microbatches),
+    };
+    let cuts = counts.into_iter().flat_map(|count| {
+        let equal = runs(&ranks, count).map(<[u32]>::to_vec).collect();
+        let by_machine = (count <= machines.len() && job.spec.parallelism.expert_parallel_size.is_none())
+            .then(|| runs(&machines, count).map(<[_]>::concat).collect());
+        by_machine.into_iter().chain([equal])
+    });
+    let order = |it: &Candidate| (it.overload.to_bits(), it.excess_bytes, it.step_s.to_bits());
+    cuts.map(|groups| costs.of(groups)).min_by_key(order).expect("one group is always tried").parallelism
+}
+
+/// All small counts, and those that come close to dividing the hosts, the machines or the microbatches.
+fn counts_worth_trying(most: usize, hosts: usize, machines: usize, microbatches: usize) -> Vec<usize> {
+    const ALWAYS_TRIED: usize = 32;
+    let quotients =
+        (1..=ALWAYS_TRIED).flat_map(|size| [size, hosts / size, machines / size, microbatches / size]);
+    let mut counts: Vec<usize> = quotients.filter(|count| (1..=most).contains(count)).collect();
+    counts.sort_unstable();
+    counts.dedup();
+    counts
+}
+
+fn runs<T>(items: &[T], count: usize) -> impl Iterator<Item = &[T]> {
+    (0..count).map(move |run| &items[run * items.len() / count..(run + 1) * items.len() / count])
+}
+
+/// What one host sends in a step.
+#[derive(Clone, Copy, Default)]
+struct Traffic {
+    bytes: f64,
+    messages: f64,
+}
+
+impl CostModel<'_> {
+    fn of(&self, groups: Vec<Vec<u32>>) -> Candidate {
+        let Self { hosts, model, layout, .. } = self;
+        let sizes: Vec<usize> = groups.iter().map(Vec::len).collect();
+        let threads =
+            |ranks: &Vec<u32>| ranks.iter().map(|&rank| f64::from(hosts[rank as usize].threads.max(1))).sum();
+        let threads: Vec<f64> = groups.iter().map(threads).collect();
+        let counts = microbatch_counts(layout, model.top_k, &sizes, &threads);
+        let (memory, memory_bytes, excess_bytes) = self.memory.plan(hosts, &groups, &counts);
+
+        let (mut load, mut compute_s, mut token_bytes, mut weight_bytes) = (0f64, 0f64, 0.0, 0.0);
+        let (mut by_machine, mut by_rack) = (BTreeMap::<u32, f64>::new(), BTreeMap::<u32, f64>::new());
+        let (machines, racks) = (self.census(0..hosts.len() as u32), self.machines_by_rack());
+        for ((ranks, &count), threads) in groups.iter().zip(&counts).zip(threads) {
+            load =
+                load.max(count as f64 * load_per_microbatch(layout, model.top_k, ranks.len(), hosts.len()));
+            let (tokens, weights) =
+                (self.tokens(ranks.len(), count), self.weights(ranks.len(), groups.len()));
+            let (group_machines, group_racks) = self.census(ranks.iter().copied());
+            for host in ranks.iter().map(|&rank| hosts[rank as usize]) {
+                let crossing = |traffic: Traffic, near: usize, all: usize| {
+                    (traffic.bytes + traffic.messages * MESSAGE_BYTES) * (all - near) as f64
+                        / (all - 1).max(1) as f64
+                };
+                // Replicas on one machine add up their gradients, and share their weights, before they use its link.
+                let replicas_here =
+                    (machines.0[&host.machine] as f64 / group_machines[&host.machine] as f64).max(1.0);
+                let weights_away = crossing(weights, machines.0[&host.machine], hosts.len()) / replicas_here;
+                *by_machine.entry(host.machine).or_default() +=
+                    crossing(tokens, group_machines[&host.machine], ranks.len()) + weights_away;
+                *by_rack.entry(host.rack).or_default() +=
+                    crossing(tokens, group_racks[&host.rack], ranks.len())
+                        + crossing(weights, machines.1[&host.rack], hosts.len()) / replicas_here;
+            }
+            let copy_s = (tokens.bytes + weights.bytes) * ranks.len() as f64 / SOCKET_BYTES_PER_S / threads;
+            compute_s = compute_s.max(self.compute_s(ranks.len(), count, threads, memory.recompute) + copy_s);
+            token_bytes += tokens.bytes * ranks.len() as f64 / hosts.len() as f64;
+            weight_bytes += weights.bytes * ranks.len() as f64 / hosts.len() as f64;
+        }
+        let uplink_bytes =
+            |(rack, bytes): (u32, f64)| bytes / (racks[&rack] as f64 * RACK_UPLINK_SHARE).max(1.0);
+        let link_bytes =
+            by_machine.into_values().chain(by_rack.into_iter().map(uplink_bytes)).fold(0.0, f64::max);
+        let [token_bytes, weight_bytes] = [token_bytes, weight_bytes].map(|bytes| bytes as u64);
+        Candidate {
+            parallelism: Parallelism { groups, memory, memory_bytes, token_bytes, weight_bytes },
+            overload: (load - PLANNED_LOAD_MAX).max(0.0),
+            excess_bytes,
+            step_s: compute_s + link_bytes / LINK_BYTES_PER_S,
+        }
+    }
+
+    /// The arithmetic of a group of `size` hosts with `threads` in all, for `count` microbatches.
+    fn compute_s(&self, size: usize, count: usize, threads: f64, recompute: bool) -> f64 {
+        let Self { model, layout, .. } = self;
+        let chunks = (count * layout.chunks_in(0)) as f64;
+        let chunk_tokens = (layout.chunk_sequences * layout.seq_len) as f64;
+        // One thread computes a whole token chunk.
+        let dense_macs = (chunks / threads).ceil() * chunk_tokens * model.dense_macs_per_token as f64;
+        let rows = chunks * chunk_tokens * (model.top_k * model.moe_layers()) as f64;
+        let macs = dense_macs * if recompute { RECOMPUTE_COST } else { 1.0 }
+            + rows * model.expert_macs_per_row as f64 / threads;
+        let replicas = model.expert_parameters() as f64 + (size as u64 * model.dense_parameters()) as f64;
+        macs / THREAD_MACS_PER_S + replicas * REPLICA_S_PER_PARAMETER / threads
+    }
+
+    /// A token goes once to each host that has any of its experts, and comes back once for each expert.
+    fn tokens(&self, size: usize, count: usize) -> Traffic {
+        let Self { model, layout, .. } = self;
+        let (size, others, top_k) = (size as f64, size as f64 - 1.0, model.top_k as f64);
+        let hosts_visited = others * (1.0 - (others / size).powi(model.top_k as i32));
+        let rows_per_token = 2.0 * (hosts_visited + top_k * others / size);
+        let tokens = (count * layout.sequences_in(0) * layout.seq_len) as f64 / size;
+        let token_holders = size.min(layout.chunks_in(0) as f64);
+        let visits = (count * model.moe_layers()) as f64;
+        Traffic {
+            bytes: tokens
+                * model.moe_layers() as f64
+                * rows_per_token
+                * RowFormat::of(self.job).bytes() as f64,
+            messages: visits * 4.0 * others * token_holders / size,
+        }
+    }
+
+    fn weights(&self, size: usize, groups: usize) -> Traffic {
+        let share_away = |replicas: usize| 1.0 - 1.0 / replicas as f64;
+        let parameters = self.model.expert_parameters() as f64 / size as f64 * share_away(groups)
+            + self.model.dense_parameters() as f64 * share_away(self.hosts.len());
+        let peers = (groups as f64 - 1.0).min(2.0 * (groups as f64).sqrt());
+        Traffic {
+            bytes: parameters * WIRE_BYTES_PER_PARAMETER,
+            messages: 2.0 * self.model.moe_layers() as f64 * peers,
+        }
+    }
+
+    /// How many of `ranks` are on each machine, and in each rack.
+    fn census(&self, ranks: impl Iterator<Item = u32>) -> (BTreeMap<u32, usize>, BTreeMap<u32, usize>) {
+        let (mut machines, mut racks) = (BTreeMap::new(), BTreeMap::new());
+        for host in ranks.map(|rank| self.hosts[rank as usize]) {
+            *machines.entry(host.machine).or_default() += 1;
+            *racks.entry(host.rack).or_default() += 1;
+        }
+        (machines, racks)
+    }
+
+    fn machines_by_rack(&self) -> BTreeMap<u32, usize> {
+        let rack_of: BTreeMap<u32, u32> = self.hosts.iter().map(|host| (host.machine, host.rack)).collect();
+        let mut machines = BTreeMap::new();
+        rack_of.into_values().for_each(|rack| *machines.entry(rack).or_default() += 1);
+        machines
+    }
+}

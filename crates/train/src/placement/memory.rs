@@ -1,0 +1,195 @@
+//! What a job needs of a host's memory and disk, and how much speed it gives up to fit.
+//!
+//! Memory does not depend on `tokens_per_step`, apart from the drop records: a host holds only the microbatches that
+//! are in flight.
+
+use serde::{Deserialize, Serialize};
+use trimtab_engine::ModelDescription;
+use trimtab_job::{BatchLayout, Job, ParallelismConfig};
+
+use super::cost::WIRE_BYTES_PER_PARAMETER;
+use super::stragglers::TOKEN_SHARE_MAX;
+use super::{HostShape, MemoryPlan};
+use crate::rows::RowFormat;
+
+/// The program, its sockets and its buffers.
+const BASE_BYTES: u64 = 48 << 20;
+/// Memory that is spent on speed even though the job would run without it, for activations and for loaded experts.
+const SPARE_ACTIVATION_BYTES: u64 = 256 << 20;
+const SPARE_EXPERT_BYTES: u64 = 512 << 20;
+/// More microbatches in flight than this hide no more waiting, once every thread has a token chunk.
+const IN_FLIGHT_USEFUL: usize = 4;
+/// A replica's working copy and its gradient sums.
+const REPLICA_BYTES_PER_PARAMETER: f64 = 2.0 + 4.0 + WIRE_BYTES_PER_PARAMETER;
+/// The tables that say where an assignment went, at its token's host and at its expert's.
+const TABLE_BYTES_PER_ASSIGNMENT: u64 = 32;
+/// The saver's shards on their way to a disk, at most.
+const SAVE_BUFFER_BYTES: u64 = 256 << 20;
+/// A routing round's statistics for one expert, as they are counted and as they are sent.
+const STATISTICS_BYTES_PER_EXPERT: u64 = 1024;
+/// The saved step, and the two that may be on their way.
+const STEPS_HELD: u64 = 3;
+
+/// A job's size. Memory and disk are for the fullest of equal hosts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Footprint {
+    /// Trained weights in the whole model.
+    pub parameters: u64,
+    /// The least memory with which a host of one thread can take part. With more it may run faster.
+    pub memory_bytes: u64,
+    /// A host's disk, with the copies that it keeps for others and the steps kept for export.
+    pub disk_bytes: u64,
+}
+
+/// Estimates the size of `job` on `hosts` hosts.
+pub fn footprint(job: &Job, hosts: usize) -> Footprint {
+    let (spec, model, hosts) = (&job.spec, job.description(), hosts.max(1));
+    let memory = MemoryModel::new(job, &model);
+    let share = Share { hosts, group_size: hosts, microbatches: memory.layout.microbatches, threads: 1 };
+    let leanest = *memory.plans(share).last().expect("there is always a plan");
+    let kept_steps = spec.steps.checked_div(spec.save.keep_every).unwrap_or(0);
+    let copies = spec.save.copies.min(hosts) as u64;
+    Footprint {
+        parameters: model.dense_parameters() + model.expert_parameters(),
+        memory_bytes: memory.bytes(share, leanest),
+        disk_bytes: (copies * memory.state_bytes(hosts)).saturating_mul(STEPS_HELD + kept_steps),
+    }
+}
+
+/// One host's part of a job.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Share {
+    hosts: usize,
+    group_size: usize,
+    /// Its group's, in a step.
+    microbatches: usize,
+    threads: usize,
+}
+
+pub(super) struct MemoryModel {
+    model: ModelDescription,
+    layout: BatchLayout,
+    asked: ParallelismConfig,
+    row_bytes: u64,
+    dense_state_bytes: u64,
+    dense_replica_bytes: u64,
+}
+
+impl MemoryModel {
+    pub fn new(job: &Job, model: &ModelDescription) -> Self {
+        let chunks = model.stages.iter().flat_map(|stage| &stage.chunks);
+        let largest_stage = model.stages.iter().map(|stage| stage.parameters() as u64).max().unwrap_or(0);
+        Self {
+            model: model.clone(),
+            layout: job.batch_layout(),
+            asked: job.spec.parallelism,
+            row_bytes: RowFormat::of(job).bytes() as u64,
+            dense_state_bytes: chunks.map(|chunk| 4 * chunk.state_values as u64).sum(),
+            dense_replica_bytes: (model.dense_parameters() as f64 * REPLICA_BYTES_PER_PARAMETER) as u64
+                + model.stages.iter().map(|stage| stage.weights_bytes).sum::<u64>()
+                + 4 * largest_stage,
+        }
+    }
+
+    /// The fastest plan that fits every host, or else the leanest. Also returns the most that any host then needs,
+    /// and the most by which any falls short. `counts` are the groups' microbatches.
+    pub fn plan(&self, hosts: &[HostShape], groups: &[Vec<u32>], counts: &[usize]) -> (MemoryPlan, u64, u64) {
+        let mut shares = Vec::new();
+        for (ranks, &microbatches) in groups.iter().zip(counts) {
+            shares.extend(ranks.iter().map(|&rank| hosts[rank as usize]).map(|host| {
+                let threads = host.threads.max(1) as usize;
+                (
+                    Share { hosts: hosts.len(), group_size: ranks.len(), microbatches, threads },
+                    host.memory_bytes,
+                )
+            }));
+        }
+        shares.sort_unstable();
+        shares.dedup_by_key(|(share, _)| *share);
+        let widest = shares
+            .iter()
+            .map(|&(share, _)| share)
+            .max_by_key(|it| (it.group_size * it.threads, it.microbatches));
+        let outcome = |plan| {
+            let needs = shares.iter().map(|&(share, has)| (self.bytes(share, plan), has));
+            let (most, short) = needs.fold((0, 0), |(most, short), (needs, has)| {
+                (needs.max(most), needs.saturating_sub(has).max(short))
+            });
+            (plan, most, short)
+        };
+        let outcomes = self.plans(widest.expect("a job has hosts")).into_iter().map(outcome);
+        outcomes.min_by_key(|&(_, _, short)| short).expect("there is always a plan")
+    }
+
+    /// From the fastest to the leanest.
+    fn plans(&self, share: Share) -> Vec<MemoryPlan> {
+        // Every thread needs a token chunk, and a second microbatch gives a host work while the first one's tokens travel.
+        let needed = (share.threads * share.group_size).div_ceil(self.layout.chunks_in(0)).max(2);
+        let is_cheap = |&count: &usize| self.activation_bytes(share, count, false) <= SPARE_ACTIVATION_BYTES;
+        let wanted = (needed..=IN_FLIGHT_USEFUL.max(2 * needed)).rfind(is_cheap).unwrap_or(needed);
+        let in_flight = match self.asked.microbatches_in_flight {
+            Some(count) => [count; 4],
+            None => [wanted, needed, needed.div_ceil(2), 1],
+        };
+        let are_experts_small =
+            self.experts_held(share) * self.model.expert_weights_bytes <= SPARE_EXPERT_BYTES;
+        let plan = |count: usize, recompute, keep_experts_loaded| MemoryPlan {
+            microbatches_in_flight: in_flight[count],
+            recompute: self.asked.recompute.unwrap_or(recompute),
+            keep_experts_loaded,
+        };
+        let leaner =
+            [plan(1, false, false), plan(1, true, false), plan(2, true, false), plan(3, true, false)];
+        [&[plan(0, false, are_experts_small)][..], &leaner].concat()
+    }
+
+    fn bytes(&self, share: Share, plan: MemoryPlan) -> u64 {
+        let Self { model, layout, .. } = self;
+        let state_bytes = self.state_bytes(share.hosts);
+        let loaded =
+            if plan.keep_experts_loaded { self.experts_held(share) } else { 0 } + share.threads as u64;
+        let replica_bytes = (model.expert.parameters as f64 * REPLICA_BYTES_PER_PARAMETER) as u64;
+        let expert_bytes = self.experts_held(share) * replica_bytes + loaded * model.expert_weights_bytes;
+        let (experts, hidden) = (model.experts as u64, model.hidden as u64);
+        let chunk_tokens = (layout.chunk_sequences * layout.seq_len) as u64;
+        let scratch_bytes = chunk_tokens * (model.scratch_bytes_per_token + 8 * hidden)
+            + 16 * layout.expert_chunk_rows as u64 * hidden
+            + 8 * layout.seq_len as u64 * experts
+            + 8 * model.expert.state_values as u64;
+        let routers = (plan.microbatches_in_flight + model.moe_layers()) * layout.balance_groups;
+        BASE_BYTES
+            + state_bytes
+            + (2 * state_bytes).min(SAVE_BUFFER_BYTES)
+            + self.dense_replica_bytes
+            + expert_bytes
+            + self.activation_bytes(share, plan.microbatches_in_flight, plan.recompute)
+            + share.threads as u64 * scratch_bytes
+            + routers as u64 * experts * STATISTICS_BYTES_PER_EXPERT
+    }
+
+    fn state_bytes(&self, hosts: usize) -> u64 {
+        let experts = (self.model.moe_layers() * self.model.experts.div_ceil(hosts)) as u64;
+        experts * 4 * self.model.expert.state_values as u64 + self.dense_state_bytes.div_ceil(hosts as u64)
+    }
+
+    fn experts_held(&self, share: Share) -> u64 {
+        (self.model.moe_layers() * self.model.experts.div_ceil(share.group_size)) as u64
+    }
+
+    fn activation_bytes(&self, share: Share, in_flight: usize, recompute: bool) -> u64 {
+        let Self { model, layout, row_bytes, .. } = self;
+        let in_group = in_flight.min(share.microbatches) * layout.chunks_in(0);
+        let chunks =
+            ((in_group as f64 * TOKEN_SHARE_MAX / share.group_size as f64).ceil() as usize).min(in_group);
+        let (layers, top_k) = (model.moe_layers() as u64, model.top_k as u64);
+        let dense = if recompute {
+            model.recomputed_activation_bytes_per_token
+        } else {
+            model.activation_bytes_per_token
+        };
+        // Experts keep their inputs for the backward pass. Their outputs exist for one layer at a time, at both ends.
+        let kept =
+            layers * (top_k.min(share.group_size as u64) * row_bytes + top_k * TABLE_BYTES_PER_ASSIGNMENT);
+        (chunks * layout.chunk_sequences * layout.seq_len) as u64 * (dense + kept + 3 * top_k * row_bytes)
+    }
+}

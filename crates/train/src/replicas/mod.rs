@@ -1,0 +1,270 @@
+//! Keeping the replicas of the weights in step with their owners.
+//!
+//! Every host has a replica of the dense weights, and each expert-parallel group has one of every expert. At the start
+//! of a pass each owner broadcasts what has changed, bucket by bucket. During the backward pass each bucket's
+//! gradients are reduced to the owners as soon as this host's last microbatch has passed it.
+//!
+//! Invariant: gradients are integers, so an owner ends with the same sum as if it had computed every unit itself.
+
+mod gradients;
+mod loaded;
+mod tree;
+mod working_copy;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{try_join, try_join_all};
+use parking_lot::Mutex;
+use trimtab_engine::ChunkGradient;
+
+pub(crate) use gradients::{add_packed_gradient, pack_gradient};
+pub(crate) use loaded::{LoadedExpert, LoadedModel, Stages};
+pub(crate) use working_copy::{CopyShape, Damaged, WorkingCopy};
+
+use self::loaded::LoadedStage;
+use self::tree::{Edge, LEVELS, Routes};
+use crate::TrainError;
+use crate::chunks::Bucket;
+use crate::context::Context;
+use crate::error::{TaskError, garbled};
+use crate::exec::{Kind, Peers, Phase, Task, URGENT};
+
+/// Working copies by chunk.
+pub(crate) type Copies = BTreeMap<u32, Arc<WorkingCopy>>;
+
+pub(crate) struct Replicas {
+    /// By bucket.
+    routes: Vec<Routes>,
+    /// As of the last broadcast, which the next one is a difference from.
+    copies: Mutex<Copies>,
+    is_exact: bool,
+}
+
+/// Where the next working copy of a chunk comes from.
+enum Source {
+    Owned(Arc<WorkingCopy>),
+    Replica { old: Option<Arc<WorkingCopy>>, shape: CopyShape, difference: Bytes, from: usize },
+}
+
+impl Replicas {
+    pub fn new(context: &Context) -> Self {
+        let routes = context.chunks.buckets().map(|bucket| Routes::new(context, bucket)).collect();
+        Self { routes, copies: Mutex::default(), is_exact: context.job.spec.rounds_nothing() }
+    }
+
+    /// The hosts that this one trades weights and gradients with.
+    pub fn peers(&self) -> BTreeSet<usize> {
+        self.routes.iter().flat_map(Routes::peers).collect()
+    }
+
+    /// Sends the changes in the `owned` chunks to their replicas, receives those of the others, and fills `model`.
+    pub async fn broadcast(
+        &self,
+        context: &Context,
+        peers: &Peers,
+        owned: &Copies,
+        model: &LoadedModel,
+    ) -> Result<(), TrainError> {
+        let one = async |bucket| {
+            let sources = self.trade_differences(context, peers, owned, bucket).await?;
+            self.load(context, bucket, sources, model).await
+        };
+        try_join_all(context.chunks.buckets().map(one)).await.map(drop)
+    }
+
+    /// Returns the source of each chunk of the bucket that this host holds.
+    async fn trade_differences(
+        &self,
+        context: &Context,
+        peers: &Peers,
+        owned: &Copies,
+        bucket: Bucket,
+    ) -> Result<Vec<Source>, TrainError> {
+        let routes = &self.routes[bucket.index()];
+        let wanted: BTreeSet<u32> =
+            routes.children.iter().flatten().flat_map(|edge| &edge.chunks).copied().collect();
+        let changed = wanted.into_iter().filter_map(|chunk| {
+            Some((chunk, owned.get(&chunk)?.clone(), self.copies.lock().get(&chunk).cloned()))
+        });
+        let task =
+            Task { phase: Phase::Exchange, priority: URGENT, name: "pack weights", index: bucket.index() };
+        let rank = context.rank;
+        let pack = move |(chunk, new, old): (u32, Arc<WorkingCopy>, Option<Arc<WorkingCopy>>)| {
+            Ok::<_, TaskError>((chunk, (rank, new.difference_from(old.as_deref())?)))
+        };
+        let packed =
+            context.pool.try_map(task, changed.collect(), pack).await.map_err(|error| error.on(rank))?;
+        let mut differences = BTreeMap::from_iter(packed);
+
+        for level in (0..LEVELS).rev() {
+            let indices = |edge: &Edge| [bucket.index(), level, edge.number];
+            for edge in &routes.children[level] {
+                let parts = edge.chunks.iter().map(|chunk| differences[chunk].1.clone()).collect();
+                peers.send(edge.peer, Kind::Weights, indices(edge), parts)?;
+            }
+            for edge in &routes.parents[level] {
+                let parts = peers.receive(edge.peer, Kind::Weights, indices(edge)).await?;
+                if parts.len() != edge.chunks.len() {
+                    return Err(garbled(edge.peer));
+                }
+                differences
+                    .extend(edge.chunks.iter().copied().zip(parts.into_iter().map(|part| (edge.peer, part))));
+            }
+        }
+
+        let mut copies = self.copies.lock();
+        let source = |chunk: &u32| match (copies.remove(chunk), owned.get(chunk)) {
+            (_, Some(new)) => Source::Owned(new.clone()),
+            (old, None) => {
+                let (from, difference) = differences.remove(chunk).expect("every replica has a parent");
+                let shape =
+                    CopyShape { parameters: context.chunks.parameters(*chunk), is_exact: self.is_exact };
+                Source::Replica { old, shape, difference, from }
+            }
+        };
+        Ok(routes.held.iter().map(source).collect())
+    }
+
+    async fn load(
+        &self,
+        context: &Context,
+        bucket: Bucket,
+        sources: Vec<Source>,
+        model: &LoadedModel,
+    ) -> Result<(), TrainError> {
+        let (held, engine, here) =
+            (&self.routes[bucket.index()].held, context.engine.clone(), |it: TaskError| it.on(context.rank));
+        // This puts it just ahead of the first microbatches' work on the same bucket.
+        let priority = 1 + 2 * bucket.index() as u64;
+        let task = Task { phase: Phase::Exchange, priority, name: "load weights", index: bucket.index() };
+        let (copies, is_first): (Vec<Arc<WorkingCopy>>, bool) = match bucket {
+            Bucket::Stage(stage) => {
+                let copies = context.pool.try_map(task, sources, Source::into_copy).await.map_err(here)?;
+                let all = copies.clone();
+                let loaded = context.pool.run(task, move || LoadedStage::new(&*engine, stage, &all)).await;
+                (copies, model.stages[stage].set(loaded.map_err(here)?).is_ok())
+            }
+            Bucket::Experts(layer) => {
+                let keep = context.placement.parallelism.memory.keep_experts_loaded;
+                let load = move |source: Source| {
+                    LoadedExpert::new(&*engine, layer, source.into_copy()?, keep).map(Arc::new)
+                };
+                let experts = context.pool.try_map(task, sources, load).await.map_err(here)?;
+                let (first, copies) = (
+                    context.chunks.of_bucket(bucket).start,
+                    experts.iter().map(|it| it.copy.clone()).collect(),
+                );
+                (
+                    copies,
+                    model.experts[layer]
+                        .set(held.iter().map(|chunk| chunk - first).zip(experts).collect())
+                        .is_ok(),
+                )
+            }
+        };
+        assert!(is_first, "a loaded model serves one pass");
+        self.copies.lock().extend(held.iter().copied().zip(copies));
+        Ok(())
+    }
+
+    /// Call it once this host will compute nothing more with the bucket. Returns the complete gradient of each of the
+    /// bucket's chunks that this host owns.
+    pub async fn reduce(
+        &self,
+        context: &Context,
+        peers: &Peers,
+        model: &LoadedModel,
+        bucket: Bucket,
+    ) -> Result<Vec<(u32, ChunkGradient)>, TrainError> {
+        let (routes, first) = (&self.routes[bucket.index()], context.chunks.of_bucket(bucket).start);
+        let task = |name| Task { phase: Phase::Exchange, priority: URGENT, name, index: bucket.index() };
+        let sums_of = async |edge: &Edge| {
+            let mut sums = Vec::with_capacity(edge.chunks.len());
+            for &chunk in &edge.chunks {
+                sums.push((model.sums_of(bucket, chunk - first).await, context.chunks.parameters(chunk)));
+            }
+            sums
+        };
+        let send = async |level, edge: &Edge| {
+            let sums = sums_of(edge).await;
+            let pack =
+                move || sums.iter().map(|((sums, index), _)| pack_gradient(&sums.take(*index))).collect();
+            let parts = context.pool.run(task("pack gradients"), pack).await;
+            peers.send(edge.peer, Kind::Gradients, [bucket.index(), level, edge.number], parts)
+        };
+        let receive = async |level, edge: &Edge| {
+            let parts =
+                peers.receive(edge.peer, Kind::Gradients, [bucket.index(), level, edge.number]).await?;
+            let sums = sums_of(edge).await;
+            let add = move || {
+                let add = |(((sums, index), parameters), part): (
+                    &((Arc<trimtab_engine::GradientSums>, usize), usize),
+                    &Bytes,
+                )| {
+                    sums.with(*index, |sum| add_packed_gradient(sum, *parameters, part)).is_some()
+                };
+                parts.len() == sums.len() && sums.iter().zip(&parts).all(add)
+            };
+            if context.pool.run(task("add gradients"), add).await { Ok(()) } else { Err(garbled(edge.peer)) }
+        };
+        let all_levels = async {
+            for level in 0..LEVELS {
+                let sent = try_join_all(routes.parents[level].iter().map(|edge| send(level, edge)));
+                try_join(sent, try_join_all(routes.children[level].iter().map(|edge| receive(level, edge))))
+                    .await?;
+            }
+            Ok(())
+        };
+        try_join(all_levels, self.check(context, model, bucket)).await?;
+
+        let mut gradients = Vec::new();
+        for &chunk in routes
+            .held
+            .iter()
+            .filter(|&&chunk| context.placement.owners[chunk as usize] as usize == context.rank)
+        {
+            let (sums, index) = model.sums_of(bucket, chunk - first).await;
+            gradients.push((chunk, sums.take(index)));
+        }
+        Ok(gradients)
+    }
+
+    /// Fails if the bucket's weights have changed in memory since they were loaded.
+    pub async fn check(
+        &self,
+        context: &Context,
+        model: &LoadedModel,
+        bucket: Bucket,
+    ) -> Result<(), TrainError> {
+        // Nobody waits for it until the end of the step, so it fills time that would be idle.
+        let task = Task {
+            phase: Phase::Optimizer,
+            priority: u64::MAX,
+            name: "check weights",
+            index: bucket.index(),
+        };
+        let checked =
+            context.pool.try_map(task, model.guarded(bucket).await, |weights| weights.check()).await;
+        checked.map(drop).map_err(|error| error.on(context.rank))
+    }
+}
+
+impl Source {
+    fn into_copy(self) -> Result<Arc<WorkingCopy>, TaskError> {
+        match self {
+            Self::Owned(copy) => Ok(copy),
+            Self::Replica { old, shape, difference, from } => {
+                let copy = WorkingCopy::after(old.map(Arc::unwrap_or_clone), shape, &difference);
+                copy.map(Arc::new).ok_or(TaskError::Garbled { from })
+            }
+        }
+    }
+}
+
+impl From<Damaged> for TaskError {
+    fn from(_: Damaged) -> Self {
+        Self::Corrupt("a working copy of the weights")
+    }
+}

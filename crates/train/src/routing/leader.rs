@@ -1,0 +1,188 @@
+//! The routing leader of one partition in one layer, and the capacity leader of a layer.
+//!
+//! Their arithmetic is short and others wait for it, so it runs on the thread that passes the messages.
+
+use futures::future::{try_join, try_join_all};
+use trimtab_balance::{CapacityScope, Steering, allowance, capacity};
+use trimtab_collectives::add_packed;
+
+use super::plan::{Hosts, plan_dispatch};
+use super::{balance_groups, is_steered, statistics_words};
+use crate::TrainError;
+use crate::batch::Batch;
+use crate::error::garbled;
+use crate::exec::{Kind, Phase, encode};
+
+/// Does all the leading that the schedule gives this host in the batch.
+pub(crate) async fn lead_routing(batch: &Batch<'_>) -> Result<(), TrainError> {
+    let (schedule, rank, layers) =
+        (&batch.schedule, batch.context.rank, 0..batch.context.model().moe_layers());
+    let all = layers
+        .clone()
+        .flat_map(|layer| (0..batch.layout.partitions).map(move |partition| (partition, layer)));
+    let led = all.filter(|&(partition, layer)| schedule.routing_leader(partition, layer) == rank);
+    let counted = layers.filter(|&layer| shares_capacity(batch) && schedule.capacity_leader(layer) == rank);
+    let routing = try_join_all(led.map(|(partition, layer)| Leader::new(batch, partition, layer).run()));
+    try_join(routing, try_join_all(counted.map(|layer| lead_capacity(batch, layer)))).await.map(drop)
+}
+
+/// Whether partitions draw on one capacity, and so must wait for each other's counts.
+fn shares_capacity(batch: &Batch) -> bool {
+    let scope = batch.context.job.spec.balance.capacity_scope;
+    scope == CapacityScope::Batch && batch.layout.partitions > 1 && expert_capacity(batch) < u64::MAX
+}
+
+fn expert_capacity(batch: &Batch) -> u64 {
+    let (model, factor) = (batch.context.model(), batch.context.job.spec.balance.capacity_factor);
+    if batch.is_training {
+        capacity(factor, batch.layout.tokens() as u64, model.top_k, model.experts)
+    } else {
+        u64::MAX
+    }
+}
+
+/// Tells each microbatch how much room the earlier ones have left in each expert.
+async fn lead_capacity(batch: &Batch<'_>, layer: usize) -> Result<(), TrainError> {
+    let mut room_e = vec![expert_capacity(batch); batch.context.model().experts];
+    for microbatch in 0..batch.layout.microbatches {
+        let leader = batch.schedule.routing_leader(batch.layout.partition_of(microbatch), layer);
+        batch.peers.send(leader, Kind::Room, [microbatch, layer, 0], vec![encode(&room_e)])?;
+        let demand_e: Vec<u64> =
+            batch.peers.receive_value(leader, Kind::Demand, [microbatch, layer, 0]).await?;
+        room_e.iter_mut().zip(demand_e).for_each(|(room, demand)| *room = room.saturating_sub(demand));
+    }
+    Ok(())
+}
+
+struct Leader<'a> {
+    batch: &'a Batch<'a>,
+    partition: usize,
+    layer: usize,
+    /// By balance group.
+    steering: Vec<Steering>,
+    /// What each expert can still take from this partition.
+    room_e: Vec<u64>,
+    /// The partition's assignments so far, before capacity.
+    demand_e: Vec<u64>,
+}
+
+impl<'a> Leader<'a> {
+    fn new(batch: &'a Batch<'a>, partition: usize, layer: usize) -> Self {
+        let (layout, experts) = (&batch.layout, batch.context.model().experts);
+        let mut group_tokens = vec![0; layout.balance_groups];
+        for microbatch in layout.microbatches_of(partition) {
+            let sequences =
+                (0..layout.chunks_in(microbatch)).flat_map(|index| layout.chunk(microbatch, index));
+            sequences.for_each(|sequence| group_tokens[layout.balance_group_of(sequence)] += layout.seq_len);
+        }
+        let before = (0..partition).map(|earlier| layout.partition_tokens(earlier) as u64).sum();
+        let run = before..before + layout.partition_tokens(partition) as u64;
+        Self {
+            batch,
+            partition,
+            layer,
+            steering: group_tokens
+                .into_iter()
+                .map(|tokens| batch.controllers[layer].steering(batch.step, tokens))
+                .collect(),
+            room_e: vec![allowance(expert_capacity(batch), run, layout.tokens() as u64); experts],
+            demand_e: vec![0; experts],
+        }
+    }
+
+    async fn run(mut self) -> Result<(), TrainError> {
+        let batch = self.batch;
+        for microbatch in batch.layout.microbatches_of(self.partition) {
+            let mut counts = Vec::with_capacity(batch.layout.rounds);
+            for round in 0..batch.layout.rounds {
+                counts.push(self.steer(microbatch, round).await?);
+            }
+            self.send_plans(microbatch, &counts).await?;
+        }
+        let accounts = &mut batch.accounts.lock().layers[self.layer];
+        accounts.demand_e.iter_mut().zip(&self.demand_e).for_each(|(sum, &demand)| *sum += demand as i64);
+        self.steering.iter().for_each(|steering| steering.report(&mut accounts.statistics));
+        Ok(())
+    }
+
+    /// Leads one round, and returns each token holder's count for each expert.
+    async fn steer(&mut self, microbatch: usize, round: usize) -> Result<Vec<Vec<i64>>, TrainError> {
+        let (batch, indices) = (self.batch, [microbatch, self.layer, round]);
+        let holders = &batch.schedule.token_holders[microbatch];
+        let groups: Vec<Vec<usize>> =
+            holders.iter().map(|it| balance_groups(&batch.layout, microbatch, it)).collect();
+        for (holder, groups) in holders.iter().zip(&groups).filter(|_| is_steered(batch, microbatch, round)) {
+            let settings: Vec<_> = groups.iter().map(|&group| self.steering[group].setting()).collect();
+            batch.peers.send(holder.rank, Kind::Bias, indices, vec![encode(&settings)])?;
+        }
+        let reports = holders.iter().map(|holder| batch.peers.receive(holder.rank, Kind::Counts, indices));
+        let reports = try_join_all(reports).await?;
+
+        batch.context.pool.timer.time(batch.urgent(microbatch, Phase::Steering, "steer"), || {
+            let mut counts = vec![vec![0; self.room_e.len()]; holders.len()];
+            let mut statistics = vec![Vec::new(); self.steering.len()];
+            for (((holder, groups), parts), counts_e) in
+                holders.iter().zip(&groups).zip(reports).zip(&mut counts)
+            {
+                let mut is_valid =
+                    parts.len() == 1 + groups.len() && add_packed(&parts[0], counts_e).is_some();
+                for (&group, part) in groups.iter().zip(parts.iter().skip(1)) {
+                    statistics[group].resize(statistics_words(batch, self.layer), 0);
+                    is_valid &= add_packed(part, &mut statistics[group]).is_some();
+                }
+                if !is_valid {
+                    return Err(garbled(holder.rank));
+                }
+            }
+            let measured = self.steering.iter_mut().zip(statistics).filter(|(_, sums)| !sums.is_empty());
+            measured.for_each(|(steering, sums)| steering.nudge(&sums));
+            Ok(counts)
+        })
+    }
+
+    /// `counts` is by round, token holder and expert.
+    async fn send_plans(&mut self, microbatch: usize, counts: &[Vec<Vec<i64>>]) -> Result<(), TrainError> {
+        let (batch, indices) = (self.batch, [microbatch, self.layer, 0]);
+        let (Batch { context, peers, schedule, .. }, mut demand_e) = (batch, vec![0u64; self.room_e.len()]);
+        for counts_e in counts.iter().flatten() {
+            demand_e.iter_mut().zip(counts_e).for_each(|(demand, &count)| *demand += count as u64);
+        }
+        self.demand_e.iter_mut().zip(&demand_e).for_each(|(sum, demand)| *sum += demand);
+        if shares_capacity(batch) {
+            let leader = schedule.capacity_leader(self.layer);
+            peers.send(leader, Kind::Demand, indices, vec![encode(&demand_e)])?;
+            self.room_e = peers.receive_value(leader, Kind::Room, indices).await?;
+            if self.room_e.len() != demand_e.len() {
+                return Err(garbled(leader));
+            }
+        }
+
+        let group = schedule.group_of[microbatch];
+        let hosts = Hosts {
+            holders_e: context.holders.of_layer(group, self.layer),
+            shares: batch.speeds.expert_shares(context.ranks_of(group)),
+            mean_share: batch.layout.microbatches as f64
+                / (context.placement.hosts.len() * schedule.microbatches_of[group].len()) as f64,
+            // Without spill, one popular expert could fill its host's memory during an evaluation.
+            spill: context.job.spec.balance.spill || !batch.is_training,
+        };
+        let plan = || plan_dispatch(counts, &mut self.room_e, batch.layout.expert_chunk_rows, &hosts);
+        let (plans, dropped) =
+            context.pool.timer.time(batch.urgent(microbatch, Phase::Steering, "plan"), plan);
+        batch.accounts.lock().layers[self.layer].dropped += dropped as i64;
+        let aux_e = self.aux_coefficients();
+        for (holder, mut plan) in schedule.token_holders[microbatch].iter().zip(plans) {
+            plan.aux_e.clone_from(&aux_e);
+            peers.send(holder.rank, Kind::Plan, indices, vec![encode(&plan)])?;
+        }
+        Ok(())
+    }
+
+    /// The `aux` controller's term uses the partition's demand so far, as trainers that accumulate gradients do.
+    fn aux_coefficients(&self) -> Option<Vec<f32>> {
+        let tokens = self.demand_e.iter().sum::<u64>() as f32 / self.batch.context.model().top_k as f32;
+        // The controller's coefficients are for the mean loss, and the engine's gradients are of the sum.
+        let for_mean = self.batch.controllers[self.layer].aux_coefficients(&self.demand_e)?;
+        Some(for_mean.into_iter().map(|coefficient| coefficient * tokens).collect())
+    }
+}

@@ -1,0 +1,41 @@
+//! Choosing each token's experts, and deciding which assignments are kept and where they are computed.
+//!
+//! In each layer, each batch partition has one *routing leader*. For every routing round it sends the bias to the
+//! hosts that hold the microbatch's tokens, gets their counts back, and corrects the bias. After the microbatch's last
+//! round it applies the capacity and sends each of them the dispatch plan.
+//!
+//! Invariants:
+//! - A round's bias depends on earlier rounds of the same balance group alone, so routing is causal.
+//! - Nothing here involves all hosts, unless `balance.capacity_scope` is `batch`.
+
+mod leader;
+mod plan;
+mod router;
+
+use std::collections::BTreeSet;
+
+use trimtab_job::BatchLayout;
+
+pub(crate) use leader::lead_routing;
+pub(crate) use plan::{DispatchPlan, Loan};
+pub(crate) use router::route;
+
+use crate::batch::Batch;
+use crate::placement::TokenHolder;
+
+/// The balance groups of which a host holds sequences in a microbatch, ascending.
+fn balance_groups(layout: &BatchLayout, microbatch: usize, holder: &TokenHolder) -> Vec<usize> {
+    let sequences = holder.chunks.clone().flat_map(|index| layout.chunk(microbatch, index));
+    sequences.map(|sequence| layout.balance_group_of(sequence)).collect::<BTreeSet<_>>().into_iter().collect()
+}
+
+/// Whether a round's bias comes from the leader. Otherwise it is the saved one, which every host has.
+fn is_steered(batch: &Batch, microbatch: usize, round: usize) -> bool {
+    let is_first = microbatch < batch.layout.partitions && round == 0;
+    batch.is_training && batch.context.job.spec.balance.steers() && !is_first
+}
+
+/// The length of one balance group's statistics for a round.
+fn statistics_words(batch: &Batch, layer: usize) -> usize {
+    if batch.is_training { batch.controllers[layer].slice_words() } else { 0 }
+}

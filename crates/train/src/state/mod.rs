@@ -1,0 +1,166 @@
+//! All that one step hands to the next: the chunks that this host owns, and the controllers.
+//!
+//! Every host has the same controllers. A chunk's weights and optimizer state exist at its owner alone.
+
+mod export;
+mod owned;
+mod scales;
+mod start;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tokio::sync::mpsc;
+use trimtab_balance::{Controller, Shape};
+use trimtab_engine::ChunkGradient;
+use trimtab_job::Job;
+
+pub use export::{NamedTensor, exported_bytes, named_tensors};
+pub(crate) use scales::GradientScales;
+pub use start::Checkpoint;
+
+use self::owned::{OwnedChunk, Update, squared_norm};
+use crate::TrainError;
+use crate::context::Context;
+use crate::error::TaskError;
+use crate::exact_sum::ExactSum;
+use crate::exec::{Phase, Task, URGENT};
+use crate::replicas::Copies;
+
+/// While the saver still reads a smaller state than this, an update copies it. For a larger one the update waits.
+const COPY_ON_WRITE_BYTES_MAX: usize = 64 << 20;
+
+/// The complete gradients of the chunks that a host owns.
+pub(crate) type Gradients = BTreeMap<u32, ChunkGradient>;
+
+pub(crate) struct State {
+    /// The last step applied. It is also the whole position in the data.
+    pub step: u64,
+    /// By MoE layer.
+    pub controllers: Vec<Controller>,
+    pub(crate) owned: BTreeMap<u32, OwnedChunk>,
+    scales: GradientScales,
+    /// Closes when the saver has dropped the last step's bytes.
+    released: Option<mpsc::Receiver<()>>,
+}
+
+/// A host's chunks after an update.
+pub(crate) struct Snapshot {
+    pub hashes: BTreeMap<u32, blake3::Hash>,
+    /// The first chunk whose weights are no longer finite, and the name of the tensor.
+    pub not_finite: Option<(u32, String)>,
+}
+
+impl State {
+    pub fn working_copies(&self) -> Copies {
+        self.owned.iter().map(|(&chunk, owned)| (chunk, owned.working.clone())).collect()
+    }
+
+    /// This host's part of the squared norm of the summed loss's gradient.
+    pub async fn squared_norm(&self, context: &Context, gradients: &mut Gradients) -> ExactSum {
+        let task = Task { phase: Phase::Optimizer, priority: URGENT, name: "norm", index: 0 };
+        let chunks = std::mem::take(gradients)
+            .into_iter()
+            .map(|(chunk, sums)| (chunk, sums, self.owned[&chunk].working.clone()));
+        let measure =
+            |(chunk, sums, copy): (u32, ChunkGradient, Arc<_>)| (chunk, squared_norm(&sums, &copy), sums);
+        let mut total = ExactSum::default();
+        for (chunk, squares, sums) in context.pool.map(task, chunks.collect(), measure).await {
+            total.add(squares);
+            gradients.insert(chunk, sums);
+        }
+        total
+    }
+
+    /// The chunks whose gradient scales do not suit this step, each with the bits by which they must grow.
+    pub fn rescalings(&self, gradients: &Gradients, attempt: u32) -> Vec<(u32, i16)> {
+        // Before the first step the optimizer knows nothing of the gradients' size.
+        let refine = self.scales.is_exact && self.step == 0 && attempt == 0;
+        gradients
+            .iter()
+            .filter_map(|(&chunk, sums)| Some((chunk, scales::rescaling(sums, refine)?)))
+            .collect()
+    }
+
+    /// Applies [`Self::rescalings`], for this step only.
+    pub fn rescale(&mut self, rescalings: &[(u32, i16)]) -> Result<(), TaskError> {
+        for (chunk, shift) in rescalings {
+            let owned = self.owned.get_mut(chunk).expect("only owners have complete gradients");
+            owned.working = Arc::new(owned.working.with_gradient_shift(*shift)?);
+        }
+        Ok(())
+    }
+
+    /// Applies the next step's gradients, multiplied by `gradient_factor`, to the chunks that this host owns.
+    pub async fn update(
+        &mut self,
+        context: &Context,
+        gradients: Gradients,
+        gradient_factor: f64,
+    ) -> Result<Snapshot, TrainError> {
+        self.await_saver(context).await;
+        self.step += 1;
+        let update =
+            Update { engine: context.engine.clone(), scales: self.scales, step: self.step, gradient_factor };
+        assert!(self.owned.keys().eq(gradients.keys()), "every chunk has a gradient");
+        let chunks = std::mem::take(&mut self.owned).into_iter().zip(gradients.into_values()).collect();
+        let apply = move |((chunk, mut owned), sums): ((u32, OwnedChunk), ChunkGradient)| {
+            owned.update(&update, &sums).map(|updated| (chunk, owned, updated))
+        };
+        let task = Task { phase: Phase::Optimizer, priority: URGENT, name: "update", index: 0 };
+        let updated =
+            context.pool.try_map(task, chunks, apply).await.map_err(|error| error.on(context.rank))?;
+
+        let mut snapshot = Snapshot { hashes: BTreeMap::new(), not_finite: None };
+        for (chunk, owned, updated) in updated {
+            let name = |offset| (chunk, context.engine.tensor_name(owned.id, offset));
+            snapshot.not_finite = snapshot.not_finite.or_else(|| updated.not_finite_at.map(name));
+            snapshot.hashes.insert(chunk, updated.hash);
+            self.owned.insert(chunk, owned);
+        }
+        Ok(snapshot)
+    }
+
+    async fn await_saver(&mut self, context: &Context) {
+        let bytes: usize = self.owned.values().map(|owned| size_of_val(&owned.values[..])).sum();
+        if let Some(mut released) = self.released.take().filter(|_| bytes > COPY_ON_WRITE_BYTES_MAX) {
+            let (timer, since) = (&context.pool.timer, context.pool.timer.now());
+            released.recv().await;
+            timer.note_save_wait(timer.now() - since);
+        }
+    }
+
+    /// The chunks that this host saves, each with its hash. `hashes` are those of the last update.
+    pub fn to_chunks(
+        &mut self,
+        context: &Context,
+        hashes: &BTreeMap<u32, blake3::Hash>,
+    ) -> Vec<(u32, Bytes, blake3::Hash)> {
+        let (lease, released) = mpsc::channel(1);
+        self.released = Some(released);
+        let first_controller = context.chunks.controllers().start;
+        let encode = |chunk: u32| match self.owned.get(&chunk) {
+            Some(owned) => (chunk, owned.to_bytes(lease.clone()), hashes[&chunk]),
+            None => {
+                let bytes = self.controllers[(chunk - first_controller) as usize].to_bytes();
+                let hash = blake3::hash(&bytes);
+                (chunk, bytes.into(), hash)
+            }
+        };
+        context.placement.owned_by(context.rank).map(encode).collect()
+    }
+
+    /// A hash of the controllers. Only one host saves each, so the rest must agree with it.
+    pub fn replica_hash(&self) -> blake3::Hash {
+        let mut hasher = blake3::Hasher::new();
+        for controller in &self.controllers {
+            hasher.update(&controller.to_bytes());
+        }
+        hasher.finalize()
+    }
+}
+
+fn controller_shape(job: &Job, layer: usize) -> Shape {
+    Shape { experts: job.spec.model.experts, top_k: job.spec.model.top_k, seed: job.spec.seed, layer }
+}

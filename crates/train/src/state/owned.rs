@@ -1,0 +1,168 @@
+//! One chunk's weights and optimizer state, at their owner.
+//!
+//! Invariant: a bit that flips in this memory at any moment is noticed before the next state is saved. Between updates
+//! a checksum guards it. An update is computed twice, on the state and on a checked copy, and the checksum, the hash
+//! and the working copy are all taken before the two results are compared.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use trimtab_engine::{ChunkGradient, ChunkId, Engine, SCALE_BLOCK};
+use trimtab_numerics::{LANES, Path, power_of_two};
+
+use super::scales::GradientScales;
+use crate::error::TaskError;
+use crate::replicas::WorkingCopy;
+
+const DAMAGED: TaskError = TaskError::Corrupt("the weights or the optimizer's state");
+
+pub(crate) struct OwnedChunk {
+    pub id: ChunkId,
+    /// The saver shares it until it has been written.
+    pub values: Arc<Vec<f32>>,
+    checksum: u32,
+    pub working: Arc<WorkingCopy>,
+}
+
+/// What one step does to every chunk.
+#[derive(Clone)]
+pub(crate) struct Update {
+    pub engine: Arc<dyn Engine>,
+    pub scales: GradientScales,
+    pub step: u64,
+    /// From the gradient of the summed loss to the clipped mean.
+    pub gradient_factor: f64,
+}
+
+/// What an update found.
+pub(crate) struct Updated {
+    pub hash: blake3::Hash,
+    /// The offset of the first weight that is no longer finite.
+    pub not_finite_at: Option<usize>,
+}
+
+impl OwnedChunk {
+    /// A chunk before the first step, whose weights `fill` writes.
+    pub fn initial(
+        engine: &dyn Engine,
+        scales: GradientScales,
+        id: ChunkId,
+        fill: impl FnOnce(&mut [f32]) -> Result<(), TaskError>,
+    ) -> Result<Self, TaskError> {
+        let size = engine.description().size_of(id);
+        let mut values = vec![0.0; size.state_values];
+        fill(&mut values[..size.parameters])?;
+        let checksum = checksum_of(&values);
+        Ok(Self {
+            id,
+            working: working_copy(engine, scales, id, 0, &values),
+            values: Arc::new(values),
+            checksum,
+        })
+    }
+
+    /// A chunk as it was saved after `step`. `None` if the bytes are not of its size.
+    pub fn restore(
+        engine: &dyn Engine,
+        scales: GradientScales,
+        id: ChunkId,
+        step: u64,
+        saved: &[u8],
+    ) -> Option<Self> {
+        (saved.len() == engine.description().size_of(id).state_values * size_of::<f32>()).then(|| {
+            let (checksum, values) = (crc32fast::hash(saved), bytemuck::pod_collect_to_vec(saved));
+            Self {
+                id,
+                working: working_copy(engine, scales, id, step, &values),
+                values: Arc::new(values),
+                checksum,
+            }
+        })
+    }
+
+    pub fn update(&mut self, update: &Update, gradient: &ChunkGradient) -> Result<Updated, TaskError> {
+        let Update { engine, scales, step, gradient_factor } = update;
+        let mean = scaled(gradient, &self.working, *gradient_factor);
+        self.working.check()?;
+        let mut twin = Vec::clone(&self.values);
+        if checksum_of(&twin) != self.checksum {
+            return Err(DAMAGED);
+        }
+        let outcome = engine.update(self.id, *step, &mean, &mut twin);
+        let outcome =
+            outcome.and(engine.update(self.id, *step, &mean, &mut Arc::make_mut(&mut self.values)[..]));
+
+        self.checksum = checksum_of(&twin);
+        self.working = working_copy(&**engine, *scales, self.id, *step, &twin);
+        let weights = &twin[..mean.len()];
+        let is_finite = weights.iter().fold(true, |all, weight| all & weight.is_finite());
+        let not_finite_at =
+            (!is_finite).then(|| weights.iter().take_while(|weight| weight.is_finite()).count());
+        let bytes: &[u8] = bytemuck::cast_slice(&twin);
+        let updated = Updated { hash: blake3::hash(bytes), not_finite_at };
+        if bytes != bytemuck::cast_slice::<_, u8>(&self.values) {
+            return Err(DAMAGED);
+        }
+        Ok(if is_finite { outcome.map(|()| updated)? } else { updated })
+    }
+
+    /// The bytes to save. They share this chunk's memory, and keep `lease` until they are dropped.
+    pub fn to_bytes(&self, lease: impl Send + 'static) -> Bytes {
+        struct Shared<Lease>(Arc<Vec<f32>>, Lease);
+        impl<Lease> AsRef<[u8]> for Shared<Lease> {
+            fn as_ref(&self) -> &[u8] {
+                bytemuck::cast_slice(&self.0)
+            }
+        }
+        Bytes::from_owner(Shared(self.values.clone(), lease))
+    }
+}
+
+fn checksum_of(values: &[f32]) -> u32 {
+    crc32fast::hash(bytemuck::cast_slice(values))
+}
+
+fn working_copy(
+    engine: &dyn Engine,
+    scales: GradientScales,
+    id: ChunkId,
+    step: u64,
+    state: &[f32],
+) -> Arc<WorkingCopy> {
+    let exponents = scales.exponents(id, &engine.gradient_rms(id, step, state));
+    let weights = &state[..engine.description().size_of(id).parameters];
+    Arc::new(WorkingCopy::new(weights, &exponents, scales.is_exact))
+}
+
+/// `factor` times the gradient that the integer sums stand for.
+fn scaled(gradient: &ChunkGradient, copy: &WorkingCopy, factor: f64) -> Vec<f32> {
+    let mut values = vec![0.0; copy.parameters()];
+    let blocks = values.chunks_mut(SCALE_BLOCK).zip(gradient.sums.chunks(SCALE_BLOCK));
+    for ((values, sums), &exponent) in blocks.zip(copy.gradient_exponents()) {
+        let scale = (f64::from(power_of_two(exponent)) * factor) as f32;
+        values.iter_mut().zip(sums).for_each(|(value, &sum)| *value = sum as f32 * scale);
+    }
+    values
+}
+
+/// The squared norm of the gradient that a chunk's complete sums stand for.
+pub(crate) fn squared_norm(gradient: &ChunkGradient, copy: &WorkingCopy) -> f64 {
+    let mut squares = [0.0; LANES];
+    Path::chosen().run(
+        #[inline(always)]
+        || {
+            for (sums, &exponent) in gradient.sums.chunks(SCALE_BLOCK).zip(copy.gradient_exponents()) {
+                let scale = f64::from(power_of_two(exponent));
+                let mut add = |sums: &[i32]| {
+                    for (square, &sum) in squares.iter_mut().zip(sums) {
+                        *square += (f64::from(sum) * scale) * (f64::from(sum) * scale);
+                    }
+                };
+                let (whole, rest) = sums.as_chunks::<LANES>();
+                whole.iter().for_each(|sums| add(sums));
+                add(rest);
+            }
+        },
+    );
+    squares.iter().sum()
+}

@@ -1,0 +1,144 @@
+//! The state that a generation starts from: drawn from the seed, imported, or restored from a checkpoint.
+//!
+//! Each owner reads its own chunks alone, so no host ever holds a whole model or sends one in a message.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use trimtab_balance::Controller;
+use trimtab_checkpoint::sabotage::{Bug, planted};
+use trimtab_collectives::Communicator;
+use trimtab_job::ImportSum;
+
+use super::owned::OwnedChunk;
+use super::{GradientScales, State, controller_shape};
+use crate::TrainError;
+use crate::chunks::Content;
+use crate::context::Context;
+use crate::error::TaskError;
+use crate::exec::{Phase, Task, URGENT, decode, encode};
+
+const TASK: Task = Task { phase: Phase::Saving, priority: URGENT, name: "restore", index: 0 };
+
+/// One host's part of a saved step.
+#[derive(Clone, Debug)]
+pub struct Checkpoint {
+    /// The step to go on from.
+    pub step: u64,
+    /// At least the chunks that the host owns, by number.
+    pub chunks: BTreeMap<u32, Bytes>,
+}
+
+/// What one host has read or drawn: its part of the model, and the controllers that it owns as they are saved.
+type Share = (Vec<(u32, OwnedChunk)>, Vec<(usize, Vec<u8>)>);
+
+impl State {
+    /// All hosts call it together.
+    pub async fn start(
+        context: &Context,
+        communicator: &Communicator,
+        scales: GradientScales,
+        saved: Option<Checkpoint>,
+    ) -> Result<Self, TrainError> {
+        let step = saved.as_ref().map_or(0, |saved| saved.step);
+        let (owned, controllers) = match saved {
+            Some(saved) => restore(context, scales, saved).await?,
+            None => initialize(context, communicator, scales).await?,
+        };
+        let controllers = share_controllers(context, communicator, &controllers).await?;
+        Ok(Self { step, controllers, owned: owned.into_iter().collect(), scales, released: None })
+    }
+}
+
+async fn restore(
+    context: &Context,
+    scales: GradientScales,
+    mut saved: Checkpoint,
+) -> Result<Share, TrainError> {
+    let unusable = |chunk, why| TrainError::BadChunk(format!("{} {why}", context.chunks.describe(chunk)));
+    let (mut of_model, mut controllers) = (Vec::new(), Vec::new());
+    for chunk in context.placement.owned_by(context.rank) {
+        let bytes = saved.chunks.remove(&chunk).ok_or_else(|| unusable(chunk, "is missing"))?;
+        match context.chunks.get(chunk) {
+            Some(Content::Controller { layer }) => controllers.push((layer, bytes.to_vec())),
+            _ => of_model.push((chunk, context.chunks.id(chunk), bytes)),
+        }
+    }
+    let (engine, step) = (context.engine.clone(), saved.step);
+    let restore = move |(chunk, id, bytes): (u32, _, Bytes)| {
+        OwnedChunk::restore(&*engine, scales, id, step, &bytes).map(|owned| (chunk, owned)).ok_or(chunk)
+    };
+    let owned = context.pool.try_map(TASK, of_model, restore).await;
+    Ok((owned.map_err(|chunk| unusable(chunk, "does not fit the job"))?, controllers))
+}
+
+/// With `[init]`, the hosts together check exactly the values that they have read against the job's digest.
+async fn initialize(
+    context: &Context,
+    communicator: &Communicator,
+    scales: GradientScales,
+) -> Result<Share, TrainError> {
+    let (job, import) = (&context.job, context.job.import()?.map(Arc::new));
+    let mut sum = ImportSum::default();
+    let mut add =
+        |part: ImportSum| sum.iter_mut().zip(part).for_each(|(sum, word)| *sum = sum.wrapping_add(word));
+    let (mut of_model, mut controllers) = (Vec::new(), Vec::new());
+    for chunk in context.placement.owned_by(context.rank) {
+        let Some(Content::Controller { layer }) = context.chunks.get(chunk) else {
+            of_model.push((chunk, context.chunks.id(chunk)));
+            continue;
+        };
+        let mut controller = Controller::new(&job.spec.balance, controller_shape(job, layer));
+        if let Some(import) = &import {
+            let (bias, part) = import.bias(layer)?;
+            controller.set_bias(&bias);
+            add(part);
+        }
+        controllers.push((layer, controller.to_bytes()));
+    }
+
+    let (engine, source, parts) = (context.engine.clone(), import.clone(), Arc::new(Mutex::new(Vec::new())));
+    let read_parts = parts.clone();
+    let draw = move |(chunk, id)| {
+        let fill = |weights: &mut [f32]| match &source {
+            Some(import) => import
+                .weights(id, weights)
+                .map(|part| read_parts.lock().push(part))
+                .map_err(TaskError::Import),
+            None => Ok(engine.initial_weights(id, weights)?),
+        };
+        OwnedChunk::initial(&*engine, scales, id, fill).map(|owned| (chunk, owned))
+    };
+    let owned = context.pool.try_map(TASK, of_model, draw).await.map_err(|error| error.on(context.rank))?;
+    if let Some(import) = import {
+        parts.lock().drain(..).for_each(add);
+        communicator.all_reduce(&mut sum).await?;
+        import.check(sum)?;
+    }
+    Ok((owned, controllers))
+}
+
+async fn share_controllers(
+    context: &Context,
+    communicator: &Communicator,
+    mine: &[(usize, Vec<u8>)],
+) -> Result<Vec<Controller>, TrainError> {
+    let mut saved = BTreeMap::new();
+    for (rank, part) in communicator.all_gather(encode(&mine)).await?.iter().enumerate() {
+        saved.extend(decode::<Vec<(usize, Vec<u8>)>>(rank, part)?);
+    }
+    let (job, first) = (&context.job, context.chunks.controllers().start);
+    let restore = |layer| {
+        let shape = controller_shape(job, layer);
+        if planted(Bug::ControllerNotRestored) {
+            return Ok(Controller::new(&job.spec.balance, shape));
+        }
+        let controller =
+            saved.get(&layer).and_then(|bytes| Controller::from_bytes(&job.spec.balance, shape, bytes).ok());
+        let name = || context.chunks.describe(first + layer as u32);
+        controller.ok_or_else(|| TrainError::BadChunk(format!("{} does not fit the job", name())))
+    };
+    (0..context.model().moe_layers()).map(restore).collect()
+}

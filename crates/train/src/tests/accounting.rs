@@ -1,0 +1,103 @@
+//! Each assignment is processed exactly once or logged as dropped, or else the step is refused.
+
+use super::*;
+use crate::exec::Kind;
+
+/// A row of [`JOB`] on the wire: a byte of its token's index, a scale, and 20 values of 8 bits.
+const ROW_BYTES: usize = 23;
+
+#[tokio::test]
+async fn a_row_lost_or_repeated_in_any_exchange_gets_the_step_refused() {
+    let damages: [fn(&mut Vec<u8>, usize); 3] = [
+        |rows, row_bytes| drop(rows.drain(..row_bytes)),
+        |rows, row_bytes| *rows = [&rows[..row_bytes], rows].concat(),
+        |rows, row_bytes| rows.copy_within(..row_bytes, row_bytes),
+    ];
+    // Each message, with its part that holds rows and their size.
+    let messages = [
+        (Kind::Dispatch, 3, ROW_BYTES),
+        (Kind::Combine, 0, ROW_BYTES),
+        (Kind::OutputGradients, 0, ROW_BYTES),
+        (Kind::InputGradients, 0, ROW_BYTES + 4),
+    ];
+    let fixture = Fixture::new(&["parallelism.expert_parallel_size=3"]);
+    for ((kind, part, row_bytes), place) in messages
+        .into_iter()
+        .flat_map(|it| [[0, 0, 0], [0, 1, 0], [1, 0, 0], [1, 1, 0]].map(|place| (it, place)))
+    {
+        for (number, damage) in damages.into_iter().enumerate() {
+            let mut cluster = fixture.start(3, 0, None).await;
+            cluster.trainers[1].peers.tamper = Some(Arc::new(move |to, sent, indices, parts| {
+                if (to, sent, indices) == (0, kind, place) {
+                    let mut rows = parts[part].to_vec();
+                    damage(&mut rows, row_bytes);
+                    parts[part] = rows.into();
+                }
+            }));
+            let error = cluster.step().await.err();
+            assert!(
+                matches!(error, Some(TrainError::Refused(_))),
+                "damage {number} in {kind:?} {place:?} gave {error:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn drops_equal_an_independent_recount() {
+    let jobs: [(&[&str], usize, DropReason); 3] = [
+        (&[], 1, DropReason::Capacity),
+        (&[PARTITIONS[0], PARTITIONS[1], "balance.capacity_scope='batch'"], 1, DropReason::Capacity),
+        (&PARTITIONS, 4, DropReason::Allowance),
+    ];
+    for (overrides, scopes, reason) in jobs {
+        let fixture =
+            Fixture::new(&[overrides, &["eval.every=100", "parallelism.expert_parallel_size=2"]].concat());
+        recount_drops(&fixture, scopes, reason).await;
+    }
+}
+
+/// Capacity is divided among so many `scopes`: the partitions, or the whole batch.
+async fn recount_drops(fixture: &Fixture, scopes: usize, reason: DropReason) {
+    let (layout, capacity, order) =
+        (fixture.job.batch_layout(), (1800 * 2usize).div_ceil(7), canonical_order(&fixture.job));
+    let scope_of = |token: usize| layout.microbatch_of(token / layout.seq_len) % scopes;
+    let capacity_before =
+        |scope| capacity * (0..1800).filter(|&token| scope_of(token) < scope).count() / 1800;
+    let mut cluster = fixture.start(5, 0, None).await;
+    for step in 1..=3 {
+        let routes: BTreeMap<_, _> =
+            cluster.rehearse(|_, _| ()).await.into_iter().flat_map(|it| it.routes).collect();
+        let (saved, mut expected) = (cluster.step().await.unwrap(), Vec::new());
+        for layer in 0..2 {
+            let choices: Vec<u32> = routes
+                .range((layer, 0)..(layer + 1, 0))
+                .flat_map(|(_, (experts, _))| experts)
+                .copied()
+                .collect();
+            let mut room: Vec<_> =
+                (0..scopes).map(|scope| [capacity_before(scope + 1) - capacity_before(scope); 7]).collect();
+            let (mut demand, before) = ([0; 7], expected.len());
+            for (token, &expert) in
+                order.iter().flat_map(|&token| choices[2 * token..][..2].iter().map(move |it| (token, it)))
+            {
+                demand[expert as usize] += 1;
+                match &mut room[scope_of(token)][expert as usize] {
+                    0 => expected.push(DropRecord {
+                        step,
+                        layer: layer as u32,
+                        token: token as u64,
+                        expert,
+                        reason,
+                    }),
+                    room => *room -= 1,
+                }
+            }
+            assert_eq!(saved.record.layers[layer].demand, demand);
+            assert_eq!(saved.record.layers[layer].dropped as usize, expected.len() - before);
+        }
+        expected.sort();
+        assert!(!expected.is_empty());
+        assert_eq!(read_ledger(step, &saved.ledger).unwrap(), expected);
+    }
+}

@@ -1,0 +1,29 @@
+//! State that changes in memory never reaches a saved step.
+
+use super::*;
+
+#[tokio::test]
+async fn a_flip_in_any_owned_chunk_is_caught_by_its_owner() {
+    let fixture = Fixture::new(&[]);
+    let saved = fixture.start(3, 0, None).await.step().await.unwrap();
+    for chunk in 0..Chunks::of(&fixture.job).controllers().start {
+        let mut cluster = fixture.start(3, 0, Some(&saved)).await;
+        let owner = cluster.trainers[0].context.placement.owners[chunk as usize] as usize;
+        let values = Arc::make_mut(&mut cluster.trainers[owner].state.owned.get_mut(&chunk).unwrap().values);
+        let at = chunk as usize * 7919 % values.len();
+        values[at] = f32::from_bits(values[at].to_bits() ^ 1 << (chunk * 5 % 32));
+        let error = cluster.step().await.err();
+        assert!(
+            matches!(error, Some(TrainError::Corrupt { rank, .. }) if rank == owner),
+            "chunk {chunk}: {error:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_controller_that_has_drifted_gets_the_step_refused() {
+    let mut cluster = Fixture::new(&["balance.controller='sign'"]).start(3, 0, None).await;
+    cluster.trainers[0].state.controllers[1].set_bias(&[0.0, 0.0, 1e-6, 0.0, 0.0, 0.0, 0.0]);
+    let error = cluster.step().await.err().unwrap();
+    assert!(matches!(&error, TrainError::Corrupt { rank: 0, what } if what.contains("replica")), "{error}");
+}

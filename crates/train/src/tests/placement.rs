@@ -1,0 +1,90 @@
+//! Placement at sizes that are too large to train in a test.
+
+use super::*;
+use crate::placement::{Holders, Schedule, Speeds};
+
+const TIDE: &str =
+    "model = { hidden = 64, heads = 2, seq_len = 128, experts = 512, top_k = 2, expert_width = 256 }";
+const REEF: &str = "model = { layers = 8, hidden = 512, heads = 8, seq_len = 1024, experts = 64, top_k = 8, expert_width = 128 }";
+
+fn job(model: &str, tokens: usize) -> Job {
+    let spec =
+        JobSpec::parse(&format!("steps = 1\ndata.path = 'data'\ntokens_per_step = {tokens}\n{model}"), &[]);
+    Job {
+        spec: spec.unwrap(),
+        vocab: if model == REEF { 32_768 } else { 1024 },
+        data_digest: blake3::hash(b""),
+    }
+}
+
+#[test]
+fn tokens_stay_on_their_machine_where_weights_are_cheaper_to_move() {
+    // Ranks are scattered over the machines, as they are when hosts are named at random.
+    let scattered = |count: usize| {
+        let host = |rank| HostShape { machine: rank as u32 % 16, ..HostShape::uniform(1, 1, 1)[0] };
+        Vec::from_iter((0..count).map(host))
+    };
+    for hosts in [scattered(128), scattered(127)] {
+        let groups = Parallelism::choose(&job(TIDE, 128 << 15), &hosts).groups;
+        let is_one_machine = |ranks: &Vec<u32>| ranks.iter().all(|rank| rank % 16 == ranks[0] % 16);
+        assert!(groups.len() == 16 && groups.iter().all(is_one_machine), "{groups:?}");
+    }
+    for hosts in [16, 15] {
+        assert_eq!(
+            Parallelism::choose(&job(REEF, 16 << 15), &HostShape::uniform(hosts, 1, 8)).groups.len(),
+            hosts
+        );
+    }
+}
+
+#[test]
+fn experts_are_spread_wider_when_their_replicas_do_not_fit() {
+    let (job, mut hosts) = (job(REEF, 16 << 15), HostShape::uniform(16, 1, 1));
+    hosts.iter_mut().for_each(|host| host.memory_bytes = footprint(&job, 16).memory_bytes + (200 << 20));
+    let parallelism = Parallelism::choose(&job, &hosts);
+    assert!(
+        parallelism.groups.len() < 16 && parallelism.memory_bytes <= hosts[0].memory_bytes,
+        "{parallelism:?}"
+    );
+}
+
+#[test]
+fn memory_does_not_grow_with_the_batch() {
+    let memory = |tokens| Parallelism::choose(&job(REEF, tokens), &HostShape::uniform(4, 4, 4)).memory_bytes;
+    assert_eq!(memory(1 << 17), memory(1 << 22));
+}
+
+#[test]
+fn after_a_loss_nearly_every_surviving_expert_keeps_its_owner() {
+    let job = job(TIDE, 128 << 15);
+    let before = Placement::fresh(&job, HostShape::uniform(128, 8, 1));
+    let last_owner = |chunk: u32| Some(before.owners[chunk as usize]).filter(|&owner| owner != 127);
+    let hint = |chunk| OwnerHint { last_owner: last_owner(chunk), on_disk: Vec::new() };
+    let after = Placement::new(&job, HostShape::uniform(127, 8, 1), hint);
+    assert!(
+        (0..).zip(&after.owners).all(|(chunk, &owner)| last_owner(chunk).is_none_or(|last| last == owner))
+    );
+}
+
+#[test]
+fn on_any_number_of_hosts_no_group_is_overloaded_and_each_holds_every_expert_evenly() {
+    let job = job(TIDE, 128 << 15);
+    let (layout, chunks) = (job.batch_layout(), Chunks::of(&job));
+    for hosts in (1..140).step_by(3).chain([257, 1000]) {
+        let placement = Placement::fresh(&job, HostShape::uniform(hosts, 8, 1));
+        let (groups, holders) = (&placement.parallelism.groups, Holders::new(&placement, &chunks));
+        let mut speeds = Speeds::new(&vec![1; hosts]);
+        (0..9).for_each(|_| {
+            speeds.observe(&Vec::from_iter((0..hosts).map(|rank| 50 + rank as i64 / 8 % 5 * 25)), 0.5)
+        });
+        let schedule = Schedule::new(&layout, 2, groups, &speeds, 1);
+        for (group, ranks) in groups.iter().enumerate() {
+            let load = (schedule.microbatches_of[group].len() * hosts) as f64
+                / (ranks.len() * layout.microbatches) as f64;
+            assert!(load <= 1.25, "{load} on {hosts} hosts");
+            let mut held = vec![0; ranks.len()];
+            holders.of_layer(group, 1).iter().for_each(|&ep_rank| held[ep_rank as usize] += 1);
+            assert!(held.iter().all(|&count| count <= 512usize.div_ceil(ranks.len())));
+        }
+    }
+}
