@@ -40,15 +40,15 @@ All pairs at that size have not been run.
 
 ## Results
 
-`bench/pool/dead_links.py` runs 72 host processes, each in its own network namespace, and holds each fault for 180 s. Each figure is
-one run, on a machine so busy with other work that the median step varied from 0.2 to 0.9 s.
+`bench/pool/dead_links.py` runs 72 host processes, each in its own network namespace, and holds each fault for 180 s (150 s in the last run).
+The machine was so busy with other work that the median step varied from 0.2 to 1.3 s.
 
-| Longest waits for a saved step | `ea8e7e9` | Now |
+| Longest waits for a saved step | `ea8e7e9`, one run | Now, two runs |
 |---|---|---|
-| Eight hosts return, unable to reach two others | 20.3 s and 18.0 s; the two healthy hosts were left out | 1.4 s; the eight were left out |
-| One link dies in mid-job | 8.7 s | 11.7 s |
+| Eight hosts return, unable to reach two others | 20.3 s and 18.0 s; the two healthy hosts were left out | 1.4 s and 2.2 s; the eight were left out |
+| One link dies in mid-job | 8.7 s | 11.7 s and 10.5 s |
 
-So **a single dead link costs 3 s more than it did,** which is the time taken to look for others. In that run of `ea8e7e9` the host
+So **a single dead link costs about 3 s more than it did,** which is the time taken to look for others. In that run of `ea8e7e9` the host
 came back at a rank that did not need the link. In the simulator (`crates/chaos/tests/stalls.rs`, 16 hosts):
 
 | Waits of over 5 s | `ea8e7e9` | Now |
