@@ -1,6 +1,6 @@
 # Managing etcd through its public interfaces
 
-`256fd9e` is the last commit that has the old mechanism, in `crates/launcher/src/etcd/log.rs`. [The earlier entry](store.md#a-members-disk-may-lie) says why it was built.
+`00a9ef0` is the last commit that has the old mechanism, in `crates/launcher/src/etcd/log.rs`. [The earlier entry](store.md#a-members-disk-may-lie) says why it was built.
 
 **The problem.** To recover from the loss of two disks in three, `trimtab etcd` parsed etcd's write-ahead log, appended a record that marked
 every entry as committed, and ran `--force-new-cluster` with nobody watching. It also looked at the log's files to recognise backups. That format is

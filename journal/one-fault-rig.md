@@ -1,6 +1,6 @@
 # One rig for real faults
 
-`256fd9e` is the last commit that has both rigs. The one that went was `crates/chaos/src/real/`, with the commands `trimtab-chaos faults` and `trial`.
+`22c68af` is the last commit that has both rigs. The one that went was `crates/chaos/src/real/`, with the commands `trimtab-chaos faults` and `trial`.
 
 **The problem.** Two programs each built network namespaces, disks, certificates and command lines, cut links, and drove local clusters: one in Rust for
 the nemesis, and one in Python for the audit. A new flag had to be taught to both. `./test.sh` ran only the first, so the audit could break unnoticed.
