@@ -38,6 +38,10 @@ computed during a commit, so only a job with steps shorter than a commit is slow
 **A wrong guess:** the end-to-end test of recovery passed without the empty write, and we nearly left it out. The test runs `cluster down` between the write
 and the kill, which apparently gave etcd time to flush.
 
+**A hole that we found by reading.** At first a running member joined the recovery only if most members stood by. But if a second disk is lost while the first is still
+a learner, only one member stands by and there is no majority, so the command would have waited in vain. Now one is enough, after 10 s without a majority.
+`recovery_works_when_a_second_disk_is_lost_while_the_first_catches_up` covers this. We also tried five members by hand, of which three lost their disks.
+
 From `cluster up` until all three members voted took 4 to 12 s in these trials. The new cluster has a majority after about 3 s. Most of the rest is a pause of 7 s
 before a member that has joined by snapshot answers clients.
 

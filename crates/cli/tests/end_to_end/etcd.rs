@@ -166,6 +166,28 @@ fn recovery_restores_the_newest_disk_and_with_none_the_hosts_rebuild_the_store()
     assert_eq!(digests(&workspace.run("steps small --dir pool")), expected);
 }
 
+/// Only one member then stands by, but the other two are a voter and a learner, which make no majority.
+#[test]
+fn recovery_works_when_a_second_disk_is_lost_while_the_first_catches_up() {
+    let workspace = Workspace::new();
+    workspace.run(&format!("{UP} --no-restart"));
+    workspace.run("user add witness --dir pool");
+    voters(&workspace);
+    let [_, second, first] = members(&workspace);
+    let joins = || fs::read_to_string(workspace.path("pool/logs/e2.log")).unwrap().matches("joining").count();
+    let joins_before = joins();
+    first.kill();
+    fs::remove_dir_all(&first.dir).unwrap();
+    let _first = first.start_by_hand(&workspace);
+    wait_until("the learner to be added", || joins() > joins_before);
+    second.kill();
+    fs::remove_dir_all(&second.dir).unwrap();
+    let _second = second.start_by_hand(&workspace);
+    workspace.run("recover-etcd --dir pool");
+    voters(&workspace);
+    assert_eq!(users(&workspace), ["witness"]);
+}
+
 #[test]
 fn a_member_refuses_a_client_with_no_certificate() {
     let workspace = Workspace::new();

@@ -43,6 +43,8 @@ const ELECTION_WAIT: Duration = Duration::from_secs(4);
 const LEARNER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often a voting member checks that it still is one.
 const VOTER_POLL: Duration = Duration::from_secs(1);
+/// With some member on standby, a majority that has been away for this long is taken to be lost if an operator says so.
+const MAJORITY_TIMEOUT: Duration = Duration::from_secs(10);
 const SEAL_RENEWAL: Duration = Duration::from_millis(500);
 const MAJORITY_LOST: &str = "etcd has lost its majority: too many disks are empty, copies or moved. \
     Run `trimtab recover-etcd --dir DIR` on one member, as docs/operations.md describes";
@@ -140,6 +142,8 @@ impl Wrapper<'_> {
                 Next::TakeSnapshot => {
                     require_program("etcdctl", "recovery", "apt-get install etcd-client")?;
                     check_surroundings(self.config)?;
+                    // A seal that names an earlier address would hold again if the member moved back.
+                    self.disk.unseal()?;
                     contents = snapshot::save(self.config, &self.disk.data()).await?;
                     tracing::warn!("recovering; this disk holds: {contents:?}");
                 }
@@ -243,7 +247,7 @@ impl Wrapper<'_> {
     /// Has a learner promoted, and then watches over the member. Ends, with the reason, if its disk can never vote again.
     async fn watch(&self, is_alone: bool, has_voted: &mut bool) -> Outcome<&'static str> {
         let peer_url = self.config.me.peer_url(self.config);
-        let mut warn_at = Some(Instant::now() + ELECTION_WAIT);
+        let (mut majority_seen, mut has_warned) = (Instant::now(), false);
         loop {
             // Only a voter with a majority behind it answers a probe.
             if self.me.probe().await.is_ok() {
@@ -252,11 +256,12 @@ impl Wrapper<'_> {
                 }
                 snapshot::discard(self.config);
                 self.disk.clean_up()?;
-                warn_at = Some(Instant::now() + ELECTION_WAIT);
+                (majority_seen, has_warned) = (Instant::now(), false);
                 sleep(VOTER_POLL).await;
                 continue;
             }
             if let Some((helper, members)) = self.majority().await {
+                majority_seen = Instant::now();
                 match members.iter().find(|member| member.peer_urls.contains(&peer_url)) {
                     None => return Ok("the others have a majority that we are no member of"),
                     // A learner gets its name once it runs and follows the leader. etcd refuses while it is behind.
@@ -265,25 +270,27 @@ impl Wrapper<'_> {
                     }
                     Some(_) => {}
                 }
-            } else if is_alone && !*has_voted {
-                // A new cluster's first member is a majority by itself, and is only slow to start.
-            } else if let Some(is_recovery_requested) = self.majority_on_standby().await {
-                if is_recovery_requested {
+            } else if *has_voted || !is_alone {
+                // A new cluster's first member is excepted: it is a majority by itself, and only slow to start.
+                let waiting = standby::others(self.config).await;
+                let is_requested = self.disk.is_recovery_requested()
+                    || waiting.iter().any(|(_, status)| status.is_recovery_requested);
+                let most_wait = 2 * waiting.len() > self.others.len();
+                // Fewer are enough to end a majority while another member is still a learner.
+                let may_be_lost =
+                    most_wait || !waiting.is_empty() && majority_seen.elapsed() > MAJORITY_TIMEOUT;
+                if may_be_lost && is_requested && self.me.probe().await.is_err() {
                     return Ok("the majority is lost, and recovery was requested");
-                } else if warn_at.take_if(|at| *at < Instant::now()).is_some() {
+                }
+                if most_wait
+                    && majority_seen.elapsed() > ELECTION_WAIT
+                    && !std::mem::replace(&mut has_warned, true)
+                {
                     tracing::error!("{MAJORITY_LOST}");
                 }
             }
             sleep(POLL).await;
         }
-    }
-
-    /// If most members stand by while we still have no majority, says whether recovery has been requested.
-    async fn majority_on_standby(&self) -> Option<bool> {
-        let waiting = standby::others(self.config).await;
-        let is_requested = waiting.iter().any(|(_, status)| status.is_recovery_requested);
-        let is_lost = 2 * waiting.len() > self.others.len() && self.me.probe().await.is_err();
-        is_lost.then(|| is_requested || self.disk.is_recovery_requested())
     }
 
     async fn renew_seals(&self) -> ! {
