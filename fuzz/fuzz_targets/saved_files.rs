@@ -24,7 +24,9 @@ static SAVED: LazyLock<[(Job, Vec<(u32, Bytes)>); 4]> = LazyLock::new(|| {
 libfuzzer_sys::fuzz_target!(|input: &[u8]| match input {
     [0, bytes @ ..] => manifest(bytes),
     [1, bytes @ ..] =>
-        history::entries(Bytes::copy_from_slice(bytes)).for_each(|entry| drop(read_ledger(1, &entry))),
+        history::entries(Bytes::copy_from_slice(bytes)).for_each(|entry| {
+            drop(trimtab_checkpoint::saved::drop_log::StepDrops::decode(entry).map(|step| read_ledger(1, &step.inline)))
+        }),
     [2, bytes @ ..] => drop(FileId::parse(&String::from_utf8_lossy(bytes))),
     [3, job, chunk, low, high, bytes @ ..] =>
         shard(*job, *chunk, u16::from_le_bytes([*low, *high]).into(), bytes),
@@ -35,7 +37,7 @@ fn manifest(bytes: &[u8]) {
     let file = File::new("j".parse().unwrap(), 1, 1, Kind::Manifest, Bytes::copy_from_slice(bytes));
     if let Ok(manifest) = Manifest::from_file(&file) {
         let _ = (manifest.digest(), manifest.earlier().count(), history::find(&manifest.records, 1));
-        let _ = (history::to_merge(&manifest.records, 100), history::still_open(&manifest.ledgers));
+        let _ = (history::to_merge(&manifest.records, &[Bytes::new()]), history::still_open(&manifest.ledgers));
     }
 }
 

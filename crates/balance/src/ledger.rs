@@ -140,17 +140,33 @@ pub fn encode_drops(mut drops: Vec<DropRecord>) -> Vec<u8> {
 
 /// Decodes one step's drops, sorted by layer, token and expert.
 pub fn decode_drops(step: u64, bytes: &[u8]) -> Result<Vec<DropRecord>, LedgerError> {
-    let Ok((runs, [])) = postcard::take_from_bytes::<Vec<Run>>(bytes) else {
-        return Err(LedgerError::Damaged);
-    };
     let mut drops = Vec::new();
-    for Run { layer, expert, reason, token_gaps } in runs {
-        let mut token = 0u64;
-        for gap in token_gaps {
-            token = token.checked_add(gap).ok_or(LedgerError::Damaged)?;
-            drops.push(DropRecord { step, layer, token, expert, reason });
-        }
-    }
+    visit_drops(step, bytes, |drop| {
+        drops.push(drop);
+        Some(())
+    })?;
     drops.sort_unstable();
     Ok(drops)
+}
+
+/// Shows `visit` each of one step's drops, without holding them all. It returns `None` for one that is impossible.
+pub fn visit_drops(
+    step: u64,
+    bytes: &[u8],
+    mut visit: impl FnMut(DropRecord) -> Option<()>,
+) -> Result<(), LedgerError> {
+    let mut read = || {
+        let (runs, mut rest) = postcard::take_from_bytes::<usize>(bytes).ok()?;
+        for _ in 0..runs {
+            let (Run { layer, expert, reason, token_gaps }, after) = postcard::take_from_bytes(rest).ok()?;
+            rest = after;
+            let mut token = 0u64;
+            for gap in token_gaps {
+                token = token.checked_add(gap)?;
+                visit(DropRecord { step, layer, token, expert, reason })?;
+            }
+        }
+        rest.is_empty().then_some(())
+    };
+    read().ok_or(LedgerError::Damaged)
 }

@@ -24,6 +24,8 @@ mod tile;
 pub use capacity::{DROP_SHARE_WARNED, allowance, capacity, drop_warning};
 pub use config::*;
 pub use control::{Controller, RoundSetting, Shape, StateError, Steering};
-pub use ledger::{Books, DropReason, DropRecord, LedgerError, Tally, decode_drops, encode_drops};
+pub use ledger::{
+    Books, DropReason, DropRecord, LedgerError, Tally, decode_drops, encode_drops, visit_drops,
+};
 pub use plan::{Plan, Portion};
 pub use select::top_k;

@@ -51,6 +51,25 @@ fn a_fixed_share_of_seeds_passes() {
     assert_all_pass(SECOND_REGRESSIONS, before_leader_link_cuts);
 }
 
+fn with_skipped_steps(seed: u64) -> Scenario {
+    Scenario { save_every: 2 + seed % 3, ..Scenario::of(seed) }
+}
+
+#[test]
+fn jobs_that_skip_steps_between_saves_pass() {
+    assert_all_pass(0..SEEDS / 2, with_skipped_steps);
+}
+
+#[test]
+fn a_file_that_claims_a_skipped_step_as_saved_is_caught() {
+    LazyLock::force(&SIMULATOR);
+    plant(Some(Bug::SkippedStepsCountAsSaved));
+    let fails = |seed| {
+        !SIMULATOR.run_scenario(seed, &with_skipped_steps(seed), &Targets::new()).violations.is_empty()
+    };
+    assert!((0..SEEDS / 2).any(fails));
+}
+
 #[test]
 fn faulty_memory_and_arithmetic_change_no_step_whatever_else_fails() {
     assert_all_pass(0..60u64, Scenario::with_faulty_hardware);

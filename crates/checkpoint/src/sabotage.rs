@@ -19,6 +19,10 @@ pub enum Bug {
     RepeatedRow,
     /// Revisions of the register that are newer than the store's are ignored.
     TrustsAnOldStore,
+    /// Hosts expect every job to need no disk. The disk limit must make up for that.
+    DiskNotEstimated,
+    /// A file's name claims the step before it as committed, even if that step was skipped.
+    SkippedStepsCountAsSaved,
     /// A leader that was frozen answers at once, if the store still has its lease.
     TrustsAnOldLease,
 }

@@ -41,13 +41,15 @@ pub(crate) struct Inventory {
     /// The hosts that are connected but did not answer.
     pub unanswered: Vec<HostId>,
     pub jobs: BTreeMap<JobId, BTreeMap<FileId, Holders>>,
+    /// How many hosts may hold files, present or not.
+    pub pool_size: usize,
     client: FileClient,
 }
 
 impl Inventory {
     /// An inventory of `hosts`, sorted by id, that lists no files yet.
     pub fn of_hosts(hosts: Vec<HostInventory>, client: FileClient) -> Self {
-        Self { hosts, unanswered: Vec::new(), jobs: BTreeMap::new(), client }
+        Self { hosts, unanswered: Vec::new(), jobs: BTreeMap::new(), pool_size: usize::MAX, client }
     }
 
     /// Asks the hosts for the files of one job, or of all.
@@ -85,6 +87,23 @@ impl Inventory {
     /// Whether the host answered, and has not been lost since.
     pub fn still_has(&self, id: &HostId) -> bool {
         self.host(id).is_some_and(|host| !host.gone.is_cancelled())
+    }
+
+    /// Whether every host of the pool has answered, and none has an intact copy of `file`.
+    pub fn is_lost(&self, file: &FileId) -> bool {
+        self.hosts.len() >= self.pool_size && self.holders(file).intact.is_empty()
+    }
+
+    /// Says that `what`, which lies in `file`, cannot be read, and whether hosts that are away may have it.
+    pub fn describe_missing(&self, file: &FileId, what: &str) -> String {
+        if self.is_lost(file) {
+            format!(
+                "data was lost: no host has a good copy of {what}; bring back a disk that has one, or `trimtab restore` \
+                 the job from the archive"
+            )
+        } else {
+            format!("no present host has a good copy of {what}; bring back a host that has one")
+        }
     }
 
     /// Every file of `job` that some disk lists, oldest first.

@@ -38,6 +38,7 @@ mod repair;
 mod server;
 mod term;
 
+pub use api::drops::DropPosition;
 pub use api::import::Importing;
 pub use api::leader::{Leader, LeaderError};
 pub use api::reading::SavedStep;

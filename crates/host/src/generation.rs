@@ -2,8 +2,8 @@
 //!
 //! Invariants:
 //! - Starting, resuming, resizing, preemption and recovery all take this one path.
-//! - Training is never more than `UNSAVED_STEPS_MAX` ahead of the last commit.
-//! - A step that diverges is reported only after every step before it is saved.
+//! - Training is never more than `UNSAVED_STEPS_MAX` ahead of the saver.
+//! - A step that diverges is reported only after every step before it has been through the saver.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -17,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 use trimtab_checkpoint::files::{FileClient, FileError, Peer};
 use trimtab_collectives::{Communicator, Mesh, MeshError, MeshErrorKind};
 
-use super::{Host, saver::Saver};
+use super::{Host, memory_limit, saver::Saver};
 use trimtab_protocol::{Assignment, CommitAck, Crashed, Fault, GenerationId, Report, Source};
 use trimtab_train::{Checkpoint, Checks, Compute, StepOutput, TrainError, Trainer};
 
@@ -66,9 +66,15 @@ async fn take_part(host: Arc<Host>, assignment: Assignment, mut line: Line) {
         host.config.info.mesh_options(),
     );
     mesh.open_links();
-    if let Err(fault) = train_and_save(&host, &assignment, &mesh, &mut line).await {
+    let work = train_and_save(&host, &assignment, &mesh, &mut line);
+    if let Err(fault) = memory_limit::enforce(&host, &assignment, work).await {
         tracing::info!(job = %assignment.generation.job, generation = assignment.generation.number, "giving up the generation: {fault}");
+        let is_over_limit = matches!(fault, Fault::OverLimit(_));
         line.report(Report::Failed(fault)).await;
+        if is_over_limit {
+            // The mesh must not take in any more of what peers send.
+            return;
+        }
     }
     // The mesh stays until the order to stop: peers may still be reading the last commit ack from it.
     std::future::pending().await
@@ -103,7 +109,9 @@ async fn train_and_save(
         while let Some((output, permit)) = to_save.recv().await {
             let commit_ack = saver.save(output?, line).await?;
             drop(permit);
-            saver.collect(&commit_ack).await;
+            if let Some(commit_ack) = commit_ack {
+                saver.collect(&commit_ack).await;
+            }
         }
         Ok(())
     };

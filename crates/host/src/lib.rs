@@ -6,8 +6,11 @@
 //! - It works for at most one generation, and drops it the moment that it loses the leader.
 //! - It serves its files whether or not there is a leader.
 
+mod disk_limit;
+mod drop_log;
 mod generation;
 mod manifest_writer;
+mod memory_limit;
 mod retention;
 mod saver;
 

@@ -1,21 +1,29 @@
-//! Rank 0's pen: turns a step's record, ledger and shards into the three files that describe it.
+//! Writes each saved step's manifest, with the records and drop log entries of the steps since the last. Runs on rank 0.
 //!
-//! Invariant: each manifest continues the one before: its history, its hash chain and its kept steps.
+//! Invariants:
+//! - Each manifest continues the one before: its history, its hash chain and its kept steps.
+//! - Every step's digest covers each chunk of the state exactly once, whether or not that step is saved.
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use blake3::Hash;
 use bytes::Bytes;
 use futures::future::join_all;
 use trimtab_checkpoint::files::{File, FileClient, FileId, Kind};
-use trimtab_checkpoint::saved::{Contribution, Manifest, Segment, Shard, history};
+use trimtab_checkpoint::saved::{
+    Contribution, Manifest, Segment, Shard, drop_log::StepDrops, history, state_digest,
+};
 use trimtab_job::Job;
 
 use trimtab_protocol::{Assignment, Fault, GenerationId};
 use trimtab_train::{Chunks, NUMERICS_VERSION, StepRecord};
 
-/// The files that describe one step.
+use crate::drop_log::Appended;
+
+/// The files that describe one saved step.
 pub(super) struct Entry {
-    pub record_json: Bytes,
+    /// Of the steps since the previous saved one, in order.
+    pub records_json: Vec<Bytes>,
     pub records: File,
     pub ledgers: File,
     pub manifest: File,
@@ -31,6 +39,8 @@ pub(super) struct ManifestWriter {
     manifest_id: Option<FileId>,
     /// The content of the segments that may yet be absorbed.
     open: BTreeMap<FileId, Bytes>,
+    /// The record and the drop log entry of each step since the newest manifest.
+    unsaved: Vec<(StepRecord, Bytes)>,
 }
 
 impl ManifestWriter {
@@ -52,6 +62,7 @@ impl ManifestWriter {
             generation: assignment.generation.clone(),
             manifest,
             manifest_id: head.map(|head| head.id.clone()),
+            unsaved: Vec::new(),
             open: fetched
                 .into_iter()
                 .flatten()
@@ -60,45 +71,63 @@ impl ManifestWriter {
         }
     }
 
-    /// Describes the next step, filling in its digest.
-    pub fn write(
+    /// Takes in the next step, whose `saved_at` says when it was finished, and fills in its digest.
+    pub fn add_step(
         &mut self,
         mut record: StepRecord,
-        ledger: &[u8],
-        shards: Vec<Shard>,
-    ) -> Result<Entry, Fault> {
-        let mut chunks: Vec<u32> =
-            shards.iter().flat_map(|shard| &shard.chunks).map(|chunk| chunk.index).collect();
-        chunks.sort_unstable();
-        if record.step != self.manifest.step + 1 || !chunks.into_iter().eq(0..Chunks::of(&self.job).count()) {
+        drops: StepDrops,
+        mut chunk_hashes: Vec<(u32, Hash)>,
+    ) -> Result<(), Fault> {
+        let step = self.manifest.step + self.unsaved.len() as u64 + 1;
+        chunk_hashes.sort_unstable_by_key(|(index, _)| *index);
+        let indices = chunk_hashes.iter().map(|(index, _)| *index);
+        if record.step != step || !indices.eq(0..Chunks::of(&self.job).count()) {
             return Err(Fault::Refused(format!(
-                "the shards are not exactly the state of step {}",
-                self.manifest.step + 1
+                "the hosts' chunks are not exactly the state of step {step}"
             )));
         }
-        let manifest = &mut self.manifest;
+        record.digest = state_digest(step, chunk_hashes).to_string();
+        self.unsaved.push((record, drops.encode()));
+        Ok(())
+    }
+
+    /// Describes the step that was added last. `shards` hold its state, and `drop_logs` are by rank.
+    pub fn write(&mut self, shards: Vec<Shard>, drop_logs: Vec<Appended>) -> Entry {
+        let (last, _) = self.unsaved.last().expect("a step was added");
+        let (manifest, saved_at) = (&mut self.manifest, last.saved_at);
         manifest.previous = self.manifest_id.take();
         manifest
             .kept
             .extend(manifest.previous.clone().filter(|previous| self.job.spec.save.keeps(previous.step)));
-        manifest.step = record.step;
-        manifest.shards = shards;
-        record.digest = manifest.digest().to_string();
-        let record_json = Bytes::from(serde_json::to_vec(&record).expect("plain data always encodes"));
-        manifest.chain = history::extend_chain(manifest.chain, &record_json, ledger);
+        (manifest.step, manifest.shards) = (last.step, shards);
+        for (rank, appended) in drop_logs.into_iter().enumerate().filter(|(_, it)| !it.files.is_empty()) {
+            manifest.drop_logs.resize(manifest.drop_logs.len().max(rank + 1), Vec::new());
+            let log = &mut manifest.drop_logs[rank];
+            log.truncate(log.len() - appended.absorbed.len());
+            log.extend(appended.files);
+        }
+        let (mut records_json, mut drop_entries) = (Vec::new(), Vec::new());
+        for (record, drops) in self.unsaved.drain(..) {
+            let record = StepRecord { saved_at, save_delay_seconds: saved_at - record.saved_at, ..record };
+            let record_json = Bytes::from(serde_json::to_vec(&record).expect("plain data always encodes"));
+            manifest.chain = history::extend_chain(manifest.chain, &record_json, &drops);
+            records_json.push(record_json);
+            drop_entries.push(drops);
+        }
 
         let mut absorbed = Vec::new();
-        let records = self.append(Kind::Records, &record_json, &mut absorbed);
-        let ledgers = self.append(Kind::Ledgers, ledger, &mut absorbed);
+        let records = self.append(Kind::Records, &records_json, &mut absorbed);
+        let ledgers = self.append(Kind::Ledgers, &drop_entries, &mut absorbed);
         let manifest = self.manifest.to_file(self.generation.job.clone(), self.generation.number);
         self.manifest_id = Some(manifest.id().clone());
-        Ok(Entry { record_json, records, ledgers, manifest, absorbed })
+        Entry { records_json, records, ledgers, manifest, absorbed }
     }
 
-    fn append(&mut self, kind: Kind, entry: &[u8], absorbed: &mut Vec<FileId>) -> File {
+    fn append(&mut self, kind: Kind, entries: &[Bytes], absorbed: &mut Vec<FileId>) -> File {
         let Manifest { step, records, ledgers, .. } = &mut self.manifest;
+        let previous_saved_step = *step - entries.len() as u64;
         let segments = if kind == Kind::Records { records } else { ledgers };
-        let wanted = segments.iter().rev().take(history::to_merge(segments, entry.len()));
+        let wanted = segments.iter().rev().take(history::to_merge(segments, entries));
         let in_hand = wanted.take_while(|segment| self.open.contains_key(&segment.file)).count();
         let merged = segments.split_off(segments.len() - in_hand);
 
@@ -109,9 +138,10 @@ impl ManifestWriter {
             *step,
             self.generation.number,
             kind,
-            history::join(&contents, entry),
-        );
-        let first_step = merged.first().map_or(*step, |segment| segment.first_step);
+            history::join(&contents, entries),
+        )
+        .after(previous_saved_step);
+        let first_step = merged.first().map_or(previous_saved_step + 1, |segment| segment.first_step);
         segments.push(Segment { first_step, file: file.id().clone() });
         absorbed.extend(merged.into_iter().map(|segment| segment.file));
 

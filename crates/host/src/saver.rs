@@ -1,25 +1,31 @@
-//! Saving one step, on every host at once:
+//! Saving steps, on every host at once.
 //!
-//! 1. Each host makes its chunks durable on its whole copyset.
-//! 2. Their acknowledgements travel up a tree to rank 0.
-//! 3. Rank 0 checks the books, and makes the record, the ledger and the manifest durable.
-//! 4. The coordinator swaps the job's record. That, and nothing else, makes the step exist.
-//! 5. The commit ack travels down the tree.
+//! After every step each host reports to rank 0, up a tree, and rank 0 checks the token accounting and works out the
+//! digest. If `save.every` skips the step, that is all, and its record and drops wait in memory. Otherwise:
 //!
-//! Invariant: no file of a step is written before the commit ack for the step before it has come. Every
-//! file therefore proves a commit, which is how a lost store is rebuilt.
+//! 1. Before it reports, each host makes its chunks and its drop records durable on its whole copyset.
+//! 2. Rank 0 makes the records, the drop log's entries and the manifest durable.
+//! 3. The coordinator swaps the job's record. Only then are the step, and those skipped before it, visible.
+//! 4. The commit ack travels down the tree.
+//!
+//! Invariant: no file is written before the commit ack for the previous saved step has come, and the file's name
+//! says which step that was. Every file therefore proves a commit, which is how a lost store is rebuilt.
 
+use blake3::Hash;
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
+use futures::future::{join_all, try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use trimtab_checkpoint::files::{BlobStoreError, File, FileError, FileId, Kind};
 use trimtab_checkpoint::sabotage::{Bug, planted};
+use trimtab_checkpoint::saved::drop_log::{Part, StepDrops};
 use trimtab_checkpoint::saved::{ChangedChunk, HashedChunk, Shard, pack_shards};
 use trimtab_collectives::Communicator;
 
 use super::{
     Host,
+    disk_limit::DiskLimit,
+    drop_log::{Appended, DropLog},
     generation::{Line, blame, link_fault, train_fault},
     manifest_writer::ManifestWriter,
     retention::Retention,
@@ -34,19 +40,37 @@ const RELEASE_MEMORY_EVERY_STEPS: u64 = 256;
 /// Enough to keep the disks and the link busy while the next shard is packed. This times a shard's size is all the
 /// extra memory that saving takes, here and on each partner.
 const SHARDS_IN_FLIGHT: usize = 4;
+/// The leader keeps about this many of the newest records in memory, and reads others from the disks.
+const RECORDS_SENT_MAX: usize = 128;
+/// Counting fewer drop records than this takes less time than starting a thread for it.
+const DROP_BYTES_COUNTED_IN_PLACE: usize = 256 << 10;
 
-/// One host's word that its part of a step is durable.
+/// What one host tells rank 0 about a step.
 #[derive(Serialize, Deserialize)]
 struct Acknowledgement {
     step: u64,
-    shards: Vec<Shard>,
     report: HostReport,
+    /// Its drop records, unless they are in the report.
+    drops: Option<Part>,
+    state: HostState,
+}
+
+#[derive(Serialize, Deserialize)]
+enum HostState {
+    /// The hash of each of its chunks.
+    Skipped(Vec<(u32, Hash)>),
+    /// The files that it has made durable.
+    Saved(Vec<Shard>, Appended),
 }
 
 pub(super) struct Saver<'a> {
     host: &'a Host,
     assignment: &'a Assignment,
     communicator: Communicator,
+    /// The last step that was committed.
+    saved_step: u64,
+    drop_log: DropLog<'a>,
+    disk_limit: DiskLimit<'a>,
     retention: Retention,
     /// On rank 0 alone.
     manifest_writer: Option<ManifestWriter>,
@@ -58,80 +82,150 @@ impl<'a> Saver<'a> {
             0 => Some(ManifestWriter::resume(assignment, &host.files).await),
             _ => None,
         };
-        Self { host, assignment, communicator, retention: Retention::default(), manifest_writer }
+        Self {
+            host,
+            assignment,
+            communicator,
+            saved_step: assignment.saved_step,
+            drop_log: DropLog::resume(assignment),
+            disk_limit: DiskLimit::new(assignment),
+            retention: Retention::default(),
+            manifest_writer,
+        }
     }
 
-    /// Returns once the step is committed.
-    pub async fn save(&mut self, output: StepOutput, line: &mut Line) -> Result<CommitAck, Fault> {
-        let Assignment { members, .. } = self.assignment;
+    /// Takes in the next step. If it is one that is saved, returns its commit ack once it is committed.
+    pub async fn save(&mut self, output: StepOutput, line: &mut Line) -> Result<Option<CommitAck>, Fault> {
+        let members = &self.assignment.members;
+        let link_fault = |error| link_fault(members, &error);
         let StepOutput { step, chunks, summary, report } = output;
-        tracing::debug!(target: "phase", step, phase = "write");
-        let shards = self.write_shards(step, chunks).await?;
-        shards.iter().for_each(|shard| self.retire_state(&shard.file));
-
-        let acknowledgement = encode(&Acknowledgement { step, shards, report });
-        let gathered =
-            self.communicator.gather(acknowledgement).await.map_err(|error| link_fault(members, &error))?;
-        let commit_ack = match gathered {
-            Some(acknowledgements) => encode(&self.commit(step, summary, &acknowledgements, line).await?),
-            None => Bytes::new(),
+        if step.is_multiple_of(RELEASE_MEMORY_EVERY_STEPS) {
+            (self.host.config.platform.release_memory)();
+        }
+        let is_saved = step == self.next_saved_after(self.saved_step);
+        let (report, drops) = self.log_drops(report).await?;
+        let state = match is_saved {
+            true => self.write_own_files(step, chunks).await?,
+            false => HostState::Skipped(chunks.into_iter().map(|(index, _, hash)| (index, hash)).collect()),
         };
-        let commit_ack: CommitAck = decode(
-            &self.communicator.broadcast(commit_ack).await.map_err(|error| link_fault(members, &error))?,
-        )?;
+
+        let acknowledgement = encode(&Acknowledgement { step, report, drops, state });
+        let mut commit_ack = Bytes::new();
+        if let Some(acknowledgements) = self.communicator.gather(acknowledgement).await.map_err(link_fault)? {
+            let (shards, drop_logs) = self.check_step(step, summary, &acknowledgements).await?;
+            if is_saved {
+                commit_ack = encode(&self.commit(step, shards, drop_logs, line).await?);
+            }
+        }
+        if !is_saved {
+            return Ok(None);
+        }
+        let commit_ack: CommitAck =
+            decode(&self.communicator.broadcast(commit_ack).await.map_err(link_fault)?)?;
         if commit_ack.step != step {
             return Err(Fault::Refused(format!(
                 "step {step} got the commit ack of step {}",
                 commit_ack.step
             )));
         }
-        Ok(commit_ack)
+        self.saved_step = step;
+        Ok(Some(commit_ack))
     }
 
     /// Removes what no saved or pinned step needs any more. The repairer clears whatever this misses.
     pub async fn collect(&mut self, commit_ack: &CommitAck) {
-        if commit_ack.step.is_multiple_of(RELEASE_MEMORY_EVERY_STEPS) {
-            (self.host.config.platform.release_memory)();
-        }
         let expired = self.retention.expire(commit_ack.step, &commit_ack.pinned);
         if !expired.is_empty() {
-            join_all(
-                self.assignment.copyset.iter().map(|peer| self.host.files.remove(peer, expired.clone())),
-            )
-            .await;
+            let removals =
+                self.assignment.copyset.iter().map(|peer| self.host.files.remove(peer, expired.clone()));
+            if join_all(removals).await.iter().all(Result::is_ok) {
+                self.disk_limit.refund(expired.iter().map(|file| file.bytes).sum());
+            }
         }
     }
 
-    async fn commit(
+    /// Moves the drop records from the report to this host's log, if they are many.
+    async fn log_drops(&mut self, mut report: HostReport) -> Result<(HostReport, Option<Part>), Fault> {
+        let bytes = report.drop_bytes();
+        if !self.drop_log.takes(bytes) {
+            return Ok((report, None));
+        }
+        let take = async move { report.take_drops().map(|taken| (report, taken)) };
+        let taken =
+            if bytes <= DROP_BYTES_COUNTED_IN_PLACE { take.await } else { self.compute(take).await? };
+        let (report, (records, drops)) =
+            taken.map_err(|error| train_fault(&self.assignment.members, error))?;
+        Ok((report, Some(self.drop_log.push(records, drops))))
+    }
+
+    async fn write_own_files(&mut self, step: u64, chunks: Vec<HashedChunk>) -> Result<HostState, Fault> {
+        tracing::debug!(target: "phase", step, phase = "write");
+        let to_file = self.file_namer(step, Kind::Ledgers);
+        let (appended, drop_files) = self.drop_log.flush(&self.host.files, to_file).await;
+        let state_bytes: u64 = chunks.iter().map(|(_, bytes, _)| bytes.len() as u64).sum();
+        let drop_bytes: u64 = appended.files.iter().map(|file| file.bytes).sum();
+        self.disk_limit.charge(state_bytes + drop_bytes, &self.host.files).await?;
+
+        let write_drops = async {
+            for file in &drop_files {
+                self.put(file).await?;
+            }
+            Ok(())
+        };
+        let (shards, ()) = try_join(self.write_shards(step, chunks), write_drops).await?;
+        shards.iter().for_each(|shard| self.retire_state(&shard.file));
+        appended.absorbed.iter().for_each(|file| self.retention.retire(file.clone(), self.saved_step));
+        Ok(HostState::Saved(shards, appended))
+    }
+
+    /// On rank 0: checks a step and hands it to the manifest writer. Returns the files that the hosts wrote for it.
+    async fn check_step(
         &mut self,
         step: u64,
         summary: StepSummary,
         acknowledgements: &[Bytes],
+    ) -> Result<(Vec<Shard>, Vec<Appended>), Fault> {
+        let Assignment { job, members, .. } = self.assignment;
+        let (mut reports, mut parts, mut chunk_hashes) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut shards, mut drop_logs) = (Vec::new(), Vec::new());
+        for bytes in acknowledgements {
+            let Acknowledgement { step: acknowledged, report, drops, state } = decode(bytes)?;
+            if acknowledged != step {
+                return Err(Fault::Refused(format!("a host acknowledged step {acknowledged}, not {step}")));
+            }
+            reports.push(report);
+            parts.extend(drops);
+            match state {
+                HostState::Skipped(hashes) => chunk_hashes.extend(hashes),
+                HostState::Saved(written, appended) => {
+                    let chunks = written.iter().flat_map(|shard| &shard.chunks);
+                    chunk_hashes.extend(chunks.map(|chunk| (chunk.index, chunk.hash)));
+                    shards.extend(written);
+                    drop_logs.push(appended);
+                }
+            }
+        }
+        let (job, ids): (_, Vec<String>) =
+            (job.clone(), members.iter().map(|member| member.id.to_string()).collect());
+        let closed = self.compute(async move { train::close_books(&job, summary, &ids, reports) }).await?;
+        let (mut record, inline) = closed.map_err(|error| train_fault(members, error))?;
+        record.saved_at = (self.host.config.platform.unix_time_s)();
+        let writer = self.manifest_writer.as_mut().expect("only rank 0 gathers");
+        writer.add_step(record, StepDrops { inline, parts }, chunk_hashes)?;
+        Ok((shards, drop_logs))
+    }
+
+    /// On rank 0: writes the history and the manifest, and has the coordinator commit them.
+    async fn commit(
+        &mut self,
+        step: u64,
+        shards: Vec<Shard>,
+        drop_logs: Vec<Appended>,
         line: &mut Line,
     ) -> Result<CommitAck, Fault> {
-        let Assignment { job, members, .. } = self.assignment;
-        let (mut shards, mut reports) = (Vec::new(), Vec::new());
-        for bytes in acknowledgements {
-            let acknowledgement: Acknowledgement = decode(bytes)?;
-            if acknowledgement.step != step {
-                return Err(Fault::Refused(format!(
-                    "a host acknowledged step {}, not {step}",
-                    acknowledgement.step
-                )));
-            }
-            shards.extend(acknowledgement.shards);
-            reports.push(acknowledgement.report);
-        }
-        let ids: Vec<String> = members.iter().map(|member| member.id.to_string()).collect();
-        // This sorts every drop of the whole job, which may be millions, and heartbeats must go on meanwhile.
-        let job = job.clone();
-        let closing = async move { train::close_books(&job, summary, &ids, reports) };
-        let closed = self.host.config.platform.compute(closing).await;
-        let closed = closed.map_err(|crash| blame(self.host, crash))?;
-        let (mut record, ledger) = closed.map_err(|error| train_fault(members, error))?;
-        record.saved_at = (self.host.config.platform.unix_time_s)();
-        let entry =
-            self.manifest_writer.as_mut().expect("only rank 0 gathers").write(record, &ledger, shards)?;
+        let mut entry = self.manifest_writer.as_mut().expect("only rank 0 gathers").write(shards, drop_logs);
+        let bytes = [&entry.records, &entry.ledgers, &entry.manifest].map(|file| file.id().bytes);
+        self.disk_limit.charge(bytes.iter().sum(), &self.host.files).await?;
 
         // The manifest comes last: beside one whose history is missing, a new leader cannot tell an unfinished step
         // from a committed one that absent hosts hold, and must wait for hosts that may be gone for good.
@@ -139,26 +233,21 @@ impl<'a> Saver<'a> {
         self.put(&entry.manifest).await?;
         self.retire_state(entry.manifest.id());
         for file in entry.absorbed {
-            self.retention.retire(file, step - 1);
+            self.retention.retire(file, self.saved_step);
         }
 
         tracing::debug!(target: "phase", step, phase = "commit");
-        line.report(Report::Prepared {
-            manifest: entry.manifest.id().clone(),
-            record_json: entry.record_json,
-        })
-        .await;
+        let records_json =
+            entry.records_json.split_off(entry.records_json.len().saturating_sub(RECORDS_SENT_MAX));
+        line.report(Report::Prepared { manifest: entry.manifest.id().clone(), records_json }).await;
         // The coordinator answers or ends the generation, and a silent coordinator ends it too.
         line.commit_acks.recv().await.ok_or_else(|| Fault::Refused("the generation has ended".into()))
     }
 
     async fn write_shards(&self, step: u64, chunks: Vec<HashedChunk>) -> Result<Vec<Shard>, Fault> {
-        let Assignment { generation, job, .. } = self.assignment;
-        let to_file =
-            |content| File::new(generation.job.clone(), step, generation.number, Kind::Shard, content);
         let write = |packed: Result<(Shard, File), ChangedChunk>| async move {
             let (shard, file) = packed.map_err(|ChangedChunk(index)| {
-                let chunk = Chunks::of(job).describe(index);
+                let chunk = Chunks::of(&self.assignment.job).describe(index);
                 self.corrupt(format!("the snapshot of {chunk}"))
             })?;
             // The benchmark's build, which shows what saving costs, keeps only records and manifests.
@@ -167,7 +256,24 @@ impl<'a> Saver<'a> {
             }
             Ok(shard)
         };
-        stream::iter(pack_shards(chunks, to_file)).map(write).buffered(SHARDS_IN_FLIGHT).try_collect().await
+        let packed = pack_shards(chunks, self.file_namer(step, Kind::Shard));
+        stream::iter(packed).map(write).buffered(SHARDS_IN_FLIGHT).try_collect().await
+    }
+
+    fn file_namer(&self, step: u64, kind: Kind) -> impl Fn(Bytes) -> File + use<'a> {
+        let (generation, saved_step) = (&self.assignment.generation, self.saved_step);
+        let saved_step = if planted(Bug::SkippedStepsCountAsSaved) { step - 1 } else { saved_step };
+        move |content| {
+            File::new(generation.job.clone(), step, generation.number, kind, content).after(saved_step)
+        }
+    }
+
+    /// Runs `work` where it does not hold up heartbeats.
+    async fn compute<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> Result<T, Fault> {
+        self.host.config.platform.compute(work).await.map_err(|crash| blame(self.host, crash))
     }
 
     fn corrupt(&self, what: String) -> Fault {
@@ -182,23 +288,31 @@ impl<'a> Saver<'a> {
         async move {
             try_join_all(copyset.iter().map(|peer| files.put(peer, file))).await.map(drop).map_err(|error| {
                 match error {
-                    FileError::Unreachable(host, _) => Fault::Cut(host),
-                    FileError::Refused(host, error @ BlobStoreError::Disk(_)) => {
-                        Fault::Disk(host, error.to_string())
-                    }
                     FileError::Refused(_, BlobStoreError::Damaged) => damaged,
-                    other => Fault::Refused(other.to_string()),
+                    other => file_fault(other),
                 }
             })
         }
     }
 
-    /// A step's state outlives it by one step, so that `verify` can recompute the next from it.
+    /// A step's state stays until the next but one is saved, so that `verify` can recompute the next from it.
     fn retire_state(&mut self, file: &FileId) {
-        let step = file.step;
-        if !self.assignment.job.spec.save.keeps(step) {
-            self.retention.retire(file.clone(), step + 1);
+        if !self.assignment.job.spec.save.keeps(file.step) {
+            self.retention.retire(file.clone(), self.next_saved_after(file.step));
         }
+    }
+
+    fn next_saved_after(&self, step: u64) -> u64 {
+        let spec = &self.assignment.job.spec;
+        spec.save.next_after(step, spec.steps)
+    }
+}
+
+pub(super) fn file_fault(error: FileError) -> Fault {
+    match error {
+        FileError::Unreachable(host, _) => Fault::Cut(host),
+        FileError::Refused(host, error @ BlobStoreError::Disk(_)) => Fault::Disk(host, error.to_string()),
+        other => Fault::Refused(other.to_string()),
     }
 }
 

@@ -10,6 +10,7 @@ mod batch_layout;
 mod engine;
 mod error;
 mod fingerprint;
+mod history_size;
 mod init;
 mod job;
 mod limits;

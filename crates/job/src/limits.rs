@@ -7,6 +7,8 @@ use std::ops::RangeInclusive;
 
 use crate::{BatchLayout, InitConfig, JobError, JobSpec};
 
+/// The records and drops of unsaved steps wait in memory.
+const SAVE_EVERY_MAX: u64 = 1000;
 const STEPS_MAX: u64 = 1 << 31;
 const ASSIGNMENTS_PER_STEP_MAX: u64 = 1 << 31;
 const HOSTS_MAX: u64 = 1 << 14;
@@ -37,6 +39,7 @@ impl JobSpec {
         // `trimtab run --hosts 1` has nowhere to put a second copy.
         let copies_min = if self.hosts == Some(1) { 1 } else { 2 };
         within("save.copies", self.save.copies as u64, copies_min..=COPIES_MAX)?;
+        within("save.every", self.save.every, 1..=SAVE_EVERY_MAX)?;
         within("eval.tokens", self.eval.tokens as u64, 1..=EVAL_TOKENS_MAX)?;
         for (key, hosts) in [("hosts", self.hosts), ("min_hosts", self.min_hosts)] {
             within(key, hosts.unwrap_or(1) as u64, 1..=HOSTS_MAX)?;

@@ -163,11 +163,19 @@ pub struct NumericsConfig {
 pub struct SaveConfig {
     /// Hosts that hold each part of a step before it counts as saved.
     pub copies: usize,
+    /// Save every step that is a multiple of this, every kept step, and the last.
+    pub every: u64,
     /// Also keep every step that is a multiple of this, for export; 0 keeps only the newest.
     pub keep_every: u64,
 }
 
 impl SaveConfig {
+    /// The first step after `step` that is saved, in a job of `steps`.
+    pub fn next_after(&self, step: u64, steps: u64) -> u64 {
+        let next_multiple = |interval| (step + 1).checked_next_multiple_of(interval).unwrap_or(steps);
+        next_multiple(self.every).min(next_multiple(self.keep_every)).min(steps).max(step + 1)
+    }
+
     /// Whether `step` stays after later ones are saved.
     pub fn keeps(&self, step: u64) -> bool {
         self.keep_every > 0 && step.is_multiple_of(self.keep_every)
@@ -176,7 +184,7 @@ impl SaveConfig {
 
 impl Default for SaveConfig {
     fn default() -> Self {
-        Self { copies: 2, keep_every: 0 }
+        Self { copies: 2, every: 1, keep_every: 0 }
     }
 }
 

@@ -140,6 +140,17 @@ pub struct Estimate {
     pub wanted: HostNeeds,
     /// Needs on the fewest hosts that it would go on with.
     pub fewest: HostNeeds,
+    /// What saving would cost on the hosts that it asks for.
+    pub saving: SaveCost,
+}
+
+/// A rough estimate of what saving costs a job.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SaveCost {
+    /// The share of the job's time, from 0 to 1.
+    pub share: f64,
+    /// If that is over 5%, the `save.every` that would bring it down to 5%.
+    pub advised_every: Option<u64>,
 }
 
 /// What each host needs when a job runs on so many.

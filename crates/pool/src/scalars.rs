@@ -5,14 +5,14 @@ use crate::api::StepRecord;
 /// Takes consecutive step records.
 #[derive(Default)]
 pub struct Scalars {
-    previous_saved_at: Option<f64>,
+    previous_finished_at: Option<f64>,
 }
 
 impl Scalars {
     /// The names and values of the next step.
     pub fn of(&mut self, record: &StepRecord) -> Vec<(String, f64)> {
-        let before = self.previous_saved_at.replace(record.saved_at);
-        scalars(record, before.map(|before| record.saved_at - before))
+        let before = self.previous_finished_at.replace(record.finished_at());
+        scalars(record, before.map(|before| record.finished_at() - before))
     }
 }
 

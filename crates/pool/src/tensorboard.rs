@@ -64,7 +64,7 @@ impl Encoder {
         let values =
             self.scalars.of(record).into_iter().map(|(tag, value)| Scalar { tag, value: Some(value as f32) });
         let summary = Some(Summary { values: values.collect() });
-        frame(&Event { wall_time: record.saved_at, step: record.step, file_version: None, summary })
+        frame(&Event { wall_time: record.finished_at(), step: record.step, file_version: None, summary })
     }
 }
 

@@ -14,4 +14,4 @@ pub mod probe;
 pub mod watchdog;
 
 pub use messages::*;
-pub use platform::{Crashed, Platform};
+pub use platform::{Crashed, MemoryMeter, Platform};

@@ -97,7 +97,8 @@ pub enum Report {
     /// From rank 0: every file of a step is durable on all of its hosts.
     Prepared {
         manifest: FileId,
-        record_json: Bytes,
+        /// The newest records since the previous saved step, as JSON. The last is this step's.
+        records_json: Vec<Bytes>,
     },
     Failed(Fault),
 }
@@ -127,6 +128,8 @@ pub struct Assignment {
     pub saved_step: u64,
     /// Where to read the chunks of that step which this host owns.
     pub sources: Vec<Source>,
+    /// The drop log of this rank, which it continues.
+    pub drop_log: DropLogEnd,
     /// For rank 0 alone, which continues the history.
     pub head: Option<Head>,
     /// Likewise for rank 0 alone: how often each member has been quarantined, by rank.
@@ -149,6 +152,15 @@ pub struct Source {
     pub file: FileId,
     pub chunks: Vec<Chunk>,
     pub holders: Vec<Peer>,
+}
+
+/// What a host needs to know to append to a rank's drop log.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct DropLogEnd {
+    /// The length of the whole log.
+    pub bytes: u64,
+    /// Its newest files, which may yet be merged, with their holders.
+    pub open_files: Vec<(FileId, Vec<Peer>)>,
 }
 
 /// The newest saved step, and where the segments are that later steps may absorb.
@@ -188,6 +200,9 @@ pub enum Fault {
     /// The step panicked on the host that reports it.
     #[error("its computation crashed; see its log")]
     Panicked,
+    /// The job has passed its memory or disk limit on a host.
+    #[error("{0}")]
+    OverLimit(String),
     /// A check failed that points to no host.
     #[error("the step was refused: {0}")]
     Refused(String),

@@ -1,6 +1,7 @@
 //! The last things that differ between a real process and a simulated one, after the network, the
 //! disk and the metadata store: where arithmetic runs, and the date.
 
+use std::time::Duration;
 use std::{
     sync::{Arc, Weak},
     time::{SystemTime, UNIX_EPOCH},
@@ -28,6 +29,38 @@ pub struct Platform {
     pub release_memory: fn(),
     /// How a fault test makes this host's hardware faulty.
     pub tamper: Tamper,
+    /// Without one, no limit on memory is enforced.
+    pub memory_meter: Option<MemoryMeter>,
+}
+
+/// Reads what this process's allocator has counted.
+#[derive(Clone, Copy, Debug)]
+pub struct MemoryMeter {
+    /// The most that the process may hold.
+    pub limit_bytes: u64,
+    /// What it holds now.
+    pub live_bytes: fn() -> u64,
+    /// The most that it has held or asked for since the last call.
+    pub take_peak_bytes: fn() -> u64,
+    /// Restarts the process, if the allocator has ever stopped a thread whose memory may be in the way.
+    pub free_stranded_memory: fn(),
+}
+
+impl MemoryMeter {
+    /// In this time a fast network can deliver about 100 MB. Compute threads are stopped by the allocator itself.
+    const POLL: Duration = Duration::from_millis(100);
+
+    /// Returns what the process asked for, once that passes the limit. Only counts from its first poll on.
+    pub async fn exceeded(self) -> u64 {
+        (self.take_peak_bytes)();
+        loop {
+            tokio::time::sleep(Self::POLL).await;
+            let peak_bytes = (self.take_peak_bytes)();
+            if peak_bytes > self.limit_bytes {
+                return peak_bytes;
+            }
+        }
+    }
 }
 
 /// Why work on a compute thread came to nothing.
@@ -52,6 +85,7 @@ impl Platform {
         clocks: Clocks::REAL,
         release_memory: || (),
         tamper: NO_TAMPERING,
+        memory_meter: None,
     };
 
     /// Runs `work`, which may compute for long between awaits. Dropping this ends it at its next one.

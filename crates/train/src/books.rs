@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trimtab_balance::{Books, DropRecord, decode_drops, encode_drops};
+use trimtab_balance::{Books, DropRecord, decode_drops, encode_drops, visit_drops};
 use trimtab_job::Job;
 
 use super::TrainError;
@@ -28,7 +28,7 @@ pub struct StepSummary {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HostReport {
     pub(super) step: u64,
-    /// By layer. `dropped` is left empty, for the records to fill.
+    /// By layer. `dropped` counts only the records that have been taken out of `drops`.
     pub(super) books: Vec<Books>,
     /// By layer: the rows that it computed with borrowed weights.
     pub(super) spilled: Vec<u64>,
@@ -42,9 +42,30 @@ pub struct HostReport {
     pub(super) bytes_sent: u64,
 }
 
+impl HostReport {
+    /// The size of this host's encoded drop records.
+    pub fn drop_bytes(&self) -> usize {
+        self.drops.len()
+    }
+
+    /// Takes out the encoded drop records, for the host to keep itself, and counts them into its books.
+    /// Also returns their number.
+    pub fn take_drops(&mut self) -> Result<(Bytes, u64), TrainError> {
+        let encoded = std::mem::replace(&mut self.drops, encode_drops(Vec::new()).into());
+        let (mut count, refused) = (0, |why| TrainError::Refused(format!("{why}")));
+        visit_drops(self.step, &encoded, |drop| {
+            count += 1;
+            self.books.get_mut(drop.layer as usize).map(|books| books.dropped.add(drop.token, drop.expert))
+        })
+        .map_err(refused)?;
+        Ok((encoded, count))
+    }
+}
+
 /// Checks a step against every host's report, given in order of rank with the hosts' ids.
 ///
-/// Returns the step's record, whose `digest` and `saved_at` are left to the saver, and its encoded ledger.
+/// Returns the step's record, whose `digest` and `saved_at` are left to the saver, and the encoded drop
+/// records that were left in the reports.
 pub fn close_books(
     job: &Job,
     summary: StepSummary,
@@ -120,6 +141,7 @@ fn check_layer(
     let mut sum = Books::default();
     for books in reports.iter().map(|report| &report.books[layer]) {
         sum.routed.merge(books.routed);
+        sum.dropped.merge(books.dropped);
         sum.forward.merge(books.forward);
         sum.backward.merge(books.backward);
     }

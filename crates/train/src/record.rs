@@ -13,6 +13,9 @@ pub struct StepRecord {
     pub step: u64,
     /// Unix time in seconds. The saver fills it in.
     pub saved_at: f64,
+    /// How long the step waited for the next one that `save.every` saves; 0 for that one. The saver fills it in.
+    #[serde(default)]
+    pub save_delay_seconds: f64,
     /// Covers weights, optimizer state, biases, controller state and data position. The saver fills it in.
     pub digest: String,
     /// Tokens in the step's batch.
@@ -40,6 +43,11 @@ pub struct StepRecord {
 }
 
 impl StepRecord {
+    /// When the step had been computed and checked, in Unix seconds. A job's speed is measured between these.
+    pub fn finished_at(&self) -> f64 {
+        self.saved_at - self.save_delay_seconds
+    }
+
     /// Assignments of a token to an expert, over all layers, before capacity.
     pub fn assignments(&self) -> u64 {
         self.layers.iter().flat_map(|layer| &layer.demand).sum()

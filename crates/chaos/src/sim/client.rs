@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_coordinator::{DesiredState, HostState, JobView, Leader, LeaderError, Role};
+use trimtab_coordinator::{DesiredState, DropPosition, HostState, JobView, Leader, LeaderError, Role};
 use trimtab_job::Job;
 
 use super::world::Life;
@@ -194,11 +194,12 @@ impl Client {
         let steps = self.steps(leader, 1).await?;
         let through_step = steps.last().map_or(0, |step| step.step);
         self.record(asked_at, Seen::Steps(steps));
-        let (mut dropped, mut covered) = (Vec::new(), 0);
-        while covered < through_step {
-            let (page, last) = leader.drops(&self.id, (covered + 1, through_step), 100).await?;
+        let (mut dropped, mut next) =
+            (Vec::new(), (through_step > 0).then_some(DropPosition { step: 1, skip: 0 }));
+        while let Some(from) = next {
+            let (page, after) = leader.drops(&self.id, from, through_step, 100).await?;
             dropped.extend(page.iter().map(printed::<Dropped>));
-            covered = last;
+            next = after;
         }
         self.record(asked_at, Seen::Drops { through_step, dropped });
         Ok(())

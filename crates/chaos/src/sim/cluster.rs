@@ -42,6 +42,11 @@ pub struct Cluster {
 }
 
 impl Cluster {
+    /// Gives every host a disk of this size.
+    pub fn set_disk_capacity(&mut self, bytes: u64) {
+        self.drives.iter().for_each(|drive| drive.lock().capacity_bytes = Some(bytes));
+    }
+
     /// Starts every process.
     pub fn start(
         world: &World,

@@ -43,6 +43,8 @@ pub struct Drive {
     durable: BTreeMap<String, Content>,
     /// Writes fail part of the way through.
     pub full: bool,
+    /// Writes past this size fail likewise.
+    pub capacity_bytes: Option<u64>,
     /// Every operation before this time fails.
     pub failing_until_ms: u64,
     latency_ms_max: u64,
@@ -88,6 +90,12 @@ impl Drive {
         });
         let survivors = survivors.collect();
         self.replace(survivors);
+    }
+
+    fn free_bytes(&self) -> u64 {
+        let used = || self.visible.values().map(|content| content.bytes.len() as u64).sum();
+        let free = self.capacity_bytes.map_or(FREE_BYTES, |capacity| capacity.saturating_sub(used()));
+        if self.full { 0 } else { free }
     }
 
     fn content(&self, name: &str) -> io::Result<&Content> {
@@ -144,14 +152,14 @@ impl SimDisk {
 impl Disk for SimDisk {
     async fn write(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         self.operate(("write", name), move |drive, name| {
-            let content =
-                Content::new(if drive.full { bytes.slice(..bytes.len() / 2) } else { bytes }, false);
+            let is_full = drive.free_bytes() <= bytes.len() as u64;
+            let content = Content::new(if is_full { bytes.slice(..bytes.len() / 2) } else { bytes }, false);
             // Writing over a file truncates it in place, whatever its name's durability.
             if let (true, Some(old)) = (drive.visible.contains_key(&name), drive.durable.get_mut(&name)) {
                 *old = content.clone();
             }
             drive.visible.insert(name, content);
-            if drive.full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+            if is_full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
         })
         .await
     }
@@ -211,6 +219,6 @@ impl Disk for SimDisk {
     }
 
     async fn free_bytes(&self) -> io::Result<u64> {
-        self.operate(("free bytes", ""), |drive, _| Ok(if drive.full { 0 } else { FREE_BYTES })).await
+        self.operate(("free bytes", ""), |drive, _| Ok(drive.free_bytes())).await
     }
 }

@@ -119,7 +119,7 @@ impl Simulator {
         ];
         settings.extend(VARIANTS[scenario.variant].iter().chain(further).map(|setting| setting.to_string()));
         let mut spec = JobSpec::parse(JOB, &settings)?;
-        spec.save.copies = scenario.layout.copies;
+        (spec.save.copies, spec.save.every) = (scenario.layout.copies, scenario.save_every);
         Ok(Job::bind(spec, &self.data)?)
     }
 }

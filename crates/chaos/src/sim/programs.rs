@@ -26,6 +26,7 @@ const PLATFORM: Platform = Platform {
     clocks: trimtab_train::Clocks::STOPPED,
     release_memory: || (),
     tamper: super::hardware::tamper,
+    memory_meter: None,
 };
 
 fn endpoint(network: SimNetwork) -> Endpoint {

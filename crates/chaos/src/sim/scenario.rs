@@ -9,6 +9,9 @@ use crate::rng::Rng;
 /// Steps in each simulated job.
 pub const STEPS: u64 = 24;
 
+/// From this seed on, most jobs skip steps between saves. Earlier seeds keep the jobs that they were chosen with.
+const FIRST_SPARSE_SAVES: u64 = 3000;
+
 /// Seeds from here on are harsher, and take three times as long.
 const FIRST_GALE: u64 = 1_000_000;
 
@@ -67,6 +70,8 @@ pub struct Scenario {
     pub variant: usize,
     /// The hosts that the job wants.
     pub hosts_wanted: usize,
+    /// The job's `save.every`.
+    pub save_every: u64,
     /// Whether a second job competes for the hosts.
     pub has_rival: bool,
     /// Hosts that the pool lists and that never come back, as after the end of an allocation.
@@ -80,7 +85,9 @@ pub struct Scenario {
 impl Scenario {
     /// The scenario of `seed`.
     pub fn of(seed: u64) -> Self {
-        Self::among(seed, &Fault::ALL, VARIANTS.len())
+        let intervals: &[u64] = if seed < FIRST_SPARSE_SAVES { &[1] } else { &[1, 1, 2, 3, 4] };
+        let save_every = Rng::new(seed, "save.every").pick(intervals);
+        Self { save_every, ..Self::among(seed, &Fault::ALL, VARIANTS.len()) }
     }
 
     /// The scenario of `seed`, with a fault of memory or arithmetic before every third of its own.
@@ -142,6 +149,7 @@ impl Scenario {
             faults: (0..rng.within(if storm { 3..=14 } else { 1..=3 })).map(|_| rng.pick(&kinds)).collect(),
             has_rival: storm && rng.one_in(4),
             gone_hosts: 0,
+            save_every: 1,
         }
     }
 
@@ -161,6 +169,7 @@ impl Scenario {
             hosts_wanted: 1,
             has_rival: false,
             gone_hosts: 0,
+            save_every: 1,
             storm: false,
             faults: Vec::new(),
         }

@@ -37,6 +37,11 @@ const STALL_TICK: Duration = Duration::from_millis(500);
 /// Counts the parts of one operation that are done.
 type Progress = AtomicU64;
 
+/// The part of the space open to it that one job may fill. The rest stays for other jobs.
+pub fn disk_share(available_bytes: u64) -> u64 {
+    available_bytes / 4 * 3
+}
+
 /// The operations that saving needs from a disk.
 #[async_trait]
 pub trait Disk: Send + Sync {
@@ -63,12 +68,18 @@ pub struct LocalDisk {
     folder: Arc<Path>,
     /// Refers to the last write that timed out, for as long as its system call has not returned.
     hung: Mutex<Weak<Progress>>,
+    capacity_bytes: Option<u64>,
 }
 
 impl LocalDisk {
     /// Uses `folder`, which need not exist yet.
     pub fn new(folder: PathBuf) -> Self {
-        Self { folder: folder.into(), hung: Mutex::default() }
+        Self { folder: folder.into(), hung: Mutex::default(), capacity_bytes: None }
+    }
+
+    /// Counts no more space as free than the files leave of `capacity_bytes`. Writes are not refused.
+    pub fn with_capacity(self, capacity_bytes: Option<u64>) -> Self {
+        Self { capacity_bytes, ..self }
     }
 
     /// Runs `work`, which only reads.
@@ -239,9 +250,15 @@ impl Disk for LocalDisk {
     }
 
     async fn free_bytes(&self) -> io::Result<u64> {
-        self.look(|folder, _| {
+        let unused = match self.capacity_bytes {
+            Some(capacity) => {
+                capacity.saturating_sub(self.list().await?.iter().map(|(_, bytes)| bytes).sum())
+            }
+            None => u64::MAX,
+        };
+        self.look(move |folder, _| {
             let space = rustix::fs::statvfs(folder)?;
-            Ok(space.f_bavail.saturating_mul(space.f_frsize))
+            Ok(space.f_bavail.saturating_mul(space.f_frsize).min(unused))
         })
         .await
     }

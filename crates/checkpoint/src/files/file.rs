@@ -52,7 +52,23 @@ pub struct FileId {
     /// Its length.
     pub bytes: u64,
     hash: [u8; 32],
+    /// The steps between the previous saved step and this one, which `save.every` skipped.
+    #[serde(default)]
+    skipped_steps: u64,
 }
+
+/// A [`FileId`] as manifests of format 2 store it.
+#[derive(Deserialize)]
+pub(crate) struct FileIdV2(JobId, u64, u64, Kind, u64, [u8; 32]);
+
+impl From<FileIdV2> for FileId {
+    fn from(FileIdV2(job, step, generation, kind, bytes, hash): FileIdV2) -> Self {
+        Self { job, step, generation, kind, bytes, hash, skipped_steps: 0 }
+    }
+}
+
+/// In a name, stands between the step and the previous saved step, unless they are neighbours.
+const AFTER: &str = "_after_";
 
 impl FileId {
     /// Reads a name written by `Display`. Anything else on a disk gives `None`.
@@ -60,15 +76,28 @@ impl FileId {
         let [job, step, generation, bytes, hash, kind] = name.split('.').collect::<Vec<_>>()[..] else {
             return None;
         };
+        let (step, skipped_steps) = match step.split_once(AFTER) {
+            Some((step, previous)) => {
+                let step: u64 = step.parse().ok()?;
+                (step, step.checked_sub(previous.parse().ok()?)?.checked_sub(1)?)
+            }
+            None => (step.parse().ok()?, 0),
+        };
         let id = Self {
             job: job.parse().ok()?,
-            step: step.parse().ok()?,
+            step,
+            skipped_steps,
             generation: generation.parse().ok()?,
             kind: KIND_NAMES.iter().find(|(_, known)| *known == kind)?.0,
             bytes: bytes.parse().ok()?,
             hash: Hash::from_hex(hash).ok()?.into(),
         };
         (id.to_string() == name).then_some(id)
+    }
+
+    /// The step that was committed last when this file was written; 0 if none was.
+    pub fn previous_saved_step(&self) -> u64 {
+        self.step.saturating_sub(self.skipped_steps).saturating_sub(1)
     }
 
     /// The hash of the content.
@@ -80,12 +109,11 @@ impl FileId {
 impl fmt::Display for FileId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { job, step, generation, bytes, .. } = self;
-        write!(
-            formatter,
-            "{job}.{step:09}.{generation}.{bytes}.{}.{}",
-            self.hash(),
-            KIND_NAMES[self.kind as usize].1
-        )
+        write!(formatter, "{job}.{step:09}")?;
+        if self.skipped_steps > 0 {
+            write!(formatter, "{AFTER}{}", self.previous_saved_step())?;
+        }
+        write!(formatter, ".{generation}.{bytes}.{}.{}", self.hash(), KIND_NAMES[self.kind as usize].1)
     }
 }
 
@@ -100,12 +128,22 @@ impl File {
     /// Names new content.
     pub fn new(job: JobId, step: u64, generation: u64, kind: Kind, bytes: Bytes) -> Self {
         let hash = blake3::hash(&bytes).into();
-        Self { id: FileId { job, step, generation, kind, bytes: bytes.len() as u64, hash }, bytes }
+        Self {
+            id: FileId { job, step, generation, kind, bytes: bytes.len() as u64, hash, skipped_steps: 0 },
+            bytes,
+        }
+    }
+
+    /// The same file, for a step that follows a saved step other than the one just before it.
+    pub fn after(mut self, previous_saved_step: u64) -> Self {
+        self.id.skipped_steps = self.id.step.saturating_sub(previous_saved_step).saturating_sub(1);
+        self
     }
 
     /// Accepts `bytes` only if they are what `id` names.
     pub fn checked(id: &FileId, bytes: Bytes) -> Option<Self> {
-        let file = Self::new(id.job.clone(), id.step, id.generation, id.kind, bytes);
+        let file =
+            Self::new(id.job.clone(), id.step, id.generation, id.kind, bytes).after(id.previous_saved_step());
         (file.id == *id).then_some(file)
     }
 
@@ -126,8 +164,11 @@ mod tests {
 
     #[test]
     fn names_round_trip_and_strays_are_ignored() {
-        for (kind, _) in KIND_NAMES {
-            let file = File::new("j".parse().unwrap(), 7, 2, kind, Bytes::from_static(b"abc"));
+        for ((kind, _), previous) in KIND_NAMES.into_iter().zip([6, 0, 5].into_iter().cycle()) {
+            let file =
+                File::new("j".parse().unwrap(), 7, 2, kind, Bytes::from_static(b"abc")).after(previous);
+            assert_eq!(file.id().previous_saved_step(), previous);
+            assert!(File::checked(file.id(), Bytes::from_static(b"abc")).is_some());
             let name = file.id().to_string();
             assert_eq!(FileId::parse(&name).as_ref(), Some(file.id()));
             assert_eq!(FileId::parse(&format!("{name}.0.partial")), None);

@@ -11,6 +11,7 @@ mod service;
 
 pub use blob_store::{BlobStore, BlobStoreError, DiskListing, Held};
 pub use client::{FileClient, FileError, Peer};
-pub use disk::{Disk, LocalDisk};
+pub use disk::{Disk, LocalDisk, disk_share};
+pub(crate) use file::FileIdV2;
 pub use file::{File, FileId, Kind};
 pub use service::serve;

@@ -1,8 +1,8 @@
 //! What the names on the disks prove, whatever the metadata store says.
 //!
-//! It all rests on one rule of saving: a host writes no file of step n until it has been told that
-//! step n - 1 is committed. So every file is a commit ack for the commit before it, and a store that
-//! was lost or has gone back is found out by any disk that took part in a later step.
+//! A host writes no file of a step until it has been told that the previous saved step is committed, and the file's
+//! name says which step that was. So every file proves that commit, and any disk that took part in a later step
+//! shows that a store was lost or has gone back.
 
 use crate::files::{FileId, Kind};
 
@@ -12,12 +12,12 @@ fn of_steps<'a>(files: impl Iterator<Item = &'a FileId>) -> impl Iterator<Item =
 
 /// The newest step that one job's `files` prove to have been committed.
 pub fn proven_step<'a>(files: impl Iterator<Item = &'a FileId>) -> u64 {
-    of_steps(files).map(|file| file.step.saturating_sub(1)).max().unwrap_or(0)
+    of_steps(files).map(FileId::previous_saved_step).max().unwrap_or(0)
 }
 
 /// The manifests that a store at `saved_step` and `generation` may move forward to, newest first.
 ///
-/// A manifest one past the proven step may have been committed and announced just before the store
+/// The manifest that follows the proven step may have been committed and announced just before the store
 /// was lost, so it is taken too. That is never wrong: its shards were all durable before it was
 /// written, and recomputing the step would give the same bits. But it is not taken once a later generation
 /// has given it up, because that generation may be removing its files, or may have committed another.
@@ -29,13 +29,14 @@ pub fn adoptable<'a>(
     let proven = proven_step(files.clone());
     let redone = |manifest: &FileId| {
         of_steps(files.clone())
-            .any(|file| file.generation > manifest.generation && file.step <= manifest.step)
+            .any(|file| file.generation > manifest.generation && file.previous_saved_step() < manifest.step)
     };
     let mut manifests: Vec<&FileId> = files
         .clone()
-        .filter(|file| file.kind == Kind::Manifest && file.step > saved_step && file.step >= proven)
+        .filter(|file| file.kind == Kind::Manifest && file.step > saved_step)
         .filter(|manifest| {
-            (manifest.step == proven || manifest.generation >= generation) && !redone(manifest)
+            let follows = manifest.previous_saved_step() == proven && manifest.generation >= generation;
+            (manifest.step == proven || follows) && !redone(manifest)
         })
         .collect();
     manifests.sort_by(|left, right| right.cmp(left));
@@ -71,6 +72,20 @@ mod tests {
         ]);
         assert_eq!(proven_step(files.iter()), 9);
         assert_eq!(adopted(&files, 0, 0), [(10, 2), (9, 2)]);
+    }
+
+    #[test]
+    fn files_prove_the_previous_saved_step_even_if_the_interval_has_changed() {
+        let file = |kind, previous, step, generation| {
+            File::new("j".parse().unwrap(), step, generation, kind, "".into()).after(previous).id().clone()
+        };
+        let mut files = vec![file(Kind::Manifest, 0, 10, 2), file(Kind::Manifest, 10, 20, 2)];
+        assert_eq!(proven_step(files.iter()), 10);
+        assert_eq!(adopted(&files, 0, 0), [(20, 2), (10, 2)]);
+        // Generation 3 gave up step 20, and went on from step 10 with a longer interval.
+        files.push(file(Kind::Shard, 10, 100, 3));
+        assert_eq!(proven_step(files.iter()), 10);
+        assert_eq!(adopted(&files, 0, 0), [(10, 2)]);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! A job's history as a list of immutable segments.
 //!
-//! Each step writes one segment: its own entry, with some of the newest segments in front. They merge
+//! Each saved step writes one segment: the entries of the steps since the last, with some of the newest segments in front. They merge
 //! as the digits of a binary counter carry, so there are about log2(steps) small files, plus one for
 //! every `SEGMENT_BYTES_MAX` or so, and history is copied, scrubbed and repaired like any other file.
 //!
@@ -40,11 +40,13 @@ pub fn find(segments: &[Segment], step: u64) -> Option<&Segment> {
         .filter(|found| found.first_step <= step)
 }
 
-/// How many of the newest segments the next entry absorbs.
-pub fn to_merge(segments: &[Segment], entry_bytes: usize) -> usize {
-    let (mut steps, mut bytes) = (1, entry_bytes as u64);
+/// How many of the newest segments the next `entries` absorb.
+pub fn to_merge(segments: &[Segment], entries: &[Bytes]) -> usize {
+    let (mut steps, mut bytes) =
+        (entries.len() as u64, entries.iter().map(|it| it.len() as u64).sum::<u64>());
     let absorbs = |segment: &&Segment| {
-        let fits = segment.steps() <= steps && bytes + segment.file.bytes <= SEGMENT_BYTES_MAX;
+        // Twice, so that runs of uneven length merge too.
+        let fits = segment.steps() < 2 * steps && bytes + segment.file.bytes <= SEGMENT_BYTES_MAX;
         (steps, bytes) = (steps + segment.steps(), bytes + segment.file.bytes);
         fits
     };
@@ -61,14 +63,17 @@ pub fn still_open(segments: &[Segment]) -> &[Segment] {
     &segments[segments.len() - open.count()..]
 }
 
-/// The content of a segment that has `absorbed` segments' entries and then `entry`.
-pub fn join(absorbed: &[Bytes], entry: &[u8]) -> Bytes {
+/// The content of a segment that has `absorbed` segments' entries and then `entries`.
+pub fn join(absorbed: &[Bytes], entries: &[Bytes]) -> Bytes {
     // Sized at once: growing by the last entry would double megabytes that are then kept for many steps.
-    let length = absorbed.iter().map(Bytes::len).sum::<usize>() + size_of::<u64>() + entry.len();
+    let length =
+        absorbed.iter().chain(entries).map(Bytes::len).sum::<usize>() + entries.len() * size_of::<u64>();
     let mut content = Vec::with_capacity(length);
     absorbed.iter().for_each(|segment| content.put_slice(segment));
-    content.put_u64_le(entry.len() as u64);
-    content.put_slice(entry);
+    for entry in entries {
+        content.put_u64_le(entry.len() as u64);
+        content.put_slice(entry);
+    }
     content.into()
 }
 
@@ -94,12 +99,12 @@ mod tests {
     #[test]
     fn a_long_history_stays_whole_in_few_files() {
         let (mut segments, mut contents) = (Vec::new(), Vec::<Bytes>::new());
-        let entry = |step: u64| step.to_le_bytes().repeat(1 + step as usize % 900);
+        let entry = |step: u64| Bytes::from(step.to_le_bytes().repeat(1 + step as usize % 900));
         for step in 1..=5000 {
-            let kept = segments.len() - to_merge(&segments, entry(step).len());
+            let kept = segments.len() - to_merge(&segments, &[entry(step)]);
             assert!(segments.len() - kept <= still_open(&segments).len());
             let first_step = segments.get(kept).map_or(step, |segment: &Segment| segment.first_step);
-            let content = join(&contents.split_off(kept), &entry(step));
+            let content = join(&contents.split_off(kept), &[entry(step)]);
             let file = File::new("j".parse().unwrap(), step, 1, Kind::Records, content.clone());
             segments.truncate(kept);
             segments.push(Segment { first_step, file: file.id().clone() });

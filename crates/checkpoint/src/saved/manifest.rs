@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, ops::Range};
 use blake3::Hash;
 use serde::{Deserialize, Serialize};
 
-use super::{Segment, history::CHAIN_START};
+use super::{Segment, format_2::ManifestV2, history::CHAIN_START};
 use crate::{
     HostId, JobId,
     files::{File, FileId, Kind},
@@ -18,8 +18,6 @@ use crate::{
 
 /// Raised whenever the layout of any saved file changes.
 const FORMAT: u32 = 3;
-/// The same, but for the list of contributors at its end.
-const FORMAT_WITHOUT_CONTRIBUTORS: u32 = 2;
 
 /// One chunk of the state, such as an expert with its optimizer moments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,12 +65,14 @@ pub struct Manifest {
     pub ledgers: Vec<Segment>,
     /// The head of the hash chain over all records and ledgers.
     pub chain: Hash,
-    /// The manifest of the step before, whose state stays so that this step can be recomputed.
+    /// The manifest of the previous saved step, whose state stays so that this step can be recomputed.
     pub previous: Option<FileId>,
     /// The manifests of the earlier steps that are kept for good.
     pub kept: Vec<FileId>,
     /// Every host that helped compute this step or an earlier one.
     pub contributors: BTreeMap<HostId, Contribution>,
+    /// By rank, the files of the [drop records](super::drop_log) that hosts keep themselves.
+    pub drop_logs: Vec<Vec<FileId>>,
 }
 
 /// A manifest that this version cannot read.
@@ -95,27 +95,25 @@ impl Manifest {
             previous: None,
             kept,
             contributors: BTreeMap::new(),
+            drop_logs: Vec::new(),
         }
     }
 
     /// The manifest as a file of `job`, written in `generation`.
     pub fn to_file(&self, job: JobId, generation: u64) -> File {
         let bytes = postcard::to_stdvec(&(FORMAT, self)).expect("plain data always encodes");
-        File::new(job, self.step, generation, Kind::Manifest, bytes.into())
+        let previous_saved_step = self.previous.as_ref().map_or(0, |previous| previous.step);
+        File::new(job, self.step, generation, Kind::Manifest, bytes.into()).after(previous_saved_step)
     }
 
     /// Reads what `to_file` wrote.
     pub fn from_file(file: &File) -> Result<Self, ManifestError> {
-        let decoded = match postcard::take_from_bytes(file.bytes()) {
-            Ok((FORMAT, body)) => postcard::from_bytes::<Self>(body).ok(),
-            // A zero is the length of an empty list.
-            Ok((FORMAT_WITHOUT_CONTRIBUTORS, body)) => postcard::from_bytes(&[body, &[0]].concat()).ok(),
+        let manifest = match postcard::take_from_bytes(file.bytes()) {
+            Ok((FORMAT, rest)) => postcard::from_bytes::<Self>(rest).ok(),
+            Ok((2, rest)) => postcard::from_bytes::<ManifestV2>(rest).ok().map(Self::from),
             _ => None,
         };
-        match decoded {
-            Some(manifest) if manifest.step == file.id().step => Ok(manifest),
-            _ => Err(ManifestError(file.id().to_string())),
-        }
+        manifest.filter(|it| it.step == file.id().step).ok_or_else(|| ManifestError(file.id().to_string()))
     }
 
     /// The digest of the state.
@@ -129,9 +127,10 @@ impl Manifest {
         self.shards.iter().map(|shard| &shard.file)
     }
 
-    /// The files of the records and ledgers.
+    /// The files of the records and the drop log.
     pub fn history_files(&self) -> impl Iterator<Item = &FileId> {
-        self.records.iter().chain(&self.ledgers).map(|segment| &segment.file)
+        let segments = self.records.iter().chain(&self.ledgers);
+        segments.map(|segment| &segment.file).chain(self.drop_logs.iter().flatten())
     }
 
     /// The manifests of the earlier steps whose state is still there.
@@ -150,18 +149,4 @@ pub fn state_digest(step: u64, chunk_hashes: impl IntoIterator<Item = (u32, Hash
         hasher.update(&index.to_le_bytes()).update(hash.as_bytes());
     }
     hasher.finalize()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_manifest_from_before_contributors_were_listed_is_still_read() {
-        let manifest = Manifest::before_first_step(3, blake3::hash(b"job"));
-        let mut bytes = postcard::to_stdvec(&(FORMAT_WITHOUT_CONTRIBUTORS, &manifest)).unwrap();
-        bytes.pop();
-        let file = File::new("j".parse().unwrap(), 0, 1, Kind::Manifest, bytes.into());
-        assert_eq!(Manifest::from_file(&file).unwrap(), manifest);
-    }
 }

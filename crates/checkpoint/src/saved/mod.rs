@@ -3,7 +3,9 @@
 //! Everything here is pure: the runtime does the reading and writing.
 
 mod copies;
+pub mod drop_log;
 mod evidence;
+mod format_2;
 pub mod history;
 mod manifest;
 mod shards;

@@ -16,7 +16,7 @@ use super::block_on;
 use super::daemon::{Daemon, check_reachable, host_and_port, listen};
 use crate::timeline;
 use trimtab_launcher::failure::{BadInput, Failure, Outcome};
-use trimtab_launcher::process::{machine_name, memory};
+use trimtab_launcher::process::{allocator, machine_name, memory};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -49,9 +49,15 @@ pub struct Args {
     /// Run on these cores alone
     #[arg(long, value_name = "N,...", value_delimiter = ',')]
     cores: Vec<usize>,
-    /// The memory that a job may use here [default: the machine's, or its container's]
+    /// The memory that a job may use here [default: 80% of the machine's, or of its container's]
     #[arg(long, value_name = "N")]
     memory_mib: Option<u64>,
+    /// Tell the servers of far more memory than that, to test what happens when a job's estimate is wrong
+    #[arg(long, hide = true)]
+    overstate_memory: bool,
+    /// The disk space that all jobs' files may use here [default: all that is free]
+    #[arg(long, value_name = "N")]
+    disk_mib: Option<u64>,
     /// Serve and repair the files on this disk, but train nothing
     #[arg(long)]
     storage_only: bool,
@@ -62,7 +68,7 @@ pub struct Args {
 
 impl Args {
     fn memory_bytes(&self) -> u64 {
-        self.memory_mib.map_or_else(memory::limit_bytes, |mib| mib.saturating_mul(1 << 20))
+        self.memory_mib.map_or_else(memory::job_limit_bytes, |mib| mib.saturating_mul(1 << 20))
     }
 }
 
@@ -91,14 +97,17 @@ async fn serve(args: Args) -> Outcome {
     let info = HostInfo {
         peer: Peer { id: args.daemon.id()?, address: address.into() },
         domain: args.rack.clone().unwrap_or_else(machine_name),
-        memory_bytes: args.memory_bytes(),
+        memory_bytes: if args.overstate_memory { 1 << 50 } else { args.memory_bytes() },
         threads: if args.storage_only { 0 } else { threads },
         heartbeat_timeout: Duration::from_secs(args.heartbeat_timeout),
     };
     tracing::info!(threads = info.threads, "host {} listens on {address}", info.peer.id);
     timeline::name_process(info.peer.id.as_str());
-    let disk = Arc::new(LocalDisk::new(args.daemon.dir));
-    let platform = Platform { compute_nice: args.nice, release_memory: memory::release, ..Platform::REAL };
+    let memory_meter = Some(allocator::enforce(args.memory_bytes())?);
+    let capacity_bytes = args.disk_mib.map(|mib| mib.saturating_mul(1 << 20));
+    let disk = Arc::new(LocalDisk::new(args.daemon.dir).with_capacity(capacity_bytes));
+    let platform =
+        Platform { compute_nice: args.nice, release_memory: memory::release, memory_meter, ..Platform::REAL };
     host::serve(HostConfig { info, servers: args.servers, endpoint, disk, platform }, acceptor).await;
     Ok(())
 }

@@ -52,7 +52,8 @@ struct Recorded {
 pub async fn run(args: Args, output: Output) -> Outcome {
     let job = load(&args.job)?;
     if args.dry_run {
-        let estimate = trimtab_pool::estimate(&job);
+        let cores = std::thread::available_parallelism()?.get();
+        let estimate = trimtab_pool::estimate(&job, cores / job.spec.hosts.unwrap_or(DEFAULT_HOSTS));
         return output.result(&estimate, describe_estimate(&estimate));
     }
     let folder = Folder::at(&args.dir.unwrap_or_else(|| default_folder(&job.spec.name)))?;

@@ -15,7 +15,7 @@ use trimtab_protocol::Platform;
 use super::daemon::{Daemon, await_port, check_reachable, host_and_port, listen};
 use trimtab_launcher::cluster::{ApiTlsArgs, EtcdTlsArgs, Store};
 use trimtab_launcher::failure::{BadInput, Failure, Outcome};
-use trimtab_launcher::process::memory;
+use trimtab_launcher::process::{allocator, memory};
 
 /// A server moves no rows. A few threads keep a large answer from delaying a commit.
 const THREADS_MAX: usize = 4;
@@ -84,6 +84,7 @@ async fn serve(args: Args) -> Outcome {
     let store = open_store(&args)?;
     await_port(&args.api).await;
     let acceptor = listen(&endpoint, &args.listen).await?;
+    let memory_bytes = memory::limit_bytes() / 2;
     let coordinator = CoordinatorConfig {
         server_id: args.daemon.id()?.to_string(),
         api_url: format!("{}://{advertised}", if tls.is_some() { "https" } else { "http" }),
@@ -91,11 +92,11 @@ async fn serve(args: Args) -> Outcome {
         expected_hosts: args.expect_hosts,
         trains: !args.no_training,
         // The rest is for the server's own work, and for any hosts beside it.
-        memory_bytes: memory::limit_bytes() / 2,
+        memory_bytes,
         store: store.clone(),
         endpoint,
         policy: Box::new(|| Box::new(FairShare::default())),
-        platform: Platform::REAL,
+        platform: Platform { memory_meter: Some(allocator::enforce(memory_bytes)?), ..Platform::REAL },
     };
     tracing::info!(
         "server {} serves {}, and hosts on {}",

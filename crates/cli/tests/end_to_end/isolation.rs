@@ -1,5 +1,6 @@
 //! One user's jobs and requests must not harm another's.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -7,7 +8,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
 use crate::security::{add_user, sign_in, status_of};
-use crate::support::Workspace;
+use crate::support::{Background, Process, Workspace, wait_for, wait_until};
 
 /// Asks for a job's weights, and reads no more than the status of the answer.
 fn begin_download(address: &str, job: &str, token: &str) -> (TcpStream, bool) {
@@ -77,4 +78,111 @@ fn a_dry_run_writes_nothing_and_initial_weights_stay_their_owners() {
     sign_in(&mut workspace, &ada);
     workspace.run("delete second");
     assert_eq!(weights(), None);
+}
+
+/// Starts a pool of four hosts, each with these further flags.
+fn pool_with(workspace: &Workspace, flags: &str) -> Vec<Background> {
+    workspace.run("cluster up --dir pool --hosts 4 --no-restart");
+    let restart = |host| {
+        let mut host = workspace.process("pool", host);
+        host.kill();
+        let at = host.argv.iter().position(|word| word == "--memory-mib").unwrap();
+        host.argv.splice(at..at + 2, flags.split(' ').map(String::from));
+        host.start_by_hand(workspace)
+    };
+    let hosts = ["h0", "h1", "h2", "h3"].map(restart).into();
+    wait_until("the hosts to be back", || {
+        workspace.run("hosts --dir pool").iter().all(|host| host["state"] == "idle")
+    });
+    hosts
+}
+
+/// Runs a job on two hosts beside one with `keys` on the other two, which must fail alone. Returns its reason.
+fn fails_alone(workspace: &Workspace, hosts: &mut [Background], keys: &str) -> String {
+    workspace.ask("submit job.toml --no-wait --id neighbour --hosts 2 --set steps=3000");
+    workspace.saves_on("neighbour", 2);
+    workspace.ask(&format!("submit job.toml --no-wait --id greedy --hosts 2 {keys}"));
+    let status = wait_for("the greedy job to end", || {
+        Some(workspace.ask("status greedy")).filter(|it| it["state"] == "failed" || it["state"] == "done")
+    });
+    assert_eq!(status["state"], "failed");
+    assert_eq!(workspace.ask("status neighbour")["recoveries"], serde_json::json!([]));
+    workspace.ask("submit job.toml --no-wait --id later --hosts 4 --set min_hosts=4 --set priority=1");
+    wait_until("a later job to end on the same hosts", || workspace.ask("status later")["state"] == "done");
+    assert!(hosts.iter_mut().all(|host| host.0.try_wait().unwrap().is_none()), "a host has died");
+    status["reason"].as_str().unwrap().to_owned()
+}
+
+#[test]
+fn admission_counts_router_scores_and_the_drop_log() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    let needs = |keys: &str, what: &str| {
+        let ended = workspace.try_run(&format!("submit job.toml --dry-run --json --dir pool {keys}"));
+        let is_refused = ended.stderr.contains("does not fit");
+        if is_refused { u64::MAX } else { ended.records()[0]["wanted"][what].as_u64().unwrap() }
+    };
+    // The model is tiny, but each token has a score for every expert.
+    let wide = "--set model.experts=32768 --set model.seq_len=32768 --set tokens_per_step=65536 --set model.hidden=4 \
+                --set model.heads=1 --set model.expert_width=1 --set model.layers=1";
+    assert!(needs(wide, "memory_bytes") > 128 << 20);
+    // Nearly 4,096 drops in each step, and each of the two hosts has a copy of all.
+    assert!(needs("--set balance.capacity_factor=0.01 --set steps=100000", "disk_bytes") > 400_000_000);
+}
+
+#[test]
+fn a_job_that_takes_more_memory_than_estimated_fails_alone() {
+    let workspace = Workspace::new();
+    let mut hosts = pool_with(&workspace, "--memory-mib 96 --overstate-memory");
+    // Each host's weights and moments alone take 110 MB.
+    let reason = fails_alone(&workspace, &mut hosts, "--set model.experts=96 --set model.expert_width=2048");
+    assert!(reason.contains("memory limit on host h"), "{reason}");
+}
+
+#[test]
+fn a_job_that_drops_more_than_estimated_fails_before_it_fills_a_disk() {
+    let workspace = Workspace::new();
+    let mut hosts = pool_with(&workspace, "--disk-mib 8");
+    // Nothing steers, and the data has fewer different tokens than there are experts.
+    let keys = "--set balance.controller=none --set balance.capacity_factor=1 --set model.experts=128 \
+                --set model.hidden=4 --set model.heads=1 --set model.expert_width=1 --set model.layers=1 \
+                --set tokens_per_step=65536 --set steps=300";
+    let reason = fails_alone(&workspace, &mut hosts, keys);
+    assert!(reason.contains("disk limit on host h"), "{reason}");
+    assert_eq!(workspace.ask("verify greedy")["problems"], serde_json::json!([]));
+}
+
+#[test]
+fn a_large_drop_log_is_spread_over_the_hosts_and_reads_like_that_of_one() {
+    let workspace = Workspace::new();
+    let keys = "--set balance.capacity_factor=0.01 --set tokens_per_step=16384";
+    workspace.run("cluster up --dir pool --hosts 6");
+    workspace.run(&format!("submit job.toml --id lossy --hosts 6 {keys} --dir pool"));
+    let log_bytes = |host: Process| -> u64 {
+        let files = fs::read_dir(host.dir).unwrap().flatten();
+        let logs = files.filter(|file| file.path().extension().is_some_and(|kind| kind == "ledgers"));
+        logs.map(|file| file.metadata().map_or(0, |it| it.len())).sum()
+    };
+    let hosts = workspace.listing("pool").processes.into_iter().filter(|process| process.role == "host");
+    let bytes: Vec<u64> = hosts.map(log_bytes).collect();
+    assert!(bytes.iter().all(|&held| 4 * held < bytes.iter().sum()), "{bytes:?}");
+
+    workspace.solo_digests(keys);
+    let drops = |dir| workspace.try_run(&format!("drops small --json --dir {dir}")).stdout;
+    let spread = drops("pool");
+    assert_eq!(workspace.ask("verify lossy")["drops"], spread.lines().count());
+    assert!(spread == drops("solo"));
+}
+
+#[test]
+fn a_step_with_too_many_drops_to_sort_is_listed_whole_across_pages() {
+    let workspace = Workspace::new();
+    let keys = "--set balance.capacity_factor=0.01 --set tokens_per_step=300000 --set steps=1";
+    let record = workspace.run(&format!("run job.toml --dir pool --hosts 3 {keys}")).remove(0);
+    let dropped: u64 =
+        record["layers"].as_array().unwrap().iter().map(|it| it["dropped"].as_u64().unwrap()).sum();
+    let listed = workspace.try_run("drops small --json --dir pool").stdout;
+    assert!(dropped > 1 << 20);
+    assert_eq!(listed.lines().count() as u64, dropped);
+    assert_eq!(listed.lines().collect::<BTreeSet<_>>().len() as u64, dropped);
 }

@@ -14,6 +14,7 @@ use trimtab_checkpoint::files::{File, FileId};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
 
+use crate::api::losses;
 use crate::api::segment_cache::SegmentCache;
 use crate::api::view;
 use crate::api::view::{HostView, JobView};
@@ -44,6 +45,9 @@ pub enum LeaderError {
     /// The files that it needs are on hosts that are away.
     #[error("{0}")]
     Unavailable(String),
+    /// The files that it needs are on no host at all.
+    #[error("{0}")]
+    Lost(String),
 }
 
 impl From<Deposed> for LeaderError {
@@ -95,7 +99,11 @@ impl Leader {
     pub fn jobs(&self) -> Vec<JobView> {
         let state = self.term.state.lock();
         let trainers = view::trainers(&state);
-        state.jobs.iter().filter_map(|(id, entry)| view::job(id, entry, &trainers)).collect()
+        state
+            .jobs
+            .iter()
+            .filter_map(|(id, entry)| view::job(id, entry, &trainers, &state.register.head.jobs))
+            .collect()
     }
 
     /// One job.
@@ -104,14 +112,16 @@ impl Leader {
         state
             .jobs
             .get(id)
-            .and_then(|entry| view::job(id, entry, &view::trainers(&state)))
+            .and_then(|entry| view::job(id, entry, &view::trainers(&state), &state.register.head.jobs))
             .ok_or_else(|| no_such_job(id))
     }
 
     /// One job, for a client that will rely on its saved step. It fails while the store is behind the disks,
     /// because they prove only a lower bound and the client may already have seen a later step.
     pub fn status(&self, id: &JobId) -> Result<JobView, LeaderError> {
-        let view = self.job(id).or_else(|unknown| self.check_no_job_is_hidden().and(Err(unknown)))?;
+        let view = self.job(id).or_else(|unknown| {
+            self.check_no_job_is_hidden().and(self.check_not_lost(id.as_str())).and(Err(unknown))
+        })?;
         self.check_current(&view)?;
         Ok(view)
     }
@@ -140,7 +150,7 @@ impl Leader {
         if self.term.state.lock().register.has_quorum {
             return Ok(());
         }
-        Err(awaiting(
+        Err(self.awaiting(
             "this server has just taken the lead, and too few hosts have reported to show that its records are current",
         ))
     }
@@ -151,7 +161,8 @@ impl Leader {
         if self.term.state.lock().register.is_settled() {
             return Ok(());
         }
-        Err(awaiting("the metadata store was lost or has gone back, and hosts that may know more are away"))
+        Err(self
+            .awaiting("the metadata store was lost or has gone back, and hosts that may know more are away"))
     }
 
     /// Fails while the job's record, or the lack of one, may be out of date.
@@ -163,7 +174,7 @@ impl Leader {
         };
         self.check_informed()?;
         let why = blocked.map_or_else(String::new, |reason| format!(" ({reason})"));
-        Err(awaiting(&format!("the hosts that could confirm the saved step of job {id} are away{why}")))
+        Err(self.awaiting(&format!("the hosts that could confirm the saved step of job {id} are away{why}")))
     }
 
     /// Fails while a job that this server does not know may yet turn up on the disk of a host that it awaits.
@@ -176,6 +187,14 @@ impl Leader {
             "this server knows no such job, but some of the hosts that it expects have never reported and may have \
              it; start them, or lower --expect-hosts"
                 .into(),
+        ))
+    }
+
+    fn awaiting(&self, why: &str) -> LeaderError {
+        LeaderError::Unavailable(format!(
+            "{why}; start the hosts that `trimtab hosts` shows as down, or `trimtab drain HOST... --forget` those that \
+             are gone for good{}",
+            losses::at_stake(&self.term.state.lock())
         ))
     }
 
@@ -336,13 +355,6 @@ async fn copy_when_hosts_come(term: Arc<Term>, submission: File, copies: usize) 
             return;
         }
     }
-}
-
-fn awaiting(why: &str) -> LeaderError {
-    LeaderError::Unavailable(format!(
-        "{why}; start the hosts that `trimtab hosts` shows as down, or `trimtab drain HOST... --forget` those that are gone \
-         for good"
-    ))
 }
 
 pub(crate) fn no_such_host(id: &HostId) -> LeaderError {

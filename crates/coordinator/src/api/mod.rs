@@ -1,7 +1,9 @@
 //! What the HTTP API can ask of the leading server. All of it is methods of [`leader::Leader`].
 
+pub(crate) mod drops;
 pub(crate) mod import;
 pub(crate) mod leader;
+pub(crate) mod losses;
 mod quarantine;
 pub(crate) mod reading;
 mod segment_cache;

@@ -10,12 +10,12 @@ use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId};
 use trimtab_checkpoint::saved::{Manifest, Segment, history};
 use trimtab_job::Job;
-use trimtab_train as train;
 use trimtab_train::{DropRecord, StepRecord};
 
+use crate::api::drops::DropPosition;
 use crate::api::leader::{Leader, LeaderError, no_such_job};
 use crate::inventory::Inventory;
-use crate::jobs::restore::{describe_loss, read_manifest};
+use crate::jobs::restore::{describe_chunks, describe_file, read_manifest};
 use crate::record::{DesiredState, Submission};
 use crate::term::job::Pin;
 
@@ -47,30 +47,32 @@ impl SavedStep {
 
     /// One whole file of the job.
     pub async fn file(&self, id: &FileId) -> Result<File, LeaderError> {
-        self.inventory
-            .fetch(id)
-            .await
-            .map_err(|error| LeaderError::Unavailable(format!("{id} cannot be read: {error}")))
+        self.inventory.fetch(id).await.map_err(|_| self.missing(id, &describe_file(id)))
     }
 
-    /// One chunk of the state, numbered as in [`train::Chunks`].
+    /// The error for `what`, which lies in `file` and cannot be read.
+    pub(super) fn missing(&self, file: &FileId, what: &str) -> LeaderError {
+        unreadable(&self.inventory, file, self.inventory.describe_missing(file, what))
+    }
+
+    /// One chunk of the state, numbered as in [`trimtab_train::Chunks`].
     pub async fn chunk(&self, index: u32) -> Result<Bytes, LeaderError> {
         self.chunk_of(&self.manifest, index).await
     }
 
     pub(super) async fn chunk_of(&self, manifest: &Manifest, index: u32) -> Result<Bytes, LeaderError> {
-        let lost = || LeaderError::Unavailable(describe_loss(self.job(), manifest.step, vec![index]));
+        let what = || describe_chunks(self.job(), manifest.step, vec![index]);
         let mut shards = manifest.shards.iter();
         let found = shards
             .find_map(|shard| Some((&shard.file, shard.chunks.iter().find(|chunk| chunk.index == index)?)));
-        let (file, chunk) = found.ok_or_else(lost)?;
+        let (file, chunk) = found.ok_or_else(|| LeaderError::NotFound(format!("there is no {}", what())))?;
         let sources = self.inventory.sources(file);
         self.leader
             .term
             .files
             .fetch_part(file, chunk.range.clone(), chunk.hash, &sources)
             .await
-            .map_err(|_| lost())
+            .map_err(|_| self.missing(file, &what()))
     }
 
     /// The entries from `step` to the end of the segment that holds it.
@@ -89,6 +91,12 @@ impl SavedStep {
             history::entries(file.bytes().clone()).skip((step - segment.first_step) as usize).collect();
         if entries.is_empty() { Err(unsaved()) } else { Ok(entries) }
     }
+}
+
+/// Trying again is of no use if the file is on no host at all.
+fn unreadable(inventory: &Inventory, file: &FileId, why: String) -> LeaderError {
+    let is_on_no_host = inventory.is_lost(file) && inventory.sources(file).is_empty();
+    if is_on_no_host { LeaderError::Lost(why) } else { LeaderError::Unavailable(why) }
 }
 
 pub(crate) fn garbled(step: u64, error: impl std::fmt::Display) -> LeaderError {
@@ -120,7 +128,8 @@ impl Leader {
             record.saved.ok_or_else(|| LeaderError::NotFound(format!("job {id} has saved no step yet")))?;
         let inventory = self.term.inventory(Some(id)).await;
         let mut id = saved.manifest;
-        let mut manifest = read_manifest(&inventory, &id).await.map_err(LeaderError::Unavailable)?;
+        let mut manifest =
+            read_manifest(&inventory, &id).await.map_err(|why| unreadable(&inventory, &id, why))?;
         if let Some(step) = step.filter(|&step| step != id.step) {
             id = manifest.earlier().find(|earlier| earlier.step == step).cloned().ok_or_else(|| {
                 let kept = manifest
@@ -133,7 +142,8 @@ impl Leader {
                     manifest.step
                 ))
             })?;
-            manifest = read_manifest(&inventory, &id).await.map_err(LeaderError::Unavailable)?;
+            manifest =
+                read_manifest(&inventory, &id).await.map_err(|why| unreadable(&inventory, &id, why))?;
         }
         Ok(SavedStep {
             leader: self.clone(),
@@ -174,23 +184,15 @@ impl Leader {
         Ok(records)
     }
 
-    /// Every dropped assignment of each saved step from `first` on. It stops at `last`, or sooner once
-    /// it has `drops_max` in hand; a step is never cut. Also returns the last step that it covered.
+    /// A page of the drops of saved steps, from `from` to the end of step `last`: `drops_max` of them, or fewer.
+    /// Also returns where the next page begins, if there is one.
     pub async fn drops(
         &self,
         id: &JobId,
-        (first, last): (u64, u64),
+        from: DropPosition,
+        last: u64,
         drops_max: usize,
-    ) -> Result<(Vec<DropRecord>, u64), LeaderError> {
-        let saved = self.open(id, None).await?;
-        let (mut drops, mut covered) = (Vec::new(), first);
-        for (step, entry) in (first..=last).zip(saved.entries(&saved.manifest.ledgers, first).await?) {
-            drops.extend(train::read_ledger(step, &entry).map_err(|error| garbled(step, error))?);
-            covered = step;
-            if drops.len() >= drops_max {
-                break;
-            }
-        }
-        Ok((drops, covered))
+    ) -> Result<(Vec<DropRecord>, Option<DropPosition>), LeaderError> {
+        self.open(id, None).await?.drops(from, last, drops_max).await
     }
 }

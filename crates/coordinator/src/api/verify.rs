@@ -1,16 +1,19 @@
 //! Checking a job from the disks up, trusting nothing that was remembered.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
-use futures::{StreamExt, stream};
+use bytes::Bytes;
+use futures::{StreamExt, future::OptionFuture, stream};
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::FileId;
-use trimtab_checkpoint::saved::{Manifest, history, state_digest};
+use trimtab_checkpoint::saved::{Manifest, drop_log::StepDrops, history, state_digest};
 use trimtab_job::Job;
+use trimtab_protocol::MemoryMeter;
 use trimtab_train as train;
 use trimtab_train::{Checkpoint, Chunks, Compute, NUMERICS_VERSION, StepRecord, TrainError, Trainer};
 
+use crate::api::drops;
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::reading::{SavedStep, garbled};
 use crate::jobs::restore::read_manifest;
@@ -30,7 +33,7 @@ pub struct Verification {
     pub copies_intact: usize,
     /// The dropped assignments that were counted in the ledgers.
     pub drops: u64,
-    /// Whether the step was computed again from the one before, and gave the same digest.
+    /// Whether the step was computed again from the previous saved step, and gave the same digest.
     pub recomputed: bool,
     /// Why recomputing was not tried.
     pub not_recomputed: Option<String>,
@@ -107,7 +110,7 @@ async fn check_history(saved: &SavedStep, found: &mut Verification) -> Result<()
         let (record, ledger) = records.next().zip(ledgers.next()).expect("`entries` returns at least one");
         chain = history::extend_chain(chain, &record, &ledger);
         let record: StepRecord = serde_json::from_slice(&record).map_err(|error| garbled(step, error))?;
-        let drops = train::read_ledger(step, &ledger).map_err(|error| garbled(step, error))?;
+        let drops = dropped_assignments(saved, step, ledger).await?;
         if record.step != step || !books_balance(saved.job(), &record, &drops) {
             found.problems.push(format!("the record and the ledger of step {step} do not agree"));
         }
@@ -121,27 +124,49 @@ async fn check_history(saved: &SavedStep, found: &mut Verification) -> Result<()
     Ok(())
 }
 
-fn books_balance(job: &Job, record: &StepRecord, drops: &[train::DropRecord]) -> bool {
+/// The layer, token and expert of each of a step's drops, sorted. They take a third of the records' memory.
+async fn dropped_assignments(
+    saved: &SavedStep,
+    step: u64,
+    entry: Bytes,
+) -> Result<Vec<[u32; 3]>, LeaderError> {
+    let StepDrops { inline, parts } = StepDrops::decode(entry).map_err(|error| garbled(step, error))?;
+    let assignment = |drop: train::DropRecord| [drop.layer, drop.token as u32, drop.expert];
+    let mut dropped: Vec<_> = drops::decode(step, &inline)?.into_iter().map(assignment).collect();
+    let mut parts = std::pin::pin!(saved.read_parts(step, &parts));
+    while let Some(part) = parts.next().await {
+        dropped.extend(part?.into_iter().map(assignment));
+    }
+    dropped.sort();
+    Ok(dropped)
+}
+
+fn books_balance(job: &Job, record: &StepRecord, drops: &[[u32; 3]]) -> bool {
     let routed = record.tokens * job.spec.model.top_k as u64;
-    let distinct: BTreeSet<_> = drops.iter().map(|drop| (drop.layer, drop.token, drop.expert)).collect();
+    let in_layers_before = |layer: u32| drops.partition_point(|drop| drop[0] < layer) as u64;
     let layer_balances = |(index, layer): (u32, &train::LayerRecord)| {
         layer.demand.iter().sum::<u64>() == routed
             && layer.host_load.values().sum::<u64>() + layer.dropped == routed
-            && drops.iter().filter(|drop| drop.layer == index).count() as u64 == layer.dropped
+            && in_layers_before(index + 1) - in_layers_before(index) == layer.dropped
     };
-    distinct.len() as u64 == record.dropped() && (0..).zip(&record.layers).all(layer_balances)
+    drops.len() as u64 == record.dropped()
+        && drops.windows(2).all(|pair| pair[0] != pair[1])
+        && (0..).zip(&record.layers).all(layer_balances)
 }
 
 /// The digest of the saved step computed afresh in this process, or why that cannot be done.
 async fn recompute(saved: &SavedStep) -> Result<blake3::Hash, String> {
     let (job, config, manifest) = (saved.job().clone(), &saved.leader.term.config, saved.manifest());
-    let needed_bytes = train::footprint(&job, 1).memory_bytes;
-    if needed_bytes > config.memory_bytes {
-        return Err(format!(
+    let too_large = |needed_bytes: u64| {
+        format!(
             "it needs {} MB of memory, and the server has {}",
             needed_bytes >> 20,
             config.memory_bytes >> 20
-        ));
+        )
+    };
+    let needed_bytes = train::footprint(&job, 1).memory_bytes;
+    if needed_bytes > config.memory_bytes {
+        return Err(too_large(needed_bytes));
     }
     if manifest.numerics != NUMERICS_VERSION {
         return Err("it was computed by another version of the arithmetic".into());
@@ -156,21 +181,29 @@ async fn recompute(saved: &SavedStep) -> Result<blake3::Hash, String> {
         }
         before = Some(Checkpoint { step: previous.step, chunks });
     }
-    let work = |compute| step_alone(job, compute, before);
-    config
-        .platform
-        .train(1, work)
-        .await
-        .map_err(|crash| crash.to_string())?
-        .map_err(|error| error.to_string())
+    let work = |compute| steps_alone(job, compute, before, manifest.step);
+    let over_limit = OptionFuture::from(config.platform.memory_meter.map(MemoryMeter::exceeded));
+    tokio::select! {
+        biased;
+        Some(needed_bytes) = over_limit => Err(too_large(needed_bytes)),
+        digest = config.platform.train(1, work) => {
+            digest.map_err(|crash| crash.to_string())?.map_err(|error| error.to_string())
+        }
+    }
 }
 
-async fn step_alone(
+/// The digest of step `last`, computed from the saved step `before` it.
+async fn steps_alone(
     job: Arc<Job>,
     compute: Compute,
     before: Option<Checkpoint>,
+    last: u64,
 ) -> Result<blake3::Hash, TrainError> {
     let data = job.open_data()?;
-    let output = Trainer::alone(job, data, compute, before).await?.step().await?;
+    let mut trainer = Trainer::alone(job, data, compute, before).await?;
+    while trainer.last_step() + 1 < last {
+        trainer.step().await?;
+    }
+    let output = trainer.step().await?;
     Ok(state_digest(output.step, output.chunks.iter().map(|(index, _, hash)| (*index, *hash))))
 }

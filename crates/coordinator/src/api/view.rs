@@ -9,6 +9,7 @@ use trimtab_protocol::HostInfo;
 use trimtab_train::StepRecord;
 
 use crate::record::{DesiredState, Recovery, Submission};
+use crate::register::job_list::JobList;
 use crate::term::State;
 use crate::term::host::HostEntry;
 use crate::term::job::{Copies, JobEntry};
@@ -32,7 +33,7 @@ pub enum JobState {
     Paused,
     /// Its last step is saved.
     Done,
-    /// It diverged, or its steps keep being refused.
+    /// It diverged, passed its memory or disk limit, or its steps keep being refused.
     Failed,
     /// Its owner has ended it.
     Cancelled,
@@ -130,7 +131,12 @@ pub(crate) fn trainers(state: &State) -> BTreeSet<&HostId> {
 }
 
 /// `None` if the job is deleted.
-pub(crate) fn job(id: &JobId, entry: &JobEntry, trainers: &BTreeSet<&HostId>) -> Option<JobView> {
+pub(crate) fn job(
+    id: &JobId,
+    entry: &JobEntry,
+    trainers: &BTreeSet<&HostId>,
+    listed: &JobList,
+) -> Option<JobView> {
     let JobEntry { record, live, .. } = entry;
     let lost = || live.blocked.clone().or_else(|| live.copies.as_ref()?.lost.clone());
     let (state, reason) = match &record.submission.desired_state {
@@ -144,6 +150,13 @@ pub(crate) fn job(id: &JobId, entry: &JobEntry, trainers: &BTreeSet<&HostId>) ->
         DesiredState::Pause => (JobState::Paused, lost()),
         DesiredState::Run => state_of_a_runnable_job(entry, trainers),
     };
+    let set_back =
+        listed.lost_step(id, record).filter(|_| live.is_current && live.proven_step <= record.saved_step());
+    let set_back = set_back.map(|step| {
+        format!("data was lost: it had saved step {step}, of which no host has a copy, so those steps are computed again")
+    });
+    let reason =
+        [set_back, reason].into_iter().flatten().reduce(|first, second| format!("{first}; {second}"));
     // A store that has gone back must not make a step that clients have seen unsaved again.
     let current = record.saved.as_ref().filter(|saved| saved.manifest.step >= live.proven_step);
     Some(JobView {

@@ -50,10 +50,13 @@ pub(crate) fn decide(
     let named = manifest.shard_files().chain(manifest.history_files());
     let mut written: Vec<FileId> =
         named.filter(|file| file.step == candidate.step).chain([candidate]).cloned().collect();
-    // Shards are durable before their manifest is written, and abandoning a step removes both. If the manifest has all
-    // its copies, a missing shard was therefore lost, and the job must wait for it instead of going back.
+    // Shards and the hosts' drop logs are durable before their manifest is written, and abandoning a step removes all.
+    // If the manifest has all its copies, a missing one was therefore lost, and the job must not go back.
     if record.saved_step() < proven && intact_copies >= copies {
-        written.retain(|file| file.kind != Kind::Shard || !is_missing(file));
+        let is_a_hosts_own = |file: &FileId| {
+            file.kind == Kind::Shard || manifest.drop_logs.iter().any(|log| log.contains(file))
+        };
+        written.retain(|file| !is_a_hosts_own(file) || !is_missing(file));
     }
     if written.iter().any(is_missing) { Adoption::Skip } else { Adoption::OnceReplicated(written) }
 }
@@ -93,6 +96,19 @@ mod tests {
         let manifest_alone = vec![file(8, 1, Kind::Manifest)];
         assert_eq!(judge(3, "abe", ("ab", "cd"), &[]), Adoption::OnceReplicated(manifest_alone));
         assert_eq!(judge(3, "abe", ("a", "cd"), &[]), Adoption::Skip);
+    }
+
+    #[test]
+    fn nor_does_a_drop_log_whose_hosts_are_away() {
+        let (record, candidate) = (record_at(3), file(8, 1, Kind::Manifest));
+        let manifest = Manifest {
+            step: 8,
+            drop_logs: vec![vec![file(8, 1, Kind::Ledgers)]],
+            ..Manifest::before_first_step(0, record.submission.job.fingerprint())
+        };
+        let inventory = Inventory::for_test("abe", &[(&candidate, "ab")]);
+        let adoption = decide(&record, &candidate, Some(&manifest), &inventory, 5);
+        assert_eq!(adoption, Adoption::OnceReplicated(vec![candidate]));
     }
 
     #[test]

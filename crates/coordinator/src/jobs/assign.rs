@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::Peer;
-use trimtab_checkpoint::saved::{Chunk, Shard, Site, copysets, history};
-use trimtab_protocol::{Assignment, GenerationId, Head, HostInfo, LastRank, Source};
+use trimtab_checkpoint::saved::{Chunk, Shard, Site, copysets, drop_log, history};
+use trimtab_protocol::{Assignment, DropLogEnd, GenerationId, Head, HostInfo, LastRank, Source};
 use trimtab_train::{HostShape, OwnerHint, Placement};
 
 use crate::inventory::{HostInventory, Inventory};
@@ -37,6 +37,12 @@ pub(crate) fn assignments(
             open.map(|segment| (segment.file.clone(), inventory.sources(&segment.file))).collect();
         Head { id: saved.manifest.clone(), manifest: manifest.clone(), open_segments }
     });
+    let drop_log_end = |rank: usize| {
+        let log =
+            manifest.iter().find_map(|manifest| manifest.drop_logs.get(rank)).map_or(&[][..], Vec::as_slice);
+        let open = drop_log::still_open(log).iter().map(|file| (file.clone(), inventory.sources(file)));
+        DropLogEnd { bytes: log.iter().map(|file| file.bytes).sum(), open_files: open.collect() }
+    };
     let assign = |(rank, copyset): (usize, Vec<usize>)| Assignment {
         generation: generation.clone(),
         mesh_id,
@@ -47,6 +53,7 @@ pub(crate) fn assignments(
         copyset: copyset.into_iter().map(|site| hosts[site].peer.clone()).collect(),
         saved_step: record.saved_step(),
         sources: std::mem::take(&mut sources[rank]),
+        drop_log: drop_log_end(rank),
         head: head.take(),
         times_quarantined: Vec::new(),
         confirm_step: None,

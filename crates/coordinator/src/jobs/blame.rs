@@ -36,6 +36,8 @@ pub(crate) struct Suspicion {
     pub refusals: u32,
     /// A step that diverged or was disputed, and the report. It is retried with every unit cross-checked.
     pub unconfirmed: Option<(u64, String)>,
+    /// Whether it has passed a limit lately. Saved steps do not clear this, since a job may save one before each time.
+    pub was_over_limit: bool,
 }
 
 #[derive(Debug)]
@@ -59,7 +61,7 @@ pub(crate) fn judge(
 ) -> Judgement {
     // One fault causes others, so the most specific report is taken as the cause.
     let vagueness = |(_, fault): &&(HostId, Fault)| match fault {
-        Fault::Corrupt(..) => 0,
+        Fault::Corrupt(..) | Fault::OverLimit(_) => 0,
         Fault::Disputed { .. } => 1,
         Fault::Diverged { .. } => 2,
         Fault::Closed(_) => 4,
@@ -73,6 +75,12 @@ pub(crate) fn judge(
         // Training is deterministic, so a real divergence happens again in the same way, and a bit flip does not.
         Fault::Diverged { step, why } => {
             is_confirmed = suspicion.unconfirmed.replace((*step, why.clone())) == suspicion.unconfirmed;
+            cause.clone_from(why);
+        }
+        // Once may be chance, since other jobs' files also pass through a host's memory.
+        Fault::OverLimit(why) => {
+            is_confirmed = suspicion.was_over_limit;
+            suspicion.was_over_limit = !is_confirmed;
             cause.clone_from(why);
         }
         _ => {}
@@ -168,6 +176,12 @@ mod tests {
             Some(judgement.is_fatal)
         };
         faults.into_iter().scan(Suspicion::default(), next).collect()
+    }
+
+    #[test]
+    fn a_job_fails_the_second_time_that_it_passes_a_limit() {
+        let over = || Fault::OverLimit("memory".into());
+        assert_eq!(fatal_after([over(), Fault::Cut(id("b")), over(), over()]), [false, false, true, false]);
     }
 
     #[test]

@@ -1,10 +1,11 @@
 //! A job's coordinator: it forms one generation after another, and commits their steps.
 //!
-//! Invariant: a step is committed by swapping (generation, step - 1) for (generation, step, manifest), so an older
+//! Invariant: a step is committed by swapping (generation, previous saved step) for (generation, step, manifest), so an older
 //! generation can commit nothing, however late it wakes.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::sabotage::{Bug, planted};
@@ -29,6 +30,8 @@ const RETRY_FIRST: Duration = Duration::from_millis(25);
 const RETRY_MAX: Duration = Duration::from_secs(2);
 /// A job is called stalled once this many generations in a row have failed without saving a step.
 const STALLED_AFTER_GENERATIONS: u32 = 3;
+/// A job fails if it passes a limit twice within this time.
+const OVER_LIMIT_FORGIVEN_AFTER: Duration = Duration::from_secs(24 * 3600);
 /// Speeds are noisy while a generation warms up.
 const SPEED_SETTLES_AFTER: Duration = Duration::from_secs(20);
 const RECENT_RECORDS: usize = 128;
@@ -102,13 +105,13 @@ impl Driver {
             tokio::select! {
                 biased;
                 Some((host, report)) = generation.inbox.recv() => match report {
-                    Report::Prepared { manifest, record_json } => match serde_json::from_slice(&record_json) {
-                        Ok(record) => {
-                            if !self.commit(generation, manifest, record).await? {
+                    Report::Prepared { manifest, records_json } => match parse_records(&records_json) {
+                        Ok(records) => {
+                            if !self.commit(generation, manifest, records).await? {
                                 return Ok(Ending::Dismissed);
                             }
                         }
-                        Err(error) => return Ok(Ending::Faults(vec![(host, Fault::Refused(error.to_string()))])),
+                        Err(error) => return Ok(Ending::Faults(vec![(host, Fault::Refused(error))])),
                     },
                     // A finding needs no other report, and must not be lost to another ending.
                     Report::Failed(fault @ Fault::WrongResult(..)) => return Ok(Ending::Faults(vec![(host, fault)])),
@@ -134,16 +137,18 @@ impl Driver {
         &mut self,
         generation: &Generation,
         manifest: FileId,
-        record: StepRecord,
+        new_records: Vec<Arc<StepRecord>>,
     ) -> Result<bool, Deposed> {
-        let step = manifest.step;
+        let (step, previous_saved_step) = (manifest.step, manifest.previous_saved_step());
+        let record = new_records.last().expect("a prepared step has a record").clone();
         let interruption = self.term.with_job(&self.job, |entry| entry.live.interruption.clone());
         let recovery = interruption.map(|interruption| {
             interruption.ended_by(&record, generation.resumed_step_saved_at, generation.members.len())
         });
         let advance = |now: Option<&JobRecord>| {
-            let is_next =
-                |now: &&JobRecord| now.generation == generation.id.number && now.saved_step() + 1 == step;
+            let is_next = |now: &&JobRecord| {
+                now.generation == generation.id.number && now.saved_step() == previous_saved_step
+            };
             let mut next = now.filter(|now| is_next(now) || planted(Bug::NoFencing))?.clone();
             next.saved = Some(Saved { manifest, digest: record.digest.clone() });
             if let Some(recovery) = recovery.clone() {
@@ -172,7 +177,12 @@ impl Driver {
             entry.live.interruption = None;
             push_bounded(&mut entry.live.recoveries, recovery, recoveries::REMEMBERED_MAX);
         }
-        push_bounded(&mut entry.live.recent, Arc::new(record), RECENT_RECORDS);
+        if new_records[0].step > previous_saved_step + 1 {
+            entry.live.recent.clear();
+        }
+        new_records
+            .into_iter()
+            .for_each(|record| push_bounded(&mut entry.live.recent, record, RECENT_RECORDS));
         let (commit_ack, goes_on) =
             (CommitAck { step, pinned: entry.pinned_steps().collect() }, !entry.record.is_done());
         if let Some(session) = state.hosts.get(&generation.members[0]).and_then(|host| host.session.as_ref())
@@ -256,13 +266,27 @@ impl Driver {
     fn judge(&mut self, faults: &[(HostId, Fault)]) -> (String, bool) {
         let state = &mut *self.term.state.lock();
         let live = &state.jobs[&self.job].live;
-        let before = Suspicion { refusals: self.refusals, unconfirmed: live.unconfirmed.clone() };
+        let over_limit_at = live.over_limit_at.filter(|at| at.elapsed() < OVER_LIMIT_FORGIVEN_AFTER);
+        let (unconfirmed, was_over_limit) = (live.unconfirmed.clone(), over_limit_at.is_some());
+        let before = Suspicion { refusals: self.refusals, unconfirmed, was_over_limit };
         let offences = |id: &HostId| state.hosts.get(id).map_or(0, |host| host.backoff.offences());
         let judgement = blame::judge(faults, live.grant.len(), offences, before);
         judgement.verdicts.into_iter().for_each(|verdict| state.apply(&self.job, verdict));
         self.refusals = judgement.suspicion.refusals;
-        state.job(&self.job).live.unconfirmed = judgement.suspicion.unconfirmed;
+        let live = &mut state.job(&self.job).live;
+        live.unconfirmed = judgement.suspicion.unconfirmed;
+        live.over_limit_at =
+            judgement.suspicion.was_over_limit.then(|| over_limit_at.unwrap_or_else(Instant::now));
         (judgement.cause, judgement.is_fatal)
+    }
+}
+
+fn parse_records(records_json: &[Bytes]) -> Result<Vec<Arc<StepRecord>>, String> {
+    let parse = |json: &Bytes| serde_json::from_slice(json).map(Arc::new).map_err(|error| error.to_string());
+    if records_json.is_empty() {
+        Err("it has no record".into())
+    } else {
+        records_json.iter().map(parse).collect()
     }
 }
 

@@ -160,8 +160,9 @@ async fn newest_step<'a>(
 }
 
 pub(crate) async fn read_manifest(inventory: &Inventory, id: &FileId) -> Result<Manifest, String> {
-    let file = inventory.fetch(id).await.map_err(|error| {
-        format!("the manifest of step {}, and so every expert, is out of reach ({error}); bring back a host that has it", id.step)
+    let file = inventory.fetch(id).await.map_err(|error| match inventory.holders(id).intact.is_empty() {
+        true => inventory.describe_missing(id, &describe_file(id)),
+        false => format!("the manifest of step {}, and so every expert, is out of reach ({error})", id.step),
     })?;
     Manifest::from_file(&file).map_err(|error| error.to_string())
 }
@@ -175,13 +176,17 @@ async fn loadable(term: &Term, job: &Job, id: &FileId, inventory: &Inventory) ->
             id.step, manifest.numerics
         ));
     }
-    let mut lost = Vec::new();
+    let (mut lost, mut lost_file) = (Vec::new(), None);
     for shard in &manifest.shards {
         if inventory.holders(&shard.file).intact.is_empty() {
             lost.extend(salvage(term, inventory, shard).await.err().unwrap_or_default());
+            lost_file = Some(&shard.file);
         }
     }
-    if lost.is_empty() { Ok(manifest) } else { Err(describe_loss(job, id.step, lost)) }
+    match lost_file.filter(|_| !lost.is_empty()) {
+        Some(file) => Err(inventory.describe_missing(file, &describe_chunks(job, id.step, lost))),
+        None => Ok(manifest),
+    }
 }
 
 /// Puts a shard together from copies that are each damaged somewhere, or lists the chunks that none has.
@@ -196,7 +201,17 @@ pub(crate) async fn salvage(term: &Term, inventory: &Inventory, shard: &Shard) -
     File::checked(&shard.file, parts.concat().into()).ok_or(lost)
 }
 
-pub(crate) fn describe_loss(job: &Job, step: u64, mut lost: Vec<u32>) -> String {
+/// What a file other than a shard holds, for messages.
+pub(crate) fn describe_file(file: &FileId) -> String {
+    match file.kind {
+        Kind::Manifest => format!("the manifest, and so of every expert, at step {}", file.step),
+        Kind::Records => format!("the records of some steps up to step {}", file.step),
+        Kind::Ledgers => format!("the drops of some steps up to step {}", file.step),
+        _ => file.to_string(),
+    }
+}
+
+pub(crate) fn describe_chunks(job: &Job, step: u64, mut lost: Vec<u32>) -> String {
     lost.sort_unstable();
     let chunks = Chunks::of(job);
     let named: Vec<String> =
@@ -205,8 +220,5 @@ pub(crate) fn describe_loss(job: &Job, step: u64, mut lost: Vec<u32>) -> String 
         0 => String::new(),
         count => format!(" and {count} more"),
     };
-    format!(
-        "no present host has a good copy of {}{more} at step {step}; bring back a host that has one",
-        named.join(", ")
-    )
+    format!("{}{more} at step {step}", named.join(", "))
 }

@@ -14,6 +14,7 @@
 
 pub(crate) mod accounts;
 pub(crate) mod currency;
+pub(crate) mod job_list;
 pub(crate) mod quarantine;
 pub(crate) mod revision;
 
@@ -136,6 +137,11 @@ impl Register {
             running,
             // Records that may be out of date must not replace the hash that will show when they are rebuilt.
             resting: if self.is_rewound { self.head.resting } else { Some(self.hash_of_resting(records)) },
+            jobs: if self.is_rewound {
+                self.head.jobs.clone()
+            } else {
+                self.head.jobs.next(records, &self.runs)
+            },
             accounts: self.accounts.clone(),
             quarantine: self.quarantine.clone(),
             imports: self.imports.clone(),

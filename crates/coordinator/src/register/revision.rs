@@ -1,7 +1,6 @@
 //! One revision of the register, as it is kept in the store and on every host's disk.
 //!
-//! Its size grows with the number of hosts, users and running jobs, but not with the jobs that wait or have
-//! ended.
+//! Its size grows with the hosts, the users and the running jobs. Of the other jobs it lists a bounded number.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,6 +9,7 @@ use trimtab_checkpoint::files::{File, Kind};
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::register::accounts::Accounts;
+use crate::register::job_list::JobList;
 use crate::register::quarantine::Quarantine;
 
 /// The id that revisions are filed under, which no job may have.
@@ -33,6 +33,8 @@ pub(crate) struct Revision {
     pub running: BTreeMap<JobId, Run>,
     /// A hash of the records of all other jobs, which are *at rest*. `None` if it is not known.
     pub resting: Option<blake3::Hash>,
+    #[serde(default, skip_serializing_if = "JobList::is_empty")]
+    pub jobs: JobList,
     pub accounts: Accounts,
     #[serde(default, skip_serializing_if = "Quarantine::is_empty")]
     pub quarantine: Quarantine,

@@ -25,7 +25,9 @@ use trimtab_checkpoint::{HostId, JobId};
 use crate::election::store::Deposed;
 use crate::inventory::Inventory;
 use crate::jobs::records::confirm_last_writes;
-use crate::jobs::restore::{adopt_submission, describe_loss, read_manifest, restore, salvage};
+use crate::jobs::restore::{
+    adopt_submission, describe_chunks, describe_file, read_manifest, restore, salvage,
+};
 use crate::record::{DesiredState, JobRecord};
 use crate::register::revision::register_id;
 use crate::register_sync::upkeep;
@@ -269,18 +271,21 @@ impl Repairer {
             holders.iter().map(|&host| &inventory.hosts[host].domain).collect::<BTreeSet<_>>().len()
         };
         let short = || wanted.iter().zip(&holders).filter(|(_, holders)| holders.len() < wanted_copies);
-        let gone = |wanted: &&Wanted<'_>| inventory.holders(wanted.file).intact.is_empty();
+        // The record has the submission too.
+        let gone = |wanted: &&Wanted<'_>| {
+            wanted.file.kind != Kind::Submission && inventory.holders(wanted.file).intact.is_empty()
+        };
         let lost = short().filter(|(_, holders)| holders.is_empty()).map(|(wanted, _)| wanted).find(gone);
         let copies = Copies {
             wanted: wanted_copies,
             fewest: holders.iter().map(Vec::len).min().unwrap_or(0),
             fewest_domains: holders.iter().map(domains).min().unwrap_or(0),
             files_short: short().count(),
-            lost: lost.filter(|lost| lost.file.kind != Kind::Submission).map(|lost| match lost.shard {
-                Some(shard) => {
-                    describe_loss(job, lost.file.step, shard.chunks.iter().map(|chunk| chunk.index).collect())
-                }
-                None => format!("no present host has a good copy of {}", lost.file),
+            lost: lost.map(|Wanted { file, shard, .. }| {
+                let chunks = shard.map(|shard| shard.chunks.iter().map(|chunk| chunk.index).collect());
+                let what =
+                    chunks.map_or_else(|| describe_file(file), |it| describe_chunks(job, file.step, it));
+                inventory.describe_missing(file, &what)
             }),
         };
         let known_step =

@@ -49,6 +49,8 @@ pub(crate) struct Live {
     /// A step that diverged or was disputed, and the report. It is tried again with every unit cross-checked.
     pub unconfirmed: Option<(u64, String)>,
     pub suspects: Option<CachedSuspects>,
+    /// When it last passed its memory or disk limit on a host.
+    pub over_limit_at: Option<Instant>,
     /// The newest step that the disks have proved to be committed.
     pub proven_step: u64,
     /// Whether the record is known not to have gone back. See [`crate::register`].

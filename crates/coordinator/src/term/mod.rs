@@ -120,7 +120,10 @@ impl Term {
                 gone: session.gone.clone(),
             })
         });
-        Inventory::of_hosts(hosts.collect(), self.files.clone())
+        let mut inventory = Inventory::of_hosts(hosts.collect(), self.files.clone());
+        inventory.pool_size =
+            state.hosts.len().max(self.config.expected_hosts.saturating_sub(state.forgotten.len()));
+        inventory
     }
 
     /// Asks every connected host for the files of one job, or of all, and notes how full its disk is.

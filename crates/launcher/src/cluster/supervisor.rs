@@ -95,7 +95,7 @@ impl Supervisor {
         // A container's quota may allow fewer cores than its mask shows.
         let cores = cores.take(std::thread::available_parallelism()?.get()).collect();
         let machine =
-            Machine { program: std::env::current_exe()?, cores, memory_bytes: memory::limit_bytes() };
+            Machine { program: std::env::current_exe()?, cores, memory_bytes: memory::job_limit_bytes() };
         Ok(Self {
             launcher: Launcher::new(folder.clone(), layout.clone(), layout.threads(&machine))?,
             token: Token::read(&folder.token())?,

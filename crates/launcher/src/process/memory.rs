@@ -3,9 +3,6 @@
 use std::fs;
 use std::path::Path;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// `mi_option_purge_delay`, which the bindings do not name. Cargo.toml pins the version that numbers it so.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 const PURGE_DELAY_MS: std::ffi::c_long = 3000;
@@ -33,6 +30,12 @@ pub fn avoid_huge_pages_if_scarce(memory_bytes: u64) {
         // A kernel that refuses has no huge pages to give.
         let _ = rustix::thread::disable_transparent_huge_pages(true);
     }
+}
+
+/// What jobs may allocate on this machine. The rest is for the allocator's own overhead, and for what a job takes
+/// between passing its limit and being stopped.
+pub fn job_limit_bytes() -> u64 {
+    limit_bytes() / 5 * 4
 }
 
 /// The machine's memory, or less if a container, Slurm or systemd has set a limit.

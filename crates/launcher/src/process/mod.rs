@@ -1,5 +1,6 @@
 //! What every long-running trimtab process does as it starts, and how one process finds and ends another.
 
+pub mod allocator;
 pub mod memory;
 pub mod parent_watch;
 pub mod presence;

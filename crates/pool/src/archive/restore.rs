@@ -85,7 +85,8 @@ impl Arrival<'_> {
 
     async fn copy_one(&self, old: &FileId) -> Result<(), ArchiveError> {
         let bytes = self.archive.read(old).await?.bytes().clone();
-        let file = File::new(self.id.clone(), old.step, old.generation, old.kind, bytes);
+        let file = File::new(self.id.clone(), old.step, old.generation, old.kind, bytes)
+            .after(old.previous_saved_step());
         Ok(self.leader.import_file(&file, self.copies).await?)
     }
 
@@ -94,8 +95,9 @@ impl Arrival<'_> {
         old: &FileId,
         mut manifest: Manifest,
     ) -> Result<(FileId, Manifest), ArchiveError> {
-        let Manifest { shards, records, ledgers, previous, kept, .. } = &mut manifest;
+        let Manifest { shards, records, ledgers, previous, kept, drop_logs, .. } = &mut manifest;
         let history = records.iter_mut().chain(ledgers).map(|segment| &mut segment.file);
+        let history = history.chain(drop_logs.iter_mut().flatten());
         for file in shards.iter_mut().map(|shard| &mut shard.file).chain(history).chain(previous).chain(kept)
         {
             match self.names.get(file) {

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use bytesize::ByteSize;
+use trimtab_checkpoint::files::disk_share;
 use trimtab_coordinator::{HostView, Leader};
 use trimtab_data::Dataset;
 use trimtab_job::{Job, JobSpec};
@@ -11,6 +12,7 @@ use trimtab_train::footprint;
 use super::Server;
 use super::error::ApiError;
 use super::init_weights::{InitSource, check_may_read};
+use super::save_cost::save_cost;
 use crate::api::{Estimate, HostNeeds, Role, User};
 
 /// A job that does not say how many hosts it wants gets the pool, up to this many.
@@ -66,7 +68,8 @@ pub(super) async fn admit(
             "`save.copies` is 1: set it to 2 or more, since this pool has the hosts",
         ));
     }
-    let estimate = estimate(&job);
+    let threads = hosts.iter().filter_map(|host| Some(host.info.as_ref()?.threads)).min();
+    let estimate = estimate(&job, threads.unwrap_or(1));
     check_room(estimate.wanted, &hosts)?;
     Ok(Admitted { job, init_source, data, estimate })
 }
@@ -92,28 +95,30 @@ pub(super) async fn on_disk<T: Send + 'static>(
     tokio::task::spawn_blocking(work).await.map_err(ApiError::internal)?
 }
 
-/// What a job needs of each host.
-pub fn estimate(job: &Job) -> Estimate {
+/// What a job needs of each host, if that has so many `threads`.
+pub fn estimate(job: &Job, threads: usize) -> Estimate {
     let needs = |hosts| {
         let footprint = footprint(job, hosts);
         HostNeeds { hosts, memory_bytes: footprint.memory_bytes, disk_bytes: footprint.disk_bytes }
     };
     let wanted = needs(crate::policy::hosts_wanted(job));
-    Estimate { parameters: footprint(job, 1).parameters, wanted, fewest: needs(job.min_hosts()) }
+    let parameters = footprint(job, 1).parameters;
+    let saving = save_cost(job, parameters, wanted.hosts, threads);
+    Estimate { parameters, wanted, fewest: needs(job.min_hosts()), saving }
 }
 
 /// A job is refused if the hosts are too small for it, but not if there are too few, because more may join.
 fn check_room(needs: HostNeeds, hosts: &[HostView]) -> Result<(), ApiError> {
     let memory = hosts.iter().filter_map(|host| Some(host.info.as_ref()?.memory_bytes)).max();
-    let disk = hosts.iter().filter_map(|host| host.free_bytes).max();
+    let disk = hosts.iter().filter_map(|host| host.free_bytes).max().map(disk_share);
     let limits = [
         ("memory", needs.memory_bytes, memory, "lower `tokens_per_step`"),
-        ("disk", needs.disk_bytes, disk, "raise `save.keep_every`"),
+        ("disk", needs.disk_bytes, disk, "raise `save.keep_every` or `balance.capacity_factor`"),
     ];
     for (what, needed, most, remedy) in limits {
         if let Some(most) = most.filter(|&most| most < needed) {
             return Err(ApiError::invalid(format!(
-                "the job does not fit: with `hosts` = {}, each needs {} of {what}, and no host has more than {}; \
+                "the job does not fit: with `hosts` = {}, each needs {} of {what}, and no host offers more than {}; \
                  raise `hosts`, {remedy} or make the model smaller",
                 needs.hosts,
                 ByteSize(needed),

@@ -65,6 +65,7 @@ impl From<LeaderError> for ApiError {
     fn from(error: LeaderError) -> Self {
         match error {
             LeaderError::NotFound(_) => Self::not_found(error),
+            LeaderError::Lost(_) => Self::new(StatusCode::GONE, error),
             LeaderError::Conflict(_) => Self::conflict(error),
             LeaderError::Deposed | LeaderError::Unavailable(_) => Self::unavailable(error),
         }

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::State;
 use tokio::time::{sleep, timeout};
 use trimtab_balance::drop_warning;
-use trimtab_coordinator::{JobView, Leader};
+use trimtab_coordinator::{DropPosition, JobView, Leader};
 
 use super::Server;
 use super::error::{ApiError, Path, Query, Reply};
@@ -194,17 +194,12 @@ pub(super) async fn drops(
         )));
     }
     let _turn = server.heavy_reads.acquire().await;
-    let (mut drops, covered) = leader.drops(&id, (from_step, to_step), DROPS_PER_PAGE).await?;
-    // One step can hold more than a page, so a page may begin and end inside one.
-    let in_first_step = drops.partition_point(|drop| drop.step == from_step);
-    let start = in_first_step.min(skip.unwrap_or(0).try_into().unwrap_or(usize::MAX));
-    let end = drops.len().min(start + DROPS_PER_PAGE);
-    let next = match drops.get(end) {
-        Some(cut) => {
-            Some((cut.step, Some((end - drops.partition_point(|drop| drop.step < cut.step)) as u64)))
-        }
-        None => (covered < to_step).then_some((covered + 1, None)),
-    };
-    let next = next.map(|(from_step, skip)| DropsQuery { from_step, to_step, skip });
-    Ok(Json(DropsPage { drops: drops.drain(start..end).collect(), next }))
+    let from = DropPosition { step: from_step, skip: skip.unwrap_or(0) };
+    let (drops, next) = leader.drops(&id, from, to_step, DROPS_PER_PAGE).await?;
+    let next = next.map(|next| DropsQuery {
+        from_step: next.step,
+        to_step,
+        skip: Some(next.skip).filter(|&skip| skip > 0),
+    });
+    Ok(Json(DropsPage { drops, next }))
 }

@@ -61,6 +61,7 @@ pub(crate) fn find(leader: &Leader, caller: &User, job: &str) -> Result<JobView,
     }
     if named.is_empty() {
         leader.check_no_job_is_hidden()?;
+        leader.check_not_lost(job)?;
     }
     named.pop().ok_or_else(|| {
         ApiError::not_found(format!("there is no job `{job:.80}`; `trimtab queue` lists them"))

@@ -23,6 +23,7 @@ mod losses;
 mod metrics;
 mod recent;
 mod routes;
+mod save_cost;
 mod users;
 
 use std::net::SocketAddr;

@@ -88,7 +88,8 @@ fn share(part: u64, whole: u64) -> f64 {
 
 /// The median leaves out pauses and recoveries.
 fn median_step_seconds(records: &[StepRecord]) -> Option<f64> {
-    let mut gaps: Vec<f64> = records.windows(2).map(|pair| pair[1].saved_at - pair[0].saved_at).collect();
+    let mut gaps: Vec<f64> =
+        records.windows(2).map(|pair| pair[1].finished_at() - pair[0].finished_at()).collect();
     gaps.sort_by(f64::total_cmp);
     gaps.get(gaps.len() / 2).copied().filter(|&seconds| seconds > 0.0)
 }

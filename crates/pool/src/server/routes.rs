@@ -23,12 +23,13 @@ pub(super) const BODY_BYTES_MAX: usize = 512 << 10;
 /// From a request's headers to its answer's, the body's arrival included.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
-const PROBLEMS: [(&str, &str); 10] = [
+const PROBLEMS: [(&str, &str); 11] = [
     ("400", "The request cannot be parsed"),
     ("401", "The token is missing, wrong or revoked"),
     ("403", "The user may not do that"),
     ("404", "There is no such thing"),
     ("409", "That makes no sense for things as they are"),
+    ("410", "The data was lost: no host has a copy"),
     ("413", "The request is too large"),
     ("415", "The body is not marked as JSON"),
     ("422", "A value cannot be used; the message names it"),

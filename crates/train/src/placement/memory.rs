@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use trimtab_engine::ModelDescription;
-use trimtab_job::{BatchLayout, Job, ParallelismConfig};
+use trimtab_job::{BatchLayout, Job, JobSpec};
 
 use super::cost::WIRE_BYTES_PER_PARAMETER;
 use super::stragglers::TOKEN_SHARE_MAX;
@@ -27,6 +27,8 @@ const TABLE_BYTES_PER_ASSIGNMENT: u64 = 32;
 const SAVE_BUFFER_BYTES: u64 = 256 << 20;
 /// A routing round's statistics for one expert, as they are counted and as they are sent.
 const STATISTICS_BYTES_PER_EXPERT: u64 = 1024;
+/// A drop record, in a list that may have room for twice as many.
+const DROP_RECORD_BYTES: u64 = 2 * size_of::<crate::DropRecord>() as u64;
 /// The saved step, and the two that may be on their way.
 const STEPS_HELD: u64 = 3;
 
@@ -37,7 +39,7 @@ pub struct Footprint {
     pub parameters: u64,
     /// The least memory with which a host of one thread can take part. With more it may run faster.
     pub memory_bytes: u64,
-    /// A host's disk, with the copies that it keeps for others and the steps kept for export.
+    /// A host's disk, with the copies that it keeps for others, the steps kept for export and the history.
     pub disk_bytes: u64,
 }
 
@@ -52,7 +54,9 @@ pub fn footprint(job: &Job, hosts: usize) -> Footprint {
     Footprint {
         parameters: model.dense_parameters() + model.expert_parameters(),
         memory_bytes: memory.bytes(share, leanest),
-        disk_bytes: (copies * memory.state_bytes(hosts)).saturating_mul(STEPS_HELD + kept_steps),
+        disk_bytes: (copies * memory.state_bytes(hosts))
+            .saturating_mul(STEPS_HELD + kept_steps)
+            .saturating_add(spec.history_disk_bytes(hosts)),
     }
 }
 
@@ -69,7 +73,7 @@ struct Share {
 pub(super) struct MemoryModel {
     model: ModelDescription,
     layout: BatchLayout,
-    asked: ParallelismConfig,
+    spec: JobSpec,
     row_bytes: u64,
     dense_state_bytes: u64,
     dense_replica_bytes: u64,
@@ -82,7 +86,7 @@ impl MemoryModel {
         Self {
             model: model.clone(),
             layout: job.batch_layout(),
-            asked: job.spec.parallelism,
+            spec: job.spec.clone(),
             row_bytes: RowFormat::of(job).bytes() as u64,
             dense_state_bytes: chunks.map(|chunk| 4 * chunk.state_values as u64).sum(),
             dense_replica_bytes: (model.dense_parameters() as f64 * REPLICA_BYTES_PER_PARAMETER) as u64
@@ -127,7 +131,7 @@ impl MemoryModel {
         let needed = (share.threads * share.group_size).div_ceil(self.layout.chunks_in(0)).max(2);
         let is_cheap = |&count: &usize| self.activation_bytes(share, count, false) <= SPARE_ACTIVATION_BYTES;
         let wanted = (needed..=IN_FLIGHT_USEFUL.max(2 * needed)).rfind(is_cheap).unwrap_or(needed);
-        let in_flight = match self.asked.microbatches_in_flight {
+        let in_flight = match self.spec.parallelism.microbatches_in_flight {
             Some(count) => [count; 4],
             None => [wanted, needed, needed.div_ceil(2), 1],
         };
@@ -135,7 +139,7 @@ impl MemoryModel {
             self.experts_held(share) * self.model.expert_weights_bytes <= SPARE_EXPERT_BYTES;
         let plan = |count: usize, recompute, keep_experts_loaded| MemoryPlan {
             microbatches_in_flight: in_flight[count],
-            recompute: self.asked.recompute.unwrap_or(recompute),
+            recompute: self.spec.parallelism.recompute.unwrap_or(recompute),
             keep_experts_loaded,
         };
         let leaner =
@@ -165,6 +169,8 @@ impl MemoryModel {
             + self.activation_bytes(share, plan.microbatches_in_flight, plan.recompute)
             + share.threads as u64 * scratch_bytes
             + routers as u64 * experts * STATISTICS_BYTES_PER_EXPERT
+            + self.spec.drops_per_host(share.hosts) * DROP_RECORD_BYTES
+            + self.spec.history_memory_bytes(share.hosts)
     }
 
     fn state_bytes(&self, hosts: usize) -> u64 {

@@ -110,8 +110,8 @@ struct Progress {
     bar: ProgressBar,
     output: Output,
     steps: u64,
-    /// When the last few steps were saved.
-    saved_at: VecDeque<f64>,
+    /// When the last few steps were finished.
+    finished_at: VecDeque<f64>,
     /// Steps up to this one were saved before the command began, so they say nothing of the pace now.
     step_at_start: u64,
     printed_at: Option<Instant>,
@@ -129,7 +129,7 @@ impl Progress {
             bar,
             output,
             steps,
-            saved_at: VecDeque::new(),
+            finished_at: VecDeque::new(),
             step_at_start,
             printed_at: None,
             hold_up: None,
@@ -141,11 +141,11 @@ impl Progress {
         if record.step <= self.step_at_start {
             return;
         }
-        self.saved_at.push_back(record.saved_at);
-        if self.saved_at.len() > PACE_STEPS {
-            self.saved_at.pop_front();
+        self.finished_at.push_back(record.finished_at());
+        if self.finished_at.len() > PACE_STEPS {
+            self.finished_at.pop_front();
         }
-        let step_seconds = (record.saved_at - self.saved_at[0]) / (self.saved_at.len() - 1) as f64;
+        let step_seconds = (record.finished_at() - self.finished_at[0]) / (self.finished_at.len() - 1) as f64;
         let seconds_left =
             Duration::try_from_secs_f64(step_seconds * self.steps.saturating_sub(record.step) as f64);
         let (pace, left) = match seconds_left {

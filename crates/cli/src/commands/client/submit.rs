@@ -94,5 +94,12 @@ pub fn describe_estimate(estimate: &Estimate) -> String {
     };
     let mut lines = vec![format!("{} parameters", HumanCount(estimate.parameters)), needs(estimate.wanted)];
     lines.extend((estimate.fewest != estimate.wanted).then(|| needs(estimate.fewest)));
+    lines.extend(estimate.saving.advised_every.map(|every| {
+        format!(
+            "saving would take about {:.0}% of the time; `save.every = {every}` brings that to 5%, and a fault then \
+             costs up to {every} steps",
+            100.0 * estimate.saving.share
+        )
+    }));
     lines.join("\n")
 }

@@ -138,12 +138,13 @@ impl Register {
         let holders_answered =
             holders.iter().any(|&host| run.manifest_holders.contains(&inventory.hosts[host].peer.id))
                 || run.manifest_holders.iter().all(|holder| !pool.absent.contains(holder));
+        let has_later_manifest = !adoptable(inventory.files(id), step, record.generation).is_empty();
         if self.nothing_is_hidden(pool) {
-            return holders_answered || !holders.is_empty() || step == 0;
+            // A later manifest that was not adopted may be damaged here, and intact on the one absent host.
+            let may_be_adopted_later = has_later_manifest && !pool.absent.is_empty();
+            return !may_be_adopted_later && (holders_answered || !holders.is_empty() || step == 0);
         }
-        holders_answered
-            && proven_step(inventory.files(id)) <= step
-            && adoptable(inventory.files(id), step, record.generation).is_empty()
+        holders_answered && proven_step(inventory.files(id)) <= step && !has_later_manifest
     }
 }
 

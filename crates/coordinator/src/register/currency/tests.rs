@@ -147,3 +147,15 @@ fn a_running_job_needs_an_answer_from_a_holder_of_its_manifests() {
     assert!(!pool().is_current("bcd", "bcd", &[(&seventh, "a")]), "b may have lost its disk");
     assert!(!pool().is_current("bcd", "bcd", &[(&seventh, "ab"), (&eighth, "ab")]));
 }
+
+#[test]
+fn a_damaged_later_manifest_keeps_its_job_in_doubt_while_one_host_is_absent() {
+    let (seventh, eighth) = (file(7, 1, Kind::Manifest), file(8, 1, Kind::Manifest));
+    let pool = || Pool::of("abc").running_on("ab");
+    assert!(pool().is_current("ac", "ac", &[(&seventh, "ab")]));
+    assert!(!pool().is_current("ac", "ac", &[(&seventh, "ab"), (&eighth, "Ab")]));
+    assert!(
+        pool().is_current("abc", "abc", &[(&seventh, "ab"), (&eighth, "AB")]),
+        "nobody is left to wait for"
+    );
+}

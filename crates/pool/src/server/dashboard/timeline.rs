@@ -172,7 +172,7 @@ impl Summary {
     pub fn push(&mut self, record: StepRecord) {
         assert_eq!(record.step, self.next_step(), "steps are summarised in order");
         let gap_seconds =
-            self.previous.as_ref().map(|previous| (record.saved_at - previous.saved_at).max(0.0));
+            self.previous.as_ref().map(|previous| (record.finished_at() - previous.finished_at()).max(0.0));
         let bucket = Bucket::of(&record, gap_seconds);
         match self.buckets.last_mut() {
             Some(last) if last.steps < self.steps_per_point => last.absorb(bucket),
@@ -314,7 +314,7 @@ fn extremes(values: &[i32], per_row: usize, neutral: i32) -> Vec<i32> {
 
 fn recovery_between(before: &StepRecord, after: &StepRecord) -> Option<Interruption> {
     let (old, new) = (&before.layers.first()?.host_load, &after.layers.first()?.host_load);
-    let gap_seconds = after.saved_at - before.saved_at;
+    let gap_seconds = after.finished_at() - before.finished_at();
     let work_seconds = before.seconds.total().max(after.seconds.total());
     let only_in = |these: &BTreeMap<String, u64>, those: &BTreeMap<String, u64>| {
         these.keys().filter(|host| !those.contains_key(*host)).cloned().collect()

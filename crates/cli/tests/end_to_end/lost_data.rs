@@ -1,0 +1,77 @@
+//! When every copy of something is gone, the pool says that data was lost, and which.
+
+use std::fs;
+use std::path::Path;
+
+use crate::support::{Background, Workspace, wait_until};
+
+/// The body of the answer to one request. A command would try again for a minute.
+fn answer(workspace: &Workspace, path: &str) -> String {
+    let pool = workspace.listing("pool");
+    let request = format!("-s -m 20 --noproxy * --oauth2-bearer {} {}/v1/{path}", pool.token, pool.url);
+    String::from_utf8_lossy(&workspace.command("curl", &request).output().unwrap().stdout).into()
+}
+
+fn has_files_of_the_job(disk: &Path) -> bool {
+    fs::read_dir(disk).unwrap().flatten().any(|file| file.file_name().to_string_lossy().starts_with("dear."))
+}
+
+/// Finishes a job on two hosts, destroys every host that has a file of it, and restarts the server.
+fn lose_every_copy(workspace: &Workspace, hosts: usize, with_the_store: bool) -> (Vec<String>, Background) {
+    workspace.run(&format!("cluster up --dir pool --hosts {hosts} --no-restart"));
+    workspace.run("submit job.toml --id dear --hosts 2 --dir pool");
+    // This makes a revision of the register, if the job's end has not yet.
+    workspace.run("user add ada --dir pool");
+    let (server, mut holders) = (workspace.process("pool", "s0"), workspace.listing("pool").processes);
+    server.kill();
+    holders.retain(|host| host.role == "host" && has_files_of_the_job(&host.dir));
+    for process in holders.iter().chain(with_the_store.then_some(&server)) {
+        process.kill();
+        fs::remove_dir_all(&process.dir).unwrap();
+    }
+    (holders.into_iter().map(|host| host.id).collect(), server.start_by_hand(workspace))
+}
+
+#[test]
+fn a_job_whose_hosts_are_all_gone_is_named_before_and_after_they_are_forgotten() {
+    for (hosts, with_the_store) in [(2, false), (4, true)] {
+        let workspace = Workspace::new();
+        let (gone, _server) = lose_every_copy(&workspace, hosts, with_the_store);
+        wait_until("the job to be named as at stake", || {
+            let answer = answer(&workspace, "jobs/dear");
+            answer.contains("job dear (step") && answer.contains("is lost unless")
+        });
+        workspace.run(&format!("drain {} --forget --dir pool", gone.join(" ")));
+        for job in ["dear", "small"] {
+            wait_until("the loss to be stated", || {
+                answer(&workspace, &format!("jobs/{job}")).contains("data was lost")
+            });
+        }
+        let export = workspace.try_run("export dear out --dir pool");
+        assert!(export.status == Some(1) && export.stderr.starts_with("error: data was lost"), "{export:?}");
+        assert!(answer(&workspace, "jobs/other").contains("there is no job"));
+    }
+}
+
+#[test]
+fn a_job_that_must_start_again_says_which_step_it_lost() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("submit job.toml --id dear --dir pool");
+    let disks = ["h0", "h1"].map(|host| workspace.process("pool", host).dir);
+    let files = || disks.iter().flat_map(|disk| fs::read_dir(disk).unwrap()).map(|file| file.unwrap().path());
+    wait_until("the register to list its last step", || {
+        files().any(|file| {
+            fs::read_to_string(file).is_ok_and(|text| text.contains(r#""small","saved_step":12"#))
+        })
+    });
+    let store = workspace.process("pool", "s0").dir;
+    workspace.run("cluster down --dir pool");
+    fs::remove_dir_all(store).unwrap();
+    let is_of_a_step =
+        |file: &std::path::PathBuf| file.extension().is_some_and(|it| it != "card" && it != "register");
+    files().filter(is_of_a_step).for_each(|file| fs::remove_file(file).unwrap());
+
+    let reason = workspace.ask("status dear")["reason"].as_str().unwrap().to_owned();
+    assert!(reason.contains("data was lost: it had saved step 12"), "{reason}");
+}

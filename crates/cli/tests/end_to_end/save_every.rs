@@ -1,0 +1,79 @@
+//! `save.every` changes when steps become visible, and nothing else.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::support::{Workspace, digests, wait_until};
+
+const LOSSY: &str = "--set balance.capacity_factor=0.9";
+
+#[test]
+fn skipped_steps_appear_with_the_next_saved_one_and_equal_those_of_a_job_that_saves_all() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 3 --archive archive");
+    let keys = format!("{LOSSY} --set save.every=5 --set save.keep_every=7");
+    let records = workspace.run(&format!("submit job.toml --id sparse {keys} --dir pool"));
+    assert_eq!(digests(&records), workspace.solo_digests(LOSSY));
+    let saves = records.chunk_by(|one, next| one["saved_at"] == next["saved_at"]);
+    assert_eq!(saves.map(|run| run.last().unwrap()["step"].clone()).collect::<Vec<Value>>(), [5, 7, 10, 12]);
+    assert_eq!(workspace.run("drops sparse --dir pool"), workspace.run("drops small --dir solo"));
+    assert!(workspace.ask("status sparse")["recent"]["tokens_per_second"].as_f64().unwrap() > 0.0);
+
+    workspace.ask("export sparse kept --step 7");
+    assert!(workspace.try_run("export sparse skipped --step 11 --dir pool").stderr.contains("not kept"));
+    workspace.ask("archive sparse");
+    workspace.ask("restore sparse --id again");
+    for job in ["sparse", "again"] {
+        assert_eq!(workspace.ask(&format!("verify {job}"))["recomputed"], true);
+    }
+}
+
+#[test]
+fn the_interval_may_change_between_pauses_kills_and_the_loss_of_the_store() {
+    let workspace = Workspace::new();
+    let keys = format!("{LOSSY} --set steps=300000");
+    workspace.run("cluster up --dir pool --hosts 3");
+    let mut saved = 0;
+    // The longest is more than the leader is sent at once.
+    for (every, victim) in [(7, "h0"), (150, "h1"), (1, "h2"), (10, "h0")] {
+        workspace.ask(&format!("submit job.toml --no-wait --id long {keys} --set save.every={every}"));
+        workspace.ask("resume long");
+        for kill in [true, false] {
+            saved = workspace.saved_step("long");
+            wait_until("a saved step", || workspace.saved_step("long") > saved);
+            if kill {
+                let victim = workspace.process("pool", victim);
+                victim.kill();
+                workspace.successor("pool", &victim);
+            }
+        }
+        saved = workspace.ask("pause long")["saved_step"].as_u64().unwrap();
+        assert_eq!(saved % every, 0);
+    }
+    workspace.ask("resume long");
+    wait_until("a saved step", || workspace.saved_step("long") > saved);
+    let (shown, store) = (workspace.run("steps long --dir pool"), workspace.process("pool", "s0").dir);
+    workspace.run("cluster down --dir pool");
+    fs::remove_dir_all(store).unwrap();
+
+    let rebuilt = workspace.run("steps long --dir pool");
+    assert!(rebuilt.starts_with(&shown) && rebuilt.len().is_multiple_of(10));
+    assert_eq!(workspace.ask("verify long")["recomputed"], true);
+    let (_run, solo) = workspace.start(&format!("run job.toml --dir solo --hosts 1 {keys}"));
+    assert_eq!(digests(&rebuilt), digests(&solo.take(rebuilt.len()).collect::<Vec<_>>()));
+}
+
+#[test]
+fn a_dry_run_advises_an_interval_only_where_saving_is_dear() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    let advises = |keys| {
+        workspace
+            .try_run(&format!("submit job.toml --dry-run {keys} --dir pool"))
+            .stdout
+            .contains("save.every")
+    };
+    assert!(advises("--set model.experts=512"));
+    assert!(!advises("--set tokens_per_step=262144"));
+}

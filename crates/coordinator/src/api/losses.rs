@@ -1,0 +1,48 @@
+//! Telling clients which jobs the pool has lost, or would lose if it forgot the hosts that are away.
+
+use crate::api::leader::{Leader, LeaderError};
+use crate::term::State;
+
+const NAMED_JOBS_MAX: usize = 8;
+
+impl Leader {
+    /// Fails if the pool had a job with this id or name, and has lost every trace of it but that.
+    pub fn check_not_lost(&self, id_or_name: &str) -> Result<(), LeaderError> {
+        let state = self.term.state.lock();
+        let mut lost = state.register.head.jobs.lost(|id| state.jobs.get(id).map(|entry| &entry.record));
+        let Some((id, job)) = lost.find(|(id, job)| {
+            !state.jobs.contains_key(id) && (id.as_str() == id_or_name || job.name == id_or_name)
+        }) else {
+            return Ok(());
+        };
+        Err(LeaderError::Lost(format!(
+            "data was lost: job {id} ({}) had saved at least {} steps, but the metadata store lost its record and no \
+             host has a copy; bring back a disk that has one, `trimtab restore` the job from the archive, or submit it \
+             again",
+            job.name, job.saved_step
+        )))
+    }
+}
+
+/// The end of a message about hosts that are away: what only they can have. Empty if nothing is known to be missing.
+pub(super) fn at_stake(state: &State) -> String {
+    let without_record = state.register.head.jobs.lost(|id| state.jobs.get(id).map(|entry| &entry.record));
+    let without_record = without_record.map(|(id, job)| (id, job.saved_step));
+    let without_files =
+        state.jobs.iter().filter(|(_, entry)| entry.live.copies.as_ref().is_some_and(|it| it.lost.is_some()));
+    let without_files = without_files.map(|(id, entry)| (id, entry.record.saved_step()));
+    let jobs: std::collections::BTreeMap<_, _> = without_files.chain(without_record).collect();
+    if jobs.is_empty() {
+        return String::new();
+    }
+    let named: Vec<_> =
+        jobs.iter().take(NAMED_JOBS_MAX).map(|(id, step)| format!("job {id} (step {step})")).collect();
+    let more = match jobs.len() - named.len() {
+        0 => String::new(),
+        count => format!(" and {count} more"),
+    };
+    format!(
+        ". No present host has all of {}{more}, so that data is lost unless their disks return",
+        named.join(", ")
+    )
+}

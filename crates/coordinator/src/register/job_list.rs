@@ -1,0 +1,77 @@
+//! The register's list of jobs, which lets the pool say what it has lost.
+//!
+//! A job's record is in the store, and its files are on a few hosts. If all of those are lost, this list on the other
+//! hosts is the only trace of the job. It is used for messages alone, never for a decision.
+//!
+//! Invariant: a job counts as lost for exactly as long as the pool has no record of it that reaches its listed step.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use trimtab_checkpoint::JobId;
+
+use crate::record::{DesiredState, JobRecord};
+use crate::register::revision::Run;
+
+/// Every revision goes to every host, so only the newest jobs are listed.
+const LISTED_MAX: usize = 256;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct JobList {
+    /// The newest jobs that are not deleted.
+    present: BTreeMap<JobId, ListedJob>,
+    /// Jobs that an earlier revision listed, and that were then found to be lost.
+    lost: BTreeMap<JobId, ListedJob>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ListedJob {
+    pub name: String,
+    /// A step that it had saved. A running job may have saved later ones.
+    pub saved_step: u64,
+}
+
+impl JobList {
+    pub fn is_empty(&self) -> bool {
+        self.present.is_empty() && self.lost.is_empty()
+    }
+
+    /// The list that follows this one. It does not change while only running jobs save steps.
+    pub fn next(&self, records: &BTreeMap<&JobId, &JobRecord>, runs: &BTreeMap<JobId, Run>) -> Self {
+        let mut newest: Vec<_> = records.iter().filter(|(_, record)| !is_deleted(record)).collect();
+        newest
+            .sort_by(|one, other| other.1.submission.submitted_at.total_cmp(&one.1.submission.submitted_at));
+        let list = |(&id, record): (&&JobId, &&JobRecord)| {
+            let saved_step = runs.get(id).map_or(record.saved_step(), |run| run.saved_step);
+            (id.clone(), ListedJob { name: record.submission.job.spec.name.clone(), saved_step })
+        };
+        let lost = self.lost(|id| records.get(id).copied()).map(|(id, job)| (id.clone(), job.clone()));
+        Self {
+            present: newest.into_iter().take(LISTED_MAX).map(list).collect(),
+            lost: lost.take(LISTED_MAX).collect(),
+        }
+    }
+
+    /// The listed jobs that have no record, or one that is behind the list.
+    pub fn lost<'a>(
+        &self,
+        record_of: impl Fn(&JobId) -> Option<&'a JobRecord>,
+    ) -> impl Iterator<Item = (&JobId, &ListedJob)> {
+        let not_lost_before = self.present.iter().filter(|(id, _)| !self.lost.contains_key(id));
+        not_lost_before.chain(&self.lost).filter(move |(id, job)| is_behind(record_of(id), job))
+    }
+
+    /// The step that this job had saved, if its `record` no longer reaches it.
+    pub fn lost_step(&self, id: &JobId, record: &JobRecord) -> Option<u64> {
+        let job = self.lost.get(id).or(self.present.get(id))?;
+        is_behind(Some(record), job).then_some(job.saved_step)
+    }
+}
+
+fn is_behind(record: Option<&JobRecord>, listed: &ListedJob) -> bool {
+    record.is_none_or(|record| !is_deleted(record) && record.saved_step() < listed.saved_step)
+}
+
+fn is_deleted(record: &JobRecord) -> bool {
+    record.submission.desired_state == DesiredState::Delete
+}

@@ -1,0 +1,63 @@
+//! How much room a job's records and drop log take, estimated from the job file.
+//!
+//! Drops depend on the data and the controller, so only those that the capacity forces are sure. A job that
+//! drops far more than this is stopped by its hosts before it fills a disk.
+
+use crate::JobSpec;
+
+/// Drops beyond those that the capacity forces. A controller that works stays well below this.
+const UNFORCED_DROP_SHARE: f64 = 0.01;
+/// A dense run of drops takes a byte for each, and a sparse one about four.
+const FORCED_DROP_BYTES: f64 = 2.0;
+const UNFORCED_DROP_BYTES: f64 = 4.0;
+/// Jobs are often given far more `steps` than they will run, and should not be refused for the records of those.
+const USUAL_HISTORY_STEPS_MAX: u64 = 10_000;
+/// A record is JSON. For each layer it has two figures for each expert and one for each host.
+const RECORD_BYTES: u64 = 1024;
+const RECORD_BYTES_PER_EXPERT: u64 = 14;
+const RECORD_BYTES_PER_HOST: u64 = 24;
+
+impl JobSpec {
+    /// The disk that the whole job's history takes on the fullest of `hosts` hosts, copies for others included.
+    pub fn history_disk_bytes(&self, hosts: usize) -> u64 {
+        let copies = self.save.copies.min(hosts) as u64;
+        let forced =
+            (self.assignments_per_host(hosts) as f64 * self.forced_drop_share() * FORCED_DROP_BYTES) as u64;
+        let usual = self.record_bytes(hosts) + copies * self.drop_bytes(hosts).saturating_sub(forced);
+        (copies * forced)
+            .saturating_mul(self.steps)
+            .saturating_add(usual * self.steps.min(USUAL_HISTORY_STEPS_MAX))
+    }
+
+    /// The memory that history takes on such a host while it waits for the next saved step, and is then written.
+    pub fn history_memory_bytes(&self, hosts: usize) -> u64 {
+        3 * (self.record_bytes(hosts) + self.drop_bytes(hosts)) * self.save.every.min(self.steps)
+    }
+
+    /// The assignments that one of `hosts` hosts routes in a step, over all layers.
+    pub fn assignments_per_host(&self, hosts: usize) -> u64 {
+        (self.tokens_per_step as u64 * (self.model.top_k * self.model.layers) as u64).div_ceil(hosts as u64)
+    }
+
+    /// The assignments that such a host is expected to drop, at most.
+    pub fn drops_per_host(&self, hosts: usize) -> u64 {
+        (self.assignments_per_host(hosts) as f64 * (self.forced_drop_share() + UNFORCED_DROP_SHARE)) as u64
+    }
+
+    fn forced_drop_share(&self) -> f64 {
+        (1.0 - self.balance.capacity_factor).max(0.0)
+    }
+
+    fn drop_bytes(&self, hosts: usize) -> u64 {
+        let per_assignment =
+            self.forced_drop_share() * FORCED_DROP_BYTES + UNFORCED_DROP_SHARE * UNFORCED_DROP_BYTES;
+        (self.assignments_per_host(hosts) as f64 * per_assignment) as u64
+    }
+
+    fn record_bytes(&self, hosts: usize) -> u64 {
+        let (layers, experts) = (self.model.layers as u64, self.model.experts as u64);
+        RECORD_BYTES
+            + layers * experts * RECORD_BYTES_PER_EXPERT
+            + (layers + 1) * hosts as u64 * RECORD_BYTES_PER_HOST
+    }
+}

@@ -1,0 +1,60 @@
+# A job whose estimate is wrong must fail alone
+
+Admission trusted an estimate, and nothing checked it afterwards. A model with 32,768 experts and sequences of 32,768 tokens was
+estimated at 59 MB and allocated 4 GiB: its hosts crashed again and again, and the job was never failed. With `capacity_factor = 0.01`
+the drop log, which was not estimated at all and lay on two hosts, filled their disks. We added the missing terms, but the next estimate will
+be wrong somewhere too, so most of the work went into enforcement.
+
+## Memory
+
+The step runs inside the host's process, and network tasks allocate large buffers for it too.
+
+| Option | Verdict |
+|---|---|
+| A process or cgroup for each job | The kernel would do the work. But the step shares connections and buffers with the saver, and cgroups need privileges that Slurm jobs and laptops lack. |
+| The step reserves memory before it allocates | That is the estimate again, in more places. |
+| Watch the resident size | A thread fills gigabytes between two looks, and the allocator's cache counts against the job. |
+| Fail or unwind the allocation | Stable Rust aborts the process on the first, and the second is undefined behaviour. |
+| **Count in the allocator** | Sees every byte before it is touched, whatever the step looks like. |
+
+Only the last was built. The host polls the count's peak every 0.1 s and drops the job. That is too late for one huge allocation, so a compute thread that would go an
+eighth past the limit is put to sleep for good. What it holds is then stranded. Up to a sixteenth of the limit is written off; beyond that the host replaces itself with
+`exec`, which keeps its process id and needs no supervisor. That restart is the one cost to other jobs: one that was using the host at that moment loses a step.
+Allocations under 64 KiB go to one of 32 counters, so that threads do not contend.
+
+A job fails on its second overrun, not its first. Repairs and exports for other jobs pass through the same memory, and a job that was just dropped may not have freed all of its
+own. The default limit went from all of a machine's memory to 80%, because a limit that is reached together with the kernel's protects nothing.
+
+The simulator cannot learn this fault, since all its processes share one allocator. Real processes test it instead.
+
+## Disk
+
+| Option | Verdict |
+|---|---|
+| A hard quota at the estimate | Drops cannot be predicted: the baselines drop half of their assignments on some data. Jobs would fail on empty disks. |
+| Fail whoever cannot write | That is usually a neighbour, and the disk is full by then. |
+| The leader judges from its inventory | It looks every 10 s, in which a host writes gigabytes. |
+| **The writer keeps a share free** | A job may hold its estimate or three quarters of the space open to it, whichever is more. |
+
+To avoid listing the disks at every step, a host asks once and then spends a credit. Our first credit was a share of the free space alone. The simulator shrank the disks
+under a running job, whose old credit then ran them full. Now a job also asks again whenever it has grown by a sixteenth.
+
+Counting the records of all `steps` refused jobs that are given a million steps so that they never end. So only drops that the capacity forces count for the whole job.
+
+## Spreading the drop log
+
+Every host now appends its own records to a log of its rank, on its own copyset, and the step's entry holds each part's position and hash. Positions are offsets into the whole log, so
+they survive the merging of files, and a reader fetches only the bytes that it needs. Writing such a file on every host at every step would burden well-balanced jobs with extra
+syncs, so a host that drops less than about one assignment in a thousand still sends its records to rank 0. Such an entry has the old format.
+
+Six hosts, 8 steps of 524,288 tokens with `capacity_factor = 0.01`, 16.6 million drops, one run each on a busy machine. The step was rewritten between the two versions, so compare within a row.
+
+| | Rank 0: CPU seconds, peak memory | The others | Drop log on each host, MiB |
+|---|---|---|---|
+| `ea8e7e9` | 4.8, 348 MiB | 2.0 to 2.6, 134 to 154 MiB | 22, 16, 0, 0, 0, 0 |
+| Now | 2.7, 129 MiB | 2.6 to 2.8, 103 to 112 MiB | 10, 10, 8, 8, 5, 5 |
+
+The old estimate for that job's disk was 0.3 MB, and the new one is 11.7 MB. The sizes include merged files that had not been removed yet.
+
+One rule of recovery had to change with it. A rebuilt store skipped a step whose history was missing, as unfinished, which was safe while all history lay beside the manifest.
+A host's drop log is now treated like its shards.
