@@ -1,9 +1,9 @@
-//! A host: it keeps files, and trains in whichever generation the leading server gives it.
+//! The host process. It stores checkpoint files, and trains in whichever generation the leader assigns to it.
 //!
 //! Invariants:
-//! - It has no durable state but its files, and decides nothing. Whatever it misses while it is away,
-//!   it comes back with nothing to unlearn.
-//! - It works for at most one generation, and drops it the moment that it loses the leader.
+//! - A host's only durable state is its files, and it makes no decisions. It can therefore miss any number of
+//!   events while it is away, and rejoin without a special recovery.
+//! - It works for at most one generation, and abandons it as soon as it loses its connection to the leader.
 //! - It serves its files whether or not there is a leader.
 
 mod disk_limit;
@@ -44,9 +44,9 @@ const REDIAL_FIRST: Duration = Duration::from_millis(20);
 const REDIAL_MAX: Duration = Duration::from_millis(500);
 const REDIAL_AFTER_REFUSAL: Duration = Duration::from_secs(5);
 
-/// Everything that a host is made of.
+/// What a host is built from.
 pub struct HostConfig {
-    /// Who it is.
+    /// What it tells the leader about itself.
     pub info: HostInfo,
     /// The control addresses of all servers; at least one.
     pub servers: Vec<String>,
@@ -54,7 +54,7 @@ pub struct HostConfig {
     pub endpoint: Endpoint,
     /// Its disk.
     pub disk: Arc<dyn Disk>,
-    /// Where it computes.
+    /// Its compute threads and clock.
     pub platform: Platform,
 }
 
@@ -62,11 +62,11 @@ struct Host {
     config: HostConfig,
     files: FileClient,
     mesh_listener: MeshListener,
-    /// Alive while the compute thread of an earlier generation still hangs.
+    /// Refers to the compute thread of an earlier generation, for as long as that thread hangs.
     hung: Mutex<Weak<Watchdog>>,
 }
 
-/// The generation in hand. Dropping it ends the work.
+/// The generation that this host is working on. Dropping it stops the work.
 struct Current {
     id: GenerationId,
     commit_acks: mpsc::Sender<CommitAck>,
@@ -127,7 +127,8 @@ async fn accept(host: &Host, blob_store: &BlobStore, mut acceptor: Acceptor) {
     }
 }
 
-/// Every server is called at once, so one that is frozen delays nothing.
+/// Dials `server` until it accepts this host. All servers are dialled at once, so a frozen one causes no
+/// delay.
 async fn call_until_welcome(host: &Host, server: &str, hello: &Hello) -> (Sender, Receiver) {
     let heartbeat_timeout = hello.info.heartbeat_timeout;
     let call = async || {
@@ -158,7 +159,7 @@ async fn call_until_welcome(host: &Host, server: &str, hello: &Hello) -> (Sender
     }
 }
 
-/// Carries out the leader's orders until it falls silent.
+/// Carries out the leader's orders until the connection ends or times out.
 async fn obey(
     host: &Arc<Host>,
     mut receiver: Receiver,
@@ -172,7 +173,7 @@ async fn obey(
             Some(Order::Start(assignment)) => {
                 let id = assignment.generation.clone();
                 *last_rank = Some(assignment.last_rank());
-                // One step at most awaits its commit.
+                // At most one commit is outstanding at a time.
                 let (commit_acks, inbox) = mpsc::channel(1);
                 let line =
                     generation::Line { generation: id.clone(), reports: reports.clone(), commit_acks: inbox };

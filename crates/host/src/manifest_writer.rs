@@ -44,8 +44,8 @@ pub(super) struct ManifestWriter {
 }
 
 impl ManifestWriter {
-    /// Takes up the history where the saved step left it. A segment that cannot be read now is left
-    /// unmerged, which costs a file and stops nothing.
+    /// Continues the history from the saved step. A segment that cannot be read now is left unmerged, which
+    /// only costs an extra file.
     pub async fn resume(assignment: &Assignment, files: &FileClient) -> Self {
         let head = assignment.head.as_ref();
         let segments = head.iter().flat_map(|head| &head.open_segments);

@@ -1,11 +1,11 @@
-//! When a host may remove a file that it wrote.
+//! Decides when a host may remove a file that it wrote.
 //!
-//! Invariant: a file goes only once a step that does not name it is committed, and never while a
-//! step that names it is pinned by a reader.
+//! Invariant: a file is removed only after a step that no longer names it is committed, and never while a
+//! reader has pinned a step that names it.
 
 use trimtab_checkpoint::files::FileId;
 
-/// Files whose end is known, each with the last step that names it.
+/// The files that will become garbage, each with the last step that names it.
 #[derive(Default)]
 pub(super) struct Retention(Vec<(FileId, u64)>);
 
@@ -14,7 +14,7 @@ impl Retention {
         self.0.push((file, last_step));
     }
 
-    /// Takes out the files that may go now.
+    /// Removes from the list, and returns, the files that may be deleted now.
     pub fn expire(&mut self, committed_step: u64, pinned: &[u64]) -> Vec<FileId> {
         let expired = |(file, last_step): &mut (FileId, u64)| {
             *last_step < committed_step && !pinned.iter().any(|pin| (file.step..=*last_step).contains(pin))

@@ -34,8 +34,8 @@ use trimtab_protocol::{Assignment, CommitAck, Fault, Report};
 use trimtab_train as train;
 use trimtab_train::{Chunks, HostReport, StepOutput, StepSummary};
 
-/// Buffers of ever new sizes, such as history's, pile up in an allocator that keeps freed memory. Counted in steps,
-/// since a step pays to get its own back.
+/// Buffers of ever-changing sizes, such as history segments, accumulate in an allocator that caches freed
+/// memory. The cache is released only this often, because the next step has to fault its own buffers back in.
 const RELEASE_MEMORY_EVERY_STEPS: u64 = 256;
 /// Enough to keep the disks and the link busy while the next shard is packed. This times a shard's size is all the
 /// extra memory that saving takes, here and on each partner.
@@ -72,7 +72,7 @@ pub(super) struct Saver<'a> {
     drop_log: DropLog<'a>,
     disk_limit: DiskLimit<'a>,
     retention: Retention,
-    /// On rank 0 alone.
+    /// Only rank 0 has one.
     manifest_writer: Option<ManifestWriter>,
 }
 
@@ -132,7 +132,8 @@ impl<'a> Saver<'a> {
         Ok(Some(commit_ack))
     }
 
-    /// Removes what no saved or pinned step needs any more. The repairer clears whatever this misses.
+    /// Removes the files that no saved or pinned step needs any more. The repairer removes any that this
+    /// misses.
     pub async fn collect(&mut self, commit_ack: &CommitAck) {
         let expired = self.retention.expire(commit_ack.step, &commit_ack.pinned);
         if !expired.is_empty() {
@@ -240,7 +241,8 @@ impl<'a> Saver<'a> {
         let records_json =
             entry.records_json.split_off(entry.records_json.len().saturating_sub(RECORDS_SENT_MAX));
         line.report(Report::Prepared { manifest: entry.manifest.id().clone(), records_json }).await;
-        // The coordinator answers or ends the generation, and a silent coordinator ends it too.
+        // This wait is bounded: the coordinator either answers, ends the generation, or misses its
+        // heartbeats.
         line.commit_acks.recv().await.ok_or_else(|| Fault::Refused("the generation has ended".into()))
     }
 

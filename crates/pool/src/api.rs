@@ -1,4 +1,5 @@
-//! What travels over the HTTP API. Field names are part of the public interface: add, never rename.
+//! The request and response types of the HTTP API. Field names are part of the public interface, so they may
+//! be added but never renamed.
 
 use std::collections::BTreeMap;
 
@@ -16,7 +17,7 @@ pub struct JobStatus {
     pub name: String,
     /// Who submitted it.
     pub user: String,
-    /// Where it is in its life.
+    /// The job's state.
     pub state: JobState,
     /// Why it waits, stalls, failed, or has fewer hosts than it asked for.
     pub reason: Option<String>,
@@ -43,13 +44,14 @@ pub struct JobStatus {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(untagged)]
 pub enum QueueEntry {
-    /// As is usual.
+    /// The usual case, in which the job's status is known.
     Confirmed(JobStatus),
-    /// Its status would be refused.
+    /// A job whose status the leader cannot confirm yet.
     Unconfirmed(UnconfirmedJob),
 }
 
-/// A job that may have saved more steps, or taken more orders, than the leader can find. So it has no `saved_step`.
+/// A job that may have saved more steps, or been paused or cancelled, without the leader being able to find
+/// out. It therefore has no `saved_step`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct UnconfirmedJob {
     /// Unique in the pool.
@@ -58,7 +60,7 @@ pub struct UnconfirmedJob {
     pub name: String,
     /// Who submitted it.
     pub user: String,
-    /// Tells it from a [`JobStatus`].
+    /// Distinguishes it from a [`JobStatus`].
     pub state: UnconfirmedState,
     /// What is missing, and what to do.
     pub reason: String,
@@ -70,7 +72,7 @@ pub struct UnconfirmedJob {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum UnconfirmedState {
-    /// See its reason.
+    /// The `reason` field says why.
     Unconfirmed,
 }
 
@@ -81,13 +83,13 @@ pub struct JobReport {
     pub job_file: String,
     /// Figures over the last saved steps.
     pub recent: Option<Recent>,
-    /// How safe its files were at the last look.
+    /// How well its files were replicated at the last check.
     pub copies: Option<Copies>,
     /// The interruptions that the leading server has seen, oldest first.
     pub recoveries: Vec<Recovery>,
     /// Saved steps that a host may have spoiled, each also among the warnings; `None` if that cannot be told now.
     pub suspect: Option<Vec<SuspectSteps>>,
-    /// What deserves the owner's attention, each with what to change.
+    /// Problems that the owner should know of, each with what to change.
     pub warnings: Vec<String>,
 }
 
@@ -134,11 +136,11 @@ pub struct Submission {
 /// What a job would need.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Estimate {
-    /// Trained values in the model.
+    /// The number of trainable parameters.
     pub parameters: u64,
-    /// Needs on the hosts that it asks for.
+    /// What each host needs when the job has all the hosts that it asks for.
     pub wanted: HostNeeds,
-    /// Needs on the fewest hosts that it would go on with.
+    /// What each host needs when the job has the fewest hosts that it can run on.
     pub fewest: HostNeeds,
     /// What saving would cost on the hosts that it asks for.
     pub saving: SaveCost,
@@ -153,7 +155,7 @@ pub struct SaveCost {
     pub advised_every: Option<u64>,
 }
 
-/// What each host needs when a job runs on so many.
+/// What each host needs when a job runs on a given number of hosts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HostNeeds {
     /// How many hosts.
@@ -172,7 +174,7 @@ pub struct StepsQuery {
     pub after: Option<u64>,
     /// The most records to return. The server may return fewer.
     pub limit: Option<u32>,
-    /// While there is no such step, wait this long for it or for a change of state. At most 10,000 count.
+    /// If there is no such step yet, wait this long for one or for a change of state. The limit is 10,000.
     pub wait_ms: Option<u32>,
 }
 
@@ -185,7 +187,7 @@ pub struct StepsPage {
     pub steps: Vec<StepRecord>,
 }
 
-/// A place in a job's drop ledger.
+/// A position in a job's drop log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct DropsQuery {
@@ -195,7 +197,7 @@ pub struct DropsQuery {
     /// The last step to list. It must be saved.
     #[param(minimum = 1)]
     pub to_step: u64,
-    /// Records of the first step to leave out.
+    /// How many records of the first step to skip.
     pub skip: Option<u64>,
 }
 
@@ -227,7 +229,7 @@ pub struct HostStatus {
     pub id: String,
     /// Whether it takes work.
     pub state: HostState,
-    /// Why it takes none.
+    /// Why it takes no work, if it does not.
     pub reason: Option<String>,
     /// The job that it trains.
     pub job: Option<String>,
@@ -287,11 +289,11 @@ pub struct Credentials {
     pub token: String,
 }
 
-/// Names a long task, so that repeating the request asks after it rather than starting another.
+/// Identifies a long task, so that repeating the request polls that task instead of starting another.
 #[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Ticket {
-    /// Any text that this user has not used for the task lately.
+    /// Any text that this user has not recently used for this kind of task.
     #[param(max_length = 64)]
     pub ticket: String,
 }
@@ -318,7 +320,7 @@ pub struct RestoreQuery {
     pub id: Option<String>,
 }
 
-/// How one server is.
+/// The health of one server.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Health {
     /// `leading`, `following` or `electing`.

@@ -1,4 +1,5 @@
-//! The scheduler as the coordinator's policy: ids become indices, and a job's size becomes its needs.
+//! Adapts the scheduler to the coordinator's `Policy`: it turns ids into indices, and works out what each job
+//! needs.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use crate::schedule::{self, Room, Scheduler};
 #[derive(Default)]
 pub struct FairShare {
     scheduler: Scheduler,
-    /// The hosts' memories, largest first, for which `sizes` were worked out.
+    /// The hosts' memory sizes, largest first, for which `sizes` was computed.
     memories: Vec<u64>,
     sizes: BTreeMap<JobId, Size>,
 }
@@ -27,7 +28,8 @@ struct Size {
     need: Room,
 }
 
-/// The hosts that the job asks for, as far as its steps can be shared evenly among them.
+/// The number of hosts that the job asks for, limited to the number among which its steps can be divided
+/// evenly.
 pub(crate) fn hosts_wanted(job: &Job) -> usize {
     job.spec.hosts.unwrap_or(0).min(trimtab_train::hosts_max(job)).max(job.min_hosts())
 }
@@ -42,8 +44,9 @@ fn too_small_for_its_hosts(job: &Job) -> Option<String> {
 }
 
 impl Size {
-    /// A job may not shrink so far that its share no longer fits in a host's memory. That is the memory of the
-    /// smallest host in its widest run, or a few large hosts would keep it off many small ones.
+    /// A job may not shrink so far that its share no longer fits in a host's memory. The memory that counts
+    /// is that of the smallest host in the job's widest run. Otherwise a few large hosts would keep it off
+    /// many small ones.
     fn of(job: &Arc<Job>, memories: &[u64]) -> Self {
         let most = hosts_wanted(job).min(memories.len()).max(job.min_hosts());
         let fits = |&hosts: &usize| {

@@ -1,10 +1,10 @@
-//! What a host and the leading server say to each other.
+//! The control messages between a host and the leader.
 //!
 //! Invariants:
-//! - A host works for a generation only while the connection that assigned it lives. So a lost message
-//!   needs no repair: the connection ends, and a new generation starts from the saved step.
-//! - No rows, counts, gradients or shards travel here. For each step the leader hears one message
-//!   from one host, and answers it.
+//! - A host works for a generation only while the connection that assigned it stays open. A lost message
+//!   therefore needs no retransmission: the connection ends, and a new generation starts from the saved step.
+//! - No tokens, counts, gradients or shards travel here. For each saved step, the leader receives one message
+//!   from one host and answers it.
 
 use std::{sync::Arc, time::Duration};
 
@@ -20,7 +20,7 @@ use trimtab_net::Sender;
 use trimtab_train::Placement;
 
 pub const MESSAGE_BYTES_MAX: usize = 256 << 20;
-/// Messages that may wait for a connection. A peer that lets more pile up is cut off.
+/// The length of a connection's send queue. A peer that lets it overflow is disconnected.
 pub const OUTBOX_MESSAGES: usize = 64;
 
 /// How a host introduces itself.
@@ -28,22 +28,22 @@ pub const OUTBOX_MESSAGES: usize = 64;
 pub struct HostInfo {
     /// Its id, and the address at which others reach it.
     pub peer: Peer,
-    /// Its rack or, failing that, its machine: hosts that may fail together.
+    /// Its failure domain: the rack if one is configured, and otherwise the machine.
     pub domain: String,
     /// The memory that a job may use on it.
     pub memory_bytes: u64,
     /// The threads that it computes with. With none it only serves its files.
     pub threads: usize,
-    /// It and the leader hang up on each other after hearing nothing for this long.
+    /// The host and the leader disconnect after receiving nothing from each other for this long.
     pub heartbeat_timeout: Duration,
 }
 
 impl HostInfo {
-    /// Suits a host that has a processor to itself.
+    /// The default, which suits a host that has a processor to itself.
     pub const DEFAULT_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(4);
 
-    /// Links between hosts allow a longer silence, so that a frozen host is seen to be gone before its
-    /// peers blame their links to it.
+    /// Links between hosts have a longer timeout. The leader thus notices a frozen host before its peers
+    /// report their links to it as cut.
     pub fn mesh_options(&self) -> MeshOptions {
         MeshOptions {
             heartbeat_timeout: self.heartbeat_timeout * 3 / 2,
@@ -58,14 +58,14 @@ impl HostInfo {
 pub struct Hello {
     pub numerics: u32,
     pub info: HostInfo,
-    /// So that a new leader need not shuffle the ranks.
+    /// Lets a new leader give the host the rank that it had before.
     pub last_rank: Option<LastRank>,
 }
 
-/// The leader's answer: a welcome, or why the host may not join. Other servers just hang up.
+/// The leader's answer to [`Hello`], with the reason if the host may not join. Other servers just disconnect.
 pub type Greeting = Result<(), String>;
 
-/// One attempt to carry a job on, with fixed hosts.
+/// Names a generation, which is one attempt to run a job on a fixed set of hosts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GenerationId {
     pub job: JobId,
@@ -84,10 +84,10 @@ pub struct LastRank {
 /// From the leader to a host.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Order {
-    /// Drop whatever you are doing, and do this.
+    /// Abandon any current work and start this assignment.
     Start(Box<Assignment>),
     Stop(GenerationId),
-    /// To rank 0, which tells the others.
+    /// Sent to rank 0, which broadcasts it to the other ranks.
     Committed(GenerationId, CommitAck),
 }
 
@@ -103,11 +103,11 @@ pub enum Report {
     Failed(Fault),
 }
 
-/// Word that a step is saved.
+/// The leader's acknowledgement that a step is committed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CommitAck {
     pub step: u64,
-    /// Steps that somebody is reading. Their files stay.
+    /// Steps that a client is reading, whose files must not be removed.
     pub pinned: Vec<u64>,
 }
 
@@ -115,22 +115,23 @@ pub struct CommitAck {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Assignment {
     pub generation: GenerationId,
-    /// Unlike the generation's number, this is not repeated even after the store has gone back.
+    /// Names the mesh. Unlike the generation's number, it is unique even after the metadata store was rolled
+    /// back.
     pub mesh_id: u128,
     pub job: Arc<Job>,
     pub members: Arc<[Peer]>,
     /// The expert-parallel groups, and the owner of each chunk.
     pub placement: Arc<Placement>,
     pub rank: usize,
-    /// The hosts that keep this one's files, itself first.
+    /// The hosts that store this host's files, starting with itself.
     pub copyset: Vec<Peer>,
-    /// The step to go on from; 0 for fresh weights.
+    /// The step to resume from, or 0 to initialize the weights.
     pub saved_step: u64,
     /// Where to read the chunks of that step which this host owns.
     pub sources: Vec<Source>,
     /// The drop log of this rank, which it continues.
     pub drop_log: DropLogEnd,
-    /// For rank 0 alone, which continues the history.
+    /// Set only for rank 0, which writes the next manifest.
     pub head: Option<Head>,
     /// Likewise for rank 0 alone: how often each member has been quarantined, by rank.
     pub times_quarantined: Vec<u32>,
@@ -163,7 +164,7 @@ pub struct DropLogEnd {
     pub open_files: Vec<(FileId, Vec<Peer>)>,
 }
 
-/// The newest saved step, and where the segments are that later steps may absorb.
+/// The newest saved step, with the locations of the history segments that later steps may merge.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Head {
     pub id: FileId,
@@ -174,7 +175,8 @@ pub struct Head {
 /// Why a host cannot go on with a generation.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum Fault {
-    /// Usually only an echo: the peer died, or gave up for a reason of its own.
+    /// Usually a consequence of something else: the peer died, or left the generation for a reason of its
+    /// own.
     #[error("{0} closed its connection")]
     Closed(HostId),
     #[error("{0} cannot be reached")]

@@ -1,5 +1,5 @@
-//! The last things that differ between a real process and a simulated one, after the network, the
-//! disk and the metadata store: where arithmetic runs, and the date.
+//! Compute threads and the wall clock. With the network, the disk and the metadata store, these are all that
+//! differs between a real process and a simulated one.
 
 use std::time::Duration;
 use std::{
@@ -17,15 +17,15 @@ use crate::watchdog::{THREAD_NAME, Watchdog};
 /// How this process computes and tells the date.
 #[derive(Clone, Copy, Debug)]
 pub struct Platform {
-    /// Whether arithmetic gets a thread of its own, so that heartbeats go on while it runs.
+    /// Whether training runs on a thread of its own, so that heartbeats continue meanwhile.
     pub compute_thread: bool,
-    /// How far that thread lowers its priority, so that heartbeats go on even on a crowded machine.
+    /// The nice value of that thread. Raising it keeps heartbeats on time on an overloaded machine.
     pub compute_nice: u8,
-    /// Seconds since 1970. Shown to people, never used in a decision.
+    /// Returns Unix time. It is only reported to users, and no decision depends on it.
     pub unix_time_s: fn() -> f64,
     /// What the step measures its time and this host's speed with. They never reach a result.
     pub clocks: Clocks,
-    /// Has the allocator give back the memory that it keeps for reuse.
+    /// Makes the allocator return its cached memory to the operating system.
     pub release_memory: fn(),
     /// How a fault test makes this host's hardware faulty.
     pub tamper: Tamper,
@@ -63,13 +63,13 @@ impl MemoryMeter {
     }
 }
 
-/// Why work on a compute thread came to nothing.
+/// Why work on a compute thread returned no result.
 #[derive(Debug, thiserror::Error)]
 pub enum Crashed {
-    /// Or no thread could be started for it.
+    /// The work panicked, or no thread could be started for it.
     #[error("the computation crashed; see the process's log")]
     Panicked,
-    /// A thread cannot be killed, so it lives on, and so does this handle until its call returns.
+    /// The work hangs. A thread cannot be killed, so this handle stays alive until the blocked call returns.
     #[error(
         "the computation is blocked, probably on the file system that has the data; mend that, or restart the process"
     )]
@@ -88,7 +88,8 @@ impl Platform {
         memory_meter: None,
     };
 
-    /// Runs `work`, which may compute for long between awaits. Dropping this ends it at its next one.
+    /// Runs `work`, which may compute for a long time between awaits. Dropping the future stops it at its
+    /// next await.
     pub async fn compute<T: Send + 'static>(
         self,
         work: impl Future<Output = T> + Send + 'static,

@@ -1,4 +1,4 @@
-//! What a file is called.
+//! Content-addressed files and their names.
 //!
 //! Invariant: the bytes of a [`File`] always match its id.
 
@@ -13,15 +13,15 @@ use crate::JobId;
 /// What a file holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Kind {
-    /// Pieces of one step's state, end to end.
+    /// Chunks of one step's state, concatenated.
     Shard,
     /// The list of everything that makes up a saved step.
     Manifest,
     /// The records of a run of steps.
     Records,
-    /// The drop ledgers of a run of steps.
+    /// The drop logs of a run of steps.
     Ledgers,
-    /// What was submitted and what its owner wants of it; its `step` is the submission's version.
+    /// A job's submission and desired state. Its `step` is the submission's version.
     #[serde(rename = "Card")]
     Submission,
     /// A revision of the pool's register, which belongs to no job; its `step` is the revision's number.
@@ -125,7 +125,7 @@ pub struct File {
 }
 
 impl File {
-    /// Names new content.
+    /// Hashes `bytes` and gives them an id.
     pub fn new(job: JobId, step: u64, generation: u64, kind: Kind, bytes: Bytes) -> Self {
         let hash = blake3::hash(&bytes).into();
         Self {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::files::FileId;
 
-/// Merging stops here, which bounds the work that any one step spends on it.
+/// Segments are not merged beyond this size, which bounds the work of any one step.
 pub const SEGMENT_BYTES_MAX: u64 = 8 << 20;
 /// The hash chain before step 1.
 pub const CHAIN_START: Hash = Hash::from_bytes([0; 32]);
@@ -65,7 +65,7 @@ pub fn still_open(segments: &[Segment]) -> &[Segment] {
 
 /// The content of a segment that has `absorbed` segments' entries and then `entries`.
 pub fn join(absorbed: &[Bytes], entries: &[Bytes]) -> Bytes {
-    // Sized at once: growing by the last entry would double megabytes that are then kept for many steps.
+    // The buffer is allocated at its final size. Growing it would double megabytes that stay for many steps.
     let length =
         absorbed.iter().chain(entries).map(Bytes::len).sum::<usize>() + entries.len() * size_of::<u64>();
     let mut content = Vec::with_capacity(length);
@@ -85,7 +85,7 @@ pub fn entries(mut content: Bytes) -> impl Iterator<Item = Bytes> {
     })
 }
 
-/// The hash chain, one step on.
+/// Extends the hash chain by one step.
 pub fn extend_chain(chain: Hash, record: &[u8], ledger: &[u8]) -> Hash {
     let parts = [chain, blake3::hash(record), blake3::hash(ledger)];
     blake3::hash(parts.map(<[u8; 32]>::from).as_flattened())

@@ -1,9 +1,10 @@
-//! The manifest: the one file that names everything in a saved step.
+//! The manifest, which is the one file that names everything in a saved step.
 //!
 //! Invariants:
 //! - The shards hold each chunk of the state exactly once.
-//! - The digest depends on the chunks alone, not on how hosts cut them into shards.
-//! - A manifest says what, never where. Copies move; an inventory of the disks finds them.
+//! - The digest depends only on the chunks, and not on how hosts packed them into shards.
+//! - A manifest names files but not their locations. Repair moves copies, and an inventory of the disks finds
+//!   them.
 
 use std::{collections::BTreeMap, ops::Range};
 
@@ -22,7 +23,7 @@ const FORMAT: u32 = 3;
 /// One chunk of the state, such as an expert with its optimizer moments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chunk {
-    /// Its number, which the job alone decides.
+    /// The chunk's number, which depends only on the job.
     pub index: u32,
     /// Where it lies in its shard.
     pub range: Range<u64>,
@@ -51,9 +52,10 @@ pub struct Contribution {
 /// Everything in a saved step.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
-    /// The version of the arithmetic that computed it.
+    /// The `NUMERICS_VERSION` that computed the step.
     pub numerics: u32,
-    /// The fingerprint of the job. Its id is not enough: a lost store forgets which ids were taken.
+    /// The fingerprint of the job. The id is not enough, because ids can be reused after the metadata store
+    /// is lost.
     pub fingerprint: Hash,
     /// The step.
     pub step: u64,
@@ -61,7 +63,7 @@ pub struct Manifest {
     pub shards: Vec<Shard>,
     /// The records of steps 1 to `step`, in order.
     pub records: Vec<Segment>,
-    /// Their drop ledgers, in order.
+    /// The drop logs of the same steps, in order.
     pub ledgers: Vec<Segment>,
     /// The head of the hash chain over all records and ledgers.
     pub chain: Hash,
@@ -81,7 +83,7 @@ pub struct Manifest {
 pub struct ManifestError(String);
 
 impl Manifest {
-    /// What the manifest of step 1 continues.
+    /// The empty manifest that precedes step 1.
     pub fn before_first_step(numerics: u32, fingerprint: Hash) -> Self {
         let (shards, records, ledgers, kept) = Default::default();
         Self {
@@ -133,13 +135,13 @@ impl Manifest {
         segments.map(|segment| &segment.file).chain(self.drop_logs.iter().flatten())
     }
 
-    /// The manifests of the earlier steps whose state is still there.
+    /// The manifests of the earlier steps whose state is retained.
     pub fn earlier(&self) -> impl Iterator<Item = &FileId> {
         self.kept.iter().chain(self.previous.iter().filter(|previous| self.kept.last() != Some(previous)))
     }
 }
 
-/// The digest of a step's state. The step stands for the position in the data, which it decides.
+/// The digest of a step's state. It includes the step number, which determines the position in the data.
 pub fn state_digest(step: u64, chunk_hashes: impl IntoIterator<Item = (u32, Hash)>) -> Hash {
     let mut chunk_hashes: Vec<(u32, Hash)> = chunk_hashes.into_iter().collect();
     chunk_hashes.sort_by_key(|(index, _)| *index);

@@ -1,6 +1,6 @@
-//! What a saved step consists of, where its copies belong, and what the disks prove about it.
+//! What a saved step consists of, where its copies belong, and what the files on the disks prove about it.
 //!
-//! Everything here is pure: the runtime does the reading and writing.
+//! This module does no I/O. Hosts and the coordinator do the reading and writing.
 
 mod copies;
 pub mod drop_log;

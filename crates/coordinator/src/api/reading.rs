@@ -1,7 +1,7 @@
-//! Reading saved steps: records, ledgers and state.
+//! Reads saved steps: their records, drop logs and state.
 //!
-//! Invariant: everything read here is reached from the committed manifest by hashes. Nothing of an
-//! unsaved step, and nothing that a disk has changed, can come out.
+//! Invariant: everything read here is reached from the committed manifest through hashes, so neither an
+//! unsaved step nor data that a disk has corrupted can be returned.
 
 use std::sync::Arc;
 

@@ -1,4 +1,4 @@
-//! Jobs and hosts as clients see them. Pure, and of saved steps only.
+//! Jobs and hosts as clients see them. Views cover saved steps only, and building them does no I/O.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -18,7 +18,7 @@ const NOT_KNOWN_CURRENT: &str = "the hosts that could confirm its saved step are
                          back, or forget those that are gone for good";
 const NAMED_PEERS_MAX: usize = 4;
 
-/// Where a job stands.
+/// The state of a job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema, strum::Display)]
 #[serde(rename_all = "lowercase")]
 #[strum(serialize_all = "snake_case")]
@@ -27,7 +27,7 @@ pub enum JobState {
     Queued,
     /// It has hosts.
     Running,
-    /// It wants to run and cannot, whoever else gives way.
+    /// It should run but cannot, even if every other job gave up its hosts.
     Stalled,
     /// Its owner has paused it.
     Paused,
@@ -59,7 +59,8 @@ pub struct JobView {
     pub reason: Option<String>,
     /// Its newest saved step; 0 if none.
     pub saved_step: u64,
-    /// Whether no later step or order can have been confirmed. If not, a client must not be shown this view.
+    /// Whether no later step or change of state can have been confirmed. If not, a client must not be shown
+    /// this view.
     pub is_current: bool,
     /// That step's digest.
     pub digest: Option<String>,
@@ -75,7 +76,7 @@ pub struct JobView {
     pub recoveries: Vec<Recovery>,
 }
 
-/// Where a host stands.
+/// The state of a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema, strum::Display)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
@@ -111,7 +112,7 @@ pub struct HostView {
     pub info: Option<HostInfo>,
     /// The job that it trains.
     pub job: Option<JobId>,
-    /// Its free disk space, once surveyed.
+    /// Its free disk space at the last inventory.
     pub free_bytes: Option<u64>,
     /// The size of its files.
     pub stored_bytes: u64,
@@ -157,7 +158,7 @@ pub(crate) fn job(
     });
     let reason =
         [set_back, reason].into_iter().flatten().reduce(|first, second| format!("{first}; {second}"));
-    // A store that has gone back must not make a step that clients have seen unsaved again.
+    // After a rollback of the store, a step that clients have seen must not appear unsaved again.
     let current = record.saved.as_ref().filter(|saved| saved.manifest.step >= live.proven_step);
     Some(JobView {
         id: id.clone(),

@@ -1,4 +1,4 @@
-//! What each host of a new generation is told. Pure.
+//! Builds the assignment of each host of a new generation. No I/O.
 
 use std::{collections::BTreeMap, sync::Arc};
 

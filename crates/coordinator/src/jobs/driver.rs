@@ -41,7 +41,7 @@ const JOINING_WAIT_MAX: Duration = Duration::from_secs(1);
 struct Driver {
     term: Arc<Term>,
     job: JobId,
-    /// Generations that have failed since the last saved step, and how many of those refused a step.
+    /// The number of generations that have failed since the last saved step.
     failures: u32,
     refusals: u32,
     investigation: Investigation,
@@ -71,7 +71,7 @@ pub(crate) async fn drive(term: Arc<Term>, job: JobId) -> Result<(), Deposed> {
         }
         let ending = match Generation::form(&term, &job).await? {
             Ok(mut generation) => {
-                // The hosts are at work meanwhile.
+                // The hosts load and compute meanwhile, so this adds no delay.
                 register_sync::announce_run(&term, &job, generation.manifest_holders.clone()).await?;
                 let members = generation.members.clone();
                 let ending = tokio::select! {
@@ -113,7 +113,8 @@ impl Driver {
                         }
                         Err(error) => return Ok(Ending::Faults(vec![(host, Fault::Refused(error))])),
                     },
-                    // A finding needs no other report, and must not be lost to another ending.
+                    // A wrong result needs no other report, and another ending must not be allowed to hide
+                    // it.
                     Report::Failed(fault @ Fault::WrongResult(..)) => return Ok(Ending::Faults(vec![(host, fault)])),
                     Report::Failed(fault) => {
                         faults.push((host, fault));
@@ -132,7 +133,7 @@ impl Driver {
         }
     }
 
-    /// The swap that makes a step exist. Says whether the generation goes on.
+    /// Commits a step by swapping the job's record. Returns whether the generation continues.
     async fn commit(
         &mut self,
         generation: &Generation,
@@ -193,7 +194,7 @@ impl Driver {
         Ok(goes_on)
     }
 
-    /// Draws the consequences of an ending, for the hosts and for the job.
+    /// Applies the consequences of an ending to the hosts and to the job.
     async fn conclude(&mut self, ending: Ending) -> Result<(), Deposed> {
         let (cause, fatal) = match ending {
             Ending::Dismissed => return Ok(()),

@@ -1,8 +1,8 @@
-//! The life of one generation, as the leader sees it: formed, found to be over, dismissed.
+//! The leader's side of one generation: starting it, detecting that it must end, and stopping its hosts.
 //!
 //! Invariants:
-//! - A generation is fenced into the store before any host hears of it.
-//! - Any doubt ends it. Unsaved work is dropped, never repaired.
+//! - A generation's number is written to the store, which fences all older ones, before any host hears of it.
+//! - Any fault ends it. Unsaved work is dropped and computed again.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -37,7 +37,7 @@ pub(crate) enum Ending {
 /// A running generation.
 pub(crate) struct Generation {
     pub id: GenerationId,
-    /// Its hosts as they were granted, sorted, and the same in order of rank.
+    /// Its hosts, sorted by id. `members` has the same hosts in order of rank.
     grant: Vec<HostId>,
     pub members: Vec<HostId>,
     /// The hosts that keep its manifests.
@@ -56,7 +56,8 @@ impl Generation {
         let Some(restored) = restore(term, job).await? else { return Ok(Err(Ending::Dismissed)) };
         let Restored { record, inventory, .. } = &restored;
         let copies = record.submission.job.spec.save.copies;
-        // Before any step is saved, the disks must be able to say whose it is.
+        // The submission goes to the disks before any step does, so that a lost store can be rebuilt from
+        // them.
         let submission = record.submission.to_file(job);
         let submission_holders = inventory.replicate(submission.id(), Some(&submission), copies).await;
         if submission_holders.len() < copies {
@@ -65,7 +66,7 @@ impl Generation {
             return Ok(Err(Ending::Unformed(why)));
         }
 
-        // Past every generation on the disks too, in case the store has forgotten some.
+        // The number exceeds every generation on the disks too, in case the store has lost some.
         let number = inventory.files(job).map(|file| file.generation).fold(record.generation, u64::max) + 1;
         let fence = |now: Option<&JobRecord>| {
             let mut next = now.filter(|now| *now == record && now.wants_hosts())?.clone();
@@ -75,7 +76,7 @@ impl Generation {
         if !records::update(term, job, fence).await? {
             return Ok(Err(Ending::Dismissed));
         }
-        // What fenced generations left unsaved can never be committed, and may be what fills a disk.
+        // The unsaved files of fenced generations can never be committed, and may be what fills a disk.
         let unsaved = |file: &&FileId| file.kind != Kind::Submission && file.step > record.saved_step();
         inventory.remove(inventory.files(job).filter(unsaved).collect()).await;
         let saved_at = recoveries::saved_at(term, job, &restored).await;
@@ -155,7 +156,8 @@ impl Generation {
         Ok(Self { id, grant, members, manifest_holders, sessions, inbox, began: now, resumed_step_saved_at })
     }
 
-    /// Why it cannot go on with the hosts and the job as they are now, if it cannot.
+    /// Why the generation must end, given the current state of its hosts and its job. `None` if it can
+    /// continue.
     pub fn reason_to_end(&self, term: &Term) -> Option<Ending> {
         let state = term.state.lock();
         let host = |id: &HostId| state.hosts.get(id);
@@ -172,7 +174,7 @@ impl Generation {
             return Some(Ending::Lost(lost));
         }
         let entry = &state.jobs[&self.id.job];
-        // A host that was lent to another job and returned since the last look has dropped this generation.
+        // A host that was moved to another job and back since the last check has abandoned this generation.
         let on_task = |id: &HostId| {
             host(id)
                 .and_then(|host| host.session.as_ref()?.generation.as_ref())

@@ -1,8 +1,8 @@
-//! Which host gets which rank. Pure.
+//! Assigns ranks to hosts. No I/O.
 //!
-//! A rank decides a host's peers and its partner, and first contact between two machines can be slow. So hosts
-//! keep their ranks from generation to generation, and a gap is filled by a newcomer or by one of the last ranks. Ranks never
-//! change a result, so a seat that is forgotten or wrong costs time and nothing else.
+//! A rank determines a host's peers and its copyset, and the first connection between two machines can be
+//! slow. Hosts therefore keep their ranks from one generation to the next, and a gap is filled by a new host
+//! or by one of the last ranks. Ranks never affect the result, so a forgotten or wrong rank only costs time.
 
 use std::cmp::Reverse;
 
@@ -10,8 +10,9 @@ use trimtab_checkpoint::{HostId, JobId};
 
 use trimtab_protocol::LastRank;
 
-/// `hosts` in order of rank, given where each last sat. Of two with one seat, the later sitter in this job keeps
-/// it. A seat in another job counts too, so that a job which takes over its hosts finds their paths open.
+/// Returns `hosts` in order of rank, given the rank that each had last. If two claim one rank, the one that
+/// had it later in this job keeps it. A rank in another job counts too, so that a job which takes over that
+/// job's hosts can reuse their connections.
 pub(crate) fn in_rank_order<'a>(
     job: &JobId,
     hosts: &[HostId],

@@ -1,10 +1,10 @@
-//! Finding a job's saved step on the disks, and moving the store forward if it is behind them.
+//! Finds a job's saved step on the disks, and moves its record forward if the store is behind them.
 //!
 //! Invariants:
-//! - The record only moves forward, and only to a manifest of this very job that `adoptable` allows.
-//! - If the newest committed step cannot be loaded, the job is blocked and says what is missing.
-//!   It never goes on from an older step, or from fresh weights.
-//! - The caller holds the job's turn, so no generation of this term is running.
+//! - The record only moves forward, and only to a manifest of the same job that `adoption` accepts.
+//! - If the newest committed step cannot be loaded, the job is blocked with a reason that names what is
+//!   missing. It never resumes from an older step or from fresh weights.
+//! - The caller holds the job's `turn` lock, so no generation of this term is running.
 
 use std::sync::Arc;
 
@@ -33,7 +33,8 @@ pub(crate) struct Restored {
     pub manifest: Option<Manifest>,
 }
 
-/// Inventories a job, catches its record up, and blocks or unblocks it. `None` if it is blocked.
+/// Takes an inventory of a job, brings its record up to date, and blocks or unblocks it. Returns `None` if it
+/// is blocked.
 pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Restored>, Deposed> {
     let inventory = term.inventory(Some(id)).await;
     adopt_submission(term, id, &inventory).await?;
@@ -189,7 +190,7 @@ async fn loadable(term: &Term, job: &Job, id: &FileId, inventory: &Inventory) ->
     }
 }
 
-/// Puts a shard together from copies that are each damaged somewhere, or lists the chunks that none has.
+/// Reassembles a shard from copies that are each partly damaged, or lists the chunks that are damaged in all.
 pub(crate) async fn salvage(term: &Term, inventory: &Inventory, shard: &Shard) -> Result<File, Vec<u32>> {
     let (sources, mut parts, mut lost) = (inventory.sources(&shard.file), Vec::<Bytes>::new(), Vec::new());
     for chunk in &shard.chunks {

@@ -19,7 +19,7 @@ pub(crate) struct JobEntry {
     pub live: Live,
 }
 
-/// What is known of a job but not stored.
+/// What the leader knows of a job in memory only.
 #[derive(Default)]
 pub(crate) struct Live {
     /// Held while the job's saved state is being compared with the disks, and while a generation runs.
@@ -89,18 +89,18 @@ impl JobEntry {
     }
 }
 
-/// How safe a job's files were at the last look.
+/// How well a job's files were replicated at the last repair pass.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Copies {
     /// The copies that each file should have.
     pub wanted: usize,
-    /// The copies that the worst-off file has.
+    /// The smallest number of copies of any file.
     pub fewest: usize,
-    /// The failure domains that the worst-off file is in.
+    /// The smallest number of failure domains that hold any one file.
     pub fewest_domains: usize,
     /// How many files have too few copies.
     pub files_short: usize,
-    /// What no present host has at all.
+    /// Describes a file that no connected host has, if there is one.
     pub lost: Option<String>,
 }
 

@@ -7,8 +7,9 @@ use std::path::Path;
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 const PURGE_DELAY_MS: std::ffi::c_long = 3000;
 
-/// Keeps freed memory for a few seconds. Every step frees and takes again tens of megabytes of parcels, and on a
-/// virtual machine faulting them back in costs more than sending them. Kept longer, the gaps between them add up.
+/// Makes the allocator keep freed memory for a few seconds. Every step frees and reallocates tens of
+/// megabytes of send buffers, and on a virtual machine faulting them back in costs more than sending them. A
+/// longer delay would waste memory through fragmentation.
 #[allow(unsafe_code)]
 pub fn keep_between_steps() {
     // SAFETY: this stores one integer in the allocator's table of options, whose bounds it checks. It is

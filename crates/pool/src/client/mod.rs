@@ -23,7 +23,8 @@ use crate::token::{Token, random_hex};
 
 /// Long enough for a new server to take the lead, or for a pool to be restarted.
 const TIMEOUT: Duration = Duration::from_secs(60);
-/// For requests that are answered from memory and the metadata store. A frozen server costs this much.
+/// The timeout of requests that are answered from memory and the metadata store. A frozen server delays a
+/// client by this much.
 const QUICK: Duration = Duration::from_secs(5);
 /// For requests that read the hosts' disks.
 const SLOW: Duration = Duration::from_secs(30);
@@ -32,7 +33,7 @@ const TICKET_BYTES: usize = 8;
 
 type Answer<T> = Result<T, ClientError>;
 
-/// A connection to a pool that lasts through outages. Cheap to clone.
+/// A client of a pool that retries through outages. It is cheap to clone.
 #[derive(Clone)]
 pub struct Client {
     transport: Transport,
@@ -67,7 +68,7 @@ impl Client {
         client
     }
 
-    /// Queues a job, once, however often the request has to be sent.
+    /// Queues a job exactly once, even if the request has to be retried.
     pub async fn submit(&self, mut submission: Submission) -> Answer<JobStatus> {
         submission.id.get_or_insert_with(fresh_job_id);
         self.post(&["jobs"], &submission).await
@@ -130,13 +131,13 @@ impl Client {
         self.ask(Method::POST, &["jobs", job, "cancel"], QUICK).await
     }
 
-    /// Forgets a job that has ended, and frees its space. Give an id that the pool has shown: on a second try a
-    /// name may be another's.
+    /// Deletes a job that has ended, and frees its space. Pass an id and not a name, because on a retry the
+    /// name may refer to another job.
     pub async fn delete(&self, id: &str) -> Answer<()> {
         self.remove(&["jobs", id], true).await
     }
 
-    /// Checks a job from the disks up. It takes as long as it takes.
+    /// Verifies a job's files, history and newest step. This call has no timeout.
     pub async fn verify(&self, job: &str) -> Answer<Verification> {
         self.long_task(&["jobs", job, "verify"], &()).await
     }

@@ -19,15 +19,15 @@ use crate::api::{
 };
 
 const WAIT_MS_MAX: u32 = 10_000;
-/// Every job's commits wake every follower, so each looks only this often.
+/// Every commit of any job wakes every following client, so each checks at most this often.
 const NEWS_INTERVAL: Duration = Duration::from_millis(10);
 const STEPS_PER_PAGE_MAX: usize = 1000;
-/// A record has a few figures for each expert and each host in each layer, and a page about this many.
+/// A page holds about this many numbers. A record has a few for each expert and each host in each layer.
 const FIGURES_PER_PAGE: usize = 1 << 18;
 const DROPS_PER_PAGE: usize = 200_000;
-/// The window of the promise on balance.
+/// The window over which host load is guaranteed to be balanced.
 pub(super) const RECENT_STEPS: usize = 100;
-/// A report is wanted most when hosts are away, and then it goes without the figures.
+/// A report is most needed when hosts are down, so after this long it is sent without the recent figures.
 const RECENT_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) fn steps_per_page(view: &JobView) -> usize {
@@ -105,7 +105,7 @@ async fn recent_figures(
     Ok(summarize(&records).inspect(|recent| server.recent.insert(view, recent)))
 }
 
-/// A server that has just begun to lead knows nothing yet of any job's copies.
+/// Waits for the first repair pass, because a new leader knows nothing about any job's copies until then.
 async fn first_look_at_the_disks(leader: &Leader) {
     let mut changes = leader.changes();
     while leader.jobs().iter().all(|job| job.copies.is_none() && job.generation > 0)
@@ -151,7 +151,7 @@ pub(super) async fn steps(
 
     let view = leader.status(&asked.id)?;
     let limit = steps_per_page(&view).min(query.limit.map_or(usize::MAX, |limit| limit as usize));
-    // Followers are served from memory, and must not queue behind readers of old history.
+    // Clients that follow a job are served from memory, and must not queue behind readers of old history.
     let is_heavy = view.saved_step.saturating_sub(after) > RECENT_STEPS as u64;
     let _turn = if is_heavy { server.heavy_reads.acquire().await.ok() } else { None };
     let steps = read_steps(&leader, &view, after.saturating_add(1), limit).await?;

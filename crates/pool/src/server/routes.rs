@@ -1,4 +1,4 @@
-//! The table of routes. The OpenAPI description is made from it, so the two cannot drift apart.
+//! The routing table. The OpenAPI description is generated from it, so the two always agree.
 
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ use super::{Server, archive, dashboard, export, forward, history, hosts, jobs, l
 use crate::api::{Health, Problem};
 
 pub(super) const BODY_BYTES_MAX: usize = 512 << 10;
-/// From a request's headers to its answer's, the body's arrival included.
+/// The time from a request's headers to the response's headers, including the arrival of the request's body.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 const PROBLEMS: [(&str, &str); 11] = [
