@@ -13,8 +13,11 @@ None of this work was to change a digest, a promise, or anything that is stored.
 `host` and `coordinator`; the launcher left `cli`. `protocol` exists so that the host and the coordinator do not depend on each
 other. The tests that need both are in `coordinator/tests`, with `host` as a development dependency.
 
-The cost is that items which were private to one crate are now public. `protocol` and `launcher` have about 70 such fields and
-accessors without comments. We allow that rather than add comments that repeat the name.
+New features then took `coordinator` and `pool` past our limit of 6,000 lines for a crate. The pure part of each became a crate of its
+own: `recovery` and `scheduler`.
+
+The cost is that items which were private to one crate are now public. In `protocol`, `recovery` and `launcher` many such fields and
+accessors have no comment. We allow that rather than add comments that repeat the name.
 
 The coordinator still depends on `train`, for the step record and for `verify`, which recomputes a step.
 
@@ -56,7 +59,7 @@ serialize its compare-and-swaps; they are now one type, `TermStore`. Neither the
 | A lock for each | The same problem, plus a lock order. |
 | **One lock, with the decisions taken out of it** | Chosen. The tasks gather a snapshot, call a pure function and apply its answer. |
 
-The pure decisions are `register/currency` (is the store current), `jobs/adoption.rs` (which step to restore) and `jobs/blame.rs`
+The pure decisions are `register/currency` (is the store current), `adoption.rs` (which step to restore), both in `recovery`, and `jobs/blame.rs`
 (which host to leave out, and whether the job has failed). Their unit tests include the cases that
 [simulator seeds once found](an-old-store.md). Every write of a job's record now asserts that its step, generation and version do not go
 down, and that a saved step does not change.

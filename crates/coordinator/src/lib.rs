@@ -7,15 +7,13 @@
 //!   store and from an inventory of the hosts' disks.
 //! - Nothing of a step is shown before its swap has succeeded.
 //!
-//! Each module imports only those above it.
+//! Job records, inventories of the disks and the register are in `trimtab_recovery`. Each module here imports only
+//! those above it.
 //!
 //! | Module | Contents |
 //! |---|---|
 //! | `policy`, `config` | The scheduler's interface, and what a coordinator is built from. |
 //! | `election` | The leader's lease, and its compare-and-swap writes to the metadata store. |
-//! | `record` | A job's record in the metadata store. |
-//! | `inventory` | Which host holds which file. |
-//! | `register` | Detects a metadata store that was lost or rolled back, and keeps the users and the quarantined hosts. |
 //! | `term` | What the leader knows of hosts and jobs, and the signals that wake its tasks. |
 //! | `register_sync` | Reads and writes the register, in the store and on the hosts. |
 //! | `membership` | The connection to each host, and the stored list of hosts. |
@@ -27,12 +25,9 @@
 mod api;
 mod config;
 mod election;
-mod inventory;
 mod jobs;
 mod membership;
 mod policy;
-mod record;
-mod register;
 mod register_sync;
 mod repair;
 mod server;
@@ -46,8 +41,8 @@ pub use api::verify::Verification;
 pub use api::view::{HostState, HostView, JobState, JobView};
 pub use config::CoordinatorConfig;
 pub use policy::{Claim, Grant, Offer, Policy};
-pub use record::{DesiredState, Recovery, StopMarker, Submission};
-pub use register::accounts::Account;
-pub use register::quarantine::SuspectSteps;
 pub use server::{Role, serve};
 pub use term::job::Copies;
+pub use trimtab_recovery::record::{DesiredState, Recovery, StopMarker, Submission};
+pub use trimtab_recovery::register::accounts::Account;
+pub use trimtab_recovery::register::quarantine::SuspectSteps;

@@ -10,12 +10,12 @@ use crate::api::leader::Leader;
 use crate::config::CoordinatorConfig;
 use crate::election::Tenure;
 use crate::election::store::{Deposed, POLL, TermStore};
-use crate::register::Memory;
 use crate::register_sync::upkeep;
 use crate::repair::Repairer;
 use crate::repair::sweep::ImportLock;
 use crate::term::{State, Term};
 use crate::{election, jobs, membership, register_sync};
+use trimtab_recovery::register::Memory;
 
 /// What this server is at the moment.
 #[derive(Clone, Default)]

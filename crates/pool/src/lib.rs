@@ -1,7 +1,6 @@
 //! The shared pool: users and permissions, the scheduler, and the HTTP API with its client.
 //!
-//! - `schedule` divides the hosts among jobs. It is a pure function, and gives each waiting job a reason.
-//!   [`FairShare`] adapts it to the coordinator.
+//! - [`FairShare`] adapts `trimtab_scheduler`, which divides the hosts among jobs, to the coordinator.
 //! - `server` serves the API, the dashboard and the metrics. [`api`] has the request and response types, and
 //!   [`Client`] is the client.
 //! - `archive` copies jobs to a folder or to S3, and restores them.
@@ -15,7 +14,6 @@ mod client;
 mod job_log;
 mod policy;
 mod scalars;
-mod schedule;
 mod server;
 pub mod tensorboard;
 mod token;

@@ -11,7 +11,7 @@ use trimtab_coordinator::{Claim, Grant, Offer, Policy};
 use trimtab_job::Job;
 use trimtab_train::footprint;
 
-use crate::schedule::{self, Room, Scheduler};
+use trimtab_scheduler::{self as schedule, Room, Scheduler};
 
 /// Fair share between users, with priorities, backfill and preemption.
 #[derive(Default)]

@@ -14,10 +14,10 @@ use trimtab_train::{DropRecord, StepRecord};
 
 use crate::api::drops::DropPosition;
 use crate::api::leader::{Leader, LeaderError, no_such_job};
-use crate::inventory::Inventory;
 use crate::jobs::restore::{describe_chunks, describe_file, read_manifest};
-use crate::record::{DesiredState, Submission};
 use crate::term::job::Pin;
+use trimtab_recovery::inventory::Inventory;
+use trimtab_recovery::record::{DesiredState, Submission};
 
 /// A saved step whose files stay on the disks for as long as this lives and its server leads.
 pub struct SavedStep {

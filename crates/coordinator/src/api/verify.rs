@@ -17,7 +17,7 @@ use crate::api::drops;
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::reading::{SavedStep, garbled};
 use crate::jobs::restore::read_manifest;
-use crate::register::quarantine::SuspectSteps;
+use trimtab_recovery::register::quarantine::SuspectSteps;
 
 const CHECKS_AT_ONCE: usize = 16;
 const PROBLEMS_MAX: usize = 100;

@@ -8,11 +8,11 @@ use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol::HostInfo;
 use trimtab_train::StepRecord;
 
-use crate::record::{DesiredState, Recovery, Submission};
-use crate::register::job_list::JobList;
 use crate::term::State;
 use crate::term::host::HostEntry;
 use crate::term::job::{Copies, JobEntry};
+use trimtab_recovery::record::{DesiredState, Recovery, Submission};
+use trimtab_recovery::register::job_list::JobList;
 
 const NOT_KNOWN_CURRENT: &str = "the hosts that could confirm its saved step are away, and it may have saved more; bring them \
                          back, or forget those that are gone for good";

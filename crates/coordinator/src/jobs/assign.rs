@@ -8,8 +8,8 @@ use trimtab_checkpoint::saved::{Chunk, Shard, Site, copysets, drop_log, history}
 use trimtab_protocol::{Assignment, DropLogEnd, GenerationId, Head, HostInfo, LastRank, Source};
 use trimtab_train::{HostShape, OwnerHint, Placement};
 
-use crate::inventory::{HostInventory, Inventory};
 use crate::jobs::restore::Restored;
+use trimtab_recovery::inventory::{HostInventory, Inventory};
 
 /// The assignments by rank. The first of `hosts` are the `trainers`, given with what they did last. The rest may be
 /// asked to keep copies.

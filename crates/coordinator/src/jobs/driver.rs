@@ -19,10 +19,10 @@ use crate::jobs::generation::{Ending, Generation};
 use crate::jobs::links::Investigation;
 use crate::jobs::schedule::reschedule;
 use crate::jobs::{blame, links, records, recoveries};
-use crate::record::{DesiredState, JobRecord, Saved};
 use crate::register_sync;
 use crate::term::Term;
 use crate::term::job::Interruption;
+use trimtab_recovery::record::{DesiredState, JobRecord, Saved};
 
 /// After the first report of a fault, how long to wait for others, or for the loss that explains it.
 const REPORT_WINDOW: Duration = Duration::from_millis(500);

@@ -18,9 +18,9 @@ use crate::jobs::ranks::in_rank_order;
 use crate::jobs::restore::{Restored, restore};
 use crate::jobs::schedule::offers;
 use crate::jobs::{links, records, recoveries};
-use crate::record::JobRecord;
 use crate::term::host::HostEntry;
 use crate::term::{State, Term};
+use trimtab_recovery::record::JobRecord;
 
 const UNLISTED_PENALTY: Duration = Duration::from_secs(5);
 

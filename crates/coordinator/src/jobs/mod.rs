@@ -5,7 +5,6 @@
 //! `records`, and asks `blame` whom to leave out when the generation fails, or `links` if a link was the cause.
 //! `recoveries` notes what that cost, and `handover` passes the grants on to the next leader.
 
-mod adoption;
 mod assign;
 pub(crate) mod blame;
 mod driver;

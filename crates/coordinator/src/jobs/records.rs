@@ -11,9 +11,9 @@ use trimtab_metastore::MetaStoreError;
 
 use crate::election::LAPSE;
 use crate::election::store::{Deposed, TermStore};
-use crate::record::JobRecord;
 use crate::term::Term;
 use crate::term::job::{JobEntry, Live};
+use trimtab_recovery::record::JobRecord;
 
 const KEY_PREFIX: &str = "jobs/";
 

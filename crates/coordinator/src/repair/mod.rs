@@ -6,7 +6,6 @@
 //! - A host is drained only once each of its files has enough copies elsewhere, or belongs to no saved step.
 //! - Steps are pinned before the inventory is taken, so a file that the inventory lacks is really missing.
 
-mod needs;
 pub(crate) mod sweep;
 
 use std::{
@@ -23,19 +22,19 @@ use trimtab_checkpoint::saved::{Manifest, adoptable, proven_step};
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::election::store::Deposed;
-use crate::inventory::Inventory;
 use crate::jobs::records::confirm_last_writes;
 use crate::jobs::restore::{
     adopt_submission, describe_chunks, describe_file, read_manifest, restore, salvage,
 };
-use crate::record::{DesiredState, JobRecord};
-use crate::register::revision::register_id;
 use crate::register_sync::upkeep;
-use crate::repair::needs::{Manifests, Needs, Wanted};
 use crate::repair::sweep::ImportLock;
 use crate::repair::sweep::Sweep;
 use crate::term::Term;
 use crate::term::job::{Copies, Pin};
+use trimtab_recovery::inventory::Inventory;
+use trimtab_recovery::needs::{Manifests, Needs, Wanted};
+use trimtab_recovery::record::{DesiredState, JobRecord};
+use trimtab_recovery::register::revision::register_id;
 
 const PASS_EVERY: Duration = Duration::from_secs(10);
 const PASS_EVERY_WHILE_UNSAFE: Duration = Duration::from_secs(1);

@@ -9,8 +9,8 @@ use tokio::sync::{RwLock, RwLockWriteGuard};
 use trimtab_checkpoint::files::{FileId, Kind};
 
 use crate::election;
-use crate::inventory::Inventory;
 use crate::term::{State, Term};
+use trimtab_recovery::inventory::Inventory;
 
 /// Imports hold this for reading, and a sweep for writing.
 pub(crate) type ImportLock = Arc<RwLock<()>>;

@@ -10,8 +10,8 @@ use tokio::time::Instant;
 use trimtab_checkpoint::HostId;
 use trimtab_train::StepRecord;
 
-use crate::record::{JobRecord, Recovery};
-use crate::register::quarantine::CachedSuspects;
+use trimtab_recovery::record::{JobRecord, Recovery};
+use trimtab_recovery::register::quarantine::CachedSuspects;
 
 /// A job as the leader knows it.
 pub(crate) struct JobEntry {
@@ -53,7 +53,7 @@ pub(crate) struct Live {
     pub over_limit_at: Option<Instant>,
     /// The newest step that the disks have proved to be committed.
     pub proven_step: u64,
-    /// Whether the record is known not to have gone back. See [`crate::register`].
+    /// Whether the record is known not to have gone back. See [`trimtab_recovery::register`].
     pub is_current: bool,
     pub copies: Option<Copies>,
     /// The newest records, in order and with no gaps.

@@ -16,7 +16,7 @@ const TIMEOUT: Duration = Duration::from_secs(8);
 /// The timeout for a host that is already in backoff, which must not delay every recovery.
 const TIMEOUT_IN_DOUBT: Duration = Duration::from_secs(2);
 
-pub(crate) struct HostInventory {
+pub struct HostInventory {
     pub peer: Peer,
     pub domain: String,
     pub draining: bool,
@@ -30,12 +30,12 @@ pub(crate) struct HostInventory {
 
 /// The hosts that have one file, as indices into `Inventory::hosts`.
 #[derive(Clone, Default)]
-pub(crate) struct Holders {
+pub struct Holders {
     pub intact: Vec<usize>,
     pub damaged: Vec<usize>,
 }
 
-pub(crate) struct Inventory {
+pub struct Inventory {
     /// The hosts that answered, sorted by id.
     pub hosts: Vec<HostInventory>,
     /// The hosts that are connected but did not answer.

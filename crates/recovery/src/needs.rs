@@ -11,10 +11,10 @@ use trimtab_checkpoint::saved::{Manifest, Shard};
 use crate::record::{DesiredState, JobRecord};
 
 /// The saved step's manifest and then those of the earlier steps that stay; `None` where unreadable.
-pub(crate) type Manifests = Vec<(FileId, Option<Arc<Manifest>>)>;
+pub type Manifests = Vec<(FileId, Option<Arc<Manifest>>)>;
 
 /// One file that should exist.
-pub(crate) struct Wanted<'a> {
+pub struct Wanted<'a> {
     pub file: &'a FileId,
     pub shard: Option<&'a Shard>,
     /// Whether it will be replaced sooner than it could be repaired.
@@ -22,7 +22,7 @@ pub(crate) struct Wanted<'a> {
 }
 
 /// What one job needs of the disks.
-pub(crate) struct Needs<'a> {
+pub struct Needs<'a> {
     /// The submission first, then everything that the manifests name.
     pub wanted: Vec<Wanted<'a>>,
     named: BTreeSet<&'a FileId>,

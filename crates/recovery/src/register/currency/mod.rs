@@ -16,7 +16,7 @@ use crate::register::revision::{Run, register_id};
 use crate::register::{JobRecords, Register};
 
 /// The pool at one moment, after the records have been moved forward to what `inventory` shows.
-pub(crate) struct Snapshot<'a> {
+pub struct Snapshot<'a> {
     /// The files of all jobs.
     pub inventory: &'a Inventory,
     pub records: JobRecords<'a>,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::schedule::{Claim, Grant, Host, Room, Scheduler};
+use crate::{Claim, Grant, Host, Room, Scheduler};
 
 pub const TICK: Duration = Duration::from_millis(250);
 /// Forming a generation and loading the saved step.

@@ -20,7 +20,7 @@ const QUARANTINED_BY_ONE_JOB_MIN: usize = 2;
 
 /// Every host that was ever quarantined.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Quarantine(BTreeMap<HostId, Findings>);
+pub struct Quarantine(BTreeMap<HostId, Findings>);
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Findings {
@@ -132,7 +132,7 @@ impl Quarantine {
 }
 
 /// A job's suspect steps, as last worked out from its manifest.
-pub(crate) struct CachedSuspects {
+pub struct CachedSuspects {
     /// The generation that saved the job's newest step, and the number of findings. Nothing else changes the answer.
     pub key: (u64, u32),
     pub suspects: Vec<SuspectSteps>,

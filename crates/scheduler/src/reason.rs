@@ -5,6 +5,7 @@ use super::shares::Shares;
 
 /// Why a job has fewer hosts than it wants.
 #[derive(Clone, Debug, PartialEq, Eq, derive_more::Display)]
+#[expect(missing_docs, reason = "the message of each variant documents it")]
 pub enum Reason {
     #[display(
         "needs at least {needed} hosts, and the pool has {usable} usable; add hosts or lower `min_hosts`"

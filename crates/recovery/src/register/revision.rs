@@ -13,12 +13,12 @@ use crate::register::job_list::JobList;
 use crate::register::quarantine::Quarantine;
 
 /// The id that revisions are filed under, which no job may have.
-pub(crate) fn register_id() -> JobId {
+pub fn register_id() -> JobId {
     "_pool".parse().expect("a valid id")
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Revision {
+pub struct Revision {
     /// 0 before the first.
     pub number: u64,
     /// The term that wrote it. Including this makes every term write at least one revision.
@@ -44,7 +44,7 @@ pub(crate) struct Revision {
 
 /// For a running job: which hosts know its newest step, and lower bounds for its record.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Run {
+pub struct Run {
     /// Each of these has the manifest of a step before that step is committed.
     #[serde(rename = "scribes")]
     pub manifest_holders: Vec<HostId>,

@@ -17,7 +17,7 @@ use crate::register::revision::Run;
 const LISTED_MAX: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct JobList {
+pub struct JobList {
     /// The newest jobs that are not deleted.
     present: BTreeMap<JobId, ListedJob>,
     /// Jobs that an earlier revision listed, and that were then found to be lost.
@@ -25,7 +25,7 @@ pub(crate) struct JobList {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct ListedJob {
+pub struct ListedJob {
     pub name: String,
     /// A step that it had saved. A running job may have saved later ones.
     pub saved_step: u64,

@@ -18,7 +18,7 @@ pub struct Account {
 
 /// Every token that was ever issued, by its hash; `None` once it is revoked.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Accounts(BTreeMap<String, Option<Account>>);
+pub struct Accounts(BTreeMap<String, Option<Account>>);
 
 impl Accounts {
     pub fn find(&self, token_hash: blake3::Hash) -> Option<&Account> {

@@ -10,7 +10,7 @@ use crate::inventory::Inventory;
 use crate::record::JobRecord;
 
 #[derive(Debug, PartialEq)]
-pub(crate) enum Adoption {
+pub enum Adoption {
     /// The step was never finished. Try the next older candidate.
     Skip,
     /// The step, or a later one, may have been committed and cannot be confirmed now. Adopt nothing.
@@ -22,7 +22,7 @@ pub(crate) enum Adoption {
 }
 
 /// Judges the manifest file `candidate`, whose content is `manifest` if it could be read.
-pub(crate) fn decide(
+pub fn decide(
     record: &JobRecord,
     candidate: &FileId,
     manifest: Option<&Manifest>,

@@ -62,14 +62,14 @@ pub struct StopMarker {
 }
 
 impl Submission {
-    pub(crate) fn to_file(&self, id: &JobId) -> File {
+    pub fn to_file(&self, id: &JobId) -> File {
         let bytes = serde_json::to_vec(self).expect("plain data always encodes");
         File::new(id.clone(), self.version, 0, Kind::Submission, bytes.into())
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Saved {
+pub struct Saved {
     pub manifest: FileId,
     pub digest: String,
 }
@@ -90,7 +90,7 @@ pub struct Recovery {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct JobRecord {
+pub struct JobRecord {
     #[serde(rename = "card")]
     pub submission: Submission,
     #[serde(rename = "epoch")]
@@ -150,7 +150,7 @@ impl JobRecord {
 }
 
 #[cfg(test)]
-pub(crate) mod tests {
+pub mod tests {
     use trimtab_checkpoint::saved::adoptable;
     use trimtab_job::JobSpec;
 

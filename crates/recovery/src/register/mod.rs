@@ -12,11 +12,11 @@
 //!
 //! This module does no I/O. `currency` makes the decisions, and `register_sync` does the reading and writing.
 
-pub(crate) mod accounts;
-pub(crate) mod currency;
-pub(crate) mod job_list;
-pub(crate) mod quarantine;
-pub(crate) mod revision;
+pub mod accounts;
+pub mod currency;
+pub mod job_list;
+pub mod quarantine;
+pub mod revision;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -34,14 +34,14 @@ use crate::register::quarantine::Quarantine;
 use crate::register::revision::{Revision, Run};
 
 /// The newest revision that this process has seen, whether or not it was the leader then.
-pub(crate) type Memory = Arc<Mutex<Revision>>;
+pub type Memory = Arc<Mutex<Revision>>;
 
 /// The record of every job.
-pub(crate) type JobRecords<'a> = BTreeMap<&'a JobId, &'a JobRecord>;
+pub type JobRecords<'a> = BTreeMap<&'a JobId, &'a JobRecord>;
 
 /// What one term knows of the register.
 #[derive(Default)]
-pub(crate) struct Register {
+pub struct Register {
     /// The newest known revision.
     pub head: Revision,
     pub memory: Memory,
@@ -66,7 +66,7 @@ pub(crate) struct Register {
 
 /// What a revision from outside the store shows about the store.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Finding {
+pub enum Finding {
     Consistent,
     /// The revision is later than the store's, and is now the head.
     Behind,
