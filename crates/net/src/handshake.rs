@@ -1,9 +1,9 @@
 //! Both ends prove that they know the pool secret before any frame is read.
 //!
 //! ```text
-//! dialler  -> greeting: magic, version, wish for encryption, fresh nonce
+//! dialler  -> greeting: magic, version, whether to encrypt, fresh nonce
 //! listener -> greeting
-//!             (TLS starts here if either end wishes)
+//!             (TLS starts here if either end asks for it)
 //! dialler  -> purpose, MAC(dialler's key, both greetings, purpose)
 //! listener ->          MAC(listener's key, both greetings, purpose), or zeros to refuse
 //! ```

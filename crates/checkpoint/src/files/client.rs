@@ -18,7 +18,7 @@ use super::{
 use crate::{HostId, JobId};
 
 /// A peer that sends nothing for this long is unreachable. A busy peer sends a keepalive every second.
-const SILENCE: Duration = Duration::from_secs(6);
+const PEER_TIMEOUT: Duration = Duration::from_secs(6);
 const IDLE_LINKS_PER_PEER: usize = 4;
 /// An older idle connection may have died unnoticed, and finding that out would take a whole timeout.
 const IDLE_LINK_AGE_MAX: Duration = Duration::from_secs(30);
@@ -183,7 +183,7 @@ impl FileClient {
                     self.idle.lock().remove(peer);
                     // If a reused connection fails at once, the peer has probably restarted, so a new
                     // connection is tried.
-                    if !reused || asked_at.elapsed() >= SILENCE {
+                    if !reused || asked_at.elapsed() >= PEER_TIMEOUT {
                         return Err(unreachable(why));
                     }
                 }
@@ -192,11 +192,11 @@ impl FileClient {
     }
 
     async fn dial(&self, peer: &Peer) -> Result<Link, String> {
-        let dialled = timeout(SILENCE, self.endpoint.dial(&peer.address, Purpose::Files)).await;
+        let dialled = timeout(PEER_TIMEOUT, self.endpoint.dial(&peer.address, Purpose::Files)).await;
         let connection = dialled.map_err(|_| "no answer".to_owned())?.map_err(|error| error.to_string())?;
         let (mut sender, mut receiver) = connection.split();
-        sender.set_timeout(Some(SILENCE));
-        receiver.set_timeout(Some(SILENCE));
+        sender.set_timeout(Some(PEER_TIMEOUT));
+        receiver.set_timeout(Some(PEER_TIMEOUT));
         Ok(Link { sender, receiver, used_at: Instant::now() })
     }
 

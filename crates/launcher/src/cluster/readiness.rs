@@ -46,11 +46,11 @@ impl Running {
         loop {
             self.check_supervisor()?;
             self.layout = Layout::read(&self.folder)?;
-            let (missing, silence) = match self.joined_hosts().await? {
+            let (missing, unanswered) = match self.joined_hosts().await? {
                 Ok(hosts) => (self.missing(hosts).await, None),
-                Err(silence) => (self.absent(Role::Server, []), Some(silence)),
+                Err(unanswered) => (self.absent(Role::Server, []), Some(unanswered)),
             };
-            if silence.is_none() {
+            if unanswered.is_none() {
                 self.is_untried = false;
                 if missing.is_empty() {
                     return Ok(None);
@@ -58,7 +58,7 @@ impl Running {
                     (fewest, progress) = (missing.len(), Instant::now());
                 }
             }
-            let is_queued = self.layout.settings.on != Backend::Local && silence.is_none();
+            let is_queued = self.layout.settings.on != Backend::Local && unanswered.is_none();
             let mut is_hopeless = progress.elapsed() > if is_queued { TIMEOUT_WITH_A_QUEUE } else { TIMEOUT };
             if last_look.max(progress).elapsed() > LOOK_INTERVAL {
                 last_look = Instant::now();
@@ -69,8 +69,10 @@ impl Running {
             }
             if is_hopeless {
                 let log = self.last_words(&missing[0]);
-                return match silence {
-                    Some(silence) => Err(Failure::other(format!("no server is ready ({silence}); {log}"))),
+                return match unanswered {
+                    Some(unanswered) => {
+                        Err(Failure::other(format!("no server is ready ({unanswered}); {log}")))
+                    }
                     None => Ok(Some(format!("{} did not come up; {log}", missing.join(", ")))),
                 };
             }
@@ -82,19 +84,19 @@ impl Running {
     /// help.
     async fn joined_hosts(&self) -> Outcome<Result<Vec<String>, String>> {
         let client = self.client()?.with_timeout(Duration::ZERO);
-        let mut silence = String::new();
+        let mut unanswered = String::new();
         for _ in 0..self.layout.count(Role::Server) {
             match client.hosts().await {
                 Ok(hosts) => {
                     let joined = hosts.into_iter().filter(|host| host.state != HostState::Down);
                     return Ok(Ok(joined.map(|host| host.id).collect()));
                 }
-                Err(ClientError::Unavailable { last, .. }) => silence = last,
+                Err(ClientError::Unavailable { last, .. }) => unanswered = last,
                 Err(error @ ClientError::Settings(_)) => return Err(error).bad_input(),
-                Err(error) => silence = error.to_string(),
+                Err(error) => unanswered = error.to_string(),
             }
         }
-        Ok(Err(silence))
+        Ok(Err(unanswered))
     }
 
     /// Hosts and etcd members that have not joined, or that `cluster.json` does not show yet.
