@@ -8,6 +8,11 @@ use serde::{Deserialize, Serialize};
 const COUNT_LAG_MAX: u32 = 64;
 /// The most slices in a step. Each costs a round of messages in every layer.
 const SLICES_MAX: usize = 1024;
+/// By default, rounds times sequences reach this. `journal/controller.md` has the measurements.
+const ROUNDS_TIMES_SEQUENCES: usize = 288;
+const DEFAULT_ROUNDS_MAX: usize = 48;
+const LATE_GROUP_TOKENS_MAX: usize = 32_768;
+const LATE_GROUPS_MIN: usize = 8;
 
 /// How a job keeps its experts evenly loaded.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -199,12 +204,15 @@ impl BalanceConfig {
         }
     }
 
-    /// Slices in a step, if it has that many sequences. `share` is an expert's mean assignments in a step.
+    /// Routing rounds in a step. `share` is an expert's mean assignments in a step, and `sequences` are those that
+    /// steer together.
     ///
-    /// Each slice costs a round of messages. Few are enough when each holds a large sample for every expert.
-    pub fn slices_wanted(&self, share: usize) -> usize {
-        let large_sample = share >= 8192 && self.group_tokens_wanted().is_none();
-        self.slices.unwrap_or(if large_sample { 8 } else { 16 })
+    /// Each round costs a set of messages. Few are enough when each holds a large sample for every expert. The
+    /// tokens of one sequence favour the same experts, so the fewer the sequences, the more rounds they need.
+    pub fn slices_wanted(&self, share: usize, sequences: usize) -> usize {
+        let large_sample = share >= 8192 && self.group_tokens.is_none() && self.count_lag.longest() == 0;
+        let for_few_sequences = (ROUNDS_TIMES_SEQUENCES / sequences).min(DEFAULT_ROUNDS_MAX);
+        self.slices.unwrap_or(for_few_sequences.max(if large_sample { 8 } else { 16 }))
     }
 
     /// Whether the bias is corrected within a step.
@@ -212,11 +220,13 @@ impl BalanceConfig {
         self.controller == ControllerKind::Steer
     }
 
-    /// Tokens that steer together, or `None` for the whole batch.
+    /// The most tokens that steer together, in a step of `tokens`, or `None` for a whole batch partition.
     ///
-    /// While global counts are late, each group has only its own to steer by.
-    pub fn group_tokens_wanted(&self) -> Option<usize> {
-        self.group_tokens.or((self.count_lag.longest() > 0).then_some(32_768))
+    /// While global counts are late, a group stands for what one host knows by itself. So even in a small job it is
+    /// only a small part of the batch.
+    pub fn group_tokens_wanted(&self, tokens: usize) -> Option<usize> {
+        let one_host = (tokens / LATE_GROUPS_MIN).clamp(1, LATE_GROUP_TOKENS_MAX);
+        self.group_tokens.or((self.count_lag.longest() > 0).then_some(one_host))
     }
 }
 

@@ -73,7 +73,7 @@ impl Default for ModelConfig {
             top_k: 2,
             expert_width: 256,
             shared_experts: 0,
-            gate: Gate::Sigmoid,
+            gate: Gate::Softmax,
             init_std: 0.02,
         }
     }

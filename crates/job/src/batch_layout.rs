@@ -49,6 +49,8 @@ pub struct BatchLayout {
     pub partitions: usize,
     /// How often the bias is corrected in each microbatch.
     pub rounds: usize,
+    /// A partition's microbatches that share one bias. Above 1 only if the job asks for fewer rounds than microbatches.
+    pub microbatches_per_round: usize,
     /// Parts of each partition that have a bias of their own.
     pub balance_groups: usize,
     /// Consecutive rows of one expert in one microbatch, whose gradients are summed in floating point.
@@ -64,7 +66,7 @@ impl JobSpec {
         let chunks = sequences.div_ceil(chunk_sequences);
         let tokens_for = |rows_per_expert: usize| rows_per_expert * self.model.experts / top_k;
 
-        let group_tokens = self.balance.group_tokens_wanted();
+        let group_tokens = self.balance.group_tokens_wanted(tokens);
         let partition_tokens = self.parallelism.partition_tokens.unwrap_or_else(|| {
             tokens_for(PARTITION_ROWS_PER_EXPERT_MIN).max(PARTITION_TOKENS_MIN).max(group_tokens.unwrap_or(0))
         });
@@ -78,7 +80,7 @@ impl JobSpec {
         let in_partition = nearest_quotient(partition_tokens, microbatch_tokens).min(chunks / partitions);
         let microbatches = partitions * in_partition;
 
-        let slices = self.balance.slices_wanted(tokens * top_k / self.model.experts);
+        let slices = self.balance.slices_wanted(tokens * top_k / self.model.experts, sequences / partitions);
         let assignments = tokens * top_k;
         let expert_chunk_rows = (assignments / EXPERT_CHUNKS_PER_STEP_WANTED)
             .min(assignments / microbatches / EXPERT_CHUNKS_PER_MICROBATCH_WANTED);
@@ -89,8 +91,9 @@ impl JobSpec {
             microbatches,
             partitions,
             rounds: if self.balance.steers() { slices.div_ceil(in_partition) } else { 1 },
+            microbatches_per_round: self.balance.slices.map_or(1, |slices| in_partition.div_ceil(slices)),
             balance_groups: group_tokens
-                .map_or(1, |wanted| nearest_quotient(partition_tokens, wanted).min(sequences / partitions)),
+                .map_or(1, |wanted| partition_tokens.div_ceil(wanted).min(sequences / partitions)),
             expert_chunk_rows: match expert_chunk_rows {
                 EXPERT_CHUNK_ROWS_MAX.. => EXPERT_CHUNK_ROWS_MAX,
                 rows => 1 << rows.max(EXPERT_CHUNK_ROWS_MIN).ilog2(),
@@ -156,6 +159,12 @@ impl BatchLayout {
     /// The microbatch that holds a sequence.
     pub fn microbatch_of(&self, sequence: usize) -> usize {
         sequence / self.chunk_sequences % self.microbatches
+    }
+
+    /// Whether the bias is corrected after this microbatch's rounds, or stays for its partition's next microbatch.
+    pub fn corrects_bias(&self, microbatch: usize) -> bool {
+        (microbatch / self.partitions + 1).is_multiple_of(self.microbatches_per_round)
+            || microbatch + self.partitions >= self.microbatches
     }
 
     /// A sequence's balance group within its partition.

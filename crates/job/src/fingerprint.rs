@@ -29,7 +29,7 @@ const FIRST_KEYS: &str = "
 type Keys = BTreeMap<String, String>;
 
 static DEFAULTS: LazyLock<Keys> = LazyLock::new(|| {
-    keys_of(&JobSpec::parse("steps = 1\ndata.path = 'data'", &[]).expect("the least job file"))
+    keys_of(&JobSpec::parse_saved("steps = 1\ndata.path = 'data'").expect("the least job file"))
 });
 
 pub(crate) fn fingerprint(spec: &JobSpec, data_digest: blake3::Hash) -> blake3::Hash {
@@ -102,7 +102,7 @@ mod tests {
 
     #[test]
     fn a_saved_job_keeps_its_fingerprint() {
-        let saved = JobSpec::parse(include_str!("../tests/saved_job.toml"), &[]).unwrap();
+        let saved = JobSpec::parse_saved(include_str!("../tests/saved_job.toml")).unwrap();
         let found = fingerprint(&saved, blake3::hash(b"data"));
         assert_eq!(&found.to_hex()[..16], "57f5e3c7ffb4cb04", "this change would strand every saved job");
         assert!(FIRST_KEYS.split_whitespace().all(|key| DEFAULTS.contains_key(key)));

@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use toml::{Table, Value};
-use trimtab_engine_native::ModelConfig;
+use trimtab_engine_native::{Gate, ModelConfig};
 
 use crate::{ExchangeConfig, JobError, JobSpec};
 
@@ -22,7 +22,7 @@ const RETIRED_KEYS: [(&str, &str); 3] = [
 impl JobSpec {
     /// Parses a job file, applies `KEY=VALUE` overrides in order, and checks the result.
     pub fn parse(text: &str, overrides: &[String]) -> Result<Self, JobError> {
-        let (spec, retired) = Self::parse_any_version(text, overrides)?;
+        let (spec, retired) = Self::parse_any_version(text, overrides, default_gate)?;
         match retired.iter().zip(RETIRED_KEYS).find(|(value, _)| value.is_some()) {
             Some((_, (old, new))) => Err(JobError::key(
                 format!("exchange.{old}"),
@@ -34,13 +34,19 @@ impl JobSpec {
 
     /// Parses what [`JobSpec::to_toml`] wrote, in this version or an earlier one.
     pub fn parse_saved(text: &str) -> Result<Self, JobError> {
-        let (mut spec, [waves, zones, district_hosts]) = Self::parse_any_version(text, &[])?;
+        // Only versions that had no other gate left it out.
+        let (mut spec, [waves, zones, district_hosts]) =
+            Self::parse_any_version(text, &[], |_| Gate::Sigmoid)?;
         spec.exchange = ExchangeConfig { waves, zones, district_hosts, ..spec.exchange };
         Ok(spec)
     }
 
     /// Also returns the values of [`RETIRED_KEYS`].
-    fn parse_any_version(text: &str, overrides: &[String]) -> Result<(Self, [Option<i64>; 3]), JobError> {
+    fn parse_any_version(
+        text: &str,
+        overrides: &[String],
+        default_gate: fn(&ModelConfig) -> Gate,
+    ) -> Result<(Self, [Option<i64>; 3]), JobError> {
         if text.len() > FILE_BYTES_MAX {
             return Err(JobError::Syntax(format!("it is longer than {FILE_BYTES_MAX} bytes")));
         }
@@ -54,7 +60,11 @@ impl JobSpec {
         table.entry("tokens_per_step").or_insert(tokens_per_step.into());
         let retired = RETIRED_KEYS
             .map(|(old, _)| table.get_mut("exchange")?.as_table_mut()?.remove(old)?.as_integer().or(Some(0)));
-        let spec: Self = serde_path_to_error::deserialize(table).map_err(explain)?;
+        let names_gate = table.get("model").is_some_and(|model| model.get("gate").is_some());
+        let mut spec: Self = serde_path_to_error::deserialize(table).map_err(explain)?;
+        if !names_gate {
+            spec.model.gate = default_gate(&spec.model);
+        }
         spec.validate()?;
         Ok((spec, retired))
     }
@@ -68,6 +78,11 @@ impl JobSpec {
         spec.paths_mut().for_each(|(_, named)| look_beside(path, named));
         Ok(spec)
     }
+}
+
+/// Softmax trains better, but its transformers class has no heads of odd width.
+fn default_gate(model: &ModelConfig) -> Gate {
+    if model.hidden.is_multiple_of(model.heads.saturating_mul(2)) { Gate::Softmax } else { Gate::Sigmoid }
 }
 
 fn look_beside(job_file: &Path, named: &mut PathBuf) {

@@ -22,6 +22,31 @@ fn a_job_survives_both_wire_formats() {
 }
 
 #[test]
+fn gates_are_softmax_unless_the_heads_are_odd_or_the_job_was_saved_without_the_key() {
+    let gate = |spec: Result<JobSpec, JobError>| spec.unwrap().model.gate.name();
+    assert_eq!(gate(parse(LEAST, &[])), "softmax");
+    assert_eq!(gate(parse(LEAST, &["model.hidden=50"])), "sigmoid");
+    assert_eq!(gate(JobSpec::parse_saved(LEAST)), "sigmoid");
+    assert!(parse(LEAST, &["model.hidden=50", "model.gate=softmax"]).is_err());
+    assert_ne!(job(&[]).fingerprint(), job(&["model.gate=sigmoid"]).fingerprint());
+}
+
+#[test]
+fn under_late_counts_a_balance_group_is_a_small_part_of_the_batch() {
+    for tokens in [4096, 32_768, 49_152, 262_144, 360_448, 4_194_304] {
+        let layout = job(&["balance.count_lag=2", &format!("tokens_per_step={tokens}")]).batch_layout();
+        assert!(tokens / layout.partitions / layout.balance_groups <= (tokens / 8).min(32_768), "{layout:?}");
+    }
+}
+
+#[test]
+fn one_routing_round_uses_no_counts_of_its_own_step() {
+    let layout = job(&["balance.slices=1"]).batch_layout();
+    let corrects: Vec<bool> = layout.microbatches_of(3).map(|it| layout.corrects_bias(it)).collect();
+    assert_eq!((layout.rounds, &corrects[..]), (1, &[false, false, false, true][..]));
+}
+
+#[test]
 fn the_fingerprint_covers_what_changes_the_result_and_nothing_else() {
     let plain = job(&[]);
     let harmless =

@@ -60,6 +60,8 @@ struct Leader<'a> {
     layer: usize,
     /// By balance group.
     steering: Vec<Steering>,
+    /// By balance group, summed since its bias was last corrected. Empty if it has had no tokens since.
+    statistics: Vec<Vec<i64>>,
     /// What each expert can still take from this partition.
     room_e: Vec<u64>,
     /// The partition's assignments so far, before capacity.
@@ -85,6 +87,7 @@ impl<'a> Leader<'a> {
                 .into_iter()
                 .map(|tokens| batch.controllers[layer].steering(batch.step, tokens))
                 .collect(),
+            statistics: vec![Vec::new(); layout.balance_groups],
             room_e: vec![allowance(expert_capacity(batch), run, layout.tokens() as u64); experts],
             demand_e: vec![0; experts],
         }
@@ -120,22 +123,23 @@ impl<'a> Leader<'a> {
 
         batch.context.pool.timer.time(batch.urgent(microbatch, Phase::Steering, "steer"), || {
             let mut counts = vec![vec![0; self.room_e.len()]; holders.len()];
-            let mut statistics = vec![Vec::new(); self.steering.len()];
             for (((holder, groups), parts), counts_e) in
                 holders.iter().zip(&groups).zip(reports).zip(&mut counts)
             {
                 let mut is_valid =
                     parts.len() == 1 + groups.len() && add_packed(&parts[0], counts_e).is_some();
                 for (&group, part) in groups.iter().zip(parts.iter().skip(1)) {
-                    statistics[group].resize(statistics_words(batch, self.layer), 0);
-                    is_valid &= add_packed(part, &mut statistics[group]).is_some();
+                    self.statistics[group].resize(statistics_words(batch, self.layer), 0);
+                    is_valid &= add_packed(part, &mut self.statistics[group]).is_some();
                 }
                 if !is_valid {
                     return Err(garbled(holder.rank));
                 }
             }
-            let measured = self.steering.iter_mut().zip(statistics).filter(|(_, sums)| !sums.is_empty());
-            measured.for_each(|(steering, sums)| steering.nudge(&sums));
+            if batch.layout.corrects_bias(microbatch) {
+                let sums = self.steering.iter_mut().zip(self.statistics.iter_mut().map(std::mem::take));
+                sums.filter(|(_, sums)| !sums.is_empty()).for_each(|(steering, sums)| steering.nudge(&sums));
+            }
             Ok(counts)
         })
     }

@@ -1,0 +1,154 @@
+#!/usr/bin/env python3
+"""Held-out loss and drops of `steer` against a dropless auxiliary loss, over paired seeds, with `trimtab run`.
+
+    bench/accuracy_study.py --jobs reference mixtures --rules steer aux=0.03 --seeds 1 2 3
+    bench/accuracy_study.py                    only prints the table of records/accuracy.jsonl
+
+A seed fixes the batches and the initial weights. A run's result does not depend on its cores.
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import tempfile
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from itertools import product
+from pathlib import Path
+from statistics import mean, stdev
+
+import workspace
+
+RECORDS = workspace.BENCH / "records" / "accuracy.jsonl"
+CAPACITY_FACTOR = 1.25
+# Percent of code, docs, dictionary, german, japanese and russian. Each source is common once and rare at other times.
+MIXTURES = [
+    (60, 15, 15, 5, 3, 2),
+    (5, 5, 5, 5, 70, 10),
+    (5, 10, 65, 15, 2, 3),
+    (10, 5, 3, 30, 2, 50),
+    (45, 45, 4, 2, 2, 2),
+]
+
+
+def mixtures(steps_each):
+    def phase(index, shares):
+        weights = ",".join(f"{source}={share / 100}" for source, share in zip(workspace.SOURCES, shares))
+        return f"{{from_step={1 + index * steps_each},weights={{{weights}}}}}"
+
+    return f"data.mixture=[{','.join(phase(*each) for each in enumerate(MIXTURES))}]"
+
+
+SMALL = "tokens_per_step=16384 steps=400"
+FINE = "model.experts=64 model.top_k=8"
+WIDE = "tokens_per_step=131072 model.experts=512 model.expert_width=64"
+LATE = "tokens_per_step=32768 model.experts=64 model.expert_width=64 balance.count_lag=2"
+SIX_LONG = f"tokens_per_step=24576 model.seq_len=4096 eval.tokens=24576 {FINE}"
+# Changes to tide.toml.
+JOBS = {
+    "reference": SMALL,
+    "mixtures": f"{SMALL} {mixtures(80)}",
+    "larger": f"tokens_per_step=32768 steps=920 optimizer.lr=0.002 {FINE} model.expert_width=64 "
+    f"model.hidden=256 model.heads=4 model.layers=4 {mixtures(184)}",
+    "tide-8": "",
+    "tide-8-late": "balance.count_lag=2",
+    "512-experts": WIDE,
+    "512-experts-late": f"{WIDE} balance.count_lag=2",
+    "late": LATE,
+    "late-no-current-counts": f"{LATE} balance.slices=1",
+    "top-1": "tokens_per_step=32768 model.experts=64 model.expert_width=64 model.top_k=1",
+    "six-long-sequences": f"{SIX_LONG} model.expert_width=32",
+    "six-long-sequences-reef": f"{SIX_LONG} steps=40 optimizer.lr=6e-4 model.expert_width=128 "
+    "model.hidden=512 model.heads=8 model.layers=8",
+}
+VOCABULARIES = {"six-long-sequences-reef": ("reference-32k", 32_768)}
+
+
+def rule_settings(rule):
+    """`steer`, `aux=WEIGHT`, which drops nothing, or `sigmoid`, which is `steer` with sigmoid gates."""
+    if rule.startswith("aux="):
+        return ["balance.controller=aux", "balance.capacity_factor=inf", f"balance.aux.weight={rule[4:]}"]
+    return {"steer": [], "sigmoid": ["model.gate=sigmoid"]}[rule]
+
+
+def train(options, data, job, rule, seed):
+    settings = [*JOBS[job].split(), *rule_settings(rule), f"seed={seed}", f'data.path="{data}"']
+    with tempfile.TemporaryDirectory(dir=options.scratch) as folder:
+        command = [options.program, "run", workspace.BENCH / "tide.toml", "--json", "--dir", folder]
+        command += ["--hosts", "1", "--threads", str(options.threads)]
+        command += [word for setting in settings for word in ("--set", setting)]
+        done = subprocess.run(command, capture_output=True, text=True, check=False)
+    if done.returncode != 0:
+        raise RuntimeError(done.stderr[-2000:])
+    steps = [json.loads(line) for line in done.stdout.splitlines()]
+    layers = [layer for step in steps for layer in step["layers"]]
+    share = mean(layers[0]["demand"])
+    assignments = sum(sum(layer["demand"]) for layer in layers)
+    loads = [demand / share for layer in layers for demand in layer["demand"]]
+    record = {
+        "job": job,
+        "rule": rule,
+        "seed": seed,
+        "heldout_loss": round(steps[-1]["heldout_loss"], 4),
+        "heldout_by_source": {name: round(loss, 4) for name, loss in steps[-1]["heldout_by_source"].items()},
+        "over_capacity": mean(max(0, load - CAPACITY_FACTOR) for load in loads),
+        "dropped": sum(layer["dropped"] for layer in layers) / assignments,
+        "hottest_expert": round(max(loads), 2),
+    }
+    with open(options.records, "a") as records:
+        print(json.dumps(record), file=records)
+
+
+def table(records):
+    """Each rule's loss is compared with steer's on the seeds that both have."""
+    runs = defaultdict(dict)
+    for record in map(json.loads, records.read_text().splitlines()):
+        runs[record["job"], record["rule"]][record["seed"]] = record
+    print("| Job | Rule | Seeds | Held-out | Over capacity, % | Dropped, % | Hottest | Steer above it, % | Worst source |")
+    print("|---" * 9 + "|")
+    for (job, rule), seeds in sorted(runs.items()):
+        loss, over, dropped = (mean(r[key] for r in seeds.values()) for key in ("heldout_loss", "over_capacity", "dropped"))
+        hottest = max(record["hottest_expert"] for record in seeds.values())
+        pairs = [(ours, seeds[seed]) for seed, ours in runs.get((job, "steer"), {}).items() if seed in seeds]
+        compared = comparison(pairs) if pairs and rule != "steer" else " | "
+        print(f"| {job} | {rule} | {len(seeds)} | {loss:.4f} | {100 * over:.4f} | {100 * dropped:.4f} | {hottest} | {compared} |")
+
+
+def comparison(pairs):
+    def percent_above(loss_of):
+        return [100 * (loss_of(ours) / loss_of(theirs) - 1) for ours, theirs in pairs]
+
+    above = percent_above(lambda run: run["heldout_loss"])
+    error = f" ± {stdev(above) / len(above) ** 0.5:.2f}" if len(above) > 1 else ""
+    worst = max(mean(percent_above(lambda run: run["heldout_by_source"][name])) for name in workspace.SOURCES)
+    return f"{mean(above):+.2f}{error} | {worst:+.2f}"
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    add = parser.add_argument
+    add("--jobs", nargs="+", choices=JOBS, default=[])
+    add("--rules", nargs="+", default=["steer"], help=rule_settings.__doc__)
+    add("--seeds", type=int, nargs="+", default=[1])
+    add("--cores", type=int, default=os.cpu_count())
+    add("--threads", type=int, default=1, help="of each run")
+    add("--program", type=Path, help="a trimtab that is already built")
+    add("--data", type=Path, help="a folder that holds the prepared sets `reference` and `reference-32k`")
+    add("--scratch", type=Path, help="where runs save their steps")
+    add("--records", type=Path, default=RECORDS)
+    options = parser.parse_args()
+    started = []
+    with ThreadPoolExecutor(max(1, options.cores // options.threads)) as pool:
+        for job, rule, seed in product(options.jobs, options.rules, options.seeds):
+            options.program = options.program or workspace.trimtab()
+            name, vocab = VOCABULARIES.get(job, ("reference", workspace.VOCAB))
+            data = options.data / name if options.data else workspace.reference_data(options.program, name, vocab)
+            started.append(pool.submit(train, options, data.resolve(), job, rule, seed))
+    for run in started:
+        run.result()
+    table(options.records)
+
+
+if __name__ == "__main__":
+    main()
