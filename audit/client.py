@@ -102,7 +102,7 @@ def ledger(drops):
     return {
         "by_expert": Counter(f"{drop['layer']}/{drop['expert']}" for drop in drops),
         "repeats": len(drops) - len(assignments),
-        "unexplained": sum(not drop["reason"] for drop in drops),
+        "reasons": sorted({drop["reason"] for drop in drops}),
         "mark": fingerprint(sorted(assignments)),
     }
 

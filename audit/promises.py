@@ -94,11 +94,24 @@ def same_as_one_host(history):
         yield line[output] == outputs.get(shape(line["job"]), {}).get(output), f"the {output} of {line['job']} differ"
 
 
+def partitions(job):
+    """How many equal parts of the batch have an allowance of their own. A job with several names its `capacity_scope`."""
+    if setting(job, "balance", "capacity_scope", None) != "partition":
+        return 1
+    return SPECS[shape(job)]["tokens_per_step"] // SPECS[shape(job)]["parallelism"]["partition_tokens"]
+
+
 def excess(job, record, layer):
-    """Each expert's demand beyond its capacity, from the job file alone."""
+    """The least and the most that each expert may drop, from the job file alone.
+
+    With one capacity, both are its demand beyond that. With allowances, an expert that drops has taken at least one of them in full.
+    """
     share = record["tokens"] * setting(job, "model", "top_k", 2) / len(layer["demand"])
     factor = setting(job, "balance", "capacity_factor", 1.25)
-    return [max(0, demand - math.ceil(factor * share)) if factor < math.inf else 0 for demand in layer["demand"]]
+    if factor == math.inf:
+        return [(0, 0)] * len(layer["demand"])
+    capacity = math.ceil(factor * share)
+    return [(max(0, demand - capacity), max(0, demand - capacity // partitions(job))) for demand in layer["demand"]]
 
 
 def books_balance(history):
@@ -107,7 +120,8 @@ def books_balance(history):
         for record in history.records(job):
             for layer in record["layers"]:
                 whole = sum(layer["demand"]) == assignments == sum(layer["host_load"].values()) + layer["dropped"]
-                yield whole and layer["dropped"] == sum(excess(job, record, layer)), f"{job} step {record['step']}"
+                least, most = map(sum, zip(*excess(job, record, layer)))
+                yield whole and least <= layer["dropped"] <= most, f"{job} step {record['step']}"
 
 
 def drops_match_ledger(history):
@@ -115,14 +129,13 @@ def drops_match_ledger(history):
     for call in history.calls:
         if ledger := call.get("ledger"):
             job, record = call["job"], history.steps[call["job"]][call["step"]]
-            due = {
-                f"{index}/{expert}": count
-                for index, layer in enumerate(record["layers"])
-                for expert, count in enumerate(excess(job, record, layer))
-                if count
-            }
+            listed, due = Counter(ledger["by_expert"]), True
+            for index, layer in enumerate(record["layers"]):
+                counts = [listed.pop(f"{index}/{expert}", 0) for expert in range(len(layer["demand"]))]
+                due &= sum(counts) == layer["dropped"] and all(least <= count <= most for count, (least, most) in zip(counts, excess(job, record, layer)))
             same = marks.setdefault(call["path"], ledger["mark"]) == ledger["mark"]
-            yield same and ledger["by_expert"] == due and ledger["repeats"] == ledger["unexplained"] == 0, call["path"]
+            explained = set(ledger["reasons"]) <= {"allowance" if partitions(job) > 1 else "capacity"}
+            yield same and due and not listed and explained and ledger["repeats"] == 0, call["path"]
 
 
 def mixtures_are_quotas(history):

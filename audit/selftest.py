@@ -68,6 +68,7 @@ LIES = [
     ("followers_see_each_step_once", lambda lines: lines.append(last(lines, "followed"))),
     ("books_balance", lambda lines: add(record(lines)["layers"][0], "dropped", 1)),
     ("drops_match_ledger", lambda lines: add(next(line for line in lines if "ledger" in line)["ledger"], "repeats", 1)),
+    ("drops_match_ledger", lambda lines: next(line for line in lines if "ledger" in line)["ledger"]["reasons"].append("")),
     ("same_as_one_host", lambda lines: add(record(lines), "digest", "0")),
     ("same_as_one_host", lambda lines: add(last(lines, "outputs"), "weights", "0")),
     ("mixtures_are_quotas", lambda lines: add(next(iter(last(lines, "step", job="wide")["record"]["sources"].values())), "tokens", 128)),

@@ -30,3 +30,15 @@ on 32 cores. On both, all 21 ambushes sprang, and no process that was killed at 
 `./test.sh audit` is new. It runs the timetable `short` for 105 s with four small jobs, checks 18 promises, and then shows that the checker catches 22 planted lies.
 
 **Left for later.** The nemesis's machines have tmpfs disks, as before, so that it runs without root. Its losses of power could now use the audit's loop devices.
+
+## After the step was rebuilt
+
+The new step replaced the keys `exchange.waves`, `zones` and `district_hosts`, and removed the choice of routes. The audit's jobs keep their sizes and seeds, and ask for the
+same division with `parallelism.microbatch_tokens`, `partition_tokens` and `expert_parallel_size`. Those that may have several partitions set `capacity_scope = "batch"`, which is the
+capacity that they had before, so their drops are still checked exactly. Only the short audit's `wide` uses allowances.
+
+| Before | Now |
+|---|---|
+| `dropped` equals the demand beyond capacity. | The same, if the batch shares one capacity; the simulator's checker now also demands it of each expert, and both checkers demand the right reason. With allowances, records do not give each partition's demand, so the checkers bound the drops from both sides. The simulator still compares every dropped assignment with a clean run's. |
+| `every_route` | `every_group_size` has the same six runs, host counts and kills, without the switches of routes that no longer exist. `every_arithmetic` lost those switches too. |
+| `rows_stay_in_districts` | `rows_stay_in_groups` has the same measurement, with the five settings that correspond under the new rule for group sizes. Its first run failed because the port expected four groups without spill; the old scenario had expected one, and it does so again. |

@@ -41,13 +41,13 @@ def same_bits(cluster):
         return subprocess.Popen(command, env=os.environ | environment, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
 
     clean = [json.loads(line)["digest"] for line in run("clean", "--hosts=1", "--threads=1").stdout]
-    first = run("mixed", "--hosts=3", "--threads=1", TRIMTAB_SIMD="portable", TRIMTAB_SHRINK="true")
+    first = run("mixed", "--hosts=3", "--threads=1", TRIMTAB_SIMD="portable")
     shown = [json.loads(first.stdout.readline()) for _ in range(8)]
     processes = json.loads((cluster.folder / "mixed/cluster.json").read_text())["processes"]
     first.kill()
     time.sleep(3)
     yield not any(Path(f"/proc/{process['pid']}/exe").exists() for process in processes), "a killed `run` leaves no process"
-    second = run("mixed", "--hosts=5", "--threads=2", "--set=balance.spill=false", TRIMTAB_SIMD="avx2", TRIMTAB_EXCHANGE="two-hop")
+    second = run("mixed", "--hosts=5", "--threads=2", "--set=balance.spill=false", TRIMTAB_SIMD="avx2")
     steps = [json.loads(line) for line in second.stdout]
     yield steps[:8] == shown, "it prints the same records again, from step 1"
     yield [step["digest"] for step in steps] == clean and len(clean) == 30, "and ends with the digests of one host"
@@ -68,14 +68,14 @@ def digests_of_run(cluster, settings, hosts, harm=None, **environment):
 
 
 def every_arithmetic(cluster):
-    """Every pairing of rows and factors, with waves, hosts, vector widths and exchanges taken in turn."""
+    """Every pairing of rows and factors, with microbatches, hosts and vector widths taken in turn."""
     simds = itertools.cycle(["portable", "avx2", "avx512", "avx512vnni", "avx512bf16"])
-    turns = zip(itertools.cycle([1, 2, 3, 4]), itertools.cycle([2, 7, 3]), simds, itertools.cycle(["direct", "two-hop", "two-hop"]))
-    for (rows, factors), (waves, hosts, simd, exchange) in zip(itertools.product(["bf16", "int8", "f32"], ["int16", "bf16", "f32"]), turns):
-        settings = ["steps=6", "tokens_per_step=24576", f"exchange.precision={rows}", f"numerics.factors={factors}", f"exchange.waves={waves}"]
-        digests = digests_of_run(cluster, settings, hosts, TRIMTAB_SIMD=simd, TRIMTAB_EXCHANGE=exchange, TRIMTAB_SHRINK=str(waves > 2).lower())
+    turns = zip(itertools.cycle([1, 2, 3, 4]), itertools.cycle([2, 7, 3]), simds)
+    for (rows, factors), (microbatches, hosts, simd) in zip(itertools.product(["bf16", "int8", "f32"], ["int16", "bf16", "f32"]), turns):
+        settings = ["steps=6", "tokens_per_step=24576", f"exchange.precision={rows}", f"numerics.factors={factors}", f"parallelism.microbatch_tokens={24576 // microbatches}"]
+        digests = digests_of_run(cluster, settings, hosts, TRIMTAB_SIMD=simd)
         held = len(digests) == 6 and digests == one_host(cluster, 6, *settings, job="wide")
-        yield held, f"{rows} rows, {factors} factors, {waves} waves, on {hosts} hosts with {simd}, {exchange}"
+        yield held, f"{rows} rows, {factors} factors, {microbatches} microbatches, on {hosts} hosts with {simd}"
 
 
 def large_vocabulary(cluster):

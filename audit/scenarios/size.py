@@ -1,4 +1,4 @@
-"""What only a large pool or job does by default, asked for in a small one: districts, hubs and heads."""
+"""What only a large pool or job does by default, asked for in a small one: several expert-parallel groups."""
 
 import os
 import re
@@ -61,8 +61,8 @@ def four_hosts_freeze_together(cluster):
     """With copies enough to lose them all."""
     live = grow(cluster)
     group = live[::4]
-    settings = [*ENDLESS, "tokens_per_step=32768", "exchange.zones=4"]
-    cluster.submit("job", *settings, "hosts=16", "exchange.district_hosts=4", f"save.copies={len(group) + 1}")
+    settings = [*ENDLESS, "tokens_per_step=32768", "parallelism.partition_tokens=8192"]
+    cluster.submit("job", *settings, "hosts=16", "parallelism.expert_parallel_size=4", f"save.copies={len(group) + 1}")
     yield until_team(cluster, live, 30), "all sixteen train"
     cluster.signal(signal.SIGSTOP, *group)
     began = time.time()
@@ -83,12 +83,13 @@ def bytes_between(cluster):
     return sent
 
 
-def rows_stay_in_districts(cluster):
-    """Rows far outweigh these experts, so the heavy links show the districts."""
+def rows_stay_in_groups(cluster):
+    """Rows far outweigh these experts, so the heavy links show the expert-parallel groups."""
     grow(cluster)
-    settings = [*ENDLESS, "tokens_per_step=524288", "model.expert_width=8", "balance.controller=steer", "balance.count_lag=0", "exchange.zones=4"]
-    for asked, sizes in ((["exchange.district_hosts=4"], [4] * 4), (["exchange.district_hosts=5"], [8] * 2),
-                         (["exchange.district_hosts=2"], [4] * 4), (["exchange.district_hosts=4", "balance.spill=false"], [16]), ([], [16])):
+    settings = [*ENDLESS, "tokens_per_step=524288", "model.expert_width=8", "balance.controller=steer", "balance.count_lag=0", "parallelism.partition_tokens=131072"]
+    # Without spill, a job is one group whatever it asks for.
+    for size, others, sizes in ((4, [], [4] * 4), (8, [], [8] * 2), (2, [], [2] * 8), (4, ["balance.spill=false"], [16]), (16, [], [16])):
+        asked = [f"parallelism.expert_parallel_size={size}", *others]
         cluster.submit("job", *settings, "hosts=16", *asked)
         cluster("resume", "job")
         for _ in range(2):
@@ -102,32 +103,31 @@ def rows_stay_in_districts(cluster):
     yield [step["digest"] for step in steps] == one_host(cluster, len(steps), *settings), f"and all {len(steps)} digests equal one host's"
 
 
-def every_route(cluster):
-    """Each exchange with each way to sum, with districts and without. Two hosts are killed in each run."""
+def every_group_size(cluster):
+    """From one expert-parallel group to one for each host. Two hosts are killed in each run."""
 
     def harm(step, processes):
         if step in (3, 7):
             os.kill([process for process in processes if process["role"] == "host"][0 if step == 3 else 6]["pid"], signal.SIGKILL)
 
-    settings = ["steps=12", "exchange.zones=4"]
+    settings = ["steps=12", "parallelism.partition_tokens=16384"]
     clean = one_host(cluster, 12, *settings, job="wide")
-    for exchange, sums, hosts, least in (("hubs", "heads", 17, 4), ("hubs", "butterfly", 11, 24), ("two-hop", "heads", 13, 5),
-                                         ("two-hop", "butterfly", 19, 4), ("direct", "heads", 9, 24), ("direct", "butterfly", 7, 1)):
-        digests = digests_of_run(cluster, [*settings, f"exchange.district_hosts={least}"], hosts, harm, TRIMTAB_EXCHANGE=exchange, TRIMTAB_SUMS=sums)
-        yield len(digests) == 12 and digests == clean, f"{exchange} and {sums}, on {hosts} hosts in districts of at least {least}"
+    for hosts, size in ((17, 4), (11, 24), (13, 5), (19, 4), (9, 24), (7, 1)):
+        digests = digests_of_run(cluster, [*settings, f"parallelism.expert_parallel_size={size}"], hosts, harm)
+        yield len(digests) == 12 and digests == clean, f"on {hosts} hosts in groups of about {size}"
 
 
 def crowded_machine(cluster):
-    """Above 256 hosts, hubs and heads are the default. The first host is killed."""
+    """Three hundred hosts share one machine. The first host is killed."""
 
     def harm(step, processes):
         if step == 3:
             os.kill(next(process for process in processes if process["role"] == "host")["pid"], signal.SIGKILL)
 
-    settings = ["steps=8", "tokens_per_step=1048576", "model.experts=512", "balance.count_lag=0", "exchange.zones=4"]
+    settings = ["steps=8", "tokens_per_step=1048576", "model.experts=512", "balance.count_lag=0", "parallelism.partition_tokens=262144"]
     digests = digests_of_run(cluster, settings, 300, harm)
     yield len(digests) == 8 and digests == one_host(cluster, 8, *settings, job="wide"), "300 hosts give the digests of one"
 
 
-SCENARIOS = [up_restarts_only_for_new_flags, bystanders_fail_alone, four_hosts_freeze_together, rows_stay_in_districts, every_route]
+SCENARIOS = [up_restarts_only_for_new_flags, bystanders_fail_alone, four_hosts_freeze_together, rows_stay_in_groups, every_group_size]
 ALONE = [crowded_machine]

@@ -1,9 +1,25 @@
 //! The promises about tokens: each assignment is processed once or is in the ledger.
+//!
+//! An expert drops exactly its demand beyond capacity. If batch partitions have allowances, that holds within each
+//! partition, but records give only the whole batch's demand. We then check all that follows from it: no expert takes more
+//! than its capacity, and each takes the whole allowance of every partition in which it dropped something.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::check::{Expected, Promise, Sightings, Violation};
 use super::{Dropped, Observation, Seen, Step};
+
+/// What one expert may take from each partition. If there are no allowances, the batch is one partition.
+fn allowances(step: &Step, experts: usize, expected: &Expected) -> Vec<u64> {
+    let capacity =
+        (expected.capacity_factor * (step.tokens * expected.top_k) as f64 / experts as f64).ceil() as u64;
+    let Some(layout) = expected.allowances else { return vec![capacity] };
+    let up_to = |end: usize| {
+        let tokens: usize = (0..end).map(|partition| layout.partition_tokens(partition)).sum();
+        (u128::from(capacity) * tokens as u128 / u128::from(step.tokens)) as u64
+    };
+    (0..layout.partitions).map(|partition| up_to(partition + 1) - up_to(partition)).collect()
+}
 
 /// `sum(demand) = tokens * top_k = sum(host_load) + dropped`, and `dropped` is the demand past capacity.
 pub(super) fn balance(step: &Step, expected: &Expected) -> Result<(), Violation> {
@@ -14,12 +30,13 @@ pub(super) fn balance(step: &Step, expected: &Expected) -> Result<(), Violation>
     for (index, layer) in step.layers.iter().enumerate() {
         let demand: u64 = layer.demand.iter().sum();
         let processed: u64 = layer.host_load.values().sum();
-        let capacity = (expected.capacity_factor * routed as f64 / layer.demand.len() as f64).ceil() as u64;
-        let past_capacity: u64 = layer.demand.iter().map(|demand| demand.saturating_sub(capacity)).sum();
-        if demand != routed || processed + layer.dropped != routed || layer.dropped != past_capacity {
+        let allowances = allowances(step, layer.demand.len(), expected);
+        let past = |limit: u64| layer.demand.iter().map(|demand| demand.saturating_sub(limit)).sum::<u64>();
+        let due = past(allowances.iter().sum())..=past(allowances.iter().copied().min().unwrap_or(0));
+        if demand != routed || processed + layer.dropped != routed || !due.contains(&layer.dropped) {
             return Err(Promise::BooksBalance.broken(format!(
                 "step {} layer {index}: {routed} routed, {demand} demanded, {processed} processed, \
-                 {} dropped, {past_capacity} past capacity",
+                 {} dropped, {due:?} past capacity",
                 step.step, layer.dropped
             )));
         }
@@ -28,10 +45,15 @@ pub(super) fn balance(step: &Step, expected: &Expected) -> Result<(), Violation>
 }
 
 /// Every listing of the ledger agrees with the records.
-pub(super) fn drops_match_ledger(history: &[Observation], steps: &Sightings) -> Result<(), Violation> {
+pub(super) fn drops_match_ledger(
+    history: &[Observation],
+    steps: &Sightings,
+    expected: &Expected,
+) -> Result<(), Violation> {
     for observation in history {
         if let Seen::Drops { through_step, dropped } = &observation.seen {
             ledger_agrees(dropped, *through_step, steps)
+                .and_then(|()| drops_are_due(dropped, *through_step, steps, expected))
                 .map_err(|detail| Promise::DropsMatchLedger.broken(detail))?;
         }
     }
@@ -62,6 +84,43 @@ fn ledger_agrees(ledger: &[Dropped], through_step: u64, steps: &Sightings) -> Re
                     "step {number} layer {index}: {} published, {listed} listed",
                     layer.dropped
                 ));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Each expert's drops, which [`ledger_agrees`] has found to be of saved steps, are those that its limits call for.
+fn drops_are_due(
+    ledger: &[Dropped],
+    through_step: u64,
+    steps: &Sightings,
+    expected: &Expected,
+) -> Result<(), String> {
+    let reason = if expected.allowances.is_some() { "allowance" } else { "capacity" };
+    let mut by_expert: BTreeMap<(u64, usize, usize), (u64, BTreeSet<usize>)> = BTreeMap::new();
+    for dropped in ledger {
+        if dropped.reason != reason {
+            return Err(format!("{dropped:?} should have the reason {reason}"));
+        }
+        let (count, partitions) = by_expert.entry((dropped.step, dropped.layer, dropped.expert)).or_default();
+        *count += 1;
+        partitions.insert(expected.allowances.map_or(0, |layout| {
+            layout.partition_of(layout.microbatch_of(dropped.token as usize / layout.seq_len))
+        }));
+    }
+    for (&number, step) in steps.range(..=through_step) {
+        for (index, layer) in step.layers.iter().enumerate() {
+            let allowances = allowances(step, layer.demand.len(), expected);
+            for (expert, demand) in layer.demand.iter().enumerate() {
+                let (count, partitions) = by_expert.remove(&(number, index, expert)).unwrap_or_default();
+                let due =
+                    partitions.iter().map(|&full| allowances[full]).sum::<u64>()..=allowances.iter().sum();
+                if !demand.checked_sub(count).is_some_and(|taken| due.contains(&taken)) {
+                    return Err(format!(
+                        "step {number} layer {index}: expert {expert} dropped {count} of {demand}, and should have taken {due:?}"
+                    ));
+                }
             }
         }
     }

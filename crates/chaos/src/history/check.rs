@@ -5,7 +5,8 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use trimtab_job::JobSpec;
+use trimtab_balance::CapacityScope;
+use trimtab_job::{BatchLayout, JobSpec};
 
 use super::{Dropped, Observation, Seen, Step, books, load, order};
 
@@ -18,7 +19,7 @@ pub enum Promise {
     NeverChanges,
     /// Every file of an announced step is on `save.copies` disks, and lost copies are made again.
     EnoughCopies,
-    /// Every assignment is processed once or dropped, and exactly those past capacity are dropped.
+    /// Every assignment is processed once or dropped, and exactly those past capacity, or past an allowance, are dropped.
     BooksBalance,
     /// The ledger names each dropped assignment once, with a reason.
     DropsMatchLedger,
@@ -62,6 +63,8 @@ pub struct Expected {
     pub top_k: u64,
     /// `balance.capacity_factor`.
     pub capacity_factor: f64,
+    /// The batch's layout, if its partitions each have an allowance instead of sharing the capacity.
+    pub allowances: Option<BatchLayout>,
     /// `save.copies`.
     pub copies: usize,
     /// The clean run's records, from step 1 to the newest in the history; `None` skips the comparison.
@@ -77,6 +80,9 @@ impl Expected {
             last_step: spec.steps,
             top_k: spec.model.top_k as u64,
             capacity_factor: spec.balance.capacity_factor,
+            allowances: Some(spec.batch_layout()).filter(|layout| {
+                layout.partitions > 1 && spec.balance.capacity_scope == CapacityScope::Partition
+            }),
             copies: spec.save.copies,
             clean_steps: None,
             clean_drops: None,
@@ -93,7 +99,7 @@ pub fn check(history: &[Observation], expected: &Expected) -> Vec<Violation> {
         order::never_changes(history, &steps),
         enough_copies(history, expected.copies),
         steps.values().try_for_each(|step| books::balance(step, expected)),
-        books::drops_match_ledger(history, &steps),
+        books::drops_match_ledger(history, &steps, expected),
         same_as_clean_run(&steps, expected),
         same_drops_as_clean_run(history, expected),
         load::hosts_level(&steps.values().copied().collect::<Vec<_>>()),

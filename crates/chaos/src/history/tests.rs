@@ -42,6 +42,7 @@ struct Run {
 fn broken(spoil: impl FnOnce(&mut Run)) -> Vec<Promise> {
     let mut run = Run { steps: (1..=STEPS).map(step).collect(), ledger: ledger(), more: Vec::new() };
     let expected = Expected {
+        allowances: None,
         last_step: STEPS,
         top_k: 2,
         capacity_factor: 1.25,
@@ -118,7 +119,7 @@ fn a_repeated_or_lost_row_unbalances_the_books() {
 #[test]
 fn drops_below_capacity_are_caught() {
     let promises = broken(|run| run.steps[7].layers[0].demand = vec![50; 4]);
-    assert_eq!(promises, [Promise::BooksBalance, Promise::SameAsCleanRun]);
+    assert_eq!(promises, [Promise::BooksBalance, Promise::DropsMatchLedger, Promise::SameAsCleanRun]);
 }
 
 #[test]
@@ -173,4 +174,40 @@ fn a_history_survives_its_file() {
     let history = vec![at(0.0, 1.0, Seen::Followed(record))];
     write_lines(&path, &history).unwrap();
     assert_eq!(read_lines::<Observation>(&path).unwrap(), history);
+}
+
+/// Whether the checks accept a step in which the first expert drops `tokens`. Even tokens have an allowance of 31, odd ones of 32.
+fn allowances_permit(tokens: impl Iterator<Item = u64>, reason: &str) -> bool {
+    let settings =
+        ["steps=1", "data.path=data", "model.top_k=2", "balance.capacity_factor=1.25"].map(String::from);
+    let spec = trimtab_job::JobSpec::parse("", &settings).unwrap();
+    let layout = trimtab_job::BatchLayout {
+        sequences: 100,
+        seq_len: 1,
+        chunk_sequences: 1,
+        microbatches: 2,
+        partitions: 2,
+        ..spec.batch_layout()
+    };
+    let dropped: Vec<_> =
+        tokens.map(|token| Dropped { step: 1, layer: 0, token, expert: 0, reason: reason.into() }).collect();
+    let mut record = step(1);
+    let count = dropped.len() as u64;
+    record.layers[0].dropped = count;
+    record.layers[0].host_load = BTreeMap::from([("h0".to_owned(), 200 - count)]);
+    let history =
+        [at(0.0, 1.0, Seen::Steps(vec![record])), at(0.0, 1.0, Seen::Drops { through_step: 1, dropped })];
+    check(&history, &Expected { allowances: Some(layout), ..Expected::of(&spec) }).is_empty()
+}
+
+/// The expert's demand is 65, and its capacity 63.
+#[test]
+fn a_partition_drops_only_beyond_its_allowance() {
+    let even = |count| (0..100).step_by(2).take(count);
+    assert!(allowances_permit(0..2, "allowance"));
+    assert!(allowances_permit(even(10), "allowance"));
+    assert!(!allowances_permit(0..2, "capacity"));
+    assert!(!allowances_permit(0..1, "allowance"), "it took more than its capacity");
+    assert!(!allowances_permit(0..3, "allowance"), "both partitions dropped, but one was not full");
+    assert!(!allowances_permit(even(35), "allowance"), "it took less than one allowance");
 }
