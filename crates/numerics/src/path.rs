@@ -77,13 +77,9 @@ impl Path {
     }
 
     fn fastest() -> Self {
-        match Self::available()[..] {
-            // Having `vdpbf16ps` does not say how fast it is: that differs between makers.
-            [.., plain, paired @ Self(Instructions::Avx512Bf16)] => {
-                crate::product::trial::faster([plain, paired])
-            }
-            ref paths => paths[paths.len() - 1],
-        }
+        // Intel's `vdpbf16ps` is slower than two fused multiply-adds, and it has no spare ports for Winograd's form.
+        let suits = |path: &Self| path.0 != Instructions::Avx512Bf16 || is_made_by_amd();
+        Self::available().into_iter().rfind(suits).unwrap_or(Self::PORTABLE)
     }
 
     #[doc(hidden)]
@@ -108,6 +104,15 @@ impl Path {
             _ => run_portable(kernel),
         }
     }
+}
+
+fn is_made_by_amd() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    #[allow(unused_unsafe)]
+    // SAFETY: every x86-64 processor has `cpuid`.
+    return unsafe { std::arch::x86_64::__cpuid(0) }.ebx.to_le_bytes() == *b"Auth";
+    #[cfg(not(target_arch = "x86_64"))]
+    false
 }
 
 impl fmt::Display for Path {
