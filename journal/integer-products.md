@@ -110,3 +110,8 @@ Held-out loss after 1,500 steps of 32,768 tokens, tide's model and mixture, eigh
 The kernel reaches 154 GFLOP/s on the Zen 3, against 167 for the same tile in bare assembly, and is 56% of a real step. Spans of 128
 would raise the 167 to 175, for about half of the products: 2% of a step, so I did not build them. Storing gate and up would save two
 products of eleven, and still costs too much memory.
+
+## Since then
+
+Spans are now 128 values, and the path is chosen by the processor's maker instead of a timed trial.
+[The native engine on larger models](native-engine-speed.md) has the measurements.

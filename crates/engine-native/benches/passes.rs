@@ -11,7 +11,11 @@ use trimtab_engine::*;
 use trimtab_engine_native::{ModelConfig, NativeEngine, NativeJob, Precision};
 use trimtab_numerics::{Path, Random};
 
-const RUN_TIME: Duration = Duration::from_secs(5);
+/// The program's own allocator, since huge pages and the reuse of freed memory both show in the times.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const RUN_TIME: Duration = Duration::from_secs(10);
 const CHUNK_TOKENS: usize = 1024;
 const ROUTED_TOGETHER: usize = 128;
 const EXPERT_CHUNK_ROWS: usize = 256;
@@ -41,26 +45,22 @@ fn main() {
         NativeJob { model: &model, vocab, precision, optimizer: &Default::default(), steps: 9, seed: 1 };
     let (engine, mut timer) = (NativeEngine::new(job), Timer::default());
     let held = Held::load(&engine, &mut timer);
-    let (start, mut unit) = (Instant::now(), 0);
-    while unit < 3 || start.elapsed() < RUN_TIME {
-        token_chunk(
-            &engine,
-            &held,
-            vocab,
-            PassOptions { unit, training: true, recompute: given("recompute") },
-            &mut timer,
-        );
-        timer.end_round();
-        unit += 1;
+    timer.print(&format!("ONCE A STEP, spread over {STEP_TOKENS} tokens"), STEP_TOKENS);
+    let options = |unit| PassOptions { unit, training: true, recompute: given("recompute") };
+    // The first token chunk also makes the scratch and the sums.
+    token_chunk(&engine, &held, vocab, options(0), &mut timer);
+    let (start, mut timer, mut chunks) = (Instant::now(), Timer::default(), 0);
+    while chunks < 3 || start.elapsed() < RUN_TIME {
+        chunks += 1;
+        token_chunk(&engine, &held, vocab, options(chunks as u64), &mut timer);
     }
-    timer.print();
+    timer.print("ALL PASSES", chunks * CHUNK_TOKENS);
 }
 
-/// The processor's time in each kind of call, in the round in which that was least.
+/// The processor's time in each kind of call.
 #[derive(Default)]
 struct Timer {
-    /// A name, this round's nanoseconds, and the least so far.
-    calls: Vec<(&'static str, f64, f64)>,
+    nanoseconds: Vec<(&'static str, f64)>,
 }
 
 impl Timer {
@@ -68,31 +68,20 @@ impl Timer {
         let start = clock_gettime(ClockId::ThreadCPUTime);
         let result = call();
         let spent = clock_gettime(ClockId::ThreadCPUTime) - start;
-        let index = self.calls.iter().position(|call| call.0 == name).unwrap_or_else(|| {
-            self.calls.push((name, 0.0, f64::INFINITY));
-            self.calls.len() - 1
+        let index = self.nanoseconds.iter().position(|call| call.0 == name).unwrap_or_else(|| {
+            self.nanoseconds.push((name, 0.0));
+            self.nanoseconds.len() - 1
         });
-        self.calls[index].1 += spent.tv_sec as f64 * 1e9 + spent.tv_nsec as f64;
+        self.nanoseconds[index].1 += spent.tv_sec as f64 * 1e9 + spent.tv_nsec as f64;
         result
     }
 
-    fn end_round(&mut self) {
-        for (_, spent, least) in self.calls.iter_mut().filter(|call| call.1 > 0.0) {
-            *least = least.min(std::mem::take(spent));
+    /// Prints nanoseconds a token.
+    fn print(&self, total_name: &str, tokens: usize) {
+        let total = (total_name, self.nanoseconds.iter().map(|call| call.1).sum());
+        for (name, nanoseconds) in self.nanoseconds.iter().copied().chain([total]) {
+            println!("{:10.0} {name}", nanoseconds / tokens as f64);
         }
-    }
-
-    fn print(&self) {
-        let mut total = 0.0;
-        for (name, _, least) in &self.calls {
-            if name.starts_with("a step") {
-                println!("{:10.0} {name}, over {STEP_TOKENS} tokens", least / STEP_TOKENS as f64);
-            } else {
-                println!("{:10.0} {name}", least / CHUNK_TOKENS as f64);
-                total += least / CHUNK_TOKENS as f64;
-            }
-        }
-        println!("{total:10.0} ns a token without the step's own costs, {:.0} tokens/s", 1e9 / total);
     }
 }
 
@@ -121,17 +110,16 @@ impl Held {
         for (stage, Stage { chunks, .. }) in description.stages.iter().enumerate() {
             let parameters =
                 (0..chunks.len()).flat_map(|index| initial(ChunkId::Dense { stage, index })).collect();
-            held.stages
-                .push(timer.time("a step's load_stage", || engine.load_stage(stage, parameters).unwrap()));
+            held.stages.push(timer.time("load_stage", || engine.load_stage(stage, parameters).unwrap()));
             held.stage_sums.push(sums(chunks));
-            timer.time("a step's checksum", || held.stages[stage].checksum());
+            timer.time("checksum", || held.stages[stage].checksum());
         }
         let chunk = ChunkId::Expert { layer: 0, expert: 0 };
         let (parameters, mut state) = (initial(chunk), vec![0.1; description.expert.state_values]);
         for _ in 0..description.moe_layers() * EXPERTS_HELD {
-            let weights = timer.time("a step's load_expert", || engine.load_expert(0, &parameters).unwrap());
-            timer.time("a step's checksum", || weights.checksum());
-            timer.time("a step's update of experts", || {
+            let weights = timer.time("load_expert", || engine.load_expert(0, &parameters).unwrap());
+            timer.time("checksum", || weights.checksum());
+            timer.time("update of experts", || {
                 engine.update(chunk, 1, &parameters, &mut state).unwrap();
                 engine.gradient_rms(chunk, 1, &state)
             });

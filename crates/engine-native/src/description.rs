@@ -12,7 +12,7 @@ const F32_BYTES: usize = size_of::<f32>();
 /// The backward pass of a product is two more of the same size.
 const PRODUCTS_BOTH_WAYS: usize = 3;
 /// Rows of `hidden` values that a thread's working memory holds for each token, apart from the logits.
-const SCRATCH_ROWS: usize = 20;
+const SCRATCH_ROWS: usize = 14;
 
 impl NativeJob<'_> {
     /// The model's shape and costs. It is the same on every processor.
@@ -23,7 +23,8 @@ impl NativeJob<'_> {
         let products = Products { path: Path::PORTABLE, rounding: self.precision.rounding() };
         let linear_bytes = |outputs| Linear::bytes(products, outputs, hidden);
         let row_bytes = hidden * F32_BYTES;
-        let layer_bytes = [3 * hidden, hidden, experts].map(linear_bytes).iter().sum::<usize>()
+        let layer_bytes = 4 * linear_bytes(hidden)
+            + linear_bytes(experts)
             + (2 + experts) * row_bytes
             + ExpertWeights::bytes(products, hidden, shared_width);
         let stage = |stage| Stage {
@@ -52,7 +53,7 @@ impl NativeJob<'_> {
             activation_bytes_per_token: (recomputed_bytes + layers * attention_bytes) as u64,
             recomputed_activation_bytes_per_token: recomputed_bytes as u64,
             scratch_bytes_per_token: (SCRATCH_ROWS * row_bytes
-                + head_scratch_bytes_per_token(self.vocab, hidden))
+                + head_scratch_bytes_per_token(self.precision, self.vocab, hidden))
                 as u64,
         }
     }

@@ -63,12 +63,12 @@ impl Layout {
     fn push_layer(&mut self, config: &ModelConfig, layer: usize) -> LayerOffsets {
         let (hidden, name) = (config.hidden, |part: &str| format!("model.layers.{layer}.{part}"));
         let attention_norm = self.push(&name("input_layernorm"), &[hidden]);
-        let [qkv, _, _, out] = ["q", "k", "v", "o"]
+        let [query, key, value, out] = ["q", "k", "v", "o"]
             .map(|part| self.push(&name(&format!("self_attn.{part}_proj")), &[hidden, hidden]));
         let expert_norm = self.push(&name("post_attention_layernorm"), &[hidden]);
         let router = self.push(&name("mlp.gate"), &[config.experts, hidden]);
         let shared = self.push_swiglu(&name("mlp.shared_experts."), hidden, config.shared_width());
-        LayerOffsets { attention_norm, qkv, out, expert_norm, router, shared }
+        LayerOffsets { attention_norm, qkv: [query, key, value], out, expert_norm, router, shared }
     }
 }
 
@@ -90,8 +90,8 @@ pub struct ModelLayout {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct LayerOffsets {
     pub attention_norm: usize,
-    /// The query, key and value projections, which together are one `[3 * hidden, hidden]` matrix.
-    pub qkv: usize,
+    /// The query, key and value projections.
+    pub qkv: [usize; 3],
     pub out: usize,
     pub expert_norm: usize,
     pub router: usize,

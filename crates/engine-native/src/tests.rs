@@ -246,7 +246,9 @@ fn every_tensors_gradient_is_the_slope_of_the_loss() {
         (one_choice, VOCAB, false),
         (softmax_sizes(), VOCAB, true),
         (ModelConfig { top_k: 1, ..softmax_sizes() }, VOCAB, false),
+        // The head takes these in one band of tokens, and in several.
         (long_sizes(), 2001, false),
+        (long_sizes(), 700, false),
     ] {
         let mut rig = Rig { aux, ..Rig::with(&config, vocab, 2, F32, Path::chosen()) };
         rig.targets_t.iter_mut().step_by(5).for_each(|target| *target = IGNORED_TARGET);

@@ -76,7 +76,8 @@ pub(crate) struct LayerWeights {
     /// `[vocab, hidden]` in stage 0, and empty in the others.
     pub embedding: Vec<f32>,
     pub attention_norm: Vec<f32>,
-    pub qkv: Linear,
+    /// The query, key and value projections.
+    pub qkv: [Linear; 3],
     pub out: Linear,
     pub expert_norm: Vec<f32>,
     pub router: Linear,
@@ -92,7 +93,7 @@ impl LayerWeights {
         let rows = |offset: usize, count: usize| parameters[offset..][..count * hidden].to_vec();
         Self {
             attention_norm: rows(offsets.attention_norm, 1),
-            qkv: Linear::load(products, &parameters[offsets.qkv..], 3 * hidden, hidden),
+            qkv: offsets.qkv.map(|offset| Linear::load(products, &parameters[offset..], hidden, hidden)),
             out: Linear::load(products, &parameters[offsets.out..], hidden, hidden),
             expert_norm: rows(offsets.expert_norm, 1),
             router: Linear::load(products, &parameters[offsets.router..], config.experts, hidden),
@@ -115,7 +116,7 @@ impl Weights for LayerWeights {
         for rows in [&self.embedding, &self.attention_norm, &self.expert_norm, &self.router_rows] {
             checksum.add(rows);
         }
-        [&self.qkv, &self.out, &self.router].into_iter().for_each(|linear| linear.add_to(&mut checksum));
+        self.qkv.iter().chain([&self.out, &self.router]).for_each(|linear| linear.add_to(&mut checksum));
         self.shared.iter().for_each(|shared| shared.add_to(&mut checksum));
         checksum.finish()
     }

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use trimtab_numerics::{Path, View, add_rounded};
 
 /// Consecutive parameters of a chunk that share a scale. A chunk's last block may be short.
-pub const SCALE_BLOCK: usize = 64;
+pub const SCALE_BLOCK: usize = trimtab_numerics::SCALE_BLOCK;
 
 /// The sum of some units' gradients for one checkpoint chunk.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -96,32 +96,40 @@ impl<'a> UnitGradient<'a> {
         let (chunks, largest, dither) =
             (&self.vectors[vector].chunks, &mut self.largest[vector], self.dither);
         largest.resize(chunks.len(), 0);
+        assert!(tile.width() <= stride);
         let (mut row, mut column) = (0, 0);
+        // Each turn takes as many whole rows as one chunk holds, or else its part of a single row.
         while row < tile.height() && tile.width() > 0 {
-            let index = chunks.partition_point(|chunk| chunk.start <= offset + row * stride + column) - 1;
+            let first = offset + row * stride + column;
+            let index = chunks.partition_point(|chunk| chunk.start <= first) - 1;
             let ChunkSums { start, parameters, factors, gradient } = &chunks[index];
-            assert!(offset + row * stride + column < start + parameters, "a tile lies outside its vector");
+            assert!(first < start + parameters, "a tile lies outside its vector");
+            let (at, room) = (first - start, start + parameters - first);
+            let part = match room.checked_sub(tile.width()) {
+                Some(spare) if column == 0 => tile.rows(row..tile.height().min(row + 1 + spare / stride)),
+                _ => tile.part(row..row + 1, column..tile.width().min(column + room)),
+            };
             let gradient = &mut *gradient.lock();
             gradient.sums.resize(*parameters, 0);
-            while row < tile.height() && offset + row * stride + column < start + parameters {
-                let at = offset + row * stride + column - start;
-                let values = &tile.row(row)[column..tile.width().min(column + parameters - at)];
-                let sums = &mut gradient.sums[at..][..values.len()];
-                let magnitude = add_rounded::<SCALE_BLOCK>(self.path, values, factors, at, dither, sums);
-                if magnitude.is_finite() {
-                    largest[index] = largest[index].max((magnitude as u64).saturating_add(1));
-                } else {
-                    // Finite values can overflow when they are scaled, and a larger scale cures that.
-                    let first = values.iter().position(|value| !value.is_finite());
-                    gradient.merge_bounds(u64::MAX, first.map(|first| (at + first) as u32));
-                }
-                column += values.len();
-                if column == tile.width() {
-                    (row, column) = (row + 1, 0);
-                }
+            let magnitude = add_rounded(self.path, part, (at, stride), factors, dither, &mut gradient.sums);
+            if magnitude.is_finite() {
+                largest[index] = largest[index].max((magnitude as u64).saturating_add(1));
+            } else {
+                // Finite values can overflow when they are scaled, and a larger scale cures that.
+                gradient
+                    .merge_bounds(u64::MAX, first_not_finite(part, stride).map(|first| (at + first) as u32));
+            }
+            column += part.width();
+            if column == tile.width() {
+                (row, column) = (row + part.height(), 0);
             }
         }
     }
+}
+
+fn first_not_finite(tile: View, stride: usize) -> Option<usize> {
+    let in_row = |row| Some(row * stride + tile.row(row).iter().position(|value| !value.is_finite())?);
+    (0..tile.height()).find_map(in_row)
 }
 
 impl Drop for UnitGradient<'_> {

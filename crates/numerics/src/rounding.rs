@@ -1,10 +1,12 @@
 //! Rounding `f32` values to integers at a scale that is a power of two.
-#![allow(unsafe_code)]
 
-use crate::Path;
+use crate::prefetch::prefetch_line;
+use crate::{LANES, Path, Vector, View, dispatch, for_lanes};
 
-/// The largest `f32` that an `i32` holds.
-const INTEGER_MAX: f32 = 2_147_483_520.0;
+/// Consecutive sums that share a scale.
+pub const SCALE_BLOCK: usize = 64;
+/// The sums are rarely in the cache, and the processor cannot guess where a narrow tile's next rows lie.
+const PREFETCHED_VALUES: usize = 512;
 
 /// Two to the power of `exponent`, which is clamped to the range of normal numbers.
 #[inline(always)]
@@ -12,47 +14,74 @@ pub fn power_of_two(exponent: i16) -> f32 {
     f32::from_bits(((i32::from(exponent).clamp(-126, 127) + 127) as u32) << 23)
 }
 
-/// Adds `round(value * factor + dither)` to each of `sums`, wrapping. The value at index `i` takes
-/// `factors[(first + i) / BLOCK]`.
+/// Adds `round(value * factor + dither)` to `sums` for each value of `tile`, wrapping. The tile's first value belongs
+/// at `first`, and its rows are `stride` apart. The sum at index `i` takes `factors[i / SCALE_BLOCK]`.
 ///
 /// Returns the largest magnitude before rounding. If that is not below 2^31, or not a number, the sums are meaningless.
-pub fn add_rounded<const BLOCK: usize>(
+pub fn add_rounded(
     path: Path,
-    values: &[f32],
+    tile: View,
+    (first, stride): (usize, usize),
     factors: &[f32],
-    first: usize,
     dither: f32,
     sums: &mut [i32],
 ) -> f32 {
-    assert_eq!(values.len(), sums.len());
-    path.run(
-        #[inline(always)]
-        || {
-            let head = (first.wrapping_neg() % BLOCK).min(values.len());
-            let mut largest = add_block(&values[..head], factors[first / BLOCK], dither, &mut sums[..head]);
-            let mut factors = factors[first.div_ceil(BLOCK)..].iter();
-            let (blocks, rest) = values[head..].as_chunks::<BLOCK>();
-            let (block_sums, rest_sums) = sums[head..].as_chunks_mut::<BLOCK>();
-            for ((values, sums), &factor) in blocks.iter().zip(block_sums).zip(&mut factors) {
-                largest = largest.max(add_block(values, factor, dither, sums));
-            }
-            let factor = factors.next().copied().unwrap_or_default();
-            f32::from_bits(largest.max(add_block(rest, factor, dither, rest_sums)))
-        },
-    )
+    let rounder = Rounder { factors, dither };
+    dispatch!(path, Rounder::add_tile(rounder, tile, first, stride, bytemuck::cast_slice_mut(sums)))
 }
 
-/// Returns the bits of the largest magnitude. Comparing bits keeps a NaN.
-#[inline(always)]
-fn add_block(values: &[f32], factor: f32, dither: f32, sums: &mut [i32]) -> u32 {
-    let mut largest = 0;
-    for (value, sum) in values.iter().zip(sums) {
-        let scaled = value.mul_add(factor, dither);
-        let magnitude = scaled.abs().to_bits();
-        largest = magnitude.max(largest);
-        let in_range = if magnitude <= INTEGER_MAX.to_bits() { scaled } else { 0.0 };
-        // SAFETY: `in_range` is finite, and an `i32` holds it. The checked cast does not vectorise.
-        *sum = sum.wrapping_add(unsafe { in_range.round_ties_even().to_int_unchecked() });
+#[derive(Clone, Copy)]
+struct Rounder<'a> {
+    factors: &'a [f32],
+    dither: f32,
+}
+
+impl Rounder<'_> {
+    #[inline(always)]
+    fn add_tile<V: Vector>(self, tile: View, first: usize, stride: usize, sums: &mut [f32]) -> f32 {
+        let (mut largest, ahead) = (V::splat(0.0), PREFETCHED_VALUES.div_ceil(tile.width().max(1)) * stride);
+        for row in 0..tile.height() {
+            let (mut values, mut at) = (tile.row(row), first + row * stride);
+            while !values.is_empty() {
+                let (len, factor) =
+                    (values.len().min(SCALE_BLOCK - at % SCALE_BLOCK), self.factors[at / SCALE_BLOCK]);
+                // A whole block gets a copy of the loop that knows its length.
+                largest = match len == SCALE_BLOCK {
+                    true => self.add_run(
+                        &values[..SCALE_BLOCK],
+                        factor,
+                        &mut sums[at..][..SCALE_BLOCK],
+                        ahead,
+                        largest,
+                    ),
+                    false => self.add_run(&values[..len], factor, &mut sums[at..][..len], ahead, largest),
+                };
+                (values, at) = (&values[len..], at + len);
+            }
+        }
+        let mut lanes = [0.0; LANES];
+        largest.store(&mut lanes);
+        f32::from_bits(lanes.into_iter().map(f32::to_bits).fold(0, u32::max))
     }
-    largest
+
+    #[inline(always)]
+    fn add_run<V: Vector>(
+        self,
+        values: &[f32],
+        factor: f32,
+        sums: &mut [f32],
+        ahead: usize,
+        mut largest: V,
+    ) -> V {
+        for_lanes!(values.len(), |at| {
+            prefetch_line(sums.as_ptr().wrapping_add(at + ahead));
+            let mut scaled = V::read(values, at).mul_add(V::splat(factor), V::splat(self.dither));
+            if at + LANES > values.len() {
+                scaled = scaled.first_or(values.len() - at, V::splat(0.0));
+            }
+            largest = largest.max_magnitude(scaled);
+            V::read(sums, at).add_integers(scaled.nearest_integers()).write(sums, at);
+        });
+        largest
+    }
 }

@@ -7,14 +7,14 @@
 use std::ops::Range;
 
 use trimtab_engine::UnitGradient;
-use trimtab_numerics::{LANES, Left, LeftView, Matrix, Right, Vector, View, ViewMut, dispatch, tiles};
+use trimtab_numerics::{LANES, Left, LeftView, Matrix, Right, SPAN, Vector, View, ViewMut, dispatch, tiles};
 
+use super::linear::{Place, Run, TILE_ROWS, add_weight_gradient};
 use crate::model::Model;
 use crate::weights::ExpertWeights;
 
 /// Part of the numerics: an input's gradient adds one chunk of the gate, then one of `up`, and so on.
-const CHUNK_WIDTH: usize = 64;
-const TILE_ROWS: usize = 128;
+const CHUNK_WIDTH: usize = SPAN;
 
 #[derive(Default)]
 pub(crate) struct Scratch {
@@ -23,13 +23,12 @@ pub(crate) struct Scratch {
     tile: Left,
     /// Gate, up and inner values of one tile, or their gradients.
     activations: [Matrix; 3],
-    /// For the weights' gradients, these hold all of the rows.
+    /// For the weights' gradients, these hold all of the rows: inputs, outputs, and each chunk's activations.
     input_columns: Right,
     d_output_columns: Right,
-    chunk_columns: [Right; 3],
+    chunk_columns: Vec<[Right; 3]>,
     d_weight: Matrix,
-    result: Matrix,
-    /// For each row, lanes that add up to its gate's gradient.
+    /// For each row of a tile, lanes that add up to its gate's gradient.
     d_gates: Matrix,
 }
 
@@ -51,20 +50,20 @@ impl Model {
     ) {
         assert_eq!(inputs.len(), outputs.len());
         let (products, hidden) = (self.products, self.config.hidden);
-        scratch.inputs.pack(products, View::new(inputs, hidden));
-        let mut result = ViewMut::new(scratch.result.flat(inputs.len()), hidden);
-        for chunk in tiles(weights.width, CHUNK_WIDTH) {
-            for rows in tiles(result.height(), TILE_ROWS) {
+        for (inputs, outputs) in inputs.chunks(TILE_ROWS * hidden).zip(outputs.chunks_mut(TILE_ROWS * hidden))
+        {
+            let inputs = scratch.inputs.pack(products, View::new(inputs, hidden));
+            let mut result = ViewMut::new(outputs, hidden);
+            for chunk in tiles(weights.width, CHUNK_WIDTH) {
                 let [gate, up, _] = &mut scratch.activations;
-                let [mut gate, mut up] = [gate, up].map(|matrix| matrix.shaped(rows.len(), chunk.len()));
-                self.gate_and_up(weights, scratch.inputs.rows(rows.clone()), &chunk, [&mut gate, &mut up]);
+                let [mut gate, mut up] = [gate, up].map(|matrix| matrix.shaped(result.height(), chunk.len()));
+                self.gate_and_up(weights, inputs, &chunk, [&mut gate, &mut up]);
                 dispatch!(self.path(), activate(gate.lines_mut(), up.lines_mut()));
                 let (inner, down) =
                     (scratch.tile.pack(products, gate.view()), weights.down.forward.rows(chunk.clone()));
-                products.accumulate(inner, down, result.rows_mut(rows), chunk.start > 0);
+                products.accumulate(inner, down, result.view_mut(), chunk.start > 0);
             }
         }
-        outputs.copy_from_slice(scratch.result.flat(inputs.len()));
     }
 
     /// As [`trimtab_engine::Engine::expert_backward`]. The gates scale the inner activations rather than the outputs,
@@ -82,71 +81,87 @@ impl Model {
         if inputs.is_empty() {
             return;
         }
-        scratch.d_gates.zeroed(gates_r.len(), LANES);
-        let (products, hidden, tensor_len) =
-            (self.products, self.config.hidden, weights.width * self.config.hidden);
-        let (inputs, d_outputs) = (View::new(inputs, hidden), View::new(d_rows, hidden));
-        scratch.inputs.pack_both(products, inputs, &mut scratch.input_columns);
-        scratch.d_outputs.pack_both(products, d_outputs, &mut scratch.d_output_columns);
-        for chunk in tiles(weights.width, CHUNK_WIDTH) {
-            self.chunk_backward(weights, &chunk, gates_r, scratch);
-            let [d_gate, d_up, inner] = &scratch.chunk_columns;
-            for (start, d_chunk) in [(offset, d_gate), (offset + tensor_len, d_up)] {
-                let mut d_weight = scratch.d_weight.shaped(chunk.len(), hidden);
-                products.multiply(d_chunk.transposed(), scratch.input_columns.all(), d_weight.view_mut());
-                gradient.add(vector, start + chunk.start * hidden, hidden, d_weight.view());
-            }
-            let mut d_weight = scratch.d_weight.shaped(hidden, chunk.len());
-            products.multiply(scratch.d_output_columns.transposed(), inner.all(), d_weight.view_mut());
-            gradient.add(vector, offset + 2 * tensor_len + chunk.start, weights.width, d_weight.view());
+        let (products, hidden, height) = (self.products, self.config.hidden, gates_r.len());
+        let chunks = || tiles(weights.width, CHUNK_WIDTH);
+        scratch.input_columns.reshape(products, height, hidden);
+        scratch.d_output_columns.reshape(products, height, hidden);
+        scratch
+            .chunk_columns
+            .resize_with(chunks().count().max(scratch.chunk_columns.len()), Default::default);
+        for (chunk, columns) in chunks().zip(&mut scratch.chunk_columns) {
+            columns.iter_mut().for_each(|columns| columns.reshape(products, height, chunk.len()));
         }
-        d_rows.copy_from_slice(scratch.result.flat(d_rows.len()));
-        dispatch!(self.path(), sum_lanes(scratch.d_gates.shaped(gates_r.len(), LANES).lines_mut(), gates_r));
+        for rows in tiles(height, TILE_ROWS) {
+            let (values, gates_r) = (rows.start * hidden..rows.end * hidden, &mut gates_r[rows.clone()]);
+            let (inputs, d_rows) = (View::new(&inputs[values.clone()], hidden), &mut d_rows[values]);
+            scratch.inputs.pack_beside(products, inputs, &mut scratch.input_columns, rows.start);
+            scratch.d_outputs.pack_beside(
+                products,
+                View::new(d_rows, hidden),
+                &mut scratch.d_output_columns,
+                rows.start,
+            );
+            scratch.d_gates.zeroed(rows.len(), LANES);
+            for chunk in chunks() {
+                self.chunk_backward(
+                    weights,
+                    &chunk,
+                    rows.start,
+                    gates_r,
+                    ViewMut::new(d_rows, hidden),
+                    scratch,
+                );
+            }
+            dispatch!(self.path(), sum_lanes(scratch.d_gates.shaped(rows.len(), LANES).lines_mut(), gates_r));
+        }
+        let mut add = |factors, start: usize, stride| {
+            let place = Place { vector, offset: offset + start, stride };
+            add_weight_gradient(products, factors, (Run::ONLY, &mut scratch.d_weight), place, gradient);
+        };
+        for (chunk, [d_gate, d_up, inner]) in chunks().zip(&scratch.chunk_columns) {
+            add([d_gate, &scratch.input_columns], chunk.start * hidden, hidden);
+            add([d_up, &scratch.input_columns], (weights.width + chunk.start) * hidden, hidden);
+            add([&scratch.d_output_columns, inner], 2 * weights.width * hidden + chunk.start, weights.width);
+        }
     }
 
-    /// Adds one chunk's part to the inputs' gradient in `scratch.result`, and fills `scratch.chunk_columns`.
+    /// For the tile that starts at `first_row`, adds one chunk's part to `d_inputs` and
+    /// `scratch.d_gates`, and packs its rows of `scratch.chunk_columns`.
     fn chunk_backward(
         &self,
         weights: &ExpertWeights,
         chunk: &Range<usize>,
+        first_row: usize,
         gates_r: &[f32],
+        mut d_inputs: ViewMut,
         scratch: &mut Scratch,
     ) {
-        let (products, hidden, height) = (self.products, self.config.hidden, gates_r.len());
+        let (products, height) = (self.products, gates_r.len());
+        let [mut gate, mut up, mut inner] =
+            scratch.activations.each_mut().map(|matrix| matrix.shaped(height, chunk.len()));
+        self.gate_and_up(weights, scratch.inputs.all(), chunk, [&mut gate, &mut up]);
+        products.multiply(
+            scratch.d_outputs.all(),
+            weights.down.backward.columns(chunk.clone()),
+            inner.view_mut(),
+        );
         let mut d_gates = scratch.d_gates.shaped(height, LANES);
-        let mut d_inputs = ViewMut::new(scratch.result.flat(height * hidden), hidden);
-        scratch.chunk_columns.iter_mut().for_each(|columns| columns.reshape(products, height, chunk.len()));
-        for rows in tiles(height, TILE_ROWS) {
-            let [mut gate, mut up, mut inner] =
-                scratch.activations.each_mut().map(|matrix| matrix.shaped(rows.len(), chunk.len()));
-            self.gate_and_up(weights, scratch.inputs.rows(rows.clone()), chunk, [&mut gate, &mut up]);
-            products.multiply(
-                scratch.d_outputs.rows(rows.clone()),
-                weights.down.backward.columns(chunk.clone()),
-                inner.view_mut(),
-            );
-            dispatch!(
-                self.path(),
-                activate_backward(
-                    [&mut gate, &mut up, &mut inner],
-                    &gates_r[rows.clone()],
-                    &mut d_gates.lines_mut()[rows.clone()]
-                )
-            );
-            let ([gate_columns, up_columns, inner_columns], tile) =
-                (&mut scratch.chunk_columns, &mut scratch.tile);
-            inner_columns.pack_rows(products, rows.start, inner.view());
-            let mut d_inputs = d_inputs.rows_mut(rows.clone());
-            let d_gate = tile.pack_beside(products, gate.view(), gate_columns, rows.start);
-            products.accumulate(
-                d_gate,
-                weights.gate.backward.rows(chunk.clone()),
-                d_inputs.view_mut(),
-                chunk.start > 0,
-            );
-            let d_up = tile.pack_beside(products, up.view(), up_columns, rows.start);
-            products.multiply_add(d_up, weights.up.backward.rows(chunk.clone()), d_inputs);
-        }
+        dispatch!(
+            self.path(),
+            activate_backward([&mut gate, &mut up, &mut inner], gates_r, d_gates.lines_mut())
+        );
+
+        let [gate_columns, up_columns, inner_columns] = &mut scratch.chunk_columns[chunk.start / CHUNK_WIDTH];
+        inner_columns.pack_rows(products, first_row, inner.view());
+        let d_gate = scratch.tile.pack_beside(products, gate.view(), gate_columns, first_row);
+        products.accumulate(
+            d_gate,
+            weights.gate.backward.rows(chunk.clone()),
+            d_inputs.view_mut(),
+            chunk.start > 0,
+        );
+        let d_up = scratch.tile.pack_beside(products, up.view(), up_columns, first_row);
+        products.multiply_add(d_up, weights.up.backward.rows(chunk.clone()), d_inputs);
     }
 
     fn gate_and_up(

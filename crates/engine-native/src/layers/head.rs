@@ -1,125 +1,127 @@
 //! The last norm, the projection to the vocabulary and cross-entropy, fused with their backward pass.
 //!
-//! Logits exist for one *band* of rows at a time, so their memory is bounded. Sums go tile by tile in the order of the
-//! rows, so the size of a band changes no bit.
+//! Logits exist for one tile of tokens and one block of words at a time, and never leave the cache. As in
+//! FlashAttention, each block is exponentiated relative to its own largest logit, and corrected once all are known.
+//! Only those exponentials wait for the backward pass, for one *band* of tokens at a time, so their memory is bounded.
 
 use std::f32::consts::LOG2_E;
+use std::ops::Range;
 
 use trimtab_engine::{IGNORED_TARGET, UnitGradient};
-use trimtab_numerics::{LANES, Matrix, Vector, ViewMut, dispatch, math, tiles};
+use trimtab_numerics::{
+    Left, Matrix, Precision, Right, SPAN, SavedMatrix, Vector, View, ViewMut, dispatch, for_lanes, math,
+    tiles,
+};
 
-use super::{Factors, norm, softmax};
+use super::linear::{Place, Run, TILE_ROWS, add_weight_gradient};
+use super::{norm, softmax};
 use crate::model::Model;
 use crate::weights::HeadWeights;
 
-const TILE_ROWS: usize = 64;
-/// Words of the vocabulary whose gradient is packed and used while it is in the cache.
-const CHUNK_WORDS: usize = 128;
-/// Words whose weights stay in the cache while a band's tiles are projected on them.
-const PROJECTED_WORDS: usize = 512;
+/// Part of the numerics: words that share a largest logit.
+const BLOCK_WORDS: usize = 2 * SPAN;
+/// A head of at most this many weights stays in the cache.
 const CACHED_WEIGHTS: usize = 1 << 18;
-/// 128 MB, give or take a tile.
-const BAND_LOGITS_MAX: usize = 32 << 20;
+/// 128 MB of bfloat16, give or take a tile.
+const BAND_LOGITS_MAX: usize = 64 << 20;
 
 #[derive(Default)]
 pub(crate) struct Scratch {
-    factors: Factors,
-    normed: Matrix,
-    logits: Matrix,
+    band: Band,
+    tile: Matrix,
+    left: Left,
+    normed_columns: Right,
+    d_logit_columns: Right,
     d_normed: Matrix,
     d_rows: Matrix,
-    d_weight: Matrix,
+    /// One for each block of words, or one for all if there is only one band.
+    d_weights: Vec<Matrix>,
     d_norm_weight: Matrix,
 }
 
-/// Logits and, if they take several bands, the head's gradient, for a token chunk of about a thousand tokens.
-pub(crate) fn head_scratch_bytes_per_token(vocab: usize, hidden: usize) -> usize {
+/// A band of tokens after the forward pass.
+#[derive(Default)]
+struct Band {
+    normed: Matrix,
+    normed_rows: Left,
+    /// `[block, token, word]`.
+    exponentials: SavedMatrix,
+    /// `[block, token]`: each block's largest logit, and then what turns its exponentials into probabilities.
+    factors: Matrix,
+    /// `[block, token]`: the sum of each block's exponentials.
+    totals: Matrix,
+    /// Each target's logit, and then its gradient.
+    targets_t: Vec<f32>,
+}
+
+/// The exponentials and, if they take several bands, the head's gradient, for a token chunk of about a thousand tokens.
+pub(crate) fn head_scratch_bytes_per_token(precision: Precision, vocab: usize, hidden: usize) -> usize {
     const TOKENS: usize = 1024;
-    let values =
-        if vocab * TOKENS <= BAND_LOGITS_MAX { vocab } else { (BAND_LOGITS_MAX + vocab * hidden) / TOKENS };
-    values * size_of::<f32>()
+    let d_weight_bytes = if vocab * TOKENS > BAND_LOGITS_MAX { vocab * hidden * size_of::<f32>() } else { 0 };
+    SavedMatrix::row_bytes(precision, vocab.min(BAND_LOGITS_MAX / TOKENS)) + d_weight_bytes / TOKENS
 }
 
 impl Model {
+    /// Each token's loss, for evaluation.
+    pub fn head_losses(
+        &self,
+        weights: &HeadWeights,
+        hidden_td: &[f32],
+        targets_t: &[u32],
+        scratch: &mut Scratch,
+    ) -> Vec<f32> {
+        let (hidden, band_rows) = (self.config.hidden, self.band_rows(targets_t.len()));
+        let bands = hidden_td.chunks(band_rows * hidden).zip(targets_t.chunks(band_rows));
+        bands.flat_map(|(rows, targets)| self.band_forward(weights, rows, targets, false, scratch)).collect()
+    }
+
     /// Turns `hidden_td` into its gradient, and returns each token's loss.
     pub fn head_backward(
         &self,
         weights: &HeadWeights,
         hidden_td: &mut [f32],
-        targets: &[u32],
+        targets_t: &[u32],
         gradient: &mut UnitGradient,
-        head: &mut Scratch,
+        scratch: &mut Scratch,
     ) -> Vec<f32> {
-        let (hidden, band_rows, mut losses) = (self.config.hidden, self.band_rows(targets.len()), Vec::new());
-        assert_eq!(hidden_td.len(), targets.len() * hidden);
-        head.d_norm_weight.zeroed(1, hidden);
-        for band in tiles(targets.len(), band_rows) {
-            let rows = &mut hidden_td[band.start * hidden..band.end * hidden];
-            let mut logits = head.logits.shaped(band.len(), self.vocab);
-            self.project(
-                weights,
-                rows,
-                head.normed.shaped(band.len(), hidden),
-                logits.view_mut(),
-                &mut head.factors,
-            );
-            self.cross_entropy(logits, &targets[band.clone()], &mut losses);
-            let last = band.end == targets.len();
-            self.project_backward(weights, band.len(), band.start == 0, last.then_some(&mut *gradient), head);
-
-            let (norm_weight, d_rows) = (&weights.norm, head.d_rows.flat(rows.len()));
-            let (d_normed, mut d_norm_weight) =
-                (head.d_normed.shaped(band.len(), hidden), head.d_norm_weight.shaped(1, hidden));
+        let (hidden, band_rows, mut losses) =
+            (self.config.hidden, self.band_rows(targets_t.len()), Vec::new());
+        assert_eq!(hidden_td.len(), targets_t.len() * hidden);
+        scratch.d_norm_weight.zeroed(1, hidden);
+        let bands = hidden_td.chunks_mut(band_rows * hidden).zip(targets_t.chunks(band_rows));
+        for (index, (rows, targets)) in bands.enumerate() {
+            losses.extend(self.band_forward(weights, rows, targets, true, scratch));
+            let run = Run::new(index, targets_t.len().div_ceil(band_rows));
+            self.band_backward(weights, targets, run, gradient, scratch);
+            let (d_normed, d_rows) =
+                (scratch.d_normed.shaped(targets.len(), hidden), scratch.d_rows.flat(rows.len()));
+            let mut d_weight = scratch.d_norm_weight.shaped(1, hidden);
             d_rows.fill(0.0);
             dispatch!(
                 self.path(),
-                norm::backward(norm_weight, rows, d_normed.view(), d_rows, d_norm_weight.row_mut(0))
+                norm::backward(&weights.norm, rows, d_normed.view(), d_rows, d_weight.row_mut(0))
             );
             rows.copy_from_slice(d_rows);
-            if last {
-                gradient.add(self.config.layers, self.layout.head_norm, hidden, d_norm_weight.view());
-            }
         }
+        gradient.add(
+            self.config.layers,
+            self.layout.head_norm,
+            hidden,
+            scratch.d_norm_weight.shaped(1, hidden).view(),
+        );
         losses
     }
 
-    /// From a band's `normed` and `logits`, which hold their gradient, writes `d_normed` and adds to `d_weight`.
-    /// The last band is given `gradient`, and moves each chunk of `d_weight` there while it is in the cache.
-    fn project_backward(
-        &self,
-        weights: &HeadWeights,
-        rows: usize,
-        first: bool,
-        mut gradient: Option<&mut UnitGradient>,
-        Scratch { factors, normed, logits, d_normed, d_weight, .. }: &mut Scratch,
-    ) {
-        let (products, hidden, only_band) = (self.products, self.config.hidden, first && gradient.is_some());
-        let (d_logits, mut d_normed) = (logits.shaped(rows, self.vocab), d_normed.shaped(rows, hidden));
-        let mut d_weight = d_weight.shaped(if only_band { CHUNK_WORDS } else { self.vocab }, hidden);
-        factors.inputs.pack(products, normed.shaped(rows, hidden).view());
-        for words in tiles(self.vocab, CHUNK_WORDS) {
-            let mut d_weight = d_weight.rows_mut(if only_band { 0..words.len() } else { words.clone() });
-            let (head, d_logits) =
-                (weights.head.backward.rows(words.clone()), d_logits.columns(words.clone()));
-            for tile in tiles(rows, TILE_ROWS) {
-                let left =
-                    factors.left.pack_both(products, d_logits.rows(tile.clone()), &mut factors.d_outputs);
-                products.accumulate(left, head, d_normed.rows_mut(tile.clone()), words.start > 0);
-                let (resume, inputs) = (!first || tile.start > 0, factors.inputs.rows(tile));
-                products.accumulate(factors.d_outputs.transposed(), inputs, d_weight.view_mut(), resume);
-            }
-            if let Some(gradient) = &mut gradient {
-                gradient.add(
-                    self.config.layers,
-                    self.layout.head + words.start * hidden,
-                    hidden,
-                    d_weight.view(),
-                );
-            }
-        }
+    /// All of `[t, vocab]`, for tests and tools.
+    pub fn logits(&self, weights: &HeadWeights, hidden_td: &[f32], scratch: &mut Scratch) -> Vec<f32> {
+        let mut logits = vec![0.0; hidden_td.len() / self.config.hidden * self.vocab];
+        self.norm_band(weights, hidden_td, &mut scratch.band);
+        let (normed, head) = (scratch.band.normed_rows.all(), weights.head.forward.all());
+        self.products.multiply(normed, head, ViewMut::new(&mut logits, self.vocab));
+        logits
     }
 
-    /// How many of `rows` to take at once. While the weights fit in the cache, the logits should too. Beyond that
+    /// How many of `rows` to take at once. While the weights fit in the cache, the exponentials should too. Beyond that
     /// each band reads the weights from memory, so the bands are few.
     fn band_rows(&self, rows: usize) -> usize {
         if self.vocab * self.config.hidden <= CACHED_WEIGHTS {
@@ -129,78 +131,143 @@ impl Model {
         rows.div_ceil(bands).max(1).next_multiple_of(TILE_ROWS)
     }
 
-    /// Each token's loss, for evaluation.
-    pub fn head_losses(
-        &self,
-        weights: &HeadWeights,
-        hidden_td: &[f32],
-        targets: &[u32],
-        scratch: &mut Scratch,
-    ) -> Vec<f32> {
-        let (hidden, band_rows, mut losses) = (self.config.hidden, self.band_rows(targets.len()), Vec::new());
-        assert_eq!(hidden_td.len(), targets.len() * hidden);
-        let Scratch { factors, normed, logits, .. } = scratch;
-        for (rows, targets) in hidden_td.chunks(band_rows * hidden).zip(targets.chunks(band_rows)) {
-            let mut logits = logits.shaped(targets.len(), self.vocab);
-            self.project(weights, rows, normed.shaped(targets.len(), hidden), logits.view_mut(), factors);
-            self.cross_entropy(logits, targets, &mut losses);
-        }
-        losses
+    fn norm_band(&self, weights: &HeadWeights, rows: &[f32], band: &mut Band) {
+        let mut normed = band.normed.shaped(rows.len() / self.config.hidden, self.config.hidden);
+        dispatch!(self.path(), norm::forward(&weights.norm, rows, normed.view_mut()));
+        band.normed_rows.pack(self.products, normed.view());
     }
 
-    /// All of `[tokens, vocab]`, for tests and tools.
-    pub fn logits(&self, weights: &HeadWeights, hidden_td: &[f32], scratch: &mut Scratch) -> Vec<f32> {
-        let (tokens, Scratch { factors, normed, .. }) = (hidden_td.len() / self.config.hidden, scratch);
-        let mut logits = vec![0.0; tokens * self.vocab];
-        self.project(
-            weights,
-            hidden_td,
-            normed.shaped(tokens, self.config.hidden),
-            ViewMut::new(&mut logits, self.vocab),
-            factors,
-        );
-        logits
-    }
-
-    fn project(
+    /// Fills `scratch.band`, and returns each token's loss.
+    fn band_forward(
         &self,
         weights: &HeadWeights,
         rows: &[f32],
-        mut normed: ViewMut,
-        mut logits: ViewMut,
-        factors: &mut Factors,
-    ) {
-        dispatch!(self.path(), norm::forward(&weights.norm, rows, normed.view_mut()));
-        factors.left.pack(self.products, normed.view());
-        for words in tiles(self.vocab, PROJECTED_WORDS) {
-            for tile in tiles(normed.height(), TILE_ROWS) {
-                let (left, head) =
-                    (factors.left.rows(tile.clone()), weights.head.forward.columns(words.clone()));
-                self.products.multiply(left, head, logits.part_mut(tile, words.clone()));
+        targets: &[u32],
+        training: bool,
+        Scratch { band, tile, .. }: &mut Scratch,
+    ) -> Vec<f32> {
+        let (tokens, blocks) = (targets.len(), self.vocab.div_ceil(BLOCK_WORDS));
+        assert!(targets.iter().all(|&target| (target as usize) < self.vocab || target == IGNORED_TARGET));
+        self.norm_band(weights, rows, band);
+        band.exponentials.reshape(
+            self.precision,
+            if training { blocks * tokens } else { 0 },
+            BLOCK_WORDS.min(self.vocab),
+        );
+        band.targets_t.resize(tokens, 0.0);
+        let (mut factors, mut totals) =
+            (band.factors.shaped(blocks, tokens), band.totals.shaped(blocks, tokens));
+        for (block, words) in tiles(self.vocab, BLOCK_WORDS).enumerate() {
+            for rows in tiles(tokens, TILE_ROWS) {
+                let (mut logits, head) =
+                    (tile.shaped(rows.len(), words.len()), weights.head.forward.columns(words.clone()));
+                self.products.multiply(band.normed_rows.rows(rows.clone()), head, logits.view_mut());
+                for (row, column) in targets_among(&targets[rows.clone()], &words) {
+                    band.targets_t[rows.start + row] = logits.row(row)[column];
+                }
+                let (largest, totals) =
+                    (&mut factors.row_mut(block)[rows.clone()], &mut totals.row_mut(block)[rows.clone()]);
+                dispatch!(self.path(), exponentiate(logits.view_mut(), largest, totals));
+                if training {
+                    band.exponentials.write(self.path(), block * tokens + rows.start, logits.view());
+                }
             }
         }
+        let (mut largest_t, mut total_t) = (vec![0.0; tokens], vec![0.0; tokens]);
+        dispatch!(self.path(), join_blocks(factors.view_mut(), totals.view(), &mut largest_t, &mut total_t));
+        let loss = |token: usize| {
+            if targets[token] == IGNORED_TARGET {
+                (0..blocks).for_each(|block| factors.row_mut(block)[token] = 0.0);
+                return 0.0;
+            }
+            let loss = f64::from(largest_t[token] - band.targets_t[token]) + math::ln(total_t[token].into());
+            // Taken from a rounded probability near 1, this would lose all of its digits.
+            band.targets_t[token] = (math::exp(-loss) - 1.0) as f32;
+            loss as f32
+        };
+        (0..tokens).map(loss).collect()
     }
 
-    /// Turns `logits` into their gradient, and appends each token's loss.
-    fn cross_entropy(&self, mut logits: ViewMut, targets: &[u32], losses: &mut Vec<f32>) {
-        for (row, &target) in targets.iter().enumerate() {
-            losses.push(if target == IGNORED_TARGET {
-                logits.row_mut(row).fill(0.0);
-                0.0
-            } else {
-                dispatch!(self.path(), cross_entropy(logits.row_lines_mut(row), self.vocab, target as usize))
-            });
+    /// Writes `scratch.d_normed`, and adds the band's part of the head's gradient.
+    fn band_backward(
+        &self,
+        weights: &HeadWeights,
+        targets: &[u32],
+        run: Run,
+        gradient: &mut UnitGradient,
+        scratch: &mut Scratch,
+    ) {
+        let Scratch { band, tile, left, normed_columns, d_logit_columns, d_normed, d_weights, .. } = scratch;
+        let (products, hidden, tokens) = (self.products, self.config.hidden, targets.len());
+        let blocks = self.vocab.div_ceil(BLOCK_WORDS);
+        let (factors, mut d_normed) = (band.factors.shaped(blocks, tokens), d_normed.shaped(tokens, hidden));
+        normed_columns.pack(products, band.normed.shaped(tokens, hidden).view());
+        d_weights.resize_with(blocks, Matrix::default);
+        for (block, words) in tiles(self.vocab, BLOCK_WORDS).enumerate() {
+            d_logit_columns.reshape(products, tokens, words.len());
+            for rows in tiles(tokens, TILE_ROWS) {
+                let (mut d_logits, factors) =
+                    (tile.shaped(rows.len(), words.len()), &factors.row(block)[rows.clone()]);
+                band.exponentials.read_scaled(
+                    self.path(),
+                    block * tokens + rows.start,
+                    factors,
+                    d_logits.view_mut(),
+                );
+                for (row, column) in targets_among(&targets[rows.clone()], &words) {
+                    d_logits.row_mut(row)[column] = band.targets_t[rows.start + row];
+                }
+                let d_logits = left.pack_beside(products, d_logits.view(), d_logit_columns, rows.start);
+                products.accumulate(
+                    d_logits,
+                    weights.head.backward.rows(words.clone()),
+                    d_normed.rows_mut(rows),
+                    block > 0,
+                );
+            }
+            let sum = &mut d_weights[if run.first && run.last { 0 } else { block }];
+            let place = Place {
+                vector: self.config.layers,
+                offset: self.layout.head + words.start * hidden,
+                stride: hidden,
+            };
+            add_weight_gradient(products, [d_logit_columns, normed_columns], (run, sum), place, gradient);
         }
     }
 }
 
+/// The row and the column of each target that is one of `words`.
+fn targets_among(targets: &[u32], words: &Range<usize>) -> impl Iterator<Item = (usize, usize)> {
+    let columns = targets.iter().map(|&target| (target as usize).wrapping_sub(words.start));
+    columns.enumerate().filter(|(_, column)| *column < words.len())
+}
+
 #[inline(always)]
-fn cross_entropy<V: Vector>(logits: &mut [[f32; LANES]], vocab: usize, target: usize) -> f32 {
-    let target_logit = logits.as_flattened()[..vocab][target];
-    let (largest, total) = softmax::exponentiate::<V>(logits, vocab, LOG2_E);
-    for line in &mut *logits {
-        (V::load(line) * V::splat(1.0 / total)).store(line);
+fn exponentiate<V: Vector>(mut logits: ViewMut, largest: &mut [f32], totals: &mut [f32]) {
+    let words = logits.width();
+    for (row, (largest, total)) in largest.iter_mut().zip(totals).enumerate() {
+        (*largest, *total) = softmax::exponentiate::<V>(logits.row_lines_mut(row), words, LOG2_E);
     }
-    logits.as_flattened_mut()[target] -= 1.0;
-    largest - target_logit + math::ln(total.into()) as f32
+}
+
+/// Finds each token's largest logit and its sum of exponentials relative to that, and turns each block's largest
+/// logit in `factors` into the factor of its exponentials.
+#[inline(always)]
+fn join_blocks<V: Vector>(mut factors: ViewMut, totals: View, largest_t: &mut [f32], total_t: &mut [f32]) {
+    for_lanes!(factors.width(), |at| {
+        let (mut largest, mut total) = (V::splat(f32::NEG_INFINITY), V::splat(0.0));
+        for block in 0..factors.height() {
+            largest = largest.max(V::read(factors.row(block), at));
+        }
+        for block in 0..factors.height() {
+            let factor = ((V::read(factors.row(block), at) - largest) * V::splat(LOG2_E)).exp2();
+            total = factor.mul_add(V::read(totals.row(block), at), total);
+            factor.write(factors.row_mut(block), at);
+        }
+        for block in 0..factors.height() {
+            (V::read(factors.row(block), at) / total).write(factors.row_mut(block), at);
+        }
+        largest.write(largest_t, at);
+        total.write(total_t, at);
+    });
 }

@@ -3,10 +3,12 @@
 //! `d_x` is the gradient of the summed loss with respect to `x`.
 
 mod attention;
+mod attention_head;
 mod embedding;
 mod expert;
 mod gates;
 mod head;
+mod linear;
 mod norm;
 mod rope;
 mod router;
@@ -17,18 +19,21 @@ use std::cell::Cell;
 pub(crate) use attention::SavedAttention;
 pub(crate) use expert::ExpertPlace;
 pub(crate) use head::head_scratch_bytes_per_token;
+use linear::Run;
 pub(crate) use rope::Rope;
 pub(crate) use router::Choices;
 use trimtab_engine::{MoeGradient, PassOptions, UnitGradient};
-use trimtab_numerics::{Left, Matrix, Products, Right, View, ViewMut, add_scaled, dispatch, tiles};
+use trimtab_numerics::{Matrix, View, ViewMut, add_scaled, dispatch};
 
 use crate::model::Model;
-use crate::weights::{LayerWeights, Linear};
+use crate::weights::LayerWeights;
 
 /// One thread's working memory. No result depends on what an earlier call left in it.
 #[derive(Default)]
 pub(crate) struct Scratch {
     attention: attention::Scratch,
+    /// For a sequence whose attention is not kept.
+    unsaved: SavedAttention,
     pub expert: expert::Scratch,
     pub head: head::Scratch,
     pub router: router::Scratch,
@@ -51,8 +56,8 @@ pub(crate) fn with_scratch<R>(work: impl FnOnce(&mut Scratch) -> R) -> R {
 #[derive(Default)]
 pub(crate) struct SavedLayer {
     input_td: Vec<f32>,
-    /// Attention's activations and the hidden states after it, unless they are to be recomputed.
-    after_attention: Option<(SavedAttention, Vec<f32>)>,
+    /// Each sequence's attention, and the hidden states after it, unless they are to be recomputed.
+    after_attention: Option<(Vec<SavedAttention>, Vec<f32>)>,
 }
 
 impl Model {
@@ -66,9 +71,14 @@ impl Model {
         scratch: &mut Scratch,
     ) -> SavedLayer {
         let input_td = if options.training { hidden_td.to_vec() } else { Vec::new() };
-        let mut attention = (options.training && !options.recompute).then(SavedAttention::default);
-        self.attention_forward(weights, hidden_td, attention.as_mut(), &mut scratch.attention);
-        let after_attention = attention.map(|attention| (attention, hidden_td.to_vec()));
+        let after_attention = if options.training && !options.recompute {
+            Some((self.attend_and_save(weights, hidden_td, scratch), hidden_td.to_vec()))
+        } else {
+            for sequence in hidden_td.chunks_exact_mut(self.sequence_values()) {
+                self.attention_forward(weights, sequence, &mut scratch.unsaved, &mut scratch.attention);
+            }
+            None
+        };
         let normed = ViewMut::new(normed_td, self.config.hidden);
         dispatch!(self.path(), norm::forward(&weights.expert_norm, hidden_td, normed));
         if let Some(shared) = &weights.shared {
@@ -94,9 +104,8 @@ impl Model {
     ) {
         let (hidden, offsets) = (self.config.hidden, self.layout.layers[layer]);
         let (attention, middle_td) = after_attention.unwrap_or_else(|| {
-            let (mut attention, mut middle_td) = (SavedAttention::default(), input_td.clone());
-            self.attention_forward(weights, &mut middle_td, Some(&mut attention), &mut scratch.attention);
-            (attention, middle_td)
+            let mut middle_td = input_td.clone();
+            (self.attend_and_save(weights, &mut middle_td, scratch), middle_td)
         });
         let (normed_td, d_normed_td) =
             (scratch.normed.flat(input_td.len()), scratch.d_normed.flat(input_td.len()));
@@ -122,53 +131,38 @@ impl Model {
             norm::backward(&weights.expert_norm, &middle_td, d_normed, d_hidden_td, d_weight.row_mut(0))
         );
         gradient.add(layer, offsets.expert_norm, hidden, d_weight.view());
-        self.attention_backward(
-            weights,
-            layer,
-            &input_td,
-            &attention,
-            d_hidden_td,
-            gradient,
-            &mut scratch.attention,
-        );
-    }
-}
-
-/// Room to pack the factors of one product after another.
-#[derive(Default)]
-struct Factors {
-    left: Left,
-    inputs: Right,
-    d_outputs: Right,
-}
-
-/// Rows whose factors and results fit the second-level cache beside the weights.
-const LINEAR_TILE_ROWS: usize = 128;
-
-impl Linear {
-    fn apply(&self, products: Products, inputs: View, mut outputs: ViewMut, factors: &mut Factors) {
-        for rows in tiles(inputs.height(), LINEAR_TILE_ROWS) {
-            let inputs = factors.left.pack(products, inputs.rows(rows.clone()));
-            products.multiply(inputs, self.forward.all(), outputs.rows_mut(rows));
+        let sequences =
+            input_td.chunks(self.sequence_values()).zip(d_hidden_td.chunks_mut(self.sequence_values()));
+        for (index, (saved, (input_td, d_td))) in attention.iter().zip(sequences).enumerate() {
+            let run = Run::new(index, attention.len());
+            self.attention_backward(
+                weights,
+                (layer, run),
+                input_td,
+                saved,
+                d_td,
+                gradient,
+                &mut scratch.attention,
+            );
         }
     }
 
-    /// Writes `d_inputs`, and adds to `d_weight`.
-    fn back(
+    fn attend_and_save(
         &self,
-        products: Products,
-        inputs: View,
-        d_outputs: View,
-        mut d_inputs: ViewMut,
-        mut d_weight: ViewMut,
-        factors: &mut Factors,
-    ) {
-        for rows in tiles(inputs.height(), LINEAR_TILE_ROWS) {
-            let d_outputs =
-                factors.left.pack_both(products, d_outputs.rows(rows.clone()), &mut factors.d_outputs);
-            products.multiply(d_outputs, self.backward.all(), d_inputs.rows_mut(rows.clone()));
-            let inputs = factors.inputs.pack(products, inputs.rows(rows));
-            products.multiply_add(factors.d_outputs.transposed(), inputs, d_weight.view_mut());
-        }
+        weights: &LayerWeights,
+        hidden_td: &mut [f32],
+        scratch: &mut Scratch,
+    ) -> Vec<SavedAttention> {
+        let attend = |sequence| {
+            let mut saved = SavedAttention::default();
+            self.attention_forward(weights, sequence, &mut saved, &mut scratch.attention);
+            saved
+        };
+        hidden_td.chunks_exact_mut(self.sequence_values()).map(attend).collect()
+    }
+
+    /// The values in one sequence's hidden states.
+    fn sequence_values(&self) -> usize {
+        self.config.seq_len * self.config.hidden
     }
 }

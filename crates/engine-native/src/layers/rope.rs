@@ -2,7 +2,7 @@
 //!
 //! Glm4Moe pairs each value of a head's first half with one of its second half. Ernie4_5_Moe pairs neighbours.
 
-use trimtab_numerics::{LANES, Vector, ViewMut, for_lanes, math};
+use trimtab_numerics::{Vector, ViewMut, for_lanes, math};
 
 use crate::{Gate, ModelConfig, ROPE_THETA};
 
@@ -34,46 +34,44 @@ impl Rope {
     }
 }
 
-/// Turns every head of one sequence's `rows`. A `direction` of -1 turns them back, which is the backward pass.
+/// Turns every head of `rows`, which start at position `first`. A `direction` of -1 turns them back, which
+/// is the backward pass.
 #[inline(always)]
-pub fn turn<V: Vector>(rope: &Rope, rows: ViewMut, direction: f32) {
+pub fn turn<V: Vector>(rope: &Rope, first: usize, rows: ViewMut, direction: f32) {
     if rope.interleaved {
-        turn_neighbours::<V>(rope, rows, direction);
+        turn_neighbours::<V>(rope, first, rows, direction);
     } else {
-        turn_halves::<V>(rope, rows, direction);
+        turn_halves::<V>(rope, first, rows, direction);
     }
 }
 
 #[inline(always)]
-fn turn_neighbours<V: Vector>(rope: &Rope, mut rows: ViewMut, direction: f32) {
+fn turn_neighbours<V: Vector>(rope: &Rope, first: usize, mut rows: ViewMut, direction: f32) {
     let width = rope.head_dim;
-    for (position, (cos, sin)) in rope.cos.chunks_exact(width).zip(rope.sin.chunks_exact(width)).enumerate() {
-        for_lanes!(width, |at| {
-            let (cos, sin) = (V::read(cos, at), V::read(sin, at) * V::splat(direction));
-            for head in rows.row_mut(position).chunks_mut(width) {
-                let (values, mut partners) = (V::read(head, at), [0.0; LANES]);
-                values.store(&mut partners);
-                for pair in partners.as_chunks_mut::<2>().0 {
-                    *pair = [pair[1], pair[0]];
-                }
-                (values * cos + V::load(&partners) * sin).write(head, at);
-            }
-        });
+    for row in 0..rows.height() {
+        let [cos, sin] = [&rope.cos, &rope.sin].map(|table| &table[(first + row) * width..][..width]);
+        for head in rows.row_mut(row).chunks_exact_mut(width) {
+            for_lanes!(width, |at| {
+                let (values, sin) = (V::read(head, at), V::read(sin, at) * V::splat(direction));
+                (values * V::read(cos, at) + values.swap_neighbours() * sin).write(head, at);
+            });
+        }
     }
 }
 
 #[inline(always)]
-fn turn_halves<V: Vector>(rope: &Rope, mut rows: ViewMut, direction: f32) {
+fn turn_halves<V: Vector>(rope: &Rope, first: usize, mut rows: ViewMut, direction: f32) {
     let pairs = rope.pairs;
-    for (position, (cos, sin)) in rope.cos.chunks_exact(pairs).zip(rope.sin.chunks_exact(pairs)).enumerate() {
+    for row in 0..rows.height() {
+        let [cos, sin] = [&rope.cos, &rope.sin].map(|table| &table[(first + row) * pairs..][..pairs]);
         for_lanes!(pairs, |at| {
             let (cos, sin) = (V::read(cos, at), V::read(sin, at) * V::splat(direction));
-            for head in rows.row_mut(position).chunks_mut(rope.head_dim) {
-                let (first, rest) = head.split_at_mut(pairs);
-                let second = &mut rest[..pairs];
-                let (a, b) = (V::read(first, at), V::read(second, at));
-                (a * cos - b * sin).write(first, at);
-                (b * cos + a * sin).write(second, at);
+            for head in rows.row_mut(row).chunks_mut(rope.head_dim) {
+                let (low, rest) = head.split_at_mut(pairs);
+                let high = &mut rest[..pairs];
+                let (a, b) = (V::read(low, at), V::read(high, at));
+                (a * cos - b * sin).write(low, at);
+                (b * cos + a * sin).write(high, at);
             }
         });
     }

@@ -10,7 +10,8 @@ use std::ops::Range;
 use trimtab_engine::MoeGradient;
 use trimtab_numerics::{Matrix, Vector, View, ViewMut, add_scaled, dispatch, dot, for_lanes, scale, tiles};
 
-use super::{Factors, softmax};
+use super::linear::Factors;
+use super::softmax;
 use crate::model::Model;
 use crate::weights::LayerWeights;
 use crate::{Gate, ModelConfig};

@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use super::format::RUN;
-use super::integers::{SPAN, SPAN_WORDS};
+use super::integers::{BLOCK, BLOCK_WORDS, SPAN};
 use super::packing::{self, Place};
 use super::{Products, Rounding};
 use crate::matrix::Aligned;
@@ -17,8 +17,8 @@ use crate::{Checksum, LANES, View};
 pub(super) const PANEL: usize = 4 * LANES;
 const OUTER_PADDING: usize = 2 * LANES;
 
-/// Word `w` of outer index `i` is at `start_of(i) + w * word_step`. Integers count `w` within a span, and add
-/// `span_step` for each span before it.
+/// Word `w` of outer index `i` is at `start_of(i) + w * word_step`. Integers count `w` within a block, and add
+/// `block_step` for each block before it.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Shape {
     pub outer: usize,
@@ -28,7 +28,7 @@ pub(super) struct Shape {
     pub outer_step: usize,
     pub word_step: usize,
     panel_step: usize,
-    pub span_step: usize,
+    pub block_step: usize,
     /// Each span has a row of scales, and then one of offsets.
     pub scales_to_offsets: usize,
 }
@@ -161,14 +161,14 @@ impl Left {
     #[inline(always)]
     fn reshape(&mut self, products: Products, matrix: View) -> Place<'_> {
         let shape = Shape::new(products, matrix.height(), matrix.width());
-        // Floats lie row after row, and integers span after span.
-        let (outer_step, spans) = match products.rounding {
-            Rounding::Int16 => (SPAN_WORDS, shape.depth.div_ceil(SPAN)),
+        // Floats lie row after row, and integers block after block.
+        let (outer_step, blocks) = match products.rounding {
+            Rounding::Int16 => (BLOCK_WORDS, shape.depth.div_ceil(BLOCK)),
             _ => (shape.words(shape.depth.next_multiple_of(RUN)), 1),
         };
-        let span_step = (shape.outer + OUTER_PADDING) * outer_step;
-        self.shape = Shape { outer_step, word_step: 1, panel_step: PANEL * outer_step, span_step, ..shape };
-        self.words.grow_to(spans * span_step);
+        let block_step = (shape.outer + OUTER_PADDING) * outer_step;
+        self.shape = Shape { outer_step, word_step: 1, panel_step: PANEL * outer_step, block_step, ..shape };
+        self.words.grow_to(blocks * block_step);
         self.scales.grow_to(shape.scales());
         Place { words: &mut self.words, scales: &mut self.scales, shape: self.shape }
     }
@@ -195,6 +195,14 @@ pub struct Right {
 }
 
 impl Right {
+    /// [`Self::columns`] cuts at multiples of this.
+    pub const PANEL: usize = PANEL;
+
+    /// The number of columns.
+    pub fn width(&self) -> usize {
+        self.shape.outer
+    }
+
     /// Replaces the contents.
     #[inline]
     pub fn pack(&mut self, products: Products, matrix: View) -> RightView<'_> {
@@ -224,8 +232,8 @@ impl Right {
     #[inline(always)]
     fn shape(products: Products, height: usize, width: usize) -> Shape {
         let shape = Shape::new(products, width, height);
-        let panel_step = shape.words(height.next_multiple_of(SPAN)) * PANEL;
-        Shape { outer_step: 1, word_step: PANEL, panel_step, span_step: SPAN_WORDS * PANEL, ..shape }
+        let panel_step = shape.words(height.next_multiple_of(BLOCK)) * PANEL;
+        Shape { outer_step: 1, word_step: PANEL, panel_step, block_step: BLOCK_WORDS * PANEL, ..shape }
     }
 
     /// The memory that a packed matrix of this size takes.

@@ -11,9 +11,11 @@ mod format;
 mod integers;
 mod kernel;
 mod packing;
+#[cfg(target_arch = "x86_64")]
 pub(crate) mod trial;
 
 pub use factors::{Left, LeftView, Right, RightView};
+pub use integers::SPAN;
 
 use crate::path::Instructions;
 use crate::{Path, ViewMut};

@@ -40,7 +40,7 @@ fn scale_and_integers(span: &[f32], depth: Depth) -> (f32, impl Iterator<Item = 
 }
 
 fn integer_product(a: &[f32], b: &[f32], [a_depth, b_depth]: [Depth; 2]) -> f32 {
-    a.chunks(64).zip(b.chunks(64)).fold(-0.0, |result, (a, b)| {
+    a.chunks(SPAN).zip(b.chunks(SPAN)).fold(-0.0, |result, (a, b)| {
         let ((a_scale, a), (b_scale, b)) = (scale_and_integers(a, a_depth), scale_and_integers(b, b_depth));
         (a.zip(b).map(|(a, b)| a * b).sum::<i64>() as f32 * a_scale).mul_add(b_scale, result)
     })
@@ -103,10 +103,10 @@ proptest! {
 /// Parallel spans give the largest sums, and lone values the largest integers, which Winograd's form adds.
 #[test]
 fn no_integer_overflows_at_the_extremes() {
-    let lone = (0..64 * 64).map(|at| if at / 64 == at % 64 { 3.0 } else { 0.0 });
-    let spans: Vec<f32> = lone.chain([0.7; 64]).chain([0.0; 64]).collect();
+    let lone = (0..SPAN * SPAN).map(|at| if at / SPAN == at % SPAN { 3.0 } else { 0.0 });
+    let spans: Vec<f32> = lone.chain([0.7; SPAN]).chain([0.0; SPAN]).collect();
     let both_signs: Vec<f32> = spans.iter().copied().chain(spans.iter().map(|value| -value)).collect();
-    check_definition(&both_signs, &both_signs, 64);
+    check_definition(&both_signs, &both_signs, SPAN);
 }
 
 #[test]

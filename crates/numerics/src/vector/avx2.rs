@@ -229,6 +229,11 @@ impl Vector for Avx2 {
     }
 
     #[inline(always)]
+    fn swap_neighbours(self) -> Self {
+        unsafe { Self(_mm256_permute_ps::<0xb1>(self.0), _mm256_permute_ps::<0xb1>(self.1)) }
+    }
+
+    #[inline(always)]
     fn sqrt(self) -> Self {
         unsafe { Self(_mm256_sqrt_ps(self.0), _mm256_sqrt_ps(self.1)) }
     }
@@ -241,6 +246,28 @@ impl Vector for Avx2 {
     #[inline(always)]
     fn words_along(self, next: Self) -> Self {
         Self(words_along(self), words_along(next))
+    }
+
+    #[inline(always)]
+    fn join_high_halves(self, other: Self) -> Self {
+        let (a, b) = (self.bits(), other.bits());
+        unsafe {
+            Self::of_bits(
+                _mm256_or_si256(a[0], _mm256_srli_epi32::<16>(b[0])),
+                _mm256_or_si256(a[1], _mm256_srli_epi32::<16>(b[1])),
+            )
+        }
+    }
+
+    #[inline(always)]
+    fn split_high_halves(self) -> [Self; 2] {
+        unsafe {
+            let ([a, b], high) = (self.bits(), _mm256_set1_epi32(!0xffff));
+            [
+                Self::of_bits(_mm256_and_si256(a, high), _mm256_and_si256(b, high)),
+                Self::of_bits(_mm256_slli_epi32::<16>(a), _mm256_slli_epi32::<16>(b)),
+            ]
+        }
     }
 
     #[inline(always)]
@@ -260,6 +287,23 @@ impl Vector for Avx2 {
     fn negate_integers(self) -> Self {
         let ([low, high], [zero, _]) = (self.bits(), Self::splat(0.0).bits());
         unsafe { Self::of_bits(_mm256_sub_epi32(zero, low), _mm256_sub_epi32(zero, high)) }
+    }
+
+    #[inline(always)]
+    fn nearest_integers(self) -> Self {
+        unsafe { Self::of_bits(_mm256_cvtps_epi32(self.0), _mm256_cvtps_epi32(self.1)) }
+    }
+
+    #[inline(always)]
+    fn max_magnitude(self, other: Self) -> Self {
+        let (a, b) = (self.bits(), other.bits());
+        unsafe {
+            let size = _mm256_set1_epi32(i32::MAX);
+            Self::of_bits(
+                _mm256_max_epu32(a[0], _mm256_and_si256(b[0], size)),
+                _mm256_max_epu32(a[1], _mm256_and_si256(b[1], size)),
+            )
+        }
     }
 
     #[inline(always)]

@@ -141,6 +141,11 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
+    fn swap_neighbours(self) -> Self {
+        unsafe { Self(_mm512_permute_ps::<0xb1>(self.0)) }
+    }
+
+    #[inline(always)]
     fn sqrt(self) -> Self {
         unsafe { Self(_mm512_sqrt_ps(self.0)) }
     }
@@ -169,8 +174,33 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
+    fn join_high_halves(self, other: Self) -> Self {
+        unsafe { Self::of_bits(_mm512_or_si512(self.bits(), _mm512_srli_epi32::<16>(other.bits()))) }
+    }
+
+    #[inline(always)]
+    fn split_high_halves(self) -> [Self; 2] {
+        unsafe {
+            [
+                Self::of_bits(_mm512_and_si512(self.bits(), _mm512_set1_epi32(!0xffff))),
+                Self::of_bits(_mm512_slli_epi32::<16>(self.bits())),
+            ]
+        }
+    }
+
+    #[inline(always)]
     fn add_word_products(self, a: Self, b: Self) -> Self {
         unsafe { Self::of_bits(_mm512_add_epi32(self.bits(), _mm512_madd_epi16(a.bits(), b.bits()))) }
+    }
+
+    #[inline(always)]
+    fn nearest_integers(self) -> Self {
+        unsafe { Self::of_bits(_mm512_cvtps_epi32(self.0)) }
+    }
+
+    #[inline(always)]
+    fn max_magnitude(self, other: Self) -> Self {
+        unsafe { Self::of_bits(_mm512_max_epu32(self.bits(), Self(_mm512_abs_ps(other.0)).bits())) }
     }
 
     #[inline(always)]

@@ -75,6 +75,8 @@ pub trait Vector:
     fn round_factor(self) -> Self;
     /// Interleaves lanes: `self[0], other[0], self[1], other[1]` and so on.
     fn zip(self, other: Self) -> [Self; 2];
+    /// Swaps lanes 0 and 1, 2 and 3, and so on.
+    fn swap_neighbours(self) -> Self;
     /// Correctly rounded.
     fn sqrt(self) -> Self;
 
@@ -84,6 +86,10 @@ pub trait Vector:
     fn words_across(self, high: Self) -> Self;
     /// Words of the low sixteen bits of neighbouring lanes: those of `self`, then those of `next`.
     fn words_along(self, next: Self) -> Self;
+    /// Words of the high sixteen bits of a lane of `self` and of the same lane of `other`, whose low bits are zero.
+    fn join_high_halves(self, other: Self) -> Self;
+    /// The inverse of [`Self::join_high_halves`].
+    fn split_high_halves(self) -> [Self; 2];
     /// Adds to each `i32` the product of the low halves and that of the high halves of the words `a` and `b`.
     fn add_word_products(self, a: Self, b: Self) -> Self;
     /// Wraps.
@@ -92,6 +98,10 @@ pub trait Vector:
     fn negate_integers(self) -> Self;
     /// The `f32` nearest to each `i32`.
     fn integers_as_floats(self) -> Self;
+    /// The `i32` nearest to each lane, ties to even, or `i32::MIN` if there is none.
+    fn nearest_integers(self) -> Self;
+    /// The larger of `self`, which has no sign, and the magnitude of `other`. A NaN is larger than any number.
+    fn max_magnitude(self, other: Self) -> Self;
 
     /// Lane `i` is `rows[i].sum()`, for a fraction of the cost, or else the sum of its lanes as `INTEGERS`.
     #[inline(always)]

@@ -159,6 +159,11 @@ impl Vector for Portable {
     }
 
     #[inline(always)]
+    fn swap_neighbours(self) -> Self {
+        Self::each(|lane| self.0[lane ^ 1])
+    }
+
+    #[inline(always)]
     fn sqrt(self) -> Self {
         Self::each(|lane| self.0[lane].sqrt())
     }
@@ -175,12 +180,40 @@ impl Vector for Portable {
     }
 
     #[inline(always)]
+    fn join_high_halves(self, other: Self) -> Self {
+        Self::each(|lane| f32::from_bits(self.0[lane].to_bits() | other.0[lane].to_bits() >> 16))
+    }
+
+    #[inline(always)]
+    fn split_high_halves(self) -> [Self; 2] {
+        [
+            Self::each(|lane| f32::from_bits(self.0[lane].to_bits() & !0xffff)),
+            Self::each(|lane| f32::from_bits(self.0[lane].to_bits() << 16)),
+        ]
+    }
+
+    #[inline(always)]
     fn add_word_products(self, a: Self, b: Self) -> Self {
         let [mut sums, a, b]: [[[i32; 4]; LANES / 4]; 3] = must_cast([self.0, a.0, b.0]);
         for quarter in 0..LANES / 4 {
             sums[quarter] = add_four_word_products(sums[quarter], a[quarter], b[quarter]);
         }
         Self(must_cast(sums))
+    }
+
+    #[inline(always)]
+    fn nearest_integers(self) -> Self {
+        Self::each(|lane| {
+            let value = self.0[lane];
+            let integer =
+                if value.abs() < 2_147_483_648.0 { value.round_ties_even() as i32 } else { i32::MIN };
+            f32::from_bits(integer as u32)
+        })
+    }
+
+    #[inline(always)]
+    fn max_magnitude(self, other: Self) -> Self {
+        Self::each(|lane| f32::from_bits(self.0[lane].to_bits().max(other.0[lane].abs().to_bits())))
     }
 
     #[inline(always)]

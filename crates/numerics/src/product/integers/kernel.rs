@@ -1,41 +1,71 @@
-//! The loops of a product of integers: spans of depth, panels of columns, and tiles of sums held in registers.
+//! The loops of a product of integers: panels of columns and of rows, spans of depth, and tiles of sums held in
+//! registers.
 //!
-//! A tile lasts only a hundred cycles or so, so bounds are checked once for a whole block, and every step between
-//! words is known when compiling.
+//! A tile lasts only a few hundred cycles, so bounds are checked once for a whole piece, and the steps between words
+//! are known when compiling. Between spans a sum rests in `out`, so the order of the loops changes no bit.
 #![allow(unsafe_code, clippy::needless_range_loop)]
 
 use super::multipliers::Multiplier;
-use super::{HALF, SPAN_WORDS};
+use super::{BLOCK, BLOCK_WORDS, HALF, SPAN, SPAN_WORDS, blocks_and_rest};
+use crate::prefetch::prefetch_line;
 use crate::product::factors::{Factor, PANEL};
 use crate::{LANES, Vector, ViewMut, for_lanes, tiles};
 
 const ROWS: usize = 4;
+/// So many spans of so many rows of the left factor stay in the second-level cache while the right one streams past.
+const CACHED_SPANS: usize = 4;
+const CACHED_ROWS: usize = 256;
 
 #[inline(always)]
 pub(super) fn multiply<M: Multiplier>(left: Factor, right: Factor, mut out: ViewMut, resume: bool) {
     let (a, b) = (left.shape, right.shape);
-    for (span, words) in tiles(a.words(a.depth), SPAN_WORDS).enumerate() {
-        for columns in tiles(b.outer, PANEL) {
-            for rows in tiles(a.outer, PANEL) {
-                let block = Block {
-                    left: Side::of(&left, span, rows.start),
-                    right: Side::of(&right, span, columns.start),
-                    words: words.len(),
-                    resume: resume || span > 0,
-                };
-                let out = out.part_mut(rows, columns.clone());
-                match a.word_step {
-                    1 => block.run::<M, SPAN_WORDS, 1>(out),
-                    _ => block.run::<M, 1, PANEL>(out),
+    for spans in tiles(a.depth.div_ceil(SPAN), CACHED_SPANS) {
+        for band in tiles(a.outer, CACHED_ROWS) {
+            for columns in tiles(b.outer, PANEL) {
+                for row in band.clone().step_by(PANEL) {
+                    let rows = row..band.end.min(row + PANEL);
+                    for span in spans.clone() {
+                        // Weights come from memory, and a panel's first rows would wait for them.
+                        let (next_span, next_column) = match span + 1 < spans.end {
+                            true => (span + 1, columns.start),
+                            false => (spans.start, columns.end),
+                        };
+                        let fetches = if next_column == columns.start {
+                            row == band.start
+                        } else {
+                            rows.end == band.end
+                        };
+                        let piece = Piece {
+                            left: Side::of(&left, span, row),
+                            right: Side::of(&right, span, columns.start),
+                            words: SPAN_WORDS.min(a.words(a.depth) - span * SPAN_WORDS),
+                            resume: resume || span > 0,
+                            fetches_out: span == spans.start && (resume || span > 0),
+                            next: fetches.then(|| {
+                                right.words.as_ptr().wrapping_add(start_of(&right, next_span, next_column))
+                            }),
+                        };
+                        let out = out.part_mut(rows.clone(), columns.clone());
+                        match a.word_step {
+                            1 => piece.run::<M, BLOCK_WORDS, 1>(out),
+                            _ => piece.run::<M, 1, PANEL>(out),
+                        }
+                    }
                 }
             }
         }
     }
 }
 
+#[inline(always)]
+fn start_of(factor: &Factor, span: usize, first: usize) -> usize {
+    factor.shape.start_of(first) + span * (SPAN / BLOCK) * factor.shape.block_step
+}
+
 /// One span of up to a panel of rows or columns.
 struct Side<'a> {
     words: &'a [f32],
+    block_step: usize,
     scales: &'a [f32],
     offsets: &'a [f32],
 }
@@ -44,28 +74,33 @@ impl<'a> Side<'a> {
     #[inline(always)]
     fn of(factor: &Factor<'a>, span: usize, first: usize) -> Self {
         let (shape, scales) = (&factor.shape, &factor.scales[factor.shape.scale_of(span, first)..]);
-        Self {
-            words: &factor.words[shape.start_of(first) + span * shape.span_step..],
-            scales,
-            offsets: &scales[shape.scales_to_offsets..],
-        }
+        let (words, offsets) =
+            (&factor.words[start_of(factor, span, first)..], &scales[shape.scales_to_offsets..]);
+        Self { words, block_step: shape.block_step, scales, offsets }
     }
 
+    /// Whether it holds all of each block that `words` reach.
     #[inline(always)]
     fn holds(&self, outer: usize, outer_step: usize, words: usize, word_step: usize) -> bool {
-        (outer - 1) * outer_step + (words - 1) * word_step < self.words.len()
+        let last_word = (words - 1) / BLOCK_WORDS * self.block_step + (BLOCK_WORDS - 1) * word_step;
+        (outer - 1) * outer_step + last_word < self.words.len()
             && outer <= self.scales.len().min(self.offsets.len())
     }
 }
 
-struct Block<'a> {
+/// One span of a panel of rows times a panel of columns.
+struct Piece<'a> {
     left: Side<'a>,
     right: Side<'a>,
     words: usize,
     resume: bool,
+    /// Whether `out` may have left the cache since the sums last rested there.
+    fetches_out: bool,
+    /// Words of the right factor to prefetch. They may lie past its end.
+    next: Option<*const f32>,
 }
 
-impl Block<'_> {
+impl Piece<'_> {
     /// `ROW_STEP` and `WORD_STEP` are those of the left factor.
     #[inline(always)]
     fn run<M: Multiplier, const ROW_STEP: usize, const WORD_STEP: usize>(&self, out: ViewMut) {
@@ -88,8 +123,22 @@ impl Block<'_> {
         assert!(self.right.holds(width.next_multiple_of(tile_width), 1, self.words, PANEL));
         assert!((height - 1) * stride + width <= out.values.len());
         let (whole_height, whole_width) = (height / ROWS * ROWS, width / tile_width * tile_width);
+        let mut fetched = 0;
         for column in (0..whole_width).step_by(tile_width) {
             for row in (0..whole_height).step_by(ROWS) {
+                for i in 0..if self.fetches_out { ROWS } else { 0 } {
+                    for j in 0..VECTORS {
+                        prefetch_line(
+                            out.values.as_ptr().wrapping_add((row + i) * stride + column + j * LANES),
+                        );
+                    }
+                }
+                if let Some(next) = self.next {
+                    for _ in 0..SPAN_WORDS * VECTORS / (PANEL / ROWS) {
+                        prefetch_line(next.wrapping_add(fetched));
+                        fetched += LANES;
+                    }
+                }
                 // SAFETY: the assertions cover every tile of the factors, and this one lies wholly within `out`.
                 unsafe {
                     let corner = out.values.as_mut_ptr().add(row * stride + column);
@@ -128,7 +177,7 @@ impl Block<'_> {
         }
     }
 
-    /// Only a whole span has offsets, so a shorter one goes word by word.
+    /// Whole blocks may go by Winograd's form. The rest goes word by word.
     ///
     /// # Safety
     ///
@@ -139,72 +188,32 @@ impl Block<'_> {
         row: usize,
         column: usize,
     ) -> [[M::V; VECTORS]; ROWS] {
-        if self.words == SPAN_WORDS {
-            // SAFETY: the caller's promise.
-            return unsafe { self.whole_span::<M, VECTORS, ROW_STEP, WORD_STEP>(row, column) };
-        }
-        let mut sums = [[M::V::splat(0.0); VECTORS]; ROWS];
+        let (mut sums, (blocks, rest)) = ([[M::V::splat(0.0); VECTORS]; ROWS], blocks_and_rest(self.words));
+        let (mut left, mut right) = (row * ROW_STEP, column);
         // SAFETY: the caller's promise.
         unsafe {
-            for word in 0..self.words {
-                let mut b = [M::V::splat(0.0); VECTORS];
-                for j in 0..VECTORS {
-                    b[j] = load(self.right.words, word * PANEL + column + j * LANES);
-                }
-                for i in 0..ROWS {
-                    let a = splat(self.left.words, (row + i) * ROW_STEP + word * WORD_STEP);
-                    for j in 0..VECTORS {
-                        sums[i][j] = M::add(sums[i][j], a, b[j]);
-                    }
-                }
-                std::hint::black_box(());
-            }
-        }
-        sums
-    }
-
-    /// # Safety
-    ///
-    /// The factors hold the tile at `row` and `column`, over a whole span.
-    #[inline(always)]
-    unsafe fn whole_span<
-        M: Multiplier,
-        const VECTORS: usize,
-        const ROW_STEP: usize,
-        const WORD_STEP: usize,
-    >(
-        &self,
-        row: usize,
-        column: usize,
-    ) -> [[M::V; VECTORS]; ROWS] {
-        let mut sums = [[M::V::splat(0.0); VECTORS]; ROWS];
-        // SAFETY: the caller's promise.
-        unsafe {
-            for i in 0..M::CROSSED_ROWS {
+            for i in 0..if blocks > 0 { M::CROSSED_ROWS } else { 0 } {
                 for j in 0..VECTORS {
                     let offsets: M::V = load(self.right.offsets, column + j * LANES);
                     sums[i][j] = offsets.add_integers(splat(self.left.offsets, row + i));
                 }
             }
-            let (left, right) =
-                (self.left.words.get_unchecked(row * ROW_STEP..), self.right.words.get_unchecked(column..));
-            for word in 0..HALF {
-                let mut b = [[M::V::splat(0.0); 2]; VECTORS];
+            for _ in 0..blocks {
+                let words = [self.left.words.get_unchecked(left..), self.right.words.get_unchecked(right..)];
+                add_block::<M, VECTORS, ROW_STEP, WORD_STEP>(&mut sums, words);
+                (left, right) = (left + self.left.block_step, right + BLOCK_WORDS * PANEL);
+            }
+            for word in 0..rest {
+                let mut b = [M::V::splat(0.0); VECTORS];
                 for j in 0..VECTORS {
-                    let at = word * PANEL + j * LANES;
-                    b[j] = [load(right, at), load(right, at + HALF * PANEL)];
+                    b[j] = load(self.right.words, right + word * PANEL + j * LANES);
                 }
                 for i in 0..ROWS {
-                    let at = i * ROW_STEP + word * WORD_STEP;
-                    let a = [splat(left, at), splat(left, at + HALF * WORD_STEP)];
+                    let a = splat(self.left.words, left + i * ROW_STEP + word * WORD_STEP);
                     for j in 0..VECTORS {
-                        sums[i][j] = match i < M::CROSSED_ROWS {
-                            true => M::add_crossed(sums[i][j], a, b[j]),
-                            false => M::add(M::add(sums[i][j], a[0], b[j][0]), a[1], b[j][1]),
-                        };
+                        sums[i][j] = M::add(sums[i][j], a, b[j]);
                     }
                 }
-                // AVX2 has no register to spare for starting the next word's loads early.
                 std::hint::black_box(());
             }
         }
@@ -248,6 +257,38 @@ impl Block<'_> {
                     }
                 }
             }
+        }
+    }
+}
+
+/// # Safety
+///
+/// `left` and `right` hold a tile's rows and columns over a whole block.
+#[inline(always)]
+unsafe fn add_block<M: Multiplier, const VECTORS: usize, const ROW_STEP: usize, const WORD_STEP: usize>(
+    sums: &mut [[M::V; VECTORS]; ROWS],
+    [left, right]: [&[f32]; 2],
+) {
+    // SAFETY: the caller's promise.
+    unsafe {
+        for word in 0..HALF {
+            let mut b = [[M::V::splat(0.0); 2]; VECTORS];
+            for j in 0..VECTORS {
+                let at = word * PANEL + j * LANES;
+                b[j] = [load(right, at), load(right, at + HALF * PANEL)];
+            }
+            for i in 0..ROWS {
+                let at = i * ROW_STEP + word * WORD_STEP;
+                let a = [splat(left, at), splat(left, at + HALF * WORD_STEP)];
+                for j in 0..VECTORS {
+                    sums[i][j] = match i < M::CROSSED_ROWS {
+                        true => M::add_crossed(sums[i][j], a, b[j]),
+                        false => M::add(M::add(sums[i][j], a[0], b[j][0]), a[1], b[j][1]),
+                    };
+                }
+            }
+            // AVX2 has no register to spare for starting the next word's loads early.
+            std::hint::black_box(());
         }
     }
 }

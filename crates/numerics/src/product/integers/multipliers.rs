@@ -21,7 +21,7 @@ pub(super) trait Multiplier {
         sum.add_word_products(a, b)
     }
 
-    /// Adds `(a[0] + b[1]) * (a[1] + b[0])`, for a word from each half of a span.
+    /// Adds `(a[0] + b[1]) * (a[1] + b[0])`, for a word from each run of a block.
     fn add_crossed(_sum: Self::V, _a: [Self::V; 2], _b: [Self::V; 2]) -> Self::V {
         unreachable!("no row is crossed")
     }

@@ -1,6 +1,7 @@
 //! The loops that scale a matrix, round it to integers and lay it out as a factor.
 
-use super::{HALF, SPAN, SPAN_WORDS};
+use super::{BLOCK, BLOCK_WORDS, HALF, SPAN, blocks_and_rest};
+use crate::path::inlined;
 use crate::product::factors::PANEL;
 use crate::product::format::RUN;
 use crate::product::packing::{Place, row_or_empty, write_transposed};
@@ -31,93 +32,103 @@ fn round<V: Vector>(line: &[f32; LANES], per_scale: V) -> V {
 struct Strips<V> {
     /// For each row, lanes that are yet to be added up.
     terms: [V; LANES],
-    /// Copies of a strip that ends within its first run, or within its second.
-    narrow: Option<[[f32; RUN]; LANES]>,
-    wide: Option<[[f32; SPAN]; LANES]>,
+    /// A copy of a strip that ends within a run.
+    padded: Option<[[f32; SPAN]; LANES]>,
 }
 
 impl<V: Vector> Strips<V> {
     #[inline(always)]
     fn new() -> Self {
-        Self { terms: [V::splat(0.0); LANES], narrow: None, wide: None }
+        Self { terms: [V::splat(0.0); LANES], padded: None }
     }
 
-    /// Writes row after row of words.
+    /// Writes row after row of each block's words.
     #[inline(always)]
-    fn pack(&mut self, part: View, words: &mut [f32], (scales, offsets): (&mut [f32], &mut [f32])) {
-        let terms = &mut self.terms;
-        if part.width() <= RUN {
-            pack_rows::<V, 1>(
-                padded_to::<V, _, _>(part, part.height(), &mut self.narrow),
-                terms,
-                words,
-                scales,
-            );
-        } else {
-            pack_rows::<V, 2>(
-                padded_to::<V, _, _>(part, part.height(), &mut self.wide),
-                terms,
-                words,
-                scales,
-            );
-            V::sums::<true>(terms).negate_integers().write(&mut offsets[..LANES], 0);
+    fn pack(
+        &mut self,
+        part: View,
+        words: &mut [f32],
+        block_step: usize,
+        (scales, offsets): (&mut [f32], &mut [f32]),
+    ) {
+        let (terms, runs) = (&mut self.terms, part.width().div_ceil(RUN));
+        let strip = padded_to::<V, _, _>(part, part.height(), runs * RUN, &mut self.padded);
+        match runs {
+            1 => return pack_rows::<V, 1>(strip, terms, words, block_step, scales),
+            2 => pack_rows::<V, 2>(strip, terms, words, block_step, scales),
+            3 => pack_rows::<V, 3>(strip, terms, words, block_step, scales),
+            _ => pack_rows::<V, 4>(strip, terms, words, block_step, scales),
         }
+        V::sums::<true>(terms).negate_integers().write(&mut offsets[..LANES], 0);
     }
 }
 
-/// A strip of whole runs. If there are two, it leaves the products of each row's halves in `terms`.
+/// A strip of whole runs. It leaves in `terms` the products of the two runs of each whole block.
 #[inline(always)]
 #[allow(unsafe_code)]
 fn pack_rows<V: Vector, const RUNS: usize>(
     strip: View,
     terms: &mut [V; LANES],
     words: &mut [f32],
+    block_step: usize,
     scales: &mut [f32],
 ) {
-    let (height, words) = (strip.height().min(LANES), &mut words[..LANES * SPAN_WORDS]);
+    let height = strip.height().min(LANES);
+    let words = words[..(RUNS - 1) / 2 * block_step + LANES * BLOCK_WORDS].as_mut_ptr();
     let values = &strip.values[..(height - 1) * strip.stride + RUNS * RUN];
     let runs = |row: usize| -> &[[[f32; LANES]; 2]; RUNS] {
         // SAFETY: it is called for `height` rows, at whose end `values` was just cut.
         unsafe { &*values.as_ptr().add(row * strip.stride).cast() }
     };
     for (row, term) in terms.iter_mut().enumerate() {
-        *term = V::splat(LEAST_SQUARES);
+        // Added up in `term`, each partial sum would be stored.
+        let mut squares = V::splat(LEAST_SQUARES);
         if row < height {
             for line in runs(row).as_flattened() {
-                *term = V::load(line).mul_add(V::load(line), *term);
+                squares = V::load(line).mul_add(V::load(line), squares);
             }
         }
+        *term = squares;
     }
     let mut per_scales = [0.0; LANES];
     choose_scales(V::sums::<false>(terms), scales).store(&mut per_scales);
     for row in 0..height {
-        let (per_scale, mut halves) = (V::splat(per_scales[row]), [V::splat(0.0); 2]);
-        for (half, [first, next]) in runs(row).iter().enumerate() {
-            halves[half] = round(first, per_scale).words_along(round(next, per_scale));
-            halves[half].write(words, row * SPAN_WORDS + half * HALF);
+        let (per_scale, mut previous, mut products) =
+            (V::splat(per_scales[row]), V::splat(0.0), V::splat(0.0));
+        for (run, [first, next]) in runs(row).iter().enumerate() {
+            let rounded = round(first, per_scale).words_along(round(next, per_scale));
+            let at = run / 2 * block_step + row * BLOCK_WORDS + run % 2 * HALF;
+            // SAFETY: `words` came from a slice that holds sixteen rows of the last block.
+            rounded.store(unsafe { &mut *words.add(at).cast() });
+            if run % 2 == 1 {
+                products = products.add_word_products(previous, rounded);
+            }
+            previous = rounded;
         }
-        terms[row] = V::splat(0.0).add_word_products(halves[0], halves[1]);
+        terms[row] = products;
     }
 }
 
-/// `part` itself if it is `height` by `WIDTH`, or else a copy in `room`, padded with zeros.
+/// `part` itself if it is `height` by `width`, or else a copy in `room`, padded with zeros.
 #[inline(always)]
-fn padded_to<'a, V: Vector, const MOST_ROWS: usize, const WIDTH: usize>(
+fn padded_to<'a, V: Vector, const MOST_ROWS: usize, const MOST_COLUMNS: usize>(
     part: View<'a>,
     height: usize,
-    room: &'a mut Option<[[f32; WIDTH]; MOST_ROWS]>,
+    width: usize,
+    room: &'a mut Option<[[f32; MOST_COLUMNS]; MOST_ROWS]>,
 ) -> View<'a> {
-    if (part.height(), part.width()) == (height, WIDTH) {
+    if (part.height(), part.width()) == (height, width) {
         return part;
     }
-    let copy = &mut room.get_or_insert_with(|| [[0.0; WIDTH]; MOST_ROWS])[..height];
-    for (row, copy) in copy.iter_mut().enumerate() {
+    let copy = &mut room.get_or_insert_with(|| [[0.0; MOST_COLUMNS]; MOST_ROWS]).as_flattened_mut()
+        [..height * width];
+    for (row, copy) in copy.chunks_exact_mut(width).enumerate() {
         let row = row_or_empty(&part, row);
-        for at in (0..WIDTH).step_by(LANES) {
+        for at in (0..width).step_by(LANES) {
             V::read(row, at).write(copy, at);
         }
     }
-    View::new(copy.as_flattened(), WIDTH)
+    View::new(copy, width)
 }
 
 #[inline(always)]
@@ -125,34 +136,28 @@ pub fn pack_left<V: Vector>(matrix: View, Place { words, scales, shape }: Place)
     let mut strips = Strips::<V>::new();
     for rows in tiles(matrix.height(), LANES) {
         for (span, depth) in tiles(matrix.width(), SPAN).enumerate() {
-            let words = &mut words[span * shape.span_step + rows.start * SPAN_WORDS..];
-            strips.pack(
-                matrix.part(rows.clone(), depth),
-                words,
-                shape.scales_and_offsets(scales, span, rows.start),
-            );
+            let words = &mut words[depth.start / BLOCK * shape.block_step + rows.start * BLOCK_WORDS..];
+            let scales = shape.scales_and_offsets(scales, span, rows.start);
+            strips.pack(matrix.part(rows.clone(), depth), words, shape.block_step, scales);
         }
     }
 }
 
 #[inline(always)]
 pub fn pack_transposed<V: Vector>(matrix: View, Place { words, scales, shape }: Place) {
-    let (mut strips, mut by_rows) = (Strips::<V>::new(), [0.0; LANES * SPAN_WORDS]);
+    const BLOCK_STEP: usize = LANES * BLOCK_WORDS;
+    let (mut strips, mut by_rows) = (Strips::<V>::new(), [0.0; SPAN / BLOCK * BLOCK_STEP]);
     for rows in tiles(matrix.height(), LANES) {
         for (span, depth) in tiles(matrix.width(), SPAN).enumerate() {
-            let word_count = depth.len().div_ceil(2);
-            strips.pack(
-                matrix.part(rows.clone(), depth),
-                &mut by_rows,
-                shape.scales_and_offsets(scales, span, rows.start),
-            );
-            let words = &mut words[shape.start_of(rows.start) + span * shape.span_step..];
-            for word in (0..word_count).step_by(LANES) {
+            let scales = shape.scales_and_offsets(scales, span, rows.start);
+            strips.pack(matrix.part(rows.clone(), depth.clone()), &mut by_rows, BLOCK_STEP, scales);
+            let words = &mut words[shape.start_of(rows.start) + depth.start / BLOCK * shape.block_step..];
+            for run in 0..depth.len().div_ceil(RUN) {
                 let mut square = [V::splat(0.0); LANES];
                 for (row, vector) in square.iter_mut().enumerate() {
-                    *vector = V::read(&by_rows, row * SPAN_WORDS + word);
+                    *vector = V::read(&by_rows, run / 2 * BLOCK_STEP + row * BLOCK_WORDS + run % 2 * HALF);
                 }
-                write_transposed(square, &mut words[word * PANEL..]);
+                write_transposed(square, &mut words[run * HALF * PANEL..]);
             }
         }
     }
@@ -162,32 +167,34 @@ pub fn pack_transposed<V: Vector>(matrix: View, Place { words, scales, shape }: 
 pub fn pack_right<V: Vector>(matrix: View, Place { words, scales, shape }: Place) {
     let mut padded = None;
     for (span, depth) in tiles(matrix.height(), SPAN).enumerate() {
+        let (blocks, rest_words) = blocks_and_rest(depth.len().div_ceil(2));
         for columns in tiles(matrix.width(), RUN) {
-            let words = &mut words[shape.start_of(columns.start) + span * shape.span_step..];
+            let words = &mut words[shape.start_of(columns.start) + depth.start / BLOCK * shape.block_step..];
             let (scales, offsets) = shape.scales_and_offsets(scales, span, columns.start);
-            let height = depth.len().next_multiple_of(2);
-            let part = padded_to::<V, SPAN, RUN>(matrix.part(depth.clone(), columns), height, &mut padded);
-            // The usual case gets a copy of the loops that knows their length.
-            match height / 2 {
-                SPAN_WORDS => pack_columns::<V>(part, SPAN_WORDS, words, scales, offsets),
-                pairs => pack_columns::<V>(part, pairs, words, scales, offsets),
-            }
+            let height = blocks * BLOCK + 2 * rest_words;
+            let part =
+                padded_to::<V, SPAN, RUN>(matrix.part(depth.clone(), columns), height, RUN, &mut padded);
+            pack_columns::<V>(part, blocks, words, scales, offsets);
         }
     }
 }
 
-/// One span, of so many `pairs` of rows, of a whole run of columns.
+/// One span of a whole run of columns: so many whole `blocks`, and then pairs of rows.
 #[inline(always)]
 #[allow(unsafe_code, clippy::needless_range_loop)]
 fn pack_columns<V: Vector>(
     part: View,
-    pairs: usize,
+    blocks: usize,
     words: &mut [f32],
     scales: &mut [f32],
     offsets: &mut [f32],
 ) {
-    let (values, words) =
-        (&part.values[..(2 * pairs - 1) * part.stride + RUN], &mut words[..(SPAN_WORDS - 1) * PANEL + RUN]);
+    let pairs = part.height() / 2;
+    let (values, words) = (
+        &part.values[..(2 * pairs - 1) * part.stride + RUN],
+        words[..(pairs - 1) * PANEL + RUN].as_mut_ptr(),
+    );
+    assert!(blocks * BLOCK_WORDS <= pairs);
     // SAFETY: it is called for `2 * pairs` rows and the two sides of a run, at whose end `values` was just cut.
     let line =
         |row: usize, side: usize| unsafe { &*values.as_ptr().add(row * part.stride + side * LANES).cast() };
@@ -204,22 +211,28 @@ fn pack_columns<V: Vector>(
         choose_scales(squares[0][0] + squares[0][1], scales),
         choose_scales(squares[1][0] + squares[1][1], &mut scales[LANES..]),
     ];
+    let pack = inlined(
+        #[inline(always)]
+        |word: usize, side: usize| {
+            let (even, odd) = (line(2 * word, side), line(2 * word + 1, side));
+            let rounded = round(even, per_scales[side]).words_across(round(odd, per_scales[side]));
+            // SAFETY: it is called for `pairs` words and two sides, which the slice that `words` came from holds.
+            rounded.store(unsafe { &mut *words.add(word * PANEL + side * LANES).cast() });
+            rounded
+        },
+    );
     let mut products = [V::splat(0.0); 2];
-    for first in 0..pairs.min(HALF) {
-        for side in 0..2 {
-            let mut halves = [V::splat(0.0); 2];
-            for (half, word) in [first, first + HALF].into_iter().enumerate() {
-                if word >= pairs {
-                    break;
-                }
-                let (even, odd) = (line(2 * word, side), line(2 * word + 1, side));
-                halves[half] = round(even, per_scales[side]).words_across(round(odd, per_scales[side]));
-                halves[half].write(words, word * PANEL + side * LANES);
+    for block in 0..blocks {
+        for word in block * BLOCK_WORDS..block * BLOCK_WORDS + HALF {
+            for side in 0..2 {
+                products[side] = products[side].add_word_products(pack(word, side), pack(word + HALF, side));
             }
-            products[side] = products[side].add_word_products(halves[0], halves[1]);
         }
     }
     for side in 0..2 {
+        for word in blocks * BLOCK_WORDS..pairs {
+            pack(word, side);
+        }
         products[side].negate_integers().write(&mut offsets[..RUN], side * LANES);
     }
 }

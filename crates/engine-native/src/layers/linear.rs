@@ -1,0 +1,95 @@
+//! What the layers' products with weights have in common: their tiles, and how a weight's gradient is made.
+
+use trimtab_engine::UnitGradient;
+use trimtab_numerics::{Left, Matrix, Products, Right, SPAN, View, ViewMut, tiles};
+
+use crate::weights::Linear;
+
+/// Tokens that go through a layer's products together, so that what lies between products stays in the cache. A
+/// weight's gradient sums over tokens, so its factors can only be packed in whole spans of them.
+pub(super) const TILE_ROWS: usize = SPAN;
+/// About so many values of a weight's gradient are computed and then added to the sums while they are in the cache.
+const BAND_VALUES: usize = 1 << 15;
+
+/// Where a matrix, or a rectangle of one, lies among a unit's gradients.
+#[derive(Clone, Copy)]
+pub(super) struct Place {
+    pub vector: usize,
+    pub offset: usize,
+    pub stride: usize,
+}
+
+/// Which of a unit's runs of tokens is at hand, since a unit may add to each parameter only once.
+#[derive(Clone, Copy)]
+pub(super) struct Run {
+    pub first: bool,
+    pub last: bool,
+}
+
+impl Run {
+    pub const ONLY: Self = Self { first: true, last: true };
+
+    pub fn new(index: usize, runs: usize) -> Self {
+        Self { first: index == 0, last: index + 1 == runs }
+    }
+}
+
+/// Computes one run's part of the gradient `d_outputs^T * inputs`. Earlier runs wait in `sum`, and the last adds the
+/// whole to `gradient`.
+pub(super) fn add_weight_gradient(
+    products: Products,
+    [d_outputs, inputs]: [&Right; 2],
+    (run, sum): (Run, &mut Matrix),
+    place: Place,
+    gradient: &mut UnitGradient,
+) {
+    let (height, width, only) = (d_outputs.width(), inputs.width(), run.first && run.last);
+    let band_rows = (BAND_VALUES / width).max(1).next_multiple_of(2 * Right::PANEL);
+    let mut sum = sum.shaped(if only { band_rows.min(height) } else { height }, width);
+    for band in tiles(height, band_rows) {
+        let mut sum = sum.rows_mut(if only { 0..band.len() } else { band.clone() });
+        products.accumulate(
+            d_outputs.columns(band.clone()).transposed(),
+            inputs.all(),
+            sum.view_mut(),
+            !run.first,
+        );
+        if run.last {
+            gradient.add(place.vector, place.offset + band.start * place.stride, place.stride, sum.view());
+        }
+    }
+}
+
+/// Room to pack the factors of one product after another.
+#[derive(Default)]
+pub(super) struct Factors {
+    left: Left,
+    inputs: Right,
+    d_outputs: Right,
+}
+
+impl Linear {
+    /// The forward pass of one tile.
+    pub(super) fn apply(&self, products: Products, inputs: View, outputs: ViewMut, factors: &mut Factors) {
+        products.multiply(factors.left.pack(products, inputs), self.forward.all(), outputs);
+    }
+
+    /// The backward pass of one tile. It writes `d_inputs`, and adds to `d_weight`.
+    pub(super) fn back(
+        &self,
+        products: Products,
+        inputs: View,
+        d_outputs: View,
+        d_inputs: ViewMut,
+        d_weight: ViewMut,
+        factors: &mut Factors,
+    ) {
+        let d_outputs = factors.left.pack_both(products, d_outputs, &mut factors.d_outputs);
+        products.multiply(d_outputs, self.backward.all(), d_inputs);
+        products.multiply_add(
+            factors.d_outputs.transposed(),
+            factors.inputs.pack(products, inputs),
+            d_weight,
+        );
+    }
+}

@@ -1,0 +1,149 @@
+//! Activations that wait in memory for a later pass, as bfloat16 unless the precision is `f32`.
+//!
+//! Values are rounded as a product rounds its factors, so a bfloat16 product cannot tell that they were saved.
+#![allow(unsafe_code)]
+
+use crate::matrix::Aligned;
+use crate::prefetch::prefetch_line;
+use crate::{LANES, Path, Precision, Vector, View, ViewMut, dispatch, for_lanes};
+
+/// Values of a row that share a vector of words.
+const RUN: usize = 2 * LANES;
+/// Rows are mostly read in order, but in runs too short for the processor's own prefetcher.
+const PREFETCHED_WORDS: usize = 1024;
+
+/// A matrix that is written and read in runs of rows. Reuse does not allocate.
+#[derive(Clone, Default)]
+pub struct SavedMatrix {
+    words: Aligned,
+    row_words: usize,
+    rounds: bool,
+}
+
+impl SavedMatrix {
+    /// The memory that each row takes.
+    pub fn row_bytes(precision: Precision, width: usize) -> usize {
+        let words = if precision == Precision::F32 { width } else { width.div_ceil(RUN) * LANES };
+        words * size_of::<f32>()
+    }
+
+    /// Sets the shape. The rows then hold leftovers.
+    pub fn reshape(&mut self, precision: Precision, height: usize, width: usize) {
+        self.row_words = Self::row_bytes(precision, width) / size_of::<f32>();
+        self.rounds = precision != Precision::F32;
+        self.words.grow_to(height * self.row_words);
+    }
+
+    /// Replaces the rows from `first` on. `rows` may be narrower than the matrix.
+    pub fn write(&mut self, path: Path, first: usize, rows: View) {
+        dispatch!(path, Self::write_rows(self, first, rows));
+    }
+
+    /// Fills `rows` with the rows from `first` on.
+    pub fn read(&self, path: Path, first: usize, rows: ViewMut) {
+        dispatch!(path, Self::read_rows(self, first, None, rows));
+    }
+
+    /// As [`Self::read`], with each row multiplied by its factor.
+    pub fn read_scaled(&self, path: Path, first: usize, factors: &[f32], rows: ViewMut) {
+        dispatch!(path, Self::read_rows(self, first, Some(factors), rows));
+    }
+
+    /// Rows may be as short as one run, so bounds are checked once for all whole runs.
+    #[inline(always)]
+    fn write_rows<V: Vector>(&mut self, first: usize, rows: View) {
+        let (step, whole) = (self.row_words, if self.rounds { rows.width() / RUN } else { 0 });
+        assert!(whole * LANES <= step);
+        let saved = &mut self.words[first * step..][..rows.height() * step];
+        let (from, to) = (rows.values.as_ptr(), saved.as_mut_ptr());
+        for row in 0..rows.height() {
+            for run in 0..whole {
+                // SAFETY: a view holds all of its rows, and `saved` has room for `whole` vectors of each.
+                unsafe {
+                    let values: &[f32; RUN] = &*from.add(row * rows.stride + run * RUN).cast();
+                    round_run::<V>(values).store(&mut *to.add(row * step + run * LANES).cast());
+                }
+            }
+        }
+        for row in 0..if whole * RUN < rows.width() { rows.height() } else { 0 } {
+            let (rest, words) =
+                (&rows.row(row)[whole * RUN..], &mut saved[row * step..][whole * LANES..step]);
+            match self.rounds {
+                true => round_run::<V>(rest).write(&mut words[..LANES], 0),
+                false => words[..rest.len()].copy_from_slice(rest),
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn read_rows<V: Vector>(&self, first: usize, factors: Option<&[f32]>, mut rows: ViewMut) {
+        let (step, whole) = (self.row_words, if self.rounds { rows.width() / RUN } else { 0 });
+        assert!(whole * LANES <= step);
+        let saved = &self.words[first * step..][..rows.height() * step];
+        let (from, to) = (saved.as_ptr(), rows.values.as_mut_ptr());
+        let factor_of = |row: usize| factors.map_or(1.0, |factors| factors[row]);
+        for row in 0..rows.height() {
+            let factor = V::splat(factor_of(row));
+            for run in 0..whole {
+                prefetch_line(from.wrapping_add(row * step + run * LANES + PREFETCHED_WORDS));
+                // SAFETY: a view holds all of its rows, and `saved` holds `whole` vectors of each.
+                unsafe {
+                    let values: &mut [f32; RUN] = &mut *to.add(row * rows.stride + run * RUN).cast();
+                    write_run(V::load(&*from.add(row * step + run * LANES).cast()), factor, values);
+                }
+            }
+        }
+        for row in 0..if whole * RUN < rows.width() { rows.height() } else { 0 } {
+            let (rest, words) =
+                (&mut rows.row_mut(row)[whole * RUN..], &saved[row * step..][whole * LANES..step]);
+            let factor = V::splat(factor_of(row));
+            match self.rounds {
+                true => write_run(V::read(&words[..LANES], 0), factor, rest),
+                false => for_lanes!(rest.len(), |at| (V::read(words, at) * factor).write(rest, at)),
+            }
+        }
+    }
+}
+
+#[inline(always)]
+fn round_run<V: Vector>(run: &[f32]) -> V {
+    V::read(run, 0).round_factor().join_high_halves(V::read(run, LANES).round_factor())
+}
+
+#[inline(always)]
+fn write_run<V: Vector>(words: V, factor: V, run: &mut [f32]) {
+    let [first, second] = words.split_high_halves();
+    (first * factor).write(run, 0);
+    if run.len() > LANES {
+        (second * factor).write(run, LANES);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_come_back_rounded_to_even_and_scaled_at_every_width() {
+        let ulp = 1.0 / 128.0;
+        let values = [1.0 + ulp / 2.0, 1.0 + ulp * 1.5, -1.0 - ulp * 0.51, f32::INFINITY, f32::NAN];
+        let rounded = [1.0, 1.0 + ulp * 2.0, -1.0 - ulp, f32::INFINITY, f32::NAN];
+        for (precision, kept) in [(Precision::Int16, rounded), (Precision::F32, values)] {
+            for (path, width) in
+                Path::available().into_iter().flat_map(|path| (1..70).map(move |it| (path, it)))
+            {
+                let (mut saved, mut read) = (SavedMatrix::default(), vec![0.0; 2 * width]);
+                saved.reshape(precision, 4, 69);
+                saved.write(path, 1, View::new(&values.repeat(width)[..3 * width], width));
+                saved.read_scaled(path, 2, &[1.0, 3.0], ViewMut::new(&mut read, width));
+                let expected =
+                    (width..3 * width).map(|at| kept[at % 5] * if at < 2 * width { 1.0 } else { 3.0 });
+                assert_eq!(
+                    format!("{read:?}"),
+                    format!("{:?}", expected.collect::<Vec<_>>()),
+                    "{path} {width}"
+                );
+            }
+        }
+    }
+}

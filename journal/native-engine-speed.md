@@ -1,0 +1,94 @@
+# The native engine on larger models
+
+**Problem.** The kernels were tuned on tide, whose matrices all fit in the second-level cache. reef has hidden size 512,
+sequences of 1,024 and 32,768 words. On such shapes trimtab was only 1.0 to 1.8 times as fast as eager PyTorch. A profile of one
+thread put 60% of reef's time in the integer kernel, and there a product of depth 512 ran at 60 to 70% of the speed of one that
+fits in the first-level cache.
+
+**Choice.** Keep the kernel's innermost loop, and change what surrounds it.
+
+- Integers share a scale over spans of 128 values instead of 64, which halves the work of scaling sums and adding them to memory.
+- The kernel finishes a 64 × 64 piece of the result before it moves on, and prefetches the next weights.
+- Attention keeps its activations in bfloat16, one head's rows together. It used to pass through two f32 matrices of 8 MB.
+  Products that sum along a head wider than 32 take integers, which is causal because each token has its own scale.
+- The head exponentiates each block of 256 words against that block's largest logit, and keeps only bfloat16 exponentials.
+  For reef that is 64 MB a thread instead of 128, written once and read once.
+- A weight's gradient is one product over all of a sequence or an expert chunk. Each band of it is rounded into the sums while it
+  is in the cache.
+
+## How it was measured
+
+The machine was a Zen 5 with 32 virtual cores and a load average of 40 to 100, where one program's time swung by a factor of two.
+Neither medians nor the best of many runs could show a difference of 10%. What worked was to **run both builds at once, bound to
+the same core**, and compare their CPU time. They then share the same neighbours and the same memory traffic. Builds that differed
+only slightly agreed within 2%. The absolute times below are up to twice those of a quiet core, and only a row's ratio means
+anything. **No Zen 3, Zen 4 or Intel processor was timed**; the AVX2 rows are this Zen 5 with `TRIMTAB_SIMD=avx2`.
+
+CPU µs a token in all passes, by `cargo bench -p trimtab-engine-native -- SHAPE`. "Before" is the first implementation of the `Engine`
+trait, which already had 32-bit gradient sums and packed each expert once a step.
+
+| Shape | Path | Before | After | Ratio |
+|---|---|---|---|---|
+| reef | `avx512bf16` | 1,159 | 967 | 1.20 |
+| reef | `avx512vnni` | 2,060 | 1,534 | 1.34 |
+| reef | `avx2` | 2,436 | 1,938 | 1.26 |
+| reef, recomputing | `avx512bf16` | 1,843 | 1,426 | 1.29 |
+| reef, bfloat16 factors | `avx512bf16` | 1,105 | 965 | 1.15 |
+| Hidden 1,024, experts of width 704 | `avx512bf16` | 1,626 | 1,132 | 1.44 |
+| tide with 150,000 words | `avx512bf16` | 343 | 240 | 1.43 |
+| tide-128 | `avx512bf16` | 17.1 | 16.3 | 1.05 |
+| tide-128 | `avx2` | 35.2 | 34.9 | 1.01 |
+| tide, f32 | `avx512bf16` | 16.5 | 16.8 | 0.98 |
+
+The steps, on reef, each against the one before it:
+
+| | `avx512bf16` | `avx2` |
+|---|---|---|
+| The order of the kernel's loops, prefetching weights, and rounding gradients in explicit vectors | 1.04–1.06 | 1.08 |
+| Spans of 128 | 1.01 | 1.02 |
+| Attention, the head and the weights' gradients | 1.07–1.12 | 1.09–1.10 |
+| Prefetching a result that is added to | 1.03 | 1.01 |
+
+Timed inside the passes afterwards, most of reef's integer products ran at 478 to 498 GFLOP/s whatever their shape. Products are now
+three quarters of the passes.
+
+## Accuracy
+
+Relative error against f32 on one token chunk of a new model. The results of attention and the gradients of its heads are now
+rounded to bfloat16, as they are under PyTorch's autocast, and so are the head's exponentials. The target's own gradient is not.
+
+| | Logits | Median gradient | Worst gradient |
+|---|---|---|---|
+| tide, before | 8.0e-4 | 2.0e-3 | 3.4e-3 |
+| tide, after | 1.0e-3 | 2.4e-3 | 3.8e-3 |
+| tide, bfloat16 factors | 2.9e-3 | 4.9e-3 | 6.2e-3 |
+| Two layers of reef, before | 1.7e-3 | 2.5e-3 | 3.7e-3 |
+| Two layers of reef, after | 2.5e-3 | 2.9e-3 | 4.2e-3 |
+| Two layers of reef, bfloat16 factors | 5.0e-3 | 6.1e-3 | 7.8e-3 |
+
+So the default remains twice as exact as bfloat16, which [lost nothing in training](integer-products.md).
+
+## What gave nothing, and wrong guesses
+
+- I expected 6% from the longer spans, because a fifth of the kernel's samples lay outside its innermost loop. They gave 1 to 2%.
+- The new attention first made tide 8% slower. Integers lose to `vdpbf16ps` in heads of 32 (245 against 312 GFLOP/s, before their
+  dearer packing), and the backward pass read its tiles last to first, which defeated the processor's prefetcher. tide's dense layers
+  and head are now within 7% of where they were, and its experts are 5 to 10% faster.
+- Tiles of 64 queries were no faster than tiles of 32 on reef, and slower on tide. Prefetching a result that is only written gave nothing.
+- Rounding gradients took 8% of tide-128. The function was generic, so it was compiled in the crate that called it, with that
+  crate's debug assertions, and its loop found a maximum for every 64 values. It now takes 3%.
+- I set out to rewrite the 8-bit row format in explicit vectors. In a real step it is 2.3% of the time, so I left it.
+
+## Priced and not built
+
+- **8-bit products.** `vpdpbusd` would make the kernel at most 1.4 times as fast on Zen 4 and 5, and no faster on AVX2. The head's
+  gradients are heavy-tailed, so small probabilities would round to zero.
+- **Keeping an expert's gate and up values** instead of recomputing them would save about 3% on reef and nothing on tide, for half as
+  much activation memory again and a wider `Engine` trait.
+- **Prefetching the gradient sums during the product** could save up to 2%, but the kernel would need pointers into them.
+
+## What is left
+
+- With 512 experts, choosing among the scores (`crates/balance/src/select.rs`) is 7% of a real step, and computing them about 4%.
+- Huge pages made the passes 1 to 7% faster, and cut a whole run's user time by 6%. On this virtual machine they also raised the
+  system time of three steps of reef from 8 to 15 s, so they [stay off](speed.md). A long run on a quiet machine may decide otherwise.
