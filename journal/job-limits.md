@@ -39,7 +39,8 @@ The simulator cannot learn this fault, since all its processes share one allocat
 To avoid listing the disks at every step, a host asks once and then spends a credit. Our first credit was a share of the free space alone. The simulator shrank the disks
 under a running job, whose old credit then ran them full. Now a job also asks again whenever it has grown by a sixteenth.
 
-Counting the records of all `steps` refused jobs that are given a million steps so that they never end. So only drops that the capacity forces count for the whole job.
+Counting the records of all `steps` refused jobs that are given a million steps so that they never end. Counting 10,000 steps still refused the audit's job on 128 hosts,
+whose disks have 400 MB. So only drops that the capacity forces count for the whole job, and the rest of the history for 1,000 steps.
 
 ## Spreading the drop log
 

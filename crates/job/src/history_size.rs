@@ -11,7 +11,7 @@ const UNFORCED_DROP_SHARE: f64 = 0.01;
 const FORCED_DROP_BYTES: f64 = 2.0;
 const UNFORCED_DROP_BYTES: f64 = 4.0;
 /// Jobs are often given far more `steps` than they will run, and should not be refused for the records of those.
-const USUAL_HISTORY_STEPS_MAX: u64 = 10_000;
+const USUAL_HISTORY_STEPS_MAX: u64 = 1000;
 /// A record is JSON. For each layer it has two figures for each expert and one for each host.
 const RECORD_BYTES: u64 = 1024;
 const RECORD_BYTES_PER_EXPERT: u64 = 14;

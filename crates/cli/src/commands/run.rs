@@ -53,7 +53,8 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     let job = load(&args.job)?;
     if args.dry_run {
         let cores = std::thread::available_parallelism()?.get();
-        let estimate = trimtab_pool::estimate(&job, cores / job.spec.hosts.unwrap_or(DEFAULT_HOSTS));
+        let shared_out = cores / job.spec.hosts.unwrap_or(DEFAULT_HOSTS);
+        let estimate = trimtab_pool::estimate(&job, args.cluster.threads.map_or(shared_out, usize::from));
         return output.result(&estimate, describe_estimate(&estimate));
     }
     let folder = Folder::at(&args.dir.unwrap_or_else(|| default_folder(&job.spec.name)))?;
