@@ -41,7 +41,7 @@ def prepare(folder, program, controls, hosts):
     """Each of `controls` runs a server and an etcd member. Each of `hosts` runs a host."""
     install(folder, program, controls, hosts, controls, RACKS)
     sources = [f"--source={source}" for source in SOURCES]
-    subprocess.run([folder / "trimtab", "data", "prepare", folder / "data", f"--vocab={VOCABULARY}", *sources], check=True, capture_output=True)
+    subprocess.run([folder / "trimtab", "data", "prepare", folder / "data", f"--vocab={VOCABULARY}", "--separator=\n", *sources], check=True, capture_output=True)
 
 
 if __name__ == "__main__":

@@ -41,7 +41,8 @@ def reference_data(program, name="reference", vocab=VOCAB):
     if not (data / "dataset.json").exists():
         call(sys.executable, BENCH / "make_corpus.py", corpus)
         sources = [word for source in SOURCES for word in ("--source", f"{source}={corpus / source}")]
-        call(program, "data", "prepare", data, "--vocab", vocab, *sources)
+        # With no end-of-text token, as in every recorded result. Older programs then make the same data too.
+        call(program, "data", "prepare", data, "--vocab", vocab, "--separator=\n", *sources)
     return data
 
 

@@ -17,6 +17,8 @@ python3 -m venv "$work/tools"
 export PATH=$work/tools/bin:$PATH
 pip install --quiet --disable-pip-version-check auditwheel~=6.8 cargo-zigbuild~=0.24.0 patchelf ziglang~=0.17.0
 
+# On PATH, since pip hides this environment's modules while it builds.
+PATH=$(python -c 'import ziglang; print(ziglang.__path__[0])'):$PATH
 # cargo-zigbuild translates the flags that rustc and the cc crate pass into Zig's.
 printf '#!/bin/sh\nexec cargo-zigbuild zig cc -- -target %s "$@"\n' "$arch-linux-gnu.2.$glibc_minor" >"$work/cc"
 chmod +x "$work/cc"

@@ -80,7 +80,7 @@ def every_arithmetic(cluster):
 
 def large_vocabulary(cluster):
     data = cluster.folder / "words"
-    prepare = [cluster.pool / "trimtab", "data", "prepare", data, "--vocab=5003", "--source=mime=/usr/share/mime/application"]
+    prepare = [cluster.pool / "trimtab", "data", "prepare", data, "--vocab=5003", "--separator=\n", "--source=mime=/usr/share/mime/application"]
     subprocess.run(prepare, check=True, capture_output=True)
     settings = ["steps=4", "model.hidden=72", f"data.path={data}", "data.mixture=[{from_step=1,weights={mime=1}}]"]
     digests = digests_of_run(cluster, settings, 6, TRIMTAB_SIMD="avx2")

@@ -20,7 +20,7 @@ ROOT = Path(__file__).parents[2]
 MODEL = "model = { layers = 1, hidden = 16, heads = 2, seq_len = 32, experts = 4, expert_width = 8 }"
 # `[` and `]` become the generation tags, or nothing.
 CHATML = """{{ bos_token }}
-{% if tools %}
+{% if tools is iterable and tools | length %}
     {% for tool in tools %}{{ tool | tojson }}{% endfor %}
 {% endif %}
 {% for message in messages %}

@@ -1,9 +1,11 @@
 //! A chat template: the text of a conversation, and which parts of it the assistant wrote.
 //!
-//! - The text is what transformers' `apply_chat_template` gives.
+//! - The text is what transformers' `apply_chat_template` gives, except that "today" is a fixed date, so that
+//!   the data does not depend on when it was prepared.
 //! - The assistant's parts are the template's `{% generation %}` blocks, if it has any. Otherwise each runs from
 //!   the end of the generation prompt to the end of that turn. A template that leaves this unclear is refused.
 
+use std::fmt::Write;
 use std::io;
 use std::ops::Range;
 
@@ -17,12 +19,16 @@ use super::records::{Conversation, TOOLS_FIELD};
 use crate::SpecialTokens;
 
 const NAME: &str = "chat_template";
+/// 1 January 2026.
+const TODAY_UNIX_S: i64 = 1_767_225_600;
 /// Unicode noncharacters, which are reserved for such use.
 const GENERATION_MARKS: [char; 2] = ['\u{fdd0}', '\u{fdd1}'];
 
 pub(super) struct ChatTemplate {
     environment: Environment<'static>,
     has_generation_blocks: bool,
+    /// Empty if there is no such token.
+    end_of_text: String,
 }
 
 /// A conversation's text, and the assistant's byte ranges in it, in order.
@@ -39,6 +45,9 @@ impl ChatTemplate {
         environment.add_function("raise_exception", |message: String| {
             Err::<(), _>(Error::new(ErrorKind::InvalidOperation, message))
         });
+        environment.add_function("strftime_now", strftime_now);
+        // Templates ask this of `tools`, and in Python `None` is not.
+        environment.add_test("iterable", |value: Value| !value.is_none() && value.try_iter().is_ok());
         environment.add_filter("tojson", to_json);
         let [open, close] = GENERATION_MARKS;
         environment.add_filter("mark_generation", move |text: String| format!("{open}{text}{close}"));
@@ -51,7 +60,8 @@ impl ChatTemplate {
         let marked = generation_blocks_as_filters(source);
         let has_generation_blocks = marked != source;
         environment.add_template_owned(NAME, marked)?;
-        Ok(Self { environment, has_generation_blocks })
+        let end_of_text = special_tokens.end_of_text.as_ref().map(|token| token.text.clone()).unwrap_or_default();
+        Ok(Self { environment, has_generation_blocks, end_of_text })
     }
 
     /// An error completes a sentence that starts with the record's place.
@@ -78,7 +88,7 @@ impl ChatTemplate {
             return Ok(remove_marks(&text));
         }
         let turns = (0..messages.len()).filter(|turn| role(&messages[*turn]).as_deref() == Some("assistant"));
-        let assistant = turns.map(|turn| find_turn(&text, &messages[..=turn], &render));
+        let assistant = turns.map(|turn| find_turn(&text, &messages[..=turn], &self.end_of_text, &render));
         Ok(Rendered { assistant: assistant.collect::<Result<_, _>>()?, text })
     }
 }
@@ -91,6 +101,7 @@ fn role(message: &Value) -> Option<String> {
 fn find_turn(
     whole: &str,
     messages: &[Value],
+    end_of_text: &str,
     render: &impl Fn(&[Value], bool) -> Result<String, String>,
 ) -> Result<Range<usize>, String> {
     let unclear = || {
@@ -103,24 +114,25 @@ fn find_turn(
     if before.is_empty() {
         return Ok(0..0);
     }
-    if !whole.starts_with(&render(before, false)?) {
-        return Err(unclear());
-    }
+    // Some templates, such as Phi's, close every conversation with the end-of-text token.
+    let as_prefix = |text: &str| {
+        let mut forms = [text, text.strip_suffix(end_of_text).unwrap_or(text)].into_iter();
+        forms.find(|form| whole.starts_with(form)).map(str::len)
+    };
+    as_prefix(&render(before, false)?).ok_or_else(unclear)?;
     let prompt = render(before, true)?;
     let start =
         prompt.chars().zip(whole.chars()).take_while(|(a, b)| a == b).map(|(a, _)| a.len_utf8()).sum();
-    let mut through = render(messages, false)?;
-    if !whole.starts_with(&through) {
-        // Templates of reasoning models, such as Qwen3's, give only the last turn a thinking block. Render this
-        // turn as history, by adding a user's turn and cutting that off again.
-        let user = context! { role => "user", content => "?" };
-        let (once, twice) =
-            (render(std::slice::from_ref(&user), false)?, render(&[user.clone(), user.clone()], false)?);
-        let extended = render(&[messages, &[user]].concat(), false)?;
-        let history = twice.strip_prefix(&once).and_then(|turn| extended.strip_suffix(turn));
-        through = history.filter(|history| whole.starts_with(history)).ok_or_else(unclear)?.to_owned();
+    if let Some(end) = as_prefix(&render(messages, false)?) {
+        return Ok(start..end);
     }
-    Ok(start..through.len())
+    // Templates of reasoning models, such as Qwen3's, give only the last turn a thinking block. Render this turn as
+    // history, by adding a user's turn and cutting that off again.
+    let user = context! { role => "user", content => "?" };
+    let (once, twice) = (render(std::slice::from_ref(&user), false)?, render(&[user.clone(), user.clone()], false)?);
+    let extended = render(&[messages, &[user]].concat(), false)?;
+    let history = twice.strip_prefix(&once).and_then(|turn| extended.strip_suffix(turn));
+    Ok(start..history.and_then(as_prefix).ok_or_else(unclear)?)
 }
 
 /// `{% generation %}` is an extension of transformers'. A filter block has the same effect on white space.
@@ -146,6 +158,12 @@ fn remove_marks(marked: &str) -> Rendered {
         }
     }
     Rendered { text, assistant }
+}
+
+fn strftime_now(format: &str) -> Result<String, Error> {
+    let (today, mut text) = (chrono::DateTime::from_timestamp(TODAY_UNIX_S, 0).unwrap_or_default(), String::new());
+    write!(text, "{}", today.format(format))?;
+    Ok(text)
 }
 
 /// Python's `json.dumps`, which transformers puts in the place of Jinja's filter.
