@@ -19,7 +19,7 @@ fi
 (($#)) || cat <<NEXT
 
 Next:
-  $trimtab status quickstart --dir runs/quickstart
-  $trimtab drops quickstart --dir runs/quickstart
-  $trimtab export quickstart runs/quickstart-model --dir runs/quickstart
+  $trimtab status quickstart
+  $trimtab drops quickstart
+  $trimtab export quickstart runs/quickstart-model
 NEXT

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use crate::manifest::{Manifest, TOKENIZER_FILE};
-use crate::s3::{S3Dataset, is_s3};
+use crate::s3::{Bucket, S3Dataset, is_s3};
 use crate::split::{Part, Split};
 use crate::token_file::TokenFile;
 use crate::{DataError, SpecialTokens};
@@ -30,7 +30,7 @@ impl Dataset {
     /// are read.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, DataError> {
         if is_s3(path.as_ref()) {
-            return S3Dataset::open(path.as_ref()).map(Self::on_s3);
+            return S3Dataset::open(path.as_ref(), Bucket::FIRST_CONTACT_TIMEOUT).map(Self::on_s3);
         }
         let manifest = Manifest::read(path.as_ref())?;
         let path = fs::canonicalize(&path).map_err(DataError::io(path.as_ref()))?;
@@ -47,7 +47,7 @@ impl Dataset {
         if is_s3(path) { S3Dataset::open_expecting(path, digest).map(Self::on_s3) } else { Self::open(path) }
     }
 
-    fn on_s3(data: S3Dataset) -> Self {
+    pub(crate) fn on_s3(data: S3Dataset) -> Self {
         let manifest = data.manifest().clone();
         Self { path: data.url(), digest: manifest.digest(), manifest, files: Files::S3(Arc::new(data)) }
     }

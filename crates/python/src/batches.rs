@@ -56,7 +56,7 @@ impl Batches {
     fn targets<'py>(&self, py: Python<'py>, step: Option<u64>) -> PyResult<Bound<'py, PyArray2<i64>>> {
         step.map(|step| self.check_step(step)).transpose()?;
         let seq_len = self.job.spec.model.seq_len;
-        let sequences = step.map_or(self.heldout.sequences(), |_| self.job.geometry().sequences);
+        let sequences = step.map_or(self.heldout.sequences(), |_| self.job.batch_layout().sequences);
         let (mut inputs, mut targets) = (vec![0; seq_len], vec![0; sequences * seq_len]);
         let read = |(index, row)| match step {
             Some(step) => self.batches.read_example(step, index, &mut inputs, row).map(drop),

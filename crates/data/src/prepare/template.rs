@@ -60,7 +60,8 @@ impl ChatTemplate {
         let marked = generation_blocks_as_filters(source);
         let has_generation_blocks = marked != source;
         environment.add_template_owned(NAME, marked)?;
-        let end_of_text = special_tokens.end_of_text.as_ref().map(|token| token.text.clone()).unwrap_or_default();
+        let end_of_text =
+            special_tokens.end_of_text.as_ref().map(|token| token.text.clone()).unwrap_or_default();
         Ok(Self { environment, has_generation_blocks, end_of_text })
     }
 
@@ -129,7 +130,8 @@ fn find_turn(
     // Templates of reasoning models, such as Qwen3's, give only the last turn a thinking block. Render this turn as
     // history, by adding a user's turn and cutting that off again.
     let user = context! { role => "user", content => "?" };
-    let (once, twice) = (render(std::slice::from_ref(&user), false)?, render(&[user.clone(), user.clone()], false)?);
+    let (once, twice) =
+        (render(std::slice::from_ref(&user), false)?, render(&[user.clone(), user.clone()], false)?);
     let extended = render(&[messages, &[user]].concat(), false)?;
     let history = twice.strip_prefix(&once).and_then(|turn| extended.strip_suffix(turn));
     Ok(start..history.and_then(as_prefix).ok_or_else(unclear)?)
@@ -161,7 +163,8 @@ fn remove_marks(marked: &str) -> Rendered {
 }
 
 fn strftime_now(format: &str) -> Result<String, Error> {
-    let (today, mut text) = (chrono::DateTime::from_timestamp(TODAY_UNIX_S, 0).unwrap_or_default(), String::new());
+    let (today, mut text) =
+        (chrono::DateTime::from_timestamp(TODAY_UNIX_S, 0).unwrap_or_default(), String::new());
     write!(text, "{}", today.format(format))?;
     Ok(text)
 }

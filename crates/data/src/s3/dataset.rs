@@ -43,8 +43,8 @@ pub(crate) struct S3Dataset {
 
 impl S3Dataset {
     /// Asks the server what is at `url`, and checks the size of every file.
-    pub fn open(url: &Path) -> Result<Self, DataError> {
-        let (bucket, prefix) = Bucket::at(url, Bucket::FIRST_CONTACT_TIMEOUT)?;
+    pub fn open(url: &Path, retry_timeout: Duration) -> Result<Self, DataError> {
+        let (bucket, prefix) = Bucket::at(url, retry_timeout)?;
         let objects = bucket.list(&prefix)?;
         let size_of = |name: &str| {
             let key = prefix.clone().join(name);
@@ -72,7 +72,7 @@ impl S3Dataset {
         let cached = Manifest::read(&super::cache::root().join(digest.to_string())).ok();
         match cached.filter(|manifest| manifest.digest() == digest) {
             Some(manifest) => Self::with_manifest(url, manifest),
-            None => Self::open(url),
+            None => Self::open(url, READ_RETRY_TIMEOUT),
         }
     }
 

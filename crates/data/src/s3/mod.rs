@@ -14,9 +14,9 @@ mod upload;
 
 use std::path::Path;
 
+pub(crate) use self::{bucket::Bucket, dataset::S3Dataset};
 #[cfg(feature = "prepare")]
 pub(crate) use self::{reader::Object, upload::Upload};
-pub(crate) use dataset::S3Dataset;
 
 /// Whether a path is an `s3://` address, and so not a path of this machine.
 pub fn is_s3(path: &Path) -> bool {

@@ -13,7 +13,7 @@ use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use tempfile::TempDir;
 
 use super::reader::TRANSFER_RETRY_TIMEOUT;
-use super::{bucket::Bucket, cache};
+use super::{Bucket, S3Dataset, cache};
 use crate::manifest::MANIFEST_FILE;
 use crate::{DataError, Dataset};
 
@@ -44,7 +44,8 @@ impl Upload {
     }
 
     pub fn finish(self, local: &Dataset) -> Result<Dataset, DataError> {
-        match Dataset::open(&self.url) {
+        let open = || S3Dataset::open(&self.url, TRANSFER_RETRY_TIMEOUT).map(Dataset::on_s3);
+        match open() {
             Err(DataError::NotPrepared(_)) => {}
             Ok(old) if old.digest() == local.digest() && old.verify_all().is_ok() => return Ok(old),
             Err(error @ DataError::Unreachable { .. }) => return Err(error),
@@ -68,7 +69,7 @@ impl Upload {
             }
         });
         bucket.wait(&key, put)?;
-        let uploaded = Some(Dataset::open(&self.url)?).filter(|data| data.digest() == local.digest());
+        let uploaded = Some(open()?).filter(|data| data.digest() == local.digest());
         uploaded.ok_or_else(|| crate::writer::holds_another(&self.url))
     }
 }
