@@ -144,6 +144,7 @@ def test_conversations_get_the_tokens_and_the_mask_that_transformers_gives(
     ("template", "complaint"),
     [
         ("{% if %}", "not valid Jinja"),
+        ("{{ messages }}{% generation %}{% endgeneration %}", "has nothing to learn from"),
         ("{{ raise_exception('roles must alternate') }}", "line 1 is refused .*roles must alternate"),
         ("{{ messages | length }}{% for m in messages %}{{ m.content }}{% endfor %}", "line 1 .*generation"),
     ],
@@ -153,6 +154,63 @@ def test_a_template_that_gives_no_clear_mask_is_refused(tmp_path, template, comp
     (tmp_path / "template.jinja").write_text(template)
     with pytest.raises(trimtab.BadInput, match=complaint):
         trimtab.prepare(tmp_path / "data", {"chat": source}, chat_template=tmp_path / "template.jinja")
+
+
+def test_fine_tuning_has_the_loss_and_the_gradient_that_transformers_has_under_the_mask(tmp_path):
+    chat = write_jsonl(tmp_path / "chat.jsonl", ({"messages": it} for it in [*conversations()] * 9))
+    sources, template = (
+        {"chat": chat, "prose": ROOT / "CONTRIBUTING.md"},
+        ROOT / "examples/chat_template.jinja",
+    )
+    data = trimtab.prepare(tmp_path / "data", sources, vocab=300, chat_template=template)
+    exact = ["exchange.precision='f32'", "balance.controller='none'", "balance.capacity_factor=inf"]
+    train_and_export(tmp_path, data["path"], *exact)
+    assert AutoTokenizer.from_pretrained(tmp_path / "model").chat_template == template.read_text()
+
+    def tune(hosts):
+        flags = [f"--set={setting}" for setting in [*exact, f"init.path='{tmp_path}/model'"]]
+        return run(
+            "run",
+            tmp_path / "job.toml",
+            f"--hosts={hosts}",
+            f"--dir={tmp_path}/{hosts}",
+            "--threads=1",
+            *flags,
+        )
+
+    def loss_of(model, tokens, targets):
+        logits = model(torch.tensor(tokens[:, :-1])).logits
+        return torch.nn.functional.cross_entropy(logits.flatten(0, 1), torch.tensor(targets).flatten())
+
+    records, batches = tune(3), trimtab.Batches(tmp_path / "job.toml")
+    assert [record["digest"] for record in records] == [record["digest"] for record in tune(1)]
+    assert 0.1 < (batches.targets(1) == -100).mean() < 0.9
+    model = AutoModelForCausalLM.from_pretrained(tmp_path / "model")
+    loss = loss_of(model, batches.train(1).tokens, batches.targets(1))
+    loss.backward()
+    norm = torch.nn.utils.get_total_norm([it.grad for it in model.parameters() if it.grad is not None])
+    assert (records[0]["loss"], records[0]["gradient_norm"]) == pytest.approx(
+        (loss.item(), norm.item()), rel=1e-4
+    )
+
+    run("export", "job", tmp_path / "tuned", f"--dir={tmp_path}/3")
+    tokens, sources = batches.heldout()
+    is_chat = sources == batches.sources.index("chat")
+    tuned = AutoModelForCausalLM.from_pretrained(tmp_path / "tuned")
+    heldout = loss_of(tuned, tokens[is_chat], batches.heldout_targets()[is_chat])
+    assert records[-1]["heldout_by_source"]["chat"] == pytest.approx(heldout.item(), rel=1e-5)
+
+
+def test_a_step_with_no_targets_has_no_gradient(tmp_path):
+    messages = [{"role": "user", "content": "x" * 600}, {"role": "assistant", "content": "y" * 600}]
+    chat = write_jsonl(tmp_path / "chat.jsonl", [{"messages": messages}])
+    data = trimtab.prepare(
+        tmp_path / "data", {"chat": chat}, chat_template=ROOT / "examples/chat_template.jinja"
+    )
+    records = train_and_export(tmp_path, data["path"], "data.order='sequential'")
+    assert [(it["loss"] > 0, it["gradient_norm"] > 0) for it in records] == [(False, False)] * 2 + [
+        (True, True)
+    ]
 
 
 @pytest.mark.parametrize("vocab", [256, 400])

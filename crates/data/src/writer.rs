@@ -68,7 +68,15 @@ impl DatasetWriter {
     ) -> Result<(), DataError> {
         let vocab = self.manifest.vocab;
         let store = |(token, is_target)| encoding::stored(token, is_target, vocab);
-        self.add_stored(name, true, runs.into_iter().map(|run| Ok(run?.into_iter().map(store).collect())))
+        let mut has_target = false;
+        let runs = runs.into_iter().map(|run| {
+            let run = run?;
+            has_target |= run.iter().any(|(_, is_target)| *is_target);
+            Ok(run.into_iter().map(store).collect())
+        });
+        self.add_stored(name, true, runs)?;
+        let problem = "has nothing to learn from; check that its answers have the role \"assistant\"";
+        has_target.then_some(()).ok_or_else(|| DataError::invalid(format!("--source {name}"), problem))
     }
 
     fn add_stored(
