@@ -20,6 +20,9 @@ use super::{Entry, MetaStore, MetaStoreError};
 const DATABASE: &str = "records.db";
 const WRITE_AHEAD_LOG: &str = "records.db-wal";
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A server that was just killed keeps its lock until its last write to the disk has returned.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+const LOCK_POLL: Duration = Duration::from_millis(10);
 
 /// A metadata store in a folder on this machine's disk.
 pub struct Embedded {
@@ -27,13 +30,18 @@ pub struct Embedded {
 }
 
 impl Embedded {
-    /// Opens the store in `folder`, creating both if need be. Fails if another process has it open.
+    /// Opens the store in `folder`, creating both if need be. Fails if another process keeps it open.
     pub fn open(folder: &Path) -> Result<Self, MetaStoreError> {
         let failed = |why: String| MetaStoreError(format!("cannot open {}: {why}", folder.display()));
         fs::create_dir_all(folder).map_err(|error| failed(error.to_string()))?;
         let lock = File::create(folder.join("lock")).map_err(|error| failed(error.to_string()))?;
-        lock.try_lock()
-            .map_err(|_| failed("another server has it open; several servers need etcd".into()))?;
+        let started = std::time::Instant::now();
+        while lock.try_lock().is_err() {
+            if started.elapsed() > LOCK_TIMEOUT {
+                return Err(failed("another server has it open; several servers need etcd".into()));
+            }
+            std::thread::sleep(LOCK_POLL);
+        }
         let mut database = Database { folder: folder.to_owned(), connection: None, lock };
         database.run(|_| Ok(())).map_err(|fault| failed(fault.to_string()))?;
         Ok(Self { database: Arc::new(Mutex::new(database)) })
@@ -231,6 +239,17 @@ fn checksum(key: &str, value: &[u8]) -> [u8; 32] {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_store_that_its_last_owner_still_holds_is_waited_for() {
+        let folder = tempfile::tempdir().unwrap();
+        let dying = Embedded::open(folder.path()).unwrap();
+        std::thread::spawn(move || {
+            std::thread::sleep(5 * LOCK_POLL);
+            drop(dying);
+        });
+        Embedded::open(folder.path()).unwrap();
+    }
 
     #[test]
     fn a_closed_store_opens_again_while_a_child_still_shares_its_lock_file() {
