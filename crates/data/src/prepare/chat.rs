@@ -60,7 +60,9 @@ impl ChatFormat {
             let content_bytes = text.trim_end().len();
             text.push_str(&self.separator);
             // Where a template has no end-of-turn token, this is how the model learns to stop.
-            if let Some(last) = assistant.last_mut().filter(|last| last.end >= content_bytes) {
+            if let Some(last) =
+                assistant.last_mut().filter(|last| last.start < last.end && last.end >= content_bytes)
+            {
                 last.end = text.len();
             }
         }
