@@ -61,8 +61,8 @@ pub const NO_TAMPERING: Tamper = |_, _| ();
 pub enum TamperSite {
     /// Floating-point values that a unit has just computed.
     UnitResult,
-    /// Weights or optimizer state in memory, once in each step.
+    /// A chunk's weights and optimizer state, before each update.
     State,
-    /// The copy of a step's state that waits to be saved.
+    /// The same after the update, when it has been hashed and waits to be saved.
     Snapshot,
 }

@@ -81,6 +81,8 @@ pub struct UnitGradient<'a> {
     /// By vector and chunk, the largest integer so far. A vector's list is empty until it is used.
     largest: Vec<Vec<u64>>,
     path: Path,
+    /// Of the tiles so far, while [`Self::with_checksum`] runs.
+    checksum: Option<u64>,
 }
 
 impl<'a> UnitGradient<'a> {
@@ -88,11 +90,34 @@ impl<'a> UnitGradient<'a> {
     pub fn new(vectors: &'a [&'a GradientSums], unit: u64) -> Self {
         // Strictly inside (-0.5, 0.5), so that a gradient of zero stays zero.
         let dither = ((unit >> 48) as f32 + 0.5) / 65_536.0 - 0.5;
-        Self { vectors, dither, largest: vec![Vec::new(); vectors.len()], path: Path::chosen() }
+        Self {
+            vectors,
+            dither,
+            largest: vec![Vec::new(); vectors.len()],
+            path: Path::chosen(),
+            checksum: None,
+        }
+    }
+
+    /// Adds to nothing. It is for a unit that is computed only to be compared.
+    pub fn discarded() -> Self {
+        Self::new(&[], 0)
+    }
+
+    /// Also returns a checksum of the values that `work` adds. It does not depend on how they are cut into tiles.
+    pub fn with_checksum<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> (T, u64) {
+        self.checksum = Some(0);
+        (work(self), self.checksum.take().unwrap_or_default())
     }
 
     /// Adds `tile` to a vector. Its first value belongs at `offset`, and its rows are `stride` apart.
     pub fn add(&mut self, vector: usize, offset: usize, stride: usize, tile: View) {
+        if let Some(checksum) = &mut self.checksum {
+            *checksum = checksum.wrapping_add(checksum_of_tile(self.path, vector, offset, stride, tile));
+        }
+        if self.vectors.is_empty() {
+            return;
+        }
         let (chunks, largest, dither) =
             (&self.vectors[vector].chunks, &mut self.largest[vector], self.dither);
         largest.resize(chunks.len(), 0);
@@ -130,6 +155,31 @@ impl<'a> UnitGradient<'a> {
 fn first_not_finite(tile: View, stride: usize) -> Option<usize> {
     let in_row = |row| Some(row * stride + tile.row(row).iter().position(|value| !value.is_finite())?);
     (0..tile.height()).find_map(in_row)
+}
+
+/// The sum of each value's bits times an odd number that stands for its place, so any one wrong value changes it.
+fn checksum_of_tile(path: Path, vector: usize, offset: usize, stride: usize, tile: View) -> u64 {
+    const SCATTER: u32 = 0x9e37_79b1;
+    path.run(
+        #[inline(always)]
+        || {
+            let mut sum = 0u64;
+            for row in 0..tile.height() {
+                let first = ((offset + row * stride) as u32).wrapping_add((vector as u32).reverse_bits());
+                for (column, &value) in tile.row(row).iter().enumerate() {
+                    let key = first.wrapping_add(column as u32).wrapping_mul(SCATTER) | 1;
+                    sum = sum.wrapping_add(u64::from(comparable_bits(value)).wrapping_mul(u64::from(key)));
+                }
+            }
+            sum
+        },
+    )
+}
+
+/// A value's bits, without what processors may differ in: the sign of a zero, and the sign and payload of a NaN.
+#[inline(always)]
+pub fn comparable_bits(value: f32) -> u32 {
+    if value.is_nan() { u32::MAX } else { (value + 0.0).to_bits() }
 }
 
 impl Drop for UnitGradient<'_> {

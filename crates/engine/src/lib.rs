@@ -16,4 +16,4 @@ mod gradient;
 
 pub use description::{ChunkId, ChunkSize, ModelDescription, Stage};
 pub use engine::{Engine, EngineError, IGNORED_TARGET, MoeGradient, Pass, PassOptions, Weights};
-pub use gradient::{ChunkGradient, GradientSums, SCALE_BLOCK, UnitGradient};
+pub use gradient::{ChunkGradient, GradientSums, SCALE_BLOCK, UnitGradient, comparable_bits};

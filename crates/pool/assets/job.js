@@ -13,6 +13,7 @@ const KINDS_OF_WORK = [
   "experts",
   "exchange",
   "optimizer",
+  "checking",
   "waiting",
   "kernel",
   "saving",

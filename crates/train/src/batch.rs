@@ -1,17 +1,18 @@
 //! One pass over one batch on one host: what its microbatches share.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use trimtab_balance::Controller;
 use trimtab_data::DataError;
-use trimtab_engine::Pass;
 use trimtab_job::BatchLayout;
 use trimtab_numerics::Random;
 
 use crate::accounting::Accounts;
 use crate::chunks::Bucket;
 use crate::context::Context;
+use crate::cross_check::{CheckedPass, Sampling};
 use crate::exec::{Peers, Phase, Task, URGENT};
 use crate::placement::{Schedule, Speeds};
 use crate::replicas::LoadedModel;
@@ -32,6 +33,7 @@ pub(crate) struct Batch<'a> {
     pub controllers: &'a [Controller],
     pub model: LoadedModel,
     pub accounts: Mutex<Accounts>,
+    pub sampling: Arc<Sampling>,
 }
 
 /// One microbatch of this host's group.
@@ -51,7 +53,7 @@ pub(crate) enum Direction {
 
 /// A token chunk on its way through the model.
 pub(crate) struct TokenChunk {
-    pub pass: Box<dyn Pass>,
+    pub pass: CheckedPass,
     /// Keys its randomness, and the rounding of its gradients.
     pub unit: u64,
     pub sequences: Range<usize>,

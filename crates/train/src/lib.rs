@@ -11,6 +11,7 @@
 //! | `dispatch/` | tokens on their way to the experts and back |
 //! | `replicas/` | weights on their way from their owners, and gradients on their way back |
 //! | `state/` | the owners' weights and optimizer state |
+//! | `cross_check/` | a sample of the units, computed again on other hosts |
 //! | `exec/` | compute threads, messages and timing |
 //!
 //! Nothing here knows of a model's layers, which belong to an [`Engine`](trimtab_engine::Engine), nor of disks or the
@@ -21,7 +22,6 @@ mod batch;
 mod books;
 mod chunks;
 mod context;
-#[allow(dead_code)]
 mod cross_check;
 mod dispatch;
 mod error;

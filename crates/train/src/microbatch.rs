@@ -7,11 +7,12 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use futures::future::try_join;
-use trimtab_engine::{GradientSums, IGNORED_TARGET, MoeGradient, PassOptions, UnitGradient};
+use trimtab_engine::{GradientSums, IGNORED_TARGET, MoeGradient, Pass, PassOptions, UnitGradient};
 
 use crate::TrainError;
 use crate::batch::{Batch, Direction, Microbatch, TokenChunk};
 use crate::chunks::Bucket;
+use crate::cross_check::CheckedPass;
 use crate::dispatch::{Dispatcher, Experts, Returned};
 use crate::error::TaskError;
 use crate::placement::TokenHolder;
@@ -24,6 +25,7 @@ pub(crate) async fn run(
     microbatch: Microbatch,
     passed: &(dyn Fn(Bucket) + Sync),
 ) -> Result<(), TrainError> {
+    batch.sampling.wait_for_room().await;
     let layers = batch.context.model().moe_layers();
     let as_expert_host = async {
         let mut visits = Vec::with_capacity(layers);
@@ -121,7 +123,7 @@ impl<'a> Tokens<'a> {
             let unit = batch.unit_keys("token chunk").bits(u64::from(tokens.start));
             let options = PassOptions { unit, training: batch.is_training, recompute };
             let (pass, experts_tk) = (
-                context.engine.begin_pass(inputs_t, targets_t, options),
+                CheckedPass::begin(&*context.engine, &batch.sampling, inputs_t, targets_t, options),
                 vec![0; tokens.len() * context.model().top_k],
             );
             Ok(TokenChunk {
@@ -167,7 +169,7 @@ impl<'a> Tokens<'a> {
     }
 
     async fn backward(&mut self, layer: usize, returned: Returned) -> Result<(), TrainError> {
-        let format = self.batch.context.format;
+        let (format, sampling) = (self.batch.context.format, self.batch.sampling.clone());
         let backward = move |stages: &Stages, index, chunk: &mut TokenChunk| {
             RETURNED_TD.with_borrow_mut(|d_inputs_td| {
                 let d_gates_tk = returned.gradients(index, chunk, d_inputs_td)?;
@@ -176,6 +178,8 @@ impl<'a> Tokens<'a> {
                 chunk.pass.backward(&stages.weights, layer, moe, &mut UnitGradient::new(&sums, unit))?;
                 if layer > 0 {
                     chunk.rows = format.encode_all(chunk.tokens.start, chunk.pass.d_moe_output());
+                } else {
+                    chunk.pass.submit_if_sampled(&sampling, chunk.tokens.start);
                 }
                 Ok(())
             })

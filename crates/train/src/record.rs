@@ -122,6 +122,9 @@ pub struct Breakdown {
     pub exchange: f64,
     /// The gradient's norm, the update, and the checksums and hashes of the state.
     pub optimizer: f64,
+    /// Computing a sample of another host's units again, and verifying the weights in use.
+    #[serde(default)]
+    pub checking: f64,
     /// Waiting for earlier steps to be saved.
     pub saving: f64,
     /// Held-out evaluation.
@@ -134,7 +137,7 @@ pub struct Breakdown {
 
 impl Breakdown {
     /// Each kind of work with its name, in the order of the fields.
-    pub fn parts(&self) -> [(&'static str, f64); 10] {
+    pub fn parts(&self) -> [(&'static str, f64); 11] {
         [
             ("dense", self.dense),
             ("routing", self.routing),
@@ -142,6 +145,7 @@ impl Breakdown {
             ("experts", self.experts),
             ("exchange", self.exchange),
             ("optimizer", self.optimizer),
+            ("checking", self.checking),
             ("saving", self.saving),
             ("evaluation", self.evaluation),
             ("waiting", self.waiting),
@@ -150,7 +154,7 @@ impl Breakdown {
     }
 
     /// The same kinds in the same order as [`Self::parts`].
-    pub(crate) fn parts_mut(&mut self) -> [&mut f64; 10] {
+    pub(crate) fn parts_mut(&mut self) -> [&mut f64; 11] {
         let Self {
             dense,
             routing,
@@ -158,12 +162,16 @@ impl Breakdown {
             experts,
             exchange,
             optimizer,
+            checking,
             saving,
             evaluation,
             waiting,
             kernel,
         } = self;
-        [dense, routing, steering, experts, exchange, optimizer, saving, evaluation, waiting, kernel]
+        [
+            dense, routing, steering, experts, exchange, optimizer, checking, saving, evaluation, waiting,
+            kernel,
+        ]
     }
 
     /// The mean over hosts, to the microsecond.

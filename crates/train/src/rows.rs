@@ -45,6 +45,14 @@ impl RowFormat {
         Ok(())
     }
 
+    /// Decodes rows end to end, whichever tokens they belong to.
+    pub fn decode_all(self, rows: &[u8]) -> Vec<f32> {
+        let mut values_rd = vec![0.0; rows.len() / self.bytes() * self.hidden];
+        let by_row = rows.chunks_exact(self.bytes()).zip(values_rd.chunks_exact_mut(self.hidden));
+        by_row.for_each(|(row, values_d)| self.precision.decode(&row[1..], values_d));
+        values_rd
+    }
+
     /// Adds `factor` times a row to `sums_d`.
     #[inline]
     pub fn add_scaled(

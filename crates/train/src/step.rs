@@ -7,8 +7,8 @@
 //! [`close_books`](crate::close_books) has passed it and the saver has committed it.
 
 use bytes::Bytes;
-use futures::future::{try_join_all, try_join4};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::{try_join_all, try_join5};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use trimtab_balance::encode_drops;
@@ -18,6 +18,7 @@ use crate::accounting::Accounts;
 use crate::batch::{Batch, Microbatch, Reader};
 use crate::books::{HostReport, StepSummary, by_name};
 use crate::chunks::Bucket;
+use crate::cross_check::{self, Sampler, Sampling};
 use crate::exec::Peers;
 use crate::placement::Schedule;
 use crate::record::{LayerRecord, StepRecord};
@@ -110,6 +111,8 @@ impl Trainer {
     ) -> Result<(Accounts, Gradients), TrainError> {
         let (context, replicas, parallelism) =
             (&self.context, &self.replicas, &self.context.placement.parallelism);
+        let sampler = is_training.then(|| Sampler::new(&context.checks, step, peers.pass()));
+        let (sampling, samples) = Sampling::new(sampler, context.checks.tamper, context.rank);
         let batch = Batch {
             context,
             peers,
@@ -122,6 +125,7 @@ impl Trainer {
             controllers: &self.state.controllers,
             model: LoadedModel::empty(context.model().moe_layers()),
             accounts: Mutex::new(Accounts::new(&self.state.controllers, self.source_names.len())),
+            sampling,
         };
         let (Batch { peers, model, .. }, mine) = (&batch, &batch.schedule.microbatches_of[context.group()]);
 
@@ -134,7 +138,8 @@ impl Trainer {
         let microbatches = stream::iter(0..mine.len())
             .map(|turn| microbatch::run(&batch, Microbatch { number: mine[turn], turn }, &passed))
             .buffer_unordered(parallelism.memory.microbatches_in_flight)
-            .try_collect::<()>();
+            .try_collect::<()>()
+            .map_ok(|()| batch.sampling.finish());
 
         // A bucket's gradients leave when the last microbatch has passed it backward.
         let reduce = async |bucket: Bucket| {
@@ -143,8 +148,10 @@ impl Trainer {
         };
         let reductions = try_join_all(context.chunks.buckets().rev().filter(|_| is_training).map(reduce));
 
-        let ((), (), (), gradients) =
-            try_join4(weights, lead_routing(&batch), microbatches, reductions).await?;
+        // Meanwhile the next rank computes a sample of this host's units again.
+        let cross_checks = cross_check::run(&batch, samples);
+        let ((), (), (), gradients, ()) =
+            try_join5(weights, lead_routing(&batch), microbatches, reductions, cross_checks).await?;
         if !is_training {
             try_join_all(context.chunks.buckets().map(|bucket| replicas.check(context, model, bucket)))
                 .await?;

@@ -8,6 +8,7 @@ use trimtab_data::{Batches, Dataset, Heldout};
 use trimtab_job::{BatchLayout, Job};
 
 use crate::context::Context;
+use crate::cross_check;
 use crate::exec::{Compute, ComputePool, Peers};
 use crate::placement::{Holders, Speeds};
 use crate::replicas::Replicas;
@@ -56,7 +57,8 @@ impl Trainer {
         // Left to the first step, each exchange would wait for its own slowest first contact.
         let replicas = Replicas::new(&context);
         let group = context.ranks_of(context.group()).iter().map(|&rank| rank as usize);
-        communicator.open_links(group.chain(replicas.peers()));
+        let ring = cross_check::neighbours(context.rank, context.placement.hosts.len());
+        communicator.open_links(group.chain(replicas.peers()).chain(ring));
 
         let state =
             State::start(&context, &communicator, GradientScales::new(&job, data.has_loss_mask()), saved)

@@ -82,7 +82,7 @@ fn first_cause(status: &Value) -> &str {
 fn bits_flipped_in_a_live_host_change_no_saved_step() {
     let workspace = Workspace::new();
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../bench/bit_flips.py");
-    let job = "job.toml --set tokens_per_step=16384 --set steps=8 --set model.expert_width=128 --set balance.spill=false";
+    let job = "job.toml --set tokens_per_step=16384 --set steps=8 --set model.expert_width=128";
     let line = format!("{script} {job} --trimtab {PROGRAM} --hosts 3 --flips 4");
     let output = workspace.command("python3", &line).output().unwrap();
     assert!(output.status.success(), "{output:?}");

@@ -15,13 +15,14 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use trimtab_balance::Tally;
 use trimtab_checkpoint::sabotage::{Bug, planted};
-use trimtab_engine::{Engine, UnitGradient};
+use trimtab_engine::{Engine, Weights};
 use trimtab_numerics::{Random, prefetch};
 
 use super::{GATE_BYTES, Header};
 use crate::TrainError;
 use crate::batch::{Batch, Direction, Microbatch};
 use crate::chunks::Bucket;
+use crate::cross_check::{ExpertChunk, Sampling};
 use crate::error::{TaskError, garbled};
 use crate::exec::{Kind, Phase};
 use crate::packing::unpack;
@@ -44,6 +45,8 @@ pub(crate) struct Experts {
 /// What the compute threads need for all segments.
 struct Work {
     engine: Arc<dyn Engine>,
+    sampling: Arc<Sampling>,
+    layer: usize,
     format: RowFormat,
     chunk_rows: usize,
     unit_keys: Random,
@@ -110,6 +113,8 @@ impl Experts {
 
         let work = Arc::new(Work {
             engine: context.engine.clone(),
+            sampling: batch.sampling.clone(),
+            layer,
             format: context.format,
             chunk_rows: batch.layout.expert_chunk_rows,
             unit_keys: batch.unit_keys("expert chunk").fork(layer as u64),
@@ -318,14 +323,16 @@ impl Work {
             rows[1] = rows[0];
         }
         let mut replies = vec![0; rows.len() * row_bytes];
+        let inputs = |holder: usize| &self.inbound[holder].inputs;
         segment.expert.with_weights(&*self.engine, |weights| {
             BUFFERS.with_borrow_mut(|[inputs_rd, outputs_rd]| {
                 for (rows, replies) in
                     rows.chunks(self.chunk_rows).zip(replies.chunks_mut(self.chunk_rows * row_bytes))
                 {
-                    self.decode(rows, |holder| &self.inbound[holder].inputs, inputs_rd)?;
+                    self.decode(rows, inputs, inputs_rd)?;
                     outputs_rd.resize(inputs_rd.len(), 0.0);
-                    self.engine.expert_forward(weights, self.unit(segment, rows), inputs_rd, outputs_rd)?;
+                    self.chunk(segment, weights, rows)
+                        .forward(inputs_rd, outputs_rd, || self.gather(rows, inputs))?;
                     self.encode(rows, outputs_rd, replies);
                 }
                 Ok(())
@@ -343,24 +350,23 @@ impl Work {
         let gate = |row: &Row| {
             f32::from_le_bytes(gradients[row.holder as usize].gates.as_chunks().0[row.assignment as usize])
         };
-        let (mut replies, sums) = (vec![0; rows.len() * row_bytes], [&*segment.expert.sums]);
+        let mut replies = vec![0; rows.len() * row_bytes];
+        let inputs = |holder: usize| &self.inbound[holder].inputs;
+        let d_outputs = |holder: usize| &gradients[holder].d_outputs;
         segment.expert.with_weights(&*self.engine, |weights| {
             BUFFERS.with_borrow_mut(|[inputs_rd, d_rows_rd]| {
                 for (rows, replies) in
                     rows.chunks(self.chunk_rows).zip(replies.chunks_mut(self.chunk_rows * row_bytes))
                 {
-                    self.decode(rows, |holder| &self.inbound[holder].inputs, inputs_rd)?;
-                    self.decode(rows, |holder| &gradients[holder].d_outputs, d_rows_rd)?;
-                    let (unit, mut gates_r) =
-                        (self.unit(segment, rows), Vec::from_iter(rows.iter().map(gate)));
-                    let gradient = &mut UnitGradient::new(&sums, unit);
-                    self.engine.expert_backward(
-                        weights,
-                        unit,
+                    self.decode(rows, inputs, inputs_rd)?;
+                    self.decode(rows, d_outputs, d_rows_rd)?;
+                    let mut gates_r = Vec::from_iter(rows.iter().map(gate));
+                    let encoded = || [self.gather(rows, inputs), self.gather(rows, d_outputs)];
+                    self.chunk(segment, weights, rows).backward(
                         inputs_rd,
                         d_rows_rd,
                         &mut gates_r,
-                        gradient,
+                        encoded,
                     )?;
                     self.encode(rows, d_rows_rd, replies);
                     for (reply, d_gate) in replies.chunks_exact_mut(row_bytes).zip(gates_r) {
@@ -390,9 +396,18 @@ impl Work {
         rows
     }
 
-    /// An expert chunk is named by its expert and its first token.
-    fn unit(&self, segment: &Segment, rows: &[Row]) -> u64 {
-        self.unit_keys.fork(u64::from(segment.number)).bits(u64::from(rows[0].token))
+    fn chunk<'a>(&'a self, segment: &'a Segment, weights: &'a dyn Weights, rows: &[Row]) -> ExpertChunk<'a> {
+        let (Self { engine, sampling, layer, .. }, Segment { number, expert, .. }) = (self, segment);
+        // An expert chunk is named by its expert and its first token.
+        let unit = self.unit_keys.fork(u64::from(*number)).bits(u64::from(rows[0].token));
+        ExpertChunk { engine: &**engine, sampling, layer: *layer, number: *number, expert, weights, unit }
+    }
+
+    /// The encoded rows end to end. `message` is as for [`Self::decode`].
+    fn gather<'a>(&self, rows: &[Row], message: impl Fn(usize) -> &'a Bytes) -> Bytes {
+        let row_bytes = self.format.bytes();
+        let bytes = |row: &Row| &message(row.holder as usize)[row.index as usize * row_bytes..][..row_bytes];
+        Vec::from_iter(rows.iter().map(bytes)).concat().into()
     }
 
     /// `message` gives a token holder's encoded rows.

@@ -33,6 +33,9 @@ pub(crate) enum Kind {
     /// Microbatch, layer, expert.
     ShadowWeights,
     ShadowGradient,
+    /// Whether it is for the second host or the third, and its number.
+    Sample,
+    SampleSettled,
 }
 
 #[derive(Clone)]
@@ -62,6 +65,11 @@ impl Peers {
     pub fn next_pass(&mut self) -> Self {
         self.pass += 1;
         self.clone()
+    }
+
+    /// The number of the pass under way, from 1.
+    pub fn pass(&self) -> u64 {
+        self.pass
     }
 
     pub fn rank(&self) -> usize {

@@ -26,6 +26,7 @@ pub(crate) enum Phase {
     Experts,
     Exchange,
     Optimizer,
+    Checking,
     Saving,
     Evaluation,
 }

@@ -10,6 +10,7 @@ use trimtab_job::{BatchLayout, Job, JobSpec};
 use super::cost::WIRE_BYTES_PER_PARAMETER;
 use super::stragglers::TOKEN_SHARE_MAX;
 use super::{HostShape, MemoryPlan};
+use crate::cross_check::UNSETTLED_BYTES_MAX;
 use crate::rows::RowFormat;
 
 /// The program, its sockets and its buffers.
@@ -160,6 +161,14 @@ impl MemoryModel {
             + 16 * layout.expert_chunk_rows as u64 * hidden
             + 8 * layout.seq_len as u64 * experts
             + 8 * model.expert.state_values as u64;
+        // One token chunk that is computed again, and the samples that wait here and at the next rank.
+        let dense = if plan.recompute {
+            model.recomputed_activation_bytes_per_token
+        } else {
+            model.activation_bytes_per_token
+        };
+        let cross_check_bytes =
+            chunk_tokens * (dense + 16 * hidden * model.moe_layers() as u64) + 2 * UNSETTLED_BYTES_MAX as u64;
         let routers = (plan.microbatches_in_flight + model.moe_layers()) * layout.balance_groups;
         BASE_BYTES
             + state_bytes
@@ -168,6 +177,7 @@ impl MemoryModel {
             + expert_bytes
             + self.activation_bytes(share, plan.microbatches_in_flight, plan.recompute)
             + share.threads as u64 * scratch_bytes
+            + cross_check_bytes
             + routers as u64 * experts * STATISTICS_BYTES_PER_EXPERT
             + self.spec.drops_per_host(share.hosts) * DROP_RECORD_BYTES
             + self.spec.history_memory_bytes(share.hosts)

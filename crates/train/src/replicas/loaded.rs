@@ -8,6 +8,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::future::join_all;
 use tokio::sync::SetOnce;
 use trimtab_engine::{Engine, GradientSums, Weights};
 
@@ -76,6 +77,11 @@ impl LoadedExpert {
         Ok(Self { copy, sums, layer, weights })
     }
 
+    /// Fails if the weights that it keeps arranged have changed. Others are checked at each use.
+    pub fn check(&self) -> Result<(), TaskError> {
+        self.weights.as_ref().map_or(Ok(()), Guarded::check)
+    }
+
     pub fn with_weights<Output>(
         &self,
         engine: &dyn Engine,
@@ -131,6 +137,11 @@ impl LoadedModel {
             stages.sums.push(stage.sums.clone());
         }
         stages
+    }
+
+    /// Waits for every stage.
+    pub async fn guarded_stages(&self) -> Vec<Guarded> {
+        join_all(self.stages.iter().map(async |stage| stage.wait().await.weights.clone())).await
     }
 
     pub async fn experts(&self, layer: usize) -> &HeldExperts {

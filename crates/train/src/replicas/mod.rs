@@ -239,12 +239,8 @@ impl Replicas {
         bucket: Bucket,
     ) -> Result<(), TrainError> {
         // Nobody waits for it until the end of the step, so it fills time that would be idle.
-        let task = Task {
-            phase: Phase::Optimizer,
-            priority: u64::MAX,
-            name: "check weights",
-            index: bucket.index(),
-        };
+        let task =
+            Task { phase: Phase::Checking, priority: u64::MAX, name: "check weights", index: bucket.index() };
         let checked =
             context.pool.try_map(task, model.guarded(bucket).await, |weights| weights.check()).await;
         checked.map(drop).map_err(|error| error.on(context.rank))

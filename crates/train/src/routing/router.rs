@@ -15,6 +15,7 @@ use crate::batch::{Batch, TokenChunk};
 use crate::error::{TaskError, garbled};
 use crate::exec::{Kind, Phase};
 use crate::placement::TokenHolder;
+use trimtab_engine::Pass;
 
 /// Tokens whose scores fit the cache together.
 const SCORED_TOKENS_MAX: usize = 128;

@@ -101,8 +101,13 @@ impl State {
     ) -> Result<Snapshot, TrainError> {
         self.await_saver(context).await;
         self.step += 1;
-        let update =
-            Update { engine: context.engine.clone(), scales: self.scales, step: self.step, gradient_factor };
+        let update = Update {
+            engine: context.engine.clone(),
+            scales: self.scales,
+            step: self.step,
+            gradient_factor,
+            tamper: context.checks.tamper,
+        };
         assert!(self.owned.keys().eq(gradients.keys()), "every chunk has a gradient");
         let chunks = std::mem::take(&mut self.owned).into_iter().zip(gradients.into_values()).collect();
         let apply = move |((chunk, mut owned), sums): ((u32, OwnedChunk), ChunkGradient)| {

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use trimtab_checkpoint::sabotage::{Tamper, TamperSite};
 use trimtab_engine::{ChunkGradient, ChunkId, Engine, SCALE_BLOCK};
 use trimtab_numerics::{LANES, Path, power_of_two};
 
@@ -32,6 +33,7 @@ pub(crate) struct Update {
     pub step: u64,
     /// From the gradient of the summed loss to the clipped mean.
     pub gradient_factor: f64,
+    pub tamper: Tamper,
 }
 
 /// What an update found.
@@ -81,16 +83,17 @@ impl OwnedChunk {
     }
 
     pub fn update(&mut self, update: &Update, gradient: &ChunkGradient) -> Result<Updated, TaskError> {
-        let Update { engine, scales, step, gradient_factor } = update;
+        let Update { engine, scales, step, gradient_factor, tamper } = update;
         let mean = scaled(gradient, &self.working, *gradient_factor);
         self.working.check()?;
-        let mut twin = Vec::clone(&self.values);
+        let values = Arc::make_mut(&mut self.values);
+        tamper(TamperSite::State, bytemuck::cast_slice_mut(values));
+        let mut twin = values.clone();
         if checksum_of(&twin) != self.checksum {
             return Err(DAMAGED);
         }
         let outcome = engine.update(self.id, *step, &mean, &mut twin);
-        let outcome =
-            outcome.and(engine.update(self.id, *step, &mean, &mut Arc::make_mut(&mut self.values)[..]));
+        let outcome = outcome.and(engine.update(self.id, *step, &mean, values));
 
         self.checksum = checksum_of(&twin);
         self.working = working_copy(&**engine, *scales, self.id, *step, &twin);
@@ -100,9 +103,10 @@ impl OwnedChunk {
             (!is_finite).then(|| weights.iter().take_while(|weight| weight.is_finite()).count());
         let bytes: &[u8] = bytemuck::cast_slice(&twin);
         let updated = Updated { hash: blake3::hash(bytes), not_finite_at };
-        if bytes != bytemuck::cast_slice::<_, u8>(&self.values) {
+        if bytes != bytemuck::cast_slice::<_, u8>(values) {
             return Err(DAMAGED);
         }
+        tamper(TamperSite::Snapshot, bytemuck::cast_slice_mut(values));
         Ok(if is_finite { outcome.map(|()| updated)? } else { updated })
     }
 

@@ -3,6 +3,7 @@
 mod accounting;
 mod causality;
 mod corruption;
+mod cross_check;
 mod placement;
 mod range;
 mod same_result;

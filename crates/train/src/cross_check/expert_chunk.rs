@@ -1,0 +1,148 @@
+//! Running an expert chunk forward or backward, recording it if it is a sample, and playing it again.
+//!
+//! Invariant: the first host and those that check it go through the same [`Call`], so they take
+//! their checksums of the same values.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trimtab_checkpoint::sabotage::{Tamper, TamperSite};
+use trimtab_engine::{Engine, EngineError, UnitGradient, Weights};
+
+use super::{ResultChecksum, Sampling, Unit, UnitKind, from_bytes, to_bytes};
+use crate::exec::encode;
+use crate::replicas::LoadedExpert;
+use crate::rows::RowFormat;
+
+/// Everything that the engine was given. Rows are as they came over the wire.
+#[derive(Serialize, Deserialize)]
+struct Recording {
+    unit: u64,
+    inputs: Bytes,
+    /// For a backward pass: the rows of the output's gradient, and the gates.
+    backward: Option<(Bytes, Bytes)>,
+}
+
+/// One expert chunk, about to be computed in the step.
+pub(crate) struct ExpertChunk<'a> {
+    pub engine: &'a dyn Engine,
+    pub sampling: &'a Sampling,
+    pub layer: usize,
+    pub number: u32,
+    pub expert: &'a Arc<LoadedExpert>,
+    pub weights: &'a dyn Weights,
+    pub unit: u64,
+}
+
+/// One call of the engine, on the first host or on one that checks it.
+struct Call<'a> {
+    engine: &'a dyn Engine,
+    weights: &'a dyn Weights,
+    unit: u64,
+    tamper: Tamper,
+}
+
+impl ExpertChunk<'_> {
+    /// As [`Engine::expert_forward`]. `encoded` gives the inputs as they came over the wire.
+    pub fn forward(
+        &self,
+        inputs_rd: &[f32],
+        outputs_rd: &mut [f32],
+        encoded: impl FnOnce() -> Bytes,
+    ) -> Result<(), EngineError> {
+        self.call().forward(inputs_rd, outputs_rd)?;
+        if self.sampling.picks_next(UnitKind::ExpertChunk) {
+            self.submit(encoded(), None, checksum([outputs_rd, &[]], 0));
+        }
+        Ok(())
+    }
+
+    /// As [`Engine::expert_backward`]. `encoded` gives the inputs and the output's gradient as they came over the wire.
+    pub fn backward(
+        &self,
+        inputs_rd: &[f32],
+        d_rows_rd: &mut [f32],
+        gates_r: &mut [f32],
+        encoded: impl FnOnce() -> [Bytes; 2],
+    ) -> Result<(), EngineError> {
+        let sums = [&*self.expert.sums];
+        let gradient = &mut UnitGradient::new(&sums, self.unit);
+        if !self.sampling.picks_next(UnitKind::ExpertChunk) {
+            return self.call().backward(inputs_rd, d_rows_rd, gates_r, gradient);
+        }
+        let ([inputs, d_outputs], gates) = (encoded(), to_bytes(gates_r));
+        let result = self.call().checked_backward(inputs_rd, d_rows_rd, gates_r, gradient)?;
+        self.submit(inputs, Some((d_outputs, gates)), result);
+        Ok(())
+    }
+
+    fn call(&self) -> Call<'_> {
+        Call { engine: self.engine, weights: self.weights, unit: self.unit, tamper: self.sampling.tamper }
+    }
+
+    fn submit(&self, inputs: Bytes, backward: Option<(Bytes, Bytes)>, result: u32) {
+        let (unit, input) = (
+            Unit::ExpertChunk { layer: self.layer, expert: self.number },
+            encode(&Recording { unit: self.unit, inputs, backward }),
+        );
+        self.sampling.submit(unit, input, Some(self.expert.clone()), result);
+    }
+}
+
+impl Call<'_> {
+    fn forward(&self, inputs_rd: &[f32], outputs_rd: &mut [f32]) -> Result<(), EngineError> {
+        self.engine.expert_forward(self.weights, self.unit, inputs_rd, outputs_rd)?;
+        (self.tamper)(TamperSite::UnitResult, bytemuck::cast_slice_mut(outputs_rd));
+        Ok(())
+    }
+
+    fn backward(
+        &self,
+        inputs_rd: &[f32],
+        d_rows_rd: &mut [f32],
+        gates_r: &mut [f32],
+        gradient: &mut UnitGradient,
+    ) -> Result<(), EngineError> {
+        self.engine.expert_backward(self.weights, self.unit, inputs_rd, d_rows_rd, gates_r, gradient)?;
+        (self.tamper)(TamperSite::UnitResult, bytemuck::cast_slice_mut(d_rows_rd));
+        Ok(())
+    }
+
+    fn checked_backward(
+        &self,
+        inputs_rd: &[f32],
+        d_rows_rd: &mut [f32],
+        gates_r: &mut [f32],
+        gradient: &mut UnitGradient,
+    ) -> Result<u32, EngineError> {
+        let (outcome, of_gradient) =
+            gradient.with_checksum(|gradient| self.backward(inputs_rd, d_rows_rd, gates_r, gradient));
+        outcome.map(|()| checksum([d_rows_rd, gates_r], of_gradient))
+    }
+}
+
+fn checksum(outputs: [&[f32]; 2], of_gradient: u64) -> u32 {
+    let mut checksum = ResultChecksum::default();
+    outputs.into_iter().for_each(|values| checksum.add_values(values));
+    checksum.add_word(of_gradient);
+    checksum.finish()
+}
+
+/// The checksum of a recorded expert chunk on this host, or `None` if it cannot be played.
+pub(super) fn replay(
+    engine: &dyn Engine,
+    weights: &dyn Weights,
+    format: RowFormat,
+    tamper: Tamper,
+    input: &[u8],
+) -> Option<u32> {
+    let Recording { unit, inputs, backward } = postcard::from_bytes(input).ok()?;
+    let (call, inputs_rd) = (Call { engine, weights, unit, tamper }, format.decode_all(&inputs));
+    let Some((d_outputs, gates)) = backward else {
+        let mut outputs_rd = vec![0.0; inputs_rd.len()];
+        return call.forward(&inputs_rd, &mut outputs_rd).ok().map(|()| checksum([&outputs_rd, &[]], 0));
+    };
+    let (d_rows_rd, gates_r) = (&mut format.decode_all(&d_outputs), &mut from_bytes(&gates));
+    call.checked_backward(&inputs_rd, d_rows_rd, gates_r, &mut UnitGradient::discarded()).ok()
+}

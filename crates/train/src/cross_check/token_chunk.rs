@@ -1,0 +1,223 @@
+//! Recording a token chunk's dense pass, and playing it again.
+//!
+//! Invariant: the first host and those that check it go through the same [`CheckedPass`], so they take their checksums
+//! of the same values: the experts' inputs, scores, gates, the loss, and every gradient.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trimtab_checkpoint::sabotage::{Tamper, TamperSite};
+use trimtab_engine::{Engine, EngineError, MoeGradient, Pass, PassOptions, UnitGradient, Weights};
+
+use super::{ResultChecksum, Sampling, Unit, UnitKind, from_bytes, to_bytes};
+use crate::exec::encode;
+
+/// Everything that a pass was given.
+#[derive(Serialize, Deserialize)]
+struct Recording {
+    inputs_t: Vec<u32>,
+    targets_t: Vec<u32>,
+    unit: u64,
+    recompute: bool,
+    calls: Vec<Call>,
+}
+
+/// A call of the [`Pass`] method of the same name.
+#[derive(Serialize, Deserialize)]
+enum Call {
+    Forward { layer: usize },
+    Route { tokens: Range<usize>, experts_tk: Vec<u32> },
+    Gates,
+    AddMoeOutput { output_td: Bytes },
+    LossAndBackward,
+    Backward { layer: usize, d_inputs_td: Bytes, d_gates_tk: Bytes, aux_e: Option<Bytes> },
+}
+
+/// An engine's pass, which is recorded if it is a sample.
+pub(crate) struct CheckedPass {
+    pass: Box<dyn Pass>,
+    /// It is used once.
+    tamper: Option<Tamper>,
+    recording: Option<Recording>,
+    checksum: Option<ResultChecksum>,
+}
+
+impl CheckedPass {
+    pub fn begin(
+        engine: &dyn Engine,
+        sampling: &Sampling,
+        inputs_t: Vec<u32>,
+        targets_t: Vec<u32>,
+        options: PassOptions,
+    ) -> Self {
+        let recording = sampling.picks_next(UnitKind::TokenChunk).then(|| Recording {
+            inputs_t: inputs_t.clone(),
+            targets_t: targets_t.clone(),
+            unit: options.unit,
+            recompute: options.recompute,
+            calls: Vec::new(),
+        });
+        Self {
+            pass: engine.begin_pass(inputs_t, targets_t, options),
+            tamper: Some(sampling.tamper),
+            checksum: recording.is_some().then(ResultChecksum::default),
+            recording,
+        }
+    }
+
+    /// Call it after the whole backward pass.
+    pub fn submit_if_sampled(&mut self, sampling: &Sampling, first_token: u32) {
+        if let Some((recording, checksum)) = self.recording.take().zip(self.checksum.take()) {
+            sampling.submit(Unit::TokenChunk { first_token }, encode(&recording), None, checksum.finish());
+        }
+    }
+
+    fn record(&mut self, call: impl FnOnce() -> Call) {
+        if let Some(recording) = &mut self.recording {
+            recording.calls.push(call());
+        }
+    }
+
+    /// Runs a stage backward with `work`. Unless it is the first stage, it leaves a gradient for the experts.
+    fn run_backward<T>(
+        &mut self,
+        is_first_stage: bool,
+        gradient: &mut UnitGradient,
+        work: impl FnOnce(&mut dyn Pass, &mut UnitGradient) -> Result<T, EngineError>,
+    ) -> Result<T, EngineError> {
+        let Some(checksum) = &mut self.checksum else { return work(&mut *self.pass, gradient) };
+        let (output, of_gradient) = gradient.with_checksum(|gradient| work(&mut *self.pass, gradient));
+        let output = output?;
+        checksum.add_word(of_gradient);
+        if !is_first_stage {
+            checksum.add_values(self.pass.d_moe_output());
+        }
+        Ok(output)
+    }
+}
+
+impl Pass for CheckedPass {
+    fn forward(&mut self, stages: &[Arc<dyn Weights>], layer: usize) -> Result<(), EngineError> {
+        self.record(|| Call::Forward { layer });
+        self.pass.forward(stages, layer)?;
+        self.checksum.iter_mut().for_each(|checksum| checksum.add_values(self.pass.expert_inputs()));
+        Ok(())
+    }
+
+    fn route(
+        &mut self,
+        stages: &[Arc<dyn Weights>],
+        tokens: Range<usize>,
+        choose: &mut dyn FnMut(&[f32], &mut [u32]),
+    ) -> Result<(), EngineError> {
+        let Some(checksum) = &mut self.checksum else { return self.pass.route(stages, tokens, choose) };
+        let mut chosen = Vec::new();
+        self.pass.route(stages, tokens.clone(), &mut |scores_te, experts_tk| {
+            checksum.add_values(scores_te);
+            choose(scores_te, experts_tk);
+            chosen = experts_tk.to_vec();
+        })?;
+        self.record(|| Call::Route { tokens, experts_tk: chosen });
+        Ok(())
+    }
+
+    fn expert_inputs(&self) -> &[f32] {
+        self.pass.expert_inputs()
+    }
+
+    fn gates(&mut self) -> Result<Vec<f32>, EngineError> {
+        self.record(|| Call::Gates);
+        let mut gates_tk = self.pass.gates()?;
+        if let Some(tamper) = self.tamper.take() {
+            tamper(TamperSite::UnitResult, bytemuck::cast_slice_mut(&mut gates_tk));
+        }
+        self.checksum.iter_mut().for_each(|checksum| checksum.add_values(&gates_tk));
+        Ok(gates_tk)
+    }
+
+    fn add_moe_output(&mut self, output_td: &[f32]) -> Result<(), EngineError> {
+        self.record(|| Call::AddMoeOutput { output_td: to_bytes(output_td) });
+        self.pass.add_moe_output(output_td)
+    }
+
+    fn losses(&mut self, stages: &[Arc<dyn Weights>]) -> Result<Vec<f64>, EngineError> {
+        self.pass.losses(stages)
+    }
+
+    fn loss_and_backward(
+        &mut self,
+        stages: &[Arc<dyn Weights>],
+        gradient: &mut UnitGradient,
+    ) -> Result<f64, EngineError> {
+        self.record(|| Call::LossAndBackward);
+        let loss =
+            self.run_backward(false, gradient, |pass, gradient| pass.loss_and_backward(stages, gradient))?;
+        self.checksum
+            .iter_mut()
+            .for_each(|checksum| checksum.add_word(if loss.is_nan() { u64::MAX } else { loss.to_bits() }));
+        Ok(loss)
+    }
+
+    fn d_moe_output(&self) -> &[f32] {
+        self.pass.d_moe_output()
+    }
+
+    fn backward(
+        &mut self,
+        stages: &[Arc<dyn Weights>],
+        layer: usize,
+        moe: MoeGradient,
+        gradient: &mut UnitGradient,
+    ) -> Result<(), EngineError> {
+        self.record(|| Call::Backward {
+            layer,
+            d_inputs_td: to_bytes(moe.d_inputs_td),
+            d_gates_tk: to_bytes(moe.d_gates_tk),
+            aux_e: moe.aux_e.map(to_bytes),
+        });
+        self.run_backward(layer == 0, gradient, |pass, gradient| pass.backward(stages, layer, moe, gradient))
+    }
+}
+
+/// The checksum of a recorded pass on this host, or `None` if it cannot be played.
+pub(super) fn replay(
+    engine: &dyn Engine,
+    stages: &[Arc<dyn Weights>],
+    tamper: Tamper,
+    input: &[u8],
+) -> Option<u32> {
+    let Recording { inputs_t, targets_t, unit, recompute, calls } = postcard::from_bytes(input).ok()?;
+    let mut pass = CheckedPass {
+        pass: engine.begin_pass(inputs_t, targets_t, PassOptions { unit, training: true, recompute }),
+        tamper: Some(tamper),
+        recording: None,
+        checksum: Some(ResultChecksum::default()),
+    };
+    let mut layer_at_hand = 0;
+    for call in calls {
+        let outcome = match call {
+            Call::Forward { layer } => {
+                layer_at_hand = layer;
+                pass.forward(&stages[..=layer], layer)
+            }
+            Call::Route { tokens, experts_tk } => {
+                pass.route(&stages[..=layer_at_hand], tokens, &mut |_, chosen| {
+                    chosen.copy_from_slice(&experts_tk)
+                })
+            }
+            Call::Gates => pass.gates().map(drop),
+            Call::AddMoeOutput { output_td } => pass.add_moe_output(&from_bytes(&output_td)),
+            Call::LossAndBackward => pass.loss_and_backward(stages, &mut UnitGradient::discarded()).map(drop),
+            Call::Backward { layer, d_inputs_td, d_gates_tk, aux_e } => {
+                let (d_inputs_td, d_gates_tk) = (&from_bytes(&d_inputs_td), &from_bytes(&d_gates_tk));
+                let aux_e = aux_e.map(|bytes| from_bytes(&bytes));
+                let moe = MoeGradient { d_inputs_td, d_gates_tk, aux_e: aux_e.as_deref() };
+                pass.backward(&stages[..=layer], layer, moe, &mut UnitGradient::discarded())
+            }
+        };
+        outcome.ok()?;
+    }
+    pass.checksum.map(ResultChecksum::finish)
+}

@@ -1,0 +1,98 @@
+//! A wrong unit that is sampled is blamed on the host that computed it, and sound hosts always agree.
+
+use std::cell::Cell;
+
+use trimtab_checkpoint::sabotage::{Tamper, TamperSite};
+
+use super::*;
+
+thread_local! {
+    /// The units that the faulty host still computes correctly before it spoils one.
+    static SOUND_UNITS: Cell<Option<u64>> = const { Cell::new(None) };
+}
+
+const SPOILS_ONE_UNIT: Tamper = |site, bytes| {
+    if site == TamperSite::UnitResult
+        && SOUND_UNITS.replace(SOUND_UNITS.get().and_then(|left| left.checked_sub(1))) == Some(0)
+    {
+        bytes[0] ^= 1;
+    }
+};
+
+/// The same input always gives the same wrong result, so only another host can show it up.
+const ALWAYS_WRONG: Tamper = |site, bytes| {
+    if site == TamperSite::UnitResult {
+        bytes[0] ^= 1;
+    }
+};
+
+impl Cluster {
+    fn check(&mut self, confirm_step: Option<u64>, faulty: Option<(usize, Tamper)>) {
+        for (rank, trainer) in self.trainers.iter_mut().enumerate() {
+            let mut checks = Checks { confirm_step, ..Checks::default() };
+            checks.tamper = faulty.filter(|(at, _)| *at == rank).map_or(checks.tamper, |(_, tamper)| tamper);
+            trainer.set_checks(checks);
+        }
+    }
+}
+
+#[tokio::test]
+async fn checking_every_unit_finds_nothing_and_changes_nothing() {
+    let variants: [&[&str]; 5] = [
+        &[],
+        &[PARTITIONS[0], PARTITIONS[1], "parallelism.expert_parallel_size=2"],
+        &[PARTITIONS[0], PARTITIONS[1], "parallelism.expert_parallel_size=1"],
+        &["balance.controller='aux'", "parallelism.recompute=true", "exchange.precision='int8'"],
+        &["model.gate='softmax'", "exchange.precision='f32'"],
+    ];
+    for overrides in variants {
+        let fixture = Fixture::new(overrides);
+        let clean = fixture.digests(1).await;
+        for (hosts, threads) in [(1, 0), (2, 0), (4, 2)] {
+            let mut cluster = fixture.start(hosts, threads, None).await;
+            cluster.check(Some(2), None);
+            assert_eq!(cluster.finish().await, clean, "{overrides:?} on {hosts} hosts");
+        }
+    }
+}
+
+/// It sends several times more samples than may be unsettled at once.
+#[tokio::test]
+async fn a_step_that_waits_for_its_samples_ends() {
+    let fixture = Fixture::new(&["tokens_per_step=48000", "steps=1", "model.expert_width=256"]);
+    let mut cluster = fixture.start(3, 1, None).await;
+    cluster.check(Some(1), None);
+    assert_eq!(cluster.finish().await, fixture.digests(1).await);
+}
+
+#[tokio::test]
+async fn the_last_bit_of_any_checked_unit_is_blamed_on_its_host() {
+    let (fixture, mut kinds) = (Fixture::new(&[]), BTreeMap::new());
+    for (trial, sound_units) in (0..900).step_by(13).enumerate() {
+        let (hosts, faulty) = (2 + trial % 2, trial % 4 / 2);
+        let mut cluster = fixture.start(hosts, 0, None).await;
+        cluster.check(Some(1), Some((faulty, SPOILS_ONE_UNIT)));
+        SOUND_UNITS.set(Some(sound_units));
+        match cluster.step().await.err() {
+            Some(TrainError::WrongResult { culprit, what }) if culprit == faulty => {
+                *kinds.entry(what.contains("token chunk")).or_insert(0) += 1;
+            }
+            other => panic!("unit {sound_units} of rank {faulty} of {hosts}: {other:?}"),
+        }
+    }
+    assert_eq!(kinds.len(), 2, "both token chunks and expert chunks must have been spoiled: {kinds:?}");
+}
+
+#[tokio::test]
+async fn a_host_that_is_always_wrong_completes_no_step_and_is_named_if_there_is_a_third() {
+    let fixture = Fixture::new(&[]);
+    for (hosts, faulty) in [(2, 1), (3, 0), (3, 2), (5, 3)] {
+        let mut cluster = fixture.start(hosts, 0, None).await;
+        cluster.check(None, Some((faulty, ALWAYS_WRONG)));
+        match cluster.step().await.err() {
+            Some(TrainError::Disputed { step: 1, .. }) if hosts == 2 => {}
+            Some(TrainError::WrongResult { culprit, .. }) if hosts > 2 && culprit == faulty => {}
+            other => panic!("rank {faulty} of {hosts}: {other:?}"),
+        }
+    }
+}
