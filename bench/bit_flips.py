@@ -4,8 +4,9 @@
     bench/bit_flips.py bench/tide.toml --flips 100 --set steps=5
 
 Each trial runs the job on a new local cluster, stops one host, and takes a random value from the newest checkpoint on
-that host's disk. It finds that value's neighbourhood in the host's memory, flips one random bit of it through
-/proc/PID/mem, and lets the host go on. The run must then end `done`, with the digests of a clean run at every step.
+that host's disk. It finds that value and its neighbours in the host's memory, either as they were saved or in one of the
+rounded copies that a step computes with. It flips one random bit there through /proc/PID/mem, and lets the host go on.
+The run must then end `done`, with the digests of a clean run at every step.
 
 Memory also holds dead copies of a checkpoint, such as freed buffers, and a flip there does nothing. So trials continue
 until --flips of them have been caught. It needs permission to trace the hosts: root, or kernel.yama.ptrace_scope=0.
@@ -13,9 +14,11 @@ until --flips of them have been caught. It needs permission to trace the hosts: 
 
 import argparse
 import json
+import math
 import os
 import random
 import signal
+import struct
 import subprocess
 import sys
 import tempfile
@@ -24,6 +27,11 @@ from collections import Counter
 from pathlib import Path
 
 PATTERN_BYTES = 32
+SEARCHES_MAX = 12
+# As in crates/train/src/replicas/working_copy.rs: each block of weights is rounded to integers with one exponent.
+BLOCK_VALUES = 64
+BLOCK_BYTES = 4 * BLOCK_VALUES
+WORKING_COPY_BITS = 11
 # A flip that nothing reports and that changes nothing is harmless. This many for each caught one means a broken search.
 TRIALS_PER_FLIP_MAX = 20
 RUN_TIMEOUT_S = 900
@@ -65,16 +73,32 @@ def newest_shards(host):
     return [path.read_bytes() for path in shards if step(path) == newest]
 
 
+def forms_of(block):
+    """The bytes that a block of saved values may be in memory: as saved, as a working copy, and as the engine lays it out."""
+    values = struct.unpack(f"<{BLOCK_VALUES}f", block)
+    if not all(map(math.isfinite, values)):
+        return {}
+    scale = 2.0 ** (math.frexp(max(map(abs, values)))[1] - WORKING_COPY_BITS)
+    integers = [round(value / scale) for value in values]
+    return {
+        "state": block,
+        "working copy": struct.pack(f"<{BLOCK_VALUES}h", *integers),
+        "weights in use": struct.pack(f"<{BLOCK_VALUES}f", *(integer * scale for integer in integers)),
+    }
+
+
 def flip_one_bit(host, rng):
-    """Returns whether it found the saved state in the stopped host's memory."""
-    shards = [shard for shard in newest_shards(host) if len(shard) > PATTERN_BYTES]
+    """Returns the form in which it flipped a value, or None if it found none in the stopped host's memory."""
+    shards = [shard for shard in newest_shards(host) if len(shard) >= BLOCK_BYTES]
     if not shards:
-        return False
+        return None
+    form = rng.choice(["state", "state", "working copy", "weights in use"])
     with open(f"/proc/{host['pid']}/mem", "r+b", buffering=0) as memory:
         runs = [(first, os.pread(memory.fileno(), size, first)) for first, size in resident_runs(host["pid"])]
-        for _ in range(8):
+        for _ in range(SEARCHES_MAX):
             shard = rng.choice(shards)
-            pattern = shard[rng.randrange(len(shard) - PATTERN_BYTES) // 4 * 4 :][:PATTERN_BYTES]
+            block = forms_of(shard[rng.randrange(len(shard) // BLOCK_BYTES) * BLOCK_BYTES :][:BLOCK_BYTES]).get(form)
+            pattern = block[rng.randrange(0, len(block), PATTERN_BYTES) :][:PATTERN_BYTES] if block else b""
             if len(set(pattern)) < PATTERN_BYTES // 2:
                 continue  # Zeros and ones would match anything.
             addresses = []
@@ -83,10 +107,10 @@ def flip_one_bit(host, rng):
                 while (at := content.find(pattern, at + 1)) >= 0:
                     addresses.append(first + at)
             if addresses:
-                bit = rng.randrange(32)
-                os.pwrite(memory.fileno(), bytes([pattern[bit // 8] ^ 1 << bit % 8]), rng.choice(addresses) + bit // 8)
-                return True
-    return False
+                byte, bit = rng.randrange(PATTERN_BYTES), rng.randrange(8)
+                os.pwrite(memory.fileno(), bytes([pattern[byte] ^ 1 << bit]), rng.choice(addresses) + byte)
+                return form
+    return None
 
 
 def attack(folder, rng, step_s):
@@ -105,7 +129,7 @@ def attack(folder, rng, step_s):
 def trial(args, clean, rng):
     with tempfile.TemporaryDirectory() as temporary:
         folder = Path(temporary) / "run"
-        run, digests, flipped = start(args, folder), [], False
+        run, digests, flipped = start(args, folder), [], None
         step_s = (clean[-1]["saved_at"] - clean[0]["saved_at"]) / (len(clean) - 1)
         for line in run.stdout:
             digests.append(json.loads(line)["digest"])
@@ -115,15 +139,15 @@ def trial(args, clean, rng):
                 except (FileNotFoundError, ProcessLookupError):
                     pass  # The job ended first.
         if run.wait() != 0:
-            return "FAILED"
+            return f"FAILED: {flipped}"
         if digests != [record["digest"] for record in clean]:
-            return "WRONG"
+            return f"WRONG: {flipped}"
         logs = "".join(log.read_text() for log in (folder / "logs").glob("s*.log"))
         if "quarantined" in logs:
-            return "caught by recomputation"
-        if "checksum" in logs or "does not match" in logs:
-            return "caught by a checksum"
-        return "harmless" if flipped else "not flipped"
+            return f"caught by recomputation: {flipped}"
+        if "checksum" in logs:
+            return f"caught by a checksum: {flipped}"
+        return f"harmless: {flipped}" if flipped else "not flipped"
 
 
 def main():
@@ -145,7 +169,7 @@ def main():
     for _ in range(args.flips * TRIALS_PER_FLIP_MAX):
         outcomes[trial(args, clean, rng)] += 1
         print(json.dumps(outcomes), flush=True)
-        if outcomes["WRONG"] or outcomes["FAILED"]:
+        if any(outcome.startswith(("WRONG", "FAILED")) for outcome in outcomes):
             sys.exit("a flipped bit changed a saved step or failed the job")
         if sum(count for outcome, count in outcomes.items() if outcome.startswith("caught")) >= args.flips:
             return

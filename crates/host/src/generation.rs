@@ -139,10 +139,12 @@ async fn train(
     chunks: BTreeMap<u32, Bytes>,
     computed: mpsc::Sender<Computed>,
 ) -> Result<(), Fault> {
-    let Assignment { job, members, placement, saved_step, .. } = &*assignment;
+    let Assignment { job, members, placement, saved_step, sources, .. } = &*assignment;
     let fault = |error| train_fault(members, error);
     let data = job.open_data().map_err(|error| Fault::Data(error.to_string()))?;
-    let saved = (*saved_step > 0).then_some(Checkpoint { step: *saved_step, chunks });
+    let hashes =
+        sources.iter().flat_map(|source| &source.chunks).map(|chunk| (chunk.index, chunk.hash)).collect();
+    let saved = (*saved_step > 0).then_some(Checkpoint { step: *saved_step, chunks, hashes });
     let starting = Trainer::start(job.clone(), data, communicator, placement.clone(), compute, saved);
     let mut trainer = starting.await.map_err(fault)?;
     trainer.set_checks(checks);

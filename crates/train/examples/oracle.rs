@@ -53,7 +53,7 @@ async fn main() -> Result<()> {
         write_tensors(&folder.join("next_logits.safetensors"), &[logits])?;
         write_tensors(&folder.join("exp_avg.safetensors"), &moment(&job, &state, 1)?)?;
         write_tensors(&folder.join("exp_avg_sq.safetensors"), &moment(&job, &state, 2)?)?;
-        saved = Some(Checkpoint { step, chunks: state });
+        saved = Some(Checkpoint::unguarded(step, state));
     }
     Ok(())
 }

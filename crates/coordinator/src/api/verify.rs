@@ -179,7 +179,7 @@ async fn recompute(saved: &SavedStep) -> Result<blake3::Hash, String> {
         for index in 0..Chunks::of(&job).count() {
             chunks.insert(index, saved.chunk_of(&previous, index).await.map_err(|error| error.to_string())?);
         }
-        before = Some(Checkpoint { step: previous.step, chunks });
+        before = Some(Checkpoint::unguarded(previous.step, chunks));
     }
     let work = |compute| steps_alone(job, compute, before, manifest.step);
     let over_limit = OptionFuture::from(config.platform.memory_meter.map(MemoryMeter::exceeded));

@@ -29,6 +29,16 @@ pub struct Checkpoint {
     pub step: u64,
     /// At least the chunks that the host owns, by number.
     pub chunks: BTreeMap<u32, Bytes>,
+    /// The chunks' hashes in the manifest. They guard the bytes from when they were read until the state has its checksums.
+    pub hashes: BTreeMap<u32, blake3::Hash>,
+}
+
+impl Checkpoint {
+    /// For chunks that come with no hashes.
+    pub fn unguarded(step: u64, chunks: BTreeMap<u32, Bytes>) -> Self {
+        let hashes = chunks.iter().map(|(&chunk, bytes)| (chunk, blake3::hash(bytes))).collect();
+        Self { step, chunks, hashes }
+    }
 }
 
 /// What one host has read or drawn: its part of the model, and the controllers that it owns as they are saved.
@@ -58,20 +68,32 @@ async fn restore(
     mut saved: Checkpoint,
 ) -> Result<Share, TrainError> {
     let unusable = |chunk, why| TrainError::BadChunk(format!("{} {why}", context.chunks.describe(chunk)));
+    let damaged = |chunk| TrainError::Corrupt {
+        rank: context.rank,
+        what: format!("the restored copy of {}", context.chunks.describe(chunk)),
+    };
     let (mut of_model, mut controllers) = (Vec::new(), Vec::new());
     for chunk in context.placement.owned_by(context.rank) {
-        let bytes = saved.chunks.remove(&chunk).ok_or_else(|| unusable(chunk, "is missing"))?;
+        let found = saved.chunks.remove(&chunk).zip(saved.hashes.remove(&chunk));
+        let (bytes, hash) = found.ok_or_else(|| unusable(chunk, "is missing"))?;
         match context.chunks.get(chunk) {
+            Some(Content::Controller { .. }) if blake3::hash(&bytes) != hash => return Err(damaged(chunk)),
             Some(Content::Controller { layer }) => controllers.push((layer, bytes.to_vec())),
-            _ => of_model.push((chunk, context.chunks.id(chunk), bytes)),
+            _ => of_model.push((chunk, context.chunks.id(chunk), bytes, hash)),
         }
     }
     let (engine, step) = (context.engine.clone(), saved.step);
-    let restore = move |(chunk, id, bytes): (u32, _, Bytes)| {
-        OwnedChunk::restore(&*engine, scales, id, step, &bytes).map(|owned| (chunk, owned)).ok_or(chunk)
+    let restore = move |(chunk, id, bytes, hash): (u32, _, Bytes, _)| {
+        let owned = OwnedChunk::restore(&*engine, scales, id, step, &bytes);
+        (chunk, owned, blake3::hash(&bytes) == hash)
     };
-    let owned = context.pool.try_map(TASK, of_model, restore).await;
-    Ok((owned.map_err(|chunk| unusable(chunk, "does not fit the job"))?, controllers))
+    let accept = |(chunk, owned, is_intact): (u32, Option<OwnedChunk>, bool)| match owned {
+        Some(owned) if is_intact => Ok((chunk, owned)),
+        Some(_) => Err(damaged(chunk)),
+        None => Err(unusable(chunk, "does not fit the job")),
+    };
+    let restored = context.pool.map(TASK, of_model, restore).await;
+    Ok((restored.into_iter().map(accept).collect::<Result<_, _>>()?, controllers))
 }
 
 /// With `[init]`, the hosts together check exactly the values that they have read against the job's digest.

@@ -27,3 +27,17 @@ async fn a_controller_that_has_drifted_gets_the_step_refused() {
     let error = cluster.step().await.err().unwrap();
     assert!(matches!(&error, TrainError::Corrupt { rank: 0, what } if what.contains("replica")), "{error}");
 }
+
+#[tokio::test]
+async fn a_flip_between_reading_a_chunk_and_restoring_it_is_caught() {
+    let fixture = Fixture::new(&[]);
+    let saved = fixture.start(1, 0, None).await.step().await.unwrap();
+    for (&chunk, bytes) in &saved.chunks {
+        let (mut checkpoint, mut bytes) = (Checkpoint::unguarded(1, saved.chunks.clone()), bytes.to_vec());
+        *bytes.last_mut().unwrap() ^= 1;
+        checkpoint.chunks.insert(chunk, bytes.into());
+        let started =
+            Trainer::alone(fixture.job.clone(), fixture.data.clone(), Compute::default(), Some(checkpoint));
+        assert!(matches!(started.await.err(), Some(TrainError::Corrupt { rank: 0, .. })), "chunk {chunk}");
+    }
+}

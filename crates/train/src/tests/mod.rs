@@ -72,8 +72,7 @@ impl Fixture {
         let (communicators, placement) =
             (Communicator::in_process(hosts.len()).await, Arc::new(Placement::fresh(&self.job, hosts)));
         let start = |communicator| {
-            let saved =
-                from.map(|saved| Checkpoint { step: saved.record.step, chunks: saved.chunks.clone() });
+            let saved = from.map(|saved| Checkpoint::unguarded(saved.record.step, saved.chunks.clone()));
             let compute = Compute { threads, ..Compute::default() };
             Trainer::start(
                 self.job.clone(),
