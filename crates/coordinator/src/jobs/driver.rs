@@ -258,6 +258,13 @@ impl Driver {
             );
             return Ok((why, true));
         }
+        // The step before may be durable and not yet committed. Unless it is fenced off, the next generation adopts it.
+        let fence = |now: Option<&JobRecord>| {
+            let mut next = now?.clone();
+            next.generation += 1;
+            Some(next)
+        };
+        records::update(&self.term, &self.job, fence).await?;
         self.term.announce();
         register_sync::publish(&self.term).await?;
         Ok((format!("host {culprit} computed {what} wrongly, and was quarantined"), false))
