@@ -255,7 +255,7 @@ impl Default for BalanceConfig {
         Self {
             controller: ControllerKind::Steer,
             capacity_factor: 1.25,
-            capacity_scope: CapacityScope::Partition,
+            capacity_scope: CapacityScope::Batch,
             count_lag: CountLag::Fixed(0),
             slices: None,
             group_tokens: None,

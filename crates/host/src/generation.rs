@@ -5,7 +5,7 @@
 //! - Training is never more than `UNSAVED_STEPS_MAX` ahead of the saver.
 //! - A step that diverges is reported only after every step before it has been through the saver.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, pin::pin, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -150,19 +150,39 @@ async fn train(
     trainer.set_checks(checks);
 
     let unsaved = Arc::new(Semaphore::new(UNSAVED_STEPS_MAX));
+    // The last step's output, until the saver may have it.
+    let mut held: Option<Computed> = None;
     for _ in *saved_step..job.spec.steps {
         let waiting_since = Instant::now();
         let permit = unsaved.clone().acquire_owned().await.expect("the semaphore is never closed");
         trainer.note_save_wait(waiting_since.elapsed());
-        let output = trainer.step().await.map_err(fault);
-        let last = match &output {
-            Ok(_) => false,
-            Err(Fault::Diverged { .. }) => true,
-            Err(other) => return Err(other.clone()),
+        let quiet = trainer.next_weights_arrived();
+        let mut step = pin!(trainer.step());
+        // Both would use the network at once, and the next step cannot begin without its weights.
+        let early = tokio::select! {
+            biased;
+            output = &mut step, if held.is_some() => Some(output),
+            () = quiet, if held.is_some() => None,
+            else => None,
         };
-        if computed.send((output, permit)).await.is_err() || last {
+        if let Some(held) = held.take() {
+            // If the saver has ended, this future is about to be dropped.
+            let _ = computed.send(held).await;
+        }
+        let output = match early {
+            Some(output) => output,
+            None => step.await,
+        };
+        match output.map_err(fault) {
+            Err(other) if !matches!(other, Fault::Diverged { .. }) => return Err(other),
+            output => held = Some((output, permit)),
+        }
+        if matches!(held, Some((Err(_), _))) {
             break;
         }
+    }
+    if let Some(held) = held {
+        let _ = computed.send(held).await;
     }
     Ok(())
 }

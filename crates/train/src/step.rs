@@ -131,7 +131,9 @@ impl Trainer {
 
         // Weights go out from their owners, and microbatches start on each layer as soon as it has arrived.
         let owned = self.state.working_copies();
-        let weights = replicas.broadcast(context, peers, &owned, model);
+        let weights = replicas
+            .broadcast(context, peers, &owned, model)
+            .map_ok(|()| self.weights_arrived.notify_waiters());
 
         let passes: Vec<Semaphore> = context.chunks.buckets().map(|_| Semaphore::new(0)).collect();
         let passed = |bucket: Bucket| passes[bucket.index()].add_permits(1);

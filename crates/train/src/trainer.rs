@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::Notify;
 use trimtab_collectives::Communicator;
 use trimtab_data::{Batches, Dataset, Heldout};
 use trimtab_job::{BatchLayout, Job};
@@ -30,6 +31,7 @@ pub struct Trainer {
     pub(crate) replicas: Replicas,
     pub(crate) peers: Peers,
     pub(crate) speeds: Speeds,
+    pub(crate) weights_arrived: Arc<Notify>,
 }
 
 impl Trainer {
@@ -74,6 +76,7 @@ impl Trainer {
             replicas,
             peers: Peers::new(communicator),
             speeds: Speeds::new(&threads),
+            weights_arrived: Arc::default(),
             context,
         })
     }
@@ -94,6 +97,12 @@ impl Trainer {
     /// Call it before the first step.
     pub fn set_checks(&mut self, checks: Checks) {
         self.context.checks = checks;
+    }
+
+    /// Completes once the next step's weights have arrived. The network is then quiet for a while, so that is the
+    /// time to save the last step.
+    pub fn next_weights_arrived(&self) -> impl Future<Output = ()> + use<> {
+        self.weights_arrived.clone().notified_owned()
     }
 
     /// The last step taken, or the one that it started from.

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
+use tokio::sync::SetOnce;
 use trimtab_engine::ChunkGradient;
 
 pub(crate) use gradients::{add_packed_gradient, pack_gradient};
@@ -30,6 +31,12 @@ use crate::chunks::Bucket;
 use crate::context::Context;
 use crate::error::{TaskError, garbled};
 use crate::exec::{Kind, Peers, Phase, Task, URGENT};
+
+/// No host can compute until the first stage and the first experts have arrived, so each of them has the links to itself.
+const URGENT_BUCKETS: usize = 2;
+
+/// By chunk, the rank that sent the change in its working copy, and that change.
+type Differences = BTreeMap<u32, (usize, Bytes)>;
 
 /// Working copies by chunk.
 pub(crate) type Copies = BTreeMap<u32, Arc<WorkingCopy>>;
@@ -67,21 +74,26 @@ impl Replicas {
         owned: &Copies,
         model: &LoadedModel,
     ) -> Result<(), TrainError> {
-        let one = async |bucket| {
-            let sources = self.trade_differences(context, peers, owned, bucket).await?;
+        let arrivals: Vec<SetOnce<()>> = context.chunks.buckets().map(|_| SetOnce::new()).collect();
+        let one = async |bucket: Bucket| {
+            let differences = self.pack_differences(context, owned, bucket).await?;
+            if let Some(earlier) = bucket.index().min(URGENT_BUCKETS).checked_sub(1) {
+                arrivals[earlier].wait().await;
+            }
+            let sources = self.trade_differences(context, peers, owned, bucket, differences).await?;
+            let _ = arrivals[bucket.index()].set(());
             self.load(context, bucket, sources, model).await
         };
         try_join_all(context.chunks.buckets().map(one)).await.map(drop)
     }
 
-    /// Returns the source of each chunk of the bucket that this host holds.
-    async fn trade_differences(
+    /// What has changed in those of the bucket's `owned` chunks that have replicas elsewhere.
+    async fn pack_differences(
         &self,
         context: &Context,
-        peers: &Peers,
         owned: &Copies,
         bucket: Bucket,
-    ) -> Result<Vec<Source>, TrainError> {
+    ) -> Result<Differences, TrainError> {
         let routes = &self.routes[bucket.index()];
         let wanted: BTreeSet<u32> =
             routes.children.iter().flatten().flat_map(|edge| &edge.chunks).copied().collect();
@@ -96,8 +108,19 @@ impl Replicas {
         };
         let packed =
             context.pool.try_map(task, changed.collect(), pack).await.map_err(|error| error.on(rank))?;
-        let mut differences = BTreeMap::from_iter(packed);
+        Ok(BTreeMap::from_iter(packed))
+    }
 
+    /// Returns the source of each chunk of the bucket that this host holds.
+    async fn trade_differences(
+        &self,
+        context: &Context,
+        peers: &Peers,
+        owned: &Copies,
+        bucket: Bucket,
+        mut differences: Differences,
+    ) -> Result<Vec<Source>, TrainError> {
+        let routes = &self.routes[bucket.index()];
         for level in (0..LEVELS).rev() {
             let indices = |edge: &Edge| [bucket.index(), level, edge.number];
             for edge in &routes.children[level] {

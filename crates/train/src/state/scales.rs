@@ -11,8 +11,8 @@ use trimtab_engine::{ChunkGradient, ChunkId};
 use trimtab_job::Job;
 
 /// One step of the integers, times the square root of the number of units, is at most this part of the gradient's root
-/// mean square. Stochastic rounding then adds at most 0.3% to its variance.
-const RESOLUTION: f64 = 1.0 / 8.0;
+/// mean square. Stochastic rounding then adds at most 1% to its variance.
+const RESOLUTION: f64 = 1.0 / 4.0;
 /// The same for a job that rounds nothing else.
 const RESOLUTION_EXACT: f64 = 1.0 / 32_768.0;
 /// The finest step, as a mean over the batch. It is a tenth of AdamW's usual epsilon, and leaves a range of 2.

@@ -47,8 +47,8 @@ async fn a_row_lost_or_repeated_in_any_exchange_gets_the_step_refused() {
 async fn drops_equal_an_independent_recount() {
     let jobs: [(&[&str], usize, DropReason); 3] = [
         (&[], 1, DropReason::Capacity),
-        (&[PARTITIONS[0], PARTITIONS[1], "balance.capacity_scope='batch'"], 1, DropReason::Capacity),
-        (&PARTITIONS, 4, DropReason::Allowance),
+        (&[PARTITIONS[0], PARTITIONS[1], "balance.capacity_scope='partition'"], 4, DropReason::Allowance),
+        (&PARTITIONS, 1, DropReason::Capacity),
     ];
     for (overrides, scopes, reason) in jobs {
         let fixture =

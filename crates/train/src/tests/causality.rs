@@ -43,7 +43,7 @@ async fn a_token_affects_nothing_before_it() {
         &["balance.steer.nudge='counts'"],
         &["parallelism.microbatch_tokens=1800"],
         &PARTITIONS,
-        &[PARTITIONS[0], PARTITIONS[1], "balance.capacity_scope='batch'"],
+        &[PARTITIONS[0], PARTITIONS[1], "balance.capacity_scope='partition'"],
     ];
     for overrides in jobs {
         let fixture = Fixture::new(&[overrides, &["model.layers=3", "exchange.precision='f32'"]].concat());
