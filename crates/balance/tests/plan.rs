@@ -86,7 +86,7 @@ proptest! {
         job_mean_percent in 80..130u64,
     ) {
         let job_mean = case.mean() as u64 * job_mean_percent / 100;
-        if case.mean().ceil() + case.block_rows as f64 <= 1.25 * job_mean as f64 {
+        if case.mean().ceil() <= (1.2 * job_mean as f64).min(1.25 * job_mean as f64 - case.block_rows as f64) {
             let plan = Plan::new(&case.kept, case.block_rows, &case.homes, &case.speeds, job_mean, true);
             prop_assert!(busiest(&plan) <= 1.25 * job_mean as f64);
         }

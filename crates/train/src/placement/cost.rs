@@ -110,8 +110,11 @@ impl CostModel<'_> {
         let (mut by_machine, mut by_rack) = (BTreeMap::<u32, f64>::new(), BTreeMap::<u32, f64>::new());
         let (machines, racks) = (self.census(0..hosts.len() as u32), self.machines_by_rack());
         for ((ranks, &count), threads) in groups.iter().zip(&counts).zip(threads) {
-            load =
-                load.max(count as f64 * load_per_microbatch(layout, model.top_k, ranks.len(), hosts.len()));
+            // Where microbatches differ in size, a group may get one token chunk more than its share.
+            let extra = (layout.sequences_in(0) * layout.microbatches) as f64 / layout.sequences as f64 - 1.0;
+            load = load.max(
+                (count as f64 + extra) * load_per_microbatch(layout, model.top_k, ranks.len(), hosts.len()),
+            );
             let (tokens, weights) =
                 (self.tokens(ranks.len(), count), self.weights(ranks.len(), groups.len()));
             let (group_machines, group_racks) = self.census(ranks.iter().copied());

@@ -15,6 +15,9 @@ pub struct OwnerHint {
     pub on_disk: Vec<u32>,
 }
 
+/// Proposes a chunk's owner, given its hint and what each rank owns so far: of the chunk's class, and in all.
+type Chooser<'a> = &'a dyn Fn(&OwnerHint, &[usize], &[usize]) -> Option<u32>;
+
 /// `ranks` lists all hosts, group after group. Chunks without a hint are dealt round them in that order, which
 /// gives every position within the groups an equal part of each layer.
 pub(super) fn assign(chunks: &Chunks, ranks: &[u32], hint: impl Fn(u32) -> OwnerHint) -> Vec<u32> {
@@ -23,7 +26,7 @@ pub(super) fn assign(chunks: &Chunks, ranks: &[u32], hint: impl Fn(u32) -> Owner
     for class in chunks.classes() {
         let (share, hints) = (class.len().div_ceil(ranks.len()), Vec::from_iter(class.clone().map(&hint)));
         let (mut owned, mut found) = (vec![0; ranks.len()], vec![None; class.len()]);
-        let mut place = |choose: &dyn Fn(&OwnerHint, &[usize], &[usize]) -> Option<u32>| {
+        let mut place = |choose: Chooser| {
             for (found, hint) in found.iter_mut().zip(&hints).filter(|(found, _)| found.is_none()) {
                 *found = choose(hint, &owned, &owned_in_all).filter(|&rank| owned[rank as usize] < share);
                 found.iter().for_each(|&rank| owned[rank as usize] += 1);

@@ -74,9 +74,9 @@ impl Schedule {
     }
 }
 
-/// The expert work of the busiest host of a group of `size`, for each microbatch, over the mean host's in a whole step.
+/// The expert work of the busiest host of a group of `size`, for a mean microbatch, over the mean host's in a whole step.
 pub(super) fn load_per_microbatch(layout: &BatchLayout, top_k: usize, size: usize, hosts: usize) -> f64 {
-    let rows = layout.sequences_in(0) * layout.seq_len * top_k;
+    let rows = (layout.tokens() * top_k).div_ceil(layout.microbatches);
     // Spill levels a group to within one expert chunk.
     let busiest = (rows.div_ceil(size) + layout.expert_chunk_rows).min(rows);
     (busiest * hosts) as f64 / (layout.tokens() * top_k) as f64
@@ -108,10 +108,10 @@ pub(super) fn microbatch_counts(
 ///
 /// Late microbatches lose more to capacity than early ones, so each step starts the deal at another group.
 fn deal_microbatches(microbatches: usize, counts: &[usize], step: u64) -> Vec<Vec<usize>> {
+    // Multiples of the golden ratio are spread evenly over any run of steps, however many groups there are.
+    let first = (((step.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) * counts.len() as u64) >> 32) as usize;
     let (mut dealt, mut moved) = (vec![Vec::new(); counts.len()], Vec::new());
-    for (microbatch, group) in
-        (0..microbatches).zip((0..counts.len()).cycle().skip(step as usize % counts.len()))
-    {
+    for (microbatch, group) in (0..microbatches).zip((0..counts.len()).cycle().skip(first)) {
         if dealt[group].len() < counts[group] { &mut dealt[group] } else { &mut moved }.push(microbatch);
     }
     let mut takers = (0..counts.len()).cycle();

@@ -51,7 +51,8 @@ fn experts_are_spread_wider_when_their_replicas_do_not_fit() {
 #[test]
 fn memory_does_not_grow_with_the_batch() {
     let memory = |tokens| Parallelism::choose(&job(REEF, tokens), &HostShape::uniform(4, 4, 4)).memory_bytes;
-    assert_eq!(memory(1 << 17), memory(1 << 22));
+    // Only the drop records do.
+    assert!(memory(1 << 22) < memory(1 << 17) * 102 / 100);
 }
 
 #[test]

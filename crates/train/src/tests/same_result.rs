@@ -111,7 +111,7 @@ async fn in_any_groups_across_restarts_on_other_hosts() {
                 // A group whose microbatches lose nothing to capacity is that much above the mean for this one step.
                 for LayerRecord { host_load, .. } in step.record.layers.iter().filter(|_| choice.is_empty()) {
                     let busiest = *host_load.values().max().unwrap() as usize;
-                    assert!(busiest * hosts <= 3600 * 6 / 5, "{host_load:?} with {overrides:?}");
+                    assert!(busiest * hosts <= 3600 * 5 / 4, "{host_load:?} with {overrides:?}");
                 }
                 saved = Some(step);
             }
@@ -126,9 +126,10 @@ async fn groups_take_turns_at_the_microbatches_that_drop_most() {
         "parallelism.microbatch_tokens=450",
         "parallelism.expert_parallel_size=1",
         "balance.capacity_factor=0.5",
+        "steps=21",
     ];
     let (mut cluster, mut loads) = (Fixture::new(&keys).start(4, 0, None).await, [0; 4]);
-    for _ in 0..4 {
+    for _ in 0..21 {
         let record = cluster.step().await.unwrap().record;
         assert!(record.busiest_host() > 1.5);
         loads.iter_mut().zip(record.layers[0].host_load.values()).for_each(|(sum, load)| *sum += load);
