@@ -40,6 +40,7 @@ pub use api::reading::SavedStep;
 pub use api::verify::Verification;
 pub use api::view::{HostState, HostView, JobState, JobView};
 pub use config::CoordinatorConfig;
+pub use jobs::assign::host_shapes;
 pub use policy::{Claim, Grant, Offer, Policy};
 pub use server::{Role, serve};
 pub use term::job::Copies;

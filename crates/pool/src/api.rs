@@ -144,6 +144,31 @@ pub struct Estimate {
     pub fewest: HostNeeds,
     /// What saving would cost on the hosts that it asks for.
     pub saving: SaveCost,
+    /// How it would run on those hosts.
+    pub plan: ParallelPlan,
+}
+
+/// How a job's steps would be divided among its hosts. The hosts that it gets may differ, and the plan with them.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ParallelPlan {
+    /// Microbatches in a step.
+    pub microbatches: usize,
+    /// Parts of the batch that steer by their own counts.
+    pub partitions: usize,
+    /// Groups of hosts that each hold a replica of every expert.
+    pub expert_parallel_groups: usize,
+    /// The hosts of the largest such group.
+    pub expert_parallel_size: usize,
+    /// Microbatches that a group works on at once.
+    pub microbatches_in_flight: usize,
+    /// Whether activations are recomputed in the backward pass.
+    pub recompute: bool,
+    /// The memory that the fullest host would use under this plan.
+    pub memory_bytes: u64,
+    /// The bytes of activations that a host sends in a step.
+    pub token_bytes: u64,
+    /// The bytes of weights and gradients that a host sends in a step.
+    pub weight_bytes: u64,
 }
 
 /// A rough estimate of what saving costs a job.

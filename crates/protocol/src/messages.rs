@@ -48,7 +48,6 @@ impl HostInfo {
         MeshOptions {
             heartbeat_timeout: self.heartbeat_timeout * 3 / 2,
             join_timeout: self.heartbeat_timeout * 15 / 2,
-            ..MeshOptions::default()
         }
     }
 }

@@ -206,7 +206,7 @@ impl Trainer {
         bytes_sent: u64,
     ) -> StepOutput {
         let (step, pool) = (record.step, &self.context.pool);
-        let chunks = self.state.to_chunks(&self.context, &snapshot.hashes);
+        let chunks = self.state.share_chunks(&self.context, &snapshot.hashes);
         let report = HostReport {
             step,
             books: accounts.layers.iter().map(|layer| layer.books).collect(),

@@ -53,8 +53,11 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     let job = load(&args.job)?;
     if args.dry_run {
         let cores = std::thread::available_parallelism()?.get();
-        let shared_out = cores / job.spec.hosts.unwrap_or(DEFAULT_HOSTS);
-        let estimate = trimtab_pool::estimate(&job, args.cluster.threads.map_or(shared_out, usize::from));
+        let hosts = job.spec.hosts.unwrap_or(DEFAULT_HOSTS);
+        let shared_out = cores / hosts;
+        let threads = args.cluster.threads.map_or(shared_out, usize::from).max(1) as u32;
+        let estimate =
+            trimtab_pool::estimate(&job, &trimtab_train::HostShape::uniform(hosts, hosts, threads));
         return output.result(&estimate, describe_estimate(&estimate));
     }
     let folder = Folder::at(&args.dir.unwrap_or_else(|| default_folder(&job.spec.name)))?;

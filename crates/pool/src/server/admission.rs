@@ -4,16 +4,17 @@ use std::path::Path;
 
 use bytesize::ByteSize;
 use trimtab_checkpoint::files::disk_share;
+use trimtab_coordinator::host_shapes;
 use trimtab_coordinator::{HostView, Leader};
 use trimtab_data::Dataset;
 use trimtab_job::{Job, JobSpec};
-use trimtab_train::footprint;
+use trimtab_train::{HostShape, Parallelism, footprint};
 
 use super::Server;
 use super::error::ApiError;
 use super::init_weights::{InitSource, check_may_read};
 use super::save_cost::save_cost;
-use crate::api::{Estimate, HostNeeds, Role, User};
+use crate::api::{Estimate, HostNeeds, ParallelPlan, Role, User};
 
 /// A job that does not say how many hosts it wants gets the pool, up to this many.
 const DEFAULT_HOSTS_MAX: usize = 8;
@@ -68,8 +69,8 @@ pub(super) async fn admit(
             "`save.copies` is 1: set it to 2 or more, since this pool has the hosts",
         ));
     }
-    let threads = hosts.iter().filter_map(|host| Some(host.info.as_ref()?.threads)).min();
-    let estimate = estimate(&job, threads.unwrap_or(1));
+    let infos = hosts.iter().filter_map(|host| host.info.as_ref()).filter(|info| info.threads > 0);
+    let estimate = estimate(&job, &host_shapes(infos));
     check_room(estimate.wanted, &hosts)?;
     Ok(Admitted { job, init_source, data, estimate })
 }
@@ -95,16 +96,38 @@ pub(super) async fn on_disk<T: Send + 'static>(
     tokio::task::spawn_blocking(work).await.map_err(ApiError::internal)?
 }
 
-/// What a job needs of each host, if that has so many `threads`.
-pub fn estimate(job: &Job, threads: usize) -> Estimate {
+/// What a job needs of each host, and how it would run on `hosts`. If it wants more, they are taken to be like the last,
+/// each on a machine of its own.
+pub fn estimate(job: &Job, hosts: &[HostShape]) -> Estimate {
     let needs = |hosts| {
         let footprint = footprint(job, hosts);
         HostNeeds { hosts, memory_bytes: footprint.memory_bytes, disk_bytes: footprint.disk_bytes }
     };
     let wanted = needs(crate::policy::hosts_wanted(job));
     let parameters = footprint(job, 1).parameters;
+    let like = hosts.last().copied().unwrap_or(HostShape::uniform(1, 1, 1)[0]);
+    let more = (hosts.len() as u32..).map(|number| HostShape { rack: number, machine: number, ..like });
+    let hosts: Vec<HostShape> = hosts.iter().copied().chain(more).take(wanted.hosts).collect();
+    let threads = hosts.iter().map(|host| host.threads as usize).min().unwrap_or(1);
     let saving = save_cost(job, parameters, wanted.hosts, threads);
-    Estimate { parameters, wanted, fewest: needs(job.min_hosts()), saving }
+    Estimate { parameters, wanted, fewest: needs(job.min_hosts()), saving, plan: plan(job, &hosts) }
+}
+
+fn plan(job: &Job, hosts: &[HostShape]) -> ParallelPlan {
+    let Parallelism { groups, memory, memory_bytes, token_bytes, weight_bytes } =
+        Parallelism::choose(job, hosts);
+    let layout = job.batch_layout();
+    ParallelPlan {
+        microbatches: layout.microbatches,
+        partitions: layout.partitions,
+        expert_parallel_groups: groups.len(),
+        expert_parallel_size: groups.iter().map(Vec::len).max().unwrap_or(0),
+        microbatches_in_flight: memory.microbatches_in_flight.min(layout.microbatches.div_ceil(groups.len())),
+        recompute: memory.recompute,
+        memory_bytes,
+        token_bytes,
+        weight_bytes,
+    }
 }
 
 /// A job is refused if the hosts are too small for it, but not if there are too few, because more may join.
@@ -112,7 +135,7 @@ fn check_room(needs: HostNeeds, hosts: &[HostView]) -> Result<(), ApiError> {
     let memory = hosts.iter().filter_map(|host| Some(host.info.as_ref()?.memory_bytes)).max();
     let disk = hosts.iter().filter_map(|host| host.free_bytes).max().map(disk_share);
     let limits = [
-        ("memory", needs.memory_bytes, memory, "lower `tokens_per_step`"),
+        ("memory", needs.memory_bytes, memory, "lower `parallelism.microbatch_tokens`"),
         ("disk", needs.disk_bytes, disk, "raise `save.keep_every` or `balance.capacity_factor`"),
     ];
     for (what, needed, most, remedy) in limits {

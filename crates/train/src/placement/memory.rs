@@ -13,6 +13,8 @@ use super::{HostShape, MemoryPlan};
 use crate::cross_check::UNSETTLED_BYTES_MAX;
 use crate::rows::RowFormat;
 
+/// A job that passes its memory limit fails, so a plan that spends memory on speed leaves room for a wrong estimate.
+const PLANNED_SHARE: f64 = 0.8;
 /// The program, its sockets and its buffers.
 const BASE_BYTES: u64 = 48 << 20;
 /// Memory that is spent on speed even though the job would run without it, for activations and for loaded experts.
@@ -105,7 +107,7 @@ impl MemoryModel {
                 let threads = host.threads.max(1) as usize;
                 (
                     Share { hosts: hosts.len(), group_size: ranks.len(), microbatches, threads },
-                    host.memory_bytes,
+                    (host.memory_bytes as f64 * PLANNED_SHARE) as u64,
                 )
             }));
         }

@@ -137,7 +137,7 @@ impl State {
     }
 
     /// The chunks that this host saves, each with its hash. `hashes` are those of the last update.
-    pub fn to_chunks(
+    pub fn share_chunks(
         &mut self,
         context: &Context,
         hashes: &BTreeMap<u32, blake3::Hash>,

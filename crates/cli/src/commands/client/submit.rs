@@ -94,6 +94,21 @@ pub fn describe_estimate(estimate: &Estimate) -> String {
     };
     let mut lines = vec![format!("{} parameters", HumanCount(estimate.parameters)), needs(estimate.wanted)];
     lines.extend((estimate.fewest != estimate.wanted).then(|| needs(estimate.fewest)));
+    let plan = estimate.plan;
+    lines.push(format!(
+        "plan: {} microbatches a step, in {} expert-parallel groups of up to {} hosts, with {} in flight in each{}",
+        plan.microbatches,
+        plan.expert_parallel_groups,
+        plan.expert_parallel_size,
+        plan.microbatches_in_flight,
+        if plan.recompute { ", recomputing activations" } else { "" },
+    ));
+    lines.push(format!(
+        "      each host uses about {} of memory, and in a step sends {} of tokens and {} of weights and gradients",
+        HumanBytes(plan.memory_bytes),
+        HumanBytes(plan.token_bytes),
+        HumanBytes(plan.weight_bytes)
+    ));
     lines.extend(estimate.saving.advised_every.map(|every| {
         format!(
             "saving would take about {:.0}% of the time; `save.every = {every}` brings that to 5%, and a fault then \
