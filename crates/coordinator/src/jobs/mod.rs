@@ -5,7 +5,7 @@
 //! `records`, and asks `blame` whom to leave out when the generation fails, or `links` if a link was the cause.
 //! `recoveries` notes what that cost, and `handover` passes the grants on to the next leader.
 
-mod assign;
+pub(crate) mod assign;
 pub(crate) mod blame;
 mod driver;
 mod generation;

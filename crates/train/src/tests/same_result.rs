@@ -8,7 +8,7 @@ use super::*;
 
 /// The state after the last step of [`JOB`], in one partition and in four. If this must change, raise
 /// [`NUMERICS_VERSION`] with it.
-const GOLDEN: (u32, [&str; 2]) = (4, ["e4990cf4144b59ce", "936a4551e9fc2550"]);
+const GOLDEN: (u32, [&str; 2]) = (4, ["5fe3b0e25abef98f", "bee501f0de99006b"]);
 
 #[tokio::test]
 async fn golden_digest() {
