@@ -2,7 +2,7 @@
 # Runs every check and test, after installing what they need.
 #
 #   ./test.sh                all of it
-#   ./test.sh lint rust      some of: faults, audit, python, rust, engines, lint
+#   ./test.sh lint rust      some of: faults, audit, python, rust, launchers, lint
 #
 # System packages come from apt, through sudo unless you are root. Python packages go into a virtual
 # environment outside the checkout, which is kept for next time; TRIMTAB_VENV says where.
@@ -13,7 +13,7 @@ set -euo pipefail
 cd "$(dirname "$0")"
 
 # The slowest come first. Only the first three take a copy of the program, so they must be built before the rest.
-all_parts=(faults audit python rust engines lint)
+all_parts=(faults audit python rust launchers lint)
 # PROGRAM:PACKAGE pairs.
 declare -A needs=(
     [faults]="etcd:etcd-server etcdctl:etcd-client ip:iproute2 unshare:util-linux openssl:openssl python3:python3"
@@ -21,7 +21,7 @@ declare -A needs=(
     [python]="python3:python3 chromium:chromium promtool:prometheus radosgw:radosgw ceph-mon:ceph-mon
         ceph-osd:ceph-osd etcd:etcd-server etcdctl:etcd-client bwrap:bubblewrap ip:iproute2 unshare:util-linux"
     [rust]="etcd:etcd-server etcdctl:etcd-client rsync:rsync curl:curl openssl:openssl ip:iproute2"
-    [engines]="python3:python3 slurmctld:slurmctld slurmd:slurmd srun:slurm-client munged:munge"
+    [launchers]="python3:python3 slurmctld:slurmctld slurmd:slurmd srun:slurm-client munged:munge"
     [lint]=""
 )
 venv=${TRIMTAB_VENV:-${XDG_CACHE_HOME:-$HOME/.cache}/trimtab/venv}
@@ -56,12 +56,12 @@ run_python() {
 build_rust() { cargo test --locked --workspace --no-run; }
 run_rust() { cargo test --locked --workspace --no-fail-fast; }
 
-build_engines() {
+build_launchers() {
     await_python_packages
     build_rust
 }
 
-run_engines() { cargo test --locked --workspace --test end_to_end -- --ignored engines; }
+run_launchers() { cargo test --locked --workspace --test end_to_end -- --ignored launchers; }
 
 build_lint() {
     cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
@@ -139,7 +139,7 @@ need "${wanted[@]}"
 declare -A running=()
 work=$(mktemp -d)
 trap stop_all EXIT
-if [[ " ${parts[*]} " =~ \ (python|engines)\  ]]; then
+if [[ " ${parts[*]} " =~ \ (python|launchers)\  ]]; then
     make_venv
     start pip
 fi

@@ -65,7 +65,7 @@ async fn up(folder: Folder, settings: Settings, output: Output) -> Outcome {
         Some(running) if !is_new => running,
         _ => lock.start(layout)?,
     };
-    // Hosts may wait long in an engine's queue, and `cluster down` should not have to.
+    // Hosts may wait long in Slurm's or Ray's queue, and `cluster down` should not have to.
     drop(lock);
     let trouble =
         cluster.ready().await.and_then(|missing| missing.map_or(Ok(()), |text| Err(Failure::other(text))));

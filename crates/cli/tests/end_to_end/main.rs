@@ -2,10 +2,10 @@
 
 mod bad_input;
 mod cluster;
-mod engines;
 mod etcd;
 mod integrity;
 mod isolation;
+mod launchers;
 mod lost_data;
 mod machines;
 mod pool;

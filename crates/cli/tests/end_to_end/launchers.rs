@@ -11,13 +11,13 @@ use rustix::process::{Pid, Signal, kill_process_group};
 
 use crate::support::{Background, Workspace, digests, wait_until};
 
-/// One of an engine's daemons. Dropping it ends every process that it started.
+/// One of a backend's daemons. Dropping it ends every process that it started.
 struct Daemon(Background);
 
 impl Daemon {
     fn start(workspace: &Workspace, program: &str, line: &str) -> Self {
-        fs::create_dir_all(workspace.path("engine/logs")).unwrap();
-        let log = fs::File::create(workspace.path(&format!("engine/logs/{program}.log"))).unwrap();
+        fs::create_dir_all(workspace.path("backend/logs")).unwrap();
+        let log = fs::File::create(workspace.path(&format!("backend/logs/{program}.log"))).unwrap();
         let mut command = workspace.command(program, line);
         let child = command.process_group(0).stdout(Stdio::null()).stderr(log).spawn();
         Self(Background(child.unwrap_or_else(|error| panic!("{program}: {error}; ./test.sh installs it"))))
@@ -38,12 +38,12 @@ fn output(workspace: &Workspace, program: &str, line: &str) -> String {
     String::from_utf8(workspace.command(program, line).output().unwrap().stdout).unwrap()
 }
 
-/// Trains on hosts that `engine` places and through the loss of one, then reads the stopped pool.
-/// `placed` tells how many hosts the engine says that it runs.
-fn train_through(workspace: &Workspace, engine: &str, placed: impl Fn() -> usize) {
+/// Trains on hosts that `backend` places and through the loss of one, then reads the stopped pool.
+/// `placed` tells how many hosts the backend says that it runs.
+fn train_through(workspace: &Workspace, backend: &str, placed: impl Fn() -> usize) {
     let expected = workspace.solo_digests("--set steps=100");
-    workspace.run(&format!("cluster up --dir pool --hosts 3 --on {engine} --host-disks disks"));
-    wait_until("the engine to list three hosts", || placed() == 3);
+    workspace.run(&format!("cluster up --dir pool --hosts 3 --on {backend} --host-disks disks"));
+    wait_until("the backend to list three hosts", || placed() == 3);
 
     let (_command, mut stream) = workspace.start("submit job.toml --dir pool --hosts 3 --set steps=100");
     let mut records: Vec<_> = stream.by_ref().take(10).collect();
@@ -56,7 +56,7 @@ fn train_through(workspace: &Workspace, engine: &str, placed: impl Fn() -> usize
 
     workspace.run("cluster down --dir pool");
     assert_eq!(workspace.survivors("pool"), [0; 0]);
-    wait_until("the engine to list no hosts", || placed() == 0);
+    wait_until("the backend to list no hosts", || placed() == 0);
     assert_eq!(digests(&workspace.run("steps small --dir pool")), expected);
 }
 
@@ -64,7 +64,7 @@ fn train_through(workspace: &Workspace, engine: &str, placed: impl Fn() -> usize
 #[ignore = "needs Slurm"]
 fn slurm_places_the_hosts() {
     let mut workspace = Workspace::new();
-    let root = workspace.path("engine").display().to_string();
+    let root = workspace.path("backend").display().to_string();
     let (user, machine) = (output(&workspace, "id", "-un"), output(&workspace, "hostname", "-s"));
     let (user, machine, controller_port, node_port) = (user.trim(), machine.trim(), free_port(), free_port());
     // The node claims more cores than a small machine has.
@@ -84,7 +84,7 @@ fn slurm_places_the_hosts() {
     let files =
         format!("--socket={root}/munge --key-file={root}/key --pid-file={root}/pid --seed-file={root}/seed");
     let _munge = Daemon::start(&workspace, "munged", &format!("--foreground --force {files}"));
-    wait_until("munge", || workspace.path("engine/munge").exists());
+    wait_until("munge", || workspace.path("backend/munge").exists());
     let _controller = Daemon::start(&workspace, "slurmctld", "-D");
     let _node = Daemon::start(&workspace, "slurmd", "-D");
     wait_until("Slurm", || output(&workspace, "sinfo", "--noheader --format=%T").trim() == "idle");
