@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times tide-H in slow motion, on hosts that behave like separate small machines. Needs root, ip, tc and cgroups v1.
 
-    bench/emulate.py --hosts 128 --steps 8 --set exchange.zones=1
+    bench/emulate.py --hosts 128 --steps 8 --set parallelism.expert_parallel_size=128
 
 On plain loopback a host that waits gives its core to another, and bytes are free, so neither stalls nor traffic show.
 Here each host has an address, a capped link and a capped share of a core, and is frozen at random. With four hosts to
