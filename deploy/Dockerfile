@@ -1,6 +1,8 @@
 # One image for hosts, servers, etcd members and clients. From the repository's root:
 #
 #   docker build -f deploy/Dockerfile -t trimtab .
+#
+# With podman or buildah, add --ulimit nofile=4096:4096, since the linker opens more than 1,024 files.
 ARG BUILD_IMAGE=rust:1-bookworm
 ARG BASE_IMAGE=debian:bookworm-slim
 

@@ -25,6 +25,9 @@ chmod +x "$work/cc"
 export CC=$work/cc "CARGO_TARGET_${arch^^}_UNKNOWN_LINUX_GNU_LINKER=$work/cc"
 export CARGO_TARGET_DIR=$work/target CARGO_PROFILE_RELEASE_STRIP=debuginfo
 
+# Zig opens all of about 1,500 objects at once, and many systems allow 1,024 files by default.
+ulimit -Sn "$(ulimit -Hn)"
+
 # setuptools would otherwise pack whatever an earlier build left there.
 rm -rf build "$work/unchecked"
 pip wheel --quiet --disable-pip-version-check --no-deps --wheel-dir "$work/unchecked" .

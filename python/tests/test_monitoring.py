@@ -217,7 +217,8 @@ def test_losses_and_logs_are_shown_to_the_owner_alone(pool):
 def test_metrics_pass_promtool_and_show_only_what_the_caller_may_read(pool, running):
     alerts = ROOT / "examples/prometheus/alerts.yml"
     for name in re.findall(r"trimtab_\w+", alerts.read_text()):
-        eventually(lambda name=name: f'{name}{{id="{running}"' in pool.get("/metrics", pool.token)[1])
+        series = f'{name}{{id="{running}"' if name.startswith("trimtab_job_") else f"{name}{{"
+        eventually(lambda series=series: series in pool.get("/metrics", pool.token)[1])
     text = pool.get("/metrics", pool.token)[1]
     assert 'trimtab_jobs{state="done"} 1' in text
     assert running not in pool.get("/metrics", pool.other_token)[1]
