@@ -15,7 +15,7 @@ use trimtab_job::BatchLayout;
 use super::Speeds;
 
 /// The most expert work that a host is given, over the mean. The promise is 1.3.
-pub(super) const LOAD_MAX: f64 = 1.25;
+const LOAD_MAX: f64 = 1.25;
 
 /// A host that computes some of a microbatch's tokens.
 #[derive(Clone, Debug)]

@@ -1,8 +1,8 @@
 //! Work follows each host's measured speed.
 //!
 //! Every host feeds the same measurements to the same arithmetic, so all agree on the shares without further
-//! messages. Tokens follow speed freely. Expert work is the *load* that is promised to be even, so its shares stay
-//! exactly equal within a group until some host has been clearly slow for several steps.
+//! messages. Tokens follow speed, which costs nothing. Moving expert work means lending weights, and it is the *load*
+//! that is promised to be even, so a host sheds it only if it would be late even with hardly any tokens.
 
 /// The expert share of a host of median speed.
 const EVEN_SHARE: f64 = 1000.0;
@@ -11,18 +11,16 @@ const SMOOTHING: f64 = 0.25;
 /// One measurement counts as at most this factor off the host's usual speed, since a single pause is not slowness.
 const OUTLIER: f64 = 4.0;
 /// A host this close to the median counts as a median host.
-const DEAD_BAND: f64 = 0.06;
-/// Expert work follows speed once the slowest host falls below this much of the mean, until it is back above the second.
-const UNEVEN_BELOW: f64 = 0.72;
-const EVEN_ABOVE: f64 = 0.82;
+const DEAD_BAND: f64 = 0.04;
+/// The most of its time that a host spends on experts. The rest is for its replicas, its messages and a few tokens.
+const EXPERT_TIME_MAX: f64 = 0.85;
 /// The least and the most tokens that a host gets, over an even share. The second bounds its memory and traffic.
 const TOKEN_SHARE_MIN: f64 = 0.05;
-pub(super) const TOKEN_SHARE_MAX: f64 = 1.5;
+pub(super) const TOKEN_SHARE_MAX: f64 = 1.75;
 
 pub(crate) struct Speeds {
     /// Smoothed speed over the median host's, by rank.
     speeds: Vec<f64>,
-    uneven: bool,
     /// The part of all computing time that the experts take.
     expert_time_share: f64,
 }
@@ -34,7 +32,7 @@ impl Speeds {
         sorted.sort_unstable();
         let median = f64::from(sorted[sorted.len() / 2].max(1));
         let speeds = threads.iter().map(|&threads| f64::from(threads.max(1)) / median).collect();
-        Self { speeds, uneven: false, expert_time_share: 0.0 }
+        Self { speeds, expert_time_share: 0.0 }
     }
 
     /// Takes each host's work per second in the last step (0 if unknown), and the part of all hosts' computing time that went to experts.
@@ -47,9 +45,6 @@ impl Speeds {
             let newest = if rate > 0 { rate as f64 / median as f64 } else { 1.0 };
             *speed += SMOOTHING * (newest.clamp(*speed / OUTLIER, *speed * OUTLIER) - *speed);
         }
-        let mean = self.speeds.iter().sum::<f64>() / self.speeds.len() as f64;
-        let bar = mean * if self.uneven { EVEN_ABOVE } else { UNEVEN_BELOW };
-        self.uneven = self.speeds.iter().any(|&speed| speed < bar);
         self.expert_time_share = expert_time_share.clamp(0.0, 0.9);
     }
 
@@ -63,20 +58,28 @@ impl Speeds {
 
     /// Each host's share of its group's expert work. None is 0.
     pub fn expert_shares(&self, ranks: &[u32]) -> Vec<u32> {
-        let share = |&rank: &u32| (if self.uneven { self.of(rank) } else { 1.0 } * EVEN_SHARE).ceil() as u32;
-        ranks.iter().map(share).collect()
+        self.expert_work(ranks).into_iter().map(|work| (work * EVEN_SHARE).ceil() as u32).collect()
     }
 
     /// Each host's share of its group's tokens: what its speed leaves after its expert work.
     pub fn token_shares(&self, ranks: &[u32]) -> Vec<f64> {
-        let mean_speed = self.of_group(ranks) / ranks.len() as f64;
-        let share = |&rank: &u32| {
-            let speed = self.of(rank) / mean_speed;
-            let expert_work = if self.uneven { speed.min(super::schedule::LOAD_MAX) } else { 1.0 };
-            let left = (speed - self.expert_time_share * expert_work) / (1.0 - self.expert_time_share);
-            left.clamp(TOKEN_SHARE_MIN, TOKEN_SHARE_MAX)
+        let (mean_speed, expert_work) = (self.of_group(ranks) / ranks.len() as f64, self.expert_work(ranks));
+        let mean_work = expert_work.iter().sum::<f64>() / ranks.len() as f64;
+        let share = |(&rank, work): (&u32, f64)| {
+            let left = self.of(rank) / mean_speed - self.expert_time_share * work / mean_work;
+            (left / (1.0 - self.expert_time_share)).clamp(TOKEN_SHARE_MIN, TOKEN_SHARE_MAX)
         };
-        ranks.iter().map(share).collect()
+        ranks.iter().zip(expert_work).map(share).collect()
+    }
+
+    /// For each host, the part of an even share of the expert work that it has time for.
+    fn expert_work(&self, ranks: &[u32]) -> Vec<f64> {
+        let mean_speed = self.of_group(ranks) / ranks.len() as f64;
+        let time_share = self.expert_time_share.min(EXPERT_TIME_MAX);
+        ranks
+            .iter()
+            .map(|&rank| (EXPERT_TIME_MAX * self.of(rank) / mean_speed / time_share).min(1.0))
+            .collect()
     }
 
     fn of(&self, rank: u32) -> f64 {
@@ -109,10 +112,11 @@ mod tests {
     #[test]
     fn a_slow_host_sheds_work_and_takes_it_back() {
         let mut speeds = Speeds::new(&[1; 4]);
-        (0..20).for_each(|_| observe(&mut speeds, [50, 100, 100, 100]));
-        let (tokens, experts) = (speeds.token_shares(&RANKS), speeds.expert_shares(&RANKS));
-        assert!((tokens[0] / tokens[1] - 0.5).abs() < 0.01 && experts[0].abs_diff(experts[1] / 2) < 10);
-        (0..10).for_each(|_| observe(&mut speeds, [100; 4]));
+        (0..20).for_each(|_| observe(&mut speeds, [60, 100, 100, 100]));
+        assert!(speeds.token_shares(&RANKS)[0] < 0.4 && speeds.expert_shares(&RANKS) == [1000; 4]);
+        (0..20).for_each(|_| observe(&mut speeds, [25, 100, 100, 100]));
+        assert!(speeds.token_shares(&RANKS)[0] < 0.1 && speeds.expert_shares(&RANKS)[0] < 550);
+        (0..15).for_each(|_| observe(&mut speeds, [100; 4]));
         assert_eq!(
             (speeds.token_shares(&RANKS), speeds.expert_shares(&RANKS)),
             (vec![1.0; 4], vec![1000; 4])

@@ -182,7 +182,7 @@ async fn when_a_slow_host_is_given_less() {
     let oracle = fixture.digests(1).await;
     let mut cluster = fixture.start(8, 0, None).await;
     for trainer in &mut cluster.trainers {
-        (0..20).for_each(|_| trainer.speeds.observe(&[10, 10, 5, 10, 10, 10, 10, 10], 0.5));
+        (0..20).for_each(|_| trainer.speeds.observe(&[10, 10, 3, 10, 10, 10, 10, 10], 0.5));
     }
     let chunks: Vec<usize> = cluster.rehearse(|_, _| ()).await.iter().map(|it| it.routes.len()).collect();
     let first = cluster.step().await.unwrap();
