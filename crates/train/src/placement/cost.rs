@@ -5,6 +5,7 @@
 //!
 //! The constants describe ordinary virtual machines (`journal/placement.md`). Only their ratios matter.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use trimtab_engine::ModelDescription;
@@ -61,7 +62,7 @@ pub(super) fn cheapest(job: &Job, hosts: &[HostShape]) -> Parallelism {
     let counts = match job.spec.parallelism.expert_parallel_size {
         // Without spill, all of an expert's work stays with its owner.
         _ if !job.spec.balance.spill => vec![1],
-        Some(size) => vec![(hosts.len() / size).clamp(1, most)],
+        Some(size) => (1..=(hosts.len() / size).clamp(1, most)).collect(),
         None => counts_worth_trying(most, hosts.len(), machines.len(), layout.microbatches),
     };
     let cuts = counts.into_iter().flat_map(|count| {
@@ -70,7 +71,12 @@ pub(super) fn cheapest(job: &Job, hosts: &[HostShape]) -> Parallelism {
             .then(|| runs(&machines, count).map(<[_]>::concat).collect());
         by_machine.into_iter().chain([equal])
     });
-    let order = |it: &Candidate| (it.overload.to_bits(), it.excess_bytes, it.step_s.to_bits());
+    // A size that the job asks for comes before speed, but not before the load promise or the memory.
+    let is_asked = job.spec.parallelism.expert_parallel_size.is_some();
+    let order = |it: &Candidate| {
+        let most_groups = Reverse(if is_asked { it.parallelism.groups.len() } else { 0 });
+        (it.overload.to_bits(), it.excess_bytes, most_groups, it.step_s.to_bits())
+    };
     cuts.map(|groups| costs.of(groups)).min_by_key(order).expect("one group is always tried").parallelism
 }
 

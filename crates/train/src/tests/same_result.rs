@@ -109,7 +109,7 @@ async fn in_any_groups_across_restarts_on_other_hosts() {
                 let step = fixture.start(hosts, 0, saved.as_ref()).await.step().await.unwrap();
                 assert_eq!(&step.digest(), expected, "{overrides:?}, {choice:?}, on {hosts} hosts");
                 // A group whose microbatches lose nothing to capacity is that much above the mean for this one step.
-                for LayerRecord { host_load, .. } in step.record.layers.iter().filter(|_| choice.is_empty()) {
+                for LayerRecord { host_load, .. } in &step.record.layers {
                     let busiest = *host_load.values().max().unwrap() as usize;
                     assert!(busiest * hosts <= 3600 * 5 / 4, "{host_load:?} with {overrides:?}");
                 }
