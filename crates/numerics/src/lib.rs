@@ -6,6 +6,7 @@
 //! - [`Random`] and [`math`]: draws and elementary functions that are the same everywhere.
 
 mod checksum;
+mod exact_sum;
 pub mod math;
 mod matrix;
 #[doc(hidden)]
@@ -20,6 +21,7 @@ mod saved;
 mod vector;
 
 pub use checksum::Checksum;
+pub use exact_sum::ExactSum;
 pub use matrix::{Matrix, Strided, View, ViewMut, tiles};
 pub use path::{Path, UnknownPath};
 pub use precision::Precision;

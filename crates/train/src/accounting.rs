@@ -5,9 +5,9 @@
 
 use trimtab_balance::{Books, Controller, DropRecord};
 use trimtab_collectives::Communicator;
+use trimtab_numerics::ExactSum;
 
 use crate::TrainError;
-use crate::exact_sum::ExactSum;
 use crate::record::SourceRecord;
 
 #[derive(Default)]

@@ -8,13 +8,13 @@ use trimtab_balance::Controller;
 use trimtab_data::DataError;
 use trimtab_job::BatchLayout;
 use trimtab_numerics::Random;
+use trimtab_placement::Bucket;
+use trimtab_placement::{Schedule, Speeds};
 
 use crate::accounting::Accounts;
-use crate::chunks::Bucket;
 use crate::context::Context;
 use crate::cross_check::{CheckedPass, Sampling};
 use crate::exec::{Peers, Phase, Task, URGENT};
-use crate::placement::{Schedule, Speeds};
 use crate::replicas::LoadedModel;
 
 /// Fills in a sequence's inputs and targets, and returns its data source.

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use trimtab_engine::{Engine, ModelDescription};
 use trimtab_job::Job;
+use trimtab_placement::Holders;
+use trimtab_wire::RowFormat;
 
 use crate::exec::ComputePool;
-use crate::placement::Holders;
-use crate::rows::RowFormat;
 use crate::{Checks, Chunks, Placement};
 
 pub(crate) struct Context {

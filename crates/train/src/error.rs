@@ -4,6 +4,7 @@ use trimtab_collectives::MeshError;
 use trimtab_data::DataError;
 use trimtab_engine::EngineError;
 use trimtab_job::JobError;
+use trimtab_wire::Damaged;
 
 /// Why a trainer could not start, or a step could not be completed.
 #[derive(Debug, thiserror::Error)]
@@ -88,6 +89,12 @@ impl TaskError {
             Self::Engine(error) => error.into(),
             Self::Import(error) => error.into(),
         }
+    }
+}
+
+impl From<Damaged> for TaskError {
+    fn from(_: Damaged) -> Self {
+        Self::Corrupt("a working copy of the weights")
     }
 }
 

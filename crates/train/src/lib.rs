@@ -6,7 +6,6 @@
 //!
 //! | Folder | Holds |
 //! |---|---|
-//! | `placement/` | expert-parallel groups, owners, memory, and who computes which microbatch |
 //! | `routing/` | steering, capacity and the dispatch plan |
 //! | `dispatch/` | tokens on their way to the experts and back |
 //! | `replicas/` | weights on their way from their owners, and gradients on their way back |
@@ -14,26 +13,23 @@
 //! | `cross_check/` | a sample of the units, computed again on other hosts |
 //! | `exec/` | compute threads, messages and timing |
 //!
+//! `trimtab_placement` decides which host does what, and `trimtab_wire` has the forms in which values travel.
+//!
 //! Nothing here knows of a model's layers, which belong to an [`Engine`](trimtab_engine::Engine), nor of disks or the
 //! coordinator. A [`Trainer`] hands out the [`Chunks`] of each step's state, and starts again from them on any hosts.
 
 mod accounting;
 mod batch;
 mod books;
-mod chunks;
 mod context;
 mod cross_check;
 mod dispatch;
 mod error;
-mod exact_sum;
 mod exec;
 mod microbatch;
-mod packing;
-mod placement;
 mod record;
 mod replicas;
 mod routing;
-mod rows;
 mod state;
 mod step;
 #[cfg(test)]
@@ -42,18 +38,17 @@ mod totals;
 mod trainer;
 
 pub use books::{HostReport, StepSummary, close_books, read_ledger};
-pub use chunks::Chunks;
 pub use cross_check::Checks;
 pub use error::TrainError;
 pub use exec::{Clocks, Compute, TIMELINE_TARGET, TaskRunner};
-pub use placement::{
-    Footprint, HostShape, MemoryPlan, OwnerHint, Parallelism, Placement, footprint, hosts_max,
-};
 pub use record::{Breakdown, LayerRecord, SourceRecord, StepRecord};
 pub use state::{Checkpoint, NamedTensor, exported_bytes, named_tensors};
 pub use step::StepOutput;
 pub use trainer::Trainer;
 pub use trimtab_balance::{DropReason, DropRecord};
+pub use trimtab_placement::{
+    Chunks, Footprint, HostShape, MemoryPlan, OwnerHint, Parallelism, Placement, footprint, hosts_max,
+};
 
 /// Goes up whenever the same job would give other bits. State saved under another version is not resumed.
 pub const NUMERICS_VERSION: u32 = 4;

@@ -8,14 +8,14 @@ use std::sync::Arc;
 
 use futures::future::try_join;
 use trimtab_engine::{GradientSums, IGNORED_TARGET, MoeGradient, Pass, PassOptions, UnitGradient};
+use trimtab_placement::Bucket;
+use trimtab_placement::TokenHolder;
 
 use crate::TrainError;
 use crate::batch::{Batch, Direction, Microbatch, TokenChunk};
-use crate::chunks::Bucket;
 use crate::cross_check::CheckedPass;
 use crate::dispatch::{Dispatcher, Experts, Returned};
 use crate::error::TaskError;
-use crate::placement::TokenHolder;
 use crate::replicas::Stages;
 use crate::routing::route;
 

@@ -13,14 +13,14 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use trimtab_balance::encode_drops;
 use trimtab_job::BatchLayout;
+use trimtab_placement::Bucket;
+use trimtab_placement::Schedule;
 
 use crate::accounting::Accounts;
 use crate::batch::{Batch, Microbatch, Reader};
 use crate::books::{HostReport, StepSummary, by_name};
-use crate::chunks::Bucket;
 use crate::cross_check::{self, Sampler, Sampling};
 use crate::exec::Peers;
-use crate::placement::Schedule;
 use crate::record::{LayerRecord, StepRecord};
 use crate::replicas::LoadedModel;
 use crate::routing::lead_routing;

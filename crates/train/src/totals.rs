@@ -2,9 +2,10 @@
 //!
 //! It is short: the gradients themselves have already gone to their owners.
 
+use trimtab_numerics::ExactSum;
+use trimtab_placement::Bucket;
+
 use crate::accounting::Accounts;
-use crate::chunks::Bucket;
-use crate::exact_sum::ExactSum;
 use crate::state::Gradients;
 use crate::{TrainError, Trainer};
 

@@ -7,13 +7,13 @@ use tokio::sync::Notify;
 use trimtab_collectives::Communicator;
 use trimtab_data::{Batches, Dataset, Heldout};
 use trimtab_job::{BatchLayout, Job};
+use trimtab_placement::{Holders, Speeds};
+use trimtab_wire::RowFormat;
 
 use crate::context::Context;
 use crate::cross_check;
 use crate::exec::{Compute, ComputePool, Peers};
-use crate::placement::{Holders, Speeds};
 use crate::replicas::Replicas;
-use crate::rows::RowFormat;
 use crate::state::{GradientScales, State};
 use crate::{Checkpoint, Checks, Chunks, Placement, TrainError};
 
@@ -47,7 +47,7 @@ impl Trainer {
         let (chunks, batches) = (Chunks::of(&job), job.batches(data.clone())?);
         let context = Context {
             engine: job.engine(),
-            format: RowFormat::of(&job),
+            format: RowFormat::new(job.spec.exchange.precision, chunks.description().hidden),
             holders: Holders::new(&placement, &chunks),
             rank: communicator.rank(),
             pool: ComputePool::new(compute).map_err(TrainError::Threads)?,

@@ -9,11 +9,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::sabotage::{Tamper, TamperSite};
 use trimtab_engine::{Engine, EngineError, UnitGradient, Weights};
+use trimtab_wire::RowFormat;
 
 use super::{ResultChecksum, Sampling, Unit, UnitKind, from_bytes, to_bytes};
 use crate::exec::encode;
 use crate::replicas::LoadedExpert;
-use crate::rows::RowFormat;
 
 /// Everything that the engine was given. Rows are as they came over the wire.
 #[derive(Serialize, Deserialize)]

@@ -23,6 +23,8 @@ use futures::{TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
 use trimtab_checkpoint::sabotage::{NO_TAMPERING, Tamper};
+use trimtab_placement::UNSETTLED_BYTES_MAX;
+use trimtab_wire::{CopyShape, WorkingCopy};
 
 pub(crate) use expert_chunk::ExpertChunk;
 pub(crate) use sampler::Sampler;
@@ -34,10 +36,8 @@ use crate::TrainError;
 use crate::batch::Batch;
 use crate::error::{TaskError, garbled};
 use crate::exec::{Kind, Phase, Task, URGENT, decode, encode};
-use crate::replicas::{CopyShape, LoadedExpert, WorkingCopy};
+use crate::replicas::LoadedExpert;
 
-/// A host begins no further microbatch while the next rank has more of its samples than this to compute.
-pub(crate) const UNSETTLED_BYTES_MAX: usize = 8 << 20;
 /// One thread can keep up with the samples of this many.
 const THREADS_PER_REVIEW: usize = 32;
 /// The first index of a message says which host it is for: the one that checks, or the one that decides.

@@ -8,6 +8,8 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use trimtab_balance::{CapacityScope, DropReason, DropRecord, Tally};
 use trimtab_numerics::prefetch;
+use trimtab_wire::RowFormat;
+use trimtab_wire::pack;
 
 use super::permutation::{Destination, Permutation, Slot};
 use super::{GATE_BYTES, Header};
@@ -15,9 +17,7 @@ use crate::TrainError;
 use crate::batch::{Batch, TokenChunk};
 use crate::error::{TaskError, garbled};
 use crate::exec::{Kind, Phase, encode};
-use crate::packing::pack;
 use crate::routing::DispatchPlan;
-use crate::rows::RowFormat;
 
 /// Rows lie scattered over buffers far larger than the cache, so they are fetched this many assignments ahead.
 const ROWS_AHEAD: usize = 16;

@@ -17,18 +17,19 @@ use trimtab_balance::Tally;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_engine::{Engine, Weights};
 use trimtab_numerics::{Random, prefetch};
+use trimtab_placement::Bucket;
+use trimtab_wire::RowFormat;
+use trimtab_wire::unpack;
+use trimtab_wire::{CopyShape, WorkingCopy, add_packed_gradient, pack_gradient};
 
 use super::{GATE_BYTES, Header};
 use crate::TrainError;
 use crate::batch::{Batch, Direction, Microbatch};
-use crate::chunks::Bucket;
 use crate::cross_check::{ExpertChunk, Sampling};
 use crate::error::{TaskError, garbled};
 use crate::exec::{Kind, Phase};
-use crate::packing::unpack;
-use crate::replicas::{CopyShape, LoadedExpert, WorkingCopy, add_packed_gradient, pack_gradient};
+use crate::replicas::LoadedExpert;
 use crate::routing::Loan;
-use crate::rows::RowFormat;
 
 const ROWS_AHEAD: usize = 16;
 

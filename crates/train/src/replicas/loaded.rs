@@ -11,9 +11,9 @@ use std::sync::Arc;
 use futures::future::join_all;
 use tokio::sync::SetOnce;
 use trimtab_engine::{Engine, GradientSums, Weights};
+use trimtab_placement::Bucket;
+use trimtab_wire::WorkingCopy;
 
-use super::working_copy::WorkingCopy;
-use crate::chunks::Bucket;
 use crate::error::TaskError;
 
 /// An engine's weights, with their checksum from when they were made.

@@ -6,10 +6,8 @@
 //!
 //! Invariant: gradients are integers, so an owner ends with the same sum as if it had computed every unit itself.
 
-mod gradients;
 mod loaded;
 mod tree;
-mod working_copy;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,18 +17,17 @@ use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use trimtab_engine::ChunkGradient;
+use trimtab_wire::{CopyShape, WorkingCopy, add_packed_gradient, pack_gradient};
 
-pub(crate) use gradients::{add_packed_gradient, pack_gradient};
 pub(crate) use loaded::{LoadedExpert, LoadedModel, Stages};
-pub(crate) use working_copy::{CopyShape, Damaged, WorkingCopy};
 
 use self::loaded::LoadedStage;
 use self::tree::{Edge, LEVELS, Routes};
 use crate::TrainError;
-use crate::chunks::Bucket;
 use crate::context::Context;
 use crate::error::{TaskError, garbled};
 use crate::exec::{Kind, Peers, Phase, Task, URGENT};
+use trimtab_placement::Bucket;
 
 /// No host can compute until the first stage and the first experts have arrived, so each of them has the links to itself.
 const URGENT_BUCKETS: usize = 2;
@@ -279,11 +276,5 @@ impl Source {
                 copy.map(Arc::new).ok_or(TaskError::Garbled { from })
             }
         }
-    }
-}
-
-impl From<Damaged> for TaskError {
-    fn from(_: Damaged) -> Self {
-        Self::Corrupt("a working copy of the weights")
     }
 }

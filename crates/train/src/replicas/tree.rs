@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crate::chunks::Bucket;
+use trimtab_placement::Bucket;
+
 use crate::context::Context;
 
 /// A machine, a row of machines, and all rows.

@@ -21,7 +21,7 @@ pub(crate) use plan::{DispatchPlan, Loan};
 pub(crate) use router::route;
 
 use crate::batch::Batch;
-use crate::placement::TokenHolder;
+use trimtab_placement::TokenHolder;
 
 /// The balance groups of which a host holds sequences in a microbatch, ascending.
 fn balance_groups(layout: &BatchLayout, microbatch: usize, holder: &TokenHolder) -> Vec<usize> {

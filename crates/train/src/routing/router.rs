@@ -6,16 +6,16 @@ use std::sync::Arc;
 
 use trimtab_balance::{RoundSetting, Steering, top_k};
 use trimtab_collectives::pack;
+use trimtab_engine::Pass;
 use trimtab_engine::Weights;
 use trimtab_job::BatchLayout;
+use trimtab_placement::TokenHolder;
 
 use super::{DispatchPlan, balance_groups, is_steered, statistics_words};
 use crate::TrainError;
 use crate::batch::{Batch, TokenChunk};
 use crate::error::{TaskError, garbled};
 use crate::exec::{Kind, Phase};
-use crate::placement::TokenHolder;
-use trimtab_engine::Pass;
 
 /// Tokens whose scores fit the cache together.
 const SCORED_TOKENS_MAX: usize = 128;

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use trimtab_balance::Controller;
 use trimtab_job::Job;
+use trimtab_placement::Content;
 
 use super::controller_shape;
-use crate::chunks::Content;
 use crate::{Chunks, TrainError};
 
 /// Turns a saved chunk into a part of an export's body. Those of all chunks, in order, are the values of

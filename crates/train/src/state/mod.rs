@@ -24,9 +24,9 @@ use self::owned::{OwnedChunk, Update, squared_norm};
 use crate::TrainError;
 use crate::context::Context;
 use crate::error::TaskError;
-use crate::exact_sum::ExactSum;
 use crate::exec::{Phase, Task, URGENT};
 use crate::replicas::Copies;
+use trimtab_numerics::ExactSum;
 
 /// While the saver still reads a smaller state than this, an update copies it. For a larger one the update waits.
 const COPY_ON_WRITE_BYTES_MAX: usize = 64 << 20;

@@ -10,10 +10,10 @@ use bytes::Bytes;
 use trimtab_checkpoint::sabotage::{Tamper, TamperSite};
 use trimtab_engine::{ChunkGradient, ChunkId, Engine, SCALE_BLOCK};
 use trimtab_numerics::{LANES, Path, power_of_two};
+use trimtab_wire::WorkingCopy;
 
 use super::scales::GradientScales;
 use crate::error::TaskError;
-use crate::replicas::WorkingCopy;
 
 const DAMAGED: TaskError = TaskError::Corrupt("the weights or the optimizer's state");
 

@@ -11,11 +11,11 @@ use trimtab_balance::Controller;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_collectives::Communicator;
 use trimtab_job::ImportSum;
+use trimtab_placement::Content;
 
 use super::owned::OwnedChunk;
 use super::{GradientScales, State, controller_shape};
 use crate::TrainError;
-use crate::chunks::Content;
 use crate::context::Context;
 use crate::error::TaskError;
 use crate::exec::{Phase, Task, URGENT, decode, encode};

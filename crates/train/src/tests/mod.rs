@@ -4,7 +4,6 @@ mod accounting;
 mod causality;
 mod corruption;
 mod cross_check;
-mod placement;
 mod range;
 mod same_result;
 

@@ -10,9 +10,10 @@ use trimtab_job::{BatchLayout, Job, JobSpec};
 use super::cost::WIRE_BYTES_PER_PARAMETER;
 use super::stragglers::TOKEN_SHARE_MAX;
 use super::{HostShape, MemoryPlan};
-use crate::cross_check::UNSETTLED_BYTES_MAX;
-use crate::rows::RowFormat;
+use trimtab_wire::RowFormat;
 
+/// A host begins no further microbatch while the next rank has more of its cross-check's samples than this to compute.
+pub const UNSETTLED_BYTES_MAX: usize = 8 << 20;
 /// A job that passes its memory limit fails, so a plan that spends memory on speed leaves room for a wrong estimate.
 const PLANNED_SHARE: f64 = 0.8;
 /// The program, its sockets and its buffers.
@@ -31,7 +32,7 @@ const SAVE_BUFFER_BYTES: u64 = 256 << 20;
 /// A routing round's statistics for one expert, as they are counted and as they are sent.
 const STATISTICS_BYTES_PER_EXPERT: u64 = 1024;
 /// A drop record, in a list that may have room for twice as many.
-const DROP_RECORD_BYTES: u64 = 2 * size_of::<crate::DropRecord>() as u64;
+const DROP_RECORD_BYTES: u64 = 2 * size_of::<trimtab_balance::DropRecord>() as u64;
 /// The saved step, and the two that may be on their way.
 const STEPS_HELD: u64 = 3;
 
@@ -90,7 +91,7 @@ impl MemoryModel {
             model: model.clone(),
             layout: job.batch_layout(),
             spec: job.spec.clone(),
-            row_bytes: RowFormat::of(job).bytes() as u64,
+            row_bytes: RowFormat::new(job.spec.exchange.precision, model.hidden).bytes() as u64,
             dense_state_bytes: chunks.map(|chunk| 4 * chunk.state_values as u64).sum(),
             dense_replica_bytes: (model.dense_parameters() as f64 * REPLICA_BYTES_PER_PARAMETER) as u64
                 + model.stages.iter().map(|stage| stage.weights_bytes).sum::<u64>()

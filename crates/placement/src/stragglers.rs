@@ -18,7 +18,8 @@ const EXPERT_TIME_MAX: f64 = 0.85;
 const TOKEN_SHARE_MIN: f64 = 0.05;
 pub(super) const TOKEN_SHARE_MAX: f64 = 1.75;
 
-pub(crate) struct Speeds {
+/// What is known of how fast each host computes.
+pub struct Speeds {
     /// Smoothed speed over the median host's, by rank.
     speeds: Vec<f64>,
     /// The part of all computing time that the experts take.
@@ -48,10 +49,12 @@ impl Speeds {
         self.expert_time_share = expert_time_share.clamp(0.0, 0.9);
     }
 
+    /// Each host's speed over the median host's, by rank.
     pub fn measured(&self) -> &[f64] {
         &self.speeds
     }
 
+    /// The sum of some hosts' speeds.
     pub fn of_group(&self, ranks: &[u32]) -> f64 {
         ranks.iter().map(|&rank| self.of(rank)).sum()
     }

@@ -19,13 +19,15 @@ const LOAD_MAX: f64 = 1.25;
 
 /// A host that computes some of a microbatch's tokens.
 #[derive(Clone, Debug)]
-pub(crate) struct TokenHolder {
+pub struct TokenHolder {
+    /// The host.
     pub rank: usize,
     /// Indices among the microbatch's token chunks. Never empty.
     pub chunks: Range<usize>,
 }
 
-pub(crate) struct Schedule {
+/// The group and the token holders of each microbatch of one batch.
+pub struct Schedule {
     /// By group, ascending.
     pub microbatches_of: Vec<Vec<usize>>,
     /// By microbatch.
@@ -36,6 +38,7 @@ pub(crate) struct Schedule {
 }
 
 impl Schedule {
+    /// Shares out the batch of `step` by the hosts' speeds.
     pub fn new(layout: &BatchLayout, top_k: usize, groups: &[Vec<u32>], speeds: &Speeds, step: u64) -> Self {
         let sizes: Vec<usize> = groups.iter().map(Vec::len).collect();
         let group_speeds: Vec<f64> = groups.iter().map(|ranks| speeds.of_group(ranks)).collect();

@@ -5,6 +5,7 @@
 //! only weights and gradients do. Apart from that, each checkpoint chunk has one *owner*, which keeps its optimizer
 //! state, updates it and saves it.
 
+mod chunks;
 mod cost;
 mod holders;
 mod memory;
@@ -15,13 +16,12 @@ mod stragglers;
 use serde::{Deserialize, Serialize};
 use trimtab_job::Job;
 
-pub(crate) use holders::Holders;
-pub use memory::{Footprint, footprint};
+pub use chunks::{Bucket, Chunks, Content};
+pub use holders::{Coordinates, Holders};
+pub use memory::{Footprint, UNSETTLED_BYTES_MAX, footprint};
 pub use owners::OwnerHint;
-pub(crate) use schedule::{Schedule, TokenHolder};
-pub(crate) use stragglers::Speeds;
-
-use crate::Chunks;
+pub use schedule::{Schedule, TokenHolder};
+pub use stragglers::Speeds;
 
 /// What placement needs to know about one host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

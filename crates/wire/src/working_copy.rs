@@ -25,21 +25,23 @@ const SHIFTER: f32 = 12_582_912.0;
 
 /// What the receiver of a copy must know beforehand.
 #[derive(Clone, Copy)]
-pub(crate) struct CopyShape {
+pub struct CopyShape {
+    /// Weights in the chunk.
     pub parameters: usize,
     /// Whether the weights are left as they are.
     pub is_exact: bool,
 }
 
+/// One chunk's rounded weights and gradient scales, with their checksum.
 #[derive(Clone)]
-pub(crate) struct WorkingCopy {
+pub struct WorkingCopy {
     shape: CopyShape,
     words: Vec<i16>,
     checksum: u32,
 }
 
 /// A copy does not match its checksum.
-pub(crate) struct Damaged;
+pub struct Damaged;
 
 impl CopyShape {
     fn blocks(self) -> usize {
@@ -52,6 +54,7 @@ impl CopyShape {
 }
 
 impl WorkingCopy {
+    /// Rounds `weights`, unless `is_exact`.
     pub fn new(weights: &[f32], gradient_exponents: &[i16], is_exact: bool) -> Self {
         let shape = CopyShape { parameters: weights.len(), is_exact };
         let mut words = vec![0; shape.words()];
@@ -69,6 +72,7 @@ impl WorkingCopy {
         Self { shape, checksum: checksum_of(&words), words }
     }
 
+    /// Weights in the chunk.
     pub fn parameters(&self) -> usize {
         self.shape.parameters
     }
@@ -102,6 +106,7 @@ impl WorkingCopy {
         self.check()
     }
 
+    /// Reads the whole copy from memory, and compares it with its checksum.
     pub fn check(&self) -> Result<(), Damaged> {
         if checksum_of(&self.words) == self.checksum { Ok(()) } else { Err(Damaged) }
     }

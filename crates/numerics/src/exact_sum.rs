@@ -7,9 +7,10 @@ const POINT: f64 = LIMB * LIMB * LIMB;
 
 /// The spare bits of each limb take the carries, so limbs can go through an all-reduce as they are.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct ExactSum(pub [i64; LIMBS + 1]);
+pub struct ExactSum(pub [i64; LIMBS + 1]);
 
 impl ExactSum {
+    /// Adds `value`, without its bits below 2^-96.
     pub fn add(&mut self, value: f64) {
         let mut unit = (1..LIMBS).fold(1.0, |unit, _| unit * LIMB);
         let mut rest = value * POINT;

@@ -10,12 +10,15 @@ use crate::Chunks;
 
 /// A host's group, and its position there.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Coordinates {
+pub struct Coordinates {
+    /// An index of the groups.
     pub group: usize,
+    /// An index of that group's ranks.
     pub ep_rank: usize,
 }
 
-pub(crate) struct Holders {
+/// The holder of every expert in every group.
+pub struct Holders {
     /// By rank.
     pub coordinates: Vec<Coordinates>,
     /// For each group, the `ep_rank` that holds each expert chunk.
@@ -24,6 +27,7 @@ pub(crate) struct Holders {
 }
 
 impl Holders {
+    /// Every host derives the same holders from the same placement.
     pub fn new(placement: &Placement, chunks: &Chunks) -> Self {
         let (groups, experts) = (&placement.parallelism.groups, chunks.description().experts);
         let mut coordinates = vec![Coordinates::default(); placement.hosts.len()];

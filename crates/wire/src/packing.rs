@@ -61,7 +61,8 @@ pub(crate) fn unpack_with(
     )
 }
 
-pub(crate) fn pack(values: &[u32]) -> Bytes {
+/// Packs indices or counts.
+pub fn pack(values: &[u32]) -> Bytes {
     let mut packed = Vec::new();
     pack_into(&mut packed, values.len(), |start, run| {
         run.copy_from_slice(bytemuck::cast_slice(&values[start..][..run.len()]));
@@ -69,7 +70,8 @@ pub(crate) fn pack(values: &[u32]) -> Bytes {
     packed.into()
 }
 
-pub(crate) fn unpack(packed: &[u8], count: usize) -> Option<Vec<u32>> {
+/// `None` unless `packed` holds exactly `count` values.
+pub fn unpack(packed: &[u8], count: usize) -> Option<Vec<u32>> {
     // Each run takes a byte at least, which bounds what a false count can allocate.
     let mut values = Vec::with_capacity(count.min(packed.len() * RUN));
     unpack_with(packed, count, |_, run| values.extend_from_slice(bytemuck::cast_slice(run)))?;

@@ -14,7 +14,7 @@ use trimtab_job::{BatchLayout, Job};
 use super::memory::MemoryModel;
 use super::schedule::{load_per_microbatch, microbatch_counts};
 use super::{HostShape, Parallelism};
-use crate::rows::RowFormat;
+use trimtab_wire::RowFormat;
 
 /// The most expert work that a host is planned to have, over the mean. It leaves room for groups that drop unequally.
 const PLANNED_LOAD_MAX: f64 = 1.2;
@@ -184,7 +184,7 @@ impl CostModel<'_> {
             bytes: tokens
                 * model.moe_layers() as f64
                 * rows_per_token
-                * RowFormat::of(self.job).bytes() as f64,
+                * RowFormat::new(self.job.spec.exchange.precision, model.hidden).bytes() as f64,
             messages: visits * 4.0 * others * token_holders / size,
         }
     }

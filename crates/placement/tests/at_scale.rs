@@ -1,7 +1,7 @@
 //! Placement at sizes that are too large to train in a test.
 
-use super::*;
-use crate::placement::{Holders, Schedule, Speeds};
+use trimtab_job::{Job, JobSpec};
+use trimtab_placement::*;
 
 const TIDE: &str =
     "model = { hidden = 64, heads = 2, seq_len = 128, experts = 512, top_k = 2, expert_width = 256 }";

@@ -9,7 +9,8 @@ use trimtab_engine::ChunkGradient;
 
 use crate::packing::{pack_into, unpack_with};
 
-pub(crate) fn pack_gradient(gradient: &ChunkGradient) -> Bytes {
+/// Encodes the sums with their bounds.
+pub fn pack_gradient(gradient: &ChunkGradient) -> Bytes {
     let mut packed = Vec::new();
     packed.put_u64_le(gradient.bound);
     packed.put_u32_le(gradient.not_finite_at.unwrap_or(u32::MAX));
@@ -23,11 +24,7 @@ pub(crate) fn pack_gradient(gradient: &ChunkGradient) -> Bytes {
 }
 
 /// `None` unless `packed` is the gradient of a chunk of so many parameters.
-pub(crate) fn add_packed_gradient(
-    sum: &mut ChunkGradient,
-    parameters: usize,
-    mut packed: &[u8],
-) -> Option<()> {
+pub fn add_packed_gradient(sum: &mut ChunkGradient, parameters: usize, mut packed: &[u8]) -> Option<()> {
     let (bound, not_finite_at) = (packed.try_get_u64_le().ok()?, packed.try_get_u32_le().ok()?);
     sum.merge_bounds(bound, Some(not_finite_at).filter(|&at| (at as usize) < parameters));
     if packed.is_empty() {

@@ -23,18 +23,23 @@ pub struct Chunks {
 
 /// What a checkpoint chunk holds.
 #[derive(Clone, Copy)]
-pub(crate) enum Content {
+pub enum Content {
     /// Weights, and the optimizer's state for them.
     Model(ChunkId),
     /// An MoE layer's bias and controller state.
-    Controller { layer: usize },
+    Controller {
+        /// Counts MoE layers only.
+        layer: usize,
+    },
 }
 
 /// The chunks that are needed at one point of the forward pass, and whose gradients are complete at one point of the
 /// backward pass. They travel together.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Bucket {
+pub enum Bucket {
+    /// A dense stage.
     Stage(usize),
+    /// The routed experts of an MoE layer.
     Experts(usize),
 }
 
@@ -47,6 +52,7 @@ impl Bucket {
         }
     }
 
+    /// The bucket that holds `chunk`.
     pub fn of(chunk: ChunkId) -> Self {
         match chunk {
             ChunkId::Expert { layer, .. } => Self::Experts(layer),
@@ -61,7 +67,7 @@ impl Chunks {
         Self::new(job.description())
     }
 
-    /// The cut of a step that was saved under `numerics`, which may be an earlier [`NUMERICS_VERSION`](crate::NUMERICS_VERSION).
+    /// The cut of a step that was saved under `numerics`, which may be an earlier version of the arithmetic.
     pub fn saved_under(job: &Job, numerics: u32) -> Self {
         let mut description = job.description();
         if numerics <= LAST_VERSION_WITHOUT_STAGES {
@@ -103,11 +109,13 @@ impl Chunks {
         }
     }
 
-    pub(crate) fn description(&self) -> &ModelDescription {
+    /// The model that is cut.
+    pub fn description(&self) -> &ModelDescription {
         &self.description
     }
 
-    pub(crate) fn get(&self, chunk: u32) -> Option<Content> {
+    /// `None` if the job has no such chunk.
+    pub fn get(&self, chunk: u32) -> Option<Content> {
         let experts = self.description.experts;
         match self.stage_starts.partition_point(|&start| start <= chunk).checked_sub(1) {
             None => Some(Content::Model(ChunkId::Expert {
@@ -128,26 +136,28 @@ impl Chunks {
     }
 
     /// The part of the model in a chunk that is known to hold one.
-    pub(crate) fn id(&self, chunk: u32) -> ChunkId {
+    pub fn id(&self, chunk: u32) -> ChunkId {
         match self.get(chunk) {
             Some(Content::Model(id)) => id,
             _ => panic!("{} holds no weights", self.describe(chunk)),
         }
     }
 
-    pub(crate) fn parameters(&self, chunk: u32) -> usize {
+    /// The weights in a chunk that is known to hold some.
+    pub fn parameters(&self, chunk: u32) -> usize {
         self.description.size_of(self.id(chunk)).parameters
     }
 
     /// All buckets, in the order of the forward pass.
-    pub(crate) fn buckets(&self) -> impl DoubleEndedIterator<Item = Bucket> + use<> {
+    pub fn buckets(&self) -> impl DoubleEndedIterator<Item = Bucket> + use<> {
         let bucket = |index: usize| {
             if index.is_multiple_of(2) { Bucket::Stage(index / 2) } else { Bucket::Experts(index / 2) }
         };
         (0..=2 * self.description.moe_layers()).map(bucket)
     }
 
-    pub(crate) fn of_bucket(&self, bucket: Bucket) -> Range<u32> {
+    /// The numbers of a bucket's chunks.
+    pub fn of_bucket(&self, bucket: Bucket) -> Range<u32> {
         let experts = self.description.experts;
         match bucket {
             Bucket::Stage(stage) => self.stage_starts[stage]..self.stage_starts[stage + 1],
@@ -155,13 +165,14 @@ impl Chunks {
         }
     }
 
-    pub(crate) fn controllers(&self) -> Range<u32> {
+    /// The numbers of the controllers' chunks.
+    pub fn controllers(&self) -> Range<u32> {
         let first = self.stage_starts[self.stage_starts.len() - 1];
         first..first + self.description.moe_layers() as u32
     }
 
     /// The runs of chunks that are each spread evenly over the owners: each layer's experts, and then all the rest.
-    pub(crate) fn classes(&self) -> impl Iterator<Item = Range<u32>> {
+    pub fn classes(&self) -> impl Iterator<Item = Range<u32>> {
         let layers = (0..self.description.moe_layers()).map(|layer| self.of_bucket(Bucket::Experts(layer)));
         layers.chain(std::iter::once(self.stage_starts[0]..self.count()))
     }

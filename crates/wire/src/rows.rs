@@ -4,27 +4,31 @@
 //! take the same form, so where an expert runs cannot change a bit. The first byte lets the receiver notice a row
 //! that is in the place of another.
 
-use trimtab_job::Job;
 use trimtab_numerics::RowPrecision;
 
+/// How one job's rows are encoded.
 #[derive(Clone, Copy)]
-pub(crate) struct RowFormat {
+pub struct RowFormat {
     precision: RowPrecision,
+    /// Values in a row.
     pub hidden: usize,
 }
 
 /// A row belongs to another token than its place says.
-pub(crate) struct Misplaced;
+pub struct Misplaced;
 
 impl RowFormat {
-    pub fn of(job: &Job) -> Self {
-        Self { precision: job.spec.exchange.precision, hidden: job.spec.model.hidden }
+    /// Rows of `hidden` values, rounded to `precision`.
+    pub fn new(precision: RowPrecision, hidden: usize) -> Self {
+        Self { precision, hidden }
     }
 
+    /// The size of one row.
     pub fn bytes(self) -> usize {
         1 + self.precision.bytes(self.hidden)
     }
 
+    /// Writes the row of `token` to the start of `row`.
     #[inline]
     pub fn encode(self, token: u32, values_d: &[f32], row: &mut [u8]) {
         row[0] = token as u8;
@@ -39,6 +43,7 @@ impl RowFormat {
         rows
     }
 
+    /// Reads the row that should be that of `token`.
     #[inline]
     pub fn decode(self, token: u32, row: &[u8], values_d: &mut [f32]) -> Result<(), Misplaced> {
         self.precision.decode(self.values(token, row)?, values_d);
