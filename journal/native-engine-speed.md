@@ -52,6 +52,19 @@ The steps, on reef, each against the one before it:
 Timed inside the passes afterwards, most of reef's integer products ran at 478 to 498 GFLOP/s whatever their shape. Products are now
 three quarters of the passes.
 
+## The whole program
+
+Release builds with one host of one thread, both at once on one core. CPU seconds of the whole run, which include starting and saving.
+The new build has the new step too, so this does not separate the two. It was taken before the 8-bit rows were made faster (see below).
+
+| | `ea8e7e9` | `f04a01a` | Ratio |
+|---|---|---|---|
+| reef, 2 steps of 32,768 tokens | 143.3 | 101.0 | 1.42 |
+| tide with 512 experts, 6 steps of 524,288 tokens | 57.7 | 56.4 | 1.02 |
+| tide-8, 24 steps | 140 | 136 | 1.03 |
+
+In the last run the integer kernel took 11% more time than in `ea8e7e9`. I have not found out why.
+
 ## Accuracy
 
 Relative error against f32 on one token chunk of a new model. The results of attention and the gradients of its heads are now
@@ -77,7 +90,9 @@ So the default remains twice as exact as bfloat16, which [lost nothing in traini
 - Tiles of 64 queries were no faster than tiles of 32 on reef, and slower on tide. Prefetching a result that is only written gave nothing.
 - Rounding gradients took 8% of tide-128. The function was generic, so it was compiled in the crate that called it, with that
   crate's debug assertions, and its loop found a maximum for every 64 values. It now takes 3%.
-- I set out to rewrite the 8-bit row format in explicit vectors. In a real step it is 2.3% of the time, so I left it.
+- I first left the 8-bit row format to the compiler, because it took 2.3% of reef. It then took 7% of tide-8. In explicit vectors, with
+  the same bits, encoding a row of 64 values fell from 31 to 8 ns and decoding from 21 to 5. With 512 values they fell from 213 to 46
+  and from 160 to 18. On AVX2 encoding takes 13 and 93 ns.
 
 ## Priced and not built
 

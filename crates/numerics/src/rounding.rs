@@ -59,9 +59,7 @@ impl Rounder<'_> {
                 (values, at) = (&values[len..], at + len);
             }
         }
-        let mut lanes = [0.0; LANES];
-        largest.store(&mut lanes);
-        f32::from_bits(lanes.into_iter().map(f32::to_bits).fold(0, u32::max))
+        f32::from_bits(largest.largest_bits())
     }
 
     #[inline(always)]

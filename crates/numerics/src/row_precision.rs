@@ -4,11 +4,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Path, Precision};
+use crate::{LANES, Path, Precision, Vector, dispatch};
 
 /// Values that share a scale in [`RowPrecision::Int8`]. One large channel then coarsens only its neighbours.
-const RUN: usize = 32;
+const RUN: usize = 2 * LANES;
 const SCALE_BYTES: usize = 2;
+const RUN_BYTES: usize = SCALE_BYTES + RUN;
 const STEPS: f32 = 127.0;
 /// The bfloat16 bits of 2^-100, the least scale, whose inverse is still finite; and those of a NaN.
 const SCALE_BITS: (u32, u32) = ((127 - 100) << 7, 0x7fc0);
@@ -42,10 +43,7 @@ impl RowPrecision {
     #[inline]
     pub fn encode(self, values: &[f32], bytes: &mut [u8]) {
         match self {
-            Self::Int8 => Path::chosen().run(
-                #[inline(always)]
-                || encode_int8(values, bytes),
-            ),
+            Self::Int8 => dispatch!(Path::chosen(), encode_int8(values, bytes)),
             Self::Bf16 => Precision::Bf16.encode(values, bytes),
             Self::F32 => Precision::F32.encode(values, bytes),
         }
@@ -55,10 +53,7 @@ impl RowPrecision {
     #[inline]
     pub fn decode(self, bytes: &[u8], values: &mut [f32]) {
         match self {
-            Self::Int8 => Path::chosen().run(
-                #[inline(always)]
-                || decode_int8(bytes, values),
-            ),
+            Self::Int8 => dispatch!(Path::chosen(), decode_int8(bytes, None, values)),
             Self::Bf16 => Precision::Bf16.decode(bytes, values),
             Self::F32 => Precision::F32.decode(bytes, values),
         }
@@ -68,84 +63,79 @@ impl RowPrecision {
     #[inline]
     pub fn add_scaled(self, bytes: &[u8], factor: f32, sums: &mut [f32]) {
         assert_eq!(bytes.len(), self.bytes(sums.len()));
-        Path::chosen().run(
-            #[inline(always)]
-            || match self {
-                Self::Int8 => {
-                    let (runs, rest) = sums.as_chunks_mut::<RUN>();
-                    let (encoded, encoded_rest) = bytes.as_chunks::<{ SCALE_BYTES + RUN }>();
-                    for (run, encoded) in runs.iter_mut().zip(encoded) {
-                        add_run(encoded, factor, run);
-                        std::hint::black_box(());
-                    }
-                    add_run(encoded_rest, factor, rest);
-                }
-                Self::Bf16 => add_values(bytes, factor, sums, crate::precision::from_bf16),
-                Self::F32 => add_values(bytes, factor, sums, f32::from_le_bytes),
-            },
-        );
+        match self {
+            Self::Int8 => dispatch!(Path::chosen(), decode_int8(bytes, Some(factor), sums)),
+            Self::Bf16 => add_values(bytes, factor, sums, crate::precision::from_bf16),
+            Self::F32 => add_values(bytes, factor, sums, f32::from_le_bytes),
+        }
     }
 }
 
 #[inline(always)]
 fn add_values<const N: usize>(bytes: &[u8], factor: f32, sums: &mut [f32], decode: impl Fn([u8; N]) -> f32) {
-    for (sum, &value) in sums.iter_mut().zip(bytes.as_chunks().0) {
-        *sum = decode(value).mul_add(factor, *sum);
-    }
+    Path::chosen().run(
+        #[inline(always)]
+        || {
+            for (sum, &value) in sums.iter_mut().zip(bytes.as_chunks().0) {
+                *sum = decode(value).mul_add(factor, *sum);
+            }
+        },
+    );
 }
 
+/// A last, short run goes through a copy that is padded with zeros.
 #[inline(always)]
-fn add_run(bytes: &[u8], factor: f32, sums: &mut [f32]) {
-    let Some((scale, bytes)) = bytes.split_first_chunk::<SCALE_BYTES>() else { return };
-    let step = f32::from_bits(u32::from(u16::from_le_bytes(*scale)) << 16) * (1.0 / STEPS);
-    add_values(bytes, step * factor, sums, |[byte]| f32::from(byte as i8));
-}
-
-/// Whole runs get a loop of their own, whose length the compiler knows.
-#[inline(always)]
-fn encode_int8(values: &[f32], bytes: &mut [u8]) {
+fn encode_int8<V: Vector>(values: &[f32], bytes: &mut [u8]) {
     assert_eq!(bytes.len(), RowPrecision::Int8.bytes(values.len()));
-    let ((runs, rest), (encoded, encoded_rest)) =
-        (values.as_chunks::<RUN>(), bytes.as_chunks_mut::<{ SCALE_BYTES + RUN }>());
+    let ((runs, rest), (encoded, encoded_rest)) = (values.as_chunks::<RUN>(), bytes.as_chunks_mut());
     for (run, encoded) in runs.iter().zip(encoded) {
-        encode_run(run, encoded);
-        // Keeps the compiler from vectorising across runs instead, with gathers.
-        std::hint::black_box(());
+        encode_run::<V>(run, encoded);
     }
-    encode_run(rest, encoded_rest);
+    if !rest.is_empty() {
+        let mut padded = [0; RUN_BYTES];
+        encode_run::<V>(rest, &mut padded);
+        encoded_rest.copy_from_slice(&padded[..encoded_rest.len()]);
+    }
 }
 
+/// Writes `values`, or with a `factor` adds that multiple of the row to them.
 #[inline(always)]
-fn decode_int8(bytes: &[u8], values: &mut [f32]) {
+fn decode_int8<V: Vector>(bytes: &[u8], factor: Option<f32>, values: &mut [f32]) {
     assert_eq!(bytes.len(), RowPrecision::Int8.bytes(values.len()));
-    let ((runs, rest), (encoded, encoded_rest)) =
-        (values.as_chunks_mut::<RUN>(), bytes.as_chunks::<{ SCALE_BYTES + RUN }>());
+    let ((runs, rest), (encoded, encoded_rest)) = (values.as_chunks_mut::<RUN>(), bytes.as_chunks());
     for (run, encoded) in runs.iter_mut().zip(encoded) {
-        decode_run(encoded, run);
-        std::hint::black_box(());
+        decode_run::<V>(encoded, factor, run);
     }
-    decode_run(encoded_rest, rest);
+    if !rest.is_empty() {
+        let mut padded = [0; RUN_BYTES];
+        padded[..encoded_rest.len()].copy_from_slice(encoded_rest);
+        decode_run::<V>(&padded, factor, rest);
+    }
 }
 
 /// The scale is the largest magnitude, rounded up to bfloat16. Comparing bits keeps a NaN.
 #[inline(always)]
-fn encode_run(values: &[f32], bytes: &mut [u8]) {
-    let Some((scale, bytes)) = bytes.split_first_chunk_mut::<SCALE_BYTES>() else { return };
-    let largest = values.iter().fold(0, |largest, value| value.abs().to_bits().max(largest));
+fn encode_run<V: Vector>(values: &[f32], bytes: &mut [u8; RUN_BYTES]) {
+    let ((scale, bytes), halves) =
+        (bytes.split_at_mut(SCALE_BYTES), [V::read(values, 0), V::read(values, LANES)]);
+    let largest = V::splat(0.0).max_magnitude(halves[0]).max_magnitude(halves[1]).largest_bits();
     let scale_bits = largest.div_ceil(1 << 16).clamp(SCALE_BITS.0, SCALE_BITS.1);
-    *scale = (scale_bits as u16).to_le_bytes();
-    let per_unit = STEPS / f32::from_bits(scale_bits << 16);
-    for (byte, value) in bytes.iter_mut().zip(values) {
-        *byte = (value * per_unit + SHIFTER).to_bits() as u8;
+    scale.copy_from_slice(&(scale_bits as u16).to_le_bytes());
+    let per_unit = V::splat(STEPS / f32::from_bits(scale_bits << 16));
+    for (half, bytes) in halves.into_iter().zip(bytes.as_chunks_mut().0) {
+        (half * per_unit + V::splat(SHIFTER)).store_low_bytes(bytes);
     }
 }
 
 #[inline(always)]
-fn decode_run(bytes: &[u8], values: &mut [f32]) {
-    let Some((scale, bytes)) = bytes.split_first_chunk::<SCALE_BYTES>() else { return };
-    let step = f32::from_bits(u32::from(u16::from_le_bytes(*scale)) << 16) * (1.0 / STEPS);
-    for (value, &byte) in values.iter_mut().zip(bytes) {
-        *value = f32::from(byte as i8) * step;
+fn decode_run<V: Vector>(bytes: &[u8; RUN_BYTES], factor: Option<f32>, values: &mut [f32]) {
+    let step = crate::precision::from_bf16([bytes[0], bytes[1]]) * (1.0 / STEPS);
+    for (values, bytes) in values.chunks_mut(LANES).zip(bytes[SCALE_BYTES..].as_chunks().0) {
+        let decoded = match factor {
+            Some(factor) => V::load_bytes(bytes).mul_add(V::splat(step * factor), V::read(values, 0)),
+            None => V::load_bytes(bytes) * V::splat(step),
+        };
+        decoded.write(values, 0);
     }
 }
 

@@ -290,6 +290,36 @@ impl Vector for Avx2 {
     }
 
     #[inline(always)]
+    fn load_bytes(bytes: &[u8; LANES]) -> Self {
+        unsafe {
+            let low = _mm256_cvtepi8_epi32(_mm_loadl_epi64(bytes.as_ptr().cast()));
+            let high = _mm256_cvtepi8_epi32(_mm_loadl_epi64(bytes[8..].as_ptr().cast()));
+            Self::of_bits(low, high).integers_as_floats()
+        }
+    }
+
+    #[inline(always)]
+    fn store_low_bytes(self, bytes: &mut [u8; LANES]) {
+        unsafe {
+            let words = _mm256_and_si256(_mm256_castps_si256(words_along(self)), _mm256_set1_epi16(0xff));
+            let packed =
+                _mm_packus_epi16(_mm256_castsi256_si128(words), _mm256_extracti128_si256::<1>(words));
+            _mm_storeu_si128(bytes.as_mut_ptr().cast(), packed);
+        }
+    }
+
+    #[inline(always)]
+    fn largest_bits(self) -> u32 {
+        let [low, high] = self.bits();
+        unsafe {
+            let eight = _mm256_max_epu32(low, high);
+            let four = _mm_max_epu32(_mm256_castsi256_si128(eight), _mm256_extracti128_si256::<1>(eight));
+            let two = _mm_max_epu32(four, _mm_shuffle_epi32::<0x4e>(four));
+            _mm_cvtsi128_si32(_mm_max_epu32(two, _mm_shuffle_epi32::<0xb1>(two))) as u32
+        }
+    }
+
+    #[inline(always)]
     fn nearest_integers(self) -> Self {
         unsafe { Self::of_bits(_mm256_cvtps_epi32(self.0), _mm256_cvtps_epi32(self.1)) }
     }

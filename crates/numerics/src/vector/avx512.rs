@@ -194,6 +194,23 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
+    fn load_bytes(bytes: &[u8; LANES]) -> Self {
+        unsafe {
+            Self::of_bits(_mm512_cvtepi8_epi32(_mm_loadu_si128(bytes.as_ptr().cast()))).integers_as_floats()
+        }
+    }
+
+    #[inline(always)]
+    fn store_low_bytes(self, bytes: &mut [u8; LANES]) {
+        unsafe { _mm_storeu_si128(bytes.as_mut_ptr().cast(), _mm512_cvtepi32_epi8(self.bits())) }
+    }
+
+    #[inline(always)]
+    fn largest_bits(self) -> u32 {
+        self.halves().largest_bits()
+    }
+
+    #[inline(always)]
     fn nearest_integers(self) -> Self {
         unsafe { Self::of_bits(_mm512_cvtps_epi32(self.0)) }
     }

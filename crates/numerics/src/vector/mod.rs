@@ -98,6 +98,12 @@ pub trait Vector:
     fn negate_integers(self) -> Self;
     /// The `f32` nearest to each `i32`.
     fn integers_as_floats(self) -> Self;
+    /// Reads sixteen `i8`, as floats.
+    fn load_bytes(bytes: &[u8; LANES]) -> Self;
+    /// Writes the low eight bits of each lane.
+    fn store_low_bytes(self, bytes: &mut [u8; LANES]);
+    /// The largest lane, as a `u32`.
+    fn largest_bits(self) -> u32;
     /// The `i32` nearest to each lane, ties to even, or `i32::MIN` if there is none.
     fn nearest_integers(self) -> Self;
     /// The larger of `self`, which has no sign, and the magnitude of `other`. A NaN is larger than any number.

@@ -202,6 +202,21 @@ impl Vector for Portable {
     }
 
     #[inline(always)]
+    fn load_bytes(bytes: &[u8; LANES]) -> Self {
+        Self::each(|lane| f32::from(bytes[lane] as i8))
+    }
+
+    #[inline(always)]
+    fn store_low_bytes(self, bytes: &mut [u8; LANES]) {
+        *bytes = self.0.map(|lane| lane.to_bits() as u8);
+    }
+
+    #[inline(always)]
+    fn largest_bits(self) -> u32 {
+        self.0.into_iter().map(f32::to_bits).fold(0, u32::max)
+    }
+
+    #[inline(always)]
     fn nearest_integers(self) -> Self {
         Self::each(|lane| {
             let value = self.0[lane];
