@@ -12,6 +12,9 @@ A wheel that is linked on a current distribution needs that distribution's glibc
 | Link statically with musl | The extension module must use the interpreter's C library. |
 | **Link with Zig against glibc 2.28** | Chosen. Zig comes from PyPI, and auditwheel checks the result. |
 
+The script worked on the first machine and failed inside the image's build: Zig opens all 1,522 objects of the program at once, and buildah allows 1,024 files. The
+script now raises its limit as far as it may, and the Dockerfile names the flag for builders whose hard limit is that low. The wheel has 23 MB, and the image 644 MB.
+
 Building it compiles everything again in the release profile, so it is not part of `./test.sh`.
 
 ## StatefulSets, and no operator

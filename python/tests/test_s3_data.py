@@ -167,6 +167,15 @@ def test_a_job_trains_through_outages_and_bad_caches_to_the_same_digests(
     assert found == list(oracle.steps().digest)[: len(found)]
 
 
+def test_run_trains_from_a_bucket(local, remote, tmp_path):
+    def digests(name, data):
+        job = [ROOT / "fuzz/seeds/job_file/small.toml", f"--set=data.path='{data['path']}'", "--set=steps=3"]
+        records = run("run", *job, "--hosts=2", "--threads=1", f"--dir={tmp_path / name}", timeout=TIMEOUT_S)
+        return [record["digest"] for record in records]
+
+    assert digests("remote", remote) == digests("local", local) != []
+
+
 def test_data_that_cannot_be_cached_is_read_from_the_server(local, remote, monkeypatch):
     monkeypatch.setenv("TRIMTAB_DATA_CACHE", "/dev/null/cache")
     ours, theirs = (trimtab.Batches(JOB | {"data": {"path": data["path"]}}) for data in (remote, local))
