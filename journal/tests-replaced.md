@@ -1,0 +1,61 @@
+# Fault tests that were replaced since `ea8e7e9`
+
+A fault test may be replaced only by one as strict. This entry compares the tests at `74487b1` with those at `ea8e7e9`. We listed the test functions that
+had disappeared, and read the changes to the checkers, the scenarios, the audit's jobs and the tests below. No test was run for it. In the nemesis and the audit's
+scenarios, which were mostly renamed, we read only the changed lines that have a number or an assertion.
+
+## Weaker than before
+
+| Old test | What became of it | Verdict |
+|---|---|---|
+| `in_any_districts_across_restarts_on_other_hosts`: in each step the busiest host has at most 1.25 times the mean load. | `in_any_groups_across_restarts_on_other_hosts` compares with the mean *before drops*. `groups_take_turns_at_the_microbatches_that_drop_most` checks 21 steps. | **Weaker, and it hides [a defect](#unequal-groups-and-drops).** At a capacity of 0.6 the bound is over twice the mean. The second test has equal groups only. |
+| `a_member_keeps_its_seat_only_if_its_disk_is_beyond_doubt`, fourth case: etcd's log alone is put back. | The whole folder is put back, from a backup that is 2 s old. | **Weaker.** The old case would now fail. [See below](#old-etcd-disks-that-vote). |
+| `a_replica_that_has_drifted_gets_the_step_refused` changed a dense weight on one host. | `a_controller_that_has_drifted_gets_the_step_refused` changes a bias. Other new tests damage an owner's state, a restored chunk and a working copy. | **Weaker for replicas.** The checksums have unit tests, but only the random flips of `bits_flipped_in_a_live_host_change_no_saved_step` can reach a loaded replica during a step. |
+| `a_lane_that_runs_ahead_is_held_back_and_blocks_no_other` | `messages_that_nobody_has_asked_for_block_no_others_and_are_bounded` | As strict about blocking. **Weaker about memory:** a link now bounds its messages, at 262,144, and not their bytes. The bytes are bounded by the microbatches in flight, the two unsaved steps and the job's memory limit. |
+| `when_a_slow_host_is_given_less`: a host at half speed sheds tokens and expert work. | The host has 0.3 of the speed. The assertions are the same. | The check of the bits is as strict. The policy changed on purpose, so a host at half speed now sheds mainly tokens, and this test no longer has that case. |
+| The property in `balance/tests/plan.rs` that no host is planned above 1.25 times the job's mean | It is no longer checked if the group's own mean is above 1.2 times the job's. | Narrower. It was changed after a random case had failed. The placement aims at 1.2, but the schedule allows 1.25. |
+| `the_newest_disk_refounds_the_cluster_and_with_none_the_hosts_rebuild_it`, and the audit's and the nemesis's losses of most etcd disks | The same faults, followed by `trimtab recover-etcd`. | As strict about data. Recovery without an operator is no longer promised. |
+
+## As strict, or stricter
+
+| Old test | What became of it | Verdict |
+|---|---|---|
+| `a_row_lost_or_repeated_in_any_exchange_gets_the_step_refused` | It moved to `accounting.rs`, with the same three damages in 16 places. | As strict. |
+| `drops_equal_an_independent_recount` | It moved there too, and also covers allowances. | Stricter. |
+| `hosts_take_the_places_of_one_global_queue` | It went with the scan that it tested. | Covered by that recount. |
+| `drops_below_capacity_are_caught` | The same lie must now also break `DropsMatchLedger`. | Stricter. |
+| Both checkers: `dropped` equals the demand beyond capacity. | It is still exact if the batch shares one capacity, as in all the old jobs. Allowances get bounds on both sides. | Stricter, since the reason is checked too. |
+| The simulator's jobs with `exchange.waves`, `zones` and `district_hosts`, and the audit's | They use `parallelism.*`. Seeds draw the same faults, and the load checker is unchanged. | As strict. The placement may now choose larger groups than a job asks for, so a scenario may have fewer groups than it had. |
+| Seed 24,747 | The test is unchanged. It failed, and [repair was made to start sooner](dead-links.md). | A proper fix. The seed depends on timing, and a test without a seed covers its original defect. |
+| `a_pool_with_sentries_finds_what_falls_silent`, the tests of `pulse.rs` and `sentries.rs`, and the audit's checks of sentries | [The same seeds and faults, with direct heartbeats](removing-the-sentries.md). | As strict. Only `sentries_are_few` and its unit tests have no successor, and they described the mechanism. |
+| `trimtab-chaos faults` and `trial` | [`audit/nemesis.py` and `audit/trials.py`](one-fault-rig.md) | They use the same nemesis and checker. We did not compare the ported trials line by line. |
+| `every_route`, `rows_stay_in_districts` and `districts_keep_their_rows` | `every_group_size`, `rows_stay_in_groups` and `tokens_stay_in_their_group` | As strict for what remains. The routes are gone, and the rounding of a size that does not divide the hosts is no longer measured. |
+| `a_one_way_cut_is_found_by_whoever_waits_and_fails_every_lane` | `..._fails_every_channel`, with the same 5 to 7 s | As strict. |
+| `the_ends_of_one_link_take_turns` | `suspicion_decides_between_the_ends_of_one_link` | As strict. |
+| The tests of all-to-all routes, scans, hubs, the shrinking of rows and `pace` | They went with their code. | They judged no promise about faults. |
+
+## Unequal groups and drops
+
+Capacity is spent in the order of the microbatches, so the late ones lose most. `deal_microbatches` rotates the group that starts the deal, but a group that takes fewer
+microbatches always takes early ones. We copied the deal into a script, and assumed that early microbatches are kept whole and late ones are dropped. These figures are the
+busiest host's load over the mean in 100 steps, for which we promise 1.3. They are from that model, and not from a run.
+
+| Hosts in each group | 80% of the assignments kept | 70% | 50% |
+|---|---|---|---|
+| 2 and 2 | 1.00 | 1.00 | 1.00 |
+| 2 and 3 | 1.25 | 1.25 | 1.25 |
+| 1, 1 and 2 | 1.25 | **1.33** | **1.34** |
+| 1 and 2 | 1.25 | **1.43** | **1.50** |
+
+Rotating the microbatches' numbers by an offset that changes with the step, instead of rotating the groups, gives at most 1.01 in the same model at 70% and 50%.
+
+## Old etcd disks that vote
+
+We promise that a node with an old disk catches up before it votes. [Two kinds of restore](etcd-public-interfaces.md#recognising-a-copy-without-etcds-files) now break that
+promise: files that are put back inside `data/`, and a backup from the member's last second. The hosts' register still repairs a write that is lost in this way.
+
+| Possible fix | What it covers |
+|---|---|
+| Always rejoin as a learner if the others have a majority. | It misses the dangerous case, in which they have none. |
+| Keep the Raft index from etcd's `Status` call in the seal, and compare it in a private start. | Files inside `data/`, unless they are from the last half second. It adds a start of etcd to every restart. |
+| Distrust the disk if any file under `data/` changed more than about 2 s after the newest seal. | Both kinds, unless the restore follows the member's end within those 2 s. It needs no knowledge of etcd's files. |
