@@ -13,7 +13,6 @@ scenarios, which were mostly renamed, we read only the changed lines that have a
 | `a_replica_that_has_drifted_gets_the_step_refused` changed a dense weight on one host. | `a_controller_that_has_drifted_gets_the_step_refused` changes a bias. Other new tests damage an owner's state, a restored chunk and a working copy. | **Weaker for replicas.** The checksums have unit tests, but only the random flips of `bits_flipped_in_a_live_host_change_no_saved_step` can reach a loaded replica during a step. |
 | `a_lane_that_runs_ahead_is_held_back_and_blocks_no_other` | `messages_that_nobody_has_asked_for_block_no_others_and_are_bounded` | As strict about blocking. **Weaker about memory:** a link now bounds its messages, at 262,144, and not their bytes. The bytes are bounded by the microbatches in flight, the two unsaved steps and the job's memory limit. |
 | `when_a_slow_host_is_given_less`: a host at half speed sheds tokens and expert work. | The host has 0.3 of the speed. The assertions are the same. | The check of the bits is as strict. The policy changed on purpose, so a host at half speed now sheds mainly tokens, and this test no longer has that case. |
-| The property in `balance/tests/plan.rs` that no host is planned above 1.25 times the job's mean | It is no longer checked if the group's own mean is above 1.2 times the job's. | Narrower. It was changed after a random case had failed. The placement aims at 1.2, but the schedule allows 1.25. |
 | `the_newest_disk_refounds_the_cluster_and_with_none_the_hosts_rebuild_it`, and the audit's and the nemesis's losses of most etcd disks | The same faults, followed by `trimtab recover-etcd`. | As strict about data. Recovery without an operator is no longer promised. |
 
 ## As strict, or stricter
@@ -31,6 +30,7 @@ scenarios, which were mostly renamed, we read only the changed lines that have a
 | `trimtab-chaos faults` and `trial` | [`audit/nemesis.py` and `audit/trials.py`](one-fault-rig.md) | They use the same nemesis and checker. We did not compare the ported trials line by line. |
 | `every_route`, `rows_stay_in_districts` and `districts_keep_their_rows` | `every_group_size`, `rows_stay_in_groups` and `tokens_stay_in_their_group` | As strict for what remains. The routes are gone, and the rounding of a size that does not divide the hosts is no longer measured. |
 | `a_one_way_cut_is_found_by_whoever_waits_and_fails_every_lane` | `..._fails_every_channel`, with the same 5 to 7 s | As strict. |
+| The property in `balance/tests/plan.rs` that no host is planned above 1.25 times the job's mean | It applies to groups whose own mean is up to 1.2 times the job's, instead of 1.1. | Stricter. |
 | `the_ends_of_one_link_take_turns` | `suspicion_decides_between_the_ends_of_one_link` | As strict. |
 | The tests of all-to-all routes, scans, hubs, the shrinking of rows and `pace` | They went with their code. | They judged no promise about faults. |
 
