@@ -34,6 +34,7 @@ def test_the_tutorial_goes_from_text_to_generated_text(tmp_path, shell_env):
 def test_the_python_guide_runs_as_one_script(tmp_path, shell_env):
     printed = run("python", "\n".join(code for _, code in blocks("python.md")), tmp_path, shell_env)
     assert "steer: held-out loss" in printed and "def parse(" in printed and "over capacity" in printed
+    assert "forked at step 40" in printed
 
 
 def test_the_readme_goes_from_your_own_text_to_an_export(tmp_path, shell_env):

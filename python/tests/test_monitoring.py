@@ -249,3 +249,12 @@ def test_a_lost_host_shows_without_reloading(pool, running, page):
     expect(page.locator(".log .warn").filter(has_text="h2").first).to_be_visible()
     page.get_by_role("link", name="Hosts").click()
     expect(page.get_by_role("row", name="h2")).to_contain_text("down")
+
+
+def test_a_fork_shows_its_parent(pool, page):
+    fork = pool.ask("fork", "finished", f"--set=steps={STEPS + 4}", "--id=longer")
+    page.goto(f"{pool.url}/#/jobs/longer&token={pool.token}")
+    expect(page.get_by_text(f"Saved steps 1–{len(fork)}.")).to_be_visible()
+    page.get_by_text(f"at step {STEPS}").get_by_role("link").click()
+    expect(page.get_by_role("heading", name="finished", exact=True)).to_be_visible()
+    pool.ask("delete", "longer")

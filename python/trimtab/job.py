@@ -5,9 +5,10 @@ from __future__ import annotations
 import contextlib
 import dataclasses
 import tempfile
-from collections.abc import Sequence
-from typing import TYPE_CHECKING, Any, Literal, Self
+from collections.abc import Mapping, Sequence
+from typing import TYPE_CHECKING, Any, Literal, Self, TypedDict
 
+from ._job_file import settings
 from ._program import Path, TrimtabError, options
 
 if TYPE_CHECKING:
@@ -15,6 +16,13 @@ if TYPE_CHECKING:
     from transformers import PreTrainedModel, PreTrainedTokenizerBase
 
     from .pool import Pool
+
+
+class Parent(TypedDict):
+    """The job that a fork branched off, and the last step that they share."""
+
+    id: str
+    step: int
 
 
 @dataclasses.dataclass(frozen=True)
@@ -28,6 +36,7 @@ class Status:
     reason: str | None
     saved_step: int
     digest: str | None
+    parent: Parent | None = None
 
 
 class JobFailed(TrimtabError):
@@ -41,7 +50,7 @@ class JobFailed(TrimtabError):
 
 @dataclasses.dataclass(frozen=True)
 class Job:
-    """Get one from `Pool.submit` or `Pool.job`."""
+    """Get one from `Pool.submit`, `Pool.job` or `Job.fork`."""
 
     pool: Pool = dataclasses.field(repr=False)
     id: str
@@ -49,7 +58,7 @@ class Job:
     def status(self) -> Status:
         """The job's line in the queue."""
         line = self._run("status")[0]
-        return Status(**{field.name: line[field.name] for field in dataclasses.fields(Status)})
+        return Status(**{field.name: line.get(field.name) for field in dataclasses.fields(Status)})
 
     def wait(self, timeout: float | None = None) -> Self:
         """Returns once the last step is saved. Raises `JobFailed`, or `TimeoutError` after `timeout` seconds."""
@@ -74,6 +83,22 @@ class Job:
     def cancel(self) -> None:
         """Stops the job for good. Its saved steps remain."""
         self._run("cancel")
+
+    def fork(
+        self,
+        step: int | None = None,
+        *,
+        hosts: int | None = None,
+        set: Mapping[str, Any] | None = None,
+        id: str | None = None,
+    ) -> Job:
+        """Queues a job that goes on from a saved step of this one, by default the newest, and returns at once.
+
+        It has this job's weights, optimizer state, controller and data position. `set` changes keys such as
+        `steps` or `optimizer.lr` from the next step on. With an `id`, forking twice makes one job.
+        """
+        flags = [*options(step=step, hosts=hosts, id=id), *(f"--set={it}" for it in settings(set or {}))]
+        return Job(self.pool, self._run("fork", "--no-wait", *flags)[0]["id"])
 
     def steps(self) -> pd.DataFrame:
         """The record of each saved step, indexed by step.

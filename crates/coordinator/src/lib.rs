@@ -34,6 +34,7 @@ mod server;
 mod term;
 
 pub use api::drops::DropPosition;
+pub use api::fork::Fork;
 pub use api::import::Importing;
 pub use api::leader::{Leader, LeaderError};
 pub use api::reading::SavedStep;

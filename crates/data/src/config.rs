@@ -42,6 +42,9 @@ pub struct Phase {
     pub from_step: u64,
     /// Relative shares of sequences, by source. A source that is left out gets none.
     pub weights: BTreeMap<String, f64>,
+    /// The batch during this phase, if a fork has changed it since. Only a fork sets it, and only for past phases.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sequences_per_step: Option<u64>,
 }
 
 impl DataConfig {
@@ -64,6 +67,17 @@ impl DataConfig {
             return Err(from_step("must rise from each phase to the next; reorder the phases"));
         }
         self.mixture.iter().try_for_each(Phase::validate)
+    }
+
+    /// The phases, with the default one written out.
+    pub fn phases(&self, data: &Dataset) -> Vec<Phase> {
+        if !self.mixture.is_empty() {
+            return self.mixture.clone();
+        }
+        let sizes = data.source_names().into_iter().enumerate();
+        let weights =
+            sizes.map(|(source, name)| (name.to_owned(), data.train_tokens(source) as f64)).collect();
+        vec![Phase { from_step: 1, weights, sequences_per_step: None }]
     }
 
     /// Checks that the data set has every source that the mixture names.

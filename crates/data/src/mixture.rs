@@ -19,13 +19,13 @@ pub(crate) struct Draw {
 
 #[derive(Clone, Debug)]
 pub(crate) struct Mixture {
-    sequences_per_step: u64,
     phases: Vec<Quotas>,
 }
 
 #[derive(Clone, Debug)]
 struct Quotas {
     from_step: u64,
+    sequences_per_step: u64,
     /// `shares_below[s]` is the sum of the shares of the sources before `s`; the last is the total.
     shares_below: Vec<u64>,
     /// What each source gave in earlier phases.
@@ -38,19 +38,21 @@ impl Mixture {
         config.check_sources(data)?;
         let names = data.source_names();
         let mut phases = Vec::new();
-        for phase in &config.mixture {
+        for phase in config.phases(data) {
             let weights = names.iter().map(|name| phase.weights.get(*name).copied().unwrap_or(0.0));
-            phases.push((phase.from_step, weights.collect()));
+            phases.push((
+                phase.from_step,
+                weights.collect(),
+                phase.sequences_per_step.unwrap_or(sequences_per_step),
+            ));
         }
-        if phases.is_empty() {
-            phases.push((1, (0..names.len()).map(|source| data.train_tokens(source) as f64).collect()));
-        }
-        Ok(Self::new(&phases, sequences_per_step))
+        Ok(Self::new(&phases))
     }
 
-    fn new(weights_from_step: &[(u64, Vec<f64>)], sequences_per_step: u64) -> Self {
+    /// Each phase is its first step, the sources' weights, and the sequences in each of its steps.
+    fn new(schedule: &[(u64, Vec<f64>, u64)]) -> Self {
         let mut phases: Vec<Quotas> = Vec::new();
-        for (from_step, weights) in weights_from_step {
+        for &(from_step, ref weights, sequences_per_step) in schedule {
             let total: f64 = weights.iter().sum();
             let mut shares_below = vec![0];
             for (source, weight) in weights.iter().enumerate() {
@@ -59,14 +61,14 @@ impl Mixture {
             let mut drawn_before = vec![0; weights.len()];
             if let Some(last) = phases.last() {
                 // Only a phase that no job lives to see can saturate.
-                let sequences = (from_step - last.from_step).saturating_mul(sequences_per_step);
+                let sequences = (from_step - last.from_step).saturating_mul(last.sequences_per_step);
                 for (source, drawn) in drawn_before.iter_mut().enumerate() {
                     *drawn = last.drawn_before[source].saturating_add(last.drawn(source, sequences));
                 }
             }
-            phases.push(Quotas { from_step: *from_step, shares_below, drawn_before });
+            phases.push(Quotas { from_step, sequences_per_step, shares_below, drawn_before });
         }
-        Self { sequences_per_step, phases }
+        Self { phases }
     }
 
     /// The sources' shares at `step`, which add up to 1.
@@ -84,8 +86,8 @@ impl Mixture {
     pub fn draw(&self, step: u64, mut slot: u64) -> Draw {
         let phase = self.phase(step);
         // Sequences that the sources `low..high` have given in this phase, before and after this step.
-        let mut before = (step - phase.from_step) * self.sequences_per_step;
-        let mut after = before + self.sequences_per_step;
+        let mut before = (step - phase.from_step) * phase.sequences_per_step;
+        let mut after = before + phase.sequences_per_step;
         let (mut low, mut high) = (0, phase.drawn_before.len());
         while high - low > 1 {
             let (lower_before, lower_after) =
@@ -145,11 +147,11 @@ mod tests {
 
     proptest! {
         #[test]
-        fn sources_give_their_shares_and_skip_or_repeat_nothing(first in weights(), second in weights(), sequences in 1..50u64) {
-            let mixture = Mixture::new(&[(1, first.clone()), (12, second.clone())], sequences);
+        fn sources_give_their_shares_and_skip_or_repeat_nothing(first in weights(), second in weights(), early in 1..50u64, late in 1..50u64) {
+            let mixture = Mixture::new(&[(1, first.clone(), early), (12, second.clone(), late)]);
             let (mut drawn, mut due) = ([0; 7], [0.0; 7]);
             for step in 1..=30 {
-                let weights = if step < 12 { &first } else { &second };
+                let (weights, sequences) = if step < 12 { (&first, early) } else { (&second, late) };
                 for slot in 0..sequences {
                     let Draw { source, number } = mixture.draw(step, slot);
                     prop_assert!(weights[source] > 0.0);

@@ -71,6 +71,7 @@ fn the_mixture_changes_at_its_step_and_a_source_shorter_than_a_sequence_wraps() 
     let folder = tempfile::tempdir().unwrap();
     let data = counting(folder.path(), &[("tiny", 40), ("big", 9000)]);
     let phase = |from_step, big, tiny| Phase {
+        sequences_per_step: None,
         from_step,
         weights: [("big".into(), big), ("tiny".into(), tiny)].into(),
     };

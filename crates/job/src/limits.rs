@@ -44,6 +44,7 @@ impl JobSpec {
         for (key, hosts) in [("hosts", self.hosts), ("min_hosts", self.min_hosts)] {
             within(key, hosts.unwrap_or(1) as u64, 1..=HOSTS_MAX)?;
         }
+        self.check_fork()?;
         self.check_parallelism()?;
         self.check_batch()?;
         self.check_model_size(0)

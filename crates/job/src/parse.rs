@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use toml::{Table, Value};
 use trimtab_engine_native::{Gate, ModelConfig};
 
-use crate::{ExchangeConfig, JobError, JobSpec};
+use crate::{ExchangeConfig, ForkPoint, JobError, JobSpec};
 
 const FILE_BYTES_MAX: usize = 256 << 10;
 /// The default batch is as many whole sequences as fit in this.
@@ -23,6 +23,10 @@ impl JobSpec {
     /// Parses a job file, applies `KEY=VALUE` overrides in order, and checks the result.
     pub fn parse(text: &str, overrides: &[String]) -> Result<Self, JobError> {
         let (spec, retired) = Self::parse_any_version(text, overrides, default_gate)?;
+        if let Some(ForkPoint { job, step }) = &spec.fork {
+            let problem = format!("cannot be set in a job file; use `trimtab fork {job} --step {step}`");
+            return Err(JobError::key("fork", problem));
+        }
         match retired.iter().zip(RETIRED_KEYS).find(|(value, _)| value.is_some()) {
             Some((_, (old, new))) => Err(JobError::key(
                 format!("exchange.{old}"),
@@ -92,7 +96,7 @@ fn look_beside(job_file: &Path, named: &mut PathBuf) {
     }
 }
 
-fn apply_override(mut table: &mut Table, argument: &str) -> Result<(), String> {
+pub(crate) fn apply_override(mut table: &mut Table, argument: &str) -> Result<(), String> {
     const USAGE: &str = "write KEY=VALUE, such as model.experts=512";
     let (key, value) = argument.split_once('=').ok_or(USAGE)?;
     let names: Vec<&str> = key.split('.').map(str::trim).collect();
@@ -126,7 +130,7 @@ fn default_tokens_per_step(table: &Table) -> i64 {
 }
 
 /// Turns serde's words into the job file's.
-fn explain(error: serde_path_to_error::Error<toml::de::Error>) -> JobError {
+pub(crate) fn explain(error: serde_path_to_error::Error<toml::de::Error>) -> JobError {
     let (path, message) = (error.path().to_string(), error.inner().message());
     if let Some(name) = message.strip_prefix("missing field `") {
         let key = format!("{path}.{name}");

@@ -8,7 +8,7 @@ use trimtab_data::DataConfig;
 use trimtab_engine_native::{ModelConfig, OptimizerConfig};
 use trimtab_numerics::{Precision, RowPrecision};
 
-use crate::InitConfig;
+use crate::{ForkPoint, InitConfig};
 
 /// A job file. Make one with [`JobSpec::parse`], which also checks it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,6 +59,8 @@ pub struct JobSpec {
     pub eval: EvalConfig,
     /// Weights to start from; without it, they are drawn from the seed.
     pub init: Option<InitConfig>,
+    /// The saved step that this job goes on from. Only [`Job::fork`](crate::Job::fork) sets it.
+    pub fork: Option<ForkPoint>,
 }
 
 fn default_name() -> String {

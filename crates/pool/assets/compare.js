@@ -113,7 +113,7 @@ function label({ job }, runs) {
 
 function columns(runs) {
   const keys = new Set(runs.flatMap((run) => [...run.keys.keys()]));
-  const differs = (key) => key !== "name" && new Set(runs.map((run) => run.keys.get(key))).size > 1;
+  const differs = (key) => !/^(name$|fork\.)/.test(key) && new Set(runs.map((run) => run.keys.get(key))).size > 1;
   const column = (key) => [key, (run) => element("code", run.keys.get(key) ?? "–")];
   return {
     Job: (run) =>
@@ -122,6 +122,9 @@ function columns(runs) {
         element("span", swatch(runs.indexOf(run)), jobLink(run.job.id, label(run, runs))),
       ),
     State: ({ job }) => badge(job.state),
+    ...(runs.some(({ job }) => job.parent) && {
+      "Fork of": ({ job }) => (job.parent ? `${job.parent.id} at step ${format.count(job.parent.step)}` : "–"),
+    }),
     "Saved step": ({ job }) => format.count(job.saved_step),
     ...Object.fromEntries([...keys].filter(differs).map(column)),
   };

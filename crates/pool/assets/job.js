@@ -1,7 +1,7 @@
 // One job: its figures, plots and recoveries. Everything shown comes from saved steps.
 
 import { get } from "./api.js";
-import { badge, element, notice, show, table, tile } from "./dom.js";
+import { badge, element, jobLink, notice, show, table, tile } from "./dom.js";
 import * as format from "./format.js";
 import { heatPlot, heldoutSources, linePlot } from "./plots.js";
 
@@ -208,7 +208,7 @@ export function jobPage(main, wake, id) {
     show(span, describeSpan(timeline, hasMore));
     while (layers.length < timeline.layers) layers.add(new Option(`Heat maps of layer ${layers.length}`));
     addSourcesPlot(heldoutSources(timeline.points));
-    plots.forEach((plot) => plot.draw(timeline));
+    plots.forEach((plot) => plot.draw({ ...timeline, parent: job.parent }));
     return hasMore;
   }
 
@@ -219,7 +219,10 @@ export function jobPage(main, wake, id) {
     const origin = `${job.id} · ${job.user} · submitted ${format.clock(job.submitted_at)}`;
     const digest =
       job.digest && element("code.muted.push", { title: job.digest }, `digest ${job.digest.slice(0, 16)}`);
-    show(heading, element("h1", job.name), badge(job.state), element("span.muted", origin), digest);
+    const parent =
+      job.parent &&
+      element("span.muted", "fork of ", jobLink(job.parent.id), ` at step ${format.count(job.parent.step)}`);
+    show(heading, element("h1", job.name), badge(job.state), element("span.muted", origin), parent, digest);
     if (log.open) {
       const { lines } = await get(["jobs", job.id, "logs"]);
       show(logLines, table(LOG_COLUMNS, lines.toReversed(), "Nothing has happened yet."));

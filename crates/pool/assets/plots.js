@@ -228,7 +228,16 @@ function drawOverlays(plot, timeline, overlay) {
     const x = plot.valToPos(step - 0.5, "x", true);
     dashedLine(plot.ctx, colour("warn"), [x, top], [x, top + height]);
   }
+  if (timeline.parent) drawForkPoint(plot, timeline.parent);
   plot.ctx.restore();
+}
+
+/** The steps to the left of the line are the parent's. */
+function drawForkPoint(plot, { id, step }) {
+  const [x, { top, height }] = [plot.valToPos(step + 0.5, "x", true), plot.bbox];
+  dashedLine(plot.ctx, colour("muted"), [x, top], [x, top + height]);
+  Object.assign(plot.ctx, { fillStyle: colour("muted"), textAlign: "right", textBaseline: "top" });
+  plot.ctx.fillText(id, x - 4 * devicePixelRatio, top + 2 * devicePixelRatio);
 }
 
 function drawLimit(plot, { value, label }) {

@@ -35,9 +35,21 @@ pub struct JobStatus {
     pub hosts: Vec<String>,
     /// Unix time in seconds.
     pub submitted_at: f64,
+    /// Only a fork has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub parent: Option<Parent>,
     /// The training loss of the newest saved step. Only the queue has it, for jobs that the caller may read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub loss: Option<f64>,
+}
+
+/// Where a fork branched off. The job may since have been deleted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Parent {
+    /// The job that was forked.
+    pub id: String,
+    /// Steps up to this one are that job's.
+    pub step: u64,
 }
 
 /// A job in the queue.
@@ -131,6 +143,20 @@ pub struct Submission {
     /// The job file's TOML. A relative `data.path` is looked up under the pool's data roots.
     #[schema(example = "steps = 10\ndata.path = \"reference\"")]
     pub job_file: String,
+}
+
+/// A fork to queue.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ForkRequest {
+    /// The fork's id. Sending the same request again then makes no second fork. Without one, the server picks it.
+    #[schema(pattern = "^[A-Za-z0-9_-]{1,64}$")]
+    pub id: Option<String>,
+    /// A step whose state is kept. The default is the newest saved step.
+    pub step: Option<u64>,
+    /// Changes to the parent's job file, each as `KEY=VALUE`.
+    #[schema(example = json!(["steps=2000", "optimizer.lr=1e-3"]))]
+    pub set: Vec<String>,
 }
 
 /// What a job would need.

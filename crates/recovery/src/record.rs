@@ -50,6 +50,9 @@ pub struct Submission {
     #[serde(default)]
     #[serde(rename = "halt")]
     pub stop_marker: Option<StopMarker>,
+    /// The saved step that it had when it was forked or imported. A rebuilt record never starts below it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub initial_step: Option<Saved>,
 }
 
 /// The generation and saved step at which a job was stopped. A later step may have been durable but not
@@ -103,7 +106,10 @@ pub struct JobRecord {
 
 impl JobRecord {
     pub fn new(submission: Submission) -> Self {
-        Self { submission, generation: 0, saved: None, recoveries: VecDeque::new(), term_id: 0 }
+        let saved = submission.initial_step.clone();
+        // A fork's first files have generation 0, as have those that an interrupted attempt left behind.
+        let generation = saved.as_ref().map_or(0, |saved| saved.manifest.generation.max(1));
+        Self { submission, generation, saved, recoveries: VecDeque::new(), term_id: 0 }
     }
 
     pub fn saved_step(&self) -> u64 {
@@ -173,6 +179,7 @@ pub mod tests {
             desired_state: DesiredState::Run,
             version: 1,
             stop_marker: None,
+            initial_step: None,
         }
     }
 

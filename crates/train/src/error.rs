@@ -20,8 +20,8 @@ pub enum TrainError {
     Job(#[from] JobError),
     /// A value is not finite. The job fails once other hosts have confirmed it.
     #[error(
-        "training diverged at step {step}: {tensor} is not finite; lower optimizer.lr, or \
-         lengthen optimizer.warmup_steps"
+        "training diverged at step {step}: {tensor} is not finite; to go on from a saved step with a lower rate, \
+         use `trimtab fork JOB [--step N] --set optimizer.lr=RATE`, or lengthen optimizer.warmup_steps"
     )]
     Diverged {
         /// The step that cannot be saved.

@@ -42,7 +42,7 @@ pub use cross_check::Checks;
 pub use error::TrainError;
 pub use exec::{Clocks, Compute, TIMELINE_TARGET, TaskRunner};
 pub use record::{Breakdown, LayerRecord, SourceRecord, StepRecord};
-pub use state::{Checkpoint, NamedTensor, exported_bytes, named_tensors};
+pub use state::{Checkpoint, NamedTensor, Recut, exported_bytes, named_tensors};
 pub use step::StepOutput;
 pub use trainer::Trainer;
 pub use trimtab_balance::{DropReason, DropRecord};

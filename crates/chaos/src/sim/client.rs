@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,7 +14,8 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_coordinator::{DesiredState, DropPosition, HostState, JobView, Leader, LeaderError, Role};
-use trimtab_job::Job;
+use trimtab_data::Dataset;
+use trimtab_job::{Job, JobError};
 
 use super::world::Life;
 use crate::history::{Dropped, Seen, Status, Step};
@@ -34,6 +35,12 @@ pub struct Errand {
     pub orders: Mutex<VecDeque<Order>>,
     /// Further jobs that are yet to be submitted, each with its id and its user.
     pub submissions: Mutex<Vec<(JobId, String, Job)>>,
+    /// A fork that is yet to be made.
+    pub fork: Mutex<Option<ForkOrder>>,
+    /// How often a client has begun to make one.
+    pub fork_attempts: AtomicUsize,
+    /// A further job to verify; cleared once it is found sound.
+    pub unverified: Mutex<Option<JobId>>,
     /// Every job, as last seen.
     pub views: Mutex<Vec<JobView>>,
     /// Where answers are written down.
@@ -42,6 +49,19 @@ pub struct Errand {
     pub submitted: AtomicBool,
     /// Set to ask for a last reading of everything; cleared once that is done.
     pub audit_wanted: AtomicBool,
+}
+
+/// The arguments of `trimtab fork`.
+#[derive(Clone)]
+pub struct ForkOrder {
+    /// The fork's id.
+    pub id: JobId,
+    /// The job to fork.
+    pub parent: JobId,
+    /// `--step`.
+    pub step: Option<u64>,
+    /// `--set`.
+    pub settings: Vec<String>,
 }
 
 /// The client at one server.
@@ -101,7 +121,14 @@ impl Client {
             leader.submit(&id, &user, job).await?;
             self.errand.submissions.lock().retain(|(other, ..)| *other != id);
         }
+        self.fork(leader).await?;
         *self.errand.views.lock() = leader.jobs();
+        let unverified = self.errand.unverified.lock().clone();
+        if let Some(id) = unverified
+            && leader.verify(&id).await?.problems.is_empty()
+        {
+            self.errand.unverified.lock().take_if(|wanted| *wanted == id);
+        }
         self.readmit_repaired_hosts(leader).await?;
         self.carry_out_an_order(leader).await?;
         let asked_at = self.life.world.now_s();
@@ -131,6 +158,20 @@ impl Client {
         } else if self.life.world.roll(|rng| rng.one_in(AUDIT_ODDS)) {
             self.audit(leader).await?;
         }
+        Ok(())
+    }
+
+    async fn fork(&self, leader: &Leader) -> Result<(), LeaderError> {
+        let Some(ForkOrder { id, parent, step, settings }) = self.errand.fork.lock().clone() else {
+            return Ok(());
+        };
+        self.errand.fork_attempts.fetch_add(1, Relaxed);
+        let fork = leader.begin_fork(&parent, step, &id).await?;
+        let job = fork
+            .parent
+            .fork(fork.point.clone(), &settings, |path| Dataset::open(path).map_err(JobError::from));
+        fork.finish("ada", job.expect("the script's settings are valid")).await?;
+        self.errand.fork.lock().take_if(|order| order.id == id);
         Ok(())
     }
 

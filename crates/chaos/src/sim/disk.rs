@@ -181,6 +181,18 @@ impl Disk for SimDisk {
         .await
     }
 
+    async fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        let to = to.to_owned();
+        self.operate(("link", from), |drive, from| {
+            if drive.visible.contains_key(&to) {
+                return Err(io::ErrorKind::AlreadyExists.into());
+            }
+            drive.visible.insert(to, drive.content(&from)?.clone());
+            Ok(())
+        })
+        .await
+    }
+
     async fn sync_folder(&self) -> io::Result<()> {
         self.operate(("sync folder", ""), |drive, _| {
             drive.durable = drive.visible.clone();

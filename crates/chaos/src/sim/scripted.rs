@@ -4,12 +4,13 @@
 
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tracing_subscriber::filter::Targets;
 use trimtab_coordinator::JobView;
 use trimtab_job::Job;
 
-use super::client::Errand;
+use super::client::{Errand, ForkOrder};
 use super::cluster::Cluster;
 use super::{Scenario, Simulator, boot};
 use crate::nemesis::Testbed;
@@ -56,6 +57,35 @@ impl Scripted<'_> {
         self.wait_until("the job is listed", |scripted| scripted.job(id).is_some());
     }
 
+    /// Forks `parent` as `id`. `disturb` is called as soon as a client has begun, and the client tries until it is
+    /// confirmed. Returns how many attempts that took.
+    pub fn fork(
+        &mut self,
+        (parent, step): (&str, Option<u64>),
+        id: &str,
+        settings: &[&str],
+        disturb: impl FnOnce(&mut Self),
+    ) -> usize {
+        let [id, parent] = [id, parent].map(|id| id.parse().expect("a valid id"));
+        let settings = settings.iter().map(ToString::to_string).collect();
+        self.errand.fork_attempts.store(0, Relaxed);
+        *self.errand.fork.lock() = Some(ForkOrder { id, parent, step, settings });
+        self.poll_until("a client begins the fork", 1, |scripted| {
+            scripted.errand.fork_attempts.load(Relaxed) > 0
+        });
+        disturb(self);
+        self.wait_until("the fork is confirmed", |scripted| scripted.errand.fork.lock().is_none());
+        self.errand.fork_attempts.load(Relaxed)
+    }
+
+    /// Waits until `verify` finds nothing wrong with a job.
+    pub fn verify(&mut self, id: &str) {
+        *self.errand.unverified.lock() = Some(id.parse().expect("a valid id"));
+        self.wait_until(&format!("{id} is found sound"), |scripted| {
+            scripted.errand.unverified.lock().is_none()
+        });
+    }
+
     /// A job as a client last saw it. The scenario's own is called `job`.
     pub fn job(&self, id: &str) -> Option<JobView> {
         self.errand.views.lock().iter().find(|view| view.id.as_str() == id).cloned()
@@ -63,10 +93,14 @@ impl Scripted<'_> {
 
     /// Lets time pass until `condition` holds. Panics after ten simulated minutes.
     pub fn wait_until(&mut self, what: &str, condition: impl Fn(&Self) -> bool) {
+        self.poll_until(what, 100, condition);
+    }
+
+    fn poll_until(&mut self, what: &str, every_ms: u64, condition: impl Fn(&Self) -> bool) {
         let deadline_s = self.now_s() + 600.0;
         while !condition(self) {
             assert!(self.now_s() < deadline_s, "waited in vain until {what}");
-            self.wait(100);
+            self.wait(every_ms);
         }
     }
 }

@@ -131,6 +131,20 @@ impl BlobStore {
         Ok(())
     }
 
+    /// Durably stores the content of `from` as `to` as well. A hard link takes no time or space, so one is made
+    /// where possible. Files are never changed in place, so each name can be replaced or removed on its own.
+    pub async fn link(&self, from: &FileId, to: &FileId) -> Result<(), BlobStoreError> {
+        if (from.hash(), from.bytes) != (to.hash(), to.bytes) || self.0.damaged.lock().contains(from) {
+            return Err(BlobStoreError::Damaged);
+        }
+        let disk = &self.0.disk;
+        if patiently(0, disk.link(&from.to_string(), &to.to_string())).await.is_ok() {
+            return patiently(0, disk.sync_folder()).await;
+        }
+        let content = self.read(from, 0..from.bytes).await?;
+        self.put(&File::checked(to, content).ok_or(BlobStoreError::Damaged)?).await
+    }
+
     /// Reads part of a file without checking it. The caller checks the part against its own hash.
     pub async fn read(&self, id: &FileId, range: Range<u64>) -> Result<Bytes, BlobStoreError> {
         patiently(range.end.saturating_sub(range.start), self.0.disk.read(&id.to_string(), range)).await

@@ -101,6 +101,11 @@ impl FileClient {
         self.order(peer, Request::Copy(id.clone(), holders.to_vec())).await
     }
 
+    /// Has `peer` durably store its copy of `from` under the name `to` as well.
+    pub async fn link(&self, peer: &Peer, from: &FileId, to: &FileId) -> Result<(), FileError> {
+        self.order(peer, Request::Link(from.clone(), to.clone())).await
+    }
+
     /// Removes files from `peer`.
     pub async fn remove(&self, peer: &Peer, ids: Vec<FileId>) -> Result<(), FileError> {
         let Some(blob_store) = self.own(peer) else { return self.order(peer, Request::Remove(ids)).await };

@@ -51,6 +51,10 @@ pub trait Disk: Send + Sync {
     async fn sync(&self, name: &str) -> io::Result<()>;
     /// Renames a file, replacing any other of that name.
     async fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Gives a file a second name, which must be unused. Not every file system can.
+    async fn link(&self, _from: &str, _to: &str) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
     /// Makes all creations, renames and removals so far durable.
     async fn sync_folder(&self) -> io::Result<()>;
     /// Reads a range, or the part of it that the file has.
@@ -207,6 +211,11 @@ impl Disk for LocalDisk {
     async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let (from, to) = (from.to_owned(), to.to_owned());
         self.change(move |folder, _| fs::rename(folder.join(from), folder.join(to))).await
+    }
+
+    async fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        let (from, to) = (from.to_owned(), to.to_owned());
+        self.change(move |folder, _| fs::hard_link(folder.join(from), folder.join(to))).await
     }
 
     async fn sync_folder(&self) -> io::Result<()> {

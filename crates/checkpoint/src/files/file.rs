@@ -100,6 +100,11 @@ impl FileId {
         self.step.saturating_sub(self.skipped_steps).saturating_sub(1)
     }
 
+    /// The same name, for a step that follows a saved step other than the one just before it.
+    pub fn after(self, previous_saved_step: u64) -> Self {
+        Self { skipped_steps: self.step.saturating_sub(previous_saved_step).saturating_sub(1), ..self }
+    }
+
     /// The hash of the content.
     pub fn hash(&self) -> Hash {
         self.hash.into()
@@ -135,9 +140,8 @@ impl File {
     }
 
     /// The same file, for a step that follows a saved step other than the one just before it.
-    pub fn after(mut self, previous_saved_step: u64) -> Self {
-        self.id.skipped_steps = self.id.step.saturating_sub(previous_saved_step).saturating_sub(1);
-        self
+    pub fn after(self, previous_saved_step: u64) -> Self {
+        Self { id: self.id.after(previous_saved_step), ..self }
     }
 
     /// Accepts `bytes` only if they are what `id` names.

@@ -28,6 +28,8 @@ pub(super) enum Request {
     List(Option<JobId>),
     /// Fetch the file from one of these peers, and store it.
     Copy(FileId, Vec<Peer>),
+    /// Store the content of the first file under the second name too.
+    Link(FileId, FileId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -80,6 +82,7 @@ async fn answer(
         Request::Put(id) => {
             blob_store.put(&File::checked(&id, payload).ok_or(BlobStoreError::Damaged)?).await?
         }
+        Request::Link(from, to) => blob_store.link(&from, &to).await?,
         Request::Check(id) => blob_store.check(&id).await?,
         Request::Remove(ids) => {
             for id in &ids {

@@ -5,6 +5,7 @@
 mod copies;
 pub mod drop_log;
 mod evidence;
+pub mod fork;
 mod format_2;
 pub mod history;
 mod manifest;

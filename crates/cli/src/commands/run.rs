@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
 use trimtab_data::Dataset;
-use trimtab_job::{Job, JobSpec};
+use trimtab_job::{Change, Job, JobSpec};
 use trimtab_pool::Client;
 use trimtab_pool::api::{JobState, JobStatus, LogsQuery, Submission};
 use trimtab_train::NUMERICS_VERSION;
@@ -76,17 +76,38 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     let lock = ClusterLock::open(&folder)?;
     let layout = check()?;
     check_free(&lock, &folder)?;
-    let mut cluster = lock.start(layout)?;
+    let train = async |cluster: &mut Running, lock| {
+        let status = submit(&cluster.client()?, &cluster.folder, &job).await?;
+        drop(lock);
+        follow(cluster, &status, output).await
+    };
+    with_cluster(&folder, lock, layout, output, train).await
+}
 
+/// Starts a cluster, does `work` once it is ready, and stops it. `work` releases the lock as soon as it can.
+pub(super) async fn with_cluster(
+    folder: &Folder,
+    lock: ClusterLock,
+    layout: Layout,
+    output: Output,
+    work: impl AsyncFnOnce(&mut Running, ClusterLock) -> Outcome,
+) -> Outcome {
+    let mut cluster = lock.start(layout)?;
+    let work = async {
+        if let Some(missing) = cluster.ready().await? {
+            output.note(format_args!("warning: {missing}"));
+        }
+        work(&mut cluster, lock).await
+    };
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let interrupted =
         || Err(Failure::other("interrupted; run the same command to go on from the last saved step"));
     let outcome = tokio::select! {
-        outcome = train(&mut cluster, lock, &job, output) => outcome,
+        outcome = work => outcome,
         _ = interrupt.recv() => interrupted(),
         _ = terminate.recv() => interrupted(),
     };
-    let lock = ClusterLock::open(&folder)?;
+    let lock = ClusterLock::open(folder)?;
     if outcome.is_ok() {
         lock.let_clients_finish()?;
     }
@@ -117,27 +138,58 @@ fn load(file: &JobFile) -> Outcome<Job> {
 
 fn check_same_job(folder: &Folder, job: &Job) -> Outcome {
     let saved = fs::read(folder.job()).ok().and_then(|text| serde_json::from_slice::<Recorded>(&text).ok());
-    if let Some(numerics) = saved.as_ref().map(|saved| saved.numerics.unwrap_or(1))
-        && numerics != NUMERICS_VERSION
-    {
+    let Some(Recorded { job: saved, numerics }) = saved else { return Ok(()) };
+    let (dir, changes, numerics) =
+        (folder.path().display(), saved.spec.changes(&job.spec), numerics.unwrap_or(1));
+    let fork = fork_command(folder, &saved.spec, &changes);
+    if numerics != NUMERICS_VERSION {
         return Err(Failure::bad_input(format!(
-            "{} was saved with arithmetic version {numerics} and this trimtab has {NUMERICS_VERSION}, which gives \
-             other bits; go on with the trimtab that saved it, or give another --dir. To keep its weights, \
-             `trimtab export` them and name them under [init]",
-            folder.path().display()
+            "{dir} was saved with arithmetic version {numerics} and this trimtab has {NUMERICS_VERSION}, which gives \
+             other bits; go on with the trimtab that saved it, give another --dir, or go on from its last saved step \
+             with this one:\n  {fork}"
         )));
     }
-    match saved.map(|saved| saved.job).filter(|saved| saved.fingerprint() != job.fingerprint()) {
-        None => Ok(()),
-        Some(saved) => Err(Failure::bad_input(format!(
-            "{} holds a different job: {}. Undo the change to resume it, or give another --dir",
-            folder.path().display(),
-            first_difference(&saved.spec, &job.spec)
-        ))),
+    if saved.fingerprint() == job.fingerprint() {
+        return Ok(());
     }
+    let remedy = "Undo the change to resume it, or give another --dir";
+    let problem = match (changes.iter().find(|change| !change.suits_a_fork()), changes.first()) {
+        (Some(change), _) => format!("{change}. {remedy}"),
+        (None, Some(change)) if saved.data_digest == job.data_digest => {
+            format!(
+                "{change}. {remedy}. To go on from its last saved step with the change, fork it:\n  {fork}"
+            )
+        }
+        _ => format!("the data at `data.path` has changed. {remedy}"),
+    };
+    Err(Failure::bad_input(format!("{dir} holds a different job: {problem}")))
 }
 
-fn check_free(lock: &ClusterLock, folder: &Folder) -> Outcome {
+/// The command that forks the folder's job with those of `changes` that a fork can make.
+fn fork_command(folder: &Folder, saved: &JobSpec, changes: &[Change]) -> String {
+    let set = |Change { key, new, .. }: &Change| {
+        let value = match new {
+            Some(toml::Value::String(word)) => word.clone(),
+            Some(value) => value.to_string(),
+            None if key == "data.mixture" => "[]".into(),
+            None => "VALUE".into(),
+        };
+        format!(" --set {}", for_shell(&format!("{key}={value}")))
+    };
+    let sets: String = changes.iter().filter(|change| change.suits_a_fork()).map(set).collect();
+    format!(
+        "trimtab fork {} --dir {}{sets}",
+        for_shell(&saved.name),
+        for_shell(&folder.path().to_string_lossy())
+    )
+}
+
+fn for_shell(word: &str) -> String {
+    let is_plain = word.chars().all(|c| c.is_alphanumeric() || "-_./=+@,".contains(c));
+    if is_plain { word.to_owned() } else { format!("'{}'", word.replace('\'', r"'\''")) }
+}
+
+pub(super) fn check_free(lock: &ClusterLock, folder: &Folder) -> Outcome {
     let remedy = match lock.running()?.map(|running| running.layout.lifetime) {
         None | Some(Lifetime::Visit) => return Ok(()),
         Some(Lifetime::Run) => "by another `trimtab run`; stop that, or give another --dir",
@@ -146,14 +198,9 @@ fn check_free(lock: &ClusterLock, folder: &Folder) -> Outcome {
     Err(Failure::bad_input(format!("{} is in use {remedy}", folder.path().display())))
 }
 
-async fn train(cluster: &mut Running, lock: ClusterLock, job: &Job, output: Output) -> Outcome {
-    if let Some(missing) = cluster.ready().await? {
-        output.note(format_args!("warning: {missing}"));
-    }
+/// Shows the progress of a job on the cluster that this command has started.
+pub(super) async fn follow(cluster: &mut Running, status: &JobStatus, output: Output) -> Outcome {
     let client = cluster.client()?;
-    let status = submit(&client, &cluster.folder, job).await?;
-    drop(lock);
-
     let hosts = cluster.layout.settings.hosts;
     output.note(format_args!(
         "{} on {hosts} host{}, saving to {}\ndashboard: {}",
@@ -171,7 +218,7 @@ async fn train(cluster: &mut Running, lock: ClusterLock, job: &Job, output: Outp
         output.note(format_args!("resuming after step {}", status.saved_step));
     }
     let outcome = tokio::select! {
-        outcome = until_done(&client, &status, output) => outcome,
+        outcome = until_done(&client, status, output) => outcome,
         failure = cluster.lost() => return Err(failure),
     };
     // Asking makes the server write the job's last lines, which it would lose when the cluster stops.
@@ -194,17 +241,4 @@ async fn submit(client: &Client, folder: &Folder, job: &Job) -> Outcome<JobStatu
         answer => answer,
     }
     .answered()
-}
-
-fn first_difference(saved: &JobSpec, given: &JobSpec) -> String {
-    fn differ(key: &str, saved: Option<&toml::Value>, given: Option<&toml::Value>) -> Option<String> {
-        if let (Some(toml::Value::Table(saved)), Some(toml::Value::Table(given))) = (saved, given) {
-            let mut names = saved.keys().chain(given.keys());
-            return names.find_map(|name| differ(&format!("{key}.{name}"), saved.get(name), given.get(name)));
-        }
-        let show = |value: Option<&toml::Value>| value.map_or("unset".into(), toml::Value::to_string);
-        (saved != given).then(|| format!("`{}` was {} and is now {}", &key[1..], show(saved), show(given)))
-    }
-    let [saved, given] = [saved, given].map(|spec| toml::Value::try_from(spec.result_keys()).ok());
-    differ("", saved.as_ref(), given.as_ref()).unwrap_or("the data at `data.path` has changed".into())
 }

@@ -3,6 +3,7 @@
 mod bad_input;
 mod cluster;
 mod etcd;
+mod fork;
 mod integrity;
 mod isolation;
 mod launchers;

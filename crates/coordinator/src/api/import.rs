@@ -1,4 +1,4 @@
-//! Imports a job that another pool saved.
+//! Imports a job that another pool saved. A fork is added in the same way.
 //!
 //! Invariant: the job's record is created only once every file that its manifest names has all its copies.
 
@@ -63,10 +63,8 @@ impl Leader {
             if record.is_some() {
                 return Err(LeaderError::Conflict(format!("the id {id} was taken meanwhile")));
             }
-            let mut record = JobRecord::new(submission);
-            record.generation = name.generation;
-            record.saved = Some(Saved { manifest: name.clone(), digest: manifest.digest().to_string() });
-            Ok(Some(record))
+            let initial_step = Some(Saved { manifest: name.clone(), digest: manifest.digest().to_string() });
+            Ok(Some(JobRecord::new(Submission { initial_step, ..submission })))
         })
         .await?;
         self.job(id)

@@ -214,6 +214,9 @@ impl Leader {
         let job = Arc::new(job);
         self.change(id, |record| {
             let Some(record) = record else {
+                if job.spec.fork.is_some() {
+                    return Err(no_such_job(id));
+                }
                 let submitted_at = (self.term.config.platform.unix_time_s)();
                 let submission = Submission {
                     user: user.to_owned(),
@@ -222,6 +225,7 @@ impl Leader {
                     desired_state: DesiredState::Run,
                     version: 1,
                     stop_marker: None,
+                    initial_step: None,
                 };
                 return Ok(Some(JobRecord::new(submission)));
             };

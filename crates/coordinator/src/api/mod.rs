@@ -1,6 +1,7 @@
 //! What the HTTP API can ask of the leading server. All of it is methods of [`leader::Leader`].
 
 pub(crate) mod drops;
+pub(crate) mod fork;
 pub(crate) mod import;
 pub(crate) mod leader;
 pub(crate) mod losses;

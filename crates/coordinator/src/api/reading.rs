@@ -26,6 +26,8 @@ pub struct SavedStep {
     submission: Submission,
     id: FileId,
     manifest: Manifest,
+    /// The job's newest manifest, if that is another.
+    pub(super) newest: Option<Manifest>,
     _pin: Pin,
 }
 
@@ -130,6 +132,7 @@ impl Leader {
         let mut id = saved.manifest;
         let mut manifest =
             read_manifest(&inventory, &id).await.map_err(|why| unreadable(&inventory, &id, why))?;
+        let mut newest = None;
         if let Some(step) = step.filter(|&step| step != id.step) {
             id = manifest.earlier().find(|earlier| earlier.step == step).cloned().ok_or_else(|| {
                 let kept = manifest
@@ -142,8 +145,9 @@ impl Leader {
                     manifest.step
                 ))
             })?;
-            manifest =
+            let earlier =
                 read_manifest(&inventory, &id).await.map_err(|why| unreadable(&inventory, &id, why))?;
+            newest = Some(std::mem::replace(&mut manifest, earlier));
         }
         Ok(SavedStep {
             leader: self.clone(),
@@ -151,6 +155,7 @@ impl Leader {
             submission: record.submission,
             id,
             manifest,
+            newest,
             _pin: pin,
         })
     }

@@ -118,10 +118,17 @@ async fn check_history(saved: &SavedStep, found: &mut Verification) -> Result<()
         last_digest = record.digest;
         tokio::task::coop::consume_budget().await;
     }
-    if chain != manifest.chain || last_digest != manifest.digest().to_string() {
+    // A fork may have cut an older version's state into other chunks, which changes the digest of that one step.
+    let leads_to_state = last_digest == manifest.digest().to_string() || is_inherited(saved);
+    if chain != manifest.chain || !leads_to_state {
         found.problems.push("the history does not lead to the saved step: its hash chain is broken".into());
     }
     Ok(())
+}
+
+/// Whether the job is a fork that has saved no step of its own.
+fn is_inherited(saved: &SavedStep) -> bool {
+    saved.job().spec.fork.as_ref().is_some_and(|fork| fork.step == saved.manifest().step)
 }
 
 /// The layer, token and expert of each of a step's drops, sorted. They take a third of the records' memory.
@@ -167,6 +174,9 @@ async fn recompute(saved: &SavedStep) -> Result<blake3::Hash, String> {
     let needed_bytes = train::footprint(&job, 1).memory_bytes;
     if needed_bytes > config.memory_bytes {
         return Err(too_large(needed_bytes));
+    }
+    if is_inherited(saved) {
+        return Err("it was computed by the job that this one is a fork of".into());
     }
     if manifest.numerics != NUMERICS_VERSION {
         return Err("it was computed by another version of the arithmetic".into());

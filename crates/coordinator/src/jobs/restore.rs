@@ -174,8 +174,8 @@ async fn loadable(term: &Term, job: &Job, id: &FileId, inventory: &Inventory) ->
     if manifest.numerics != NUMERICS_VERSION {
         return Err(format!(
             "step {} was computed with arithmetic version {} and this trimtab has {NUMERICS_VERSION}, which gives \
-             other bits; go on with the older trimtab, or export the step and start a new job from it",
-            id.step, manifest.numerics
+             other bits; go on with the older trimtab, or use `trimtab fork {}` to go on with this one",
+            id.step, manifest.numerics, id.job
         ));
     }
     let (mut lost, mut lost_file) = (Vec::new(), None);

@@ -58,6 +58,7 @@ impl Archive {
                     desired_state: DesiredState::Pause,
                     version: 1,
                     stop_marker: None,
+                    initial_step: None,
                     ..index.submission
                 },
                 &name,

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use reqwest::Method;
+use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use transport::{ClientConfig, ClientError};
@@ -15,9 +15,9 @@ use trimtab_weights::ExportFile;
 
 use self::transport::{Call, Transport};
 use crate::api::{
-    Archived, Credentials, DropsPage, DropsQuery, EXPORTED_STEP_HEADER, Estimate, ExportQuery, HostStatus,
-    JobReport, JobStatus, LogsPage, LogsQuery, NewUser, QueueEntry, RestoreQuery, Role, StepsPage,
-    StepsQuery, Submission, Ticket, User, Verification,
+    Archived, Credentials, DropsPage, DropsQuery, EXPORTED_STEP_HEADER, Estimate, ExportQuery, ForkRequest,
+    HostStatus, JobReport, JobStatus, LogsPage, LogsQuery, NewUser, QueueEntry, RestoreQuery, Role,
+    StepsPage, StepsQuery, Submission, Ticket, User, Verification,
 };
 use crate::token::{Token, random_hex};
 
@@ -72,6 +72,13 @@ impl Client {
     pub async fn submit(&self, mut submission: Submission) -> Answer<JobStatus> {
         submission.id.get_or_insert_with(fresh_job_id);
         self.post(&["jobs"], &submission).await
+    }
+
+    /// Queues a fork of `parent`, once, however often the request has to be sent. Give the parent's id, since the
+    /// fork may take its name.
+    pub async fn fork(&self, parent: &str, mut request: ForkRequest) -> Answer<JobStatus> {
+        request.id.get_or_insert_with(fresh_job_id);
+        self.long_task(&["jobs", parent, "fork"], |call| call.json(&request)).await
     }
 
     /// Checks a job as `submit` would, and says what it needs. Queues nothing.
@@ -139,17 +146,18 @@ impl Client {
 
     /// Verifies a job's files, history and newest step. This call has no timeout.
     pub async fn verify(&self, job: &str) -> Answer<Verification> {
-        self.long_task(&["jobs", job, "verify"], &()).await
+        self.long_task(&["jobs", job, "verify"], |call| call).await
     }
 
     /// Copies a job to the pool's archive now.
     pub async fn archive(&self, job: &str) -> Answer<Archived> {
-        self.long_task(&["jobs", job, "archive"], &()).await
+        self.long_task(&["jobs", job, "archive"], |call| call).await
     }
 
     /// Brings a job from the archive into the pool, under its own id or a new one.
     pub async fn restore(&self, archived: &str, id: Option<String>) -> Answer<JobStatus> {
-        self.long_task(&["archive", archived, "restore"], &RestoreQuery { id }).await
+        let query = RestoreQuery { id };
+        self.long_task(&["archive", archived, "restore"], |call| call.query(&query)).await
     }
 
     /// Every host that the pool knows.
@@ -206,11 +214,15 @@ impl Client {
     }
 
     /// Repeats a request until its answer has a body.
-    async fn long_task<T: DeserializeOwned>(&self, path: &[&str], query: &impl Serialize) -> Answer<T> {
+    async fn long_task<T: DeserializeOwned>(
+        &self,
+        path: &[&str],
+        fill_in: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Answer<T> {
         let ticket = Ticket { ticket: random_hex(TICKET_BYTES) };
         loop {
             let call = Call { method: Method::POST, path, timeout: SLOW };
-            let body = self.transport.send(call, |request| request.query(&ticket).query(query)).await?;
+            let body = self.transport.send(call, |request| fill_in(request.query(&ticket))).await?;
             if !body.is_empty() {
                 return Ok(serde_json::from_slice(&body)?);
             }

@@ -38,18 +38,9 @@ pub(super) async fn admit(
     caller: &User,
     job_file: String,
 ) -> Result<Admitted, ApiError> {
-    if server.data_roots.is_empty() && !server.is_on_loopback && caller.role != Role::Admin {
-        return Err(ApiError::forbidden(
-            "this pool has no --data-root, so only administrators may submit; ask one to set it",
-        ));
-    }
-    let hosts: Vec<HostView> = leader
-        .hosts()
-        .into_iter()
-        .filter(|host| host.info.as_ref().is_some_and(|info| info.threads > 0))
-        .collect();
+    check_may_submit(server, caller)?;
     let mut spec = JobSpec::parse(&job_file, &[]).map_err(ApiError::invalid)?;
-    spec.hosts.get_or_insert(hosts.len().min(DEFAULT_HOSTS_MAX).max(spec.min_hosts()));
+    spec.hosts.get_or_insert(trainers(leader).len().min(DEFAULT_HOSTS_MAX).max(spec.min_hosts()));
     let (roots, path) = (server.data_roots.clone(), spec.data.path.clone());
     let data = on_disk(server, move || open_checked(&roots.resolve("data.path", &path)?)).await?;
     let init_source = InitSource::take(leader, caller, &mut spec)?;
@@ -62,6 +53,30 @@ pub(super) async fn admit(
         Ok((Job::bind(spec, &data).map_err(ApiError::invalid)?, data))
     };
     let (job, data) = on_disk(server, bind).await?;
+    let estimate = check_fits(leader, &job)?;
+    Ok(Admitted { job, init_source, data, estimate })
+}
+
+pub(super) fn check_may_submit(server: &Server, caller: &User) -> Result<(), ApiError> {
+    if server.data_roots.is_empty() && !server.is_on_loopback && caller.role != Role::Admin {
+        return Err(ApiError::forbidden(
+            "this pool has no --data-root, so only administrators may submit; ask one to set it",
+        ));
+    }
+    Ok(())
+}
+
+fn trainers(leader: &Leader) -> Vec<HostView> {
+    leader
+        .hosts()
+        .into_iter()
+        .filter(|host| host.info.as_ref().is_some_and(|info| info.threads > 0))
+        .collect()
+}
+
+/// Refuses a job that does not suit this pool's hosts.
+pub(super) fn check_fits(leader: &Leader, job: &Job) -> Result<Estimate, ApiError> {
+    let hosts = trainers(leader);
     // A disconnected host may come back, but a storage-only host never holds a copy of a new step.
     let may_train = |host: &&HostView| host.info.as_ref().is_none_or(|info| info.threads > 0);
     if job.spec.save.copies < 2 && leader.hosts().iter().filter(may_train).count() > 1 {
@@ -70,12 +85,12 @@ pub(super) async fn admit(
         ));
     }
     let infos = hosts.iter().filter_map(|host| host.info.as_ref()).filter(|info| info.threads > 0);
-    let estimate = estimate(&job, &host_shapes(infos));
+    let estimate = estimate(job, &host_shapes(infos));
     check_room(estimate.wanted, &hosts)?;
-    Ok(Admitted { job, init_source, data, estimate })
+    Ok(estimate)
 }
 
-fn open_checked(path: &Path) -> Result<Dataset, ApiError> {
+pub(super) fn open_checked(path: &Path) -> Result<Dataset, ApiError> {
     let data = Dataset::open(path).map_err(ApiError::invalid)?;
     let tokens: u64 = (0..data.source_names().len()).map(|source| data.train_tokens(source)).sum();
     if tokens <= CHECKED_TOKENS_MAX {

@@ -61,6 +61,12 @@ impl IntoResponse for ApiError {
     }
 }
 
+impl From<trimtab_job::JobError> for ApiError {
+    fn from(error: trimtab_job::JobError) -> Self {
+        Self::invalid(error)
+    }
+}
+
 impl From<LeaderError> for ApiError {
     fn from(error: LeaderError) -> Self {
         match error {

@@ -12,7 +12,7 @@ use super::admission::{Admitted, admit, on_disk};
 use super::error::{ApiError, Body, Path, Reply};
 use super::init_weights::{folder_of, remove_if_unused};
 use crate::api::{
-    Estimate, JobState, JobStatus, QueueEntry, Submission, UnconfirmedJob, UnconfirmedState, User,
+    Estimate, JobState, JobStatus, Parent, QueueEntry, Submission, UnconfirmedJob, UnconfirmedState, User,
 };
 use crate::client::fresh_job_id;
 
@@ -36,6 +36,7 @@ impl From<&JobView> for JobStatus {
             hosts_wanted: crate::policy::hosts_wanted(job),
             hosts: view.hosts.iter().map(ToString::to_string).collect(),
             submitted_at: view.submission.submitted_at,
+            parent: job.spec.fork.clone().map(|fork| Parent { id: fork.job, step: fork.step }),
             loss: None,
         }
     }
@@ -108,19 +109,25 @@ pub(super) async fn submit(
     let leader = server.leader()?;
     let id: JobId = submission.id.unwrap_or_else(fresh_job_id).try_into().map_err(ApiError::invalid)?;
     let admitted = admit(&server, &leader, &caller, submission.job_file).await?;
-    let is_another =
-        |view: &&JobView| view.submission.user == caller.user && !view.state.has_ended() && view.id != id;
-    if leader.jobs().iter().filter(is_another).count() >= LIVE_JOBS_PER_USER_MAX {
-        return Err(ApiError::conflict(format!(
-            "a user may have {LIVE_JOBS_PER_USER_MAX} unfinished jobs; wait, or cancel some"
-        )));
-    }
+    check_quota(&leader, &caller, &id)?;
     // The task is detached, so a request that times out leaves either a queued job or no exported weights.
     let queued = tokio::spawn(queue(server, leader.clone(), caller.clone(), id.clone(), admitted));
     let view = queued.await.map_err(ApiError::internal)??;
     tracing::info!(by = caller.user, job = %id, "submitted");
     leader.check_current(&view)?;
     Ok(Json((&view).into()))
+}
+
+/// Fails if the job `id` would be one too many for the caller.
+pub(super) fn check_quota(leader: &Leader, caller: &User, id: &JobId) -> Result<(), ApiError> {
+    let is_another =
+        |view: &&JobView| view.submission.user == caller.user && !view.state.has_ended() && view.id != *id;
+    if leader.jobs().iter().filter(is_another).count() >= LIVE_JOBS_PER_USER_MAX {
+        return Err(ApiError::conflict(format!(
+            "a user may have {LIVE_JOBS_PER_USER_MAX} unfinished jobs; wait, or cancel some"
+        )));
+    }
+    Ok(())
 }
 
 async fn queue(

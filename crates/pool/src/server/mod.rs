@@ -12,6 +12,7 @@ mod dashboard;
 mod data_roots;
 pub(crate) mod error;
 mod export;
+mod fork;
 mod forward;
 mod history;
 mod hosts;

@@ -16,7 +16,9 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::error::ApiError;
-use super::{Server, archive, dashboard, export, forward, history, hosts, jobs, long_tasks, metrics, users};
+use super::{
+    Server, archive, dashboard, export, fork, forward, history, hosts, jobs, long_tasks, metrics, users,
+};
 use crate::api::{Health, Problem};
 
 pub(super) const BODY_BYTES_MAX: usize = 512 << 10;
@@ -51,6 +53,7 @@ fn led() -> OpenApiRouter<Server> {
         .routes(routes!(jobs::list, jobs::submit))
         .routes(routes!(jobs::estimate))
         .routes(routes!(jobs::status, jobs::delete))
+        .routes(routes!(fork::fork))
         .routes(routes!(jobs::pause))
         .routes(routes!(jobs::resume))
         .routes(routes!(jobs::cancel))

@@ -4,6 +4,7 @@
 
 mod export;
 mod owned;
+mod recut;
 mod scales;
 mod start;
 
@@ -17,6 +18,7 @@ use trimtab_engine::ChunkGradient;
 use trimtab_job::Job;
 
 pub use export::{NamedTensor, exported_bytes, named_tensors};
+pub use recut::Recut;
 pub(crate) use scales::GradientScales;
 pub use start::Checkpoint;
 

@@ -55,6 +55,9 @@ impl State {
         let step = saved.as_ref().map_or(0, |saved| saved.step);
         let (owned, controllers) = match saved {
             Some(saved) => restore(context, scales, saved).await?,
+            None if context.job.spec.fork.is_some() => {
+                return Err(TrainError::Refused("a fork can only go on from a saved step".into()));
+            }
             None => initialize(context, communicator, scales).await?,
         };
         let controllers = share_controllers(context, communicator, &controllers).await?;

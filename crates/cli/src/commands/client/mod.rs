@@ -5,6 +5,7 @@ mod control;
 mod drops;
 mod export;
 mod follow;
+mod fork;
 mod hosts;
 mod logs;
 mod queue;
@@ -33,6 +34,8 @@ use trimtab_launcher::failure::{Failure, Outcome};
 pub enum Command {
     /// Queue a job in a pool, and follow it until it ends
     Submit(submit::Args),
+    /// Go on from a job's saved step as a new job, with more steps or other settings
+    Fork(fork::Args),
     /// List the pool's jobs
     Queue(queue::Args),
     /// Show a job's progress, drops and copies, or why it waits
@@ -75,6 +78,7 @@ impl Command {
     pub async fn run(self, output: Output) -> Outcome {
         match self {
             Self::Submit(args) => submit::run(args, output).await,
+            Self::Fork(args) => fork::run(args, output).await,
             Self::Queue(args) => queue::run(args, output).await,
             Self::Status(target) => status::run(target, output).await,
             Self::Steps(args) => steps::run(args, output).await,
@@ -135,15 +139,19 @@ pub struct Target {
 }
 
 impl Target {
-    /// Where no pool is named, looks where `trimtab run` puts a job by default.
     pub async fn connect(&self) -> Outcome<Session> {
+        cluster::connect(self.dir()?.as_deref()).await
+    }
+
+    /// The local cluster's folder, if it is one. Where no pool is named, that is where `trimtab run` puts the job.
+    fn dir(&self) -> Outcome<Option<PathBuf>> {
         let is_named =
             self.pool.dir.is_some() || std::env::var_os("TRIMTAB_URL").is_some_and(|url| !url.is_empty());
         let folder = default_folder(&self.job);
         if is_named {
-            self.pool.connect().await
+            Ok(self.pool.dir.clone())
         } else if folder.is_dir() {
-            cluster::connect(Some(&folder)).await
+            Ok(Some(folder))
         } else {
             Err(Failure::bad_input(format!(
                 "there is no {}; give the --dir of a local cluster, or set TRIMTAB_URL and TRIMTAB_TOKEN",

@@ -52,6 +52,9 @@ fn lines(Status { job, report }: &Status) -> Vec<(&'static str, String)> {
         ("state", format!("{}{reason}", job.state)),
         ("saved", format!("step {} of {}{digest}", job.saved_step, job.steps)),
     ];
+    lines.extend(
+        job.parent.iter().map(|parent| ("fork of", format!("{}, at step {}", parent.id, parent.step))),
+    );
     if !job.state.has_ended() {
         lines.push(("hosts", format!("{} of {} wanted", job.hosts.len(), job.hosts_wanted)));
     }

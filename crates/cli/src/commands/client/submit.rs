@@ -4,11 +4,12 @@ use std::path::PathBuf;
 
 use indicatif::{HumanBytes, HumanCount};
 use trimtab_job::JobSpec;
-use trimtab_pool::api::{Estimate, HostNeeds, Submission};
+use trimtab_pool::api::{Estimate, HostNeeds, JobStatus, Submission};
 
 use super::follow::until_done;
 use super::{Answered, Pool, note_if_stopped};
 use crate::output::Output;
+use trimtab_launcher::cluster::Session;
 use trimtab_launcher::failure::{BadInput, Failure, Outcome};
 
 /// A job file, and changes to it.
@@ -70,18 +71,29 @@ pub async fn run(args: Args, output: Output) -> Outcome {
         return output.result(&estimate, describe_estimate(&estimate));
     }
     let job = session.client.submit(submission).await.answered()?;
-    let follow = args.pool.suggest(&format!("steps {} --follow", job.id));
-    if args.no_wait || session.stopped {
-        output.result(&job, &job.id)?;
+    show_queued(&session, &args.pool, &job, args.no_wait, output).await
+}
+
+/// Says that `job` is queued, and follows it if that is wanted and possible.
+pub(super) async fn show_queued(
+    session: &Session,
+    pool: &Pool,
+    job: &JobStatus,
+    no_wait: bool,
+    output: Output,
+) -> Outcome {
+    let follow = pool.suggest(&format!("steps {} --follow", job.id));
+    if no_wait || session.stopped {
+        output.result(job, &job.id)?;
         output.note(format_args!("{} is queued. To follow it: {follow}", job.name));
-        note_if_stopped(&session, [&job], output);
+        note_if_stopped(session, [job], output);
         return Ok(());
     }
     output.note(format_args!(
         "{} is queued as {}. Ctrl-C leaves it running; to come back: {follow}",
         job.name, job.id
     ));
-    until_done(&session.client, &job, output).await
+    until_done(&session.client, job, output).await
 }
 
 pub fn describe_estimate(estimate: &Estimate) -> String {

@@ -1,0 +1,93 @@
+//! `trimtab fork`.
+//!
+//! In a pool it behaves as `submit` does. In the stopped folder of a `trimtab run` it behaves as `run` does: it starts
+//! the cluster, trains the fork and stops the cluster, and the same command resumes it after an interruption.
+
+use std::time::Duration;
+
+use trimtab_launcher::cluster::{self, ClusterLock, Folder, Layout, Lifetime, Running};
+use trimtab_launcher::failure::Outcome;
+use trimtab_pool::Client;
+use trimtab_pool::api::{ForkRequest, JobState, JobStatus, LogsQuery, QueueEntry};
+
+use super::submit::show_queued;
+use super::{Answered, Pool, Target};
+use crate::commands::run::{check_free, follow, with_cluster};
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    parent: Target,
+    /// A step that save.keep_every has kept [default: the newest saved step]
+    #[arg(long, value_name = "N")]
+    step: Option<u64>,
+    /// Change a key of the job file from the next step on, as in steps=2000 or optimizer.lr=1e-3
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    sets: Vec<String>,
+    /// How many hosts to train on, in place of the job's `hosts`
+    #[arg(long, value_name = "N")]
+    hosts: Option<usize>,
+    /// Return as soon as the fork is queued
+    #[arg(long)]
+    no_wait: bool,
+    /// The fork's id. With one, running this command twice makes one fork [default: random]
+    #[arg(long)]
+    id: Option<String>,
+}
+
+pub async fn run(args: Args, output: Output) -> Outcome {
+    let pool = Pool { dir: args.parent.dir()? };
+    let session = cluster::connect(pool.dir.as_deref()).await?;
+    let parent = session.client.status(&args.parent.job).await.answered()?;
+    let folder = pool.dir.as_deref().map(Folder::at).transpose()?;
+    let run_folder = folder.filter(|folder| session.stopped && folder.job().exists());
+
+    let step = args.step.unwrap_or(parent.saved_step);
+    let repeatable_id = || {
+        let request = format!("{} {step} {:?}", parent.id, args.sets);
+        format!("fork-{:.10}", blake3::hash(request.as_bytes()).to_hex())
+    };
+    let id = args.id.or_else(|| run_folder.is_some().then(repeatable_id));
+    let set = args.sets.into_iter().chain(args.hosts.map(|hosts| format!("hosts={hosts}"))).collect();
+    let fork = session.client.fork(&parent.id, ForkRequest { id, step: args.step, set }).await.answered()?;
+    if session.stopped {
+        // Asking makes the server write the fork's first log line, which it would lose when the cluster stops.
+        let _ = session.client.with_timeout(Duration::ZERO).logs(&fork.id, LogsQuery::default()).await;
+    }
+    let Some(folder) = run_folder.filter(|_| !args.no_wait) else {
+        return show_queued(&session, &pool, &fork, args.no_wait, output).await;
+    };
+    make_way(&session.client, &fork, output).await?;
+    drop(session);
+
+    let lock = ClusterLock::open(&folder)?;
+    check_free(&lock, &folder)?;
+    let last = Layout::read(&folder)?;
+    let mut settings = last.settings.clone();
+    settings.hosts = fork.hosts_wanted;
+    let layout = last.next(settings, Lifetime::Run)?;
+    let train = async |cluster: &mut Running, lock| {
+        drop(lock);
+        follow(cluster, &fork, output).await
+    };
+    with_cluster(&folder, lock, layout, output, train).await
+}
+
+/// Pauses the folder's other unfinished jobs, which would compete for its hosts. Their own commands resume them.
+async fn make_way(client: &Client, fork: &JobStatus, output: Output) -> Outcome {
+    for entry in client.queue().await.answered()? {
+        let QueueEntry::Confirmed(job) = entry else { continue };
+        if job.id != fork.id && !job.state.has_ended() && job.state != JobState::Paused {
+            client.pause(&job.id).await.answered()?;
+            output.note(format_args!(
+                "{} is paused at step {}, so that the fork has the hosts",
+                job.name, job.saved_step
+            ));
+        }
+    }
+    if fork.state == JobState::Paused {
+        client.resume(&fork.id).await.answered()?;
+    }
+    Ok(())
+}

@@ -1,0 +1,134 @@
+//! `trimtab fork`. The simulator's tests aim faults at it far more often than these can.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::support::{Workspace, digests, is_alive, wait_until};
+
+/// Enough drops for the hosts to keep drop logs of their own.
+const KEPT: &str = "--set save.keep_every=3 --set balance.capacity_factor=0.8";
+
+fn assert_sound(workspace: &Workspace, job_and_dir: &str) {
+    assert_eq!(workspace.run(&format!("verify {job_and_dir}"))[0]["problems"], json!([]));
+}
+
+/// The `trimtab fork` command that a refusal suggests.
+pub fn suggested_fork(workspace: &Workspace, line: &str) -> String {
+    let refused = workspace.try_run(line);
+    assert_eq!(refused.status, Some(2), "{refused:?}");
+    let command = refused.stderr.lines().find_map(|line| line.trim().strip_prefix("trimtab fork "));
+    format!("fork {}", command.unwrap_or_else(|| panic!("{refused:?}")))
+}
+
+#[test]
+fn a_fork_has_its_parents_history_and_digests_and_outlives_it() {
+    let workspace = Workspace::new();
+    let longer = workspace.solo_digests(&format!("{KEPT} --set steps=20"));
+    workspace.run("cluster up --dir pool --hosts 3");
+    let parent = workspace.run(&format!("submit job.toml --dir pool --id parent {KEPT}"));
+    let drops = workspace.run("drops parent --dir pool");
+    assert_ne!(digests(&parent)[11], longer[11], "the rate has decayed");
+
+    // Its history up to step 6 has since been merged with that of later steps.
+    let same = workspace.run("fork parent --dir pool --step 6 --id same --hosts 2");
+    assert_eq!((digests(&same), &same[..6]), (digests(&parent), &parent[..6]));
+    assert_eq!(workspace.run("drops same --dir pool"), drops);
+
+    // A host and the server die while this one is made.
+    let (command, mut queued) =
+        workspace.start("fork small --dir pool --step 9 --set steps=20 --id longer --no-wait");
+    let has_a_file = |host: &str| {
+        let files = fs::read_dir(workspace.path("pool/hosts").join(host)).unwrap().flatten();
+        files.into_iter().any(|file| file.file_name().to_string_lossy().starts_with("longer."))
+    };
+    let victims = ["s0", "h0"].map(|id| workspace.process("pool", id));
+    while !["h0", "h1", "h2"].into_iter().any(has_a_file) && is_alive(command.0.id()) {}
+    victims.iter().for_each(|victim| victim.kill());
+    let status: Value = queued.next().unwrap();
+    assert_eq!(
+        (&status["name"], &status["parent"]),
+        (&json!("small-fork2"), &json!({"id": "parent", "step": 9}))
+    );
+
+    workspace.run("delete parent --dir pool");
+    wait_until("the parent's state to be removed", || {
+        let hosts = fs::read_dir(workspace.path("pool/hosts")).unwrap().flatten();
+        let mut names =
+            hosts.flat_map(|host| fs::read_dir(host.path()).unwrap().flatten()).map(|file| file.file_name());
+        !names.any(|name| {
+            name.to_str().is_some_and(|name| name.starts_with("parent.") && !name.ends_with(".card"))
+        })
+    });
+    assert_eq!(digests(&workspace.run("steps longer --dir pool --follow")), longer);
+    assert!(workspace.try_run("status longer --dir pool").stdout.contains("parent, at step 9"));
+    workspace.run("export same exported --dir pool --step 6");
+    wait_until("all copies", || workspace.try_run("verify longer --dir pool").status == Some(0));
+    wait_until("all copies", || workspace.try_run("verify same --dir pool").status == Some(0));
+}
+
+#[test]
+fn run_says_how_to_fork_and_that_command_trains() {
+    let workspace = Workspace::new();
+    let flat = "--set optimizer.decay_share=0";
+    let longer = workspace.solo_digests(&format!("{flat} --set steps=16"));
+    let first = workspace.run(&format!("run job.toml --dir run --hosts 2 {flat}"));
+    let command =
+        suggested_fork(&workspace, &format!("run job.toml --dir run --hosts 2 {flat} --set steps=16"));
+    assert_eq!(digests(&workspace.run(&command)), longer);
+    assert_eq!(digests(&workspace.run(&command)), longer);
+    assert_eq!(workspace.run("queue --dir run").len(), 2, "the repeated command resumed its fork");
+
+    let mixture = "data.mixture=[{from_step=1,weights={b=1}}]";
+    let changed = workspace
+        .run(&format!("fork small --dir run --set steps=14 --set tokens_per_step=512 --set {mixture}"));
+    assert_eq!((&changed[..12], &changed[12]["tokens"]), (&first[..], &json!(512)));
+    assert_sound(&workspace, "small-fork2 --dir run");
+    assert!(workspace.survivors("run").is_empty());
+
+    let refused =
+        workspace.try_run(&format!("run job.toml --dir run --hosts 2 {flat} --set model.experts=8"));
+    assert!(refused.stderr.contains("`model.experts`") && !refused.stderr.contains("fork"), "{refused:?}");
+}
+
+#[test]
+fn a_diverged_job_goes_on_with_a_lower_rate() {
+    let workspace = Workspace::new();
+    workspace.run("run job.toml --dir run --hosts 2 --set steps=4");
+    let failed = workspace
+        .try_run("fork small --dir run --set steps=12 --set optimizer.lr=1e30 --set save.keep_every=4");
+    assert!(failed.status == Some(1) && failed.stderr.contains("`trimtab fork"), "{failed:?}");
+    let rescued = workspace.run("fork small-fork1 --dir run --step 4 --set optimizer.lr=1e-3");
+    assert!(rescued[11]["loss"].as_f64() < rescued[0]["loss"].as_f64());
+}
+
+#[test]
+fn a_fork_that_cannot_be_made_is_refused_and_writes_nothing() {
+    let mut workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("submit job.toml --dir pool --id parent");
+    for (arguments, words) in [
+        (
+            "--set model.experts=8",
+            "`model.experts` is 7 in job parent, and a fork cannot change it; leave it out",
+        ),
+        ("--set optimizer.rate=1", "`optimizer.rate` is not a key"),
+        ("--set steps=5", "`steps` is 5, before step 12"),
+        ("--step 4", "step 4 is not kept"),
+        ("--id parent", "belongs to another job"),
+    ] {
+        let refused = workspace.try_run(&format!("fork parent --dir pool {arguments}"));
+        assert!(refused.status == Some(2) && refused.stderr.contains(words), "{refused:?}");
+    }
+    let token = workspace.run("user add eve --dir pool")[0]["token"].as_str().unwrap().to_owned();
+    workspace.environment.extend([("TRIMTAB_URL", workspace.listing("pool").url), ("TRIMTAB_TOKEN", token)]);
+    let refused = workspace.try_run("fork parent");
+    assert!(refused.status != Some(0) && refused.stderr.contains("admin"), "{refused:?}");
+    assert_eq!(workspace.run("queue").len(), 1);
+    let files = fs::read_dir(workspace.path("pool/hosts/h0")).unwrap().flatten();
+    assert!(files.into_iter().all(|file| file.file_name().to_string_lossy().starts_with(['p', '_'])));
+
+    workspace.run("submit job.toml --id hers");
+    assert_eq!(workspace.run("fork hers --no-wait")[0]["user"], "eve");
+    assert_eq!(workspace.run("fork hers --no-wait --dir pool")[0]["state"], "done");
+}

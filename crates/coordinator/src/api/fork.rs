@@ -1,0 +1,201 @@
+//! Forks a job: adds another that begins with one of its saved steps, and with its history up to that step.
+//!
+//! Invariants:
+//! - The parent is only read.
+//! - The fork's record is created only once each of its files has its copies. Until then the files are those of an
+//!   import, and are swept away if it is interrupted.
+//! - A request may be repeated, even after the parent has saved more steps, and makes one fork.
+//!
+//! The hosts that hold the parent's files link them under the fork's id, so no state passes through the server. The
+//! exception is a step whose chunks an earlier version cut differently.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::files::{FileId, Kind};
+use trimtab_checkpoint::saved::fork::{Names, Share, inherit};
+use trimtab_checkpoint::saved::{Manifest, SHARD_BYTES_TARGET, Shard, pack_shards};
+use trimtab_job::{ForkPoint, Job};
+use trimtab_recovery::record::{DesiredState, Submission};
+use trimtab_train::{NUMERICS_VERSION, Recut};
+
+use crate::api::leader::{Leader, LeaderError};
+use crate::api::reading::SavedStep;
+use crate::api::view::JobView;
+
+const FILES_AT_ONCE: usize = 64;
+
+/// A fork whose step is chosen, and stays on the disks while this lives.
+pub struct Fork {
+    leader: Leader,
+    id: JobId,
+    /// Where it branches off.
+    pub point: ForkPoint,
+    /// The job that it branches off.
+    pub parent: Arc<Job>,
+    /// `None` if an earlier request has made the fork.
+    step: Option<SavedStep>,
+}
+
+impl Leader {
+    /// Begins to fork `parent` as `id`, at `step` or else at its newest saved step. Writes nothing.
+    pub async fn begin_fork(
+        &self,
+        parent: &JobId,
+        step: Option<u64>,
+        id: &JobId,
+    ) -> Result<Fork, LeaderError> {
+        self.check_may_change(id)?;
+        let (leader, id, job) = (self.clone(), id.clone(), parent.to_string());
+        if self.is_unused(&id) {
+            let saved = self.open(parent, step).await?;
+            let point = ForkPoint { job, step: saved.manifest().step };
+            return Ok(Fork { leader, id, point, parent: saved.job().clone(), step: Some(saved) });
+        }
+        let point = self.job(&id).ok().and_then(|view| view.submission.job.spec.fork.clone());
+        match point.filter(|point| point.job == job && step.is_none_or(|step| step == point.step)) {
+            Some(point) => {
+                Ok(Fork { leader, id, point, parent: self.job(parent)?.submission.job, step: None })
+            }
+            None => {
+                Err(LeaderError::Conflict(format!("the id {id} belongs to another job; fork under a new id")))
+            }
+        }
+    }
+}
+
+impl Fork {
+    /// Adds `job`, which [`Job::fork`] has made from this fork's `parent` and `point`.
+    pub async fn finish(self, user: &str, job: Job) -> Result<JobView, LeaderError> {
+        assert_eq!(job.spec.fork.as_ref(), Some(&self.point));
+        let Self { leader, id, point, parent, step } = self;
+        let Some(saved) = step else {
+            check_present(&leader, &id, point.step).await?;
+            return leader.submit(&id, user, job).await;
+        };
+        let _importing = leader.begin_import(&id).await?;
+        // The repairer adds any further copies that the fork asks for.
+        let copies = job.spec.save.copies.min(parent.spec.save.copies);
+        let copier = Copier { saved: &saved, names: Names { job: &id, step: saved.manifest().step }, copies };
+        let manifest = copier.copy_step(&job).await?;
+        let file = manifest.to_file(id.clone(), 0);
+        leader.import_file(&file, copies).await?;
+
+        // A later leader may have swept the files away.
+        leader.confirm().await?;
+        let submission = Submission {
+            user: user.to_owned(),
+            job: Arc::new(job),
+            submitted_at: (leader.term.config.platform.unix_time_s)(),
+            desired_state: DesiredState::Run,
+            version: 1,
+            stop_marker: None,
+            initial_step: None,
+        };
+        leader.import(submission, file.id(), &manifest).await.map_err(|error| match error {
+            // That was most likely a repeat of this request, which the next attempt finds out.
+            LeaderError::Conflict(taken) => LeaderError::Unavailable(taken),
+            other => other,
+        })
+    }
+}
+
+/// A deposed leader may have written a fork's record after its files were swept away. That fork is never confirmed.
+async fn check_present(leader: &Leader, id: &JobId, forked_at: u64) -> Result<(), LeaderError> {
+    if leader.job(id)?.saved_step > forked_at {
+        return Ok(());
+    }
+    let saved = leader.open(id, None).await?;
+    let mut files = saved.manifest().shard_files().chain(saved.manifest().history_files());
+    let missing = files.find(|file| saved.inventory.sources(file).is_empty());
+    missing.map_or(Ok(()), |file| Err(saved.missing(file, &format!("part of step {forked_at} of job {id}"))))
+}
+
+struct Copier<'a> {
+    saved: &'a SavedStep,
+    names: Names<'a>,
+    copies: usize,
+}
+
+impl Copier<'_> {
+    /// Stores every file that the fork's first manifest names, and returns that manifest.
+    async fn copy_step(&self, job: &Job) -> Result<Manifest, LeaderError> {
+        let step = self.saved.manifest();
+        let (mut manifest, shares) = inherit(step, self.saved.newest.as_ref().unwrap_or(step));
+        let mut links = Vec::new();
+        let mut rename = |file: &mut FileId| {
+            let new = self.names.rename(file);
+            links.push((std::mem::replace(file, new.clone()), new));
+        };
+        match Recut::from_version(self.saved.job(), step.numerics) {
+            Some(recut) => manifest.shards = self.recut(recut).await?,
+            None => manifest.shards.iter_mut().for_each(|shard| rename(&mut shard.file)),
+        }
+        let files: Vec<&mut FileId> = manifest.history_files_mut().collect();
+        for (file, share) in files.into_iter().zip(shares) {
+            if share == Share::Whole {
+                rename(file);
+            } else {
+                let part = self.names.cut(&self.saved.file(file).await?, share);
+                self.saved.leader.import_file(&part, self.copies).await?;
+                file.clone_from(part.id());
+            }
+        }
+        self.link(&links).await?;
+        Ok(Manifest { numerics: NUMERICS_VERSION, fingerprint: job.fingerprint(), ..manifest })
+    }
+
+    /// Gives each file its new name wherever it lies, and then makes the copies that are still missing.
+    async fn link(&self, links: &[(FileId, FileId)]) -> Result<(), LeaderError> {
+        let (term, before) = (&self.saved.leader.term, &self.saved.inventory);
+        let link = async |(old, new): &(FileId, FileId)| {
+            let holders = before.holders(old).intact.into_iter().map(|host| &before.hosts[host]);
+            // A link that fails is a missing copy in the next inventory.
+            join_all(
+                holders.map(|host| host.gone.run_until_cancelled(term.files.link(&host.peer, old, new))),
+            )
+            .await;
+        };
+        stream::iter(Vec::from_iter(links.iter().map(link))).buffered(FILES_AT_ONCE).count().await;
+
+        let after = term.inventory(Some(self.names.job)).await;
+        let complete =
+            async |(old, new): &(FileId, FileId)| match after.replicate(new, None, self.copies).await.len() {
+                stored if stored >= self.copies => Ok(()),
+                0 => Err(self
+                    .saved
+                    .missing(old, &format!("part of step {} of job {}", self.names.step, old.job))),
+                stored => Err(LeaderError::Unavailable(format!(
+                    "only {stored} of {} hosts could store {new}",
+                    self.copies
+                ))),
+            };
+        stream::iter(Vec::from_iter(links.iter().map(complete))).buffered(FILES_AT_ONCE).try_collect().await
+    }
+
+    /// Stores the state in today's chunks, one shard at a time.
+    async fn recut(&self, mut recut: Recut) -> Result<Vec<Shard>, LeaderError> {
+        let (mut shards, mut chunks, mut chunk_bytes) = (Vec::new(), Vec::new(), 0);
+        while let Some(number) = recut.wanted() {
+            let complete = recut.push(self.saved.chunk(number).await?);
+            for (index, bytes) in complete.map_err(|error| LeaderError::Conflict(error.to_string()))? {
+                let hash = blake3::hash(&bytes);
+                chunk_bytes += bytes.len();
+                chunks.push((index, bytes, hash));
+            }
+            if chunk_bytes >= SHARD_BYTES_TARGET / 2 || recut.wanted().is_none() {
+                let to_file = |content| self.names.file(Kind::Shard, content);
+                for packed in Vec::from_iter(pack_shards(std::mem::take(&mut chunks), to_file)) {
+                    let changed =
+                        |_| LeaderError::Unavailable("a chunk changed in the server's memory".into());
+                    let (shard, file) = packed.map_err(changed)?;
+                    self.saved.leader.import_file(&file, self.copies).await?;
+                    shards.push(shard);
+                }
+                chunk_bytes = 0;
+            }
+        }
+        Ok(shards)
+    }
+}

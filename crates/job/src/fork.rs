@@ -1,0 +1,177 @@
+//! The job file of a fork: its parent's, with changes that take effect after the step it is forked at.
+//!
+//! Invariants:
+//! - A fork has its parent's model, controller, data and seed, so the saved state fits it.
+//! - Each source goes on with the sequence that it would have given next, whatever the new mixture and batch are.
+//! - A fork that changes neither of those two reads exactly its parent's batches.
+
+use serde::{Deserialize, Serialize};
+use toml::{Table, Value};
+use trimtab_data::{Dataset, Phase};
+
+use crate::parse::{apply_override, explain};
+use crate::{ExchangeConfig, Job, JobError, JobSpec};
+
+/// Of the keys and sections that change the result, those that a fork may change.
+const CHANGEABLE: [&str; 8] = [
+    "steps",
+    "tokens_per_step",
+    "optimizer",
+    "data.mixture",
+    "balance",
+    "parallelism",
+    "exchange",
+    "numerics",
+];
+/// Except these, which decide what the saved state consists of.
+const FIXED: [&str; 2] = ["balance.controller", "optimizer.kind"];
+
+/// The `[fork]` section.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ForkPoint {
+    /// The parent's id.
+    pub job: String,
+    /// The last step that the parent computed for this job.
+    pub step: u64,
+}
+
+/// A key that changes the result, and differs between two job files. A value is `None` where the key is not set.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Change {
+    /// The dotted key.
+    pub key: String,
+    /// Its value in the earlier job file.
+    pub old: Option<Value>,
+    /// Its value in the later one.
+    pub new: Option<Value>,
+}
+
+impl Change {
+    /// Whether a fork can make this change.
+    pub fn suits_a_fork(&self) -> bool {
+        let covers = |prefix: &&str| {
+            self.key.strip_prefix(prefix).is_some_and(|rest| rest.is_empty() || rest.starts_with('.'))
+        };
+        CHANGEABLE.iter().any(covers) && !FIXED.iter().any(covers)
+    }
+}
+
+impl std::fmt::Display for Change {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let show = |value: &Option<Value>| value.as_ref().map_or("unset".into(), Value::to_string);
+        write!(formatter, "`{}` was {} and is now {}", self.key, show(&self.old), show(&self.new))
+    }
+}
+
+impl JobSpec {
+    /// The keys that change the result and differ in `later`. Keys that no longer exist are left out.
+    pub fn changes(&self, later: &Self) -> Vec<Change> {
+        let [old, new] = [self, later].map(|spec| Value::from(spec.result_keys().to_current_table()));
+        let mut changes = Vec::new();
+        compare("", Some(&old), Some(&new), &mut changes);
+        changes
+    }
+
+    fn to_current_table(&self) -> Table {
+        let exchange =
+            ExchangeConfig { waves: None, zones: None, district_hosts: None, ..self.exchange.clone() };
+        Table::try_from(Self { exchange, ..self.clone() }).expect("a spec holds only values that TOML has")
+    }
+
+    pub(crate) fn check_fork(&self) -> Result<(), JobError> {
+        let forked_at = self.fork.as_ref().map_or(0, |fork| fork.step);
+        if self.steps < forked_at {
+            let problem = format!(
+                "is {}, before step {forked_at}, at which the job is forked; raise it, or fork an earlier --step",
+                self.steps
+            );
+            return Err(JobError::key("steps", problem));
+        }
+        let phases = &self.data.mixture;
+        let past =
+            phases.iter().skip(1).take_while(|next| next.from_step <= forked_at.saturating_add(1)).count();
+        if phases[past..].iter().any(|phase| phase.sequences_per_step.is_some()) {
+            let problem = "is set by `trimtab fork` alone; leave it out, and set `tokens_per_step`";
+            return Err(JobError::key("data.mixture.sequences_per_step", problem));
+        }
+        Ok(())
+    }
+}
+
+fn compare(key: &str, old: Option<&Value>, new: Option<&Value>, changes: &mut Vec<Change>) {
+    if let (Some(Value::Table(old)), Some(Value::Table(new))) = (old, new) {
+        for name in old.keys().chain(new.keys().filter(|name| !old.contains_key(*name))) {
+            compare(&format!("{key}.{name}"), old.get(name), new.get(name), changes);
+        }
+    } else if old != new {
+        changes.push(Change { key: key[1..].to_owned(), old: old.cloned(), new: new.cloned() });
+    }
+}
+
+impl Job {
+    /// The job that goes on from `point` of this one, with `KEY=VALUE` overrides. `open_data` is given its `data.path`.
+    pub fn fork<E: From<JobError>>(
+        &self,
+        point: ForkPoint,
+        overrides: &[String],
+        open_data: impl FnOnce(&std::path::Path) -> Result<Dataset, E>,
+    ) -> Result<Self, E> {
+        // The initial weights are not needed again, so the fork does not depend on their folder.
+        let parent = JobSpec { init: None, fork: None, ..self.spec.clone() };
+        let mut table = parent.to_current_table();
+        for argument in overrides {
+            apply_override(&mut table, argument)
+                .map_err(|problem| JobError::Override { argument: argument.clone(), problem })?;
+        }
+        let mut spec: JobSpec = serde_path_to_error::deserialize(table).map_err(explain)?;
+        if let Some(change) = parent.changes(&spec).into_iter().find(|change| !change.suits_a_fork()) {
+            return Err(refusal(change, &point).into());
+        }
+        if spec.save.copies == 1 && parent.save.copies == 1 && spec.hosts != Some(1) {
+            spec.save.copies = 2;
+        }
+
+        let data = open_data(&spec.data.path)?;
+        self.check_data(&data)?;
+        let has_new_batch = spec.tokens_per_step != parent.tokens_per_step;
+        if has_new_batch || spec.data.mixture != parent.data.mixture {
+            let old_batch = has_new_batch.then(|| parent.batch_layout().sequences as u64);
+            spec.data.mixture =
+                splice(parent.data.phases(&data), spec.data.phases(&data), point.step, old_batch);
+        }
+        spec.fork = Some(point);
+        Ok(Self::bind(spec, &data)?)
+    }
+}
+
+fn refusal(Change { key, old, .. }: Change, ForkPoint { job, step }: &ForkPoint) -> JobError {
+    let remedy = if key.starts_with("model.") {
+        "leave it out, or submit a new job".to_owned()
+    } else {
+        format!(
+            "leave it out, or submit a new job that takes the weights alone: init = {{ job = \"{job}\", step = {step} }}"
+        )
+    };
+    let old = old.map_or("unset".into(), |old| old.to_string());
+    JobError::key(key, format!("is {old} in job {job}, and a fork cannot change it; {remedy}"))
+}
+
+/// The phases of `old` up to `step`, and those of `new` after it. `old_batch` is given if the batch changes there too.
+fn splice(old: Vec<Phase>, new: Vec<Phase>, step: u64, old_batch: Option<u64>) -> Vec<Phase> {
+    let (begun, future): (Vec<_>, Vec<_>) = new.into_iter().partition(|phase| phase.from_step <= step + 1);
+    let in_force = begun.last().or(old.iter().rfind(|phase| phase.from_step <= step + 1));
+    let in_force = in_force.expect("a checked mixture begins at step 1").clone();
+
+    let mut phases: Vec<Phase> = old.into_iter().filter(|phase| phase.from_step <= step).collect();
+    phases.iter_mut().for_each(|phase| phase.sequences_per_step = phase.sequences_per_step.or(old_batch));
+    // Quotas are rounded within a phase, so one that simply goes on must not be cut in two.
+    let goes_on = |last: &Phase| {
+        last.sequences_per_step.is_none() && last.weights == in_force.weights && in_force.from_step <= step
+    };
+    if !phases.last().is_some_and(goes_on) {
+        phases.push(Phase { from_step: step + 1, ..in_force });
+    }
+    phases.extend(future);
+    phases
+}

@@ -1,0 +1,102 @@
+//! What a fork may change, and where its data goes on.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use tempfile::TempDir;
+use trimtab_data::Dataset;
+use trimtab_job::{ForkPoint, Job, JobError, JobSpec};
+
+const SEQ_LEN: usize = 32;
+
+fn job(settings: &[&str]) -> (TempDir, Job) {
+    let folder = tempfile::tempdir().unwrap();
+    let sources = [("a", 60_000), ("b", 30_000)];
+    let data = trimtab_data::write_synthetic(&folder.path().join("data"), 64, &sources).unwrap();
+    let text = format!("steps = 20\ntokens_per_step = 224\nmodel.seq_len = {SEQ_LEN}\ndata.path = 'data'");
+    let settings: Vec<String> = settings.iter().map(ToString::to_string).collect();
+    (folder, Job::bind(JobSpec::parse(&text, &settings).unwrap(), &data).unwrap())
+}
+
+fn fork(parent: &Job, step: u64, settings: &[&str]) -> Result<Job, JobError> {
+    let settings: Vec<String> = settings.iter().map(ToString::to_string).collect();
+    parent.fork(ForkPoint { job: "parent".into(), step }, &settings, |path| Ok(Dataset::open(path)?))
+}
+
+/// The source and the tokens of each sequence in these steps.
+fn sequences(job: &Job, steps: RangeInclusive<u64>) -> Vec<(usize, Vec<u32>)> {
+    let batches = job.batches(job.open_data().unwrap()).unwrap();
+    let read = |(step, sequence)| {
+        let mut tokens = vec![0; SEQ_LEN + 1];
+        (batches.read(step, sequence, &mut tokens).unwrap(), tokens)
+    };
+    steps
+        .flat_map(|step| (0..job.batch_layout().sequences).map(move |index| (step, index)))
+        .map(read)
+        .collect()
+}
+
+#[test]
+fn a_fork_that_keeps_the_mixture_and_the_batch_reads_its_parents_batches() {
+    let (_folder, parent) = job(&[]);
+    let child = fork(&parent, 5, &["steps=30", "optimizer.lr=1e-4"]).unwrap();
+    assert_eq!(sequences(&child, 6..=30), sequences(&parent, 6..=30));
+    assert_eq!(JobSpec::parse_saved(&child.spec.to_toml()).unwrap(), child.spec);
+    assert_ne!(
+        child.fingerprint(),
+        fork(&parent, 6, &["steps=30", "optimizer.lr=1e-4"]).unwrap().fingerprint()
+    );
+}
+
+#[test]
+fn a_new_mixture_takes_effect_after_the_fork_as_if_it_had_been_planned() {
+    let (first, second) = ("{ from_step = 1, weights = { a = 3, b = 1 } }", "weights = { a = 1, b = 4 }");
+    let (_folder, parent) = job(&[&format!("data.mixture=[{first}]")]);
+    for (given_step, effective_step) in [(1, 6), (6, 6), (9, 9)] {
+        let child =
+            fork(&parent, 5, &[&format!("data.mixture=[{{ from_step = {given_step}, {second} }}]")]).unwrap();
+        let (_folder, planned) =
+            job(&[&format!("data.mixture=[{first}, {{ from_step = {effective_step}, {second} }}]")]);
+        assert_eq!(sequences(&child, 6..=20), sequences(&planned, 6..=20));
+    }
+}
+
+#[test]
+fn no_sequence_is_skipped_or_repeated_through_forks_that_change_the_batch_and_the_mixture() {
+    let (_folder, parent) = job(&[]);
+    let child = fork(&parent, 5, &["tokens_per_step=96"]).unwrap();
+    let same_step =
+        fork(&child, 5, &["data.mixture=[{ from_step = 1, weights = { a = 1, b = 2 } }]"]).unwrap();
+    let grandchild = fork(&same_step, 9, &["tokens_per_step=352"]).unwrap();
+    let read = [(&parent, 1..=5), (&same_step, 6..=9), (&grandchild, 10..=14)];
+    let read: Vec<_> = read.into_iter().flat_map(|(job, steps)| sequences(job, steps)).collect();
+    assert_eq!(read.len(), 5 * 7 + 4 * 3 + 5 * 11);
+
+    for (source, name) in ["a", "b"].into_iter().enumerate() {
+        let given: Vec<_> = read.iter().filter(|(from, _)| *from == source).cloned().collect();
+        let only = format!("data.mixture=[{{ from_step = 1, weights = {{ {name} = 1 }} }}]");
+        let (_folder, one_by_one) = job(&[&only, "tokens_per_step=32"]);
+        let expected = sequences(&one_by_one, 1..=given.len() as u64);
+        assert_eq!(BTreeSet::from_iter(given), BTreeSet::from_iter(expected));
+    }
+}
+
+#[test]
+fn what_a_fork_cannot_change_is_refused_with_its_key() {
+    let (_folder, parent) = job(&[]);
+    for setting in [
+        "model.experts=4",
+        "model.seq_len=16",
+        "seed=2",
+        "data.order=sequential",
+        "balance.controller=pid",
+        "steps=4",
+    ] {
+        let (key, error) = (setting.split('=').next().unwrap(), fork(&parent, 5, &[setting]).unwrap_err());
+        assert!(error.to_string().starts_with(&format!("`{key}` ")), "{error}");
+    }
+    let job_file = fork(&parent, 5, &[]).unwrap().spec.to_toml();
+    assert!(JobSpec::parse(&job_file, &[]).unwrap_err().to_string().contains("trimtab fork parent --step 5"));
+    let own_batch = "data.mixture=[{ from_step = 1, weights = { a = 1 }, sequences_per_step = 3 }]";
+    assert!(fork(&parent, 5, &[own_batch]).unwrap_err().to_string().contains("sequences_per_step"));
+}

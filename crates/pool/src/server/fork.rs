@@ -1,0 +1,75 @@
+//! The route that forks a job. A fork passes the same admission checks as any other job.
+
+use axum::extract::State;
+use axum::response::Response;
+use trimtab_checkpoint::JobId;
+use trimtab_coordinator::{JobView, Leader};
+
+use super::Server;
+use super::admission::{check_fits, check_may_submit, on_disk, open_checked};
+use super::error::{ApiError, Body, Path, Query};
+use super::jobs::{check_quota, find_own};
+use crate::api::{ForkRequest, JobStatus, Ticket, User};
+use crate::client::fresh_job_id;
+
+/// Leaves room for the suffix within the limit on a job's name.
+const NAME_STEM_BYTES_MAX: usize = 52;
+
+/// Queue a job that goes on from a saved step of this one, with changes to its job file
+#[utoipa::path(
+    post, path = "/v1/jobs/{job}/fork", params(("job" = String, Path), Ticket), request_body = ForkRequest,
+    responses((status = OK, body = JobStatus), (status = ACCEPTED, description = "Not finished; ask again")),
+)]
+pub(super) async fn fork(
+    State(server): State<Server>,
+    caller: User,
+    Path(job): Path<String>,
+    Query(ticket): Query<Ticket>,
+    request: Result<Body<ForkRequest>, ApiError>,
+) -> Result<Response, ApiError> {
+    let leader = server.leader()?;
+    let parent = find_own(&leader, &caller, &job)?;
+    check_may_submit(&server, &caller)?;
+    let Body(request) = request?;
+    let what = format!("fork {} {}", parent.id, blake3::hash(format!("{request:?}").as_bytes()));
+    let work = queue(server.clone(), leader, caller.clone(), parent, request);
+    server.long_tasks.run(&caller, what, ticket, work).await
+}
+
+async fn queue(
+    server: Server,
+    leader: Leader,
+    caller: User,
+    parent: JobView,
+    ForkRequest { id, step, mut set }: ForkRequest,
+) -> Result<JobStatus, ApiError> {
+    let id: JobId = id.unwrap_or_else(fresh_job_id).try_into().map_err(ApiError::invalid)?;
+    check_quota(&leader, &caller, &id)?;
+    let fork = leader.begin_fork(&parent.id, step, &id).await?;
+    set.insert(0, format!("name=\"{}\"", default_name(&leader, &parent, &id)));
+    let (roots, parent_job, point) = (server.data_roots.clone(), fork.parent.clone(), fork.point.clone());
+    let derive =
+        move || parent_job.fork(point, &set, |path| open_checked(&roots.resolve("data.path", path)?));
+    let job = on_disk(&server, derive).await?;
+    check_fits(&leader, &job)?;
+
+    let step = fork.point.step;
+    let view = fork.finish(&caller.user, job).await?;
+    tracing::info!(by = caller.user, job = %id, "forked from step {step} of job {}", parent.id);
+    leader.check_current(&view)?;
+    Ok((&view).into())
+}
+
+/// A name that no other job has, so that the parent can still be found by its own.
+fn default_name(leader: &Leader, parent: &JobView, id: &JobId) -> String {
+    let name_of = |view: &JobView| view.submission.job.spec.name.clone();
+    if let Ok(made_earlier) = leader.job(id) {
+        return name_of(&made_earlier);
+    }
+    let (mut stem, taken) = (name_of(parent), Vec::from_iter(leader.jobs().iter().map(name_of)));
+    while stem.len() > NAME_STEM_BYTES_MAX {
+        stem.pop();
+    }
+    let mut names = (1..=taken.len() + 1).map(|number| format!("{stem}-fork{number}"));
+    names.find(|name| !taken.contains(name)).expect("there are more of them than jobs")
+}

@@ -1,0 +1,55 @@
+# Forks
+
+Trying trimtab as a new user would, we could not extend a job or lower its rate after a spike. `run` refused the changed job file, and `init`
+keeps only the weights: it resets the moments, warms up again and rereads the data from the start. Any change of arithmetic also stranded every unfinished job.
+
+## A new job, and not an edit
+
+Editing a job in place would break the rule that a job's digests follow from its job file. It could not go back to a step before a spike either, since a
+saved step never changes. So a fork is a new job. Its job file names the parent and the step, and both are part of its fingerprint.
+
+## Where the fork's first step comes from
+
+The measurements are of a model with 76 million parameters (0.9 GB of state) on three hosts of one machine. The machine was heavily loaded, so they are rough.
+
+| Option | Time | More disk | Verdict |
+|---|---|---|---|
+| The fork's manifest names the parent's files | not built | none | Garbage collection, deletion, archiving and rebuilding a lost store all rely on a file belonging to one job. Each would need reference counts. |
+| Export and `init`, as before | 2.3 s | the weights | It moves a third of the bytes, since the optimizer's state stays behind, and needs a shared folder. |
+| Copy through the server, as `restore` does | 13.3 s | 1,745 MB | It grows with the model. We keep it only for state that must be cut into other chunks. |
+| **Each holder makes a hard link** | 0.25, 0.52 and 0.63 s | 1 MB for all three | Chosen. Files are immutable, so a link is as good as a copy. A file system without links gets a local copy. |
+
+The rest is the path that `restore` already had: the files are written first, the record last, and the repairer sweeps away an interrupted attempt.
+
+The fork also gets the parent's history. Without it, every reader of records and drops would need to know that a job may begin at some other step than 1.
+A kept step's own history files have long been merged, so we cut the newest ones at that step. The kept manifest's hash chain then checks the cut, in `verify`.
+
+## What the existing recovery would have done
+
+Reading the rules for a lost metadata store showed two problems before any test did.
+
+- A file of step n proves the commit of the step saved before it. Under the parent's names, the fork's shards would prove a step that the fork
+  never had, and a rebuilt record would wait for it for ever. Inherited files are therefore named as a first saved step would be.
+- A record that is rebuilt from a submission starts at step 0. If the manifest's hosts were away, the fork would have started from random weights.
+  The submission now holds the step that the job arrived with. Restored jobs get the same protection.
+
+One race remains. A leader that freezes between its last check of the lease and writing the record can write it after its successor has swept the files away.
+The request is then not confirmed, the job stalls and says what is missing, and the parent is unharmed.
+
+## The position in the data
+
+The position was "the step number", which is only enough while the batch and the mixture stay as they were.
+
+| Option | Verdict |
+|---|---|
+| Save each source's count in the checkpoint | A new kind of chunk, which old steps lack. Quotas are rounded from the start of a phase, so starting again from counts would also change the batches of a fork that changed nothing. |
+| **Keep the past in the fork's mixture** | The parent's phases stay, each with the batch that it had, and the new ones follow. The counts remain a closed form, and a new mixture gives the batches of a job that had planned it. |
+
+## What we checked
+
+- The simulator strikes each fork while it is made: it kills, freezes or cuts the power of the leader, a host, all hosts or everything, and erases the store one time in three.
+  In 600 seeds, 1,477 of 1,800 forks needed more than one attempt, and all reached their parent's digests.
+- Commit ea8e7e9 trained a model for 60 steps, and today's version went on from its step 40. In f32, with no controller and no drops, the two losses agreed within 3e-8
+  at each of the six later steps that we compared, up to step 60. So the moments and the data position carry over, and not only the weights. With the default `steer` and that
+  commit's rounding they differed by 0.025 at step 41 and 0.001 at step 60. We first suspected the conversion, which is why we made the run without a controller.
+- The test that tries every route as a stranger caught the new one answering 400 for a bad body before 403. It now checks the owner first.
