@@ -9,6 +9,7 @@ mod isolation;
 mod launchers;
 mod lost_data;
 mod machines;
+mod old_version;
 mod pool;
 mod run;
 mod save_every;

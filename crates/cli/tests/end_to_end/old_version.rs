@@ -1,0 +1,80 @@
+//! An unfinished job that commit ea8e7e9 saved. `tests/saved_by_ea8e7e9/README.md` says how it was made.
+
+use std::fs;
+use std::path::Path;
+
+use serde_json::json;
+
+use crate::fork::suggested_fork;
+use crate::support::{Workspace, wait_until};
+
+const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved_by_ea8e7e9");
+/// The saved files name this folder, and their hashes cover the name.
+const DATA: &str = "/tmp/trimtab-ea8e7e9-data";
+
+fn copy_folder(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().flatten() {
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        if from.is_dir() {
+            copy_folder(&from, &to);
+        } else {
+            fs::copy(from, to).unwrap();
+        }
+    }
+}
+
+/// Returns the workspace, whose `run` folder has the job, and the job's saved step.
+fn with_the_old_job() -> (Workspace, u64) {
+    let staged = tempfile::tempdir_in("/tmp").unwrap();
+    copy_folder(&Path::new(FIXTURE).join("data"), &staged.path().join("data"));
+    // This fails if another test has put the same data there.
+    let _ = fs::rename(staged.path().join("data"), DATA);
+    let workspace = Workspace::new();
+    copy_folder(Path::new(FIXTURE), &workspace.path("old"));
+    fs::rename(workspace.path("old/run"), workspace.path("run")).unwrap();
+    let then: serde_json::Value =
+        serde_json::from_slice(&fs::read(workspace.path("old/status.json")).unwrap()).unwrap();
+    let now = workspace.run("queue --dir run");
+    ["id", "name", "saved_step", "digest"].iter().for_each(|key| assert_eq!(now[0][key], then[key]));
+    (workspace, then["saved_step"].as_u64().unwrap())
+}
+
+fn assert_exports_the_old_weights(workspace: &Workspace, job: &str, step: u64) {
+    workspace.run(&format!("export {job} exported-{job} --dir run --step {step}"));
+    let [then, now] = ["old".into(), format!("exported-{job}")]
+        .map(|folder: String| fs::read(workspace.path(&folder).join("model.safetensors")).unwrap());
+    assert!(then == now);
+}
+
+#[test]
+fn it_is_listed_verified_and_exported_but_never_resumed() {
+    let (workspace, step) = with_the_old_job();
+    assert_eq!(workspace.run("steps old --dir run").len() as u64, step);
+    let verified = &workspace.run("verify old --dir run")[0];
+    assert_eq!((&verified["problems"], &verified["recomputed"]), (&json!([]), &json!(false)));
+    assert!(verified["drops"].as_u64() > Some(0));
+    assert_eq!(verified["drops"], workspace.run("drops old --dir run").len());
+    assert_exports_the_old_weights(&workspace, "old", step);
+
+    workspace.run("cluster up --dir run --hosts 1");
+    let status = || workspace.run("status old --dir run").remove(0);
+    wait_until("it to stall", || {
+        status()["reason"].as_str().is_some_and(|why| why.contains("`trimtab fork run-"))
+    });
+    assert_eq!((&status()["state"], &status()["saved_step"]), (&json!("stalled"), &json!(step)));
+}
+
+#[test]
+fn a_fork_carries_it_over_to_this_version() {
+    let (workspace, step) = with_the_old_job();
+    let last = step + 4;
+    let command = suggested_fork(&workspace, &format!("run old/job.toml --dir run --set steps={last}"));
+    let records = workspace.run(&format!("{command} --set save.keep_every=1"));
+    assert_eq!(records[..step as usize], workspace.run("steps old --dir run"));
+    let loss = |step: u64| records[step as usize - 1]["loss"].as_f64().unwrap();
+    assert!(loss(last) < loss(step) && loss(step + 1) < loss(1));
+    assert_exports_the_old_weights(&workspace, "old-fork1", step);
+    let verified = &workspace.run("verify old-fork1 --dir run")[0];
+    assert_eq!((&verified["problems"], &verified["recomputed"]), (&json!([]), &json!(true)));
+}
