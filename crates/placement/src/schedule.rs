@@ -109,12 +109,10 @@ pub(super) fn microbatch_counts(
 /// Deals microbatches round the groups, and moves the last ones of groups that take fewer. Where the groups divide
 /// the partitions, most of a partition then stays in one group, together with its routing leaders.
 ///
-/// Late microbatches lose more to capacity than early ones, so each step starts the deal at another group.
+/// Late microbatches lose more to capacity than early ones, so each step starts the deal at another microbatch.
 fn deal_microbatches(microbatches: usize, counts: &[usize], step: u64) -> Vec<Vec<usize>> {
-    // Multiples of the golden ratio are spread evenly over any run of steps, however many groups there are.
-    let first = (((step.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) * counts.len() as u64) >> 32) as usize;
     let (mut dealt, mut moved) = (vec![Vec::new(); counts.len()], Vec::new());
-    for (microbatch, group) in (0..microbatches).zip((0..counts.len()).cycle().skip(first)) {
+    for (microbatch, group) in (0..microbatches).zip((0..counts.len()).cycle()) {
         if dealt[group].len() < counts[group] { &mut dealt[group] } else { &mut moved }.push(microbatch);
     }
     let mut takers = (0..counts.len()).cycle();
@@ -122,7 +120,12 @@ fn deal_microbatches(microbatches: usize, counts: &[usize], step: u64) -> Vec<Ve
         let group = takers.find(|&group| dealt[group].len() < counts[group]).expect("the counts add up");
         dealt[group].push(microbatch);
     }
-    dealt.iter_mut().for_each(|microbatches| microbatches.sort_unstable());
+    // Multiples of the golden ratio are spread evenly over any run of steps, however many microbatches there are.
+    let first = (((step.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) * microbatches as u64) >> 32) as usize;
+    for of_group in &mut dealt {
+        of_group.iter_mut().for_each(|microbatch| *microbatch = (*microbatch + first) % microbatches);
+        of_group.sort_unstable();
+    }
     dealt
 }
 

@@ -91,3 +91,21 @@ fn on_any_number_of_hosts_no_group_is_overloaded_and_each_holds_every_expert_eve
         }
     }
 }
+
+/// Capacity is spent in order, so a group that always had the first microbatches would keep the most.
+#[test]
+fn over_a_hundred_steps_no_group_gets_earlier_microbatches_than_the_rest() {
+    let layout = job(REEF, 3 << 15).batch_layout();
+    for groups in [vec![vec![0], vec![1, 2]], vec![vec![0], vec![1], vec![2, 3]]] {
+        let (hosts, mut kept) = (groups.concat().len(), vec![0.0; groups.len()]);
+        for step in 1..=100 {
+            let schedule = Schedule::new(&layout, 8, &groups, &Speeds::new(&vec![1; hosts]), step);
+            schedule.group_of[..layout.microbatches / 2].iter().for_each(|&group| kept[group] += 1.0);
+        }
+        let mean = kept.iter().sum::<f64>() / hosts as f64;
+        assert!(
+            kept.iter().zip(&groups).all(|(kept, ranks)| kept / ranks.len() as f64 <= 1.05 * mean),
+            "{kept:?}"
+        );
+    }
+}

@@ -13,6 +13,8 @@ use trimtab_job::Job;
 /// One step of the integers, times the square root of the number of units, is at most this part of the gradient's root
 /// mean square. Stochastic rounding then adds at most 1% to its variance.
 const RESOLUTION: f64 = 1.0 / 4.0;
+/// The same for a batch of one partition. It runs on few replicas, so short gradients would save it little.
+const RESOLUTION_SMALL_BATCH: f64 = 1.0 / 32.0;
 /// The same for a job that rounds nothing else.
 const RESOLUTION_EXACT: f64 = 1.0 / 32_768.0;
 /// The finest step, as a mean over the batch. It is a tenth of AdamW's usual epsilon, and leaves a range of 2.
@@ -36,8 +38,11 @@ pub(crate) struct GradientScales {
 impl GradientScales {
     pub fn new(job: &Job, has_loss_mask: bool) -> Self {
         let (layout, model, is_exact) = (job.batch_layout(), &job.spec.model, job.spec.rounds_nothing());
-        let (resolution, step_min) =
-            if is_exact { (RESOLUTION_EXACT, STEP_MIN_EXACT) } else { (RESOLUTION, STEP_MIN) };
+        let (resolution, step_min) = match layout.partitions {
+            _ if is_exact => (RESOLUTION_EXACT, STEP_MIN_EXACT),
+            1 => (RESOLUTION_SMALL_BATCH, STEP_MIN),
+            _ => (RESOLUTION, STEP_MIN),
+        };
         let targets = layout.tokens() as f64 * if has_loss_mask { MASKED_SHARE_MIN } else { 1.0 };
         let expert_rows = layout.tokens() * model.top_k / model.experts / layout.microbatches;
         let expert_units = layout.microbatches * expert_rows.div_ceil(layout.expert_chunk_rows).max(1);
