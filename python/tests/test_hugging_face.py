@@ -1,17 +1,20 @@
 """Exports in transformers, and jobs that start from them, on a real local cluster."""
 
 import filecmp
+import json
 import shutil
 import sysconfig
 import time
 from pathlib import Path
 
+import published
 import pytest
 import safetensors.torch
 import torch
 import transformers
 
 import trimtab
+from trimtab import _program
 
 LIBRARY = Path(sysconfig.get_path("stdlib"))
 FILES = ["config.json", "model.safetensors", "tokenizer.json", "tokenizer_config.json"]
@@ -104,6 +107,34 @@ def test_export_import_export_is_bit_identical(cluster, spec, root, tmp_path, re
     assert same_files(exported, tmp_path)
 
 
+@pytest.mark.parametrize("name, kind", [("glm-4.5", "muon"), ("ernie-4.5", "adamw")])
+def test_a_published_model_trains_alike_on_1_and_5_hosts_and_exports(cluster, root, tmp_path, name, kind):
+    folder, job_file = published.save(name, root / name), tmp_path / "job.toml"
+    job_file.write_text(f"""
+        steps = 4
+        tokens_per_step = 4000
+        data.path = "{root / "data"}"
+        init.path = "{folder}"
+        model = {{ seq_len = 50, document_mask = true }}
+        optimizer = {{ kind = "{kind}", schedule = "cosine", warmup_steps = 1, z_loss = 1e-4 }}
+    """)
+    one, five = (
+        _program.run("run", job_file, f"--dir={tmp_path / str(hosts)}", f"--hosts={hosts}")
+        for hosts in (1, 5)
+    )
+    assert [record["digest"] for record in one] == [record["digest"] for record in five]
+    assert len(five[-1]["layers"][0]["host_load"]) == 5 and five[-1]["loss"] < five[0]["loss"]
+
+    cluster.submit(job_file, set=FROZEN).wait(timeout=600).export(tmp_path / "export")
+    theirs, ours = (
+        transformers.AutoModelForCausalLM.from_pretrained(path, dtype=torch.float32)
+        for path in (folder, tmp_path / "export")
+    )
+    torch.testing.assert_close(ours.state_dict(), theirs.state_dict(), rtol=0, atol=0)
+    tokens = torch.arange(50)[None]
+    assert torch.equal(ours(tokens).logits, theirs(tokens).logits)
+
+
 def test_a_job_starts_from_another_jobs_kept_step_on_any_number_of_hosts(cluster, spec, trained, root):
     trained.export(root / "step-20", step=20)
     by_job = cluster.submit(spec, hosts=2, set={"steps": 3, "init": {"job": "trained", "step": 20}})
@@ -141,7 +172,14 @@ def test_bad_input_names_the_key_or_file(cluster, spec, trained, root, tmp_path)
     trimtab.prepare(root / "other", {"email": LIBRARY / "json", "json": LIBRARY / "json"}, vocab=300)
     cut = shutil.copytree(root / "trained", root / "cut") / "model.safetensors"
     cut.write_bytes(cut.read_bytes()[:-4])
+    config = json.loads((root / "trained" / "config.json").read_text())
+    for name, edit in [("yarn", {"rope_scaling": {"type": "yarn"}}), ("grouped", {"num_key_value_heads": 1})]:
+        (shutil.copytree(root / "trained", root / name) / "config.json").write_text(json.dumps(config | edit))
     for keys, complaint in [
+        ({"init.path": root / "yarn"}, "config.json has rope_scaling = .*needs null"),
+        ({"init.path": root / "grouped"}, "has no tensor model.layers.0.self_attn.k_proj.weight"),
+        ({"model.vocab": 299}, "`model.vocab` is 299"),
+        ({"model.gate": "softmax", "model.qk_norm": True}, "`model.qk_norm` does not exist"),
         ({"init.path": root / "trained", "model.experts": 8}, "set model.experts = 7"),
         ({"init.path": root / "trained", "data.path": root / "other"}, "another tokenizer"),
         ({"init.path": root / "cut"}, "model.safetensors cannot be read"),

@@ -1,4 +1,4 @@
-"""The real trainer against transformers' stock Ernie4_5_Moe and Glm4Moe classes, and torch.optim.AdamW.
+"""The real trainer against transformers' stock Ernie4_5_Moe and Glm4Moe classes, and torch.optim.
 
 crates/train/examples/oracle.rs takes the steps on three hosts. A step's gradient is read back from AdamW's
 first moment, so what is checked is what the optimizer really received. Errors are relative to each tensor's norm.
@@ -9,15 +9,19 @@ import re
 import subprocess
 from pathlib import Path
 
+import published
 import pytest
 import torch
 from safetensors.torch import load_file
+from torch.optim import lr_scheduler
 from transformers import AutoModelForCausalLM
 
 pytestmark = pytest.mark.filterwarnings("ignore:Initializing zero-element tensors")
 
 ROOT = Path(__file__).parents[2]
 TOLERANCE = 1e-4
+# A frequent token of the program's data.
+END_OF_TEXT = 1
 HOSTS, STEPS, SEQUENCES = 3, 3, 5
 LR, BETAS, WEIGHT_DECAY, AUX_WEIGHT = 0.01, (0.9, 0.95), 0.1, 0.5
 
@@ -36,7 +40,9 @@ MODELS = {
 }
 CLASSES = {"softmax": "Ernie4_5_MoeForCausalLM", "sigmoid": "Glm4MoeForCausalLM"}
 # Ernie4_5_Moe has no heads of odd width.
-CASES = [(model, gate) for model in MODELS for gate in CLASSES if (model, gate) != ("odd-head-width", "softmax")]
+CASES = [
+    (model, gate) for model in MODELS for gate in CLASSES if (model, gate) != ("odd-head-width", "softmax")
+]
 
 
 @pytest.fixture(scope="module")
@@ -59,7 +65,7 @@ class Saved:
             for name in ("model", "exp_avg", "exp_avg_sq", "next_logits")
         )
         self.trained = [
-            name for name, weight in self.weights.items() if weight.numel() and "bias" not in name
+            name for name, weight in self.weights.items() if weight.numel() and "e_score" not in name
         ]
 
     def load(self):
@@ -71,17 +77,26 @@ class Saved:
         return model
 
 
-def train(oracle, folder, model, clip_norm="inf", precision="f32", balance='controller = "none"'):
-    """Pairs of saved steps: the one that a step started from, and its own."""
+def train(
+    oracle,
+    folder,
+    model,
+    clip_norm="inf",
+    precision="f32",
+    balance='controller = "none"',
+    more="",
+    steps=STEPS,
+):
+    """Pairs of saved steps: the one that a step started from, and its own. `more` follows `[optimizer]`."""
     job = folder / "job.toml"
     job.write_text(f"""
-        steps = {STEPS}
+        steps = {steps}
         tokens_per_step = {SEQUENCES * model["seq_len"]}
         data.path = "made by the program"
         eval.tokens = {model["seq_len"]}
-        exchange.precision = "{'f32' if precision == 'f32' else 'bf16'}"
+        exchange.precision = "{"f32" if precision == "f32" else "bf16"}"
         numerics.factors = "{precision}"
-        model = {{ {", ".join(f"{key} = {value!r}" for key, value in model.items())} }}
+        model = {{ {", ".join(f"{key} = {json.dumps(value)}" for key, value in model.items())} }}
         balance = {{ capacity_factor = inf, {balance} }}
         [optimizer]
         lr = {LR}
@@ -89,10 +104,11 @@ def train(oracle, folder, model, clip_norm="inf", precision="f32", balance='cont
         betas = {list(BETAS)}
         weight_decay = {WEIGHT_DECAY}
         clip_norm = {clip_norm}
+        {more}
     """)
     subprocess.run([oracle, job, str(HOSTS), folder], check=True)
-    steps = [Saved(folder / str(step)) for step in range(1, STEPS + 1)]
-    return list(zip(steps, steps[1:]))
+    saved = [Saved(folder / str(step)) for step in range(1, steps + 1)]
+    return list(zip(saved, saved[1:]))
 
 
 def our_gradient(before, after, name):
@@ -122,20 +138,29 @@ def balance_term(scores, demand):
     return AUX_WEIGHT * len(demand) * (demand / demand.sum() * (scores / scores.sum(-1, True)).mean(0)).sum()
 
 
-def check_step(before, after, tolerance=TOLERANCE, aux=False):
-    model = before.load()
+def document_mask(inputs, end_of_text):
+    ends = inputs == end_of_text
+    assert ends[:, :-1].sum(1).max() >= 2, "no sequence has three documents"
+    documents = ends.cumsum(1) - ends.long()
+    return (documents[:, :, None] == documents[:, None, :]).tril()[:, None]
+
+
+def check_step(before, after, tolerance=TOLERANCE, aux=False, z_loss=0.0, end_of_text=None, model=None):
+    model, inputs = model or before.load(), after.batch[:, :-1]
     routed, softmax = [], type(model).__name__ == CLASSES["softmax"]
 
     def keep_scores(_module, _inputs, outputs):
         routed.append(outputs[0].softmax(-1) if softmax else outputs[0].sigmoid())
 
-    for router in (layer.mlp.gate for layer in model.model.layers):
+    for router in (layer.mlp.gate for layer in model.model.layers if hasattr(layer.mlp, "gate")):
         assert (router.moe_statics if softmax else router).e_score_correction_bias.abs().min() > 0
         router.register_forward_hook(keep_scores)
-    logits = model(after.batch[:, :-1]).logits
+    mask = None if end_of_text is None else document_mask(inputs, end_of_text)
+    logits = model(inputs, attention_mask=mask).logits
     loss = torch.nn.functional.cross_entropy(logits.flatten(0, 1), after.batch[:, 1:].flatten())
     demands = [layer["demand"] for layer in after.record["layers"]]
-    (loss + sum(map(balance_term, routed, demands)) if aux else loss).backward()
+    objective = loss + z_loss * logits.logsumexp(-1).square().mean()
+    (objective + sum(map(balance_term, routed, demands)) if aux else objective).backward()
 
     assert_close("logits", before.next_logits["logits"], logits, tolerance)
     assert_close("loss", after.record["loss"], loss, tolerance)
@@ -153,6 +178,26 @@ def test_logits_loss_and_every_gradient_match_transformers(oracle, tmp_path, mod
     for before, after in train(oracle, tmp_path, MODELS[model] | dict(gate=gate)):
         assert type(before.load()).__name__ == CLASSES[gate]
         check_step(before, after)
+
+
+@pytest.mark.parametrize("name", published.CONFIGS)
+def test_published_configurations_import_and_match_transformers(oracle, tmp_path, name):
+    """The reference has the published file's configuration, so an export that misread it would not hide the error."""
+    folder = published.save(name, tmp_path / name)
+    for before, after in train(oracle, tmp_path, dict(seq_len=150), more=f'[init]\npath = "{folder}"'):
+        model = AutoModelForCausalLM.from_pretrained(
+            folder, experts_implementation="eager", dtype=torch.float32, pad_token_id=None
+        )
+        model.load_state_dict(before.load().state_dict())
+        check_step(before, after, model=model)
+        check_step(before, after)
+
+
+def test_document_masks_and_z_loss_match(oracle, tmp_path):
+    options = dict(document_mask=True, end_of_text=END_OF_TEXT, kv_heads=1, head_dim=40, norm_eps=0.01)
+    model = ODD | options | dict(layers=2, seq_len=150, experts=3)
+    for before, after in train(oracle, tmp_path, model, more="z_loss = 0.05"):
+        check_step(before, after, z_loss=0.05, end_of_text=END_OF_TEXT)
 
 
 @pytest.mark.parametrize("gate, top_k", [("sigmoid", 3), ("softmax", 3), ("softmax", 1)])
@@ -197,3 +242,67 @@ def test_updates_match_torch_adamw(oracle, tmp_path, clip_norm):
             assert_close(
                 f"exp_avg_sq of {name}", after.exp_avg_sq[name], optimizer.state[weight]["exp_avg_sq"]
             )
+
+
+def newton_schulz_in_f32(matrix, coefficients, steps, eps):
+    """PyTorch's own rounds to bfloat16, which would hide an error of a few percent."""
+    (a, b, c), matrix = coefficients, matrix / matrix.norm().clamp(min=eps)
+    for _ in range(steps):
+        gram = matrix @ matrix.T
+        matrix = a * matrix + (b * gram + c * gram @ gram) @ matrix
+    return matrix
+
+
+@pytest.mark.parametrize("in_f32, tolerance", [(True, 1e-3), (False, 0.1)])
+def test_updates_match_torch_muon_with_no_decay_on_norms(oracle, tmp_path, monkeypatch, in_f32, tolerance):
+    if in_f32:
+        monkeypatch.setattr("torch.optim._muon._zeropower_via_newtonschulz", newton_schulz_in_f32)
+    # The MLP's matrices are larger than a chunk of AdamW.
+    model = ODD | dict(
+        layers=2, seq_len=150, shared_experts=1, dense_layers=1, dense_width=400, attention_bias=True
+    )
+    more = f'kind = "muon"\nmuon_momentum = {BETAS[0]}\ndecay_norms = false'
+    for before, after in train(oracle, tmp_path, model, more=more):
+        check_step(before, after)
+        step = after.record["step"]
+        for name in before.trained:
+            start, rate = before.weights[name], LR * step / STEPS
+            weight, first, second = (
+                start.clone(),
+                before.exp_avg[name].clone(),
+                before.exp_avg_sq[name].clone(),
+            )
+            weight.grad = our_gradient(before, after, name).float()
+            if weight.dim() == 2 and "layers" in name:
+                optimizer = torch.optim.Muon(
+                    [weight], rate, WEIGHT_DECAY, BETAS[0], adjust_lr_fn="match_rms_adamw"
+                )
+                optimizer.state[weight] = dict(momentum_buffer=first)
+            else:
+                optimizer = torch.optim.AdamW(
+                    [weight], rate, BETAS, weight_decay=WEIGHT_DECAY * (weight.dim() - 1)
+                )
+                optimizer.state[weight] = dict(
+                    exp_avg=first, exp_avg_sq=second, step=torch.tensor(step - 1.0)
+                )
+            optimizer.step()
+            assert_close(f"update of {name}", after.weights[name] - start, weight - start, tolerance)
+
+
+@pytest.mark.parametrize("schedule", ["wsd", "cosine", "constant"])
+def test_schedules_match_torch(oracle, tmp_path, schedule):
+    steps, decay_steps, floor = 12, 6, 0.1
+    optimizer = torch.optim.SGD([torch.zeros(1)], LR)
+    warmup = lr_scheduler.LinearLR(optimizer, 1 / STEPS, total_iters=STEPS - 1)
+    # A decay ends one step after the last.
+    if schedule == "cosine":
+        decay, start = lr_scheduler.CosineAnnealingLR(optimizer, steps + 1 - STEPS, LR * floor), STEPS - 1
+    else:
+        end = floor if schedule == "wsd" else 1.0
+        decay, start = lr_scheduler.LinearLR(optimizer, 1.0, end, decay_steps), steps - decay_steps
+    scheduler = lr_scheduler.SequentialLR(optimizer, [warmup, decay], [start])
+    more = f'schedule = "{schedule}"\nmin_lr_factor = {floor}\ndecay_share = {decay_steps / steps}'
+    for _, after in train(oracle, tmp_path, ODD | dict(layers=1, seq_len=2), more=more, steps=steps):
+        optimizer.step()
+        scheduler.step()
+        assert after.record["learning_rate"] == pytest.approx(scheduler.get_last_lr()[0], rel=1e-9)

@@ -10,8 +10,8 @@ use trimtab_numerics::{Path, Precision, Random};
 use crate::layers::{ExpertPlace, with_scratch};
 use crate::model::Model;
 use crate::optimizer::AdamW;
-use crate::weights::{ExpertWeights, HeadWeights, LayerWeights, downcast};
-use crate::{ModelConfig, NativePass, OptimizerConfig};
+use crate::weights::{ExpertWeights, LastStage, StageWeights, downcast};
+use crate::{ModelConfig, ModelLayout, NativePass, OptimizerConfig, OptimizerKind, Role};
 
 /// What the engine needs to know of a job. The configurations must be valid.
 #[derive(Clone, Copy, Debug)]
@@ -22,12 +22,20 @@ pub struct NativeJob<'a> {
     pub vocab: usize,
     /// What the inputs of matrix products are rounded to.
     pub precision: Precision,
-    /// AdamW's settings.
+    /// The optimizer's settings.
     pub optimizer: &'a OptimizerConfig,
     /// The length of the learning rate's schedule.
     pub steps: u64,
     /// Keys the initial weights.
     pub seed: u64,
+}
+
+impl NativeJob<'_> {
+    /// The model's vectors, cut into chunks that suit the optimizer.
+    pub fn layout(&self) -> ModelLayout {
+        let layout = ModelLayout::new(self.model, self.vocab);
+        if self.optimizer.kind == OptimizerKind::Muon { layout.with_whole_matrices() } else { layout }
+    }
 }
 
 /// One job's native model and optimizer.
@@ -47,7 +55,7 @@ impl NativeEngine {
 
     pub(crate) fn on_path(job: NativeJob, path: Path) -> Self {
         Self {
-            model: Arc::new(Model::new(job.model, job.vocab, job.precision, path)),
+            model: Arc::new(Model::new(job, path)),
             description: job.description(),
             optimizer: job.optimizer.clone(),
             steps: job.steps,
@@ -63,10 +71,6 @@ impl NativeEngine {
         options: PassOptions,
     ) -> NativePass {
         NativePass::new(self.model.clone(), inputs_t, targets_t, options)
-    }
-
-    fn adamw(&self, step: u64) -> AdamW {
-        AdamW::new(self.model.path(), &self.optimizer, step, self.steps)
     }
 }
 
@@ -84,11 +88,14 @@ impl Engine for NativeEngine {
     fn initial_weights(&self, chunk: ChunkId, weights: &mut [f32]) -> Result<(), EngineError> {
         assert_eq!(weights.len(), self.description.size_of(chunk).parameters);
         for part in self.model.layout.parts_of(chunk) {
-            let (random, is_norm) = (Random::new(self.seed, &part.name), part.shape.len() == 1);
-            let (config, is_router) = (&self.model.config, part.name.ends_with(".mlp.gate.weight"));
-            let std = if is_router { config.router_init_std() } else { config.init_std };
+            let (random, config) = (Random::new(self.seed, &part.name), &self.model.config);
+            let std = if part.role == Role::Router { config.router_init_std() } else { config.init_std };
             for (index, weight) in (part.first as u64..).zip(&mut weights[part.in_chunk]) {
-                *weight = if is_norm { 1.0 } else { (random.normal(index) * std) as f32 };
+                *weight = match part.role {
+                    Role::Norm => 1.0,
+                    Role::Bias => 0.0,
+                    _ => (random.normal(index) * std) as f32,
+                };
             }
         }
         Ok(())
@@ -96,10 +103,10 @@ impl Engine for NativeEngine {
 
     fn load_stage(&self, stage: usize, parameters: Vec<f32>) -> Result<Arc<dyn Weights>, EngineError> {
         assert_eq!(parameters.len(), self.model.layout.stages[stage].parameters());
-        Ok(if stage < self.model.config.layers {
-            Arc::new(LayerWeights::load(&self.model, stage, parameters))
+        Ok(if stage < self.model.config.moe_layers() {
+            Arc::new(StageWeights::load(&self.model, stage, parameters))
         } else {
-            Arc::new(HeadWeights::load(&self.model, &parameters))
+            Arc::new(LastStage::load(&self.model, &parameters))
         })
     }
 
@@ -160,12 +167,12 @@ impl Engine for NativeEngine {
     ) -> Result<(), EngineError> {
         let diverged =
             |offset| EngineError(format!("{} is no longer finite", self.tensor_name(chunk, offset)));
-        self.adamw(step).update(gradient, state).map_err(diverged)
+        self.model.update(&self.optimizer, (step, self.steps), chunk, gradient, state).map_err(diverged)
     }
 
     fn gradient_rms(&self, chunk: ChunkId, step: u64, state: &[f32]) -> Vec<f32> {
         assert_eq!(state.len(), self.description.size_of(chunk).state_values);
         // Before the first step the moments are zeros, and have no bias correction.
-        self.adamw(step.max(1)).gradient_rms(state)
+        AdamW::new(self.model.path(), &self.optimizer, step.max(1), self.steps).gradient_rms(state)
     }
 }

@@ -4,6 +4,7 @@
 //! names and in its row-major `[out, in]` order, so export is a copy. Gradients and AdamW's moments have the same
 //! layout.
 
+use std::array::from_fn;
 use std::ops::Range;
 
 use trimtab_engine::ChunkId;
@@ -23,10 +24,33 @@ const LARGE_CHUNK_PARAMETERS: usize = 1 << 16;
 pub struct Tensor {
     /// The Hugging Face name. An expert's lacks the prefix that [`expert_prefix`] gives.
     pub name: String,
-    /// `[out, in]`, or `[width]` for a norm.
+    /// `[out, in]`, or `[width]` for a norm or a bias.
     pub shape: Vec<usize>,
     /// Its place in the vector.
     pub range: Range<usize>,
+    /// What it is for.
+    pub role: Role,
+}
+
+/// What a tensor is for, which decides how it is initialised and updated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// The embedding, or the projection to the vocabulary.
+    Vocabulary,
+    /// A projection of attention, of an MLP or of an expert.
+    Projection,
+    /// A router's matrix.
+    Router,
+    /// The weight of an RMSNorm.
+    Norm,
+    /// The bias of a projection.
+    Bias,
+}
+
+impl Role {
+    pub(crate) fn suits_muon(self) -> bool {
+        matches!(self, Self::Projection | Self::Router)
+    }
 }
 
 /// The tensors of a flat vector, in order and without gaps.
@@ -46,56 +70,94 @@ impl Layout {
         self.tensors.last().map_or(0, |tensor| tensor.range.end)
     }
 
-    fn push(&mut self, name: &str, shape: &[usize]) -> usize {
+    fn push(&mut self, name: &str, role: Role, shape: &[usize]) -> usize {
         let start = self.parameters();
         let range = start..start + shape.iter().product::<usize>();
-        self.tensors.push(Tensor { name: format!("{name}.weight"), shape: shape.to_vec(), range });
+        let name = format!("{name}.{}", if role == Role::Bias { "bias" } else { "weight" });
+        self.tensors.push(Tensor { name, shape: shape.to_vec(), range, role });
         start
     }
 
     fn push_swiglu(&mut self, prefix: &str, hidden: usize, width: usize) -> usize {
-        let start = self.push(&format!("{prefix}gate_proj"), &[width, hidden]);
-        self.push(&format!("{prefix}up_proj"), &[width, hidden]);
-        self.push(&format!("{prefix}down_proj"), &[hidden, width]);
+        let start = self.push(&format!("{prefix}gate_proj"), Role::Projection, &[width, hidden]);
+        self.push(&format!("{prefix}up_proj"), Role::Projection, &[width, hidden]);
+        self.push(&format!("{prefix}down_proj"), Role::Projection, &[hidden, width]);
         start
     }
 
     fn push_layer(&mut self, config: &ModelConfig, layer: usize) -> LayerOffsets {
         let (hidden, name) = (config.hidden, |part: &str| format!("model.layers.{layer}.{part}"));
-        let attention_norm = self.push(&name("input_layernorm"), &[hidden]);
-        let [query, key, value, out] = ["q", "k", "v", "o"]
-            .map(|part| self.push(&name(&format!("self_attn.{part}_proj")), &[hidden, hidden]));
-        let expert_norm = self.push(&name("post_attention_layernorm"), &[hidden]);
-        let router = self.push(&name("mlp.gate"), &[config.experts, hidden]);
-        let shared = self.push_swiglu(&name("mlp.shared_experts."), hidden, config.shared_width());
-        LayerOffsets { attention_norm, qkv: [query, key, value], out, expert_norm, router, shared }
+        let (widths, is_dense) = (config.qkv_widths(), layer < config.dense_layers);
+        let projection = |index: usize| name(&format!("self_attn.{}_proj", ["q", "k", "v"][index]));
+        let mlp_prefix = name(if is_dense { "mlp." } else { "mlp.shared_experts." });
+        // The order of these fields is the order of the tensors.
+        LayerOffsets {
+            stage: layer.saturating_sub(config.dense_layers),
+            attention_norm: self.push(&name("input_layernorm"), Role::Norm, &[hidden]),
+            qkv: from_fn(|index| self.push(&projection(index), Role::Projection, &[widths[index], hidden])),
+            out: self.push(&name("self_attn.o_proj"), Role::Projection, &[hidden, widths[0]]),
+            qkv_biases: from_fn(|index| {
+                config.attention_bias.then(|| self.push(&projection(index), Role::Bias, &[widths[index]]))
+            }),
+            qkv_norms: [Some("self_attn.q_norm"), Some("self_attn.k_norm"), None].map(|part| {
+                part.filter(|_| config.qk_norm)
+                    .map(|part| self.push(&name(part), Role::Norm, &[config.head_dim()]))
+            }),
+            expert_norm: self.push(&name("post_attention_layernorm"), Role::Norm, &[hidden]),
+            router: if is_dense {
+                self.parameters()
+            } else {
+                self.push(&name("mlp.gate"), Role::Router, &[config.experts, hidden])
+            },
+            shared: self.push_swiglu(&mlp_prefix, hidden, config.mlp_width(layer)),
+        }
+    }
+
+    /// Chunks of which each is a whole matrix that Muon updates, or a run of one other tensor.
+    fn cut_between_matrices(&self, chunk_parameters: usize) -> Vec<Range<usize>> {
+        let cut = |Tensor { range, role, .. }: &Tensor| {
+            let (start, size) =
+                (range.start, if role.suits_muon() { range.len().max(1) } else { chunk_parameters });
+            tiles(range.len(), size).map(move |run| start + run.start..start + run.end)
+        };
+        self.tensors.iter().flat_map(cut).collect()
     }
 }
 
 /// The layouts of all of a model's vectors.
 #[derive(Clone, Debug)]
 pub struct ModelLayout {
-    /// Stage `s` holds layer `s`, which in stage 0 follows the embedding. The last holds the final norm and the head.
+    /// Stage `s` holds MoE layer `s`, which in stage 0 follows the embedding and the dense layers. The last holds the
+    /// final norm, and the head unless that is tied to the embedding.
     pub stages: Vec<Layout>,
     /// Any one routed expert.
     pub expert: Layout,
     pub(crate) embedding: usize,
     pub(crate) layers: Vec<LayerOffsets>,
     pub(crate) head_norm: usize,
-    pub(crate) head: usize,
+    /// The head's stage, and where it starts there.
+    pub(crate) head: (usize, usize),
+    dense_layers: usize,
     chunk_parameters: usize,
+    /// Each stage's chunks, if they are not all of one size.
+    uneven_chunks: Option<Vec<Vec<Range<usize>>>>,
 }
 
 /// Where a layer's tensors start in its stage.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct LayerOffsets {
+    pub stage: usize,
     pub attention_norm: usize,
     /// The query, key and value projections.
     pub qkv: [usize; 3],
     pub out: usize,
+    pub qkv_biases: [Option<usize>; 3],
+    /// Values have no norm.
+    pub qkv_norms: [Option<usize>; 3],
     pub expert_norm: usize,
+    /// Empty in a dense layer.
     pub router: usize,
-    /// The shared experts, laid out as one routed expert is.
+    /// The shared experts or a dense layer's MLP, laid out as one routed expert is.
     pub shared: usize,
 }
 
@@ -106,6 +168,8 @@ pub struct TensorPart<'a> {
     pub name: String,
     /// The shape of the whole tensor.
     pub shape: &'a [usize],
+    /// What the tensor is for.
+    pub role: Role,
     /// The index of the part's first value in the tensor.
     pub first: usize,
     /// The part's place in the chunk's weights.
@@ -113,43 +177,88 @@ pub struct TensorPart<'a> {
 }
 
 impl ModelLayout {
-    /// `config` must be valid.
+    /// `config` must be valid, and `vocab` is the data's. The chunks are those of AdamW: see [`crate::NativeJob::layout`].
     pub fn new(config: &ModelConfig, vocab: usize) -> Self {
-        let (mut stages, mut expert) = (vec![Layout::default(); config.layers + 1], Layout::default());
+        let (last, dense_layers, table) =
+            (config.moe_layers(), config.dense_layers, [config.padded_vocab(vocab), config.hidden]);
+        let (mut stages, mut expert) = (vec![Layout::default(); last + 1], Layout::default());
         expert.push_swiglu("", config.hidden, config.expert_width);
-        let embedding = stages[0].push("model.embed_tokens", &[vocab, config.hidden]);
-        let layers = (0..config.layers).map(|layer| stages[layer].push_layer(config, layer)).collect();
-        let head_norm = stages[config.layers].push("model.norm", &[config.hidden]);
-        let head = stages[config.layers].push("lm_head", &[vocab, config.hidden]);
+        let embedding = stages[0].push("model.embed_tokens", Role::Vocabulary, &table);
+        let layers = (0..config.layers)
+            .map(|layer| stages[layer.saturating_sub(dense_layers)].push_layer(config, layer))
+            .collect();
+        let head_norm = stages[last].push("model.norm", Role::Norm, &[config.hidden]);
+        let head = if config.tie_embeddings {
+            (0, embedding)
+        } else {
+            (last, stages[last].push("lm_head", Role::Vocabulary, &table))
+        };
         let large = stages.iter().map(Layout::parameters).sum::<usize>() >= LARGE_MODEL_PARAMETERS;
         let chunk_parameters = if large { LARGE_CHUNK_PARAMETERS } else { CHUNK_PARAMETERS };
-        Self { stages, expert, embedding, layers, head_norm, head, chunk_parameters }
+        Self {
+            stages,
+            expert,
+            embedding,
+            layers,
+            head_norm,
+            head,
+            dense_layers,
+            chunk_parameters,
+            uneven_chunks: None,
+        }
+    }
+
+    /// The same vectors, cut so that each of Muon's matrices lies whole in one chunk.
+    pub(crate) fn with_whole_matrices(self) -> Self {
+        let chunks =
+            self.stages.iter().map(|stage| stage.cut_between_matrices(self.chunk_parameters)).collect();
+        Self { uneven_chunks: Some(chunks), ..self }
+    }
+
+    /// The parameters of the largest matrix outside the routed experts that Muon would update.
+    pub fn largest_muon_matrix(&self) -> usize {
+        let matrices = self.stages.iter().flat_map(Layout::tensors).filter(|tensor| tensor.role.suits_muon());
+        matrices.map(|tensor| tensor.range.len()).max().unwrap_or(0)
     }
 
     /// The checkpoint chunks of a stage, as ranges of its vector.
-    pub(crate) fn chunks_of(&self, stage: usize) -> impl Iterator<Item = Range<usize>> {
-        tiles(self.stages[stage].parameters(), self.chunk_parameters)
+    pub(crate) fn chunks_of(&self, stage: usize) -> Vec<Range<usize>> {
+        match &self.uneven_chunks {
+            Some(chunks) => chunks[stage].clone(),
+            None => tiles(self.stages[stage].parameters(), self.chunk_parameters).collect(),
+        }
     }
 
     /// What a chunk holds, in order. No part is empty.
     pub fn parts_of(&self, chunk: ChunkId) -> impl Iterator<Item = TensorPart<'_>> {
-        let (layout, prefix, range) = match chunk {
-            ChunkId::Expert { layer, expert } => {
-                (&self.expert, expert_prefix(layer, expert), 0..self.expert.parameters())
+        let prefix = match chunk {
+            ChunkId::Expert { layer, expert } => expert_prefix(self.dense_layers + layer, expert),
+            ChunkId::Dense { .. } => String::new(),
+        };
+        self.places_in(chunk).map(move |(tensor, in_chunk, first)| TensorPart {
+            name: format!("{prefix}{}", tensor.name),
+            shape: &tensor.shape,
+            role: tensor.role,
+            first,
+            in_chunk,
+        })
+    }
+
+    /// Each tensor with values in a chunk, their place in the chunk, and the index of the first of them in the tensor.
+    pub(crate) fn places_in(&self, chunk: ChunkId) -> impl Iterator<Item = (&Tensor, Range<usize>, usize)> {
+        let (layout, range) = match (chunk, &self.uneven_chunks) {
+            (ChunkId::Expert { .. }, _) => (&self.expert, 0..self.expert.parameters()),
+            (ChunkId::Dense { stage, index }, Some(chunks)) => {
+                (&self.stages[stage], chunks[stage][index].clone())
             }
-            ChunkId::Dense { stage, index } => {
-                let start = index * self.chunk_parameters;
-                (&self.stages[stage], String::new(), start..start + self.chunk_parameters)
+            (ChunkId::Dense { stage, index }, None) => {
+                (&self.stages[stage], index * self.chunk_parameters..(index + 1) * self.chunk_parameters)
             }
         };
         layout.tensors.iter().filter_map(move |tensor| {
             let (start, end) = (tensor.range.start.max(range.start), tensor.range.end.min(range.end));
-            (start < end).then(|| TensorPart {
-                name: format!("{prefix}{}", tensor.name),
-                shape: &tensor.shape,
-                first: start - tensor.range.start,
-                in_chunk: start - range.start..end - range.start,
-            })
+            (start < end)
+                .then(|| (tensor, start - range.start..end - range.start, start - tensor.range.start))
         })
     }
 }

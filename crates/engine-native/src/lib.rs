@@ -1,5 +1,5 @@
 //! The native [`Engine`](trimtab_engine::Engine): transformers' `Ernie4_5_MoeForCausalLM` (softmax gates) and
-//! `Glm4MoeForCausalLM` (sigmoid gates), forward and backward, with AdamW.
+//! `Glm4MoeForCausalLM` (sigmoid gates), forward and backward, with AdamW or Muon.
 //!
 //! - [`NativeEngine`] and [`NativePass`] implement the traits, and only put the layers in order.
 //! - `layers/` holds the mathematics, each layer with its backward pass.
@@ -22,11 +22,8 @@ mod pass;
 mod tests;
 mod weights;
 
-pub use config::{ConfigError, Gate, ModelConfig, OptimizerConfig};
+pub use config::{ConfigError, Gate, ModelConfig, OptimizerConfig, OptimizerKind, Schedule};
 pub use engine::{NativeEngine, NativeJob};
-pub use layout::{Layout, ModelLayout, Tensor, TensorPart};
+pub use layout::{Layout, ModelLayout, Role, Tensor, TensorPart};
 pub use pass::NativePass;
 pub use trimtab_numerics::Precision;
-
-const NORM_EPSILON: f64 = 1e-5;
-const ROPE_THETA: f64 = 10_000.0;

@@ -3,12 +3,14 @@
 use trimtab_numerics::{Path, Precision, Products};
 
 use crate::layers::Rope;
-use crate::{ModelConfig, ModelLayout};
+use crate::{ModelConfig, ModelLayout, NativeJob};
 
 /// A model's sizes and tables. It holds no weights, never changes, and is shared by threads.
 pub(crate) struct Model {
     pub config: ModelConfig,
+    /// With any padding.
     pub vocab: usize,
+    pub z_loss: f64,
     pub precision: Precision,
     /// For products with weights, and for the weights' gradients.
     pub products: Products,
@@ -17,13 +19,15 @@ pub(crate) struct Model {
 }
 
 impl Model {
-    pub fn new(config: &ModelConfig, vocab: usize, precision: Precision, path: Path) -> Self {
+    pub fn new(job: NativeJob, path: Path) -> Self {
+        let NativeJob { model: config, precision, .. } = job;
         Self {
             config: config.clone(),
-            vocab,
+            vocab: config.padded_vocab(job.vocab),
+            z_loss: job.optimizer.z_loss,
             precision,
             products: Products { path, rounding: precision.rounding() },
-            layout: ModelLayout::new(config, vocab),
+            layout: job.layout(),
             rope: Rope::new(config),
         }
     }

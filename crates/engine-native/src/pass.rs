@@ -12,7 +12,7 @@ use trimtab_numerics::{add_scaled, dispatch};
 
 use crate::layers::{Choices, SavedLayer, with_scratch};
 use crate::model::Model;
-use crate::weights::{HeadWeights, stage};
+use crate::weights::{HeadWeights, StageWeights, stage};
 
 /// The [`Pass`] of the native model.
 pub struct NativePass {
@@ -23,7 +23,9 @@ pub struct NativePass {
     hidden_td: Vec<f32>,
     /// The input of the current layer's router and experts.
     normed_td: Vec<f32>,
-    /// One for each layer that has run forward and not yet backward.
+    /// The dense layers, which run with stage 0.
+    dense_layers: Vec<SavedLayer>,
+    /// One for each MoE layer that has run forward and not yet backward.
     layers: Vec<(SavedLayer, Choices)>,
 }
 
@@ -35,31 +37,42 @@ impl NativePass {
         options: PassOptions,
     ) -> Self {
         assert!(inputs_t.len() == targets_t.len() && inputs_t.len().is_multiple_of(model.config.seq_len));
-        let (hidden_td, normed_td, layers) = Default::default();
-        Self { model, options, inputs_t, targets_t, hidden_td, normed_td, layers }
+        let (hidden_td, normed_td, dense_layers, layers) = Default::default();
+        Self { model, options, inputs_t, targets_t, hidden_td, normed_td, dense_layers, layers }
     }
 
     /// `[t, vocab]`, for tests and tools. It may be called wherever [`Pass::losses`] may.
     pub fn logits(&self, stages: &[Arc<dyn Weights>]) -> Vec<f32> {
-        with_scratch(|scratch| self.model.logits(self.head(stages), &self.hidden_td, &mut scratch.head))
+        with_scratch(|scratch| self.model.logits(&self.head(stages), &self.hidden_td, &mut scratch.head))
     }
 
-    fn head<'a>(&self, stages: &'a [Arc<dyn Weights>]) -> &'a HeadWeights {
-        stage(stages, self.model.config.layers)
+    fn head<'a>(&self, stages: &'a [Arc<dyn Weights>]) -> HeadWeights<'a> {
+        HeadWeights::among(&self.model, stages)
     }
 }
 
 impl Pass for NativePass {
     fn forward(&mut self, stages: &[Arc<dyn Weights>], layer: usize) -> Result<(), EngineError> {
         assert_eq!(layer, self.layers.len());
-        let (model, weights) = (&*self.model, stage(stages, layer));
+        let (model, weights) = (&*self.model, stage::<StageWeights>(stages, layer));
         if layer == 0 {
             self.hidden_td = model.embed(weights, &self.inputs_t);
             self.normed_td = vec![0.0; self.hidden_td.len()];
         }
-        let saved = with_scratch(|scratch| {
-            model.layer_forward(weights, &mut self.hidden_td, &mut self.normed_td, self.options, scratch)
-        });
+        let mut forward = |weights| {
+            with_scratch(|scratch| {
+                model.layer_forward(
+                    weights,
+                    &self.inputs_t,
+                    &mut self.hidden_td,
+                    &mut self.normed_td,
+                    self.options,
+                    scratch,
+                )
+            })
+        };
+        self.dense_layers.extend(weights.dense_layers.iter().map(&mut forward));
+        let saved = forward(&weights.moe_layer);
         self.layers.push((saved, Choices::new(self.inputs_t.len() * model.config.top_k)));
         Ok(())
     }
@@ -71,7 +84,8 @@ impl Pass for NativePass {
         choose: &mut dyn FnMut(&[f32], &mut [u32]),
     ) -> Result<(), EngineError> {
         let layer = self.layers.len() - 1;
-        let (weights, (_, choices)) = (stage(stages, layer), &mut self.layers[layer]);
+        let (weights, (_, choices)) =
+            (&stage::<StageWeights>(stages, layer).moe_layer, &mut self.layers[layer]);
         with_scratch(|scratch| {
             self.model.route(weights, &self.normed_td, tokens, choose, choices, &mut scratch.router);
         });
@@ -95,7 +109,7 @@ impl Pass for NativePass {
 
     fn losses(&mut self, stages: &[Arc<dyn Weights>]) -> Result<Vec<f64>, EngineError> {
         let losses_t = with_scratch(|scratch| {
-            self.model.head_losses(self.head(stages), &self.hidden_td, &self.targets_t, &mut scratch.head)
+            self.model.head_losses(&self.head(stages), &self.hidden_td, &self.targets_t, &mut scratch.head)
         });
         Ok(losses_t.chunks(self.model.config.seq_len).map(sum_of).collect())
     }
@@ -105,9 +119,9 @@ impl Pass for NativePass {
         stages: &[Arc<dyn Weights>],
         gradient: &mut UnitGradient,
     ) -> Result<f64, EngineError> {
-        assert!(self.options.training && self.layers.len() == self.model.config.layers);
+        assert!(self.options.training && self.layers.len() == self.model.config.moe_layers());
         self.normed_td = Vec::new();
-        let (weights, hidden_td) = (self.head(stages), &mut self.hidden_td);
+        let (weights, hidden_td) = (&self.head(stages), &mut self.hidden_td);
         let losses_t = with_scratch(|scratch| {
             self.model.head_backward(weights, hidden_td, &self.targets_t, gradient, &mut scratch.head)
         });
@@ -127,20 +141,25 @@ impl Pass for NativePass {
     ) -> Result<(), EngineError> {
         assert_eq!(layer + 1, self.layers.len());
         let (model, weights, (saved, choices)) =
-            (&*self.model, stage(stages, layer), self.layers.remove(layer));
-        with_scratch(|scratch| {
-            model.layer_backward(
-                weights,
-                layer,
-                saved,
-                &choices,
-                moe,
-                &mut self.hidden_td,
-                gradient,
-                scratch,
-            );
-        });
+            (&*self.model, stage::<StageWeights>(stages, layer), self.layers.remove(layer));
+        let mut backward = |weights, saved, routed| {
+            with_scratch(|scratch| {
+                model.layer_backward(
+                    weights,
+                    &self.inputs_t,
+                    saved,
+                    routed,
+                    &mut self.hidden_td,
+                    gradient,
+                    scratch,
+                );
+            });
+        };
+        backward(&weights.moe_layer, saved, Some((&choices, moe)));
         if layer == 0 {
+            for (weights, saved) in weights.dense_layers.iter().zip(self.dense_layers.drain(..)).rev() {
+                backward(weights, saved, None);
+            }
             model.embed_backward(&self.inputs_t, &std::mem::take(&mut self.hidden_td), gradient);
         }
         Ok(())

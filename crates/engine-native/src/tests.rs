@@ -10,6 +10,7 @@ use crate::Precision::{Bf16, F32, Int16};
 use crate::*;
 
 const VOCAB: usize = 203;
+const END_OF_TEXT: u32 = 5;
 /// What an integer of 1 means in the tests' gradient sums.
 const EXPONENT: i16 = -20;
 
@@ -25,6 +26,30 @@ fn odd_sizes() -> ModelConfig {
         expert_width: 83,
         shared_experts: 1,
         init_std: 0.1,
+        ..ModelConfig::default()
+    }
+}
+
+/// All that GLM-4.5 has, with tied embeddings and a document mask.
+pub(crate) fn every_option() -> ModelConfig {
+    ModelConfig {
+        layers: 4,
+        heads: 6,
+        kv_heads: Some(2),
+        head_dim: Some(34),
+        qk_norm: true,
+        attention_bias: true,
+        rope_theta: 500.0,
+        rotary_dim: Some(10),
+        dense_layers: 2,
+        dense_width: Some(140),
+        routed_scaling_factor: 2.5,
+        tie_embeddings: true,
+        norm_eps: 1e-3,
+        vocab: Some(VOCAB + 9),
+        document_mask: true,
+        end_of_text: Some(END_OF_TEXT),
+        ..odd_sizes()
     }
 }
 
@@ -91,8 +116,11 @@ impl Rig {
         };
         let mut vectors: Vec<Vec<f32>> = engine.description().stages.iter().enumerate().map(stage).collect();
         vectors.push(initial(ChunkId::Expert { layer: 0, expert: 0 }));
-        let [inputs_t, targets_t] =
+        let [mut inputs_t, targets_t] =
             ["inputs", "targets"].map(|it| draws(it, sequences * model.seq_len, vocab));
+        if model.document_mask {
+            inputs_t.iter_mut().step_by(19).for_each(|token| *token = END_OF_TEXT);
+        }
         Self {
             engine,
             vectors,
@@ -209,6 +237,7 @@ fn every_path_gives_the_same_bits_whatever_the_scratch_held() {
         (odd_sizes(), VOCAB),
         (ModelConfig::default(), 256),
         (short, VOCAB),
+        (every_option(), VOCAB),
         (softmax_sizes(), VOCAB),
         (ModelConfig { top_k: 1, ..softmax_sizes() }, VOCAB),
         (long_sizes(), 2001),
@@ -230,8 +259,10 @@ fn every_path_gives_the_same_bits_whatever_the_scratch_held() {
 
 #[test]
 fn neither_recomputing_nor_the_runs_of_routing_change_a_bit() {
-    for precision in [Int16, Bf16, F32] {
-        let rig = || Rig::new(&odd_sizes(), precision);
+    for (config, precision) in
+        [(odd_sizes(), Int16), (odd_sizes(), Bf16), (odd_sizes(), F32), (every_option(), Int16)]
+    {
+        let rig = || Rig::new(&config, precision);
         assert!(rig().step() == Rig { recompute: true, ..rig() }.step());
         assert!(rig().step() == Rig { routed_together: 7, ..rig() }.step());
     }
@@ -381,7 +412,11 @@ fn the_optimizer_knows_the_size_of_a_steady_gradient() {
 
 #[test]
 fn a_changed_parameter_changes_the_checksum() {
-    let (mut rig, layout) = (Rig::new(&odd_sizes(), Int16), ModelLayout::new(&odd_sizes(), VOCAB));
+    [odd_sizes(), every_option()].iter().for_each(check_checksums);
+}
+
+fn check_checksums(config: &ModelConfig) {
+    let (mut rig, layout) = (Rig::new(config, Int16), ModelLayout::new(config, VOCAB));
     let checksum = |rig: &Rig, vector: usize| match vector {
         3 => rig.expert().checksum(),
         _ => rig.engine.load_stage(vector, rig.vectors[vector].clone()).unwrap().checksum(),
@@ -393,5 +428,47 @@ fn a_changed_parameter_changes_the_checksum() {
             rig.vectors[vector][tensor.range.end - 1] += 1.0;
             assert_ne!(before, checksum(&rig, vector), "{}", tensor.name);
         }
+    }
+}
+
+#[test]
+fn a_document_does_not_see_the_one_before_it() {
+    for document_mask in [true, false] {
+        let config = ModelConfig { document_mask, ..every_option() };
+        let mut rig = Rig::with(&config, VOCAB, 1, Int16, Path::chosen());
+        rig.inputs_t[19] = END_OF_TEXT;
+        let before = rig.step().logits;
+        rig.inputs_t[18] += 1;
+        let (after, next_document) = (rig.step().logits, 20 * config.padded_vocab(VOCAB));
+        assert!(before != after);
+        assert_eq!(before[next_document..] == after[next_document..], document_mask);
+    }
+}
+
+#[test]
+fn muon_has_whole_matrices_and_gives_the_same_bits_on_every_path() {
+    let (model, optimizer) = (
+        &ModelConfig { layers: 3, hidden: 150, ..every_option() },
+        &OptimizerConfig { kind: OptimizerKind::Muon, ..Default::default() },
+    );
+    for precision in [Int16, Bf16, F32] {
+        let job = NativeJob { model, vocab: VOCAB, precision, optimizer, steps: 10, seed: 1 };
+        let updated = |path| {
+            let engine = NativeEngine::on_path(job, path);
+            let dense = (0..engine.description().stages[0].chunks.len())
+                .map(|index| ChunkId::Dense { stage: 0, index });
+            let update = |chunk| {
+                let size = engine.description().size_of(chunk);
+                let gradient: Vec<f32> =
+                    draws("gradient", size.parameters, 999).iter().map(|&it| it as f32 - 499.5).collect();
+                let mut state = vec![0.0; size.state_values];
+                engine.update(chunk, 1, &gradient, &mut state).unwrap();
+                assert!(engine.gradient_rms(chunk, 1, &state).iter().all(|&rms| rms > 0.0));
+                bits(&state)
+            };
+            dense.chain([ChunkId::Expert { layer: 0, expert: 0 }]).map(update).collect::<Vec<_>>()
+        };
+        let expected = updated(Path::chosen());
+        assert!(Path::available().into_iter().all(|path| updated(path) == expected), "{precision:?}");
     }
 }

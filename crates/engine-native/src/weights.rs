@@ -1,11 +1,13 @@
 //! Parameters arranged for the kernels. They are derived from the flat vectors, and never saved.
 
 use std::any::Any;
+use std::array::from_fn;
 use std::sync::Arc;
 
 use trimtab_engine::Weights;
 use trimtab_numerics::{Checksum, Products, Right, View};
 
+use crate::layout::LayerOffsets;
 use crate::model::Model;
 
 /// A linear layer `y = x W^T`, packed for both directions.
@@ -36,7 +38,19 @@ impl Linear {
     }
 }
 
-/// A routed expert, or a layer's shared experts.
+/// An RMSNorm.
+pub(crate) struct Norm {
+    pub weight: Vec<f32>,
+    pub eps: f32,
+}
+
+impl Norm {
+    fn load(model: &Model, weight: &[f32]) -> Self {
+        Self { weight: weight.to_vec(), eps: model.config.norm_eps as f32 }
+    }
+}
+
+/// A routed expert, a layer's shared experts, or a dense layer's MLP.
 pub(crate) struct ExpertWeights {
     pub width: usize,
     pub gate: Linear,
@@ -71,15 +85,17 @@ impl Weights for ExpertWeights {
     }
 }
 
-/// Any stage but the last.
+/// One decoder layer. A dense layer has an empty router, and its MLP as `shared`.
 pub(crate) struct LayerWeights {
-    /// `[vocab, hidden]` in stage 0, and empty in the others.
-    pub embedding: Vec<f32>,
-    pub attention_norm: Vec<f32>,
+    /// Where its gradients go.
+    pub offsets: LayerOffsets,
+    pub attention_norm: Norm,
     /// The query, key and value projections.
     pub qkv: [Linear; 3],
+    pub qkv_biases: [Option<Vec<f32>>; 3],
+    pub qkv_norms: [Option<Norm>; 3],
     pub out: Linear,
-    pub expert_norm: Vec<f32>,
+    pub expert_norm: Norm,
     pub router: Linear,
     /// `[experts, hidden]`, for the backward pass, which reads only the rows of the chosen experts.
     pub router_rows: Vec<f32>,
@@ -87,22 +103,64 @@ pub(crate) struct LayerWeights {
 }
 
 impl LayerWeights {
-    pub fn load(model: &Model, layer: usize, mut parameters: Vec<f32>) -> Self {
+    fn load(model: &Model, layer: usize, parameters: &[f32]) -> Self {
         let (products, offsets, config) = (model.products, model.layout.layers[layer], &model.config);
-        let (hidden, shared_width) = (config.hidden, config.shared_width());
-        let rows = |offset: usize, count: usize| parameters[offset..][..count * hidden].to_vec();
+        let (hidden, widths, mlp_width) = (config.hidden, config.qkv_widths(), config.mlp_width(layer));
+        let norm = |offset: usize, width: usize| Norm::load(model, &parameters[offset..][..width]);
+        let linear =
+            |offset: usize, outputs, inputs| Linear::load(products, &parameters[offset..], outputs, inputs);
         Self {
-            attention_norm: rows(offsets.attention_norm, 1),
-            qkv: offsets.qkv.map(|offset| Linear::load(products, &parameters[offset..], hidden, hidden)),
-            out: Linear::load(products, &parameters[offsets.out..], hidden, hidden),
-            expert_norm: rows(offsets.expert_norm, 1),
-            router: Linear::load(products, &parameters[offsets.router..], config.experts, hidden),
-            router_rows: rows(offsets.router, config.experts),
-            shared: (shared_width > 0)
-                .then(|| ExpertWeights::load(products, &parameters[offsets.shared..], hidden, shared_width)),
+            offsets,
+            attention_norm: norm(offsets.attention_norm, hidden),
+            qkv: from_fn(|index| linear(offsets.qkv[index], widths[index], hidden)),
+            qkv_biases: from_fn(|index| {
+                offsets.qkv_biases[index].map(|offset| parameters[offset..][..widths[index]].to_vec())
+            }),
+            qkv_norms: offsets.qkv_norms.map(|offset| Some(norm(offset?, config.head_dim()))),
+            out: linear(offsets.out, hidden, widths[0]),
+            expert_norm: norm(offsets.expert_norm, hidden),
+            router: if layer < config.dense_layers {
+                Linear::default()
+            } else {
+                linear(offsets.router, config.experts, hidden)
+            },
+            router_rows: parameters[offsets.router..offsets.shared].to_vec(),
+            shared: (mlp_width > 0)
+                .then(|| ExpertWeights::load(products, &parameters[offsets.shared..], hidden, mlp_width)),
+        }
+    }
+
+    fn add_to(&self, checksum: &mut Checksum) {
+        for norm in self.qkv_norms.iter().flatten().chain([&self.attention_norm, &self.expert_norm]) {
+            checksum.add(&norm.weight);
+        }
+        self.qkv_biases.iter().flatten().chain([&self.router_rows]).for_each(|values| checksum.add(values));
+        self.qkv.iter().chain([&self.out, &self.router]).for_each(|linear| linear.add_to(checksum));
+        self.shared.iter().for_each(|shared| shared.add_to(checksum));
+    }
+}
+
+/// Any stage but the last.
+pub(crate) struct StageWeights {
+    /// `[vocab, hidden]` in stage 0, and empty in the others.
+    pub embedding: Vec<f32>,
+    /// Empty except in stage 0.
+    pub dense_layers: Vec<LayerWeights>,
+    pub moe_layer: LayerWeights,
+    head: Option<Linear>,
+}
+
+impl StageWeights {
+    pub fn load(model: &Model, stage: usize, mut parameters: Vec<f32>) -> Self {
+        let (load, dense_layers) =
+            (|layer| LayerWeights::load(model, layer, &parameters), model.config.dense_layers);
+        Self {
+            dense_layers: (0..if stage == 0 { dense_layers } else { 0 }).map(load).collect(),
+            moe_layer: load(dense_layers + stage),
+            head: load_head(model, stage, &parameters),
             embedding: {
-                // The embedding is all that precedes the layer, so it can stay where it is.
-                parameters.truncate(offsets.attention_norm);
+                // The embedding is all that precedes the layers, so it can stay where it is.
+                parameters.truncate(if stage == 0 { model.vocab * model.config.hidden } else { 0 });
                 parameters.shrink_to_fit();
                 parameters
             },
@@ -110,40 +168,58 @@ impl LayerWeights {
     }
 }
 
-impl Weights for LayerWeights {
+impl Weights for StageWeights {
     fn checksum(&self) -> u64 {
         let mut checksum = Checksum::default();
-        for rows in [&self.embedding, &self.attention_norm, &self.expert_norm, &self.router_rows] {
-            checksum.add(rows);
-        }
-        self.qkv.iter().chain([&self.out, &self.router]).for_each(|linear| linear.add_to(&mut checksum));
-        self.shared.iter().for_each(|shared| shared.add_to(&mut checksum));
+        checksum.add(&self.embedding);
+        self.dense_layers.iter().chain([&self.moe_layer]).for_each(|layer| layer.add_to(&mut checksum));
+        self.head.iter().for_each(|head| head.add_to(&mut checksum));
         checksum.finish()
     }
 }
 
 /// The last stage.
-pub(crate) struct HeadWeights {
-    pub norm: Vec<f32>,
-    pub head: Linear,
+pub(crate) struct LastStage {
+    norm: Norm,
+    head: Option<Linear>,
 }
 
-impl HeadWeights {
+impl LastStage {
     pub fn load(model: &Model, parameters: &[f32]) -> Self {
-        let hidden = model.config.hidden;
         Self {
-            norm: parameters[model.layout.head_norm..][..hidden].to_vec(),
-            head: Linear::load(model.products, &parameters[model.layout.head..], model.vocab, hidden),
+            norm: Norm::load(model, &parameters[model.layout.head_norm..][..model.config.hidden]),
+            head: load_head(model, model.config.moe_layers(), parameters),
         }
     }
 }
 
-impl Weights for HeadWeights {
+impl Weights for LastStage {
     fn checksum(&self) -> u64 {
         let mut checksum = Checksum::default();
-        checksum.add(&self.norm);
-        self.head.add_to(&mut checksum);
+        checksum.add(&self.norm.weight);
+        self.head.iter().for_each(|head| head.add_to(&mut checksum));
         checksum.finish()
+    }
+}
+
+/// The projection to the vocabulary, if it lies in `stage`. It does in the last, or with tied embeddings in the first.
+fn load_head(model: &Model, stage: usize, parameters: &[f32]) -> Option<Linear> {
+    let (head_stage, offset) = model.layout.head;
+    (stage == head_stage)
+        .then(|| Linear::load(model.products, &parameters[offset..], model.vocab, model.config.hidden))
+}
+
+/// What turns the last hidden states into logits.
+pub(crate) struct HeadWeights<'a> {
+    pub norm: &'a Norm,
+    pub head: &'a Linear,
+}
+
+impl<'a> HeadWeights<'a> {
+    pub fn among(model: &Model, stages: &'a [Arc<dyn Weights>]) -> Self {
+        let last: &LastStage = stage(stages, model.config.moe_layers());
+        let head = last.head.as_ref().or_else(|| stage::<StageWeights>(stages, 0).head.as_ref());
+        Self { norm: &last.norm, head: head.expect("the first or the last stage holds the head") }
     }
 }
 

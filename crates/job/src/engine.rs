@@ -33,7 +33,7 @@ impl Job {
     pub fn import(&self) -> Result<Option<Import>, JobError> {
         let Some(init) = self.spec.init.clone() else { return Ok(None) };
         let folder = init.open(&self.spec.model, self.vocab)?;
-        Ok(Some(Import { init, folder, layout: ModelLayout::new(&self.spec.model, self.vocab) }))
+        Ok(Some(Import { init, folder, layout: self.native().layout() }))
     }
 }
 

@@ -36,7 +36,8 @@ impl JobSpec {
 
     /// The assignments that one of `hosts` hosts routes in a step, over all layers.
     pub fn assignments_per_host(&self, hosts: usize) -> u64 {
-        (self.tokens_per_step as u64 * (self.model.top_k * self.model.layers) as u64).div_ceil(hosts as u64)
+        (self.tokens_per_step as u64 * (self.model.top_k * self.model.moe_layers()) as u64)
+            .div_ceil(hosts as u64)
     }
 
     /// The assignments that such a host is expected to drop, at most.
@@ -55,7 +56,7 @@ impl JobSpec {
     }
 
     fn record_bytes(&self, hosts: usize) -> u64 {
-        let (layers, experts) = (self.model.layers as u64, self.model.experts as u64);
+        let (layers, experts) = (self.model.moe_layers() as u64, self.model.experts as u64);
         RECORD_BYTES
             + layers * experts * RECORD_BYTES_PER_EXPERT
             + (layers + 1) * hosts as u64 * RECORD_BYTES_PER_HOST

@@ -4,9 +4,10 @@
 //! fingerprint. Optimizer moments, the schedule and the data all start afresh.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use toml::{Table, Value};
 use trimtab_data::Dataset;
 use trimtab_engine_native::ModelConfig;
 use trimtab_weights::ModelFolder;
@@ -50,18 +51,22 @@ impl InitConfig {
         (model, vocab): (&ModelConfig, usize),
         (theirs, their_vocab): (&ModelConfig, usize),
     ) -> Result<(), JobError> {
-        let sizes = [
-            ("layers", model.layers, theirs.layers),
-            ("hidden", model.hidden, theirs.hidden),
-            ("heads", model.heads, theirs.heads),
-            ("experts", model.experts, theirs.experts),
-            ("expert_width", model.expert_width, theirs.expert_width),
-            ("shared_experts", model.shared_experts, theirs.shared_experts),
-        ];
-        let wrong = sizes.iter().filter(|(_, ours, theirs)| ours != theirs);
-        let mut remedies: Vec<_> = wrong.map(|(key, _, theirs)| format!("model.{key} = {theirs}")).collect();
-        if model.gate != theirs.gate {
-            remedies.push(format!("model.gate = \"{}\"", theirs.gate.name()));
+        let remedy = |(key, value)| format!("model.{key} = {value}");
+        let pairs = defining_keys(model).into_iter().zip(defining_keys(theirs));
+        let mut remedies: Vec<_> = pairs
+            .filter(|(ours, its)| ours != its && (ours.0 != "dense_width" || theirs.dense_layers > 0))
+            .map(|(_, theirs)| remedy(theirs))
+            .collect();
+        // A job may choose another base for longer sequences, but the default is more likely an omission.
+        if model.rope_theta != theirs.rope_theta && model.rope_theta == ModelConfig::default().rope_theta {
+            remedies.push(remedy(("rope_theta", theirs.rope_theta.into())));
+        }
+        let their_rows = theirs.padded_vocab(their_vocab);
+        if their_rows > vocab && model.padded_vocab(vocab) != their_rows {
+            remedies.push(remedy(("vocab", (their_rows as i64).into())));
+        }
+        if !remedies.is_empty() && model.top_k != theirs.top_k {
+            remedies.push(remedy(("top_k", (theirs.top_k as i64).into())));
         }
         if !remedies.is_empty() {
             return Err(JobError::key(
@@ -69,7 +74,7 @@ impl InitConfig {
                 format!("holds a model of other sizes; set {}", remedies.join(", ")),
             ));
         }
-        if their_vocab != vocab {
+        if their_rows != model.padded_vocab(vocab) {
             return Err(Self::other_tokenizer());
         }
         Ok(())
@@ -112,4 +117,39 @@ impl InitConfig {
                    --tokenizer and that model's tokenizer.json";
         JobError::key("data.path", problem)
     }
+}
+
+/// What a job must share with the model that it starts from, with the values that unset keys imply.
+fn defining_keys(model: &ModelConfig) -> Vec<(&'static str, Value)> {
+    let sizes = [
+        ("layers", model.layers),
+        ("hidden", model.hidden),
+        ("heads", model.heads),
+        ("kv_heads", model.kv_heads()),
+        ("head_dim", model.head_dim()),
+        ("rotary_dim", model.rotary_dim()),
+        ("experts", model.experts),
+        ("expert_width", model.expert_width),
+        ("shared_experts", model.shared_experts),
+        ("dense_layers", model.dense_layers),
+        ("dense_width", model.dense_width()),
+    ];
+    let others = [
+        ("gate", model.gate.name().into()),
+        ("qk_norm", model.qk_norm.into()),
+        ("attention_bias", model.attention_bias.into()),
+        ("tie_embeddings", model.tie_embeddings.into()),
+        ("routed_scaling_factor", model.routed_scaling_factor.into()),
+        ("norm_eps", model.norm_eps.into()),
+    ];
+    sizes.into_iter().map(|(key, size)| (key, (size as i64).into())).chain(others).collect()
+}
+
+/// The keys of `[model]` that a folder's `config.json` gives. The length of sequences is the job's own.
+pub(crate) fn model_keys_in(folder: &Path) -> Result<Table, JobError> {
+    let (model, vocab) = ModelFolder::read_config(folder)?;
+    let mut keys =
+        Table::try_from(ModelConfig { vocab: Some(vocab), ..model }).expect("sizes that fit in 32 bits");
+    keys.remove("seq_len");
+    Ok(keys)
 }

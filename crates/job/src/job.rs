@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trimtab_data::{BatchShape, Batches, Dataset, Heldout};
+use trimtab_engine_native::ModelConfig;
 
 use crate::{BatchLayout, JobError, JobSpec};
 
@@ -27,6 +28,7 @@ impl Job {
         }
         spec.data.path = data.path().to_owned();
         spec.validate()?;
+        bind_model(&mut spec.model, data)?;
         spec.check_model_size(data.vocab())?;
         spec.data.check_sources(data)?;
         if let Some(init) = &mut spec.init {
@@ -81,6 +83,34 @@ impl Job {
     pub fn heldout(&self, data: Arc<Dataset>) -> Heldout {
         Heldout::new(data, self.spec.eval.tokens, self.spec.model.seq_len)
     }
+}
+
+/// Checks and fills in the model's keys that depend on the data.
+fn bind_model(model: &mut ModelConfig, data: &Dataset) -> Result<(), JobError> {
+    let (rows, vocab) = (model.padded_vocab(data.vocab()), data.vocab());
+    if rows < vocab {
+        let problem = format!(
+            "is {rows}, and the data has {vocab} tokens; raise it, or prepare the data with the model's own --tokenizer"
+        );
+        return Err(JobError::key("model.vocab", problem));
+    }
+    // No padding has one spelling, and so one fingerprint.
+    model.vocab.take_if(|rows| *rows == vocab);
+    if model.document_mask {
+        let problem = "needs data with an end-of-text token; prepare the data with one, or name the token in model.end_of_text";
+        let token = model
+            .end_of_text
+            .or(data.end_of_text())
+            .ok_or_else(|| JobError::key("model.document_mask", problem))?;
+        if token as usize >= vocab {
+            return Err(JobError::key(
+                "model.end_of_text",
+                format!("is {token}: set it below the data's vocabulary, {vocab}"),
+            ));
+        }
+        model.end_of_text = Some(token);
+    }
+    Ok(())
 }
 
 /// A spec has optional keys and `inf`, which postcard and JSON cannot both carry. Its text they can.

@@ -5,6 +5,8 @@
 
 use std::ops::RangeInclusive;
 
+use trimtab_engine_native::{ModelLayout, OptimizerKind};
+
 use crate::{BatchLayout, InitConfig, JobError, JobSpec};
 
 /// The records and drops of unsaved steps wait in memory.
@@ -99,12 +101,17 @@ impl JobSpec {
 
     pub(crate) fn check_model_size(&self, vocab: usize) -> Result<(), JobError> {
         let model = &self.model;
-        let [layers, hidden, experts] = [model.layers, model.hidden, model.experts].map(|size| size as u64);
+        let [layers, hidden, experts] =
+            [model.moe_layers(), model.hidden, model.experts].map(|size| size as u64);
         at_most("model.experts", "times model.layers", layers * experts, EXPERTS_IN_ALL_LAYERS_MAX)?;
         let expert = 3 * hidden * model.expert_width as u64;
         at_most("model.expert_width", "times 3 times model.hidden", expert, EXPERT_PARAMETERS_MAX)?;
-        let layer = hidden * (4 * hidden + experts) + model.shared_experts as u64 * expert;
-        let dense = layers * layer + 2 * vocab as u64 * hidden;
+        let layout = ModelLayout::new(model, vocab);
+        if self.optimizer.kind == OptimizerKind::Muon {
+            let what = "is muon, which keeps each matrix on one host, and the size of the model's largest";
+            at_most("optimizer.kind", what, layout.largest_muon_matrix() as u64, EXPERT_PARAMETERS_MAX)?;
+        }
+        let dense = layout.stages.iter().map(|stage| stage.parameters() as u64).sum();
         at_most(
             "model.hidden",
             "sets the weights outside the experts, whose number",

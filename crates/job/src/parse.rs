@@ -51,14 +51,7 @@ impl JobSpec {
         overrides: &[String],
         default_gate: fn(&ModelConfig) -> Gate,
     ) -> Result<(Self, [Option<i64>; 3]), JobError> {
-        if text.len() > FILE_BYTES_MAX {
-            return Err(JobError::Syntax(format!("it is longer than {FILE_BYTES_MAX} bytes")));
-        }
-        let mut table: Table = text.parse().map_err(|error| JobError::Syntax(format!("{error}")))?;
-        for argument in overrides {
-            apply_override(&mut table, argument)
-                .map_err(|problem| JobError::Override { argument: argument.clone(), problem })?;
-        }
+        let mut table = parse_table(text, overrides)?;
         table.entry("data").or_insert_with(|| Table::new().into());
         let tokens_per_step = default_tokens_per_step(&table);
         table.entry("tokens_per_step").or_insert(tokens_per_step.into());
@@ -74,19 +67,54 @@ impl JobSpec {
     }
 
     /// [`JobSpec::parse`] on a file. A relative path in it is taken from the working directory, or,
-    /// if nothing is there, from the file's own folder.
+    /// if nothing is there, from the file's own folder. Model keys that it leaves out come from the `config.json`
+    /// in `init.path`.
     pub fn read(path: &Path, overrides: &[String]) -> Result<Self, JobError> {
         let text = File::open(path).and_then(|file| io::read_to_string(file.take(FILE_BYTES_MAX as u64 + 1)));
         let text = text.map_err(|error| JobError::Unreadable { path: path.to_owned(), error })?;
-        let mut spec = Self::parse(&text, overrides)?;
+        let inherited = inherited_keys(path, &parse_table(&text, overrides)?)?;
+        let mut spec = Self::parse(&text, &[overrides, &inherited].concat())?;
         spec.paths_mut().for_each(|(_, named)| look_beside(path, named));
         Ok(spec)
     }
 }
 
-/// Softmax trains better, but its transformers class has no heads of odd width.
+fn parse_table(text: &str, overrides: &[String]) -> Result<Table, JobError> {
+    if text.len() > FILE_BYTES_MAX {
+        return Err(JobError::Syntax(format!("it is longer than {FILE_BYTES_MAX} bytes")));
+    }
+    let mut table: Table = text.parse().map_err(|error| JobError::Syntax(format!("{error}")))?;
+    for argument in overrides {
+        apply_override(&mut table, argument)
+            .map_err(|problem| JobError::Override { argument: argument.clone(), problem })?;
+    }
+    Ok(table)
+}
+
+/// As overrides, the model keys that `job` leaves to its `init.path`. A folder that is not on this machine gives none,
+/// and the server that finds it then names the keys to set.
+fn inherited_keys(job_file: &Path, job: &Table) -> Result<Vec<String>, JobError> {
+    let Some(mut folder) = job.get("init").and_then(|init| init.get("path")?.as_str()).map(PathBuf::from)
+    else {
+        return Ok(Vec::new());
+    };
+    look_beside(job_file, &mut folder);
+    if !folder.exists() {
+        return Ok(Vec::new());
+    }
+    let is_left_out =
+        |key: &str| job.get("model").is_none_or(|model| model.is_table() && model.get(key).is_none());
+    let keys = crate::init::model_keys_in(&folder)?.into_iter().filter(|(key, _)| is_left_out(key));
+    Ok(keys.map(|(key, value)| format!("model.{key}={value}")).collect())
+}
+
+/// Softmax trains better, but its transformers class has no heads of odd width, and lacks some keys.
 fn default_gate(model: &ModelConfig) -> Gate {
-    if model.hidden.is_multiple_of(model.heads.saturating_mul(2)) { Gate::Softmax } else { Gate::Sigmoid }
+    if model.head_dim().is_multiple_of(2) && model.key_that_needs_sigmoid().is_none() {
+        Gate::Softmax
+    } else {
+        Gate::Sigmoid
+    }
 }
 
 fn look_beside(job_file: &Path, named: &mut PathBuf) {

@@ -34,7 +34,7 @@ async fn main() -> Result<()> {
     let [job_file, hosts, out] = &arguments[..] else { anyhow::bail!("usage: oracle JOB.toml HOSTS OUT") };
     let data_folder = tempfile::tempdir()?;
     let data = Arc::new(write_synthetic(data_folder.path(), VOCAB as _, &[("text", 200_000)])?);
-    let job = Arc::new(Job::bind(JobSpec::parse(&fs::read_to_string(job_file)?, &[])?, &data)?);
+    let job = Arc::new(Job::bind(JobSpec::read(Path::new(job_file), &[])?, &data)?);
     let mut saved = None;
     for step in 1..=job.spec.steps {
         let (record, mut state) = take_step(&job, &data, hosts.parse()?, saved).await?;
@@ -88,7 +88,7 @@ async fn take_step(
 /// The controllers are the last chunks.
 fn plant_bias(job: &Job, state: &mut State) {
     let model = &job.spec.model;
-    for (layer, (_, bytes)) in state.iter_mut().rev().take(model.layers).rev().enumerate() {
+    for (layer, (_, bytes)) in state.iter_mut().rev().take(model.moe_layers()).rev().enumerate() {
         let shape = Shape { experts: model.experts, top_k: model.top_k, seed: job.spec.seed, layer };
         let mut controller = Controller::new(&job.spec.balance, shape);
         controller.set_bias(
@@ -103,7 +103,7 @@ fn plant_bias(job: &Job, state: &mut State) {
 /// A chunk holds weights, first moments and second moments; rotating it puts a moment in the weights' place.
 fn moment(job: &Job, state: &State, order: usize) -> Result<Vec<NamedTensor>> {
     let mut rotated = state.clone();
-    for (_, bytes) in rotated.iter_mut().rev().skip(job.spec.model.layers) {
+    for (_, bytes) in rotated.iter_mut().rev().skip(job.spec.model.moe_layers()) {
         let (before, after) = bytes.split_at(bytes.len() / 3 * order);
         *bytes = [after, before].concat().into();
     }
@@ -141,7 +141,7 @@ fn logits(job: &Job, tensors: &[NamedTensor], batch: &[Vec<u32>]) -> Result<Name
     let tokens: Vec<u32> = batch.iter().flat_map(|sequence| &sequence[..config.seq_len]).copied().collect();
     let options = PassOptions { unit: 0, training: false, recompute: false };
     let mut pass = engine.begin_native_pass(tokens.clone(), tokens.clone(), options);
-    for layer in 0..config.layers {
+    for layer in 0..config.moe_layers() {
         pass.forward(&stages, layer)?;
         let (bias, mut chosen_tk) = (named[&*hugging_face::bias_tensor(config, layer).0], Vec::new());
         pass.route(&stages, 0..tokens.len(), &mut |scores_te, experts_tk| {
@@ -151,7 +151,10 @@ fn logits(job: &Job, tensors: &[NamedTensor], batch: &[Vec<u32>]) -> Result<Name
         let (mut output_td, mut output_d) =
             (vec![0.0; tokens.len() * config.hidden], vec![0.0; config.hidden]);
         for (assignment, (&expert, gate)) in chosen_tk.iter().zip(pass.gates()?).enumerate() {
-            let weights = flat(&hugging_face::expert_prefix(layer, expert as usize), &layout.expert);
+            let weights = flat(
+                &hugging_face::expert_prefix(config.dense_layers + layer, expert as usize),
+                &layout.expert,
+            );
             let row =
                 assignment / config.top_k * config.hidden..(assignment / config.top_k + 1) * config.hidden;
             engine.expert_forward(
@@ -164,7 +167,7 @@ fn logits(job: &Job, tensors: &[NamedTensor], batch: &[Vec<u32>]) -> Result<Name
         }
         pass.add_moe_output(&output_td)?;
     }
-    let shape = vec![batch.len(), config.seq_len, job.vocab];
+    let shape = vec![batch.len(), config.seq_len, config.padded_vocab(job.vocab)];
     Ok(NamedTensor { name: "logits".into(), shape, values: pass.logits(&stages) })
 }
 

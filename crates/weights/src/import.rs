@@ -1,5 +1,5 @@
-//! Reads a model folder, in parts of tensors: an export, or what transformers' `save_pretrained` made
-//! of one, in one file or several, in f32, bf16 or f16.
+//! Reads a model folder, in parts of tensors: an export, a published model, or what transformers'
+//! `save_pretrained` wrote, in one file or several, in f32, bf16 or f16.
 //!
 //! Nothing in the folder is trusted. Every size is checked before it is used, and no name in it
 //! leads out of it.
@@ -45,8 +45,7 @@ struct Shard {
 impl ModelFolder {
     /// Reads the configuration and the files' headers, but no weights.
     pub fn open(path: &Path) -> Result<Self, FolderError> {
-        let (config, vocab) = hugging_face::parse_config(&read_json(&path.join(ExportFile::Config.name()))?)
-            .map_err(|error| FolderError::new(path, format!("cannot be used: {error}")))?;
+        let (config, vocab) = Self::read_config(path)?;
         let (mut shards, mut tensors) = (Vec::new(), BTreeMap::new());
         for name in shard_names(path)? {
             let path = path.join(name);
@@ -56,6 +55,12 @@ impl ModelFolder {
             shards.push(Shard { path, file, data_offset });
         }
         Ok(Self { path: path.to_owned(), config, vocab, shards, tensors })
+    }
+
+    /// Reads only `config.json`: the model and its vocabulary.
+    pub fn read_config(path: &Path) -> Result<(ModelConfig, usize), FolderError> {
+        hugging_face::parse_config(&read_json(&path.join(ExportFile::Config.name()))?)
+            .map_err(|error| FolderError::new(path, format!("cannot be used: {error}")))
     }
 
     /// The sizes that `config.json` gives.
@@ -85,7 +90,9 @@ impl ModelFolder {
     ) -> Result<TensorSum, FolderError> {
         assert!(first + values.len() <= shape.iter().product());
         let Some((shard, info)) = self.tensors.get(name).filter(|(_, info)| info.shape == shape) else {
-            let problem = format!("has no tensor {name} of shape {shape:?}; export the model again");
+            let problem = format!(
+                "has no tensor {name} of shape {shape:?}, which its config.json calls for; download or export the model again"
+            );
             return Err(FolderError::new(&self.path, problem));
         };
         let Shard { path, file, data_offset } = &self.shards[*shard];

@@ -35,12 +35,12 @@ pub fn tensors(config: &ModelConfig, vocab: usize) -> Vec<(String, Vec<usize>)> 
         tensors.extend(layout.tensors().iter().map(|it| (format!("{prefix}{}", it.name), it.shape.clone())));
     };
     let layout = ModelLayout::new(config, vocab);
-    for layer in 0..config.layers {
+    for layer in config.dense_layers..config.layers {
         (0..config.experts)
             .for_each(|expert| add(&hugging_face::expert_prefix(layer, expert), &layout.expert));
     }
     layout.stages.iter().for_each(|stage| add("", stage));
-    tensors.extend((0..config.layers).map(|layer| hugging_face::bias_tensor(config, layer)));
+    tensors.extend((0..config.moe_layers()).map(|layer| hugging_face::bias_tensor(config, layer)));
     if config.gate == Gate::Softmax {
         // Without shared experts, Glm4Moe expects empty tensors for them and Ernie4_5_Moe expects none.
         tensors.retain(|(_, shape)| !shape.contains(&0));

@@ -3,6 +3,9 @@
 //! Scores exist for one tile of queries at a time, against only the keys that the tile may see. The backward pass
 //! recomputes them.
 //!
+//! Heads must be taken in order: those that share a key and value head also share its packed copy and its gradient in the
+//! scratch.
+//!
 //! A product that sums along a wide head takes the model's usual factors. One that sums over tokens never takes integers,
 //! because a scale shared along the keys would let a later token touch an earlier one's bits.
 
@@ -12,6 +15,7 @@ use std::ops::Range;
 use trimtab_numerics::{LANES, Left, Matrix, Products, Right, Vector, ViewMut, dispatch, for_lanes, tiles};
 
 use super::attention::{Heads, Part};
+use super::linear::Run;
 use super::{rope, softmax};
 use crate::model::Model;
 
@@ -51,6 +55,12 @@ impl Model {
         Products { rounding: self.precision.rounding_by_value(), ..self.products }
     }
 
+    /// The key and value head of a query head, and its place among the query heads that share that.
+    fn group_of(&self, head: usize) -> (usize, Run) {
+        let size = self.config.heads / self.config.kv_heads();
+        (head / size, Run::new(head % size, size))
+    }
+
     fn score_scale(&self) -> f32 {
         1.0 / (self.config.head_dim() as f32).sqrt()
     }
@@ -72,15 +82,22 @@ impl Model {
         head: usize,
         heads: &mut Heads,
         softmaxes: &mut [Softmax],
+        first_keys: &[u32],
         scratch: &mut HeadScratch,
     ) {
         let HeadScratch { rows, left, keys_transposed, values, scores, .. } = scratch;
         let (along_head, over_tokens, seq_len) =
             (self.products_along_head(), self.products_over_tokens(), softmaxes.len());
-        keys_transposed
-            .pack_transposed(along_head, self.read_head(heads, Part::Key, head, 0..seq_len, rows).view());
-        values.pack(over_tokens, self.read_head(heads, Part::Value, head, 0..seq_len, rows).view());
+        let (kv_head, run) = self.group_of(head);
+        if run.first {
+            keys_transposed.pack_transposed(
+                along_head,
+                self.read_head(heads, Part::Key, kv_head, 0..seq_len, rows).view(),
+            );
+            values.pack(over_tokens, self.read_head(heads, Part::Value, kv_head, 0..seq_len, rows).view());
+        }
         for tile in tiles(seq_len, TILE_QUERIES) {
+            let first_keys = first_keys.get(tile.clone()).unwrap_or_default();
             let (mut scores, softmaxes) = (scores.shaped(tile.len(), tile.end), &mut softmaxes[tile.clone()]);
             let mut rows = self.read_head(heads, Part::Query, head, tile.clone(), rows);
             along_head.multiply(
@@ -88,7 +105,10 @@ impl Model {
                 keys_transposed.columns(0..tile.end),
                 scores.view_mut(),
             );
-            dispatch!(self.path(), causal_softmax(scores.view_mut(), self.score_scale(), softmaxes));
+            dispatch!(
+                self.path(),
+                causal_softmax(scores.view_mut(), self.score_scale(), softmaxes, first_keys)
+            );
             over_tokens.multiply(
                 left.pack(over_tokens, scores.view()),
                 values.rows(0..tile.end),
@@ -106,20 +126,29 @@ impl Model {
         heads: &Heads,
         d_heads: &mut Heads,
         softmaxes: &[Softmax],
+        first_keys: &[u32],
         scratch: &mut HeadScratch,
     ) {
         let HeadScratch { rows, left, keys, keys_transposed, values, queries, d_results, by_key, .. } =
             scratch;
         let (along_head, over_tokens, seq_len) =
             (self.products_along_head(), self.products_over_tokens(), softmaxes.len());
-        let key_rows = self.read_head(heads, Part::Key, head, 0..seq_len, rows);
-        keys.pack(over_tokens, key_rows.view());
-        keys_transposed.pack_transposed(along_head, key_rows.view());
-        values.pack_transposed(along_head, self.read_head(heads, Part::Value, head, 0..seq_len, rows).view());
+        let (kv_head, run) = self.group_of(head);
+        if run.first {
+            let key_rows = self.read_head(heads, Part::Key, kv_head, 0..seq_len, rows);
+            keys.pack(over_tokens, key_rows.view());
+            keys_transposed.pack_transposed(along_head, key_rows.view());
+            values.pack_transposed(
+                along_head,
+                self.read_head(heads, Part::Value, kv_head, 0..seq_len, rows).view(),
+            );
+            scratch.d_keys.zeroed(seq_len, self.config.head_dim());
+            scratch.d_values.zeroed(seq_len, self.config.head_dim());
+        }
         let [mut d_keys, mut d_values] = [&mut scratch.d_keys, &mut scratch.d_values]
-            .map(|matrix| matrix.zeroed(seq_len, self.config.head_dim()));
+            .map(|matrix| matrix.shaped(seq_len, self.config.head_dim()));
         for tile in tiles(seq_len, TILE_QUERIES) {
-            let seen = 0..tile.end;
+            let (seen, first_keys) = (0..tile.end, first_keys.get(tile.clone()).unwrap_or_default());
             let [mut scores, mut d_scores] = [&mut scratch.scores, &mut scratch.d_scores]
                 .map(|matrix| matrix.shaped(tile.len(), tile.end));
             let query_rows = self.read_head(heads, Part::Query, head, tile.clone(), rows);
@@ -139,7 +168,7 @@ impl Model {
             let (softmaxes, scale) = (&softmaxes[tile.clone()], self.score_scale());
             dispatch!(
                 self.path(),
-                causal_softmax_backward(scores.view_mut(), d_scores.view_mut(), scale, softmaxes)
+                causal_softmax_backward(scores.view_mut(), d_scores.view_mut(), scale, softmaxes, first_keys)
             );
 
             let probabilities = by_key.pack(over_tokens, scores.view()).transposed();
@@ -150,19 +179,31 @@ impl Model {
             dispatch!(self.path(), rope::turn(&self.rope, tile.start, d_rows.view_mut(), -1.0));
             d_heads.write(self, Part::Query, head, tile.start, d_rows.view());
         }
-        dispatch!(self.path(), rope::turn(&self.rope, 0, d_keys.view_mut(), -1.0));
-        d_heads.write(self, Part::Key, head, 0, d_keys.view());
-        d_heads.write(self, Part::Value, head, 0, d_values.view());
+        if run.last {
+            dispatch!(self.path(), rope::turn(&self.rope, 0, d_keys.view_mut(), -1.0));
+            d_heads.write(self, Part::Key, kv_head, 0, d_keys.view());
+            d_heads.write(self, Part::Value, kv_head, 0, d_values.view());
+        }
     }
 }
 
-/// Turns a tile's scores into weights that are not yet divided by their total. The last row sees every key.
+/// Turns a tile's scores into weights that are not yet divided by their total. The last row is the last key's
+/// position. A row sees no key before its entry in `first_keys`, if that has any.
 #[inline(always)]
-fn causal_softmax<V: Vector>(mut scores: ViewMut, scale: f32, softmaxes: &mut [Softmax]) {
+fn causal_softmax<V: Vector>(mut scores: ViewMut, scale: f32, softmaxes: &mut [Softmax], first_keys: &[u32]) {
     let first_seen = scores.width() - scores.height() + 1;
     for (row, softmax) in softmaxes.iter_mut().enumerate() {
+        let (end, masked) = (first_seen + row, first_keys.get(row).map_or(0, |&key| key as usize));
+        // The keys that are seen move to the front and back again, so that the masked ones touch no bit.
+        if masked > 0 {
+            scores.row_mut(row).copy_within(masked..end, 0);
+        }
         let (largest, total) =
-            softmax::exponentiate::<V>(scores.row_lines_mut(row), first_seen + row, scale * LOG2_E);
+            softmax::exponentiate::<V>(scores.row_lines_mut(row), end - masked, scale * LOG2_E);
+        if masked > 0 {
+            scores.row_mut(row).copy_within(0..end - masked, masked);
+            scores.row_mut(row)[..masked].fill(0.0);
+        }
         *softmax = Softmax { largest, per_total: 1.0 / total };
     }
 }
@@ -184,8 +225,14 @@ fn causal_softmax_backward<V: Vector>(
     mut d_scores: ViewMut,
     scale: f32,
     softmaxes: &[Softmax],
+    first_keys: &[u32],
 ) {
     let (first_seen, zero) = (scores.width() - scores.height() + 1, V::splat(0.0));
+    // With these values, masked keys stay finite and add nothing to a row's mean.
+    for (row, &masked) in first_keys.iter().enumerate() {
+        scores.row_mut(row)[..masked as usize].fill(softmaxes[row].largest);
+        d_scores.row_mut(row)[..masked as usize].fill(0.0);
+    }
     for (row, softmax) in softmaxes.iter().enumerate() {
         let (lines, d_lines) = (scores.row_lines_mut(row), d_scores.row_lines_mut(row));
         let (mut seen, mut mean) = (first_seen + row, zero);
@@ -201,5 +248,9 @@ fn causal_softmax_backward<V: Vector>(
         for (line, d_line) in lines.iter().zip(d_lines) {
             (V::load(line) * (V::load(d_line) - mean) * V::splat(scale)).store(d_line);
         }
+    }
+    for (row, &masked) in first_keys.iter().enumerate() {
+        scores.row_mut(row)[..masked as usize].fill(0.0);
+        d_scores.row_mut(row)[..masked as usize].fill(0.0);
     }
 }

@@ -4,11 +4,11 @@ use trimtab_engine::UnitGradient;
 use trimtab_numerics::{View, add_scaled, dispatch};
 
 use crate::model::Model;
-use crate::weights::LayerWeights;
+use crate::weights::StageWeights;
 
 impl Model {
     /// Returns the first hidden states. Tokens must lie within the vocabulary.
-    pub fn embed(&self, weights: &LayerWeights, tokens_t: &[u32]) -> Vec<f32> {
+    pub fn embed(&self, weights: &StageWeights, tokens_t: &[u32]) -> Vec<f32> {
         let hidden = self.config.hidden;
         let mut hidden_td = Vec::with_capacity(tokens_t.len() * hidden);
         for &token in tokens_t {

@@ -1,7 +1,7 @@
 //! The weight of each of a token's experts in the layer's output.
 //!
 //! A gate is its expert's score over the sum of the chosen scores, dropped or not. With one choice it is the score
-//! itself, or the router would get no gradient.
+//! itself, or the router would get no gradient. Either is multiplied by `model.routed_scaling_factor`.
 
 use crate::Gate;
 use crate::model::Model;
@@ -10,7 +10,7 @@ impl Model {
     pub fn gates(&self, scores_tk: &[f32]) -> Vec<f32> {
         let mut gates_tk = scores_tk.to_vec();
         for gates in gates_tk.chunks_exact_mut(self.config.top_k) {
-            let per_score = gate_per_score(gates);
+            let per_score = gate_per_score(gates) * self.config.routed_scaling_factor as f32;
             gates.iter_mut().for_each(|gate| *gate *= per_score);
         }
         gates_tk
@@ -19,7 +19,8 @@ impl Model {
     /// Returns the gradient of the chosen experts' logits. For a softmax it leaves out what flows through the denominator.
     pub(super) fn gates_backward(&self, scores_tk: &[f32], d_gates_tk: &[f32]) -> Vec<f32> {
         assert_eq!(scores_tk.len(), d_gates_tk.len());
-        let (top_k, mut d_logits_tk) = (self.config.top_k, d_gates_tk.to_vec());
+        let (top_k, scaling) = (self.config.top_k, self.config.routed_scaling_factor as f32);
+        let mut d_logits_tk: Vec<f32> = d_gates_tk.iter().map(|d_gate| d_gate * scaling).collect();
         for (scores, d_logits) in scores_tk.chunks_exact(top_k).zip(d_logits_tk.chunks_exact_mut(top_k)) {
             let per_score = gate_per_score(scores);
             let weighted = scores.iter().zip(&*d_logits).map(|(score, d_gate)| score * per_score * d_gate);

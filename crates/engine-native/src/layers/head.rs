@@ -99,12 +99,12 @@ impl Model {
             d_rows.fill(0.0);
             dispatch!(
                 self.path(),
-                norm::backward(&weights.norm, rows, d_normed.view(), d_rows, d_weight.row_mut(0))
+                norm::backward(weights.norm, rows, d_normed.view(), d_rows, d_weight.row_mut(0))
             );
             rows.copy_from_slice(d_rows);
         }
         gradient.add(
-            self.config.layers,
+            self.config.moe_layers(),
             self.layout.head_norm,
             hidden,
             scratch.d_norm_weight.shaped(1, hidden).view(),
@@ -133,7 +133,7 @@ impl Model {
 
     fn norm_band(&self, weights: &HeadWeights, rows: &[f32], band: &mut Band) {
         let mut normed = band.normed.shaped(rows.len() / self.config.hidden, self.config.hidden);
-        dispatch!(self.path(), norm::forward(&weights.norm, rows, normed.view_mut()));
+        dispatch!(self.path(), norm::forward(weights.norm, rows, normed.view_mut()));
         band.normed_rows.pack(self.products, normed.view());
     }
 
@@ -180,9 +180,16 @@ impl Model {
                 (0..blocks).for_each(|block| factors.row_mut(block)[token] = 0.0);
                 return 0.0;
             }
-            let loss = f64::from(largest_t[token] - band.targets_t[token]) + math::ln(total_t[token].into());
+            let log_total = math::ln(total_t[token].into());
+            let loss = f64::from(largest_t[token] - band.targets_t[token]) + log_total;
+            // The z-loss, `z_loss * logsumexp^2`, adds a multiple of the probabilities to the gradient. It is not reported.
+            let mut gain = 1.0;
+            if self.z_loss > 0.0 {
+                gain += 2.0 * self.z_loss * (f64::from(largest_t[token]) + log_total);
+                (0..blocks).for_each(|block| factors.row_mut(block)[token] *= gain as f32);
+            }
             // Taken from a rounded probability near 1, this would lose all of its digits.
-            band.targets_t[token] = (math::exp(-loss) - 1.0) as f32;
+            band.targets_t[token] = (gain * math::exp(-loss) - 1.0) as f32;
             loss as f32
         };
         (0..tokens).map(loss).collect()
@@ -227,8 +234,8 @@ impl Model {
             }
             let sum = &mut d_weights[if run.first && run.last { 0 } else { block }];
             let place = Place {
-                vector: self.config.layers,
-                offset: self.layout.head + words.start * hidden,
+                vector: self.layout.head.0,
+                offset: self.layout.head.1 + words.start * hidden,
                 stride: hidden,
             };
             add_weight_gradient(products, [d_logit_columns, normed_columns], (run, sum), place, gradient);

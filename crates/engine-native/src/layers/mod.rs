@@ -61,10 +61,11 @@ pub(crate) struct SavedLayer {
 }
 
 impl Model {
-    /// Adds attention and the shared experts to `hidden_td`, and writes the input of the router and the experts.
+    /// Adds attention and the shared experts or the MLP to `hidden_td`, and writes the input of the router and the experts.
     pub fn layer_forward(
         &self,
         weights: &LayerWeights,
+        tokens_t: &[u32],
         hidden_td: &mut [f32],
         normed_td: &mut [f32],
         options: PassOptions,
@@ -72,10 +73,18 @@ impl Model {
     ) -> SavedLayer {
         let input_td = if options.training { hidden_td.to_vec() } else { Vec::new() };
         let after_attention = if options.training && !options.recompute {
-            Some((self.attend_and_save(weights, hidden_td, scratch), hidden_td.to_vec()))
+            Some((self.attend_and_save(weights, tokens_t, hidden_td, scratch), hidden_td.to_vec()))
         } else {
-            for sequence in hidden_td.chunks_exact_mut(self.sequence_values()) {
-                self.attention_forward(weights, sequence, &mut scratch.unsaved, &mut scratch.attention);
+            for (tokens, sequence) in
+                tokens_t.chunks(self.config.seq_len).zip(hidden_td.chunks_exact_mut(self.sequence_values()))
+            {
+                self.attention_forward(
+                    weights,
+                    tokens,
+                    sequence,
+                    &mut scratch.unsaved,
+                    &mut scratch.attention,
+                );
             }
             None
         };
@@ -89,23 +98,22 @@ impl Model {
         SavedLayer { input_td, after_attention }
     }
 
-    /// Takes `d_hidden_td` back through the router, the shared experts and attention.
+    /// Takes `d_hidden_td` back through the router, the shared experts and attention. A dense layer has nothing `routed`.
     #[allow(clippy::too_many_arguments)]
     pub fn layer_backward(
         &self,
         weights: &LayerWeights,
-        layer: usize,
+        tokens_t: &[u32],
         SavedLayer { input_td, after_attention }: SavedLayer,
-        choices: &Choices,
-        moe: MoeGradient,
+        routed: Option<(&Choices, MoeGradient)>,
         d_hidden_td: &mut [f32],
         gradient: &mut UnitGradient,
         scratch: &mut Scratch,
     ) {
-        let (hidden, offsets) = (self.config.hidden, self.layout.layers[layer]);
+        let (hidden, offsets) = (self.config.hidden, weights.offsets);
         let (attention, middle_td) = after_attention.unwrap_or_else(|| {
             let mut middle_td = input_td.clone();
-            (self.attend_and_save(weights, &mut middle_td, scratch), middle_td)
+            (self.attend_and_save(weights, tokens_t, &mut middle_td, scratch), middle_td)
         });
         let (normed_td, d_normed_td) =
             (scratch.normed.flat(input_td.len()), scratch.d_normed.flat(input_td.len()));
@@ -113,14 +121,18 @@ impl Model {
             self.path(),
             norm::forward(&weights.expert_norm, &middle_td, ViewMut::new(normed_td, hidden))
         );
-        let d_router =
-            self.router_backward(weights, normed_td, choices, moe, d_normed_td, &mut scratch.router);
-        gradient.add(layer, offsets.router, hidden, d_router.view());
+        if let Some((choices, moe)) = routed {
+            let d_router =
+                self.router_backward(weights, normed_td, choices, moe, d_normed_td, &mut scratch.router);
+            gradient.add(offsets.stage, offsets.router, hidden, d_router.view());
+        } else {
+            d_normed_td.fill(0.0);
+        }
         if let Some(shared) = &weights.shared {
             let (d_rows_td, gates_t) =
                 (scratch.shared_rows.flat(input_td.len()), &mut vec![1.0; input_td.len() / hidden]);
             d_rows_td.copy_from_slice(d_hidden_td);
-            let place = ExpertPlace { gradient, vector: layer, offset: offsets.shared };
+            let place = ExpertPlace { gradient, vector: offsets.stage, offset: offsets.shared };
             self.expert_backward(shared, normed_td, d_rows_td, gates_t, place, &mut scratch.expert);
             dispatch!(self.path(), add_scaled(d_normed_td, 1.0, d_rows_td));
         }
@@ -130,35 +142,32 @@ impl Model {
             self.path(),
             norm::backward(&weights.expert_norm, &middle_td, d_normed, d_hidden_td, d_weight.row_mut(0))
         );
-        gradient.add(layer, offsets.expert_norm, hidden, d_weight.view());
+        gradient.add(offsets.stage, offsets.expert_norm, hidden, d_weight.view());
         let sequences =
             input_td.chunks(self.sequence_values()).zip(d_hidden_td.chunks_mut(self.sequence_values()));
         for (index, (saved, (input_td, d_td))) in attention.iter().zip(sequences).enumerate() {
             let run = Run::new(index, attention.len());
-            self.attention_backward(
-                weights,
-                (layer, run),
-                input_td,
-                saved,
-                d_td,
-                gradient,
-                &mut scratch.attention,
-            );
+            self.attention_backward(weights, run, input_td, saved, d_td, gradient, &mut scratch.attention);
         }
     }
 
     fn attend_and_save(
         &self,
         weights: &LayerWeights,
+        tokens_t: &[u32],
         hidden_td: &mut [f32],
         scratch: &mut Scratch,
     ) -> Vec<SavedAttention> {
-        let attend = |sequence| {
+        let attend = |(tokens, sequence)| {
             let mut saved = SavedAttention::default();
-            self.attention_forward(weights, sequence, &mut saved, &mut scratch.attention);
+            self.attention_forward(weights, tokens, sequence, &mut saved, &mut scratch.attention);
             saved
         };
-        hidden_td.chunks_exact_mut(self.sequence_values()).map(attend).collect()
+        tokens_t
+            .chunks(self.config.seq_len)
+            .zip(hidden_td.chunks_exact_mut(self.sequence_values()))
+            .map(attend)
+            .collect()
     }
 
     /// The values in one sequence's hidden states.

@@ -2,19 +2,21 @@
 
 use trimtab_numerics::{Vector, View, ViewMut, dot, for_lanes};
 
-use crate::NORM_EPSILON;
+use crate::weights::Norm;
 
 #[inline(always)]
-fn inverse_rms<V: Vector>(row: &[f32]) -> f32 {
+fn inverse_rms<V: Vector>(row: &[f32], eps: f32) -> f32 {
     let mean_square = dot::<V>(row, row) / row.len() as f32;
     // A row whose squares overflow would otherwise norm to zeros, and hide that the run has diverged.
-    if mean_square.is_finite() { 1.0 / (mean_square + NORM_EPSILON as f32).sqrt() } else { f32::NAN }
+    if mean_square.is_finite() { 1.0 / (mean_square + eps).sqrt() } else { f32::NAN }
 }
 
 #[inline(always)]
-pub fn forward<V: Vector>(weight: &[f32], inputs: &[f32], mut outputs: ViewMut) {
+pub fn forward<V: Vector>(Norm { weight, eps }: &Norm, inputs: &[f32], mut outputs: ViewMut) {
+    let weight = &weight[..];
     for (row, input) in inputs.chunks_exact(weight.len()).enumerate() {
-        let (scale, output) = (V::splat(inverse_rms::<V>(input)), &mut outputs.row_mut(row)[..weight.len()]);
+        let (scale, output) =
+            (V::splat(inverse_rms::<V>(input, *eps)), &mut outputs.row_mut(row)[..weight.len()]);
         for_lanes!(weight.len(), |at| {
             (V::read(input, at) * scale * V::read(weight, at)).write(output, at);
         });
@@ -24,17 +26,17 @@ pub fn forward<V: Vector>(weight: &[f32], inputs: &[f32], mut outputs: ViewMut) 
 /// Adds to both `d_inputs` and `d_weight`.
 #[inline(always)]
 pub fn backward<V: Vector>(
-    weight: &[f32],
+    Norm { weight, eps }: &Norm,
     inputs: &[f32],
     d_outputs: View,
     d_inputs: &mut [f32],
     d_weight: &mut [f32],
 ) {
-    let (width, d_weight) = (weight.len(), &mut d_weight[..weight.len()]);
+    let (weight, width, d_weight) = (&weight[..], weight.len(), &mut d_weight[..weight.len()]);
     for (row, (input, d_input)) in
         inputs.chunks_exact(width).zip(d_inputs.chunks_exact_mut(width)).enumerate()
     {
-        let (scale, d_output) = (inverse_rms::<V>(input), &d_outputs.row(row)[..width]);
+        let (scale, d_output) = (inverse_rms::<V>(input, *eps), &d_outputs.row(row)[..width]);
         let mut along_input = V::splat(0.0);
         for_lanes!(width, |at| {
             along_input =

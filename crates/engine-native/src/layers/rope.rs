@@ -4,7 +4,7 @@
 
 use trimtab_numerics::{Vector, ViewMut, for_lanes, math};
 
-use crate::{Gate, ModelConfig, ROPE_THETA};
+use crate::{Gate, ModelConfig};
 
 pub(crate) struct Rope {
     head_dim: usize,
@@ -20,7 +20,8 @@ impl Rope {
     pub fn new(config: &ModelConfig) -> Self {
         let pairs = config.rotary_dim() / 2;
         // Angles are rounded to f32 where transformers rounds them, which matters in long sequences.
-        let frequency = |pair| 1.0 / math::pow(ROPE_THETA, f64::from(pair as f32 / pairs as f32)) as f32;
+        let frequency =
+            |pair| 1.0 / math::pow(config.rope_theta, f64::from(pair as f32 / pairs as f32)) as f32;
         let angles =
             (0..config.seq_len * pairs).map(|at| f64::from((at / pairs) as f32 * frequency(at % pairs)));
         let turns = angles.map(|angle| (math::cos(angle) as f32, math::sin(angle) as f32));

@@ -26,8 +26,8 @@ const EVERY_MAX: f64 = 1000.0;
 /// For a job of so many `parameters`, on `hosts` hosts with `threads` each.
 pub fn save_cost(job: &Job, parameters: u64, hosts: usize, threads: usize) -> SaveCost {
     let (spec, model, threads) = (&job.spec, &job.spec.model, threads.max(1) as f64);
-    let unchosen = model.layers * (model.experts - model.top_k) * 3 * model.hidden * model.expert_width;
-    let attention = model.layers * model.seq_len * model.hidden;
+    let unchosen = model.moe_layers() * (model.experts - model.top_k) * 3 * model.hidden * model.expert_width;
+    let attention = model.layers * model.seq_len * model.heads * model.head_dim();
     let flops_per_token = 6.0 * (parameters.saturating_sub(unchosen as u64) + attention as u64) as f64;
     let token_seconds =
         flops_per_token / FLOPS_PER_THREAD + model.layers as f64 * SECONDS_PER_TOKEN_AND_LAYER;

@@ -62,7 +62,7 @@ impl Summaries {
         let found = cache.iter().position(|cached| cached.key == key).and_then(|index| cache.remove(index));
         let wanted = found.unwrap_or_else(|| Cached {
             key,
-            experts: model.layers * model.experts,
+            experts: model.moe_layers() * model.experts,
             summary: Arc::new(Summary::starting_at(from_step).into()),
         });
         cache.truncate(CACHED_SUMMARIES_MAX - 1);

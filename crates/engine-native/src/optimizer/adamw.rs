@@ -1,14 +1,12 @@
 //! AdamW as `torch.optim.AdamW` does it, after `clip_grad_norm_`.
 //!
-//! A chunk's state is its weights, then their first moments, then their second moments. Each parameter is updated
-//! by itself, so it does not matter how a vector is cut into chunks.
+//! Each parameter is updated by itself, so it does not matter how a vector is cut into chunks.
 
 use trimtab_engine::SCALE_BLOCK;
 use trimtab_numerics::{Path, Vector, dispatch, for_lanes, math};
 
+use super::{STATE_VALUES_PER_PARAMETER, flush};
 use crate::OptimizerConfig;
-
-pub(crate) const STATE_VALUES_PER_PARAMETER: usize = 3;
 
 /// The constants of one step of AdamW.
 #[derive(Clone, Copy, Debug)]
@@ -38,16 +36,23 @@ impl AdamW {
         }
     }
 
-    /// Updates a chunk. The error is the offset of a weight that is no longer finite.
-    pub fn update(&self, gradient: &[f32], state: &mut [f32]) -> Result<(), usize> {
-        assert_eq!(state.len(), gradient.len() * STATE_VALUES_PER_PARAMETER);
-        let (weights, moments) = state.split_at_mut(gradient.len());
-        let (first, second) = moments.split_at_mut(gradient.len());
-        let finite = self.path.run(
+    pub fn without_decay(self) -> Self {
+        Self { weight_kept: 1.0, ..self }
+    }
+
+    /// Updates a run of parameters, and returns whether their weights are still finite.
+    pub fn update(&self, gradient: &[f32], [weights, first, second]: [&mut [f32]; 3]) -> bool {
+        self.path.run(
             #[inline(always)]
             || self.update_lanes(gradient, weights, first, second),
-        );
-        if finite { Ok(()) } else { Err(weights.iter().take_while(|weight| weight.is_finite()).count()) }
+        )
+    }
+
+    /// Updates only the second moments, which [`AdamW::gradient_rms`] needs of Muon's matrices too.
+    pub fn track_squares(&self, gradient: &[f32], second: &mut [f32]) {
+        for (&gradient, second) in gradient.iter().zip(second) {
+            *second = flush(self.betas[1] * *second + self.one_minus_betas[1] * gradient * gradient);
+        }
     }
 
     #[inline(always)]
@@ -58,8 +63,6 @@ impl AdamW {
         first: &mut [f32],
         second: &mut [f32],
     ) -> bool {
-        // The moments of a row that no token uses decay for ever, and subnormals are slow.
-        let flush = |moment: f32| if moment.abs() < 1e-36 { 0.0 } else { moment };
         let mut finite = true;
         for (((&gradient, weight), first), second) in gradient.iter().zip(weights).zip(first).zip(second) {
             *first = flush(self.betas[0] * *first + self.one_minus_betas[0] * gradient);

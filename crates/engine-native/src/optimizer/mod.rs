@@ -1,0 +1,55 @@
+//! One step of the optimizer on one checkpoint chunk.
+//!
+//! A chunk's state is its weights, then their first moments, then their second moments. Muon keeps its momentum as the
+//! first moment. Its update does not read the second, which only sets the scale of the gradient's integer sums.
+
+mod adamw;
+mod muon;
+
+pub(crate) use adamw::AdamW;
+use muon::Muon;
+use trimtab_engine::ChunkId;
+
+use crate::model::Model;
+use crate::{OptimizerConfig, OptimizerKind, Role};
+
+pub(crate) const STATE_VALUES_PER_PARAMETER: usize = 3;
+
+impl Model {
+    /// Applies `step` of `steps` to a chunk. The error is the offset of a weight that is no longer finite.
+    pub fn update(
+        &self,
+        config: &OptimizerConfig,
+        (step, steps): (u64, u64),
+        chunk: ChunkId,
+        gradient: &[f32],
+        state: &mut [f32],
+    ) -> Result<(), usize> {
+        assert_eq!(state.len(), gradient.len() * STATE_VALUES_PER_PARAMETER);
+        let (weights, moments) = state.split_at_mut(gradient.len());
+        let (first, second) = moments.split_at_mut(gradient.len());
+        let (adamw, mut finite) = (AdamW::new(self.path(), config, step, steps), true);
+        for (tensor, at, _) in self.layout.places_in(chunk) {
+            let gradient = &gradient[at.clone()];
+            let [weights, first, second] =
+                [&mut *weights, &mut *first, &mut *second].map(|it| &mut it[at.clone()]);
+            finite &= if config.kind == OptimizerKind::Muon && tensor.role.suits_muon() {
+                assert_eq!(at.len(), tensor.range.len(), "Muon needs whole matrices");
+                adamw.track_squares(gradient, second);
+                let muon = Muon::new(self.products, config, config.learning_rate(step, steps));
+                muon.update(tensor.shape[1], gradient, weights, first)
+            } else if !config.decay_norms && matches!(tensor.role, Role::Norm | Role::Bias) {
+                adamw.without_decay().update(gradient, [weights, first, second])
+            } else {
+                adamw.update(gradient, [weights, first, second])
+            };
+        }
+        if finite { Ok(()) } else { Err(weights.iter().take_while(|weight| weight.is_finite()).count()) }
+    }
+}
+
+/// The moments of a row that no token uses decay for ever, and subnormals are slow.
+#[inline(always)]
+fn flush(moment: f32) -> f32 {
+    if moment.abs() < 1e-36 { 0.0 } else { moment }
+}
