@@ -16,7 +16,10 @@ const RESOLUTION: f64 = 1.0 / 4.0;
 /// The same for a batch of one partition. It runs on few replicas, so short gradients would save it little.
 const RESOLUTION_SMALL_BATCH: f64 = 1.0 / 32.0;
 /// The same for a job that rounds nothing else.
-const RESOLUTION_EXACT: f64 = 1.0 / 32_768.0;
+const RESOLUTION_EXACT: f64 = 1.0 / (1u64 << 19) as f64;
+/// In such a job no block's root mean square counts as less than this part of its chunk's largest. A block without
+/// history, such as a new row of the embedding, would otherwise overflow, and the whole chunk would be coarsened with it.
+const RMS_SHARE_MIN_EXACT: f32 = 1.0 / 16.0;
 /// The finest step, as a mean over the batch. It is a tenth of AdamW's usual epsilon, and leaves a range of 2.
 const STEP_MIN: f64 = 1.0 / (1u64 << 30) as f64;
 const STEP_MIN_EXACT: f64 = STEP_MIN / 64.0;
@@ -59,8 +62,10 @@ impl GradientScales {
     pub fn exponents(&self, chunk: ChunkId, gradient_rms: &[f32]) -> Vec<i16> {
         let factor =
             if matches!(chunk, ChunkId::Expert { .. }) { self.expert_factor } else { self.dense_factor };
+        let share_min = if self.is_exact { RMS_SHARE_MIN_EXACT } else { 0.0 };
+        let rms_min = share_min * gradient_rms.iter().copied().fold(0.0, f32::max);
         let exponent = |&rms: &f32| {
-            let step = (f64::from(rms) * factor).max(self.step_min);
+            let step = (f64::from(rms.max(rms_min)) * factor).max(self.step_min);
             ((step.to_bits() >> 52) as i16 - 1023).min(126)
         };
         gradient_rms.iter().map(exponent).collect()
