@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use trimtab_fuzz::{DATA, train};
 use trimtab_job::{Job, JobSpec};
-use trimtab_train::read_ledger;
+use trimtab_train::read_drop_log;
 use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::saved::{Manifest, history};
 
@@ -25,7 +25,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| match input {
     [0, bytes @ ..] => manifest(bytes),
     [1, bytes @ ..] =>
         history::entries(Bytes::copy_from_slice(bytes)).for_each(|entry| {
-            drop(trimtab_checkpoint::saved::drop_log::StepDrops::decode(entry).map(|step| read_ledger(1, &step.inline)))
+            drop(trimtab_checkpoint::saved::drop_log::StepDrops::decode(entry).map(|step| read_drop_log(1, &step.inline)))
         }),
     [2, bytes @ ..] => drop(FileId::parse(&String::from_utf8_lossy(bytes))),
     [3, job, chunk, low, high, bytes @ ..] =>
@@ -37,7 +37,7 @@ fn manifest(bytes: &[u8]) {
     let file = File::new("j".parse().unwrap(), 1, 1, Kind::Manifest, Bytes::copy_from_slice(bytes));
     if let Ok(manifest) = Manifest::from_file(&file) {
         let _ = (manifest.digest(), manifest.earlier().count(), history::find(&manifest.records, 1));
-        let _ = (history::to_merge(&manifest.records, &[Bytes::new()]), history::still_open(&manifest.ledgers));
+        let _ = (history::to_merge(&manifest.records, &[Bytes::new()]), history::still_open(&manifest.drops));
     }
 }
 

@@ -133,7 +133,7 @@ def assert_close(what, ours, theirs, tolerance=TOLERANCE, noise=0.0):
 
 
 def balance_term(scores, demand):
-    """The `aux` rival's loss for one layer: experts times the sum of each one's share of demand and of score."""
+    """The `aux` baseline's loss for one layer: experts times the sum of each one's share of demand and of score."""
     demand = torch.tensor(demand)
     return AUX_WEIGHT * len(demand) * (demand / demand.sum() * (scores / scores.sum(-1, True)).mean(0)).sum()
 
@@ -201,7 +201,7 @@ def test_document_masks_and_z_loss_match(oracle, tmp_path):
 
 
 @pytest.mark.parametrize("gate, top_k", [("sigmoid", 3), ("softmax", 3), ("softmax", 1)])
-def test_the_aux_rivals_gradients_match(oracle, tmp_path, gate, top_k):
+def test_the_aux_baselines_gradients_match(oracle, tmp_path, gate, top_k):
     balance = f'controller = "aux", aux.weight = {AUX_WEIGHT}'
     for before, after in train(oracle, tmp_path, ODD | dict(gate=gate, top_k=top_k), balance=balance):
         check_step(before, after, aux=True)

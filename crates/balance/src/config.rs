@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 /// The longest `count_lag`, in steps. Counts on their way are saved with every step.
 const COUNT_LAG_MAX: u32 = 64;
-/// The most slices in a step. Each costs a round of messages in every layer.
-const SLICES_MAX: usize = 1024;
+/// The most routing rounds in a step. Each costs an exchange of messages in every layer.
+const ROUNDS_MAX: usize = 1024;
 /// By default, rounds times sequences reach this. `journal/controller.md` has the measurements.
 const ROUNDS_TIMES_SEQUENCES: usize = 288;
 const DEFAULT_ROUNDS_MAX: usize = 48;
@@ -26,13 +26,13 @@ pub struct BalanceConfig {
     pub capacity_scope: CapacityScope,
     /// Steps by which global counts reach the controller late.
     pub count_lag: CountLag,
-    /// Slices that a step is routed in; see [`BalanceConfig::slices_wanted`].
+    /// Routing rounds in each batch partition; see [`BalanceConfig::rounds_wanted`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub slices: Option<usize>,
     /// Tokens that steer together; see [`BalanceConfig::group_tokens_wanted`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub group_tokens: Option<usize>,
-    /// Whether hosts may take over blocks of a busier host's experts.
+    /// Whether hosts may take over expert chunks from a busier host.
     pub spill: bool,
     /// Settings of the `steer` controller.
     pub steer: SteerConfig,
@@ -60,11 +60,11 @@ pub enum CapacityScope {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum ControllerKind {
-    /// Corrects the bias after every slice of a step.
+    /// Corrects the bias after every round of a step.
     Steer,
     /// PID on the load's error, once a step (after arXiv 2609.39137).
     Pid,
-    /// A fixed nudge against the sign of the error, once a step (arXiv 2408.15664).
+    /// A fixed step against the sign of the error, once a step (arXiv 2408.15664).
     Sign,
     /// The bias that would have balanced the step before (arXiv 2607.24653).
     Quantile,
@@ -88,22 +88,22 @@ pub enum CountLag {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct SteerConfig {
-    /// What a slice's correction is computed from.
-    pub nudge: Nudge,
-    /// Proportional gain of the `counts` nudge, on the log of the load.
+    /// What a round's correction is computed from.
+    pub nudge: UpdateRule,
+    /// Proportional gain of the `counts` rule, on the log of the load.
     pub kp: f64,
-    /// Integral gain of the `counts` nudge.
+    /// Integral gain of the `counts` rule.
     pub ki: f64,
-    /// Derivative gain of the `counts` nudge.
+    /// Derivative gain of the `counts` rule.
     pub kd: f64,
     /// Scales the noise that shares out equal scores; 0 turns it off.
     pub dither: f64,
 }
 
-/// What `steer` computes a slice's correction from.
+/// What `steer` computes a round's correction from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-pub enum Nudge {
+pub enum UpdateRule {
     /// Counts binned by how far each score lay from being chosen. Has no gain.
     Margins,
     /// PID on plain counts. Sends less, but its gains must suit the scores' scale.
@@ -180,8 +180,8 @@ impl BalanceConfig {
             let remedy = format!("must be 0 to {COUNT_LAG_MAX} steps, or a list of one or more such numbers");
             return refuse("count_lag", remedy);
         }
-        if self.slices.is_some_and(|slices| !(1..=SLICES_MAX).contains(&slices)) {
-            return refuse("slices", format!("must be 1 to {SLICES_MAX}; leave it out for the default"));
+        if self.slices.is_some_and(|slices| !(1..=ROUNDS_MAX).contains(&slices)) {
+            return refuse("slices", format!("must be 1 to {ROUNDS_MAX}; leave it out for the default"));
         }
         if self.group_tokens == Some(0) {
             return refuse("group_tokens", "must be at least 1; leave it out for the default".into());
@@ -209,7 +209,7 @@ impl BalanceConfig {
     ///
     /// Each round costs a set of messages. Few are enough when each holds a large sample for every expert. The
     /// tokens of one sequence favour the same experts, so the fewer the sequences, the more rounds they need.
-    pub fn slices_wanted(&self, share: usize, sequences: usize) -> usize {
+    pub fn rounds_wanted(&self, share: usize, sequences: usize) -> usize {
         let large_sample = share >= 8192 && self.group_tokens.is_none() && self.count_lag.longest() == 0;
         let for_few_sequences = (ROUNDS_TIMES_SEQUENCES / sequences).min(DEFAULT_ROUNDS_MAX);
         self.slices.unwrap_or(for_few_sequences.max(if large_sample { 8 } else { 16 }))
@@ -271,7 +271,7 @@ impl Default for BalanceConfig {
 
 impl Default for SteerConfig {
     fn default() -> Self {
-        Self { nudge: Nudge::Margins, kp: 0.0, ki: 0.005, kd: 0.0, dither: 1.0 }
+        Self { nudge: UpdateRule::Margins, kp: 0.0, ki: 0.005, kd: 0.0, dither: 1.0 }
     }
 }
 

@@ -1,31 +1,32 @@
-//! Keeps experts and hosts evenly loaded: routing, bias control, capacity, spill and the ledger.
+//! Keeps experts and hosts evenly loaded: routing, bias control, capacity, spill and token accounting.
 //!
 //! The crate does no I/O. Every result is a pure function of its arguments, to the bit, and all
 //! that hosts must share is vectors of integers that add in any order. One layer of one step goes:
 //!
 //! 1. [`Controller::steering`] for each group of sequences.
-//! 2. For each slice, [`Steering::choose`] on this host's rows; sum the slice's statistics over the
-//!    group's hosts; [`Steering::nudge`]. Then [`Steering::report`], on one host of the group.
+//! 2. For each round, [`Steering::choose`] on this host's rows; sum the round's statistics over the
+//!    group's hosts; [`Steering::correct_bias`]. Then [`Steering::report`], on one host of the group.
 //! 3. Keep the assignments that fit the [`capacity`], or a batch partition's [`allowance`] of it.
 //!    [`Plan`] says which host computes them.
-//! 4. Senders and experts keep the [`Books`], which must balance before the step is saved.
+//! 4. Senders and experts count their [`LayerAssignments`], which must agree before the step is saved.
 //! 5. Sum the step's statistics over all hosts; [`Controller::finish_step`].
 
+mod accounting;
 mod capacity;
 mod config;
 mod control;
 mod dither;
-mod ledger;
 mod margins;
 mod plan;
 mod select;
 mod tile;
 
+pub use accounting::{
+    AccountingError, AssignmentSum, DropReason, DropRecord, LayerAssignments, decode_drops, encode_drops,
+    visit_drops,
+};
 pub use capacity::{DROP_SHARE_WARNED, allowance, capacity, drop_warning};
 pub use config::*;
 pub use control::{Controller, RoundSetting, Shape, StateError, Steering};
-pub use ledger::{
-    Books, DropReason, DropRecord, LedgerError, Tally, decode_drops, encode_drops, visit_drops,
-};
-pub use plan::{Plan, Portion};
+pub use plan::{Plan, Segment};
 pub use select::top_k;

@@ -1,11 +1,11 @@
-//! Which host computes which blocks of each queue. A *queue* is one expert's rows from one zone of a wave.
+//! The spill plan: which host computes which expert chunks. A *queue* is one expert's rows in one microbatch.
 //!
-//! Every host derives the same plan from the same counts, with no talk. A plan holds that:
-//! - a queue's portions tile its kept places in order, and are cut only between blocks, so the
+//! A plan is a pure function of the counts. It guarantees that:
+//! - a queue's segments tile its kept places in order, and are cut only between chunks, so the
 //!   plan cannot change a sum;
-//! - a host has at most one portion of a queue, and never both lends and borrows;
-//! - no host ends more than 3% or one block, whichever is more, above its target, and none above
-//!   1.25 times the job's mean so long as these hosts' own mean is a block below that.
+//! - a host has at most one segment of a queue, and never both lends and borrows;
+//! - no host ends more than 3% or one chunk, whichever is more, above its target, and none above
+//!   1.25 times the job's mean so long as these hosts' own mean is a chunk below that.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -18,12 +18,12 @@ const CEILING_PERCENT: u64 = 125;
 
 /// A run of one queue, and the host that computes it.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Portion {
+pub struct Segment {
     /// The queue's number.
     pub queue: u32,
-    /// The rank that computes it. If that is not the queue's home, it borrows the weights.
+    /// The rank that computes it. If that is not the queue's holder, it borrows the weights.
     pub host: u32,
-    /// Places in the queue. Never empty, and starts at a multiple of the block size.
+    /// Places in the queue. Never empty, and starts at a multiple of the chunk size.
     pub places: Range<u64>,
 }
 
@@ -31,54 +31,58 @@ pub struct Portion {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Plan {
     /// Sorted by queue, then place.
-    portions: Vec<Portion>,
-    /// Queue `q` has `portions[queue_starts[q]..queue_starts[q + 1]]`.
+    segments: Vec<Segment>,
+    /// Queue `q` has `segments[queue_starts[q]..queue_starts[q + 1]]`.
     queue_starts: Vec<usize>,
-    /// Indices of portions, sorted by host, then queue.
+    /// Indices of segments, sorted by host, then queue.
     by_host: Vec<usize>,
     loads: Vec<u64>,
 }
 
 impl Plan {
-    /// Plans `kept[q]` rows for each queue `q`, whose weights live on rank `homes[q]`.
+    /// Plans `kept[q]` rows for each queue `q`, whose weights live on rank `holders[q]`.
     ///
     /// `speeds` has one for each host, in any unit and free of noise. These hosts may be only some of the job's,
-    /// over all of which the mean load is `job_mean_rows`. Without `spill`, all work stays at home.
+    /// over all of which the mean load is `job_mean_rows`. Without `spill`, all work stays with its holder.
     pub fn new(
         kept: &[u64],
-        block_rows: u64,
-        homes: &[u32],
+        chunk_rows: u64,
+        holders: &[u32],
         speeds: &[u32],
         job_mean_rows: u64,
         spill: bool,
     ) -> Self {
-        assert!(kept.len() == homes.len() && block_rows > 0 && !speeds.is_empty());
-        let mut draft = Draft::all_at_home(kept, block_rows, homes, speeds.len());
+        assert!(kept.len() == holders.len() && chunk_rows > 0 && !speeds.is_empty());
+        let mut draft = Draft::without_spill(kept, chunk_rows, holders, speeds.len());
         if spill {
-            draft.level(&targets(kept.iter().sum(), block_rows, speeds, job_mean_rows));
+            draft.level(&targets(kept.iter().sum(), chunk_rows, speeds, job_mean_rows));
         }
-        let Draft { at_home, lent: mut portions, loads, .. } = draft;
-        let home_portions = (0..).zip(homes).zip(at_home).filter(|&(_, rows)| rows > 0);
-        portions.extend(home_portions.map(|((queue, &host), rows)| Portion { queue, host, places: 0..rows }));
-        portions.sort_unstable_by_key(|portion| (portion.queue, portion.places.start));
+        let Draft { unspilled, lent: mut segments, loads, .. } = draft;
+        let holder_segments = (0..).zip(holders).zip(unspilled).filter(|&(_, rows)| rows > 0);
+        segments.extend(holder_segments.map(|((queue, &host), rows)| Segment {
+            queue,
+            host,
+            places: 0..rows,
+        }));
+        segments.sort_unstable_by_key(|segment| (segment.queue, segment.places.start));
         let queue_starts = (0..=kept.len())
-            .map(|q| portions.partition_point(|portion| (portion.queue as usize) < q))
+            .map(|q| segments.partition_point(|segment| (segment.queue as usize) < q))
             .collect();
-        let mut by_host: Vec<usize> = (0..portions.len()).collect();
-        by_host.sort_by_key(|&index| portions[index].host);
-        Self { portions, queue_starts, by_host, loads }
+        let mut by_host: Vec<usize> = (0..segments.len()).collect();
+        by_host.sort_by_key(|&index| segments[index].host);
+        Self { segments, queue_starts, by_host, loads }
     }
 
-    /// A queue's portions, in order.
-    pub fn of_queue(&self, queue: u32) -> &[Portion] {
-        &self.portions[self.queue_starts[queue as usize]..self.queue_starts[queue as usize + 1]]
+    /// A queue's segments, in order.
+    pub fn of_queue(&self, queue: u32) -> &[Segment] {
+        &self.segments[self.queue_starts[queue as usize]..self.queue_starts[queue as usize + 1]]
     }
 
-    /// A host's portions, in the order of their queues.
-    pub fn of_host(&self, host: u32) -> impl Iterator<Item = &Portion> {
-        let first = self.by_host.partition_point(|&index| self.portions[index].host < host);
-        let from_first = self.by_host[first..].iter().map(|&index| &self.portions[index]);
-        from_first.take_while(move |portion| portion.host == host)
+    /// A host's segments, in the order of their queues.
+    pub fn of_host(&self, host: u32) -> impl Iterator<Item = &Segment> {
+        let first = self.by_host.partition_point(|&index| self.segments[index].host < host);
+        let from_first = self.by_host[first..].iter().map(|&index| &self.segments[index]);
+        from_first.take_while(move |segment| segment.host == host)
     }
 
     /// The rows that each host computes.
@@ -89,10 +93,10 @@ impl Plan {
 
 /// The rows that each host should compute: in proportion to its speed, as far as the ceiling allows.
 /// They add up to at least `rows`.
-fn targets(rows: u64, block_rows: u64, speeds: &[u32], job_mean_rows: u64) -> Vec<u64> {
+fn targets(rows: u64, chunk_rows: u64, speeds: &[u32], job_mean_rows: u64) -> Vec<u64> {
     let hosts = speeds.len() as u64;
     let ceiling = job_mean_rows * CEILING_PERCENT / 100;
-    let ceiling = ceiling.saturating_sub(block_rows).min(ceiling * 100 / (100 + TOLERANCE_PERCENT));
+    let ceiling = ceiling.saturating_sub(chunk_rows).min(ceiling * 100 / (100 + TOLERANCE_PERCENT));
     let ceiling = ceiling.max(rows.div_ceil(hosts));
     let speed = |host: usize| u128::from(speeds[host].max(1));
     let mut fastest_first: Vec<usize> = (0..speeds.len()).collect();
@@ -109,24 +113,24 @@ fn targets(rows: u64, block_rows: u64, speeds: &[u32], job_mean_rows: u64) -> Ve
     targets
 }
 
-/// A plan in the making. Blocks leave from the tail of a queue, so its home keeps a prefix.
+/// A plan in the making. Chunks leave from the tail of a queue, so its holder keeps a prefix.
 struct Draft {
-    block_rows: u64,
-    at_home: Vec<u64>,
+    chunk_rows: u64,
+    unspilled: Vec<u64>,
     residents: Vec<Vec<u32>>,
-    lent: Vec<Portion>,
+    lent: Vec<Segment>,
     loads: Vec<u64>,
 }
 
 impl Draft {
-    fn all_at_home(kept: &[u64], block_rows: u64, homes: &[u32], hosts: usize) -> Self {
+    fn without_spill(kept: &[u64], chunk_rows: u64, holders: &[u32], hosts: usize) -> Self {
         let mut residents = vec![Vec::new(); hosts];
         let mut loads = vec![0; hosts];
-        for ((queue, &home), rows) in (0..).zip(homes).zip(kept) {
-            residents[home as usize].push(queue);
-            loads[home as usize] += rows;
+        for ((queue, &holder), rows) in (0..).zip(holders).zip(kept) {
+            residents[holder as usize].push(queue);
+            loads[holder as usize] += rows;
         }
-        Self { block_rows, at_home: kept.to_vec(), residents, lent: Vec::new(), loads }
+        Self { chunk_rows, unspilled: kept.to_vec(), residents, lent: Vec::new(), loads }
     }
 
     /// Pairs the host most over its target with the one most under, and moves as much of the
@@ -141,21 +145,21 @@ impl Draft {
             under.map(|host| (targets[host] - self.loads[host], host)).collect();
 
         while let (Some((excess, lender)), Some(&(room, borrower))) = (lenders.pop(), borrowers.peek()) {
-            let largest = |&&queue: &&u32| (self.at_home[queue as usize], Reverse(queue));
+            let largest = |&&queue: &&u32| (self.unspilled[queue as usize], Reverse(queue));
             let queue = *self.residents[lender].iter().max_by_key(largest).expect("its load is its queues'");
-            let end = self.at_home[queue as usize];
+            let end = self.unspilled[queue as usize];
             let room_to_limit = limit(borrower) - self.loads[borrower];
             let start = self.cut(end, excess, room, room_to_limit);
             if start == end {
                 continue;
             }
             borrowers.pop();
-            self.lend(lender, Portion { queue, host: borrower as u32, places: start..end });
+            self.lend(lender, Segment { queue, host: borrower as u32, places: start..end });
             if self.loads[lender] > limit(lender) {
                 lenders.push((self.loads[lender] - targets[lender], lender));
             }
             // A borrower with room left got all that this queue or this lender could usefully
-            // give, so it never gets a second portion of the queue.
+            // give, so it never gets a second segment of the queue.
             if self.loads[borrower] < targets[borrower] {
                 borrowers.push((targets[borrower] - self.loads[borrower], borrower));
             }
@@ -163,19 +167,19 @@ impl Draft {
     }
 
     /// Where to cut a queue that ends at `end`, for a lender `excess` rows over its target and a
-    /// borrower `room` rows under its own. Returns `end` if the excess is less than a block.
+    /// borrower `room` rows under its own. Returns `end` if the excess is less than a chunk.
     fn cut(&self, end: u64, excess: u64, room: u64, room_to_limit: u64) -> u64 {
-        let at_most = |rows: u64| end.saturating_sub(rows).next_multiple_of(self.block_rows).min(end);
-        let fills_room = end.saturating_sub(room) / self.block_rows * self.block_rows;
+        let at_most = |rows: u64| end.saturating_sub(rows).next_multiple_of(self.chunk_rows).min(end);
+        let fills_room = end.saturating_sub(room) / self.chunk_rows * self.chunk_rows;
         // A lender never falls below its target, so while any host is over there is one under.
         at_most(excess).max(at_most(room_to_limit).min(fills_room))
     }
 
-    fn lend(&mut self, lender: usize, portion: Portion) {
-        let rows = portion.places.end - portion.places.start;
-        self.at_home[portion.queue as usize] -= rows;
+    fn lend(&mut self, lender: usize, segment: Segment) {
+        let rows = segment.places.end - segment.places.start;
+        self.unspilled[segment.queue as usize] -= rows;
         self.loads[lender] -= rows;
-        self.loads[portion.host as usize] += rows;
-        self.lent.push(portion);
+        self.loads[segment.host as usize] += rows;
+        self.lent.push(segment);
     }
 }

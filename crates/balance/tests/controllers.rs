@@ -3,7 +3,7 @@
 use trimtab_balance::{BalanceConfig, Controller, Shape, capacity};
 use trimtab_numerics::Random;
 
-const SLICES: usize = 16;
+const ROUNDS: usize = 16;
 
 /// One layer, whose step is routed as one group.
 struct Layer {
@@ -25,17 +25,17 @@ impl Layer {
     /// Routes a step whose scores are `score(step, token, expert)`, and returns its demand.
     fn route(&mut self, score: impl Fn(u64, u64, u64) -> f64) -> Vec<u64> {
         self.step += 1;
-        let (Shape { experts, top_k, .. }, step, rows) = (self.shape, self.step, self.tokens / SLICES);
+        let (Shape { experts, top_k, .. }, step, rows) = (self.shape, self.step, self.tokens / ROUNDS);
         let mut steering = self.controller.steering(step, self.tokens);
         let (mut demand, mut step_stats) = (vec![0; experts], vec![0; self.controller.step_words()]);
         for first in (0..self.tokens as u64).step_by(rows) {
             let cell =
                 |index: u64| score(step, first + index / experts as u64, index % experts as u64) as f32;
             let scores: Vec<f32> = (0..(rows * experts) as u64).map(cell).collect();
-            let (mut chosen, mut slice_stats) =
-                (vec![0; rows * top_k], vec![0; self.controller.slice_words()]);
-            steering.choose(&scores, first, &mut chosen, &mut slice_stats, &mut step_stats);
-            steering.nudge(&slice_stats);
+            let (mut chosen, mut round_stats) =
+                (vec![0; rows * top_k], vec![0; self.controller.round_words()]);
+            steering.choose(&scores, first, &mut chosen, &mut round_stats, &mut step_stats);
+            steering.correct_bias(&round_stats);
             chosen.iter().for_each(|&expert| demand[expert as usize] += 1);
         }
         steering.report(&mut step_stats);
@@ -88,19 +88,19 @@ fn a_moving_router_defeats_once_a_step_rules_and_not_steer() {
     for steer in ["", "count_lag = 2", "steer.nudge = 'counts'"] {
         assert!(dropped(steer) < 0.005, "{steer}");
     }
-    for rival in ["quantile", "pid", "sign"] {
-        assert!(dropped(&format!("controller = '{rival}'")) > 0.1, "{rival}");
+    for baseline in ["quantile", "pid", "sign"] {
+        assert!(dropped(&format!("controller = '{baseline}'")) > 0.1, "{baseline}");
     }
 }
 
 #[test]
-fn every_rival_balances_a_router_that_stands_still() {
-    for (rival, steps) in [("quantile", 8), ("pid", 25), ("sign", 80)] {
+fn every_baseline_balances_a_router_that_stands_still() {
+    for (baseline, steps) in [("quantile", 8), ("pid", 25), ("sign", 80)] {
         // Sign's step is its resolution, and the default is too coarse for scores this close together.
-        let mut layer = Layer::new(&format!("controller = '{rival}'\nsign.rate = 0.001"), 16, 2, 2048);
+        let mut layer = Layer::new(&format!("controller = '{baseline}'\nsign.rate = 0.001"), 16, 2, 2048);
         assert!(layer.dropped(1, skewed) > 0.3);
         layer.dropped(steps, skewed);
-        assert!(layer.dropped(5, skewed) < 0.005, "{rival}");
+        assert!(layer.dropped(5, skewed) < 0.005, "{baseline}");
     }
 }
 

@@ -8,19 +8,19 @@ use trimtab_balance::Plan;
 #[derive(Debug)]
 struct Case {
     kept: Vec<u64>,
-    block_rows: u64,
-    homes: Vec<u32>,
+    chunk_rows: u64,
+    holders: Vec<u32>,
     speeds: Vec<u32>,
 }
 
 impl Case {
-    fn even_homes(kept: Vec<u64>, block_rows: u64, speeds: Vec<u32>) -> Self {
-        let homes = (0..kept.len()).map(|expert| (expert * speeds.len() / kept.len()) as u32).collect();
-        Self { kept, block_rows, homes, speeds }
+    fn even_holders(kept: Vec<u64>, chunk_rows: u64, speeds: Vec<u32>) -> Self {
+        let holders = (0..kept.len()).map(|expert| (expert * speeds.len() / kept.len()) as u32).collect();
+        Self { kept, chunk_rows, holders, speeds }
     }
 
     fn plan(&self, spill: bool) -> Plan {
-        Plan::new(&self.kept, self.block_rows, &self.homes, &self.speeds, self.mean() as u64, spill)
+        Plan::new(&self.kept, self.chunk_rows, &self.holders, &self.speeds, self.mean() as u64, spill)
     }
 
     fn mean(&self) -> f64 {
@@ -29,17 +29,17 @@ impl Case {
 
     /// The (expert, host) pairs whose weights must travel.
     fn borrowed(&self, plan: &Plan) -> Vec<(u32, u32)> {
-        let portions = (0..self.kept.len() as u32).flat_map(|expert| plan.of_queue(expert));
-        portions.filter(|p| p.host != self.homes[p.queue as usize]).map(|p| (p.queue, p.host)).collect()
+        let segments = (0..self.kept.len() as u32).flat_map(|expert| plan.of_queue(expert));
+        segments.filter(|p| p.host != self.holders[p.queue as usize]).map(|p| (p.queue, p.host)).collect()
     }
 }
 
 fn cases(speed: impl Strategy<Value = u32>) -> impl Strategy<Value = Case> {
     let rows = prop_oneof![3 => Just(0u64), 6 => 0..3000u64, 1 => 0..200_000u64];
     let kept = prop::collection::vec(rows, 1..70);
-    let block_rows = prop_oneof![1..20u64, Just(128), Just(512)];
-    (kept, block_rows, prop::collection::vec(speed, 1..40))
-        .prop_map(|(kept, block_rows, speeds)| Case::even_homes(kept, block_rows, speeds))
+    let chunk_rows = prop_oneof![1..20u64, Just(128), Just(512)];
+    (kept, chunk_rows, prop::collection::vec(speed, 1..40))
+        .prop_map(|(kept, chunk_rows, speeds)| Case::even_holders(kept, chunk_rows, speeds))
 }
 
 fn busiest(plan: &Plan) -> f64 {
@@ -50,15 +50,15 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(2000))]
 
     #[test]
-    fn portions_tile_every_queue_in_whole_blocks(case in cases(0..200u32), spill: bool) {
+    fn segments_tile_every_queue_in_whole_chunks(case in cases(0..200u32), spill: bool) {
         let plan = case.plan(spill);
         for (expert, &kept) in (0..).zip(&case.kept) {
             let (mut next, mut hosts) = (0, BTreeSet::new());
-            for portion in plan.of_queue(expert) {
-                prop_assert!(portion.places.start == next && next % case.block_rows == 0);
-                prop_assert!(!portion.places.is_empty() && hosts.insert(portion.host));
-                next = portion.places.end;
-                prop_assert!(plan.of_host(portion.host).any(|listed| listed == portion));
+            for segment in plan.of_queue(expert) {
+                prop_assert!(segment.places.start == next && next % case.chunk_rows == 0);
+                prop_assert!(!segment.places.is_empty() && hosts.insert(segment.host));
+                next = segment.places.end;
+                prop_assert!(plan.of_host(segment.host).any(|listed| listed == segment));
             }
             prop_assert_eq!(next, kept);
         }
@@ -71,12 +71,12 @@ proptest! {
     #[test]
     fn equal_hosts_end_level(case in cases(Just(100))) {
         let mean = case.mean().ceil();
-        prop_assert!(busiest(&case.plan(true)) <= (1.03 * mean).max(mean + case.block_rows as f64));
+        prop_assert!(busiest(&case.plan(true)) <= (1.03 * mean).max(mean + case.chunk_rows as f64));
     }
 
     #[test]
     fn no_speeds_push_a_host_past_the_ceiling(case in cases(0..200u32)) {
-        let bound = (1.25 * case.mean()).max(case.mean().ceil() + case.block_rows as f64);
+        let bound = (1.25 * case.mean()).max(case.mean().ceil() + case.chunk_rows as f64);
         prop_assert!(busiest(&case.plan(true)) <= bound);
     }
 
@@ -86,8 +86,8 @@ proptest! {
         job_mean_percent in 80..130u64,
     ) {
         let job_mean = case.mean() as u64 * job_mean_percent / 100;
-        if case.mean().ceil() <= (1.2 * job_mean as f64).min(1.25 * job_mean as f64 - case.block_rows as f64) {
-            let plan = Plan::new(&case.kept, case.block_rows, &case.homes, &case.speeds, job_mean, true);
+        if case.mean().ceil() <= (1.2 * job_mean as f64).min(1.25 * job_mean as f64 - case.chunk_rows as f64) {
+            let plan = Plan::new(&case.kept, case.chunk_rows, &case.holders, &case.speeds, job_mean, true);
             prop_assert!(busiest(&plan) <= 1.25 * job_mean as f64);
         }
     }
@@ -95,7 +95,7 @@ proptest! {
     #[test]
     fn few_experts_move_and_no_lender_borrows(case in cases(0..200u32)) {
         let borrowed = case.borrowed(&case.plan(true));
-        let lenders: BTreeSet<u32> = borrowed.iter().map(|&(expert, _)| case.homes[expert as usize]).collect();
+        let lenders: BTreeSet<u32> = borrowed.iter().map(|&(expert, _)| case.holders[expert as usize]).collect();
         prop_assert!(borrowed.iter().all(|(_, host)| !lenders.contains(host)));
         // Each move fills a borrower, relieves a lender or empties an expert.
         let experts: BTreeSet<u32> = borrowed.iter().map(|&(expert, _)| expert).collect();
@@ -107,7 +107,7 @@ proptest! {
 fn all_tokens_on_one_expert_are_shared_by_a_thousand_hosts() {
     let mut kept = vec![0; 4000];
     kept[1234] = 65_536_000;
-    let case = Case::even_homes(kept, 512, vec![1; 1000]);
+    let case = Case::even_holders(kept, 512, vec![1; 1000]);
     let plan = case.plan(true);
     assert!(busiest(&plan) <= 1.03 * case.mean());
     assert!(case.borrowed(&plan).len() < 1000);
@@ -115,13 +115,13 @@ fn all_tokens_on_one_expert_are_shared_by_a_thousand_hosts() {
 
 #[test]
 fn a_level_step_moves_nothing() {
-    let case = Case::even_homes((0..32).map(|expert| 16_000 + 20 * expert).collect(), 512, vec![1; 8]);
+    let case = Case::even_holders((0..32).map(|expert| 16_000 + 20 * expert).collect(), 512, vec![1; 8]);
     assert_eq!(case.borrowed(&case.plan(true)), []);
 }
 
 #[test]
 fn a_host_at_half_speed_gets_about_half_the_work() {
-    let case = Case::even_homes(vec![16_384; 32], 512, vec![100, 100, 100, 50, 100, 100, 100, 100]);
+    let case = Case::even_holders(vec![16_384; 32], 512, vec![100, 100, 100, 50, 100, 100, 100, 100]);
     let plan = case.plan(true);
     let ratio = plan.loads()[3] as f64 / busiest(&plan);
     assert!((0.45..0.55).contains(&ratio), "{:?}", plan.loads());
@@ -129,7 +129,7 @@ fn a_host_at_half_speed_gets_about_half_the_work() {
 
 #[test]
 fn a_few_fast_hosts_take_work_up_to_the_ceiling() {
-    let case = Case::even_homes(vec![16_384; 32], 512, vec![200, 100, 100, 200, 100, 200, 100, 100]);
+    let case = Case::even_holders(vec![16_384; 32], 512, vec![200, 100, 100, 200, 100, 200, 100, 100]);
     let plan = case.plan(true);
     assert!(plan.loads()[1] as f64 <= 0.91 * case.mean(), "{:?}", plan.loads());
     assert!(busiest(&plan) <= 1.25 * case.mean());

@@ -169,7 +169,7 @@ fn a_controller_that_is_not_restored_is_caught() {
 
 #[test]
 fn a_repeated_row_is_caught() {
-    // The runtime's own ledger refuses every such step, so the job fails and no client sees a wrong one.
+    // The runtime's own token accounting refuses every such step, so the job fails and no client sees a wrong one.
     assert_caught(Bug::RepeatedRow, Promise::Finishes);
 }
 

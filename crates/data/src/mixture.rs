@@ -1,6 +1,6 @@
 //! How many sequences each source has given by each step.
 //!
-//! - Shares are quotas, not dice: after any step of a phase, each source is within a few sequences
+//! - Shares are quotas, not probabilities: after any step of a phase, each source is within a few sequences
 //!   of its share, and no count ever goes down.
 //! - The counts are a closed form in integers, so a late step costs what an early one does.
 

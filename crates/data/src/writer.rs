@@ -158,9 +158,9 @@ pub fn write_synthetic(out: &Path, vocab: usize, sources: &[(&str, usize)]) -> R
     let mut writer = DatasetWriter::create(out, vocab, b"{}")?;
     for (source, (name, tokens)) in (0..).zip(sources) {
         let run = (0..*tokens as u64).scan(0, |previous, index| {
-            let dice = Random::new(source, "synthetic").bits(index);
-            let skewed = (dice >> 32) % ((dice >> 8) % vocab as u64 + 1) + source * vocab as u64 / 3;
-            *previous = if dice.is_multiple_of(2) { *previous * 5 + 1 } else { skewed } % vocab as u64;
+            let bits = Random::new(source, "synthetic").bits(index);
+            let skewed = (bits >> 32) % ((bits >> 8) % vocab as u64 + 1) + source * vocab as u64 / 3;
+            *previous = if bits.is_multiple_of(2) { *previous * 5 + 1 } else { skewed } % vocab as u64;
             Some(*previous as u32)
         });
         writer.add_source(name, [Ok(run.collect())])?;

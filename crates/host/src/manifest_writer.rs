@@ -25,7 +25,7 @@ pub(super) struct Entry {
     /// Of the steps since the previous saved one, in order.
     pub records_json: Vec<Bytes>,
     pub records: File,
-    pub ledgers: File,
+    pub drops: File,
     pub manifest: File,
     /// Segments whose entries have moved into the new ones.
     pub absorbed: Vec<FileId>,
@@ -117,16 +117,16 @@ impl ManifestWriter {
 
         let mut absorbed = Vec::new();
         let records = self.append(Kind::Records, &records_json, &mut absorbed);
-        let ledgers = self.append(Kind::Ledgers, &drop_entries, &mut absorbed);
+        let drops = self.append(Kind::Drops, &drop_entries, &mut absorbed);
         let manifest = self.manifest.to_file(self.generation.job.clone(), self.generation.number);
         self.manifest_id = Some(manifest.id().clone());
-        Entry { records_json, records, ledgers, manifest, absorbed }
+        Entry { records_json, records, drops, manifest, absorbed }
     }
 
     fn append(&mut self, kind: Kind, entries: &[Bytes], absorbed: &mut Vec<FileId>) -> File {
-        let Manifest { step, records, ledgers, .. } = &mut self.manifest;
+        let Manifest { step, records, drops, .. } = &mut self.manifest;
         let previous_saved_step = *step - entries.len() as u64;
-        let segments = if kind == Kind::Records { records } else { ledgers };
+        let segments = if kind == Kind::Records { records } else { drops };
         let wanted = segments.iter().rev().take(history::to_merge(segments, entries));
         let in_hand = wanted.take_while(|segment| self.open.contains_key(&segment.file)).count();
         let merged = segments.split_off(segments.len() - in_hand);

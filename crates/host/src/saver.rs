@@ -161,7 +161,7 @@ impl<'a> Saver<'a> {
 
     async fn write_own_files(&mut self, step: u64, chunks: Vec<HashedChunk>) -> Result<HostState, Fault> {
         tracing::debug!(target: "phase", step, phase = "write");
-        let to_file = self.file_namer(step, Kind::Ledgers);
+        let to_file = self.file_namer(step, Kind::Drops);
         let (appended, drop_files) = self.drop_log.flush(&self.host.files, to_file).await;
         let state_bytes: u64 = chunks.iter().map(|(_, bytes, _)| bytes.len() as u64).sum();
         let drop_bytes: u64 = appended.files.iter().map(|file| file.bytes).sum();
@@ -208,7 +208,7 @@ impl<'a> Saver<'a> {
         }
         let (job, ids): (_, Vec<String>) =
             (job.clone(), members.iter().map(|member| member.id.to_string()).collect());
-        let closed = self.compute(async move { train::close_books(&job, summary, &ids, reports) }).await?;
+        let closed = self.compute(async move { train::check_step(&job, summary, &ids, reports) }).await?;
         let (mut record, inline) = closed.map_err(|error| train_fault(members, error))?;
         record.saved_at = (self.host.config.platform.unix_time_s)();
         let writer = self.manifest_writer.as_mut().expect("only rank 0 gathers");
@@ -225,12 +225,12 @@ impl<'a> Saver<'a> {
         line: &mut Line,
     ) -> Result<CommitAck, Fault> {
         let mut entry = self.manifest_writer.as_mut().expect("only rank 0 gathers").write(shards, drop_logs);
-        let bytes = [&entry.records, &entry.ledgers, &entry.manifest].map(|file| file.id().bytes);
+        let bytes = [&entry.records, &entry.drops, &entry.manifest].map(|file| file.id().bytes);
         self.disk_limit.charge(bytes.iter().sum(), &self.host.files).await?;
 
         // The manifest comes last: beside one whose history is missing, a new leader cannot tell an unfinished step
         // from a committed one that absent hosts hold, and must wait for hosts that may be gone for good.
-        try_join_all([&entry.records, &entry.ledgers].map(|file| self.put(file))).await?;
+        try_join_all([&entry.records, &entry.drops].map(|file| self.put(file))).await?;
         self.put(&entry.manifest).await?;
         self.retire_state(entry.manifest.id());
         for file in entry.absorbed {

@@ -80,7 +80,7 @@ impl JobSpec {
         let in_partition = nearest_quotient(partition_tokens, microbatch_tokens).min(chunks / partitions);
         let microbatches = partitions * in_partition;
 
-        let slices = self.balance.slices_wanted(tokens * top_k / self.model.experts, sequences / partitions);
+        let rounds = self.balance.rounds_wanted(tokens * top_k / self.model.experts, sequences / partitions);
         let assignments = tokens * top_k;
         let expert_chunk_rows = (assignments / EXPERT_CHUNKS_PER_STEP_WANTED)
             .min(assignments / microbatches / EXPERT_CHUNKS_PER_MICROBATCH_WANTED);
@@ -90,7 +90,7 @@ impl JobSpec {
             chunk_sequences,
             microbatches,
             partitions,
-            rounds: if self.balance.steers() { slices.div_ceil(in_partition) } else { 1 },
+            rounds: if self.balance.steers() { rounds.div_ceil(in_partition) } else { 1 },
             microbatches_per_round: self.balance.slices.map_or(1, |slices| in_partition.div_ceil(slices)),
             balance_groups: group_tokens
                 .map_or(1, |wanted| partition_tokens.div_ceil(wanted).min(sequences / partitions)),

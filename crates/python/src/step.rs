@@ -48,12 +48,12 @@ impl Step {
         Ok(Self { steering: controller.steering(step, tokens), controller, shape, step, totals })
     }
 
-    /// The bias that routes the current slice.
+    /// The bias that routes the current routing round.
     fn bias<'py>(&self, py: Python<'py>) -> Bound<'py, PyArray1<f32>> {
         PyArray1::from_slice(py, self.steering.bias())
     }
 
-    /// Routes this rank's rows of a slice. Returns their experts, and statistics to sum over ranks.
+    /// Routes this rank's rows of a routing round. Returns their experts, and statistics to sum over ranks.
     fn choose<'py>(
         &mut self,
         py: Python<'py>,
@@ -61,18 +61,18 @@ impl Step {
         first_token: u64,
     ) -> PyResult<(Bound<'py, PyArray2<i64>>, Words<'py>)> {
         let (rows, Shape { experts, top_k, .. }) = (scores.shape()[0], self.shape);
-        let (mut chosen, mut slice_stats) = (vec![0; rows * top_k], vec![0; self.controller.slice_words()]);
+        let (mut chosen, mut round_stats) = (vec![0; rows * top_k], vec![0; self.controller.round_words()]);
         let (demand, step_stats) = self.totals.split_at_mut(experts);
         let (scores, steering) = (scores.as_slice()?, &self.steering);
-        py.detach(|| steering.choose(scores, first_token, &mut chosen, &mut slice_stats, step_stats));
+        py.detach(|| steering.choose(scores, first_token, &mut chosen, &mut round_stats, step_stats));
         chosen.iter().for_each(|expert| demand[*expert as usize] += 1);
         let chosen = PyArray1::from_iter(py, chosen.into_iter().map(i64::from)).reshape([rows, top_k])?;
-        Ok((chosen, PyArray1::from_vec(py, slice_stats)))
+        Ok((chosen, PyArray1::from_vec(py, round_stats)))
     }
 
-    /// Ends a slice, given its statistics summed over ranks.
-    fn nudge(&mut self, slice_stats: PyReadonlyArray1<'_, i64>) -> PyResult<()> {
-        self.steering.nudge(slice_stats.as_slice()?);
+    /// Ends a routing round, given its statistics summed over ranks.
+    fn correct_bias(&mut self, round_stats: PyReadonlyArray1<'_, i64>) -> PyResult<()> {
+        self.steering.correct_bias(round_stats.as_slice()?);
         Ok(())
     }
 

@@ -103,7 +103,7 @@ mod tests {
         let (record, candidate) = (record_at(3), file(8, 1, Kind::Manifest));
         let manifest = Manifest {
             step: 8,
-            drop_logs: vec![vec![file(8, 1, Kind::Ledgers)]],
+            drop_logs: vec![vec![file(8, 1, Kind::Drops)]],
             ..Manifest::before_first_step(0, record.submission.job.fingerprint())
         };
         let inventory = Inventory::for_test("abe", &[(&candidate, "ab")]);

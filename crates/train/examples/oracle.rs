@@ -20,7 +20,7 @@ use trimtab_engine::{Engine, Pass, PassOptions};
 use trimtab_engine_native::{Layout, ModelLayout, NativeEngine, hugging_face};
 use trimtab_job::{Job, JobSpec};
 use trimtab_train::{
-    Checkpoint, Compute, HostShape, NamedTensor, Placement, StepRecord, Trainer, close_books, named_tensors,
+    Checkpoint, Compute, HostShape, NamedTensor, Placement, StepRecord, Trainer, check_step, named_tensors,
 };
 
 const VOCAB: usize = 301;
@@ -78,7 +78,7 @@ async fn take_step(
             .unzip();
     let ids: Vec<String> = (0..hosts).map(|rank| format!("h{rank}")).collect();
     let reports = outputs.iter().map(|output| output.report.clone()).collect();
-    let (record, _) = close_books(job, outputs.first().context("no hosts")?.summary.clone(), &ids, reports)?;
+    let (record, _) = check_step(job, outputs.first().context("no hosts")?.summary.clone(), &ids, reports)?;
     let chunks = outputs
         .iter()
         .flat_map(|output| output.chunks.iter().map(|(index, bytes, _)| (*index, bytes.clone())));

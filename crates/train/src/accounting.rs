@@ -3,7 +3,7 @@
 //! Invariant: all that is summed over the hosts is integers, so every host ends with the same totals however they were
 //! added. What cannot be added, such as a speed, goes in a word of its host's own.
 
-use trimtab_balance::{Books, Controller, DropRecord};
+use trimtab_balance::{Controller, DropRecord, LayerAssignments};
 use trimtab_collectives::Communicator;
 use trimtab_numerics::ExactSum;
 
@@ -25,8 +25,8 @@ pub(crate) struct Accounts {
 }
 
 pub(crate) struct LayerAccounts {
-    /// What this host routed and processed. Its drops are tallied from the published records.
-    pub books: Books,
+    /// What this host routed and processed. Its drops are counted from the published records.
+    pub assignments: LayerAssignments,
     /// Rows that this host computed with a shadow expert.
     pub spilled: u64,
     /// Of the partitions that this host leads.
@@ -47,7 +47,7 @@ pub(crate) struct SourceLoss {
 impl Accounts {
     pub fn new(controllers: &[Controller], sources: usize) -> Self {
         let layer = |controller: &Controller| LayerAccounts {
-            books: Books::default(),
+            assignments: LayerAssignments::default(),
             spilled: 0,
             demand_e: vec![0; controller.bias().len()],
             dropped: 0,

@@ -20,7 +20,6 @@
 
 mod accounting;
 mod batch;
-mod books;
 mod context;
 mod cross_check;
 mod dispatch;
@@ -29,6 +28,7 @@ mod exec;
 mod microbatch;
 mod record;
 mod replicas;
+mod report;
 mod routing;
 mod state;
 mod step;
@@ -37,11 +37,11 @@ mod tests;
 mod totals;
 mod trainer;
 
-pub use books::{HostReport, StepSummary, close_books, read_ledger};
 pub use cross_check::Checks;
 pub use error::TrainError;
 pub use exec::{Clocks, Compute, TIMELINE_TARGET, TaskRunner};
 pub use record::{Breakdown, LayerRecord, SourceRecord, StepRecord};
+pub use report::{HostReport, StepSummary, check_step, read_drop_log};
 pub use state::{Checkpoint, NamedTensor, Recut, exported_bytes, named_tensors};
 pub use step::StepOutput;
 pub use trainer::Trainer;

@@ -4,7 +4,7 @@
 //! gradients leave alongside them, bucket by bucket. All hosts meet once, in the all-reduce of the gradient's norm.
 //!
 //! Invariant: a step changes the state only after that all-reduce, and it is visible only once
-//! [`close_books`](crate::close_books) has passed it and the saver has committed it.
+//! [`check_step`](crate::check_step) has passed it and the saver has committed it.
 
 use bytes::Bytes;
 use futures::future::{try_join_all, try_join5};
@@ -18,11 +18,11 @@ use trimtab_placement::Schedule;
 
 use crate::accounting::Accounts;
 use crate::batch::{Batch, Microbatch, Reader};
-use crate::books::{HostReport, StepSummary, by_name};
 use crate::cross_check::{self, Sampler, Sampling};
 use crate::exec::Peers;
 use crate::record::{LayerRecord, StepRecord};
 use crate::replicas::LoadedModel;
+use crate::report::{HostReport, StepSummary, by_name};
 use crate::routing::lead_routing;
 use crate::state::{Gradients, Snapshot};
 use crate::totals::Totals;
@@ -41,7 +41,7 @@ pub struct StepOutput {
     pub chunks: Vec<(u32, Bytes, blake3::Hash)>,
     /// The same on all ranks.
     pub summary: StepSummary,
-    /// For rank 0 to close the books with.
+    /// What rank 0 needs to check the step.
     pub report: HostReport,
 }
 
@@ -209,7 +209,7 @@ impl Trainer {
         let chunks = self.state.share_chunks(&self.context, &snapshot.hashes);
         let report = HostReport {
             step,
-            books: accounts.layers.iter().map(|layer| layer.books).collect(),
+            assignments: accounts.layers.iter().map(|layer| layer.assignments).collect(),
             spilled: accounts.layers.iter().map(|layer| layer.spilled).collect(),
             drops: encode_drops(accounts.drops).into(),
             sources: accounts.sources,

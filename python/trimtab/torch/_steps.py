@@ -70,7 +70,7 @@ class HostStep:
         chosen, statistics = self._step.choose(scores_BSE.flatten(0, 1).contiguous().numpy(), first_token)
         chosen_BSK.copy_(torch.from_numpy(chosen).view(chosen_BSK.shape))
         self._ranks.sum(torch.from_numpy(statistics), self._model_device)
-        self._step.nudge(statistics)
+        self._step.correct_bias(statistics)
 
     def finish(self) -> tuple[Tensor, Tensor, Tensor]:
         totals = torch.from_numpy(self._step.totals(reports=self._ranks.rank_and_size()[0] == 0))

@@ -1,18 +1,18 @@
 //! The controller of one layer's bias, and all that it carries from step to step.
 //!
 //! Its state is a pure function of the job and of integer sums over the global batch, so every
-//! host holds the same bits. What a step measured waits in a queue until `count_lag` lets it
-//! through; the queue is saved with the rest, and a resumed run sees the same late counts.
+//! host holds the same bits. A step's measurements wait in a queue for `count_lag`
+//! steps. The queue is saved with the rest, and a resumed run sees the same late counts.
 
-mod nudge;
-mod rivals;
+mod baselines;
 mod steering;
+mod update_rule;
 
 use serde::{Deserialize, Serialize};
 
 pub use steering::{RoundSetting, Steering};
 
-use crate::{BalanceConfig, ControllerKind, Nudge, margins};
+use crate::{BalanceConfig, ControllerKind, UpdateRule, margins};
 
 /// No bias goes beyond this. Scores lie in 0..1, so more could only be wind-up.
 const BIAS_MAX: f64 = 1.0;
@@ -50,7 +50,7 @@ pub struct Controller {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct State {
     bias: Vec<f32>,
-    /// How far off the bias proved in the first slice of the newest step that `steer` knows of.
+    /// How far off the bias proved in the first round of the newest step that `steer` knows of.
     drift: f32,
     /// The last two errors that `pid` saw, newest first.
     errors: [Vec<f32>; 2],
@@ -116,11 +116,11 @@ impl Controller {
         self.state.bias.copy_from_slice(bias);
     }
 
-    /// The length of a slice's statistics; 0 for a controller that acts once a step.
-    pub fn slice_words(&self) -> usize {
+    /// The length of a round's statistics; 0 for a controller that acts once a step.
+    pub fn round_words(&self) -> usize {
         match (self.config.controller, self.config.steer.nudge) {
-            (ControllerKind::Steer, Nudge::Margins) => self.shape.experts * margins::BINS,
-            (ControllerKind::Steer, Nudge::Counts) => self.shape.experts,
+            (ControllerKind::Steer, UpdateRule::Margins) => self.shape.experts * margins::BINS,
+            (ControllerKind::Steer, UpdateRule::Counts) => self.shape.experts,
             _ => 0,
         }
     }
@@ -155,7 +155,7 @@ impl Controller {
         let (values, drift) = match self.config.controller {
             ControllerKind::Steer => steering::mean_report(measured),
             ControllerKind::Quantile => {
-                (rivals::quantile_targets(&self.state.bias, measured, self.shape.top_k), 0.0)
+                (baselines::quantile_targets(&self.state.bias, measured, self.shape.top_k), 0.0)
             }
             ControllerKind::Pid | ControllerKind::Sign => (in_shares(demand).collect(), 0.0),
             ControllerKind::Aux | ControllerKind::None => return overridden,
@@ -180,10 +180,10 @@ impl Controller {
         match self.config.controller {
             ControllerKind::Steer if is_newest => (*bias, self.state.drift) = (values, drift),
             ControllerKind::Quantile if is_newest => {
-                rivals::approach(bias, &values, self.config.quantile.gain)
+                baselines::approach(bias, &values, self.config.quantile.gain)
             }
-            ControllerKind::Sign => rivals::sign(bias, &values, self.config.sign.rate),
-            ControllerKind::Pid => rivals::pid(bias, errors, &values, self.config.pid),
+            ControllerKind::Sign => baselines::sign(bias, &values, self.config.sign.rate),
+            ControllerKind::Pid => baselines::pid(bias, errors, &values, self.config.pid),
             _ => {}
         }
     }

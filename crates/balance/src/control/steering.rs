@@ -1,26 +1,26 @@
-//! One group's routing within one step: the loop that `steer` closes.
+//! One group's routing within one step: the feedback loop of `steer`.
 //!
-//! The bias that routes a slice comes from earlier slices alone, and only from integer sums over
-//! the whole group. So routing is causal, and any host may route any of a slice's rows.
+//! The bias that routes a round comes from earlier rounds alone, and only from integer sums over
+//! the whole group. So routing is causal, and any host may route any of a round's rows.
 //!
-//! Two biases are kept. The one that routes makes up for earlier slices, so that the step ends
-//! level. The one that is saved would give every expert its share, and owes nothing to this batch's luck.
+//! Two biases are kept. The one that routes makes up for earlier rounds, so that the step ends
+//! level. The one that is saved would give every expert its share, without that compensation.
 
 use trimtab_numerics::Random;
 
-use super::nudge::{Nudger, Shifts, Slice};
+use super::update_rule::{BiasUpdater, Round, Shifts};
 use super::{BIAS_MAX, Shape, State};
 use crate::dither::Dither;
 use crate::select::Selector;
 use crate::{BalanceConfig, ControllerKind, Cutoff};
 
-/// The least and most that an expert is steered to draw in a slice, in shares. The least is not
+/// The least and most that an expert is steered to draw in a round, in shares. The least is not
 /// zero, because no finite bias is known to give that.
 const WANTED_MIN: f64 = 0.002;
 const WANTED_MAX: f64 = 3.0;
 /// The dither's scale over the bias's last error: scores closer than that cannot be told apart anyway.
 const DITHER_PER_ERROR: f64 = 0.3;
-/// The dither falls no faster than this from slice to slice, since each change of it moves the loads.
+/// The dither falls no faster than this from round to round, since each change of it moves the loads.
 const DITHER_DECAY: f64 = 0.7;
 const DITHER_MIN: f64 = 1e-5;
 const DITHER_MAX: f64 = 0.03;
@@ -41,11 +41,11 @@ pub struct Steering {
     top_k: usize,
     group_tokens: usize,
     cutoff: Cutoff,
-    nudger: Nudger,
+    updater: BiasUpdater,
     dither_per_error: f64,
     dither: Option<Dither>,
 
-    /// Routes the current slice.
+    /// Routes the current round.
     bias: Vec<f32>,
     /// The load in shares that `bias` aims at.
     aimed: Vec<f64>,
@@ -53,11 +53,11 @@ pub struct Steering {
     level: Vec<f64>,
     /// The mean of those estimates, the later ones weighing more.
     settled: Vec<f64>,
-    /// How far the first slice moved `level`.
+    /// How far the first round moved `level`.
     drift: f64,
     /// Each expert's assignments so far.
     demand: Vec<f64>,
-    slices_routed: usize,
+    rounds_routed: usize,
 }
 
 impl Steering {
@@ -83,7 +83,7 @@ impl Steering {
                 ControllerKind::Quantile => config.quantile.cutoff,
                 _ => Cutoff::Midway,
             },
-            nudger: Nudger::new(&config.steer, experts),
+            updater: BiasUpdater::new(&config.steer, experts),
             dither_per_error,
             dither,
             bias: state.bias.clone(),
@@ -92,16 +92,16 @@ impl Steering {
             level,
             drift: 0.0,
             demand: vec![0.0; experts],
-            slices_routed: 0,
+            rounds_routed: 0,
         }
     }
 
-    /// The bias that routes the current slice. `trimtab.torch` limits DeepSeek's groups by it.
+    /// The bias that routes the current round. `trimtab.torch` limits DeepSeek's groups by it.
     pub fn bias(&self) -> &[f32] {
         &self.bias
     }
 
-    /// What another host needs to route the current slice as this one would.
+    /// What another host needs to route the current round as this one would.
     pub fn setting(&self) -> RoundSetting {
         RoundSetting {
             bias: self.bias.clone(),
@@ -109,13 +109,13 @@ impl Steering {
         }
     }
 
-    /// Routes the current slice as the `Steering` that gave `setting` would. Only [`Self::choose`] may follow.
+    /// Routes the current round as the `Steering` that gave `setting` would. Only [`Self::choose`] may follow.
     pub fn adopt(&mut self, setting: RoundSetting) {
         self.bias = setting.bias;
         self.dither.iter_mut().for_each(|dither| dither.scale = setting.dither_scale);
     }
 
-    /// Chooses experts for consecutive tokens of the current slice, and adds to both statistics.
+    /// Chooses experts for consecutive tokens of the current round, and adds to both statistics.
     ///
     /// `scores` is `[rows][experts]`, `chosen` is `[rows][top_k]`, and `first_token` is the first
     /// row's index in the step's batch.
@@ -124,7 +124,7 @@ impl Steering {
         scores: &[f32],
         first_token: u64,
         chosen: &mut [u32],
-        slice_stats: &mut [i64],
+        round_stats: &mut [i64],
         step_stats: &mut [i64],
     ) {
         let selector = Selector {
@@ -133,11 +133,11 @@ impl Steering {
             ..Selector::new(&self.bias, self.top_k)
         };
         let mut select = |histogram: &mut [i64]| selector.select(scores, first_token, chosen, histogram);
-        let overridden = match (self.kind, &self.nudger) {
-            (ControllerKind::Steer, Nudger::Margins { .. }) => select(slice_stats),
-            (ControllerKind::Steer, Nudger::Counts { .. }) => {
+        let overridden = match (self.kind, &self.updater) {
+            (ControllerKind::Steer, BiasUpdater::Margins { .. }) => select(round_stats),
+            (ControllerKind::Steer, BiasUpdater::Counts { .. }) => {
                 let overridden = select(&mut []);
-                chosen.iter().for_each(|&expert| slice_stats[expert as usize] += 1);
+                chosen.iter().for_each(|&expert| round_stats[expert as usize] += 1);
                 overridden
             }
             (ControllerKind::Quantile, _) => select(&mut step_stats[1..]),
@@ -146,9 +146,9 @@ impl Steering {
         step_stats[0] += overridden as i64;
     }
 
-    /// Ends a slice, given its statistics summed over the group, and sets the next one's bias.
-    pub fn nudge(&mut self, slice_stats: &[i64]) {
-        let loads = self.nudger.loads(slice_stats);
+    /// Ends a round, given its statistics summed over the group, and sets the next one's bias.
+    pub fn correct_bias(&mut self, round_stats: &[i64]) {
+        let loads = self.updater.loads(round_stats);
         let assignments: f64 = loads.iter().sum();
         if assignments == 0.0 {
             return;
@@ -156,15 +156,15 @@ impl Steering {
         self.demand.iter_mut().zip(&loads).for_each(|(demand, load)| *demand += load);
         let (experts, wanted) = (loads.len() as f64, self.wanted());
         let share = assignments / experts;
-        let slice = Slice { stats: slice_stats, loads: &loads, share, aimed: &self.aimed, wanted: &wanted };
-        let shifts = self.nudger.shifts(&slice, self.top_k as f64 / experts);
+        let round = Round { stats: round_stats, loads: &loads, share, aimed: &self.aimed, wanted: &wanted };
+        let shifts = self.updater.shifts(&round, self.top_k as f64 / experts);
         self.aimed = wanted;
-        self.slices_routed += 1;
+        self.rounds_routed += 1;
 
         // The error as a token met it: weighted by load.
         let errors = self.apply(&shifts);
         let error = errors.iter().zip(&loads).map(|(error, load)| error * load).sum::<f64>() / assignments;
-        if self.slices_routed == 1 {
+        if self.rounds_routed == 1 {
             self.drift = error;
         }
         if let Some(dither) = &mut self.dither {
@@ -174,7 +174,7 @@ impl Steering {
     }
 
     /// Adds what the group learned to the step's statistics. One host of each group calls it,
-    /// after the last slice.
+    /// after the last round.
     pub fn report(&self, step_stats: &mut [i64]) {
         if self.kind == ControllerKind::Steer {
             let values = [1.0, self.drift.min(BIAS_MAX)].into_iter().chain(self.settled.iter().copied());
@@ -199,7 +199,7 @@ impl Steering {
     fn apply(&mut self, shifts: &[Shifts]) -> Vec<f64> {
         let levels = self.bias.iter().zip(shifts).map(|(&bias, shifts)| f64::from(bias) + shifts.to_share);
         let centre = levels.sum::<f64>() / shifts.len() as f64;
-        let newest_weight = (2.0 / self.slices_routed as f64).min(1.0);
+        let newest_weight = (2.0 / self.rounds_routed as f64).min(1.0);
         let apply = |(expert, shifts): (usize, &Shifts)| {
             let bias = f64::from(self.bias[expert]);
             let moved_by = |shift: f64| (bias + shift - centre).clamp(-BIAS_MAX, BIAS_MAX);

@@ -8,7 +8,7 @@ use std::fmt;
 use trimtab_balance::CapacityScope;
 use trimtab_job::{BatchLayout, JobSpec};
 
-use super::{Dropped, Observation, Seen, Step, books, load, order};
+use super::{Dropped, Observation, Seen, Step, accounting, load, order};
 
 /// What the system promises its clients.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -20,9 +20,9 @@ pub enum Promise {
     /// Every file of an announced step is on `save.copies` disks, and lost copies are made again.
     EnoughCopies,
     /// Every assignment is processed once or dropped, and exactly those past capacity, or past an allowance, are dropped.
-    BooksBalance,
-    /// The ledger names each dropped assignment once, with a reason.
-    DropsMatchLedger,
+    TokensAddUp,
+    /// The drop log names each dropped assignment once, with a reason.
+    DropsMatchLog,
     /// Every step equals that of a run without faults on one host.
     SameAsCleanRun,
     /// In no window does a host process more than 1.3 times the mean.
@@ -69,7 +69,7 @@ pub struct Expected {
     pub copies: usize,
     /// The clean run's records, from step 1 to the newest in the history; `None` skips the comparison.
     pub clean_steps: Option<Vec<Step>>,
-    /// The clean run's ledger, if it was fetched.
+    /// The clean run's drop log, if it was fetched.
     pub clean_drops: Option<Vec<Dropped>>,
 }
 
@@ -98,8 +98,8 @@ pub fn check(history: &[Observation], expected: &Expected) -> Vec<Violation> {
         order::never_goes_back(history),
         order::never_changes(history, &steps),
         enough_copies(history, expected.copies),
-        steps.values().try_for_each(|step| books::balance(step, expected)),
-        books::drops_match_ledger(history, &steps, expected),
+        steps.values().try_for_each(|step| accounting::balance(step, expected)),
+        accounting::drops_match_log(history, &steps, expected),
         same_as_clean_run(&steps, expected),
         same_drops_as_clean_run(history, expected),
         load::hosts_level(&steps.values().copied().collect::<Vec<_>>()),
@@ -155,17 +155,17 @@ fn same_as_clean_run(steps: &Sightings, expected: &Expected) -> Result<(), Viola
 }
 
 fn same_drops_as_clean_run(history: &[Observation], expected: &Expected) -> Result<(), Violation> {
-    fn sorted(ledger: &[Dropped], through_step: u64) -> Vec<&Dropped> {
-        let mut ledger: Vec<_> = ledger.iter().filter(|dropped| dropped.step <= through_step).collect();
-        ledger.sort();
-        ledger
+    fn sorted(drop_log: &[Dropped], through_step: u64) -> Vec<&Dropped> {
+        let mut drop_log: Vec<_> = drop_log.iter().filter(|dropped| dropped.step <= through_step).collect();
+        drop_log.sort();
+        drop_log
     }
     let Some(clean) = &expected.clean_drops else { return Ok(()) };
     for observation in history {
         if let Seen::Drops { through_step, dropped } = &observation.seen
             && sorted(dropped, *through_step) != sorted(clean, *through_step)
         {
-            let detail = format!("the ledger through step {through_step} names other assignments");
+            let detail = format!("the drop log through step {through_step} names other assignments");
             return Err(Promise::SameAsCleanRun.broken(detail));
         }
     }

@@ -4,7 +4,7 @@
 //! public commands print. On disk it is one JSON object a line. The simulator, the clients of real processes and scripts on
 //! other machines all write the same form, and [`check`] judges them alike.
 
-mod books;
+mod accounting;
 mod check;
 mod load;
 mod order;
@@ -44,7 +44,7 @@ pub struct Step {
     pub extras: serde_json::Map<String, serde_json::Value>,
 }
 
-/// The books of one layer in one step.
+/// The token counts of one layer in one step.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Layer {
     /// Each expert's assignments before capacity.
@@ -93,11 +93,11 @@ pub enum Seen {
     Followed(Step),
     /// The job's status.
     Status(Status),
-    /// The whole ledger of the steps up to `through_step`.
+    /// The whole drop log of the steps up to `through_step`.
     Drops {
         /// The last step that the listing covers.
         through_step: u64,
-        /// The ledger.
+        /// The drop log.
         dropped: Vec<Dropped>,
     },
     /// A look at the disks, taken once `step` had been announced.

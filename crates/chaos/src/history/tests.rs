@@ -19,7 +19,7 @@ fn step(number: u64) -> Step {
     }
 }
 
-fn ledger() -> Vec<Dropped> {
+fn drop_log() -> Vec<Dropped> {
     let dropped = |step, token| Dropped { step, layer: 0, token, expert: 0, reason: "capacity".into() };
     (1..=STEPS).flat_map(|step| [dropped(step, 98), dropped(step, 99)]).collect()
 }
@@ -34,13 +34,13 @@ fn at(asked_at: f64, answered_at: f64, seen: Seen) -> Observation {
 
 struct Run {
     steps: Vec<Step>,
-    ledger: Vec<Dropped>,
+    drop_log: Vec<Dropped>,
     more: Vec<Observation>,
 }
 
 /// The promises broken by a sound run once `spoil` has changed it.
 fn broken(spoil: impl FnOnce(&mut Run)) -> Vec<Promise> {
-    let mut run = Run { steps: (1..=STEPS).map(step).collect(), ledger: ledger(), more: Vec::new() };
+    let mut run = Run { steps: (1..=STEPS).map(step).collect(), drop_log: drop_log(), more: Vec::new() };
     let expected = Expected {
         allowances: None,
         last_step: STEPS,
@@ -48,12 +48,12 @@ fn broken(spoil: impl FnOnce(&mut Run)) -> Vec<Promise> {
         capacity_factor: 1.25,
         copies: 2,
         clean_steps: Some(run.steps.clone()),
-        clean_drops: Some(ledger()),
+        clean_drops: Some(drop_log()),
     };
     spoil(&mut run);
     let mut history = run.more;
     history.push(at(900.0, 901.0, Seen::Steps(run.steps)));
-    history.push(at(902.0, 903.0, Seen::Drops { through_step: STEPS, dropped: run.ledger }));
+    history.push(at(902.0, 903.0, Seen::Drops { through_step: STEPS, dropped: run.drop_log }));
     check(&history, &expected).iter().map(|violation| violation.promise).collect()
 }
 
@@ -109,34 +109,31 @@ fn one_copy_is_too_few() {
 }
 
 #[test]
-fn a_repeated_or_lost_row_unbalances_the_books() {
+fn a_repeated_or_lost_row_fails_the_token_accounting() {
     for load in [97, 99] {
         let loads = [("h0", 100), ("h1", load)];
-        assert_eq!(broken(|run| set_loads(&mut run.steps[7..8], &loads)), [Promise::BooksBalance]);
+        assert_eq!(broken(|run| set_loads(&mut run.steps[7..8], &loads)), [Promise::TokensAddUp]);
     }
 }
 
 #[test]
 fn drops_below_capacity_are_caught() {
     let promises = broken(|run| run.steps[7].layers[0].demand = vec![50; 4]);
-    assert_eq!(promises, [Promise::BooksBalance, Promise::DropsMatchLedger, Promise::SameAsCleanRun]);
+    assert_eq!(promises, [Promise::TokensAddUp, Promise::DropsMatchLog, Promise::SameAsCleanRun]);
 }
 
 #[test]
-fn the_ledger_must_name_each_drop_once() {
+fn the_drop_log_must_name_each_drop_once() {
     let spoilers: [fn(&mut Vec<Dropped>); 4] = [
-        |ledger| drop(ledger.remove(5)),
-        |ledger| ledger[1].token = 98,
-        |ledger| ledger[1].token = 100,
-        |ledger| ledger[1].reason.clear(),
+        |drop_log| drop(drop_log.remove(5)),
+        |drop_log| drop_log[1].token = 98,
+        |drop_log| drop_log[1].token = 100,
+        |drop_log| drop_log[1].reason.clear(),
     ];
     for spoil in spoilers {
-        assert_eq!(
-            broken(|run| spoil(&mut run.ledger)),
-            [Promise::DropsMatchLedger, Promise::SameAsCleanRun]
-        );
+        assert_eq!(broken(|run| spoil(&mut run.drop_log)), [Promise::DropsMatchLog, Promise::SameAsCleanRun]);
     }
-    assert_eq!(broken(|run| run.ledger[0].token = 3), [Promise::SameAsCleanRun]);
+    assert_eq!(broken(|run| run.drop_log[0].token = 3), [Promise::SameAsCleanRun]);
 }
 
 #[test]

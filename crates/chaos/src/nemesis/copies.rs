@@ -16,7 +16,7 @@ pub fn intact(files: &Files) -> BTreeSet<String> {
 }
 
 /// The scarcest file of `step`, and its number of copies. A later step counts instead if it does better, since
-/// it holds the earlier one's record and ledger, and supersedes its state.
+/// it holds the earlier one's record and drop log, and supersedes its state.
 ///
 /// `disks` lists the safe files of each; `excused` says how many copies of a file the nemesis has destroyed.
 pub fn scarcest_file(

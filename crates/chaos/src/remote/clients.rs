@@ -55,7 +55,7 @@ impl Clients {
         Self(shared)
     }
 
-    /// Stops the clients, then reads all the records and the whole ledger. Returns the newest step.
+    /// Stops the clients, then reads all the records and the whole drop log. Returns the newest step.
     pub fn finish(self) -> anyhow::Result<u64> {
         let shared = self.0.clone();
         drop(self);

@@ -22,7 +22,7 @@ use crate::history::{Dropped, Seen, Status, Step};
 use crate::nemesis::{Order, Witness};
 
 const POLL: Duration = Duration::from_secs(1);
-/// One poll in this many reads all the records and the whole ledger.
+/// One poll in this many reads all the records and the whole drop log.
 const AUDIT_ODDS: usize = 30;
 
 /// What the clients of one job share.

@@ -20,7 +20,8 @@ pub enum Kind {
     /// The records of a run of steps.
     Records,
     /// The drop logs of a run of steps.
-    Ledgers,
+    #[serde(rename = "Ledgers")]
+    Drops,
     /// A job's submission and desired state. Its `step` is the submission's version.
     #[serde(rename = "Card")]
     Submission,
@@ -32,7 +33,7 @@ const KIND_NAMES: [(Kind, &str); 6] = [
     (Kind::Shard, "shard"),
     (Kind::Manifest, "manifest"),
     (Kind::Records, "records"),
-    (Kind::Ledgers, "ledgers"),
+    (Kind::Drops, "ledgers"),
     (Kind::Submission, "card"),
     (Kind::Register, "register"),
 ];

@@ -1,6 +1,6 @@
 //! The drop log, spread over a job's hosts.
 //!
-//! Each step has one entry in the manifest's `ledgers`. It holds the records of the hosts that dropped little, and
+//! Each step has one entry in the manifest's `drops`. It holds the records of the hosts that dropped little, and
 //! refers to those of the others. Such a host appends its records to the log of its own rank, which it keeps on its
 //! own copyset. So a well-balanced job writes no extra file, and no host gathers or keeps the drops of a badly balanced one.
 //!
@@ -117,7 +117,7 @@ mod tests {
             let kept = files.len() - to_merge(files.iter().map(File::id), bytes.len() as u64);
             let content: Vec<Bytes> = files.drain(kept..).map(|file| file.bytes().clone()).collect();
             let content = [content.concat(), bytes].concat();
-            files.push(File::new("j".parse().unwrap(), step, 1, Kind::Ledgers, content.into()));
+            files.push(File::new("j".parse().unwrap(), step, 1, Kind::Drops, content.into()));
             assert!(files.len() <= 12);
         }
         let logs = [Vec::new(), files.iter().map(|file| file.id().clone()).collect()];

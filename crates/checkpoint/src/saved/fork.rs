@@ -64,7 +64,7 @@ impl Names<'_> {
 /// The files that held the history of a kept step have since been merged, so it is taken from the `newest` manifest.
 pub fn inherit(step: &Manifest, newest: &Manifest) -> (Manifest, Vec<Share>) {
     let mut shares = Vec::new();
-    let [records, ledgers] = [&newest.records, &newest.ledgers].map(|segments| {
+    let [records, drops] = [&newest.records, &newest.drops].map(|segments| {
         let begun: Vec<Segment> = segments.iter().filter(|it| it.first_step <= step.step).cloned().collect();
         shares.extend(begun.iter().map(|segment| match segment.file.step <= step.step {
             true => Share::Whole,
@@ -84,13 +84,13 @@ pub fn inherit(step: &Manifest, newest: &Manifest) -> (Manifest, Vec<Share>) {
         }
         drop_logs.push(log);
     }
-    (Manifest { records, ledgers, drop_logs, previous: None, kept: Vec::new(), ..step.clone() }, shares)
+    (Manifest { records, drops, drop_logs, previous: None, kept: Vec::new(), ..step.clone() }, shares)
 }
 
 impl Manifest {
     /// [`Manifest::history_files`], to be renamed.
     pub fn history_files_mut(&mut self) -> impl Iterator<Item = &mut FileId> {
-        let segments = self.records.iter_mut().chain(&mut self.ledgers);
+        let segments = self.records.iter_mut().chain(&mut self.drops);
         segments.map(|segment| &mut segment.file).chain(self.drop_logs.iter_mut().flatten())
     }
 }

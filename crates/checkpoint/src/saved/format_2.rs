@@ -13,7 +13,7 @@ pub(super) struct ManifestV2 {
     step: u64,
     shards: Vec<(FileIdV2, Vec<Chunk>)>,
     records: Vec<(u64, FileIdV2)>,
-    ledgers: Vec<(u64, FileIdV2)>,
+    drops: Vec<(u64, FileIdV2)>,
     chain: Hash,
     previous: Option<FileIdV2>,
     kept: Vec<FileIdV2>,
@@ -32,7 +32,7 @@ impl From<ManifestV2> for Manifest {
                 .map(|(file, chunks)| Shard { file: file.into(), chunks })
                 .collect(),
             records: segments(old.records),
-            ledgers: segments(old.ledgers),
+            drops: segments(old.drops),
             chain: old.chain,
             previous: old.previous.map(Into::into),
             kept: old.kept.into_iter().map(Into::into).collect(),

@@ -86,8 +86,8 @@ pub fn entries(mut content: Bytes) -> impl Iterator<Item = Bytes> {
 }
 
 /// Extends the hash chain by one step.
-pub fn extend_chain(chain: Hash, record: &[u8], ledger: &[u8]) -> Hash {
-    let parts = [chain, blake3::hash(record), blake3::hash(ledger)];
+pub fn extend_chain(chain: Hash, record: &[u8], drop_log: &[u8]) -> Hash {
+    let parts = [chain, blake3::hash(record), blake3::hash(drop_log)];
     blake3::hash(parts.map(<[u8; 32]>::from).as_flattened())
 }
 

@@ -64,8 +64,8 @@ pub struct Manifest {
     /// The records of steps 1 to `step`, in order.
     pub records: Vec<Segment>,
     /// The drop logs of the same steps, in order.
-    pub ledgers: Vec<Segment>,
-    /// The head of the hash chain over all records and ledgers.
+    pub drops: Vec<Segment>,
+    /// The head of the hash chain over all records and drop logs.
     pub chain: Hash,
     /// The manifest of the previous saved step, whose state stays so that this step can be recomputed.
     pub previous: Option<FileId>,
@@ -85,14 +85,14 @@ pub struct ManifestError(String);
 impl Manifest {
     /// The empty manifest that precedes step 1.
     pub fn before_first_step(numerics: u32, fingerprint: Hash) -> Self {
-        let (shards, records, ledgers, kept) = Default::default();
+        let (shards, records, drops, kept) = Default::default();
         Self {
             numerics,
             fingerprint,
             step: 0,
             shards,
             records,
-            ledgers,
+            drops,
             chain: CHAIN_START,
             previous: None,
             kept,
@@ -131,7 +131,7 @@ impl Manifest {
 
     /// The files of the records and the drop log.
     pub fn history_files(&self) -> impl Iterator<Item = &FileId> {
-        let segments = self.records.iter().chain(&self.ledgers);
+        let segments = self.records.iter().chain(&self.drops);
         segments.map(|segment| &segment.file).chain(self.drop_logs.iter().flatten())
     }
 

@@ -40,7 +40,7 @@ pub struct Args {
     /// Train at this much lower a priority than talking to the pool; for machines with many more hosts than cores
     #[arg(long, value_name = "0..19", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..20))]
     nice: u8,
-    /// Count as lost after this long without a word. Raise it on crowded machines, for all hosts alike
+    /// Count as lost after this long without a heartbeat. Raise it on crowded machines, for all hosts alike
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=600))]
     #[arg(default_value_t = HostInfo::DEFAULT_HEARTBEAT_TIMEOUT.as_secs())]
     heartbeat_timeout: u64,

@@ -17,7 +17,7 @@ use trimtab_launcher::cluster::{ApiTlsArgs, EtcdTlsArgs, Store};
 use trimtab_launcher::failure::{BadInput, Failure, Outcome};
 use trimtab_launcher::process::{allocator, memory};
 
-/// A server moves no rows. A few threads keep a large answer from delaying a commit.
+/// A server carries no training traffic. A few threads keep a large answer from delaying a commit.
 const THREADS_MAX: usize = 4;
 
 #[derive(clap::Args)]

@@ -8,7 +8,7 @@
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use trimtab_checkpoint::saved::drop_log::{Part, StepDrops};
-use trimtab_train::{DropRecord, read_ledger};
+use trimtab_train::{DropRecord, read_drop_log};
 
 use crate::api::leader::LeaderError;
 use crate::api::reading::{SavedStep, garbled};
@@ -35,7 +35,7 @@ impl SavedStep {
         drops_max: usize,
     ) -> Result<(Vec<DropRecord>, Option<DropPosition>), LeaderError> {
         let (mut page, mut next, mut reads) = (Vec::new(), from, 0);
-        for entry in self.entries(&self.manifest().ledgers, from.step).await? {
+        for entry in self.entries(&self.manifest().drops, from.step).await? {
             let DropPosition { step, skip } = next;
             let entry = StepDrops::decode(entry).map_err(|error| garbled(step, error))?;
             reads += entry.parts.len();
@@ -111,5 +111,5 @@ impl SavedStep {
 }
 
 pub(super) fn decode(step: u64, bytes: &[u8]) -> Result<Vec<DropRecord>, LeaderError> {
-    read_ledger(step, bytes).map_err(|error| garbled(step, error))
+    read_drop_log(step, bytes).map_err(|error| garbled(step, error))
 }

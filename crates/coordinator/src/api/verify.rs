@@ -31,7 +31,7 @@ pub struct Verification {
     pub files: usize,
     /// The copies of them that were reread from their disks and found intact.
     pub copies_intact: usize,
-    /// The dropped assignments that were counted in the ledgers.
+    /// The dropped assignments that were counted in the drop logs.
     pub drops: u64,
     /// Whether the step was computed again from the previous saved step, and gave the same digest.
     pub recomputed: bool,
@@ -44,7 +44,7 @@ pub struct Verification {
 }
 
 impl Leader {
-    /// Rereads every copy, follows the hash chain, recounts the ledgers, and recomputes the newest step.
+    /// Rereads every copy, follows the hash chain, recounts the drop logs, and recomputes the newest step.
     pub async fn verify(&self, id: &JobId) -> Result<Verification, LeaderError> {
         let saved = self.open(id, None).await?;
         let mut found = Verification { step: saved.manifest().step, ..Verification::default() };
@@ -99,20 +99,21 @@ async fn check_copies(saved: &SavedStep, found: &mut Verification) {
 
 async fn check_history(saved: &SavedStep, found: &mut Verification) -> Result<(), LeaderError> {
     let manifest = saved.manifest();
-    let (mut records, mut ledgers) = (Vec::new().into_iter(), Vec::new().into_iter());
+    let (mut records, mut drop_entries) = (Vec::new().into_iter(), Vec::new().into_iter());
     let (mut chain, mut last_digest) = (history::CHAIN_START, String::new());
     for step in 1..=manifest.step {
-        for (entries, segments) in [(&mut records, &manifest.records), (&mut ledgers, &manifest.ledgers)] {
+        for (entries, segments) in [(&mut records, &manifest.records), (&mut drop_entries, &manifest.drops)] {
             if entries.len() == 0 {
                 *entries = saved.entries(segments, step).await?.into_iter();
             }
         }
-        let (record, ledger) = records.next().zip(ledgers.next()).expect("`entries` returns at least one");
-        chain = history::extend_chain(chain, &record, &ledger);
+        let (record, drop_entry) =
+            records.next().zip(drop_entries.next()).expect("`entries` returns at least one");
+        chain = history::extend_chain(chain, &record, &drop_entry);
         let record: StepRecord = serde_json::from_slice(&record).map_err(|error| garbled(step, error))?;
-        let drops = dropped_assignments(saved, step, ledger).await?;
-        if record.step != step || !books_balance(saved.job(), &record, &drops) {
-            found.problems.push(format!("the record and the ledger of step {step} do not agree"));
+        let drops = dropped_assignments(saved, step, drop_entry).await?;
+        if record.step != step || !tokens_add_up(saved.job(), &record, &drops) {
+            found.problems.push(format!("the record and the drop log of step {step} do not agree"));
         }
         found.drops += drops.len() as u64;
         last_digest = record.digest;
@@ -148,7 +149,7 @@ async fn dropped_assignments(
     Ok(dropped)
 }
 
-fn books_balance(job: &Job, record: &StepRecord, drops: &[[u32; 3]]) -> bool {
+fn tokens_add_up(job: &Job, record: &StepRecord, drops: &[[u32; 3]]) -> bool {
     let routed = record.tokens * job.spec.model.top_k as u64;
     let in_layers_before = |layer: u32| drops.partition_point(|drop| drop[0] < layer) as u64;
     let layer_balances = |(index, layer): (u32, &train::LayerRecord)| {

@@ -31,8 +31,7 @@ pub(crate) fn assignments(
     let placement = Arc::new(Placement::new(job, host_shapes(trainers.iter().map(|&(info, _)| info)), hint));
     let mut sources = sources_by_rank(shards, &placement, &members, inventory);
     let mut head = record.saved.as_ref().zip(manifest.as_ref()).map(|(saved, manifest)| {
-        let open =
-            history::still_open(&manifest.records).iter().chain(history::still_open(&manifest.ledgers));
+        let open = history::still_open(&manifest.records).iter().chain(history::still_open(&manifest.drops));
         let open_segments =
             open.map(|segment| (segment.file.clone(), inventory.sources(&segment.file))).collect();
         Head { id: saved.manifest.clone(), manifest: manifest.clone(), open_segments }

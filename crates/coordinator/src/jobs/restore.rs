@@ -208,7 +208,7 @@ pub(crate) fn describe_file(file: &FileId) -> String {
     match file.kind {
         Kind::Manifest => format!("the manifest, and so of every expert, at step {}", file.step),
         Kind::Records => format!("the records of some steps up to step {}", file.step),
-        Kind::Ledgers => format!("the drops of some steps up to step {}", file.step),
+        Kind::Drops => format!("the drops of some steps up to step {}", file.step),
         _ => file.to_string(),
     }
 }

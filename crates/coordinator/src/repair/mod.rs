@@ -220,7 +220,7 @@ impl Repairer {
                     0 => Arc::new(manifest),
                     _ => Arc::new(Manifest {
                         records: Vec::new(),
-                        ledgers: Vec::new(),
+                        drops: Vec::new(),
                         kept: Vec::new(),
                         contributors: Default::default(),
                         ..manifest

@@ -55,7 +55,7 @@ impl CacheEntry {
         if files.iter().all(is_reserved) {
             return Ok(false);
         }
-        let mut others = survey()?;
+        let mut others = list_usage()?;
         let disk = rustix::fs::statvfs(&self.folder)?;
         let allocated_bytes: u64 = others.iter().map(|entry| entry.allocated_bytes).sum();
         others.retain(|entry| entry.folder != self.folder);
@@ -89,7 +89,7 @@ struct Usage {
     is_in_use: bool,
 }
 
-fn survey() -> io::Result<Vec<Usage>> {
+fn list_usage() -> io::Result<Vec<Usage>> {
     let measure = |folder: &Path| {
         let files: Vec<_> = fs::read_dir(folder)?.flatten().flat_map(|file| file.metadata()).collect();
         io::Result::Ok(Usage {

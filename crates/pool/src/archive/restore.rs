@@ -96,8 +96,8 @@ impl Arrival<'_> {
         old: &FileId,
         mut manifest: Manifest,
     ) -> Result<(FileId, Manifest), ArchiveError> {
-        let Manifest { shards, records, ledgers, previous, kept, drop_logs, .. } = &mut manifest;
-        let history = records.iter_mut().chain(ledgers).map(|segment| &mut segment.file);
+        let Manifest { shards, records, drops, previous, kept, drop_logs, .. } = &mut manifest;
+        let history = records.iter_mut().chain(drops).map(|segment| &mut segment.file);
         let history = history.chain(drop_logs.iter_mut().flatten());
         for file in shards.iter_mut().map(|shard| &mut shard.file).chain(history).chain(previous).chain(kept)
         {

@@ -94,7 +94,7 @@ impl LongTasks {
     }
 }
 
-/// Reread every copy, follow the hash chain, recount the ledger, and recompute the newest step
+/// Reread every copy, follow the hash chain, recount the drop log, and recompute the newest step
 #[utoipa::path(
     post, path = "/v1/jobs/{job}/verify", params(("job" = String, Path), Ticket),
     responses((status = OK, body = Verification), (status = ACCEPTED, description = "Not finished; ask again")),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use trimtab_balance::{CapacityScope, DropReason, DropRecord, Tally};
+use trimtab_balance::{AssignmentSum, CapacityScope, DropReason, DropRecord};
 use trimtab_numerics::prefetch;
 use trimtab_wire::RowFormat;
 use trimtab_wire::pack;
@@ -72,7 +72,7 @@ impl Dispatcher {
             let messages: Vec<_> =
                 (0..routes.ranks.len()).map(|to| routes.dispatch_message(&chunks, to, &holders_e)).collect();
             chunks.iter_mut().for_each(|chunk| chunk.rows = Vec::new());
-            Some((routes, messages, routed_tally(&chunks, top_k), chunks))
+            Some((routes, messages, sum_routed(&chunks, top_k), chunks))
         };
         let permuted = context.pool.run(batch.urgent(microbatch, Phase::Exchange, "permute"), permute).await;
         let misfit = || garbled(batch.schedule.routing_leader(layout.partition_of(microbatch), layer));
@@ -150,13 +150,13 @@ impl Dispatcher {
         Ok(Returned { routes: self.routes.clone(), by_run, row_bytes })
     }
 
-    fn account(&self, batch: &Batch, chunks: &[TokenChunk], routed: Tally) {
+    fn account(&self, batch: &Batch, chunks: &[TokenChunk], routed: AssignmentSum) {
         let (Routes { permutation, top_k, chunk_tokens, .. }, layer) = (&*self.routes, self.indices[1]);
         let has_allowance = batch.layout.partitions > 1
             && batch.context.job.spec.balance.capacity_scope == CapacityScope::Partition;
         let reason = if has_allowance { DropReason::Allowance } else { DropReason::Capacity };
         let mut accounts = batch.accounts.lock();
-        accounts.layers[layer].books.routed.merge(routed);
+        accounts.layers[layer].assignments.routed.merge(routed);
         for &(assignment, expert) in &permutation.dropped {
             let (chunk, offset) = (
                 &chunks[assignment as usize / top_k / chunk_tokens],
@@ -169,8 +169,8 @@ impl Dispatcher {
     }
 }
 
-fn routed_tally(chunks: &[TokenChunk], top_k: usize) -> Tally {
-    let mut routed = Tally::default();
+fn sum_routed(chunks: &[TokenChunk], top_k: usize) -> AssignmentSum {
+    let mut routed = AssignmentSum::default();
     for (token, experts_k) in
         chunks.iter().flat_map(|it| it.tokens.clone().zip(it.experts_tk.chunks_exact(top_k)))
     {
@@ -191,7 +191,7 @@ impl Routes {
                 .map(|&run| self.plan.runs[run as usize])
                 .map(|run| (run.expert, run.rows))
                 .collect(),
-            loans: self.plan.loans.iter().filter(|loan| is_lender(loan.expert)).copied().collect(),
+            shadows: self.plan.shadows.iter().filter(|shadow| is_lender(shadow.expert)).copied().collect(),
         };
         let indices = self.locate(to).map(|(chunk, offset)| chunks[chunk].tokens.start + offset as u32);
         let gaps: Vec<u32> =

@@ -4,7 +4,7 @@
 //! is the token holders' runs end to end. Where spill has brought a segment here, the expert's holder lends a shadow of
 //! its weights, and gets their gradient back.
 //!
-//! Invariant: the tallies are taken from the rows that really went through an expert.
+//! Invariant: the counts and checksums are taken from the rows that really went through an expert.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use trimtab_balance::Tally;
+use trimtab_balance::AssignmentSum;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_engine::{Engine, Weights};
 use trimtab_numerics::{Random, prefetch};
@@ -29,7 +29,7 @@ use crate::cross_check::{ExpertChunk, Sampling};
 use crate::error::{TaskError, garbled};
 use crate::exec::{Kind, Phase};
 use crate::replicas::LoadedExpert;
-use crate::routing::Loan;
+use crate::routing::Shadow;
 
 const ROWS_AHEAD: usize = 16;
 
@@ -40,7 +40,7 @@ pub(crate) struct Experts {
     work: Arc<Work>,
     segments: Vec<Arc<Segment>>,
     /// The experts that this host has lent.
-    loans: Vec<Loan>,
+    shadows: Vec<Shadow>,
 }
 
 /// What the compute threads need for all segments.
@@ -108,8 +108,8 @@ impl Experts {
         };
         let holders = &batch.schedule.token_holders[microbatch.number];
         let mut inbound = try_join_all(holders.iter().map(|holder| receive(holder.rank))).await?;
-        let loans = std::mem::take(&mut inbound[0].header.loans);
-        lend(batch, indices, &loans).await?;
+        let shadows = std::mem::take(&mut inbound[0].header.shadows);
+        lend(batch, indices, &shadows).await?;
         let segments = segments(batch, indices, &inbound).await?;
 
         let work = Arc::new(Work {
@@ -121,10 +121,10 @@ impl Experts {
             unit_keys: batch.unit_keys("expert chunk").fork(layer as u64),
             inbound,
         });
-        let experts = Self { microbatch, layer, work: work.clone(), segments, loans };
+        let experts = Self { microbatch, layer, work: work.clone(), segments, shadows };
         let processed = experts.run(batch, Direction::Forward, move |segment| work.forward(&segment)).await?;
         let accounts = &mut batch.accounts.lock().layers[layer];
-        accounts.books.forward.merge(processed);
+        accounts.assignments.forward.merge(processed);
         accounts.spilled +=
             experts.segments.iter().filter(|it| it.lender.is_some()).map(|it| it.rows() as u64).sum::<u64>();
         Ok(experts)
@@ -155,8 +155,8 @@ impl Experts {
         let gradients = try_join_all(receiving).await?;
         let processed =
             self.run(batch, Direction::Backward, move |segment| work.backward(&segment, &gradients)).await?;
-        batch.accounts.lock().layers[self.layer].books.backward.merge(processed);
-        self.settle_loans(batch).await
+        batch.accounts.lock().layers[self.layer].assignments.backward.merge(processed);
+        self.return_shadow_gradients(batch).await
     }
 
     /// Computes every segment, and sends each token holder the rows of its runs.
@@ -164,12 +164,13 @@ impl Experts {
         &self,
         batch: &Batch<'_>,
         direction: Direction,
-        compute: impl Fn(Arc<Segment>) -> Result<(Bytes, Tally), TaskError> + Send + Sync + 'static,
-    ) -> Result<Tally, TrainError> {
+        compute: impl Fn(Arc<Segment>) -> Result<(Bytes, AssignmentSum), TaskError> + Send + Sync + 'static,
+    ) -> Result<AssignmentSum, TrainError> {
         let task = batch.task(self.microbatch, direction, Bucket::Experts(self.layer));
         let results = batch.context.pool.try_map(task, self.segments.clone(), compute).await;
-        let (mut replies, mut processed) = (vec![Vec::new(); self.work.inbound.len()], Tally::default());
-        for (segment, (mut rows, tally)) in
+        let (mut replies, mut processed) =
+            (vec![Vec::new(); self.work.inbound.len()], AssignmentSum::default());
+        for (segment, (mut rows, sum)) in
             self.segments.iter().zip(results.map_err(|error| error.on(batch.context.rank))?)
         {
             let row_bytes = rows.len() / segment.rows();
@@ -177,7 +178,7 @@ impl Experts {
                 .runs
                 .iter()
                 .for_each(|(holder, run)| replies[*holder].push(rows.split_to(run.len() * row_bytes)));
-            processed.merge(tally);
+            processed.merge(sum);
         }
         let kind = if matches!(direction, Direction::Forward) { Kind::Combine } else { Kind::InputGradients };
         for (inbound, parts) in self.work.inbound.iter().zip(replies).filter(|(_, parts)| !parts.is_empty()) {
@@ -187,7 +188,7 @@ impl Experts {
     }
 
     /// Returns the gradients of the shadows to their lenders, and takes in those of the experts that this host lent.
-    async fn settle_loans(&self, batch: &Batch<'_>) -> Result<(), TrainError> {
+    async fn return_shadow_gradients(&self, batch: &Batch<'_>) -> Result<(), TrainError> {
         let (context, microbatch) = (batch.context, self.microbatch.number);
         let task = batch.urgent(microbatch, Phase::Exchange, "spill");
         for segment in &self.segments {
@@ -200,13 +201,13 @@ impl Experts {
                 vec![packed],
             )?;
         }
-        for loan in &self.loans {
-            let borrower = context.ranks_of(context.group())[loan.borrower_ep_rank as usize] as usize;
+        for shadow in &self.shadows {
+            let borrower = context.ranks_of(context.group())[shadow.borrower_ep_rank as usize] as usize;
             let parts = batch
                 .peers
-                .receive(borrower, Kind::ShadowGradient, [microbatch, self.layer, loan.expert as usize])
+                .receive(borrower, Kind::ShadowGradient, [microbatch, self.layer, shadow.expert as usize])
                 .await?;
-            let expert = batch.model.experts(self.layer).await[&loan.expert].clone();
+            let expert = batch.model.experts(self.layer).await[&shadow.expert].clone();
             let add = move || {
                 expert.sums.with(0, |sum| add_packed_gradient(sum, expert.copy.parameters(), parts.first()?))
             };
@@ -219,12 +220,12 @@ impl Experts {
 async fn lend(
     batch: &Batch<'_>,
     [microbatch, layer, _]: [usize; 3],
-    loans: &[Loan],
+    shadows: &[Shadow],
 ) -> Result<(), TrainError> {
     let (context, held) = (batch.context, batch.model.experts(layer).await);
-    for loan in loans {
-        let borrower = context.ranks_of(context.group()).get(loan.borrower_ep_rank as usize);
-        let (Some(expert), Some(&borrower)) = (held.get(&loan.expert).cloned(), borrower) else {
+    for shadow in shadows {
+        let borrower = context.ranks_of(context.group()).get(shadow.borrower_ep_rank as usize);
+        let (Some(expert), Some(&borrower)) = (held.get(&shadow.expert).cloned(), borrower) else {
             return Err(garbled(batch.schedule.token_holders[microbatch][0].rank));
         };
         let pack = move || expert.copy.difference_from(None).map_err(TaskError::from);
@@ -233,7 +234,7 @@ async fn lend(
         batch.peers.send(
             borrower as usize,
             Kind::ShadowWeights,
-            [microbatch, layer, loan.expert as usize],
+            [microbatch, layer, shadow.expert as usize],
             vec![weights],
         )?;
     }
@@ -318,7 +319,7 @@ thread_local! {
 }
 
 impl Work {
-    fn forward(&self, segment: &Segment) -> Result<(Bytes, Tally), TaskError> {
+    fn forward(&self, segment: &Segment) -> Result<(Bytes, AssignmentSum), TaskError> {
         let (mut rows, row_bytes) = (self.rows_of(segment), self.format.bytes());
         if planted(Bug::RepeatedRow) && rows.len() > 1 {
             rows[1] = rows[0];
@@ -339,14 +340,14 @@ impl Work {
                 Ok(())
             })
         })?;
-        Ok((replies.into(), tally(segment, &rows)))
+        Ok((replies.into(), sum_processed(segment, &rows)))
     }
 
     fn backward(
         &self,
         segment: &Segment,
         gradients: &[InboundGradients],
-    ) -> Result<(Bytes, Tally), TaskError> {
+    ) -> Result<(Bytes, AssignmentSum), TaskError> {
         let (rows, row_bytes) = (self.rows_of(segment), self.format.bytes() + GATE_BYTES);
         let gate = |row: &Row| {
             f32::from_le_bytes(gradients[row.holder as usize].gates.as_chunks().0[row.assignment as usize])
@@ -377,7 +378,7 @@ impl Work {
                 Ok(())
             })
         })?;
-        Ok((replies.into(), tally(segment, &rows)))
+        Ok((replies.into(), sum_processed(segment, &rows)))
     }
 
     fn rows_of(&self, segment: &Segment) -> Vec<Row> {
@@ -441,8 +442,8 @@ impl Work {
     }
 }
 
-fn tally(segment: &Segment, rows: &[Row]) -> Tally {
-    let mut processed = Tally::default();
+fn sum_processed(segment: &Segment, rows: &[Row]) -> AssignmentSum {
+    let mut processed = AssignmentSum::default();
     rows.iter().for_each(|row| processed.add(u64::from(row.token), segment.number));
     processed
 }

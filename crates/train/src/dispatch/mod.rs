@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use dispatcher::{Dispatcher, Returned};
 pub(crate) use experts::Experts;
 
-use crate::routing::Loan;
+use crate::routing::Shadow;
 
 /// A row of input gradients ends with the gradient of its gate.
 const GATE_BYTES: usize = size_of::<f32>();
@@ -33,5 +33,5 @@ struct Header {
     /// Each expert with its number of assignments, in the order of the assignments.
     runs: Vec<(u32, u32)>,
     /// The experts that the receiver is to lend.
-    loans: Vec<Loan>,
+    shadows: Vec<Shadow>,
 }

@@ -138,7 +138,8 @@ impl<'a> Leader<'a> {
             }
             if batch.layout.corrects_bias(microbatch) {
                 let sums = self.steering.iter_mut().zip(self.statistics.iter_mut().map(std::mem::take));
-                sums.filter(|(_, sums)| !sums.is_empty()).for_each(|(steering, sums)| steering.nudge(&sums));
+                sums.filter(|(_, sums)| !sums.is_empty())
+                    .for_each(|(steering, sums)| steering.correct_bias(&sums));
             }
             Ok(counts)
         })

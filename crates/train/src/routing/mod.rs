@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 use trimtab_job::BatchLayout;
 
 pub(crate) use leader::lead_routing;
-pub(crate) use plan::{DispatchPlan, Loan};
+pub(crate) use plan::{DispatchPlan, Shadow};
 pub(crate) use router::route;
 
 use crate::batch::Batch;
@@ -37,5 +37,5 @@ fn is_steered(batch: &Batch, microbatch: usize, round: usize) -> bool {
 
 /// The length of one balance group's statistics for a round.
 fn statistics_words(batch: &Batch, layer: usize) -> usize {
-    if batch.is_training { batch.controllers[layer].slice_words() } else { 0 }
+    if batch.is_training { batch.controllers[layer].round_words() } else { 0 }
 }

@@ -15,7 +15,7 @@ pub(crate) struct DispatchPlan {
     /// Only for the rounds and experts in which it drops some.
     pub quotas: Vec<Quota>,
     /// In the first holder's plan alone, which passes them on to the lenders.
-    pub loans: Vec<Loan>,
+    pub shadows: Vec<Shadow>,
     /// See [`MoeGradient`](trimtab_engine::MoeGradient).
     pub aux_e: Option<Vec<f32>>,
 }
@@ -38,7 +38,7 @@ pub(crate) struct Quota {
 
 /// Spill has given some of an expert's chunks to a host that does not hold it, which needs a shadow of the expert.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Loan {
+pub(crate) struct Shadow {
     pub expert: u32,
     pub borrower_ep_rank: u32,
 }
@@ -95,7 +95,7 @@ pub(super) fn plan_dispatch(
         }
         let spilled =
             segments.of_queue(expert).iter().filter(|it| it.host != hosts.holders_e[expert as usize]);
-        plans[0].loans.extend(spilled.map(|segment| Loan { expert, borrower_ep_rank: segment.host }));
+        plans[0].shadows.extend(spilled.map(|segment| Shadow { expert, borrower_ep_rank: segment.host }));
     }
     (plans, dropped)
 }

@@ -43,7 +43,7 @@ struct Fixture {
 /// A step as the saver would see it.
 struct Saved {
     record: StepRecord,
-    ledger: Bytes,
+    drop_log: Bytes,
     chunks: BTreeMap<u32, Bytes>,
 }
 
@@ -98,12 +98,12 @@ impl Cluster {
         assert!(outputs.iter().all(|output| output.summary == outputs[0].summary));
         let ids: Vec<String> = (0..outputs.len()).map(|rank| format!("h{rank}")).collect();
         let reports = outputs.iter().map(|output| output.report.clone()).collect();
-        let (record, ledger) = close_books(&self.job, outputs[0].summary.clone(), &ids, reports)?;
+        let (record, drop_log) = check_step(&self.job, outputs[0].summary.clone(), &ids, reports)?;
         let chunks: BTreeMap<u32, Bytes> = (outputs.iter())
             .flat_map(|output| output.chunks.iter().map(|(index, bytes, _)| (*index, bytes.clone())))
             .collect();
         assert!(chunks.keys().copied().eq(0..Chunks::of(&self.job).count()));
-        Ok(Saved { record, ledger, chunks })
+        Ok(Saved { record, drop_log, chunks })
     }
 
     /// Every host's accounts of the next step's pass, which changes no state. `change` may alter a sequence's inputs.
@@ -135,14 +135,14 @@ impl Cluster {
 }
 
 impl Saved {
-    /// Covers the state, the ledger, and every figure of the record that must not depend on the hosts.
+    /// Covers the state, the drop log, and every figure of the record that must not depend on the hosts.
     fn digest(&self) -> String {
         let mut record = StepRecord { host_speed: BTreeMap::new(), bytes_sent: 0, ..self.record.clone() };
         record.seconds = Breakdown::default();
         for layer in &mut record.layers {
             (layer.host_load, layer.spilled) = Default::default();
         }
-        let everything = postcard::to_stdvec(&(record, &self.ledger, &self.chunks)).unwrap();
+        let everything = postcard::to_stdvec(&(record, &self.drop_log, &self.chunks)).unwrap();
         blake3::hash(&everything).to_hex()[..16].to_owned()
     }
 

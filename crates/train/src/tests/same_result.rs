@@ -63,11 +63,12 @@ async fn with_every_controller_and_lag_across_restarts_on_other_hosts() {
         &["balance.count_lag=1", "balance.group_tokens=100", "balance.steer.nudge='counts'"],
         &["balance.group_tokens=900", "balance.slices=3"],
     ];
-    let rivals =
+    let baselines =
         ["pid", "sign", "quantile", "aux", "none"].map(|name| format!("balance.controller='{name}'"));
-    let rivals = rivals.iter().map(|controller| vec![controller.as_str(), "balance.count_lag=[2, 0, 1]"]);
+    let baselines =
+        baselines.iter().map(|controller| vec![controller.as_str(), "balance.count_lag=[2, 0, 1]"]);
     let mut last_digests = Vec::new();
-    for overrides in steer.map(<[_]>::to_vec).into_iter().chain(rivals) {
+    for overrides in steer.map(<[_]>::to_vec).into_iter().chain(baselines) {
         let fixture = Fixture::new(&overrides);
         let oracle = fixture.digests(1).await;
         let mut saved = None;

@@ -3,7 +3,7 @@
 mod check;
 mod remote;
 mod sim;
-mod tally;
+mod summary;
 
 use std::path::PathBuf;
 

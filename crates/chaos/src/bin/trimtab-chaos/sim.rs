@@ -46,7 +46,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         pool.install(|| (args.seed..args.seed + args.count).into_par_iter().map(play).collect());
 
     if args.count > 1 {
-        crate::tally::print(outcomes.iter().flat_map(|outcome| &outcome.landed));
+        crate::summary::print(outcomes.iter().flat_map(|outcome| &outcome.landed));
     }
     let failed = outcomes.iter().filter(|outcome| !outcome.violations.is_empty()).count();
     let simulated_s: f64 = outcomes.iter().map(|outcome| outcome.simulated_s).sum();

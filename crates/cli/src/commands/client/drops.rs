@@ -1,4 +1,4 @@
-//! `trimtab drops`: the ledger of dropped assignments.
+//! `trimtab drops`: the log of dropped assignments.
 
 use trimtab_pool::api::{DropRecord, DropsQuery};
 

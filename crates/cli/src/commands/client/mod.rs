@@ -50,7 +50,7 @@ pub enum Command {
     Export(export::Args),
     /// Write a job's saved steps as a TensorBoard event file
     Tensorboard(tensorboard::Args),
-    /// Check a job's copies, history and ledger, and recompute its newest step
+    /// Check a job's copies, history and drop log, and recompute its newest step
     Verify(Target),
     /// Hold a job at its saved step, and free its hosts
     Pause(Target),

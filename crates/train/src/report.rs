@@ -1,14 +1,14 @@
-//! Closing a step's books: the check that stands between a computed step and a saved one.
+//! Each host's report of a step, and the token accounting that a step must pass before it is saved.
 //!
 //! A step passes only if, in every layer, what senders routed is exactly what experts processed plus what the
-//! ledger lists as dropped, forward and backward, and if all hosts hold the same replicated state. The dropped
-//! side is tallied from the very records that are published, so the count cannot differ from them.
+//! drop log lists as dropped, forward and backward, and if all hosts hold the same replicated state. The dropped
+//! side is counted from the same records that are published, so the count cannot differ from them.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trimtab_balance::{Books, DropRecord, decode_drops, encode_drops, visit_drops};
+use trimtab_balance::{DropRecord, LayerAssignments, decode_drops, encode_drops, visit_drops};
 use trimtab_job::Job;
 
 use super::TrainError;
@@ -29,14 +29,14 @@ pub struct StepSummary {
 pub struct HostReport {
     pub(super) step: u64,
     /// By layer. `dropped` counts only the records that have been taken out of `drops`.
-    pub(super) books: Vec<Books>,
+    pub(super) assignments: Vec<LayerAssignments>,
     /// By layer: the rows that it computed with borrowed weights.
     pub(super) spilled: Vec<u64>,
     /// The encoded records of this host's dropped assignments.
     pub(super) drops: Bytes,
     pub(super) sources: Vec<SourceRecord>,
     pub(super) replica_hash: blake3::Hash,
-    /// The first of this host's expert tensors that the update left not finite, with its piece.
+    /// The first of this host's expert tensors that the update left not finite, with its chunk.
     pub(super) not_finite: Option<(u32, String)>,
     pub(super) seconds: Breakdown,
     pub(super) bytes_sent: u64,
@@ -48,14 +48,16 @@ impl HostReport {
         self.drops.len()
     }
 
-    /// Takes out the encoded drop records, for the host to keep itself, and counts them into its books.
+    /// Takes out the encoded drop records, for the host to keep itself, and adds them to its token accounting.
     /// Also returns their number.
     pub fn take_drops(&mut self) -> Result<(Bytes, u64), TrainError> {
         let encoded = std::mem::replace(&mut self.drops, encode_drops(Vec::new()).into());
         let (mut count, refused) = (0, |why| TrainError::Refused(format!("{why}")));
         visit_drops(self.step, &encoded, |drop| {
             count += 1;
-            self.books.get_mut(drop.layer as usize).map(|books| books.dropped.add(drop.token, drop.expert))
+            self.assignments
+                .get_mut(drop.layer as usize)
+                .map(|assignments| assignments.dropped.add(drop.token, drop.expert))
         })
         .map_err(refused)?;
         Ok((encoded, count))
@@ -66,7 +68,7 @@ impl HostReport {
 ///
 /// Returns the step's record, whose `digest` and `saved_at` are left to the saver, and the encoded drop
 /// records that were left in the reports.
-pub fn close_books(
+pub fn check_step(
     job: &Job,
     summary: StepSummary,
     host_ids: &[String],
@@ -74,20 +76,22 @@ pub fn close_books(
 ) -> Result<(StepRecord, Bytes), TrainError> {
     let StepSummary { mut record, source_names, speeds } = summary;
     let step = record.step;
-    let belongs = |report: &HostReport| report.step == step && report.books.len() == record.layers.len();
+    let belongs =
+        |report: &HostReport| report.step == step && report.assignments.len() == record.layers.len();
     if reports.len() != speeds.len() || host_ids.len() != speeds.len() || !reports.iter().all(belongs) {
         return Err(TrainError::Refused(format!("not every host has reported on step {step}")));
     }
     let mut drops = Vec::new();
     for report in &reports {
-        drops.extend(read_ledger(step, &report.drops)?);
+        drops.extend(read_drop_log(step, &report.drops)?);
     }
     for (layer, figures) in record.layers.iter_mut().enumerate() {
         let assignments = job.spec.tokens_per_step as u64 * job.spec.model.top_k as u64;
         check_layer(layer, figures, assignments, &reports, &drops)
             .map_err(|problem| TrainError::Refused(format!("in layer {layer}, {problem}")))?;
         figures.spilled = reports.iter().filter_map(|report| report.spilled.get(layer)).sum();
-        figures.host_load = by_name(host_ids, reports.iter().map(|it| it.books[layer].forward.count as u64));
+        figures.host_load =
+            by_name(host_ids, reports.iter().map(|it| it.assignments[layer].forward.count as u64));
     }
     check_replicas(host_ids, &Vec::from_iter(reports.iter().map(|report| report.replica_hash)))?;
     if let Some((_, tensor)) = reports.iter().filter_map(|report| report.not_finite.clone()).min() {
@@ -107,8 +111,8 @@ pub fn close_books(
     Ok((record, encode_drops(drops).into()))
 }
 
-/// Decodes the ledger that [`close_books`] gave for `step`, in order of layer, token and expert.
-pub fn read_ledger(step: u64, bytes: &[u8]) -> Result<Vec<DropRecord>, TrainError> {
+/// Decodes the drop log that [`check_step`] gave for `step`, in order of layer, token and expert.
+pub fn read_drop_log(step: u64, bytes: &[u8]) -> Result<Vec<DropRecord>, TrainError> {
     decode_drops(step, bytes).map_err(|error| TrainError::BadChunk(format!("in step {step}, {error}")))
 }
 
@@ -138,20 +142,20 @@ fn check_layer(
     reports: &[HostReport],
     drops: &[DropRecord],
 ) -> Result<(), String> {
-    let mut sum = Books::default();
-    for books in reports.iter().map(|report| &report.books[layer]) {
-        sum.routed.merge(books.routed);
-        sum.dropped.merge(books.dropped);
-        sum.forward.merge(books.forward);
-        sum.backward.merge(books.backward);
+    let mut sum = LayerAssignments::default();
+    for assignments in reports.iter().map(|report| &report.assignments[layer]) {
+        sum.routed.merge(assignments.routed);
+        sum.dropped.merge(assignments.dropped);
+        sum.forward.merge(assignments.forward);
+        sum.backward.merge(assignments.backward);
     }
     for drop in drops.iter().filter(|drop| drop.layer as usize == layer) {
         sum.dropped.add(drop.token, drop.expert);
     }
     sum.check().map_err(|error| error.to_string())?;
-    let tallied = [sum.routed.count as u64, sum.routed.count as u64, sum.dropped.count as u64];
-    if tallied != [assignments, figures.demand.iter().sum(), figures.dropped] {
-        return Err("the ledger differs from the counts that the hosts exchanged".to_owned());
+    let counted = [sum.routed.count as u64, sum.routed.count as u64, sum.dropped.count as u64];
+    if counted != [assignments, figures.demand.iter().sum(), figures.dropped] {
+        return Err("the token accounting differs from the counts that the hosts exchanged".to_owned());
     }
     Ok(())
 }

@@ -1,25 +1,25 @@
-//! The two ways in which `steer` turns a slice's statistics into a move of each bias.
+//! The two ways in which `steer` turns a round's statistics into a move of each bias.
 
 use trimtab_numerics::math::ln;
 
-use super::rivals::pid_shifts;
+use super::baselines::pid_shifts;
 use crate::margins::Margins;
-use crate::{Nudge, PidGains, SteerConfig};
+use crate::{PidGains, SteerConfig, UpdateRule};
 
-/// Text comes in bursts, so a slice's load varies by this much of a share squared however large it is.
+/// Text comes in bursts, so a round's load varies by this much of a share squared however large it is.
 const BURST_VARIANCE: f64 = 0.05;
-/// Earlier slices count half when loads miss their aim by this many variances.
+/// Earlier rounds count half when loads miss their aim by this many variances.
 const SURPRISE_THAT_HALVES: f64 = 12.0;
 /// Keeps the log of an idle expert's load finite, in shares.
 const LOAD_FLOOR: f64 = 0.05;
 
-/// What is known of one slice. Loads are assignments; aims are in shares of a slice.
-pub(super) struct Slice<'a> {
+/// What is known of one round. Loads are assignments; aims are in shares of a round.
+pub(super) struct Round<'a> {
     pub stats: &'a [i64],
     pub loads: &'a [f64],
     /// The mean of `loads`.
     pub share: f64,
-    /// What each expert was steered to draw in this slice.
+    /// What each expert was steered to draw in this round.
     pub aimed: &'a [f64],
     /// What it should draw in the next.
     pub wanted: &'a [f64],
@@ -34,11 +34,11 @@ pub(super) struct Shifts {
     pub to_wanted: f64,
 }
 
-/// A nudge, with its memory of the step so far.
+/// An update rule, with its memory of the step so far.
 #[derive(Clone, Debug)]
-pub(super) enum Nudger {
+pub(super) enum BiasUpdater {
     Margins {
-        /// For each expert, all slices pooled, and how far its bias has moved since.
+        /// For each expert, all rounds pooled, and how far its bias has moved since.
         pooled: Vec<(Margins, f64)>,
     },
     Counts {
@@ -47,18 +47,18 @@ pub(super) enum Nudger {
     },
 }
 
-impl Nudger {
+impl BiasUpdater {
     pub fn new(config: &SteerConfig, experts: usize) -> Self {
         match config.nudge {
-            Nudge::Margins => Self::Margins { pooled: Vec::new() },
-            Nudge::Counts => Self::Counts {
+            UpdateRule::Margins => Self::Margins { pooled: Vec::new() },
+            UpdateRule::Counts => Self::Counts {
                 gains: PidGains { kp: config.kp, ki: config.ki, kd: config.kd },
                 past_errors: [vec![0.0; experts], vec![0.0; experts]],
             },
         }
     }
 
-    /// Each expert's assignments in a slice.
+    /// Each expert's assignments in a round.
     pub fn loads(&self, stats: &[i64]) -> Vec<f64> {
         match self {
             Self::Margins { .. } => Margins::of_experts(stats).map(|margins| margins.load()).collect(),
@@ -66,13 +66,13 @@ impl Nudger {
         }
     }
 
-    pub fn shifts(&mut self, slice: &Slice, share_per_token: f64) -> Vec<Shifts> {
+    pub fn shifts(&mut self, round: &Round, share_per_token: f64) -> Vec<Shifts> {
         match self {
-            Self::Margins { pooled } => by_margins(pooled, slice, share_per_token),
+            Self::Margins { pooled } => by_margins(pooled, round, share_per_token),
             Self::Counts { gains, past_errors } => {
                 let error =
-                    |(load, wanted)| ln((wanted + LOAD_FLOOR) / (load / slice.share + LOAD_FLOOR)) as f32;
-                let errors = slice.loads.iter().zip(slice.wanted).map(error).collect();
+                    |(load, wanted)| ln((wanted + LOAD_FLOOR) / (load / round.share + LOAD_FLOOR)) as f32;
+                let errors = round.loads.iter().zip(round.wanted).map(error).collect();
                 let shifts = pid_shifts(past_errors, errors, *gains);
                 shifts.into_iter().map(|shift| Shifts { to_share: shift, to_wanted: shift }).collect()
             }
@@ -80,13 +80,13 @@ impl Nudger {
     }
 }
 
-/// Reads each shift off the margins of all slices so far. One slice alone is too noisy, but margins
+/// Reads each shift off the margins of all rounds so far. One round alone is too noisy, but margins
 /// are measured against other experts' biases and go stale when those move far. So the past is
 /// trusted for as long as it predicts the present.
-fn by_margins(pooled: &mut Vec<(Margins, f64)>, slice: &Slice, share_per_token: f64) -> Vec<Shifts> {
-    let misses = slice.loads.iter().zip(slice.aimed).map(|(load, aimed)| load - aimed * slice.share);
-    let mean_square_miss = misses.map(|miss| miss * miss).sum::<f64>() / slice.loads.len() as f64;
-    let surprise = mean_square_miss / (slice.share + BURST_VARIANCE * slice.share * slice.share);
+fn by_margins(pooled: &mut Vec<(Margins, f64)>, round: &Round, share_per_token: f64) -> Vec<Shifts> {
+    let misses = round.loads.iter().zip(round.aimed).map(|(load, aimed)| load - aimed * round.share);
+    let mean_square_miss = misses.map(|miss| miss * miss).sum::<f64>() / round.loads.len() as f64;
+    let surprise = mean_square_miss / (round.share + BURST_VARIANCE * round.share * round.share);
     let trust = 1.0 / (1.0 + surprise / SURPRISE_THAT_HALVES);
 
     let mut earlier = std::mem::take(pooled).into_iter();
@@ -100,5 +100,5 @@ fn by_margins(pooled: &mut Vec<(Margins, f64)>, slice: &Slice, share_per_token: 
         pooled.push((margins, shifts.to_wanted));
         shifts
     };
-    Margins::of_experts(slice.stats).zip(slice.wanted).map(shifts).collect()
+    Margins::of_experts(round.stats).zip(round.wanted).map(shifts).collect()
 }

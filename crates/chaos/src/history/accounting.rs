@@ -1,4 +1,4 @@
-//! The promises about tokens: each assignment is processed once or is in the ledger.
+//! The promises about tokens: each assignment is processed once or is in the drop log.
 //!
 //! An expert drops exactly its demand beyond capacity. If batch partitions have allowances, that holds within each
 //! partition, but records give only the whole batch's demand. We then check all that follows from it: no expert takes more
@@ -24,7 +24,7 @@ fn allowances(step: &Step, experts: usize, expected: &Expected) -> Vec<u64> {
 /// `sum(demand) = tokens * top_k = sum(host_load) + dropped`, and `dropped` is the demand past capacity.
 pub(super) fn balance(step: &Step, expected: &Expected) -> Result<(), Violation> {
     if step.layers.is_empty() {
-        return Err(Promise::BooksBalance.broken(format!("step {} has no layers", step.step)));
+        return Err(Promise::TokensAddUp.broken(format!("step {} has no layers", step.step)));
     }
     let routed = step.tokens * expected.top_k;
     for (index, layer) in step.layers.iter().enumerate() {
@@ -34,7 +34,7 @@ pub(super) fn balance(step: &Step, expected: &Expected) -> Result<(), Violation>
         let past = |limit: u64| layer.demand.iter().map(|demand| demand.saturating_sub(limit)).sum::<u64>();
         let due = past(allowances.iter().sum())..=past(allowances.iter().copied().min().unwrap_or(0));
         if demand != routed || processed + layer.dropped != routed || !due.contains(&layer.dropped) {
-            return Err(Promise::BooksBalance.broken(format!(
+            return Err(Promise::TokensAddUp.broken(format!(
                 "step {} layer {index}: {routed} routed, {demand} demanded, {processed} processed, \
                  {} dropped, {due:?} past capacity",
                 step.step, layer.dropped
@@ -44,26 +44,26 @@ pub(super) fn balance(step: &Step, expected: &Expected) -> Result<(), Violation>
     Ok(())
 }
 
-/// Every listing of the ledger agrees with the records.
-pub(super) fn drops_match_ledger(
+/// Every listing of the drop log agrees with the records.
+pub(super) fn drops_match_log(
     history: &[Observation],
     steps: &Sightings,
     expected: &Expected,
 ) -> Result<(), Violation> {
     for observation in history {
         if let Seen::Drops { through_step, dropped } = &observation.seen {
-            ledger_agrees(dropped, *through_step, steps)
+            drop_log_agrees(dropped, *through_step, steps)
                 .and_then(|()| drops_are_due(dropped, *through_step, steps, expected))
-                .map_err(|detail| Promise::DropsMatchLedger.broken(detail))?;
+                .map_err(|detail| Promise::DropsMatchLog.broken(detail))?;
         }
     }
     Ok(())
 }
 
-fn ledger_agrees(ledger: &[Dropped], through_step: u64, steps: &Sightings) -> Result<(), String> {
+fn drop_log_agrees(drop_log: &[Dropped], through_step: u64, steps: &Sightings) -> Result<(), String> {
     let mut named = BTreeSet::new();
     let mut counts: BTreeMap<(u64, usize), u64> = BTreeMap::new();
-    for dropped in ledger {
+    for dropped in drop_log {
         let possible = steps.get(&dropped.step).is_some_and(|step| {
             let layer = step.layers.get(dropped.layer);
             dropped.token < step.tokens && layer.is_some_and(|layer| dropped.expert < layer.demand.len())
@@ -90,16 +90,16 @@ fn ledger_agrees(ledger: &[Dropped], through_step: u64, steps: &Sightings) -> Re
     Ok(())
 }
 
-/// Each expert's drops, which [`ledger_agrees`] has found to be of saved steps, are those that its limits call for.
+/// Each expert's drops, which [`drop_log_agrees`] has found to be of saved steps, are those that its limits call for.
 fn drops_are_due(
-    ledger: &[Dropped],
+    drop_log: &[Dropped],
     through_step: u64,
     steps: &Sightings,
     expected: &Expected,
 ) -> Result<(), String> {
     let reason = if expected.allowances.is_some() { "allowance" } else { "capacity" };
     let mut by_expert: BTreeMap<(u64, usize, usize), (u64, BTreeSet<usize>)> = BTreeMap::new();
-    for dropped in ledger {
+    for dropped in drop_log {
         if dropped.reason != reason {
             return Err(format!("{dropped:?} should have the reason {reason}"));
         }

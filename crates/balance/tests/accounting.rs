@@ -1,12 +1,12 @@
-//! Allowances, and books that must notice every wrong row.
+//! Allowances, and token accounting, which must notice every wrong row.
 
 use proptest::prelude::*;
 use trimtab_balance::*;
 
-fn tally(assignments: &[(u64, u32)]) -> Tally {
-    let mut tally = Tally::default();
-    assignments.iter().for_each(|&(token, expert)| tally.add(token, expert));
-    tally
+fn sum_of(assignments: &[(u64, u32)]) -> AssignmentSum {
+    let mut sum = AssignmentSum::default();
+    assignments.iter().for_each(|&(token, expert)| sum.add(token, expert));
+    sum
 }
 
 proptest! {
@@ -21,14 +21,14 @@ proptest! {
     }
 
     #[test]
-    fn books_balance_only_when_every_row_is_handled_once(
+    fn the_check_passes_only_when_every_row_is_handled_once(
         assignments in prop::collection::btree_set((0..1000u64, 0..8u32), 4..60),
     ) {
         let routed: Vec<_> = assignments.into_iter().collect();
         let (dropped, kept) = routed.split_at(routed.len() / 4);
         let check = |forward: &[(u64, u32)], backward: &[(u64, u32)]| {
-            let (forward, backward) = (tally(forward), tally(backward));
-            Books { routed: tally(&routed), dropped: tally(dropped), forward, backward }.check()
+            let (forward, backward) = (sum_of(forward), sum_of(backward));
+            LayerAssignments { routed: sum_of(&routed), dropped: sum_of(dropped), forward, backward }.check()
         };
         let reversed: Vec<_> = kept.iter().rev().copied().collect();
         prop_assert_eq!(check(kept, &reversed), Ok(()));
@@ -49,7 +49,7 @@ proptest! {
         let bytes = encode_drops(drops.clone());
         drops.sort();
         prop_assert_eq!(decode_drops(7, &bytes), Ok(drops));
-        prop_assert_eq!(decode_drops(7, &bytes[..bytes.len() - 1]), Err(LedgerError::Damaged));
+        prop_assert_eq!(decode_drops(7, &bytes[..bytes.len() - 1]), Err(AccountingError::Damaged));
     }
 }
 

@@ -1,6 +1,6 @@
-//! The books of one layer of one step, and the record of what was dropped.
+//! Token accounting for one layer of one step, and the records of the drop log.
 //!
-//! A tally is a wrapping sum, so hosts may add their parts in any order. The books balance only if
+//! Counts and checksums are wrapping sums, so hosts may add their parts in any order. The check passes only if
 //! every routed (token, expert) was dropped or else processed exactly once in each direction.
 
 use serde::{Deserialize, Serialize};
@@ -8,14 +8,14 @@ use trimtab_numerics::Random;
 
 /// A count of assignments, with a checksum of which they were that does not depend on their order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tally {
+pub struct AssignmentSum {
     /// How many assignments were added.
     pub count: i64,
     /// The wrapping sum of their hashes.
     pub checksum: i64,
 }
 
-impl Tally {
+impl AssignmentSum {
     /// Adds one assignment; `token` is its index in the step's batch.
     #[inline]
     pub fn add(&mut self, token: u64, expert: u32) {
@@ -23,7 +23,7 @@ impl Tally {
         self.merge(Self { count: 1, checksum: hash as i64 });
     }
 
-    /// Adds all the assignments of another tally.
+    /// Adds all the assignments of another sum.
     #[inline]
     pub fn merge(&mut self, other: Self) {
         self.count = self.count.wrapping_add(other.count);
@@ -33,38 +33,38 @@ impl Tally {
 
 /// What senders and experts saw of one layer's assignments.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Books {
+pub struct LayerAssignments {
     /// Chosen by the router, as counted by senders.
-    pub routed: Tally,
+    pub routed: AssignmentSum,
     /// Past capacity, as counted by senders.
-    pub dropped: Tally,
+    pub dropped: AssignmentSum,
     /// Processed in the forward pass, as counted by experts.
-    pub forward: Tally,
+    pub forward: AssignmentSum,
     /// Processed in the backward pass, as counted by experts.
-    pub backward: Tally,
+    pub backward: AssignmentSum,
 }
 
-impl Books {
-    /// Checks books that were summed over all hosts.
-    pub fn check(&self) -> Result<(), LedgerError> {
+impl LayerAssignments {
+    /// Checks the sums over all hosts.
+    pub fn check(&self) -> Result<(), AccountingError> {
         for (pass, processed) in [("forward", self.forward), ("backward", self.backward)] {
             let mut accounted = processed;
             accounted.merge(self.dropped);
             if accounted.count != self.routed.count {
                 let (routed, dropped) = (self.routed.count, self.dropped.count);
-                return Err(LedgerError::Count { pass, routed, dropped, processed: processed.count });
+                return Err(AccountingError::Count { pass, routed, dropped, processed: processed.count });
             }
             if accounted != self.routed {
-                return Err(LedgerError::Checksum { pass });
+                return Err(AccountingError::Checksum { pass });
             }
         }
         Ok(())
     }
 }
 
-/// Why a step's books cannot be accepted.
+/// Why a step fails the token accounting.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum LedgerError {
+pub enum AccountingError {
     /// Rows were lost or repeated.
     #[error(
         "{routed} assignments were routed, but {dropped} dropped and {processed} processed in the {pass} pass"
@@ -139,7 +139,7 @@ pub fn encode_drops(mut drops: Vec<DropRecord>) -> Vec<u8> {
 }
 
 /// Decodes one step's drops, sorted by layer, token and expert.
-pub fn decode_drops(step: u64, bytes: &[u8]) -> Result<Vec<DropRecord>, LedgerError> {
+pub fn decode_drops(step: u64, bytes: &[u8]) -> Result<Vec<DropRecord>, AccountingError> {
     let mut drops = Vec::new();
     visit_drops(step, bytes, |drop| {
         drops.push(drop);
@@ -154,7 +154,7 @@ pub fn visit_drops(
     step: u64,
     bytes: &[u8],
     mut visit: impl FnMut(DropRecord) -> Option<()>,
-) -> Result<(), LedgerError> {
+) -> Result<(), AccountingError> {
     let mut read = || {
         let (runs, mut rest) = postcard::take_from_bytes::<usize>(bytes).ok()?;
         for _ in 0..runs {
@@ -168,5 +168,5 @@ pub fn visit_drops(
         }
         rest.is_empty().then_some(())
     };
-    read().ok_or(LedgerError::Damaged)
+    read().ok_or(AccountingError::Damaged)
 }
