@@ -47,6 +47,20 @@ The renames were made by a script. **It renamed the file `records.db` to `store.
 was renamed with it, so no test could have failed. We found it by reading every string literal in the diff. Afterwards we ran a job
 for 6 steps with the old program and to step 60 with the new one. It ended with the digest of an uninterrupted run of the old program.
 
+The step's own words went when the step was rewritten: waves, districts, zones, packs and blocks are now microbatches, expert-parallel
+groups, batch partitions, token chunks and expert chunks. A last script then replaced these:
+
+| Before | Now | Before | Now |
+|---|---|---|---|
+| books, tally | token accounting, assignment sum | slice | routing round |
+| ledger | drop log | nudge | update rule |
+| portion | segment | rivals | baselines |
+| loan | shadow expert | home | holder |
+
+The job keys `balance.slices`, `balance.steer.nudge` and `numerics.factors` keep their names, because saved jobs contain them. So does the
+`.ledgers` file extension. The audit keeps the names of its checks, because its recorded results cite them. The
+[glossary](../docs/glossary.md) has the terms that remain.
+
 ## The coordinator
 
 `Term` both defined the shared state and started the tasks that use it, which was most of the cycle. `server.rs` now starts them.
