@@ -29,7 +29,7 @@ pub fn train(
     steps: u64,
 ) -> Result<StepOutput, TrainError> {
     block_on(async {
-        let saved = saved.map(|(step, chunks)| Checkpoint { step, chunks: chunks.into_iter().collect() });
+        let saved = saved.map(|(step, chunks)| Checkpoint::unguarded(step, chunks.into_iter().collect()));
         let mut trainer = Trainer::alone(Arc::new(job.clone()), DATA.clone(), Compute::default(), saved).await?;
         for _ in 1..steps {
             trainer.step().await?;
