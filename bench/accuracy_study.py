@@ -59,7 +59,7 @@ JOBS = {
     "late-no-current-counts": f"{LATE} balance.slices=1",
     "top-1": "tokens_per_step=32768 model.experts=64 model.expert_width=64 model.top_k=1",
     "six-long-sequences": f"{SIX_LONG} model.expert_width=32",
-    "six-long-sequences-reef": f"{SIX_LONG} steps=40 optimizer.lr=6e-4 model.expert_width=128 "
+    "six-long-sequences-reef": f"{SIX_LONG} steps=40 save.every=10 optimizer.lr=6e-4 model.expert_width=128 "
     "model.hidden=512 model.heads=8 model.layers=8",
 }
 VOCABULARIES = {"six-long-sequences-reef": ("reference-32k", 32_768)}

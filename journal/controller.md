@@ -92,6 +92,30 @@ default stays, for its fewer drops and bytes. A job with hundreds of experts and
 Groups have a cost of their own when each spans many hosts. All of a group's hosts send each other their counts, unpacked, after each slice, which by
 my reading is why 512 small hosts sent 36 GB a step against 8.
 
+## Few, long sequences
+
+With one routing round for each whole sequence, six sequences of 4,096 dropped 1.6% (64 experts, top-8, softmax gates): the last sequence can overfill
+an expert before any count of it exists. Rounds are now runs of positions when sequences are few. One seed of 60 steps, with microbatches of one sequence
+unless a row says otherwise (`bench/records/gates-and-bands.jsonl`):
+
+| Rounds in a step | Dropped, % | Hottest expert in shares, mean | Held-out loss |
+|---|---|---|---|
+| 18 | 0.0098 | 1.12 | 5.037 |
+| **48** | 0 | 1.02 | 4.985 |
+| 96 | 0 | 1.01 | 4.976 |
+| 192 | 0 | 1.01 | 4.989 |
+| 16, with all six sequences in one microbatch | 0 | 1.03 | 5.004 |
+| 64, likewise | 0 | 1.01 | 5.013 |
+
+We expected that every round would have to sample all the sequences, which needs one large microbatch and its memory. More rounds did as well. The default is
+288 divided by a partition's sequences, at most 48 and never fewer than before, so a partition of 36 sequences or more is unaffected.
+
+## What a lag hid
+
+A balance group was about 32,768 tokens, so a job of under 49,152 tokens a step had one group. Under `count_lag` it still steered by its whole current batch, and
+our results for lags on such jobs meant little. A group is now at most an eighth of the batch. `balance.slices = 1` gives the other extreme, with no counts from the
+current step. [docs/balance.md](../docs/balance.md#late-counts) has both.
+
 ## Speed
 
 Nanoseconds a token and layer for top-2 with dither and margins, on a shared Zen 5 core
