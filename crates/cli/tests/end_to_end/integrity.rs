@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 use trimtab_checkpoint::files::{LocalDisk, Peer};
-use trimtab_checkpoint::sabotage::{Tamper, TamperSite};
+use trimtab_checkpoint::sabotage::{NO_TAMPERING, Tamper, TamperSite};
 use trimtab_host::HostConfig;
 use trimtab_net::{Endpoint, Tcp};
 use trimtab_protocol::{HostInfo, Platform};
@@ -218,4 +218,19 @@ fn steps_until_a_host_that_spoils_one_unit_in_ten_is_left_out_on_tide_8() {
     let spoiled_steps: Vec<usize> = spoiled_steps.collect();
     println!("steps saved with the faulty host in each trial: {spoiled_steps:?}");
     assert!(spoiled_steps.iter().all(|&steps| steps < 10));
+}
+
+/// The host in this process is sound here, and has the widest vectors.
+#[test]
+fn sound_hosts_with_different_vector_instructions_never_disagree() {
+    for path in trimtab_numerics::Path::available() {
+        let mut workspace = Workspace::new();
+        workspace.environment.insert("TRIMTAB_SIMD", path.to_string());
+        workspace.run("cluster up --dir pool --hosts 2 --data-root .");
+        let _host = start_faulty_host(&workspace, NO_TAMPERING);
+        let job = "--set model.hidden=40 --set model.expert_width=72 --set model.shared_experts=1";
+        assert!(workspace.run(&format!("submit job.toml --dir pool --hosts 3 {job}")).iter().any(is_in));
+        let status = workspace.run("status small --dir pool").remove(0);
+        assert!(!status["recoveries"].to_string().contains("computed"), "on {path}: {status}");
+    }
 }
