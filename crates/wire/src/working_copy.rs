@@ -57,10 +57,16 @@ impl WorkingCopy {
     /// Rounds `weights`, unless `is_exact`.
     pub fn new(weights: &[f32], gradient_exponents: &[i16], is_exact: bool) -> Self {
         let shape = CopyShape { parameters: weights.len(), is_exact };
+        // A checksum of the words themselves would vouch for a bit that flipped while they were being written.
+        let checksum = checksum_of(&Self::words_of(shape, weights, gradient_exponents));
+        Self { shape, words: Self::words_of(shape, weights, gradient_exponents), checksum }
+    }
+
+    fn words_of(shape: CopyShape, weights: &[f32], gradient_exponents: &[i16]) -> Vec<i16> {
         let mut words = vec![0; shape.words()];
         let (of_weights, of_gradient) = words.split_at_mut(shape.words() - shape.blocks());
         of_gradient.copy_from_slice(gradient_exponents);
-        if is_exact {
+        if shape.is_exact {
             of_weights.copy_from_slice(bytemuck::cast_slice(weights));
         } else {
             let (integers, exponents) = of_weights.split_at_mut(weights.len());
@@ -69,7 +75,7 @@ impl WorkingCopy {
                 || round_blocks(weights, integers, exponents),
             );
         }
-        Self { shape, checksum: checksum_of(&words), words }
+        words
     }
 
     /// Weights in the chunk.

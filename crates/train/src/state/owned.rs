@@ -44,23 +44,22 @@ pub(crate) struct Updated {
 }
 
 impl OwnedChunk {
-    /// A chunk before the first step, whose weights `fill` writes.
-    pub fn initial(
+    /// A chunk before the first step, whose weights `fill` writes. Also returns what `fill` does.
+    pub fn initial<Extra>(
         engine: &dyn Engine,
         scales: GradientScales,
         id: ChunkId,
-        fill: impl FnOnce(&mut [f32]) -> Result<(), TaskError>,
-    ) -> Result<Self, TaskError> {
+        fill: impl Fn(&mut [f32]) -> Result<Extra, TaskError>,
+    ) -> Result<(Self, Extra), TaskError> {
         let size = engine.description().size_of(id);
-        let mut values = vec![0.0; size.state_values];
-        fill(&mut values[..size.parameters])?;
-        let checksum = checksum_of(&values);
-        Ok(Self {
-            id,
-            working: working_copy(engine, scales, id, 0, &values),
-            values: Arc::new(values),
-            checksum,
-        })
+        let filled = || {
+            let mut values = vec![0.0; size.state_values];
+            fill(&mut values[..size.parameters]).map(|extra| (values, extra))
+        };
+        // A checksum of the values themselves would vouch for a bit that flipped while they were being written.
+        let (checksum, (values, extra)) = (checksum_of(&filled()?.0), filled()?);
+        let working = working_copy(engine, scales, id, 0, &values);
+        Ok((Self { id, working, values: Arc::new(values), checksum }, extra))
     }
 
     /// A chunk as it was saved after `step`. `None` if the bytes are not of its size.

@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use trimtab_balance::Controller;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_collectives::Communicator;
@@ -124,21 +123,18 @@ async fn initialize(
         controllers.push((layer, controller.to_bytes()));
     }
 
-    let (engine, source, parts) = (context.engine.clone(), import.clone(), Arc::new(Mutex::new(Vec::new())));
-    let read_parts = parts.clone();
+    let (engine, source) = (context.engine.clone(), import.clone());
     let draw = move |(chunk, id)| {
         let fill = |weights: &mut [f32]| match &source {
-            Some(import) => import
-                .weights(id, weights)
-                .map(|part| read_parts.lock().push(part))
-                .map_err(TaskError::Import),
-            None => Ok(engine.initial_weights(id, weights)?),
+            Some(import) => import.weights(id, weights).map_err(TaskError::Import),
+            None => Ok(engine.initial_weights(id, weights).map(|()| ImportSum::default())?),
         };
-        OwnedChunk::initial(&*engine, scales, id, fill).map(|owned| (chunk, owned))
+        OwnedChunk::initial(&*engine, scales, id, fill).map(|(owned, part)| ((chunk, owned), part))
     };
-    let owned = context.pool.try_map(TASK, of_model, draw).await.map_err(|error| error.on(context.rank))?;
+    let drawn = context.pool.try_map(TASK, of_model, draw).await.map_err(|error| error.on(context.rank))?;
+    let (owned, parts): (_, Vec<ImportSum>) = drawn.into_iter().unzip();
     if let Some(import) = import {
-        parts.lock().drain(..).for_each(add);
+        parts.into_iter().for_each(add);
         communicator.all_reduce(&mut sum).await?;
         import.check(sum)?;
     }
