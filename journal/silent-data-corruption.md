@@ -9,8 +9,12 @@ one NaN failed the job, so one bad host could end every job that it touched. [Th
 | Option | Verdict |
 |---|---|
 | Verify the state before the update, and take new checksums after it | A flip between the two passes gets a valid checksum. |
-| **Update through a scratch block, and take both checksums from that block** | The state is never unguarded. |
-| Check the state alone | The snapshot that waits for the saver is a second copy, and a flip there got a valid hash. Its hashes are now taken from the state, which is verified afterwards. |
+| Update through a scratch block, and take both checksums from that block | It was built first. An engine updates whole chunks, so it did not survive the move to engines. |
+| **Update the state and a verified copy, and compare them after the new checksum and hash have been taken** | The state is never unguarded. |
+
+Reading the code for moments when a copy of the weights has no checksum yet found five. The snapshot that waits for the saver, and a chunk between being read and being restored, are now
+guarded by their BLAKE3 hashes. Initial weights and working copies are made twice, and the checksum comes from the other copy. The fifth is still open: the engine's own layout of the weights
+gets its checksum only once it is complete. Loading weights takes 2.2% of tide-8, so making that layout twice does not fit the budget of 3%.
 
 A flipped bit only sets its host aside for a few seconds. It was caught before it did harm, so it casts no doubt on any saved step, and one flip says little about a machine.
 
@@ -24,8 +28,9 @@ A flipped bit only sets its host aside for a few seconds. It was caught before i
 | Repeat a sample on the same host | It needs no messages, but misses a fault that repeats exactly. |
 | **Repeat a sample on the next rank, and let the one after decide** | Results are the same bits on every host, so the comparison is exact. Samples only ever go to the next rank. |
 
-The sample takes one unit at a random place in each run of 64. A fixed stride could keep missing a periodic fault, and independent draws would make some steps
-much longer than others. The second host also computes a disputed unit twice, which lets a job on two hosts convict one that errs at random.
+The sample is every 64th unit of each kind from a random start, which all hosts share. With independent draws and only a few token chunks on each host, some host would be
+computing an extra one in every step, and all would wait for it. A sample's gradient is compared by a checksum of its tiles, so it needs no buffer of its own. The second host
+computes a disputed unit twice, which lets a job on two hosts convict one that errs at random.
 
 ## Confirming a divergence
 
@@ -39,7 +44,35 @@ To name the last step before a host joined, the leader could scan a job's record
 at every step. The manifest already grows with the hosts, so it lists each contributor, with the step after which it joined and how often it had been quarantined by then. A job is marked
 if that count has risen since. So nothing has to be written to any job when a host is found out, no clock is involved, and jobs that the host joins after its readmission stay clean.
 
-## A wrong guess
+## Measurements
+
+All are from the dev profile, on one crowded machine.
+
+**Flips.** This ran tide-8's model on 8 hosts, with an eighth of its batch, once with `--seed 4` and once with `--seed 5`:
+
+```
+bench/bit_flips.py bench/tide.toml --flips 50 --set steps=5 --set tokens_per_step=32768 --set eval.tokens=1024
+```
+
+Each of 259 runs with one flipped bit ended `done`, with the clean digest at every step. A checksum caught 100 flips: 35 in owned state, 64 in working copies and 1 in the engine's layout, of which the script
+can find only the parts that are `f32`. The other 159 changed nothing. Before these checks, the fourth flip changed the digest.
+
+**A host that spoils one unit in ten,** on tide-8 (the ignored test in `end_to_end/integrity.rs`). In nine of ten trials it was quarantined before any step was saved, and in the other after one.
+
+**Cost,** as shares of the compute threads' processor time in two traced runs of 30 steps of tide-8. Its effect on goodput was not measured.
+
+| Part | Share |
+|---|---|
+| Computing samples again | 1.5% and 1.7% |
+| Verifying the engine's weights after use | 0.3%; their first checksum is the same work again |
+| The whole update, of which the second computation is at most half | 1.2% and 1.4% |
+| All CRCs of the process, from `perf`; partly counted above | 0.4% |
+
+That adds up to about 3%. The first two rows run only when a host has no other task, so they use time that it would otherwise spend waiting.
+
+## Wrong guesses
 
 The first test of a single NaN filled a result with `0xff` bytes, and the job ended with a wrong digest and no divergence. Rounding that particular NaN to bf16 carries out of the top bit and gives zero, so the test
 had planted one finite error, which a sample usually misses. It now plants the quiet NaN that processors produce.
+
+We expected that no step of a host would be saved after its quarantine. But the step before the finding could be durable and not yet committed, and the next generation adopted it. A finding now fences that step off.
