@@ -48,7 +48,8 @@ The position was "the step number", which is only enough while the batch and the
 ## What we checked
 
 - The simulator strikes each fork while it is made: it kills, freezes or cuts the power of the leader, a host, all hosts or everything, and erases the store one time in three.
-  In 600 seeds, 1,477 of 1,800 forks needed more than one attempt, and all reached their parent's digests.
+  In 600 seeds, 1,477 of 1,800 forks needed more than one attempt, and all reached their parent's digests. With the step taken out of the submission, the
+  suite's 24 seeds still passed, so that rule has a unit test of its own.
 - Commit ea8e7e9 trained a model for 60 steps, and today's version went on from its step 40. In f32, with no controller and no drops, the two losses agreed within 3e-8
   at each of the six later steps that we compared, up to step 60. So the moments and the data position carry over, and not only the weights. With the default `steer` and that
   commit's rounding they differed by 0.025 at step 41 and 0.001 at step 60. We first suspected the conversion, which is why we made the run without a controller.

@@ -201,6 +201,18 @@ pub mod tests {
     }
 
     #[test]
+    fn a_rebuilt_fork_starts_at_its_own_step_and_adopts_no_other_attempts() {
+        let manifest = |step| file(step, 0, Kind::Manifest).after(0);
+        let initial_step = Some(Saved { manifest: manifest(5), digest: "five".into() });
+        let on_disk = Submission { initial_step, ..submission("") }.to_file(&"j".parse().unwrap());
+
+        let rebuilt = JobRecord::new(serde_json::from_slice(on_disk.bytes()).unwrap());
+        assert_eq!(rebuilt.saved_step(), 5);
+        let disks = [manifest(5), manifest(9)];
+        assert!(adoptable(disks.iter(), rebuilt.saved_step(), rebuilt.generation).is_empty());
+    }
+
+    #[test]
     fn a_rebuilt_record_stops_where_the_pause_did() {
         let submission = submission("");
         let disks = [16, 17]
