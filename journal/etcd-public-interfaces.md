@@ -51,8 +51,18 @@ The seal is a file of ours that names the inode and change time of another. It u
 `rsync` putting a backup back in place, which leaves unchanged files alone, we used to compare the log's times. Now a running member renews the seal twice a
 second, so any older backup has a different one. Folders sealed by version 0.1 are still accepted.
 
-**What is weaker.** Files that are overwritten inside `data/`, while the rest of the folder is left alone, are no longer recognised as a copy. Neither is a backup
-that is put back in place if it is from the member's last second. If such a member then outvotes a confirmed write, the hosts notice that the store has gone back.
+At first this missed files that were put back inside `data/`, and a backup from the member's last second, and [a review](tests-replaced.md#old-etcd-disks-that-vote) found that
+this broke our promise. We now compare the times of everything under `data/` with the seals, still without knowing what any file is.
+
+| Sign of a restore | What it catches | When it accuses a sound disk |
+|---|---|---|
+| A file changed more than 5 s after the newest seal. | Any tool, but not at once. Alone it would fail the old test, which meddles within milliseconds. | The wrapper stalled or could not write for 5 s while etcd wrote, or the clock jumped, and then the member ended. |
+| A file changed after the older seal, and its ctime and mtime are over 20 ms apart. | At once, `mv` and tools that keep dates: `rsync -a`, `cp -a` and `tar`. | The member ended within a second of etcd's renaming a file, and before it wrote to that file again. |
+
+We allow 5 s rather than 2 because a renewal takes three syncs, and a power cut on slow disks must not need an operator. That figure is a judgement and not a measurement. Where a stalled
+wrapper cannot be told from a restore we distrust the disk, which costs one member a catch-up and most members the recovery command, but no data. Seals are also renewed just before etcd starts, and
+not while a file is backdated by over 5 s, since that would approve a restore under a running member. The seal of version 0.1 has no useful time, so the first start after an upgrade skips both signs.
+[Operations](../docs/operations.md#etcd) lists what remains undetected. If such a member outvotes a confirmed write, the hosts notice that the store has gone back.
 
 ## Fault tests
 
@@ -61,6 +71,6 @@ No limit, timetable or seed changed.
 | Before | Now |
 |---|---|
 | `the_newest_disk_refounds_the_cluster_and_with_none_the_hosts_rebuild_it` | `recovery_restores_the_newest_disk_and_with_none_the_hosts_rebuild_the_store` has the same faults and checks, and runs the command twice. It also checks that no member serves before the command, and that a log asks for it. |
-| `a_member_keeps_its_seat_only_if_its_disk_is_beyond_doubt` imitated `rsync` by changing the dates of the log's files. | `a_member_keeps_its_id_only_if_its_disk_is_beyond_doubt` puts a real backup of the folder back with `rsync`. Its other three cases are unchanged, and a new one checks that the command does nothing to a healthy cluster. Restoring the log alone is the gap described above. |
+| `a_member_keeps_its_seat_only_if_its_disk_is_beyond_doubt` imitated `rsync` by changing the dates of the log's files. | `a_member_keeps_its_id_only_if_its_disk_is_beyond_doubt` puts a real backup of the folder back with `rsync`. Its other three cases are unchanged, and a new one checks that the command does nothing to a healthy cluster. The old case of the log's dates is back as well. |
 | The audit's `two_etcd_disks_are_lost` and `orders_outlive_old_etcd`, and the two rollbacks in the timetable `second` | The same, with `recover-etcd --no-wait` as the members start. Recovery counts against their old limits. |
 | The nemesis's faults that replace most of etcd's disks, on real processes | The same. The testbed runs the command if most members have not voted since their disks were replaced, and some disk has data. |

@@ -9,7 +9,7 @@ scenarios, which were mostly renamed, we read only the changed lines that have a
 | Old test | What became of it | Verdict |
 |---|---|---|
 | `in_any_districts_across_restarts_on_other_hosts`: in each step the busiest host has at most 1.25 times the mean load. | `in_any_groups_across_restarts_on_other_hosts` compares with the mean *before drops*. `groups_take_turns_at_the_microbatches_that_drop_most` checks 21 steps. | **Weaker, and it hides [a defect](#unequal-groups-and-drops).** At a capacity of 0.6 the bound is over twice the mean. The second test has equal groups only. |
-| `a_member_keeps_its_seat_only_if_its_disk_is_beyond_doubt`, fourth case: etcd's log alone is put back. | The whole folder is put back, from a backup that is 2 s old. | **Weaker.** The old case would now fail. [See below](#old-etcd-disks-that-vote). |
+| `a_member_keeps_its_seat_only_if_its_disk_is_beyond_doubt`, fourth case: etcd's log alone is put back. | The whole folder is put back, from a backup that is 2 s old. | It was weaker. **Closed:** the old case is back unchanged, with three new ones. [See below](#old-etcd-disks-that-vote). |
 | `a_replica_that_has_drifted_gets_the_step_refused` changed a dense weight on one host. | `a_controller_that_has_drifted_gets_the_step_refused` changes a bias. Other new tests damage an owner's state, a restored chunk and a working copy. | **Weaker for replicas.** The checksums have unit tests, but only the random flips of `bits_flipped_in_a_live_host_change_no_saved_step` can reach a loaded replica during a step. |
 | `a_lane_that_runs_ahead_is_held_back_and_blocks_no_other` | `messages_that_nobody_has_asked_for_block_no_others_and_are_bounded` | As strict about blocking. **Weaker about memory:** a link now bounds its messages, at 262,144, and not their bytes. The bytes are bounded by the microbatches in flight, the two unsaved steps and the job's memory limit. |
 | `when_a_slow_host_is_given_less`: a host at half speed sheds tokens and expert work. | The host has 0.3 of the speed. The assertions are the same. | The check of the bits is as strict. The policy changed on purpose, so a host at half speed now sheds mainly tokens, and this test no longer has that case. |
@@ -51,7 +51,7 @@ Rotating the microbatches' numbers by an offset that changes with the step, inst
 
 ## Old etcd disks that vote
 
-We promise that a node with an old disk catches up before it votes. [Two kinds of restore](etcd-public-interfaces.md#recognising-a-copy-without-etcds-files) now break that
+We promise that a node with an old disk catches up before it votes. [Two kinds of restore](etcd-public-interfaces.md#recognising-a-copy-without-etcds-files) broke that
 promise: files that are put back inside `data/`, and a backup from the member's last second. The hosts' register still repairs a write that is lost in this way.
 
 | Possible fix | What it covers |
@@ -59,3 +59,6 @@ promise: files that are put back inside `data/`, and a backup from the member's 
 | Always rejoin as a learner if the others have a majority. | It misses the dangerous case, in which they have none. |
 | Keep the Raft index from etcd's `Status` call in the seal, and compare it in a private start. | Files inside `data/`, unless they are from the last half second. It adds a start of etcd to every restart. |
 | Distrust the disk if any file under `data/` changed more than about 2 s after the newest seal. | Both kinds, unless the restore follows the member's end within those 2 s. It needs no knowledge of etcd's files. |
+
+We built the third, together with a check for backdated files that needs no delay. `an_old_or_empty_disk_cannot_outvote_a_confirmed_write` now also restores `data/` alone and the log alone,
+and the test of ids has a backup from after the last seal. [A few narrow cases](../docs/operations.md#etcd) remain undetected.

@@ -4,6 +4,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::SystemTime;
 
 use rustix::process::Signal;
 use trimtab_metastore::{EtcdMember, EtcdTls, MemberInfo};
@@ -51,6 +52,13 @@ fn copy(from: &Path, to: &Path) {
     assert!(std::process::Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
+/// Puts a backup back in place. Files that have not changed since are left alone.
+fn rsync(from: &Path, to: &Path) {
+    let mut rsync = std::process::Command::new("rsync");
+    rsync.args(["--archive", "--delete", "--modify-window=-1"]).arg(from.join(".")).arg(to);
+    assert!(rsync.status().unwrap().success());
+}
+
 fn members(workspace: &Workspace) -> [Process; 3] {
     ["e0", "e1", "e2"].map(|id| workspace.process("pool", id))
 }
@@ -83,6 +91,23 @@ fn a_job_goes_on_while_each_server_and_member_dies() {
     assert_eq!(digests(&workspace.run("steps small --dir pool")), expected);
 }
 
+#[test]
+fn members_that_all_crash_just_after_a_write_come_back_by_themselves() {
+    let workspace = Workspace::new();
+    workspace.run(&format!("{UP} --no-restart"));
+    let (before, mut by_hand) = (voters(&workspace), Vec::new());
+    for user in ["a", "b", "c"] {
+        workspace.run(&format!("user add {user} --dir pool"));
+        let all = members(&workspace);
+        all.iter().for_each(Process::kill);
+        wait_until("the wrappers to end", || workspace.survivors("pool/etcd").is_empty());
+        by_hand.extend(all.iter().map(|member| member.start_by_hand(&workspace)));
+        all.iter().for_each(|member| drop(workspace.successor("pool", member)));
+        assert_eq!(voters(&workspace), before);
+    }
+    assert_eq!(users(&workspace), ["a", "b", "c"]);
+}
+
 /// The classic way to lose a write: it reaches two members, one of them forgets, and the third is asked.
 #[test]
 fn an_old_or_empty_disk_cannot_outvote_a_confirmed_write() {
@@ -90,9 +115,9 @@ fn an_old_or_empty_disk_cannot_outvote_a_confirmed_write() {
     workspace.run(&format!("{UP} --no-restart"));
     let mut expected = Vec::new();
     let mut by_hand: Vec<Background> = Vec::new();
-    for disk in ["empty", "old"] {
+    for disk in ["empty", "old", "old-data", "old-log"] {
         let before = voters(&workspace);
-        let [repairer, forgetter, laggard] = members(&workspace);
+        let [keeper, forgetter, laggard] = members(&workspace);
         // A member that has only just joined needs later writes before its disk says that it may vote.
         workspace.run(&format!("user add before-{disk} --dir pool"));
         workspace.run(&format!("user revoke before-{disk} --dir pool"));
@@ -103,12 +128,15 @@ fn an_old_or_empty_disk_cannot_outvote_a_confirmed_write() {
         laggard.kill();
         workspace.run(&format!("user add {disk} --dir pool"));
         expected.push(disk);
-        repairer.kill();
+        keeper.kill();
         forgetter.kill();
         wait_until("the wrappers to end", || workspace.survivors("pool/etcd").is_empty());
-        fs::remove_dir_all(&forgetter.dir).unwrap();
-        if disk == "old" {
-            copy(&workspace.path("backup"), &forgetter.dir);
+        let (backup, log) = (workspace.path("backup"), "data/member/wal");
+        match disk {
+            "empty" => fs::remove_dir_all(&forgetter.dir).unwrap(),
+            "old" => copy(&backup, &forgetter.dir),
+            "old-data" => rsync(&backup.join("data"), &forgetter.dir.join("data")),
+            _ => rsync(&backup.join(log), &forgetter.dir.join(log)),
         }
 
         by_hand.extend([&forgetter, &laggard].map(|member| member.start_by_hand(&workspace)));
@@ -119,7 +147,7 @@ fn an_old_or_empty_disk_cannot_outvote_a_confirmed_write() {
             );
             std::thread::sleep(std::time::Duration::from_millis(200));
         }
-        by_hand.push(repairer.start_by_hand(&workspace));
+        by_hand.push(keeper.start_by_hand(&workspace));
         assert_ne!(voters(&workspace)[1], before[1], "the {disk} disk kept its id");
         assert_eq!(users(&workspace), expected);
     }
@@ -224,6 +252,20 @@ fn a_member_keeps_its_id_only_if_its_disk_is_beyond_doubt() {
     )));
     assert!(!keeps_id_after(&|dir| fs::write(dir.join("boot"), "an earlier boot").unwrap()));
     assert!(!keeps_id_after(&|dir| fs::write(dir.join("data/member/snap/db"), [0xab; 40_000]).unwrap()));
+    // As rsync would put back the log alone, with its old date.
+    assert!(!keeps_id_after(&|dir| {
+        for file in fs::read_dir(dir.join("data/member/wal")).unwrap() {
+            fs::File::open(file.unwrap().path()).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        }
+    }));
+    // A backup from after the last seal differs only in etcd's own files.
+    assert!(!keeps_id_after(&|dir| {
+        wait_until("the wrapper to end", || workspace.survivors("pool/etcd/e2").is_empty());
+        copy(dir, &workspace.path("backup"));
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        fs::File::open(dir.join("data/member/snap/db")).unwrap().set_modified(SystemTime::now()).unwrap();
+        rsync(&workspace.path("backup"), dir);
+    }));
     // A backup is put back in place, as by rsync: files that have not changed since are left alone.
     let (member, backup) = (workspace.process("pool", "e2"), workspace.path("backup"));
     signal(member.pid, Signal::STOP);

@@ -1,22 +1,29 @@
 //! A member's folder, and whether it is the one that the member last ran on.
 //!
-//! etcd's data directory is opaque here: it is only ever created, moved or deleted as a whole.
+//! etcd's data directory is opaque here: it is only ever created, moved or deleted as a whole, and no file in it is opened.
 //!
 //! A *seal* is a file of ours that names the inode and change time of a second file, the stamp. No copy can have
 //! those, so a restored backup breaks the seal. A running member keeps making new seals, so that a tool such as rsync,
 //! which skips unchanged files, breaks them too. A snapshot of the whole block device does not, but it takes a new
 //! boot or a new device to bring one back, so we note those as well.
+//!
+//! The seals also say when the member last ran. A file in the data directory was put there by someone else if it
+//! changed well after that, or if it changed without being written, as when a copy is given its original's date.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use super::Member;
 
 /// Two pairs of seal and stamp, renewed in turn, so that a power cut leaves one of them whole.
 const SEALS: [(&str, &str); 2] = [("seal", "stamp"), ("seal-2", "stamp-2")];
+/// How long etcd may write after the newest seal. A renewal takes three syncs, which a slow disk stretches to seconds.
+const SEAL_DELAY_MAX: Duration = Duration::from_secs(5);
+/// A write sets both of a file's times to within a few ticks of the kernel's clock.
+const WRITE_TIMES_GAP_MAX: Duration = Duration::from_millis(20);
 const BOOT: &str = "boot";
 /// `trimtab recover-etcd` creates this file, and the member deletes it once it votes.
 pub const RECOVERY_REQUEST: &str = "recover";
@@ -30,6 +37,26 @@ pub enum Age {
     CurrentUnlessSnapshot,
     /// It is empty, a copy, or was given up.
     Unknown,
+}
+
+/// A file's or a folder's ctime and mtime, since the Unix epoch. No program can choose the former.
+struct Times {
+    changed: Duration,
+    written: Duration,
+}
+
+impl Times {
+    fn of(file: &fs::Metadata) -> Self {
+        let time = |seconds: i64, nanoseconds: i64| Duration::new(seconds.max(0) as u64, nanoseconds as u32);
+        Self {
+            changed: time(file.ctime(), file.ctime_nsec()),
+            written: time(file.mtime(), file.mtime_nsec()),
+        }
+    }
+
+    fn is_backdated(&self, since: Duration, gap_max: Duration) -> bool {
+        self.changed > since && self.changed.abs_diff(self.written) > gap_max
+    }
 }
 
 pub struct Disk {
@@ -54,7 +81,11 @@ impl Disk {
     }
 
     pub fn age(&self) -> Age {
-        if self.is_empty() || !SEALS.into_iter().any(|pair| self.is_intact(pair)) {
+        let is_foreign = |file: &Times, oldest_seal, newest_seal| {
+            file.changed > newest_seal + SEAL_DELAY_MAX || file.is_backdated(oldest_seal, WRITE_TIMES_GAP_MAX)
+        };
+        if self.is_empty() || !SEALS.into_iter().any(|pair| self.is_intact(pair)) || self.has_file(is_foreign)
+        {
             Age::Unknown
         } else if self.boot().is_ok_and(|boot| self.read(BOOT) == Some(boot)) {
             Age::Current
@@ -63,7 +94,7 @@ impl Disk {
         }
     }
 
-    /// MetaStore that this disk is used in this boot of the machine.
+    /// Records that this disk is used in this boot of the machine.
     pub fn note_boot(&self) -> io::Result<()> {
         fs::write(self.dir.join(BOOT), self.boot()?)
     }
@@ -84,9 +115,14 @@ impl Disk {
         SEALS.into_iter().try_for_each(|pair| self.write_seal(pair))
     }
 
-    /// Renews one seal, if the other is intact: the folder may have been swapped while we ran.
+    /// Renews one seal, unless the folder or a file in it was swapped while we ran.
     pub fn renew_seal(&self, turn: usize) -> io::Result<()> {
-        if self.is_intact(SEALS[(turn + 1) % 2]) { self.write_seal(SEALS[turn % 2]) } else { Ok(()) }
+        // etcd now and then writes, syncs and renames a file, which parts its two times by the length of a sync.
+        let is_swapped = |file: &Times, oldest_seal, _| file.is_backdated(oldest_seal, SEAL_DELAY_MAX);
+        if self.is_intact(SEALS[(turn + 1) % 2]) && !self.has_file(is_swapped) {
+            self.write_seal(SEALS[turn % 2])?;
+        }
+        Ok(())
     }
 
     pub fn unseal(&self) -> io::Result<()> {
@@ -129,6 +165,16 @@ impl Disk {
         check() == Some(true)
     }
 
+    /// Whether anything in the data directory passes `test`, which also gets the times of the oldest and the newest seal.
+    fn has_file(&self, test: impl Fn(&Times, Duration, Duration) -> bool) -> bool {
+        let intact = SEALS.into_iter().filter(|&pair| self.is_intact(pair));
+        let stamps = intact.filter_map(|(_, stamp)| fs::metadata(self.dir.join(stamp)).ok());
+        // Version 0.1 never renewed its empty stamp, so that one does not say when the member last ran.
+        let sealed: Vec<_> = stamps.filter(|it| it.len() > 0).map(|it| Times::of(&it).changed).collect();
+        let Some((&oldest, &newest)) = sealed.iter().min().zip(sealed.iter().max()) else { return false };
+        any_under(&self.data(), &|file| test(file, oldest, newest))
+    }
+
     fn read(&self, name: &str) -> Option<String> {
         fs::read_to_string(self.dir.join(name)).ok()
     }
@@ -150,6 +196,59 @@ impl Disk {
     }
 }
 
+/// Whether `path` or anything below it passes `test`. A running etcd may delete files meanwhile.
+fn any_under(path: &Path, test: &impl Fn(&Times) -> bool) -> bool {
+    let Ok(file) = fs::symlink_metadata(path) else { return false };
+    let mut entries = fs::read_dir(path).into_iter().flatten().flatten();
+    test(&Times::of(&file)) || entries.any(|entry| any_under(&entry.path(), test))
+}
+
 fn unless_missing(outcome: io::Result<()>) -> io::Result<()> {
     outcome.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread::sleep;
+
+    use super::*;
+
+    /// A disk on which etcd has written a log.
+    fn used_disk() -> (Disk, PathBuf, tempfile::TempDir) {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Disk::open(folder.path(), &"e0=127.0.0.1:2379".parse().unwrap()).unwrap();
+        disk.replace(None).unwrap();
+        let log = disk.data().join("log");
+        fs::write(&log, "entries").unwrap();
+        (0..2).for_each(|turn| disk.renew_seal(turn).unwrap());
+        assert_eq!(disk.age(), Age::Current);
+        sleep(2 * WRITE_TIMES_GAP_MAX);
+        (disk, log, folder)
+    }
+
+    #[test]
+    fn a_file_that_is_put_back_under_a_running_member_is_never_sealed() {
+        let (disk, log, _folder) = used_disk();
+        File::open(log).unwrap().set_modified(UNIX_EPOCH).unwrap();
+        for turn in 0..4 {
+            sleep(WRITE_TIMES_GAP_MAX);
+            disk.renew_seal(turn).unwrap();
+            assert_eq!(disk.age(), Age::Unknown);
+        }
+    }
+
+    #[test]
+    fn a_late_write_casts_doubt_only_until_the_next_seal_and_never_on_version_0_1() {
+        let [(idle, ..), (stalled, log, _), (old, old_log, _)] = &[(); 3].map(|()| used_disk());
+        old.unseal().unwrap();
+        fs::write(old.dir.join("stamp"), "").unwrap();
+        fs::write(old.dir.join("seal"), old.stamp_identity("stamp").unwrap() + "a third line\n").unwrap();
+        sleep(SEAL_DELAY_MAX);
+        [log, old_log].into_iter().for_each(|log| fs::write(log, "more entries").unwrap());
+        assert_eq!([idle, stalled, old].map(Disk::age), [Age::Current, Age::Unknown, Age::Current]);
+        for disk in [stalled, old] {
+            disk.renew_seal(1).unwrap();
+            assert_eq!(disk.age(), Age::Current);
+        }
+    }
 }

@@ -77,6 +77,8 @@ pub async fn run(config: Config) -> Outcome {
         let Some(start) = wrapper.prepare().await? else { continue };
         let (is_fresh, is_alone) =
             (!matches!(start, Start::Resume { .. }), matches!(start, Start::New | Start::Restored));
+        // Otherwise a crash just after the start would leave files that are much newer than the seals.
+        (0..2).try_for_each(|turn| wrapper.disk.renew_seal(turn))?;
         let mut etcd = Etcd::start(&config, &wrapper.disk.data(), start)?;
         let mut has_voted = false;
         tokio::select! {
