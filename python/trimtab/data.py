@@ -76,5 +76,8 @@ class Batches:
         return self._native.targets(None)
 
     def mixture(self, step: int) -> dict[str, float]:
-        """Each source's share at a step. `heldout_loss` weighs the sources' losses by these."""
+        """Each source's share at a step. `heldout_loss` weighs the sources' losses by these.
+
+        It leaves out a source whose held-out sample is all masked, and scales up the other shares.
+        """
         return dict(zip(self.sources, self._native.weights(step), strict=True))

@@ -22,7 +22,7 @@ use crate::cross_check::{self, Sampler, Sampling};
 use crate::exec::Peers;
 use crate::record::{LayerRecord, StepRecord};
 use crate::replicas::LoadedModel;
-use crate::report::{HostReport, StepSummary, by_name};
+use crate::report::{HostReport, StepSummary};
 use crate::routing::lead_routing;
 use crate::state::{Gradients, Snapshot};
 use crate::totals::Totals;
@@ -68,9 +68,9 @@ impl Trainer {
 
         if self.context.job.spec.eval.is_due(step, self.context.job.spec.steps) {
             let losses = self.evaluate().await?;
-            record.heldout_loss =
-                Some(losses.iter().zip(self.batches.weights(step)).map(|(loss, weight)| loss * weight).sum());
-            record.heldout_by_source = by_name(&self.source_names, losses);
+            record.heldout_loss = weighted_mean(&losses, &self.batches.weights(step));
+            let named = self.source_names.iter().zip(losses);
+            record.heldout_by_source = named.filter_map(|(name, loss)| Some((name.clone(), loss?))).collect();
         }
         let bytes_sent = self.peers.communicator().bytes_sent() - bytes_sent_before;
         Ok(self.hand_over(record, accounts, snapshot, bytes_sent))
@@ -162,16 +162,20 @@ impl Trainer {
     }
 
     /// The mean held-out loss of each source, as an exported model would score: the saved bias, and no drops.
-    async fn evaluate(&mut self) -> Result<Vec<f64>, TrainError> {
+    /// A source has none if the loss mask covers its whole sample.
+    async fn evaluate(&mut self) -> Result<Vec<Option<f64>>, TrainError> {
         let (peers, layout) = (self.peers.next_pass(), self.layout.for_evaluation(self.heldout.sequences()));
         let read = |sequence, inputs: &mut [u32], targets: &mut [u32]| {
             self.heldout.read_example(sequence, inputs, targets)
         };
         let (mut accounts, _) = self.pass(peers, self.state.step, layout, false, &read).await?;
         accounts.all_reduce(self.peers.communicator(), Vec::new()).await?;
-        let losses: Vec<f64> =
-            accounts.heldout.iter().map(|it| it.loss.value() / it.targets.max(1) as f64).collect();
-        if losses.iter().any(|loss| !loss.is_finite()) {
+        let losses: Vec<Option<f64>> = accounts
+            .heldout
+            .iter()
+            .map(|it| (it.targets > 0).then(|| it.loss.value() / it.targets as f64))
+            .collect();
+        if losses.iter().flatten().any(|loss| !loss.is_finite()) {
             return Err(TrainError::Diverged {
                 step: self.state.step,
                 tensor: "the held-out loss".to_owned(),
@@ -225,4 +229,13 @@ impl Trainer {
         };
         StepOutput { step, chunks, summary, report }
     }
+}
+
+/// The mean of the losses that exist, by `weights` that add up to 1. `None` if none of those has any weight.
+fn weighted_mean(losses: &[Option<f64>], weights: &[f64]) -> Option<f64> {
+    let measured = || losses.iter().zip(weights).filter_map(|(loss, &weight)| Some(((*loss)?, weight)));
+    let (sum, total) =
+        measured().fold((0.0, 0.0), |(sum, total), (loss, weight)| (sum + loss * weight, total + weight));
+    // A total that is 1 but for rounding would only disturb the last bit.
+    (total > 0.0).then(|| if losses.contains(&None) { sum / total } else { sum })
 }
