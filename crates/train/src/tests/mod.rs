@@ -4,6 +4,7 @@ mod accounting;
 mod causality;
 mod corruption;
 mod cross_check;
+mod flipped_weight;
 mod heldout;
 mod range;
 mod same_result;

@@ -194,6 +194,20 @@ async fn when_a_slow_host_is_given_less() {
 }
 
 #[tokio::test]
+async fn when_a_host_at_half_speed_sheds_tokens() {
+    let fixture = Fixture::new(&["balance.count_lag=1", "balance.group_tokens=400"]);
+    let mut cluster = fixture.start(8, 0, None).await;
+    for trainer in &mut cluster.trainers {
+        (0..20).for_each(|_| trainer.speeds.observe(&[10, 10, 5, 10, 10, 10, 10, 10], 0.5));
+    }
+    let chunks: Vec<usize> = cluster.rehearse(|_, _| ()).await.iter().map(|it| it.routes.len()).collect();
+    assert!(3 * chunks[2] < 2 * chunks[0], "{chunks:?}");
+    let first = cluster.step().await.unwrap();
+    assert!(first.record.busiest_host() <= 1.25, "{:?}", first.record.layers[0].host_load);
+    assert_eq!([vec![first.digest()], cluster.finish().await].concat(), fixture.digests(1).await);
+}
+
+#[tokio::test]
 async fn whether_or_not_it_evaluates() {
     let mut states = Vec::new();
     // The second sample is larger than a batch.

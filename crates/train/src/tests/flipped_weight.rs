@@ -1,0 +1,137 @@
+//! A weight that changes after a host has loaded it gets the step refused, even if no sampled unit reads it.
+
+use std::any::Any;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+
+use trimtab_engine::{
+    ChunkId, Engine, EngineError, ModelDescription, MoeGradient, Pass, PassOptions, UnitGradient, Weights,
+};
+
+use super::*;
+
+type Outcome<T = ()> = Result<T, EngineError>;
+
+/// An engine that flips one bit in the `victim`th stage or expert that it loads.
+struct FlippingEngine {
+    inner: Arc<dyn Engine>,
+    victim: usize,
+    loads: AtomicUsize,
+}
+
+/// Weights that are `sound` when their checksum is first taken, and `flipped` from then on.
+struct Flipping {
+    sound: Arc<dyn Weights>,
+    flipped: Arc<dyn Weights>,
+    has_flipped: AtomicBool,
+}
+
+struct FlippingPass(Box<dyn Pass>);
+
+impl Weights for Flipping {
+    fn checksum(&self) -> u64 {
+        if self.has_flipped.swap(true, Relaxed) { &self.flipped } else { &self.sound }.checksum()
+    }
+}
+
+fn in_use(weights: &dyn Weights) -> &Arc<dyn Weights> {
+    &(weights as &dyn Any).downcast_ref::<Flipping>().unwrap().flipped
+}
+
+fn all_in_use(stages: &[Arc<dyn Weights>]) -> Vec<Arc<dyn Weights>> {
+    stages.iter().map(|stage| in_use(&**stage).clone()).collect()
+}
+
+impl FlippingEngine {
+    fn load(
+        &self,
+        mut parameters: Vec<f32>,
+        load: impl Fn(&[f32]) -> Outcome<Arc<dyn Weights>>,
+    ) -> Outcome<Arc<dyn Weights>> {
+        let sound = load(&parameters)?;
+        if self.loads.fetch_add(1, Relaxed) == self.victim {
+            // The highest bit of the mantissa survives the engine's rounding.
+            let at = parameters.len() / 2;
+            parameters[at] = f32::from_bits(parameters[at].to_bits() ^ 1 << 22);
+        }
+        Ok(Arc::new(Flipping { sound, flipped: load(&parameters)?, has_flipped: false.into() }))
+    }
+}
+
+#[rustfmt::skip]
+impl Engine for FlippingEngine {
+    fn load_stage(&self, stage: usize, parameters: Vec<f32>) -> Outcome<Arc<dyn Weights>> {
+        self.load(parameters, |parameters| self.inner.load_stage(stage, parameters.to_vec()))
+    }
+    fn load_expert(&self, layer: usize, parameters: &[f32]) -> Outcome<Arc<dyn Weights>> {
+        self.load(parameters.to_vec(), |parameters| self.inner.load_expert(layer, parameters))
+    }
+    fn begin_pass(&self, inputs_t: Vec<u32>, targets_t: Vec<u32>, options: PassOptions) -> Box<dyn Pass> {
+        Box::new(FlippingPass(self.inner.begin_pass(inputs_t, targets_t, options)))
+    }
+    fn expert_forward(&self, weights: &dyn Weights, unit: u64, inputs: &[f32], outputs: &mut [f32]) -> Outcome {
+        self.inner.expert_forward(&**in_use(weights), unit, inputs, outputs)
+    }
+    fn expert_backward(
+        &self, weights: &dyn Weights, unit: u64, inputs: &[f32], d_rows: &mut [f32], gates: &mut [f32],
+        gradient: &mut UnitGradient,
+    ) -> Outcome {
+        self.inner.expert_backward(&**in_use(weights), unit, inputs, d_rows, gates, gradient)
+    }
+    fn description(&self) -> &ModelDescription { self.inner.description() }
+    fn tensor_name(&self, chunk: ChunkId, offset: usize) -> String { self.inner.tensor_name(chunk, offset) }
+    fn initial_weights(&self, chunk: ChunkId, out: &mut [f32]) -> Outcome { self.inner.initial_weights(chunk, out) }
+    fn learning_rate(&self, step: u64) -> f64 { self.inner.learning_rate(step) }
+    fn clip_factor(&self, norm: f64) -> f64 { self.inner.clip_factor(norm) }
+    fn update(&self, chunk: ChunkId, step: u64, gradient: &[f32], state: &mut [f32]) -> Outcome {
+        self.inner.update(chunk, step, gradient, state)
+    }
+    fn gradient_rms(&self, chunk: ChunkId, step: u64, state: &[f32]) -> Vec<f32> {
+        self.inner.gradient_rms(chunk, step, state)
+    }
+}
+
+#[rustfmt::skip]
+impl Pass for FlippingPass {
+    fn forward(&mut self, stages: &[Arc<dyn Weights>], layer: usize) -> Outcome {
+        self.0.forward(&all_in_use(stages), layer)
+    }
+    fn route(
+        &mut self, stages: &[Arc<dyn Weights>], tokens: Range<usize>, choose: &mut dyn FnMut(&[f32], &mut [u32]),
+    ) -> Outcome {
+        self.0.route(&all_in_use(stages), tokens, choose)
+    }
+    fn losses(&mut self, stages: &[Arc<dyn Weights>]) -> Outcome<Vec<f64>> { self.0.losses(&all_in_use(stages)) }
+    fn loss_and_backward(&mut self, stages: &[Arc<dyn Weights>], gradient: &mut UnitGradient) -> Outcome<f64> {
+        self.0.loss_and_backward(&all_in_use(stages), gradient)
+    }
+    fn backward(
+        &mut self, stages: &[Arc<dyn Weights>], layer: usize, moe: MoeGradient, gradient: &mut UnitGradient,
+    ) -> Outcome {
+        self.0.backward(&all_in_use(stages), layer, moe, gradient)
+    }
+    fn expert_inputs(&self) -> &[f32] { self.0.expert_inputs() }
+    fn gates(&mut self) -> Outcome<Vec<f32>> { self.0.gates() }
+    fn add_moe_output(&mut self, output_td: &[f32]) -> Outcome { self.0.add_moe_output(output_td) }
+    fn d_moe_output(&self) -> &[f32] { self.0.d_moe_output() }
+}
+
+/// The second step also evaluates, so the victims are the stages and experts of both kinds of pass.
+#[tokio::test]
+async fn a_flip_in_any_loaded_weights_gets_the_step_refused() {
+    let fixture = Fixture::new(&[]);
+    let mut clean = fixture.start(3, 0, None).await;
+    let (saved, expected) = (clean.step().await.unwrap(), clean.step().await.unwrap());
+    for victim in 0.. {
+        let mut cluster = fixture.start(3, 0, Some(&saved)).await;
+        let engine = Arc::new(FlippingEngine { inner: fixture.job.engine(), victim, loads: 0.into() });
+        cluster.trainers[1].context.engine = engine.clone();
+        let outcome = cluster.step().await;
+        if engine.loads.load(Relaxed) <= victim {
+            assert!(victim >= 10, "two passes load three stages and at least two experts each");
+            return assert_eq!(outcome.unwrap().digest(), expected.digest());
+        }
+        let error = outcome.err();
+        assert!(matches!(error, Some(TrainError::Corrupt { rank: 1, .. })), "load {victim}: {error:?}");
+    }
+}
