@@ -32,7 +32,9 @@ mod report;
 mod routing;
 mod state;
 mod step;
+// These tests damage private state and messages, so they are compiled as part of the crate.
 #[cfg(test)]
+#[path = "../tests/step/mod.rs"]
 mod tests;
 mod totals;
 mod trainer;
