@@ -121,9 +121,12 @@ impl Pass for FlippingPass {
 async fn a_flip_in_any_loaded_weights_gets_the_step_refused() {
     let fixture = Fixture::new(&[]);
     let mut clean = fixture.start(3, 0, None).await;
-    let (saved, expected) = (clean.step().await.unwrap(), clean.step().await.unwrap());
+    clean.step().await.unwrap();
+    let expected = clean.step().await.unwrap();
     for victim in 0.. {
-        let mut cluster = fixture.start(3, 0, Some(&saved)).await;
+        // A host's first pass always has a sampled unit, whose cross-check would also find the flip.
+        let mut cluster = fixture.start(3, 0, None).await;
+        cluster.step().await.unwrap();
         let engine = Arc::new(FlippingEngine { inner: fixture.job.engine(), victim, loads: 0.into() });
         cluster.trainers[1].context.engine = engine.clone();
         let outcome = cluster.step().await;
