@@ -34,6 +34,15 @@ scenarios, which were mostly renamed, we read only the changed lines that have a
 | `the_ends_of_one_link_take_turns` | `suspicion_decides_between_the_ends_of_one_link` | As strict. |
 | The tests of all-to-all routes, scans, hubs, the shrinking of rows and `pace` | They went with their code. | They judged no promise about faults. |
 
+## Two races in the tests of etcd's recovery
+
+Both showed on a machine with a load of about 90. No assertion changed.
+
+- The tests deleted a member's folder as soon as etcd was dead, while its wrapper could still write a seal there, so the deletion failed. They now wait for the wrapper.
+- `recovery_restores_the_newest_disk...` asserts that the surviving disk lacks nothing. In three runs by hand, the leader recorded the job's end twice before the test's last
+  write and once 0.6 s after it. Such a late write may reach only the two members whose disks are then wiped. In the failed run the store lacked its fifth and last revision, and the leader
+  restored it, as [documented](../docs/operations.md#recovering-a-lost-majority). The servers are now paused from the last read of the survivor until the two are wiped.
+
 ## Unequal groups and drops
 
 Capacity is spent in the order of the microbatches, so the late ones lose most. `deal_microbatches` rotates the group that starts the deal, but a group that takes fewer

@@ -63,6 +63,12 @@ fn members(workspace: &Workspace) -> [Process; 3] {
     ["e0", "e1", "e2"].map(|id| workspace.process("pool", id))
 }
 
+/// Deletes a killed member's disk. Its wrapper outlives etcd for a moment, and would go on writing seals there.
+fn erase(workspace: &Workspace, member: &Process) {
+    wait_until("the wrapper to end", || workspace.survivors(&format!("pool/etcd/{}", member.id)).is_empty());
+    fs::remove_dir_all(&member.dir).unwrap();
+}
+
 #[test]
 fn a_job_goes_on_while_each_server_and_member_dies() {
     let workspace = Workspace::new();
@@ -161,13 +167,17 @@ fn recovery_restores_the_newest_disk_and_with_none_the_hosts_rebuild_the_store()
     workspace.run("user add first --dir pool");
     let wipe = |members: &[Process]| -> Vec<Background> {
         members.iter().for_each(Process::kill);
-        members.iter().for_each(|member| fs::remove_dir_all(&member.dir).unwrap());
+        members.iter().for_each(|member| erase(&workspace, member));
         members.iter().map(|member| member.start_by_hand(&workspace)).collect()
     };
 
-    // Two disks are lost while the third member runs.
+    // Two disks are lost while the third member runs. Asking it brings it up to date. The servers are paused from
+    // then on, because the leader records the job's end at a time of its own, and that could reach only the two.
+    let servers = ["s0", "s1"].map(|id| workspace.process("pool", id));
+    servers.iter().for_each(|server| signal(server.pid, Signal::STOP));
     voters(&workspace);
     let _two = wipe(&members(&workspace)[..2]);
+    servers.iter().for_each(|server| signal(server.pid, Signal::CONT));
     let log = || {
         fs::read_to_string(workspace.path("pool/logs/e0.log")).unwrap()
             + &fs::read_to_string(workspace.path("pool/logs/e2.log")).unwrap()
@@ -205,11 +215,11 @@ fn recovery_works_when_a_second_disk_is_lost_while_the_first_catches_up() {
     let joins = || fs::read_to_string(workspace.path("pool/logs/e2.log")).unwrap().matches("joining").count();
     let joins_before = joins();
     first.kill();
-    fs::remove_dir_all(&first.dir).unwrap();
+    erase(&workspace, &first);
     let _first = first.start_by_hand(&workspace);
     wait_until("the learner to be added", || joins() > joins_before);
     second.kill();
-    fs::remove_dir_all(&second.dir).unwrap();
+    erase(&workspace, &second);
     let _second = second.start_by_hand(&workspace);
     workspace.run("recover-etcd --dir pool");
     voters(&workspace);
