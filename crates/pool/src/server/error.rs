@@ -3,9 +3,11 @@
 //! After a 503 the request may or may not have taken effect, and clients retry it.
 
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
-use axum::extract::{FromRequest, FromRequestParts};
+use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
 use trimtab_coordinator::LeaderError;
 
 use crate::api::Problem;
@@ -90,9 +92,20 @@ macro_rules! rejections {
 rejections!(JsonRejection, PathRejection, QueryRejection);
 
 /// axum's extractors, failing with a [`Problem`] like everything else.
-#[derive(FromRequest)]
-#[from_request(via(axum::Json), rejection(ApiError))]
 pub(super) struct Body<T>(pub(super) T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, ApiError> {
+        let axum::Json(json) = axum::Json::<Box<RawValue>>::from_request(request, state).await?;
+        // serde would also fill a struct's fields from an array, in the order of their declaration.
+        if !json.get().starts_with('{') {
+            return Err(ApiError::invalid("the body must be a JSON object"));
+        }
+        Ok(Self(axum::Json::from_bytes(json.get().as_bytes())?.0))
+    }
+}
 
 #[derive(FromRequestParts)]
 #[from_request(via(axum::extract::Path), rejection(ApiError))]
