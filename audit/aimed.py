@@ -6,7 +6,7 @@ must be found `silent`, and those that must be `spared`. As in local.py, what ma
 
 from client import Client
 from power import at_once, power_off, power_on
-from testbed import cut_both_ways, shell
+from testbed import cut, cut_both_ways, shell
 
 
 class Aim:
@@ -93,6 +93,46 @@ def third(controls, hosts, log):
     yield 405
 
 
+def fourth(controls, hosts, log):
+    """Faults of hosts, links, servers and etcd members overlap. Hosts that are lost together share a rack, and so no file."""
+    aim, pool = Aim(controls, hosts, log), controls + hosts
+    each, fault = aim.each, aim.fault
+
+    def rack_of(host):
+        return [host, *(other for other in hosts if other.rack == host.rack and other is not host)]
+
+    def in_wide():
+        return [aim.named[host["id"]] for host in sorted(aim.roll(), key=lambda host: host["job"] != "wide")]
+
+    def snapshot(machines, role):
+        each(machines, f"snapshot:{role}")
+        shell("sync -f " + " ".join(str(machine.disk) for machine in machines))
+
+    yield 12; each(hosts, "freeze", "census", "thaw")
+    yield 18; frozen, peers = aim.host_and_peers(); each([frozen], "freeze"); fault("a host freezes", [frozen], peers)
+    yield 30; dark = rack_of(frozen)[1]; each([aim.leader()], "kill:server"); power_off([dark]); fault("its neighbour loses power, the leader dies")
+    yield 40; one, *others = in_wide(); cut_both_ways(one, others[:1]); each(controls, "start"); fault("a link dies as well")
+    yield 54; each([frozen], "thaw"); snapshot(controls[1:2], "etcd")
+    yield 63; power_on([dark])
+    yield 72; aim.heal()
+    yield 78; one, *others = in_wide(); cut((one, other) for other in others[:3]); fault("a one-way cut, a frozen leader, an empty member")
+    yield 81; each([aim.leader()], "freeze:server"); each(controls[:1], "wipe:etcd", "start:etcd")
+    yield 95; old, empty = rack_of(others[3]); snapshot([old], "host")
+    yield 111; aim.heal(); each(controls, "thaw:server")
+    yield 116; each(hosts, "freeze", "census", "thaw")
+    yield 122; leader = aim.leader(); each([old], "roll_back"); each([empty], "wipe"); each([leader], "kill:server"); fault("an old and an empty disk, an old member, no leader")
+    each(controls[1:2], "roll_back:etcd"); each([old, empty, *controls], "start")
+    yield 146; leader, dark = aim.leader(), aim.host(); cut_both_ways(leader, pool); power_off([dark]); fault("the leader is cut off, a host loses power")
+    yield 166; at_once(lambda machine: machine.heal(), [machine for machine in pool if machine is not dark])
+    yield 172; snapshot(controls, "etcd")
+    yield 180; power_on([dark])
+    yield 188; aim.black_out("the pool loses power, and etcd goes back", pool); each(controls, "roll_back:etcd")
+    yield 193; power_on(pool); each(controls[:1], "recover:etcd"); log.note("outage-over")
+    yield 222; rotten, full = rack_of(aim.host()); each([rotten], "rot", "kill", "start"); each([full], "fill"); fault("a corrupt and a full disk")
+    yield 254; each([full], "unfill")
+    yield 262
+
+
 def large(controls, hosts, log):
     aim, pool = Aim(controls, hosts, log), controls + hosts
     each, fault = aim.each, aim.fault
@@ -111,4 +151,4 @@ def large(controls, hosts, log):
     yield 375
 
 
-TIMETABLES = {"third": third, "large": large}
+TIMETABLES = {"third": third, "fourth": fourth, "large": large}

@@ -16,7 +16,7 @@ import urllib.request
 from contextlib import suppress
 from pathlib import Path
 
-from common import Log
+from common import THREADS, Log
 from disks import inventory
 
 
@@ -32,6 +32,7 @@ class Machine:
         if address in self.hosts:
             index = self.hosts.index(address)
             self.name, self.rack = f"h{index}", racks and f"r{index % racks}"
+            self.threads = THREADS[index % len(THREADS)]
 
     def do(self, action, *roles):
         """The role `leader` means the server, if it leads. No role means all of them."""
@@ -54,7 +55,7 @@ class Machine:
 
         if role == "host":
             ports = {"servers": every(self.servers, "{}:7401"), "listen": "0.0.0.0:7402", "advertise": f"{self.address}:7402"}
-            return {"id": self.name, **ports, "threads": 1, "rack": self.rack}
+            return {"id": self.name, **ports, "threads": self.threads, "rack": self.rack}
         index, pool = (self.members if role == "etcd" else self.servers).index(self.address), self.pool
         certificate, key, authority = pool / "pool.pem", pool / "pool-key.pem", pool / "ca.pem"
         store = {"etcd-ca": authority, "etcd-certificate": certificate, "etcd-key": key}

@@ -21,7 +21,11 @@ SOURCES = {
         "keyboards=/usr/share/X11/xkb/symbols", "certificates=/usr/share/ca-certificates",
     ],
     "short": ["licenses=/usr/share/common-licenses", "certificates=/usr/share/ca-certificates"],
-}[WORKLOAD if WORKLOAD in ("first", "short") else "second"]
+    "fourth": [
+        "headers=/usr/include/openssl", "editor=/usr/share/vim/vim90/indent",
+        "codecs=/usr/lib/python3.11/encodings", "collation=/usr/share/perl/5.36.0/Unicode",
+    ],
+}[WORKLOAD if WORKLOAD in ("first", "short", "fourth") else "second"]
 
 
 def install(folder, program, servers, hosts, members, racks):

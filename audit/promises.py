@@ -9,7 +9,7 @@ import math
 from collections import Counter, defaultdict
 
 from client import NO_ANSWER
-from common import AIMED, LONG_JOBS, SPECS, fingerprint, result, shape
+from common import AIMED, FORKS, LONG_JOBS, SPECS, fingerprint, result, shape
 
 BUSIEST_HOST, WINDOW, RECOVERY_SECONDS = 1.3, 100, 30
 # The documents' heartbeat timeout of 4 s, and 2 s for a loaded machine to act on it.
@@ -49,6 +49,14 @@ def never_changes(history):
         if step := status["saved_step"]:
             record = history.steps[status["id"]].get(step, {})
             yield status["digest"] == record.get("digest"), f"{status['id']} step {step} was shown with another digest"
+
+
+def only_due_steps_are_saved(history):
+    """With `save.every`, no answer shows a job at a step between two saves."""
+    for _, status in history.statuses:
+        job, step = status["id"], status["saved_step"]
+        periods = [setting(job, "save", "every", 1), setting(job, "save", "keep_every", 0), SPECS[shape(job)]["steps"]]
+        yield any(period and step % period == 0 for period in periods), f"{job} was shown at step {step}"
 
 
 def nothing_confirmed_is_lost(history):
@@ -227,7 +235,10 @@ def enough_copies(history):
 
 
 def pause_and_cancel_hold(history):
-    """A `resume` that got no answer may yet arrive, so a pause within a request's 60 s of one proves nothing."""
+    """A `resume` that got no answer may yet arrive, so a pause within a request's 60 s of one proves nothing.
+
+    The owner may cancel a paused job. That changes its state, but still not its step.
+    """
     resumes = [call for call in history.calls if call["path"].endswith("/resume")]
     for order in history.calls:
         if order["code"] == 200 and order["path"].endswith(("/pause", "/cancel")) and "job" in order:
@@ -237,8 +248,12 @@ def pause_and_cancel_hold(history):
                     continue
                 until = min((call["sent"] for call in resumes if call["sent"] > order["at"]), default=math.inf)
             held = order["statuses"][0]
-            later = [status for call, status in history.statuses if status["id"] == job and order["at"] < call["sent"] and call["at"] < until]
-            moved = [status for status in later if (status["saved_step"], status["state"]) != (held["saved_step"], held["state"])]
+            cancelled = min((call["sent"] for call in history.calls if call["path"] == f"jobs/{job}/cancel" and "job" in call), default=math.inf)
+            later = [(call["at"], status) for call, status in history.statuses if status["id"] == job and order["at"] < call["sent"] and call["at"] < until]
+            moved = [
+                status for at, status in later
+                if status["saved_step"] != held["saved_step"] or status["state"] not in (held["state"], *(["cancelled"] if at > cancelled else []))
+            ]
             yield not moved, f"{order['path']} answered at {order['at']:.1f} with step {held['saved_step']}, then {moved[:1]}"
 
 
@@ -247,9 +262,11 @@ def requests_repeat_safely(history):
         if call["method"] != "GET" and not call.get("forbidden"):
             gone = call["method"] == "DELETE" and call["code"] == 404
             cancelled = call["code"] == 409 and call["at"] > history.lines["load-ended"][0]["at"]
-            held = call["code"] in (200, 204, *NO_ANSWER) or gone or cancelled
+            forking = "fork" in call and call["code"] == 202
+            held = call["code"] in (200, 204, *NO_ANSWER) or gone or cancelled or forking
             yield held, f"{call['method']} {call['path']} gave {call['code']} {call.get('answer')}"
     submitted = {call["job"] for call in history.calls if (call["method"], call["path"]) == ("POST", "jobs")}
+    submitted |= {call["fork"] for call in history.calls if "fork" in call}
     yield submitted == set(history.jobs), f"submitted {sorted(submitted)}, but the pool has {history.jobs}"
 
 
@@ -313,5 +330,6 @@ PROMISES = [
     drops_match_ledger, mixtures_are_quotas, same_as_one_host, hosts_level, recovers, pause_and_cancel_hold,
     requests_repeat_safely, strangers_are_refused, users_are_remembered, metrics_show_saved_steps, finishes,
     unconfirmed_shows_nothing,
+    *([only_due_steps_are_saved] if FORKS else []),
     *([healthy_hosts_stay_up, silence_is_noticed, power_cuts_are_real] if AIMED else []),
 ]

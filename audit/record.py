@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 
 from client import Client
-from common import AIMED, JOB_FILES, LONG_JOBS, fingerprint, shape
+from common import AIMED, FORKS, JOB_FILES, LONG_JOBS, SPECS, fingerprint, shape
 
 OWNERS = {"wide": "ada", "lossy": "bo", "triple": "cy", "short": "di"}
 
@@ -39,6 +39,19 @@ class Load(Client):
         for _ in range(2):
             self.as_owner(job, "POST", "jobs", {"id": job, "job_file": text})
         self.jobs.append(job)
+
+    def fork(self, parent, step, job):
+        """It changes nothing, so it must give its parent's results."""
+        for _ in range(2):
+            path = f"jobs/{parent}/fork?ticket={secrets.token_hex(8)}"
+            while self.insist(OWNERS[shape(job)], "POST", path, {"id": job, "step": step}, fork=job)[0] == 202:
+                pass
+        self.jobs.append(job)
+
+    def until(self, job, wanted):
+        deadline = time.time() + 180
+        while not wanted(self.as_owner(job, "GET", f"jobs/{job}")[1]) and time.time() < deadline:
+            time.sleep(1)
 
     def read(self, server):
         """Rereads the last few steps each time, since they are the ones that a bad recovery would replace."""
@@ -68,9 +81,12 @@ class Load(Client):
     def run_short_jobs(self):
         for number in itertools.count(1):
             self.submit(job := f"short-{number}")
-            deadline = time.time() + 180
-            while self.as_owner(job, "GET", f"jobs/{job}")[1].get("state") != "done" and time.time() < deadline:
-                time.sleep(1)
+            if FORKS:
+                kept = SPECS["short"]["save"]["keep_every"]
+                self.until(job, lambda status: status.get("saved_step", 0) >= kept)
+                self.fork(job, kept, f"{job}-fork")
+                self.until(f"{job}-fork", lambda status: status.get("state") == "done")
+            self.until(job, lambda status: status.get("state") == "done")
             if self.stop.wait(8):
                 return
 

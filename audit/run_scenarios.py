@@ -11,7 +11,7 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from scenarios import commands, hosts, shares, size, store
+from scenarios import commands, forks, hosts, limits, shares, size, store
 from scenarios.cluster import Cluster
 
 
@@ -39,7 +39,7 @@ if __name__ == "__main__":
     parser.add_argument("--parallel", type=int, default=1)
     options = parser.parse_args()
     kept = []
-    for scenarios, parallel in ((store.SCENARIOS + hosts.SCENARIOS + shares.SCENARIOS + commands.SCENARIOS + size.SCENARIOS, options.parallel), (size.ALONE, 1)):
+    for scenarios, parallel in ((forks.SCENARIOS + limits.SCENARIOS + store.SCENARIOS + hosts.SCENARIOS + shares.SCENARIOS + commands.SCENARIOS + size.SCENARIOS, options.parallel), (size.ALONE, 1)):
         with ThreadPoolExecutor(parallel) as workers:
             kept += workers.map(lambda scenario: run(options.pool.resolve(), scenario), [scenario for scenario in scenarios if re.search(options.only, scenario.__name__)])
     sys.exit(not all(kept))

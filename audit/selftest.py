@@ -8,7 +8,7 @@ import pickle
 import sys
 
 import promises
-from common import AIMED, load
+from common import AIMED, FORKS, load
 from history import History
 
 
@@ -83,6 +83,8 @@ LIES = [
     ("unconfirmed_shows_nothing", lambda lines: withhold(lines, state="running")),
     ("unconfirmed_shows_nothing", lambda lines: withhold(lines, digest="0")),
 ]
+if FORKS:
+    LIES += [("only_due_steps_are_saved", lambda lines: add(last(lines, "call", path="jobs/lossy/cancel", code=200)["statuses"][0], "saved_step", -1))]
 if AIMED:
     LIES += [
         ("healthy_hosts_stay_up", lambda lines: misreport(lines, "spared", state="down")),

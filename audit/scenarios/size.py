@@ -1,5 +1,6 @@
 """What only a large pool or job does by default, asked for in a small one: several expert-parallel groups."""
 
+import math
 import os
 import re
 import signal
@@ -8,7 +9,7 @@ import tempfile
 import time
 from collections import Counter
 
-from promises import RECOVERY_SECONDS
+from promises import BUSIEST_HOST, RECOVERY_SECONDS, busiest_hosts
 
 from .cluster import one_host
 from .commands import digests_of_run
@@ -117,6 +118,57 @@ def every_group_size(cluster):
         yield len(digests) == 12 and digests == clean, f"on {hosts} hosts in groups of about {size}"
 
 
+def heavy_drops_in_unequal_groups(cluster):
+    """Four partitions share a capacity that only the early microbatches fit in, and five hosts form unequal groups. One is killed on the way."""
+    settings = ["steps=130", "tokens_per_step=131072", "model.layers=1", "model.hidden=8", "model.seq_len=16", "model.expert_width=8"]
+    settings += ["balance.controller=steer", "balance.count_lag=0", "balance.capacity_factor=0.8", "balance.capacity_scope=batch"]
+    cluster.submit("job", *settings, "parallelism.expert_parallel_size=2")
+    cluster.until("job", lambda status: status["saved_step"] >= 110)
+    cluster.kill("h3")
+    for _ in range(3):
+        cluster.until("job", lambda status: status["state"] == "done")
+    steps = cluster("steps", "job")[1]
+    layers = [step["layers"][0] for step in steps]
+    capacity = math.ceil(0.8 * sum(layers[0]["demand"]) / len(layers[0]["demand"]))
+    exact = all(layer["dropped"] == sum(max(0, demand - capacity) for demand in layer["demand"]) > 0 for layer in layers)
+    yield len(steps) == 130 and exact, f"each step drops just its demand beyond capacity, {layers[-1]['dropped']} in the last"
+    drops = cluster("drops", "job", "--step=111")[1]
+    yield len(drops) == len({(drop["token"], drop["expert"]) for drop in drops}) == layers[110]["dropped"], f"the log of step 111 has each of its {len(drops)} drops once"
+    worst = max(ratio for _, ratio in busiest_hosts(steps, 0))
+    yield worst <= BUSIEST_HOST, f"the busiest host has {worst:.3f}x the mean"
+    yield [step["digest"] for step in steps] == one_host(cluster, 130, *settings), "130 digests equal one host's"
+
+
+def drops_come_and_go(cluster, *more):
+    """In four partitions and several groups, each change of mixture brings drops after steps without any. Two hosts are killed on the way."""
+    sources = ["unicode", "mime", "certificates", "keyboards"]
+    mixture = ", ".join(f"{{from_step = {1 + 15 * phase}, weights = {{{sources[phase % 4]} = 1}}}}" for phase in range(8))
+    settings = ["steps=120", "tokens_per_step=131072", "model.layers=2", "model.hidden=8", "model.seq_len=16", "model.expert_width=8", f"data.mixture=[{mixture}]"]
+    settings += ["balance.controller=quantile", "balance.count_lag=0", "balance.capacity_factor=1.6", "balance.capacity_scope=batch", *more]
+    cluster.submit("job", *settings, "parallelism.expert_parallel_size=2")
+    for step, host in ((44, "h1"), (74, "h4")):
+        cluster.until("job", lambda status: status["saved_step"] >= step)
+        cluster.kill(host)
+        cluster.start(host)
+    for _ in range(3):
+        cluster.until("job", lambda status: status["state"] == "done")
+    steps = cluster("steps", "job")[1]
+    dropped = [sum(layer["dropped"] for layer in step["layers"]) for step in steps]
+    pattern = "".join("x" if count else "." for count in dropped)
+    yield len(steps) == 120 and "....x" in pattern, f"steps with drops follow steps without: {pattern}"
+    layers = [layer for step in steps for layer in step["layers"]]
+    capacity = math.ceil(1.6 * sum(layers[0]["demand"]) / len(layers[0]["demand"]))
+    yield all(layer["dropped"] == sum(max(0, demand - capacity) for demand in layer["demand"]) for layer in layers), "each drops just its demand beyond capacity"
+    yield all(sum(layer["demand"]) == sum(layer["host_load"].values()) + layer["dropped"] for layer in layers), "loads and drops add up"
+    surprises = [index + 1 for index in range(1, len(steps)) if dropped[index] and not dropped[index - 1]]
+    yield all(len(cluster("drops", "job", f"--step={step}")[1]) == dropped[step - 1] for step in surprises), f"the logs of steps {surprises} have every drop"
+    yield [step["digest"] for step in steps] == one_host(cluster, 120, *settings), "120 digests equal one host's"
+
+
+def drops_come_and_go_between_saves(cluster):
+    return drops_come_and_go(cluster, "save.every=4", "optimizer.kind=muon")
+
+
 def crowded_machine(cluster):
     """Three hundred hosts share one machine. The first host is killed."""
 
@@ -129,5 +181,8 @@ def crowded_machine(cluster):
     yield len(digests) == 8 and digests == one_host(cluster, 8, *settings, job="wide"), "300 hosts give the digests of one"
 
 
-SCENARIOS = [up_restarts_only_for_new_flags, bystanders_fail_alone, four_hosts_freeze_together, rows_stay_in_groups, every_group_size]
+SCENARIOS = [
+    up_restarts_only_for_new_flags, bystanders_fail_alone, four_hosts_freeze_together, rows_stay_in_groups, every_group_size,
+    heavy_drops_in_unequal_groups, drops_come_and_go, drops_come_and_go_between_saves,
+]
 ALONE = [crowded_machine]

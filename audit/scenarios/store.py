@@ -4,7 +4,7 @@ import re
 import signal
 import time
 
-from .cluster import HOSTS, brief, paused_at
+from .cluster import HOSTS, brief, one_host, paused_at
 
 
 def confirmed(queue):
@@ -25,6 +25,30 @@ def store_is_lost(cluster):
     cluster.start("s0")
     after = brief(cluster("queue")[1])
     yield after == before and confirmed(before), f"the first queue after the store is lost is the last before: {sorted(before.items() ^ after.items())}"
+
+
+def store_is_lost_between_saves(cluster):
+    """Each job changes its `save.every` as it runs, so the hosts' files have several strides. Four are paused, and two meet the loss running."""
+    jobs = {f"job{number}": (number + 2, 9 - number) for number in range(6)}
+    for job, strides in jobs.items():
+        for stride in strides:
+            cluster.submit(job, "steps=5000", "hosts=2", f"save.every={stride}")
+            saved = cluster("status", job)[1][0]["saved_step"]
+            cluster.until(job, lambda status: status["saved_step"] > saved + stride)
+        cluster("pause", job)
+    for job in list(jobs)[:2]:
+        cluster("resume", job)
+    time.sleep(3)
+    before = {job: cluster("steps", job)[1] for job in jobs}
+    cluster.kill("s0")
+    cluster.replace_disk("s0")
+    cluster.start("s0")
+    time.sleep(3)
+    after = {job: cluster("steps", job)[1] for job in jobs}
+    yield all(before[job] and after[job][: len(before[job])] == before[job] for job in jobs), f"no record is lost or changed: {[len(steps) for steps in before.values()]}"
+    yield all(after[job] == before[job] for job in list(jobs)[2:]), "the paused jobs have not moved"
+    clean = one_host(cluster, max(map(len, after.values())), "steps=5000")
+    yield all([step["digest"] for step in steps] == clean[: len(steps)] for steps in after.values()), "every digest equals one host's"
 
 
 def server_returns_first(cluster, old, bystanders=False):
@@ -91,7 +115,7 @@ def old_store_and_one_witness(cluster):
 def etcd_kept_all(cluster):
     """Users outlive the store, so only the servers' logs tell etcd's memory from the hosts'."""
     logs = "".join(path.read_text() for path in (cluster.dir / "logs").glob("s?.log"))
-    return "leading" in logs and not re.search("store (was lost or )?has gone back", logs), "no server had to mend the store"
+    return "leading" in logs and not re.search("metadata store (was lost or )?has gone back", logs), "no server had to mend the store"
 
 
 def request_recovery(cluster):
@@ -294,5 +318,5 @@ SCENARIOS = [
     store_is_lost, old_server_returns_first, empty_server_returns_first, old_server_and_bystanders, empty_server_and_bystanders,
     old_store_and_one_witness, old_etcd_member, empty_etcd_member, two_etcd_disks_are_lost, orders_outlive_old_store,
     orders_outlive_empty_store, orders_outlive_old_etcd, orders_outlive_empty_etcd, orders_outlive_small_pool, hosts_are_forgotten,
-    one_job_is_unconfirmed, many_hosts_leave,
+    one_job_is_unconfirmed, many_hosts_leave, store_is_lost_between_saves,
 ]

@@ -1,0 +1,108 @@
+"""Bits flip in a host's memory, and jobs meet the limits on memory and disk."""
+
+import json
+import signal
+import struct
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from .cluster import HOSTS, one_host, paused_at
+from .hosts import ENDLESS, unharmed
+
+
+def fragments(model):
+    """Sixteen bytes from the middle of each matrix of an export."""
+    content = (model / "model.safetensors").read_bytes()
+    start = 8 + struct.unpack("<Q", content[:8])[0]
+    tensors = [tensor for name, tensor in json.loads(content[8:start]).items() if name != "__metadata__" and len(tensor["shape"]) > 1]
+    middles = [start + sum(tensor["data_offsets"]) // 32 * 16 for tensor in tensors]
+    return [content[middle : middle + 16] for middle in middles]
+
+
+def flip(pid, wanted):
+    """Flips the lowest bit of the first fragment that the process holds, wherever it holds it. Returns how many places that was."""
+    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
+        regions = {}
+        for line in Path(f"/proc/{pid}/smaps").read_text().splitlines():
+            fields = line.split()
+            if not fields[0].endswith(":"):
+                (low, high), writable = (int(bound, 16) for bound in fields[0].split("-")), fields[1] == "rw-p"
+            elif fields[0] == "Rss:" and int(fields[1]) and writable:
+                with suppress(OSError):
+                    memory.seek(low)
+                    regions[low] = memory.read(min(high - low, 2**27))
+        for fragment in wanted:
+            places = []
+            for low, content in regions.items():
+                at = -1
+                while (at := content.find(fragment, at + 1)) >= 0:
+                    places.append(low + at)
+            for place in places:
+                memory.seek(place)
+                memory.write(bytes([fragment[0] ^ 1]))
+            if places:
+                return len(places)
+    return 0
+
+
+def weights_flip_in_memory(cluster, *more):
+    """With a learning rate of 0 the weights stand still, so an export says what to look for. A flip that was saved would change every later digest."""
+    settings = (*ENDLESS, "optimizer.lr=0", "tokens_per_step=32768", *more)
+    cluster.submit("job", *settings)
+    paused_at(cluster, "job", 3)
+    cluster("export", "job", cluster.folder / "model")
+    cluster("resume", "job")
+    wanted, places = fragments(cluster.folder / "model"), []
+    for index, host in enumerate(HOSTS[:4]):
+        saved = cluster("status", "job")[1][0]["saved_step"]
+        cluster.until("job", lambda status: status["saved_step"] > saved + 6)
+        cluster.signal(signal.SIGSTOP, host)
+        places.append(flip(cluster.processes[host]["pid"], wanted[index::4]))
+        cluster.signal(signal.SIGCONT, host)
+    saved = cluster("status", "job")[1][0]["saved_step"]
+    yield cluster.until("job", lambda status: status["saved_step"] > saved + 20)["saved_step"] > saved + 20, f"it goes on after flips in {places} places"
+    found = [line for line in (cluster.dir / "logs/s0.log").read_text().splitlines() if "memory" in line or "checksum" in line]
+    yield all(places) and bool(found), f"the flips were real, and {len(found)} lines of the server's log tell of them"
+    yield from unharmed(cluster, *settings)
+
+
+def weights_flip_between_saves(cluster):
+    return weights_flip_in_memory(cluster, "save.every=5", "optimizer.kind=muon")
+
+
+def restart_with(cluster, *flags):
+    cluster.kill(*HOSTS)
+    cluster.start(*HOSTS, flags=flags)
+    time.sleep(3)
+
+
+def disk_limit(cluster):
+    """Without a controller the job drops far more than its estimate allows for, and its drop log outgrows the disks."""
+    restart_with(cluster, "--disk-mib=24")
+    yield cluster.submit("modest", "steps=12") == 0 and cluster.until("modest", lambda status: status["state"] == "done")["state"] == "done", "a small job is done"
+    settings = ("steps=1000", "tokens_per_step=131072", "model.layers=1", "model.seq_len=16", "model.hidden=8", "model.expert_width=8", "balance.controller=none", "balance.capacity_factor=1.0")
+    yield cluster.submit("job", *settings) == 0, "the greedy job is admitted"
+    for _ in range(3):
+        ended = cluster.until("job", lambda status: status["state"] in ("failed", "done"))
+    yield ended["state"] == "failed" and "disk" in ended["reason"], f"it is {ended['state']} at step {ended['saved_step']}: {ended['reason']}"
+    steps = [step["digest"] for step in cluster("steps", "job")[1]]
+    yield len(steps) == ended["saved_step"] and steps == one_host(cluster, len(steps), *settings), "its saved steps remain, and equal one host's"
+    yield cluster("verify", "modest")[0] == 0, "the other job is whole"
+
+
+def memory_limit(cluster):
+    for host in HOSTS:
+        argv = cluster.processes[host]["argv"]
+        argv[argv.index("--memory-mib") + 1] = "200"
+    restart_with(cluster)
+    code = cluster.submit("huge", "model.hidden=1024", "model.experts=64", "model.expert_width=1024")
+    yield code == 2, f"a job that cannot fit is refused with {code}"
+    settings = ("steps=10", "model.hidden=128", "model.experts=32", "model.expert_width=128")
+    cluster.submit("job", *settings)
+    ended = cluster.until("job", lambda status: status["state"] in ("failed", "done"))
+    yield ended.get("state") == "done", f"one that is admitted finishes within the limit: {ended.get('state')}, {ended.get('reason')}"
+    yield [step["digest"] for step in cluster("steps", "job")[1]] == one_host(cluster, 10, *settings), "10 digests equal one host's"
+
+
+SCENARIOS = [weights_flip_in_memory, weights_flip_between_saves, disk_limit, memory_limit]
