@@ -91,6 +91,11 @@ impl Accounts {
         Ok(())
     }
 
+    /// The greatest demand for any expert in any layer.
+    pub fn demand_max(&self) -> u64 {
+        self.layers.iter().flat_map(|layer| &layer.demand_e).max().map_or(0, |&demand| demand as u64)
+    }
+
     /// The tokens whose loss counts, or 1 if there are none.
     pub fn targets(&self) -> f64 {
         self.heldout.iter().map(|source| source.targets).sum::<i64>().max(1) as f64

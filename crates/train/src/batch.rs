@@ -26,6 +26,8 @@ pub(crate) struct Batch<'a> {
     pub step: u64,
     /// Otherwise it is an evaluation: the saved bias, no drops, and no backward pass.
     pub is_training: bool,
+    /// The assignments that an expert accepts. It is `u64::MAX` if the pass drops nothing.
+    pub capacity: u64,
     pub layout: BatchLayout,
     pub read: Reader<'a>,
     pub schedule: Schedule,

@@ -23,7 +23,7 @@ use crate::exec::Peers;
 use crate::record::{LayerRecord, StepRecord};
 use crate::replicas::LoadedModel;
 use crate::report::{HostReport, StepSummary};
-use crate::routing::lead_routing;
+use crate::routing::{lead_routing, waits_for_other_groups};
 use crate::state::{Gradients, Snapshot};
 use crate::totals::Totals;
 use crate::{TrainError, Trainer, microbatch};
@@ -45,6 +45,15 @@ pub struct StepOutput {
     pub report: HostReport,
 }
 
+/// One pass forward and backward, summed over all hosts.
+struct Attempt {
+    accounts: Accounts,
+    gradients: Gradients,
+    /// The chunks of this host whose gradients need other scales.
+    rescalings: Vec<(u32, i16)>,
+    totals: Totals,
+}
+
 impl Trainer {
     /// Takes the next step, together with all other ranks.
     pub async fn step(&mut self) -> Result<StepOutput, TrainError> {
@@ -64,6 +73,9 @@ impl Trainer {
             layers: self.update_controllers(&accounts),
             ..StepRecord::default()
         };
+        let model = self.context.model();
+        let demand_mean = (self.layout.tokens() * model.top_k) as f64 / model.experts as f64;
+        self.speculation.observe(accounts.demand_max(), demand_mean, self.expert_capacity());
         self.speeds.observe(&totals.rates, totals.expert_time_share());
 
         if self.context.job.spec.eval.is_due(step, self.context.job.spec.steps) {
@@ -80,13 +92,7 @@ impl Trainer {
     async fn gradients_in_range(&mut self) -> Result<(Accounts, Gradients, Totals), TrainError> {
         let step = self.state.step + 1;
         for attempt in 0..ATTEMPTS_MAX {
-            let peers = self.peers.next_pass();
-            let read = |sequence, inputs: &mut [u32], targets: &mut [u32]| {
-                self.batches.read_example(step, sequence, inputs, targets)
-            };
-            let (mut accounts, mut gradients) = self.pass(peers, step, self.layout, true, &read).await?;
-            let rescalings = self.state.rescalings(&gradients, attempt);
-            let totals = self.sum_over_hosts(&mut accounts, &mut gradients, rescalings.len()).await?;
+            let Attempt { accounts, gradients, rescalings, totals } = self.within_capacity(attempt).await?;
             if totals.rescaled_chunks == 0 {
                 return Ok((accounts, gradients, totals));
             }
@@ -100,6 +106,44 @@ impl Trainer {
         Err(TrainError::Diverged { step, tensor: "the gradient".to_owned() })
     }
 
+    /// Makes an attempt without a capacity if that is likely to give the same result, and with it otherwise.
+    async fn within_capacity(&mut self, attempt: u32) -> Result<Attempt, TrainError> {
+        let (step, capacity) = (self.state.step + 1, self.expert_capacity());
+        // The controllers have not seen a new mixture yet, so its first step is the most likely to drop.
+        let is_new_mixture = || self.batches.weights(step) != self.batches.weights(step - 1);
+        if waits_for_other_groups(&self.context, &self.layout)
+            && self.speculation.expects_no_drops()
+            && !is_new_mixture()
+        {
+            // Up to the first layer that passes the capacity, the pass is the same with and without it.
+            match self.attempt(attempt, u64::MAX).await {
+                Ok(guess) if guess.accounts.demand_max() <= capacity => return Ok(guess),
+                Ok(_) | Err(TrainError::Diverged { .. }) => self.speculation.guessed_wrong(),
+                Err(error) => return Err(error),
+            }
+            tracing::debug!(step, "redoing the step with its capacity");
+        }
+        self.attempt(attempt, capacity).await
+    }
+
+    async fn attempt(&mut self, attempt: u32, capacity: u64) -> Result<Attempt, TrainError> {
+        let (step, peers) = (self.state.step + 1, self.peers.next_pass());
+        let read = |sequence, inputs: &mut [u32], targets: &mut [u32]| {
+            self.batches.read_example(step, sequence, inputs, targets)
+        };
+        let (mut accounts, mut gradients) =
+            self.pass(peers, step, self.layout, true, capacity, &read).await?;
+        let rescalings = self.state.rescalings(&gradients, attempt);
+        let totals = self.sum_over_hosts(&mut accounts, &mut gradients, rescalings.len()).await?;
+        Ok(Attempt { accounts, gradients, rescalings, totals })
+    }
+
+    /// The assignments that an expert accepts in a step.
+    pub(crate) fn expert_capacity(&self) -> u64 {
+        let (model, factor) = (self.context.model(), self.context.job.spec.balance.capacity_factor);
+        trimtab_balance::capacity(factor, self.layout.tokens() as u64, model.top_k, model.experts)
+    }
+
     /// One pass over a batch. Returns this host's accounts, and the complete gradients of the chunks that it owns.
     pub(crate) async fn pass(
         &self,
@@ -107,6 +151,7 @@ impl Trainer {
         step: u64,
         layout: BatchLayout,
         is_training: bool,
+        capacity: u64,
         read: Reader<'_>,
     ) -> Result<(Accounts, Gradients), TrainError> {
         let (context, replicas, parallelism) =
@@ -118,6 +163,7 @@ impl Trainer {
             peers,
             step,
             is_training,
+            capacity,
             layout,
             read,
             schedule: Schedule::new(&layout, context.model().top_k, &parallelism.groups, &self.speeds, step),
@@ -168,7 +214,7 @@ impl Trainer {
         let read = |sequence, inputs: &mut [u32], targets: &mut [u32]| {
             self.heldout.read_example(sequence, inputs, targets)
         };
-        let (mut accounts, _) = self.pass(peers, self.state.step, layout, false, &read).await?;
+        let (mut accounts, _) = self.pass(peers, self.state.step, layout, false, u64::MAX, &read).await?;
         accounts.all_reduce(self.peers.communicator(), Vec::new()).await?;
         let losses: Vec<Option<f64>> = accounts
             .heldout

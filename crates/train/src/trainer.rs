@@ -14,6 +14,7 @@ use crate::context::Context;
 use crate::cross_check;
 use crate::exec::{Compute, ComputePool, Peers};
 use crate::replicas::Replicas;
+use crate::routing::Speculation;
 use crate::state::{GradientScales, State};
 use crate::{Checkpoint, Checks, Chunks, Placement, TrainError};
 
@@ -31,6 +32,7 @@ pub struct Trainer {
     pub(crate) replicas: Replicas,
     pub(crate) peers: Peers,
     pub(crate) speeds: Speeds,
+    pub(crate) speculation: Speculation,
     pub(crate) weights_arrived: Arc<Notify>,
 }
 
@@ -76,6 +78,7 @@ impl Trainer {
             replicas,
             peers: Peers::new(communicator),
             speeds: Speeds::new(&threads),
+            speculation: Speculation::default(),
             weights_arrived: Arc::default(),
             context,
         })

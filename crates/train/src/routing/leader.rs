@@ -3,13 +3,15 @@
 //! Their arithmetic is short and others wait for it, so it runs on the thread that passes the messages.
 
 use futures::future::{try_join, try_join_all};
-use trimtab_balance::{CapacityScope, Steering, allowance, capacity};
+use trimtab_balance::{CapacityScope, Steering, allowance};
 use trimtab_collectives::add_packed;
+use trimtab_job::BatchLayout;
 
 use super::plan::{Hosts, plan_dispatch};
 use super::{balance_groups, is_steered, statistics_words};
 use crate::TrainError;
 use crate::batch::Batch;
+use crate::context::Context;
 use crate::error::garbled;
 use crate::exec::{Kind, Phase, encode};
 
@@ -28,22 +30,21 @@ pub(crate) async fn lead_routing(batch: &Batch<'_>) -> Result<(), TrainError> {
 
 /// Whether partitions draw on one capacity, and so must wait for each other's counts.
 fn shares_capacity(batch: &Batch) -> bool {
-    let scope = batch.context.job.spec.balance.capacity_scope;
-    scope == CapacityScope::Batch && batch.layout.partitions > 1 && expert_capacity(batch) < u64::MAX
+    has_one_capacity(batch.context, &batch.layout) && batch.capacity < u64::MAX
 }
 
-fn expert_capacity(batch: &Batch) -> u64 {
-    let (model, factor) = (batch.context.model(), batch.context.job.spec.balance.capacity_factor);
-    if batch.is_training {
-        capacity(factor, batch.layout.tokens() as u64, model.top_k, model.experts)
-    } else {
-        u64::MAX
-    }
+fn has_one_capacity(context: &Context, layout: &BatchLayout) -> bool {
+    context.job.spec.balance.capacity_scope == CapacityScope::Batch && layout.partitions > 1
+}
+
+/// Whether applying the capacity would make one expert-parallel group wait for another.
+pub(crate) fn waits_for_other_groups(context: &Context, layout: &BatchLayout) -> bool {
+    has_one_capacity(context, layout) && context.placement.parallelism.groups.len() > 1
 }
 
 /// Tells each microbatch how much room the earlier ones have left in each expert.
 async fn lead_capacity(batch: &Batch<'_>, layer: usize) -> Result<(), TrainError> {
-    let mut room_e = vec![expert_capacity(batch); batch.context.model().experts];
+    let mut room_e = vec![batch.capacity; batch.context.model().experts];
     for microbatch in 0..batch.layout.microbatches {
         let leader = batch.schedule.routing_leader(batch.layout.partition_of(microbatch), layer);
         batch.peers.send(leader, Kind::Room, [microbatch, layer, 0], vec![encode(&room_e)])?;
@@ -88,7 +89,7 @@ impl<'a> Leader<'a> {
                 .map(|tokens| batch.controllers[layer].steering(batch.step, tokens))
                 .collect(),
             statistics: vec![Vec::new(); layout.balance_groups],
-            room_e: vec![allowance(expert_capacity(batch), run, layout.tokens() as u64); experts],
+            room_e: vec![allowance(batch.capacity, run, layout.tokens() as u64); experts],
             demand_e: vec![0; experts],
         }
     }

@@ -6,19 +6,21 @@
 //!
 //! Invariants:
 //! - A round's bias depends on earlier rounds of the same balance group alone, so routing is causal.
-//! - Nothing here involves all hosts, unless `balance.capacity_scope` is `batch`.
+//! - Nothing here involves all hosts, except for a capacity that is shared by the whole batch, which most steps can leave out.
 
 mod leader;
 mod plan;
 mod router;
+mod speculation;
 
 use std::collections::BTreeSet;
 
 use trimtab_job::BatchLayout;
 
-pub(crate) use leader::lead_routing;
+pub(crate) use leader::{lead_routing, waits_for_other_groups};
 pub(crate) use plan::{DispatchPlan, Shadow};
 pub(crate) use router::route;
+pub(crate) use speculation::Speculation;
 
 use crate::batch::Batch;
 use trimtab_placement::TokenHolder;

@@ -121,7 +121,7 @@ impl Cluster {
                     .read_example(step, sequence, inputs, targets)
                     .inspect(|_| change(sequence, inputs))
             };
-            trainer.pass(peers, step, trainer.layout, true, &read).await.unwrap().0
+            trainer.pass(peers, step, trainer.layout, true, trainer.expert_capacity(), &read).await.unwrap().0
         };
         join_all(self.trainers.iter_mut().map(rehearse)).await
     }

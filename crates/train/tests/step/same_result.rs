@@ -120,6 +120,35 @@ async fn in_any_groups_across_restarts_on_other_hosts() {
     }
 }
 
+/// One host never leaves the capacity out. Here the groups are made to try it in every step.
+#[tokio::test]
+async fn whether_a_step_without_capacity_is_kept_or_done_again() {
+    let mut outcomes = std::collections::BTreeSet::new();
+    for factor in ["1.0", "1.02", "1.05", "1.1", "2.0"] {
+        let capacity = format!("balance.capacity_factor={factor}");
+        let overrides = [PARTITIONS[0], PARTITIONS[1], &capacity, "parallelism.expert_parallel_size=2"];
+        let fixture = Fixture::new(&overrides);
+        let (oracle, mut cluster) = (fixture.digests(1).await, fixture.start(8, 0, None).await);
+        assert_eq!(cluster.step().await.unwrap().digest(), oracle[0]);
+        for expected in &oracle[1..] {
+            for Trainer { speculation, .. } in &mut cluster.trainers {
+                *speculation = Default::default();
+                while !speculation.expects_no_drops() {
+                    speculation.observe(1, 1.0, 2);
+                }
+            }
+            let passes_before = cluster.trainers[0].peers.pass();
+            let step = cluster.step().await.unwrap();
+            assert_eq!(&step.digest(), expected, "{capacity}");
+            let evaluations = u64::from(step.record.heldout_loss.is_some());
+            let passes = u64::from(cluster.trainers[0].peers.pass() - passes_before) - evaluations;
+            outcomes.insert((step.record.dropped() > 0, passes > 1));
+        }
+    }
+    assert!(outcomes.contains(&(false, false)) && outcomes.contains(&(true, true)), "{outcomes:?}");
+    assert!(!outcomes.contains(&(true, false)), "{outcomes:?}");
+}
+
 /// With one partition, the last microbatches are the ones that find the experts full.
 #[tokio::test]
 async fn groups_take_turns_at_the_microbatches_that_drop_most() {
