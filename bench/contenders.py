@@ -1,6 +1,6 @@
 """One timed run of trimtab or of a peer, on given cores, reduced to the same few figures.
 
-Goodput is tokens x (1 - share dropped) per second. `goodput` leaves out the first two steps, so that the
+Goodput is tokens x (1 - share dropped) per second. `goodput` leaves out the job's untimed steps, so that the
 peers' start-up and compilation do not count against them; `goodput_from_launch` leaves out nothing.
 """
 
@@ -18,22 +18,28 @@ from pathlib import Path
 
 from workspace import BENCH, scratch
 
-WARMUP_STEPS = 2
 TOKENS_PER_HOST = 32_768
 EXPERTS_PER_HOST = 4
 
 
 @dataclass(frozen=True)
 class Job:
-    """tide.toml with `--set` overrides."""
+    """A job file with `--set` overrides."""
 
     overrides: tuple[str, ...]
     file: Path = BENCH / "tide.toml"
+    untimed_steps: int = 2
 
     @classmethod
     def tide(cls, hosts, data, *overrides):
         sizes = f"model.experts={EXPERTS_PER_HOST * hosts}", f"tokens_per_step={TOKENS_PER_HOST * hosts}"
         return cls((*sizes, f"data.path={json.dumps(str(data.resolve()))}", *overrides))
+
+    @classmethod
+    def reef(cls, hosts, data, *overrides):
+        """A step of reef takes many seconds, so one is enough to warm up."""
+        size = f"tokens_per_step={TOKENS_PER_HOST * hosts}"
+        return cls((size, f"data.path={json.dumps(str(data.resolve()))}", *overrides), BENCH / "reef.toml", 1)
 
     def keys(self):
         keys = tomllib.loads(self.file.read_text())
@@ -59,20 +65,22 @@ class Run:
     launched_at: float
     records: list[dict]
     peak_memory_bytes: int
+    untimed_steps: int
 
     def digests(self):
         return [record["digest"] for record in self.records]
 
     def figures(self):
-        timed, last = self.records[WARMUP_STEPS:], self.records[-1]
+        timed, last = self.records[self.untimed_steps:], self.records[-1]
         loads = [list(layer["host_load"].values()) for record in self.records for layer in record["layers"]]
         seconds = {part: statistics.mean(record["seconds"][part] for record in timed) for part in last["seconds"]}
         return {
-            "goodput": round(useful_tokens(timed) / (last["saved_at"] - self.records[WARMUP_STEPS - 1]["saved_at"])),
+            "goodput": round(useful_tokens(timed) / (last["saved_at"] - self.records[self.untimed_steps - 1]["saved_at"])),
             "goodput_from_launch": round(useful_tokens(self.records) / (last["saved_at"] - self.launched_at)),
             "dropped_share": round(statistics.mean(map(dropped_share, self.records)), 5),
             "busiest_host": round(max(max(load) / statistics.mean(load) for load in loads), 3),
             "peak_memory_mb": round(self.peak_memory_bytes / 1e6),
+            "sent_mb_per_step": round(statistics.mean(record["bytes_sent"] for record in timed) / 1e6),
             "first_step_s": round(self.records[0]["saved_at"] - self.launched_at, 2),
             "loss": round(last["loss"], 4),
             "heldout_loss": round(last["heldout_loss"], 4),
@@ -120,7 +128,7 @@ def run_trimtab(program, job, cores, hosts, threads=1, stop_after=None):
         if len(records) < (stop_after or steps):
             log.seek(0)
             sys.exit(f"trimtab saved {len(records)} of {steps} steps:\n{log.read().decode()}")
-    return Run(launched_at, records, memory)
+    return Run(launched_at, records, memory, job.untimed_steps)
 
 
 def run_peer(python, script, job, vocab, batches, hosts, cores):
@@ -132,7 +140,7 @@ def run_peer(python, script, job, vocab, batches, hosts, cores):
     launcher = ["-m", "torch.distributed.run", "--nproc-per-node", ranks]
     # Any free port. Peers that run at once get other ports, and with them other shared memory.
     launcher += ["--rdzv-backend", "c10d", "--rdzv-endpoint", "127.0.0.1:0", "--local-addr", "127.0.0.1"]
-    command = [python, *launcher, *script.split(), "--data", batches, "--warmup", WARMUP_STEPS]
+    command = [python, *launcher, *script.split(), "--data", batches, "--warmup", job.untimed_steps]
     return peer_output(command, cores, PEER_JOB=json.dumps({**job.keys(), "vocab": vocab}))
 
 

@@ -24,7 +24,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import workspace
-from contenders import WARMUP_STEPS, Job
+from contenders import Job
 
 CPU_GROUPS = Path("/sys/fs/cgroup/cpu")
 CPU_PERIOD_US = 8000
@@ -127,7 +127,7 @@ def main():
         submit = ["ip", "netns", "exec", NAME, program, "submit", job.file, "--json", "--hosts", str(options.hosts)]
         output = subprocess.check_output(submit + [word for it in job.overrides for word in ("--set", it)], text=True)
     # The last step includes an evaluation.
-    records = [record for record in map(json.loads, output.splitlines()) if "layers" in record][WARMUP_STEPS - 1 : -1]
+    records = [record for record in map(json.loads, output.splitlines()) if "layers" in record][Job.untimed_steps - 1 : -1]
     gaps = [(after["saved_at"] - before["saved_at"]) / slowness for before, after in zip(records, records[1:])]
     setting = {key: getattr(options, key) for key in ("hosts", "set", "link_mb_s", "stall_ms", "stalls_per_s", "slow_hosts")}
     figures = {

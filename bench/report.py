@@ -10,7 +10,7 @@ import math
 import statistics
 from collections import defaultdict
 
-SETTING = ("hosts", "steps", "large", "set", "cores", "side_by_side")
+SETTING = ("job", "hosts", "threads", "steps", "large", "set", "cores", "side_by_side")
 
 
 def mean_ratio(ratios, rounds_per_cycle):
@@ -25,10 +25,10 @@ def mean_ratio(ratios, rounds_per_cycle):
 
 def print_comparison(results, side_by_side):
     ours = [run["goodput"] for run in results.get("trimtab", [])]
-    print(f"{'':<15}{'worst':>10}{'best':>10}  trimtab over it: worst round, mean")
+    print(f"{'':<27}{'worst':>10}{'best':>10}  trimtab over it: worst round, mean")
     for name, runs in results.items():
         theirs = [run["goodput"] for run in runs]
-        row = f"{name:<15}{min(theirs):>10,}{max(theirs):>10,}"
+        row = f"{name:<27}{min(theirs):>10,}{max(theirs):>10,}"
         if ours and name != "trimtab":
             ratios = [our / their for our, their in zip(ours, theirs)]
             row += f"  {min(ratios):.3f}  {mean_ratio(ratios, len(results) if side_by_side else 2)}"

@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
-"""Times tide-H with one core a host and every step saved, checks its digests, and prints goodput last.
+"""Times tide-H or reef-H with every step saved, checks its digests, and prints goodput last.
 
     bench/run.py                                    tide-8, all 160 steps
     bench/run.py --steps 60 --repeats 3 --against peers
     bench/run.py --steps 14 --repeats 16 --against no-save --side-by-side
     bench/run.py --hosts 128 --steps 10             on fewer cores than hosts, they share
+    bench/run.py --job reef --hosts 4 --threads 4   reef-4
+    bench/run.py --job reef --set tokens_per_step=32768 --against peers --microbatch-tokens 1024 2048 4096
 
 It builds what it needs, and makes the reference corpus if data/reference is missing (that takes Debian 12,
 after `apt-get update`). Every contender runs once a round, and ratios are taken within a round.
@@ -19,33 +21,42 @@ from pathlib import Path
 
 import rounds
 import workspace
-from contenders import WARMUP_STEPS, Job, run_ceiling, run_peer, run_trimtab
+from contenders import Job, run_ceiling, run_peer, run_trimtab
 from report import report
 
 LARGE = ["model.hidden=256", "model.heads=4", "model.layers=4", "model.top_k=4", "model.seq_len=512"]
-PEERS = {"deepspeed": "deepspeed_moe.py", "pytorch-forced": "torch_ep.py --compile --force-balance"}
+PEERS = {
+    "deepspeed": "deepspeed_moe.py",
+    "pytorch-forced": "torch_ep.py --compile --force-balance",
+    "pytorch-eager-forced": "torch_ep.py --force-balance",
+}
+DEFAULT_STEPS = {"tide": 160, "reef": 4}
+DATA = {"tide": ("reference", 1024), "reef": ("reference-32k", 32_768)}  # The folder under data/, and its vocabulary.
 CHECKED_STEPS = 2
 
 
 def arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     add = parser.add_argument
-    add("--hosts", type=int, default=8, help="the H of tide-H")
-    add("--steps", type=int, default=160)
+    add("--job", choices=["tide", "reef"], default="tide")
+    add("--hosts", type=int, default=8, help="the H of tide-H or reef-H")
+    add("--threads", type=int, default=1, help="of each host")
+    add("--steps", type=int, help="160 for tide and 4 for reef, unless given")
     add("--large", action="store_true", help="hidden 256, 4 layers, top-4, seq_len 512")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="as for `trimtab run`")
     add("--repeats", type=int, default=1, help="rounds")
     add("--against", nargs="+", default=[], choices=["peers", "ceiling", "no-save", "threads"], help="who else runs")
+    add("--microbatch-tokens", type=int, nargs="+", metavar="N", help="run each peer at each of these sizes")
+    add("--skip-check", action="store_true", help="leave out the run on another number of hosts")
     add("--only", nargs="+", metavar="NAME", help="run just these contenders, to take a long round in parts")
     add("--side-by-side", action="store_true", help="run a round's contenders at once, on cores of their own")
     add("--program", type=Path, metavar="TRIMTAB", help="time this build, in place of the checkout's")
     add("--against-program", type=Path, metavar="TRIMTAB", help="another build, such as the baseline commit's")
-    add("--data", type=Path, help="a prepared data set with tide's sources, in place of data/reference")
+    add("--data", type=Path, help="a prepared data set with tide's sources, in place of the one under data/")
     add("--records", type=Path, metavar="FILE", help="append each run's figures to this file, as JSON lines")
     add("--prepare-only", action="store_true", help="build and download, but time nothing")
     options = parser.parse_args()
-    if options.steps <= WARMUP_STEPS:
-        parser.error(f"--steps must be above {WARMUP_STEPS}, the steps that are not timed")
+    options.steps = options.steps or DEFAULT_STEPS[options.job]
     return options
 
 
@@ -64,25 +75,37 @@ class Digests:
         return run
 
 
+def peers(options):
+    """Each peer's name, and its script with flags. reef's hosts may have fewer tokens than the peers' own default."""
+    sizes = options.microbatch_tokens or {"tide": None, "reef": [1024]}[options.job]
+    if not sizes:
+        return PEERS
+    return {f"{name}-{size}": f"{script} --micro {size}" for name, script in PEERS.items() for size in sizes}
+
+
 def contenders(options, program, job, data, digests, scratch):
     """Each contender's name, and a function that runs it once on given cores and returns its figures."""
     hosts, vocab = options.hosts, json.loads((data / "dataset.json").read_text())["vocab"]
-    runs = {"trimtab": lambda cores: digests.check(run_trimtab(program, job, cores, hosts)).figures()}
+
+    def as_hosts(build, cores):
+        return run_trimtab(build, job, cores, hosts, options.threads)
+
+    runs = {"trimtab": lambda cores: digests.check(as_hosts(program, cores)).figures()}
     if "threads" in options.against:
         runs["threads"] = lambda cores: digests.check(run_trimtab(program, job, cores, 1, len(cores))).figures()
     if "no-save" in options.against:
         unsaving = workspace.trimtab_without_saving()
-        runs["no-save"] = lambda cores: digests.check(run_trimtab(unsaving, job, cores, hosts)).figures()
+        runs["no-save"] = lambda cores: digests.check(as_hosts(unsaving, cores)).figures()
     if options.against_program:
-        runs["other-build"] = lambda cores: run_trimtab(options.against_program, job, cores, hosts).figures()
+        runs["other-build"] = lambda cores: as_hosts(options.against_program, cores).figures()
     if {"peers", "ceiling"} & set(options.against):
         python = workspace.peers_python()
         runs["ceiling"] = partial(run_ceiling, python, job, vocab)
     if "peers" in options.against:
         batches = scratch / "batches.bin"
         workspace.write_batches(job, batches)
-        for name, script in PEERS.items():
-            runs[name] = partial(run_peer, python, script, job, vocab, batches, hosts)
+        for name, script in peers(options).items():
+            runs[name] = partial(run_peer, python, script, job, vocab, batches, hosts * options.threads)
     if unknown := set(options.only or []) - set(runs):
         sys.exit(f"--only {' '.join(unknown)}: the contenders are {', '.join(runs)}")
     return {name: run for name, run in runs.items() if name in (options.only or runs)}
@@ -91,17 +114,20 @@ def contenders(options, program, job, data, digests, scratch):
 def main():
     options = arguments()
     program = options.program or workspace.trimtab()
-    data = options.data or workspace.reference_data(program)
-    job = Job.tide(options.hosts, data, f"steps={options.steps}", *(LARGE if options.large else []), *options.set)
-    cores, digests, records = sorted(os.sched_getaffinity(0))[: options.hosts], Digests(), []
-    setting = {key: getattr(options, key) for key in ("hosts", "steps", "large", "set", "side_by_side")}
+    data = options.data or workspace.reference_data(program, *DATA[options.job])
+    make_job = {"tide": Job.tide, "reef": Job.reef}[options.job]
+    job = make_job(options.hosts, data, f"steps={options.steps}", *(LARGE if options.large else []), *options.set)
+    if options.steps <= job.untimed_steps:
+        sys.exit(f"--steps must be above {job.untimed_steps}, the steps that are not timed")
+    cores, digests, records = sorted(os.sched_getaffinity(0))[: options.hosts * options.threads], Digests(), []
+    setting = {key: getattr(options, key) for key in ("job", "hosts", "threads", "steps", "large", "set", "side_by_side")}
     with workspace.scratch() as scratch:
         runs = contenders(options, program, job, data, digests, Path(scratch))
         if options.prepare_only:
             return
-        if "trimtab" in runs:
+        if "trimtab" in runs and not options.skip_check:
             other_hosts = options.hosts - 1 or 2
-            digests.check(run_trimtab(program, job, cores, other_hosts, stop_after=CHECKED_STEPS))
+            digests.check(run_trimtab(program, job, cores, other_hosts, options.threads, stop_after=CHECKED_STEPS))
         for number in range(options.repeats):
             for name, figures in rounds.play(runs, number, len(cores), options.side_by_side):
                 records.append({"contender": name, **setting, "cores": len(cores), **figures})

@@ -19,9 +19,10 @@ def call(*command, **options):
 
 
 def scratch():
-    """A temporary folder on the checkout's disk: /tmp may be in memory, where saving would cost nothing."""
-    WORK.mkdir(parents=True, exist_ok=True)
-    return tempfile.TemporaryDirectory(dir=WORK)
+    """A temporary folder in `BENCH_SCRATCH`, or else on the checkout's disk, since /tmp may be in memory."""
+    parent = Path(os.environ.get("BENCH_SCRATCH", WORK))
+    parent.mkdir(parents=True, exist_ok=True)
+    return tempfile.TemporaryDirectory(dir=parent)
 
 
 def trimtab():
