@@ -41,10 +41,15 @@ impl<'a> DiskLimit<'a> {
         }
         let Assignment { generation, copyset, members, .. } = self.assignment;
         let listings = try_join_all(copyset.iter().map(|peer| client.listing(peer, Some(&generation.job))));
-        let mut credit_bytes = u64::MAX;
-        for (peer, listing) in copyset.iter().zip(listings.await.map_err(file_fault)?) {
+        let (listings, mut credit_bytes) = (listings.await.map_err(file_fault)?, u64::MAX);
+        let free_bytes_max = listings.iter().map(|listing| listing.free_bytes).max().unwrap_or(0);
+        for (peer, listing) in copyset.iter().zip(listings) {
             let used = listing.files.iter().map(|held| held.id.bytes).fold(0, u64::saturating_add);
             let room = room_after(bytes, used, listing.free_bytes, self.estimate_bytes).ok_or_else(|| {
+                if is_odd_one_out(used.saturating_add(bytes), listing.free_bytes, free_bytes_max) {
+                    let why = format!("only {} of its disk is free", ByteSize(listing.free_bytes));
+                    return Fault::Disk(peer.id.clone(), why);
+                }
                 Fault::OverLimit(format!(
                     "the job passed its disk limit on host {}: its files would take {}, it was expected to need {}, and \
                      only {} is free; raise `balance.capacity_factor` or `save.keep_every`, or use more `hosts`",
@@ -77,6 +82,12 @@ fn room_after(bytes: u64, used: u64, free: u64, estimate: u64) -> Option<u64> {
     limit.checked_sub(used.saturating_add(bytes)).or(is_already_full.then_some(0))
 }
 
+/// Whether another disk of the copyset has far more free space than this one could ever give the job. Something else has
+/// then taken this disk's space, and the job can go on without the host.
+fn is_odd_one_out(needed: u64, free: u64, free_max: u64) -> bool {
+    free_max / 4 > needed.saturating_add(free)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -97,5 +108,12 @@ mod tests {
         assert_eq!(room_after(10, 80, 20, 100), Some(10));
         assert_eq!(room_after(10, 500, 0, 100), Some(0));
         assert_eq!(room_after(10, 95, 9, 100), Some(0));
+    }
+
+    #[test]
+    fn a_job_that_outgrows_a_nearly_full_disk_is_blamed_only_if_the_others_are_no_better() {
+        assert_eq!(room_after(4, 60, 15, 34), None);
+        assert!(is_odd_one_out(64, 15, 1000));
+        assert!(!is_odd_one_out(64, 15, 79) && !is_odd_one_out(750, 250, 1000));
     }
 }
