@@ -45,6 +45,9 @@ Both showed on a machine with a load of about 90. No assertion changed.
 
 ## Unequal groups and drops
 
+The deal was fixed in `7a909a0`, with a new test of unequal groups over many steps. The bound on a single step is still weaker than the old test's, and
+[the system does not always keep the old one](placement.md#what-failed). The rest of this section describes the code before that fix.
+
 Capacity is spent in the order of the microbatches, so the late ones lose most. `deal_microbatches` rotates the group that starts the deal, but a group that takes fewer
 microbatches always takes early ones. We copied the deal into a script, and assumed that early microbatches are kept whole and late ones are dropped. These figures are the
 busiest host's load over the mean in 100 steps, for which we promise 1.3. They are from that model, and not from a run.

@@ -1,5 +1,7 @@
 # The shape of a step
 
+This entry describes the step up to `05e93cc`. [streaming-step.md](streaming-step.md) says why and how it was replaced.
+
 **Problem.** One step must give the same bits on any hosts, threads and plan, catch any row that is lost or
 repeated, and still read from top to bottom (`crates/train/src/step.rs`). Most choices here were made by
 reasoning, not by building both; where there is a measurement it is given.
