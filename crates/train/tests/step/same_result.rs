@@ -141,7 +141,7 @@ async fn whether_a_step_without_capacity_is_kept_or_done_again() {
             let step = cluster.step().await.unwrap();
             assert_eq!(&step.digest(), expected, "{capacity}");
             let evaluations = u64::from(step.record.heldout_loss.is_some());
-            let passes = u64::from(cluster.trainers[0].peers.pass() - passes_before) - evaluations;
+            let passes = cluster.trainers[0].peers.pass() - passes_before - evaluations;
             outcomes.insert((step.record.dropped() > 0, passes > 1));
         }
     }
