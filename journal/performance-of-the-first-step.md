@@ -29,7 +29,7 @@ now do; how much of DeepSpeed's slowing is that, and how much drift, was not mea
 gave at worst 3.93x, 2.19x and 43%.
 
 In longer runs trimtab's held-out loss is level with DeepSpeed's: 0.13% ± 0.27 above it, over eight seeds of a smaller job
-([balance](balance.md#held-out-loss)). With sigmoid gates it was 1% above.
+([balance](../docs/balance.md#held-out-loss)). With sigmoid gates it was 1% above.
 
 | Target | Worst run (tide-8; tide-16) | |
 |---|---|---|
