@@ -1,14 +1,19 @@
 """Bits flip in a host's memory, and jobs meet the limits on memory and disk."""
 
 import json
+import os
+import shutil
 import signal
 import struct
+import subprocess
 import time
 from contextlib import suppress
 from pathlib import Path
 
 from .cluster import HOSTS, one_host, paused_at
-from .hosts import ENDLESS, unharmed
+from .hosts import ENDLESS, restart_seeing, unharmed
+
+GREEDY = ("tokens_per_step=131072", "model.layers=1", "model.seq_len=16", "model.hidden=8", "model.expert_width=8", "balance.controller=none", "balance.capacity_factor=1.0")
 
 
 def fragments(model):
@@ -81,7 +86,7 @@ def disk_limit(cluster):
     """Without a controller the job drops far more than its estimate allows for, and its drop log outgrows the disks."""
     restart_with(cluster, "--disk-mib=24")
     yield cluster.submit("modest", "steps=12") == 0 and cluster.until("modest", lambda status: status["state"] == "done")["state"] == "done", "a small job is done"
-    settings = ("steps=1000", "tokens_per_step=131072", "model.layers=1", "model.seq_len=16", "model.hidden=8", "model.expert_width=8", "balance.controller=none", "balance.capacity_factor=1.0")
+    settings = ("steps=1000", *GREEDY)
     yield cluster.submit("job", *settings) == 0, "the greedy job is admitted"
     for _ in range(3):
         ended = cluster.until("job", lambda status: status["state"] in ("failed", "done"))
@@ -89,6 +94,25 @@ def disk_limit(cluster):
     steps = [step["digest"] for step in cluster("steps", "job")[1]]
     yield len(steps) == ended["saved_step"] and steps == one_host(cluster, len(steps), *settings), "its saved steps remain, and equal one host's"
     yield cluster("verify", "modest")[0] == 0, "the other job is whole"
+
+
+def disk_is_filled_by_something_else(cluster):
+    """One host's disk is filled to its last MiB under a job whose drops have outgrown its estimate. The other four have room."""
+    disk = cluster.folder / "disk"
+    disk.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=600m", "disk", disk], check=True)
+    try:
+        restart_seeing(cluster, "h1", disk, cluster.processes["h1"]["dir"])
+        time.sleep(3)
+        cluster.submit("job", "steps=200", *GREEDY)
+        cluster.until("job", lambda status: status["saved_step"] >= 80)
+        with open(disk / "filler", "wb") as filler:
+            os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(disk).free - 2**20)
+        for _ in range(3):
+            ended = cluster.until("job", lambda status: status["state"] in ("failed", "done"))
+        yield ended["state"] == "done", f"the job is {ended['state']} at step {ended['saved_step']}: {ended['reason']}"
+    finally:
+        subprocess.run(["umount", "--lazy", disk], check=True)
 
 
 def memory_limit(cluster):
@@ -105,4 +129,4 @@ def memory_limit(cluster):
     yield [step["digest"] for step in cluster("steps", "job")[1]] == one_host(cluster, 10, *settings), "10 digests equal one host's"
 
 
-SCENARIOS = [weights_flip_in_memory, weights_flip_between_saves, disk_limit, memory_limit]
+SCENARIOS = [weights_flip_in_memory, weights_flip_between_saves, disk_limit, disk_is_filled_by_something_else, memory_limit]
