@@ -76,3 +76,9 @@ stopped, which a test caught; editions now name those.
 
 **Seed 2,137** was the same with failing disks: a pause reached two of the four present hosts, those two were killed, and a fifth that had been away
 made up the majority. After a known loss, more than half of the edition's *own* hosts must now be heard. That narrows the blind case and does not close it.
+
+**Seed 19,722** was one failure in 20,000. The store was lost, and the leader had copied a job's submission from the disks, at step 0, but had
+written neither the register nor the list of hosts. The store later went back to that moment while every host was away. The next leader saw no
+register and no hosts, took the pool for a new one, and showed step 0 after step 10 until the hosts returned. Waiting for any one host was not enough, because the
+first to return had never been sent an edition. The list of hosts is now stored before a job is taken from the disks, and a leader whose store has a job and
+no register waits for a host that has an edition, or else for all. The price is that wait if a pool's first leader dies between its first submission and its first edition.

@@ -17,6 +17,7 @@ use trimtab_train::{Chunks, NUMERICS_VERSION};
 
 use crate::election::store::Deposed;
 use crate::jobs::records;
+use crate::membership;
 use crate::register_sync;
 use crate::term::Term;
 use trimtab_recovery::adoption;
@@ -92,6 +93,8 @@ pub(crate) async fn adopt_submission(
         let Ok(file) = inventory.fetch(file).await else { continue };
         let Ok(submission) = serde_json::from_slice::<Submission>(file.bytes()) else { continue };
         term.state.lock().note_lost_submission();
+        // A leader that finds this record in a store with no revision must know which hosts to wait for.
+        membership::store(term).await?;
         let adopt = |record: Option<&JobRecord>| match record.cloned() {
             None => Some(JobRecord::new(submission.clone()).with_submission(submission)),
             Some(record) if record.submission.version >= submission.version => None,

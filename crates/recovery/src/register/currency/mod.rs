@@ -87,6 +87,10 @@ impl Register {
     /// so half of them are enough.
     fn head_is_newest(&self, pool: &Snapshot<'_>, voters: &BTreeSet<&HostId>) -> bool {
         if self.head.number == 0 {
+            if !pool.records.is_empty() {
+                // The store may have been halfway through a rebuild, and the hosts heard so far have no vote.
+                return !pool.inventory.hosts.is_empty() && pool.absent.is_empty();
+            }
             // An empty store names no hosts, so any answer has to be enough.
             return !pool.inventory.hosts.is_empty() || pool.hosts.len().max(pool.expected_hosts) == 0;
         }

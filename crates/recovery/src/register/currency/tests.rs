@@ -76,6 +76,24 @@ fn half_of_the_hosts_are_a_quorum_and_an_empty_disk_has_no_vote() {
 }
 
 #[test]
+fn a_store_with_a_job_and_no_revision_is_not_a_new_pool() {
+    let mut pool = Pool { register: Register::default(), ..Pool::of("") };
+    let nobody = Inventory::for_test("", &[]);
+    pool.with_snapshot(&nobody, |register, pool| register.review(pool));
+    assert!(!pool.register.has_quorum);
+
+    pool.with_snapshot(&nobody, |register, pool| {
+        let (hosts, absent) = (BTreeSet::new(), BTreeSet::new());
+        register.review(&Snapshot { records: JobRecords::new(), hosts, absent, ..*pool });
+    });
+    assert!(pool.register.has_quorum, "without the job it is one");
+
+    let pool = || Pool { register: Register::default(), ..Pool::of("abc") };
+    assert!(!pool().is_current("a", "", &[]), "an absent host may have a revision");
+    assert!(pool().is_current("abc", "", &[]));
+}
+
+#[test]
 fn after_a_known_loss_half_are_too_few_unless_the_others_were_draining() {
     assert!(!Pool::of("abcd").rewound().is_current("ab", "ab", &[]));
     assert!(Pool::of("abcd").rewound().is_current("abc", "abc", &[]));
