@@ -5,7 +5,7 @@ import statistics
 import sys
 from collections import Counter
 
-from common import AIMED, LONG_JOBS, SPECS, load
+from common import TARGETED, LONG_JOBS, SPECS, load
 from history import History
 from promises import PROMISES, busiest_hosts, stalls
 
@@ -32,13 +32,13 @@ def describe(history):
     print(f"{len(history.jobs)} jobs, {len(history.censuses())} censuses, {len(history.outages())} outages")
     for job in LONG_JOBS:
         records = history.records(job)
-        teams = {frozenset(record["layers"][0]["host_load"]) for record in records}
+        host_sets = {frozenset(record["layers"][0]["host_load"]) for record in records}
         ratios = [ratio for layer in range(len(records[0]["layers"])) for _, ratio in busiest_hosts(records, layer)]
         dropped = sum(layer["dropped"] for record in records for layer in record["layers"])
         demand = sum(sum(layer["demand"]) for record in records for layer in record["layers"])
         gap = max(after["saved_at"] - before["saved_at"] for before, after in zip(records, records[1:]))
         print(
-            f"{job}: {len(records)} steps on {len(teams)} sets of hosts, {dropped / demand:.3%} dropped,",
+            f"{job}: {len(records)} steps on {len(host_sets)} sets of hosts, {dropped / demand:.3%} dropped,",
             f"{swinging_experts(job, records)} experts swing,",
             f"busiest host {max(ratios, default=0):.3f}x, longest stall {max(seconds for _, seconds in stalls(history, job)):.1f} s",
             f"({gap:.1f} s with outages and queueing)",
@@ -75,6 +75,6 @@ if __name__ == "__main__":
     history = History(load(*parser.parse_args().folders))
     kept = judge(history)
     describe(history)
-    if AIMED:
+    if TARGETED:
         describe_faults(history)
     sys.exit(not kept)

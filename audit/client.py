@@ -74,7 +74,7 @@ class Client:
             case [{"stored_bytes": _}, *_]:
                 return {"answer": [{key: host[key] for key in ("id", "state", "reason", "job")} for host in answer]}
             case {"drops": list(drops), "next": None}:
-                return {"ledger": ledger(drops)}
+                return {"drop_log": summarize_drops(drops)}
             case {"token": _}:
                 return {}
         return {"answer": answer}
@@ -97,7 +97,7 @@ def environment(pool):
     return {**os.environ, "TRIMTAB_URL": urls, "TRIMTAB_TOKEN": (pool / "token").read_text(), "TRIMTAB_CA": str(pool / "ca.pem")}
 
 
-def ledger(drops):
+def summarize_drops(drops):
     assignments = {(drop["step"], drop["layer"], drop["token"], drop["expert"]) for drop in drops}
     return {
         "by_expert": Counter(f"{drop['layer']}/{drop['expert']}" for drop in drops),

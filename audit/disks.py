@@ -1,6 +1,6 @@
 """Reads a host's disk without the program's help.
 
-A file is named `JOB.STEP.EPOCH.SIZE.HASH.KIND`. A manifest names a file by the same fields: the job's id after
+A file is named `JOB.STEP.GENERATION.SIZE.HASH.KIND`. A manifest names a file by the same fields: the job's id after
 its length, four variable-length integers, and 32 bytes of hash. Nothing else of its format is assumed.
 """
 

@@ -2,7 +2,7 @@
 
 Lost hosts and cut links stay so for over 30 s, so that recovery cannot wait for the healing.
 The timetable never destroys a last copy. Where it takes away more than a pool can run without, it notes an outage.
-This one is for the workloads `short`, `first` and `second`; aimed.py has the others.
+This one is for the workloads `short`, `first` and `second`; targeted.py has the others.
 """
 
 import argparse
@@ -13,8 +13,8 @@ import time
 from pathlib import Path
 
 import testbed
-from aimed import TIMETABLES
-from common import AIMED, HOST_COUNT, WORKLOAD, Log
+from targeted import TIMETABLES
+from common import TARGETED, HOST_COUNT, WORKLOAD, Log
 from power import PoweredMachine
 from prepare import prepare
 
@@ -22,7 +22,7 @@ CONTROLS, HOSTS = testbed.addresses(10, 3), testbed.addresses(100, HOST_COUNT)
 
 
 def build(folder, address):
-    if AIMED:
+    if TARGETED:
         return PoweredMachine(folder, address, 400 if WORKLOAD == "large" and address in HOSTS else 600)
     return testbed.LocalMachine(folder, address, 600)
 
@@ -85,7 +85,7 @@ def timetable(controls, hosts, log):
     yield 195; each(hosts[5:6], "unfill"); census()
     yield 198; each(hosts[3:4], "roll_back", "start")
     yield 212; log.note("outage"); each(controls, "wipe:etcd", "start:etcd"); log.note("outage-over")
-    yield 235; each(hosts[7:8], "rot", "kill", "start")
+    yield 235; each(hosts[7:8], "corrupt", "kill", "start")
     yield 255
     if WORKLOAD == "second":
         each(controls, "snapshot:etcd")
@@ -94,13 +94,13 @@ def timetable(controls, hosts, log):
         yield 305; log.note("outage"); each(hosts + controls, "kill"); each(hosts, "census"); each(controls, "roll_back:etcd")
         yield 308; each(controls + hosts[8:11], "start"); each(controls[:1], "recover:etcd")
         yield 328; each(hosts, "start"); log.note("outage-over")
-        yield 350; each(hosts[9:10], "rot", "kill", "start")
+        yield 350; each(hosts[9:10], "corrupt", "kill", "start")
         yield 370
 
 
 def record(folder, program):
     prepare(folder / "pool", program, CONTROLS, HOSTS)
-    if AIMED:
+    if TARGETED:
         testbed.shell(f"set -e; mount --make-rshared /; mkdir {folder}/images; mount -t tmpfs images {folder}/images")
     controls, hosts = ([build(folder, address) for address in group] for group in (CONTROLS, HOSTS))
     for machine in controls + hosts:

@@ -117,7 +117,7 @@ class Machine:
         """The operator's part when most of etcd's disks are lost. It does not wait, so the timetable keeps its seconds."""
         subprocess.run([self.pool / "trimtab", "recover-etcd", f"--dir={self.disk / role}", "--no-wait"], check=True, capture_output=True)
 
-    def rot(self, role):
+    def corrupt(self, role):
         """Flips a bit in the middle of every file."""
         for path in (self.disk / role).iterdir():
             with suppress(OSError, IndexError), path.open("r+b") as file:

@@ -212,7 +212,7 @@ def play(top, seed, only):
     (folder / "round.json").write_text(json.dumps(report))
 
 
-def print_tally(rounds):
+def print_recoveries(rounds):
     recoveries = {}
     for landed in (landed for report in rounds.values() for landed in report["landed"]):
         fault = landed["fault"] if isinstance(landed["fault"], str) else "{}({})".format(*next(iter(landed["fault"].items())))
@@ -246,7 +246,7 @@ def campaign(top, program, seeds, only, parallel):
         report["failures"] += [verdict.stdout + verdict.stderr] * bool(verdict.returncode)
         for failure in report["failures"]:
             print(f"round {seed}: {failure}")
-    print_tally(rounds)
+    print_recoveries(rounds)
     failed = sum(bool(report["failures"]) for report in rounds.values())
     print(f"{len(rounds)} rounds, {failed} failed; {sum(report['last_step'] for report in rounds.values())} steps compared with one host's")
     return not failed

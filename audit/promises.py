@@ -9,7 +9,7 @@ import math
 from collections import Counter, defaultdict
 
 from client import NO_ANSWER
-from common import AIMED, FORKS, LONG_JOBS, SPECS, fingerprint, result, shape
+from common import TARGETED, FORKS, LONG_JOBS, SPECS, fingerprint, result, shape
 
 BUSIEST_HOST, WINDOW, RECOVERY_SECONDS = 1.3, 100, 30
 # The documents' heartbeat timeout of 4 s, and 2 s for a loaded machine to act on it.
@@ -122,7 +122,7 @@ def excess(job, record, layer):
     return [(max(0, demand - capacity), max(0, demand - capacity // partitions(job))) for demand in layer["demand"]]
 
 
-def books_balance(history):
+def tokens_add_up(history):
     for job in history.jobs:
         assignments = SPECS[shape(job)]["tokens_per_step"] * setting(job, "model", "top_k", 2)
         for record in history.records(job):
@@ -132,18 +132,18 @@ def books_balance(history):
                 yield whole and least <= layer["dropped"] <= most, f"{job} step {record['step']}"
 
 
-def drops_match_ledger(history):
+def drops_match_log(history):
     marks = {}
     for call in history.calls:
-        if ledger := call.get("ledger"):
+        if drop_log := call.get("drop_log"):
             job, record = call["job"], history.steps[call["job"]][call["step"]]
-            listed, due = Counter(ledger["by_expert"]), True
+            listed, due = Counter(drop_log["by_expert"]), True
             for index, layer in enumerate(record["layers"]):
                 counts = [listed.pop(f"{index}/{expert}", 0) for expert in range(len(layer["demand"]))]
                 due &= sum(counts) == layer["dropped"] and all(least <= count <= most for count, (least, most) in zip(counts, excess(job, record, layer)))
-            same = marks.setdefault(call["path"], ledger["mark"]) == ledger["mark"]
-            explained = set(ledger["reasons"]) <= {"allowance" if partitions(job) > 1 else "capacity"}
-            yield same and due and not listed and explained and ledger["repeats"] == 0, call["path"]
+            same = marks.setdefault(call["path"], drop_log["mark"]) == drop_log["mark"]
+            explained = set(drop_log["reasons"]) <= {"allowance" if partitions(job) > 1 else "capacity"}
+            yield same and due and not listed and explained and drop_log["repeats"] == 0, call["path"]
 
 
 def mixtures_are_quotas(history):
@@ -225,7 +225,7 @@ def enough_copies(history):
                 # A step's shards may go only once two later steps are saved; until then no other step stands in for it.
                 overtaken = any(file[::2] == (job, "manifest") and file[1] >= shown + 2 for file in files.values())
                 found = fewest(job, lambda step: step == shown or overtaken and step > shown, list)
-                # But the next step's records and ledgers absorb its own, once that is saved, perhaps before any client has looked.
+                # But the next step's records and drop log absorb its own, once that is saved, perhaps before any client has looked.
                 if history.steps[job].get(shown + 1, {}).get("saved_at", math.inf) < at:
                     found = max(found, min(fewest(job, lambda step: step == shown, shards), fewest(job, lambda step: step == shown + 1, list)))
                 yield found >= due, f"{job} step {shown} had {found} of {due} copies at {at:.1f}"
@@ -295,7 +295,7 @@ def finishes(history):
             yield len(back) == len(history.censuses()[-1]), f"only {sorted(back)} were taken back"
 
 
-def rolls(history, begin, end):
+def host_lists(history, begin, end):
     """Each list of the hosts that was asked for and given in that time."""
     for call in history.calls:
         if call.get("watching") and call["code"] == 200 and begin <= call["sent"] and call["at"] <= end:
@@ -304,7 +304,7 @@ def rolls(history, begin, end):
 
 def healthy_hosts_stay_up(history):
     for fault in history.lines["fault"]:
-        for at, hosts in rolls(history, fault["at"], fault["at"] + WATCH_SECONDS) if fault["spared"] else []:
+        for at, hosts in host_lists(history, fault["at"], fault["at"] + WATCH_SECONDS) if fault["spared"] else []:
             dropped = [name for name in fault["spared"] if hosts[name]["state"] == "down"]
             yield not dropped, f"{at - fault['at']:.1f} s after {fault['what']}, {dropped} were down"
 
@@ -312,7 +312,7 @@ def healthy_hosts_stay_up(history):
 def silence_is_noticed(history):
     for fault in history.lines["fault"]:
         if fault["silent"]:
-            looks = list(rolls(history, fault["at"] + NOTICE_SECONDS, fault["at"] + WATCH_SECONDS))
+            looks = list(host_lists(history, fault["at"] + NOTICE_SECONDS, fault["at"] + WATCH_SECONDS))
             yield bool(looks), f"no list of hosts was given after {fault['what']}"
             for at, hosts in looks:
                 missed = [name for name in fault["silent"] if hosts[name]["state"] != "down"]
@@ -326,10 +326,10 @@ def power_cuts_are_real(history):
 
 
 PROMISES = [
-    enough_copies, never_goes_back, never_changes, nothing_confirmed_is_lost, followers_see_each_step_once, books_balance,
-    drops_match_ledger, mixtures_are_quotas, same_as_one_host, hosts_level, recovers, pause_and_cancel_hold,
+    enough_copies, never_goes_back, never_changes, nothing_confirmed_is_lost, followers_see_each_step_once, tokens_add_up,
+    drops_match_log, mixtures_are_quotas, same_as_one_host, hosts_level, recovers, pause_and_cancel_hold,
     requests_repeat_safely, strangers_are_refused, users_are_remembered, metrics_show_saved_steps, finishes,
     unconfirmed_shows_nothing,
     *([only_due_steps_are_saved] if FORKS else []),
-    *([healthy_hosts_stay_up, silence_is_noticed, power_cuts_are_real] if AIMED else []),
+    *([healthy_hosts_stay_up, silence_is_noticed, power_cuts_are_real] if TARGETED else []),
 ]

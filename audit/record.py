@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 
 from client import Client
-from common import AIMED, FORKS, JOB_FILES, LONG_JOBS, SPECS, fingerprint, shape
+from common import TARGETED, FORKS, JOB_FILES, LONG_JOBS, SPECS, fingerprint, shape
 
 OWNERS = {"wide": "ada", "lossy": "bo", "triple": "cy", "short": "di"}
 
@@ -24,9 +24,9 @@ class Load(Client):
     def __init__(self, pool, record):
         super().__init__(pool, record)
         self.stop, self.jobs, self.newest = threading.Event(), [], {}
-        self.ledgers_read, self.revoked = [], []
+        self.drop_logs_read, self.revoked = [], []
 
-    def enrol(self, user):
+    def add_user(self, user):
         code, answer = self.insist("admin", "POST", "users", {"user": user, "secret": secrets.token_hex(32)})
         if code < 300:
             self.tokens[user] = answer["token"]
@@ -69,14 +69,14 @@ class Load(Client):
             self.log.note("followed", job=job, step=self.sighting(job, step))
         self.log.note("follower-ended", job=job, code=process.wait())
 
-    def read_ledger(self, ask, job, step):
+    def read_drop_log(self, ask, job, step):
         return ask("admin", "GET", f"jobs/{job}/drops?from_step={step}&to_step={step}", job=job, step=step)
 
-    def read_ledgers(self):
+    def read_drop_logs(self):
         while not self.stop.wait(0.3):
             job = random.choice([*LONG_JOBS, "lossy"])
-            if (step := self.newest.get(job)) and self.read_ledger(self.call, job, step)[0] == 200:
-                self.ledgers_read.append((job, step))
+            if (step := self.newest.get(job)) and self.read_drop_log(self.call, job, step)[0] == 200:
+                self.drop_logs_read.append((job, step))
 
     def run_short_jobs(self):
         for number in itertools.count(1):
@@ -96,9 +96,9 @@ class Load(Client):
             time.sleep(4)
             self.as_owner("lossy", "POST", "jobs/lossy/resume")
 
-    def trespass(self):
+    def try_forbidden_requests(self):
         for number in itertools.count():
-            self.enrol(user := f"guest{number}")
+            self.add_user(user := f"guest{number}")
             if user in self.tokens:
                 self.call(user, "GET", "jobs/wide/steps?limit=1", forbidden=True)
                 self.call(user, "POST", "jobs/wide/cancel", forbidden=True)
@@ -125,7 +125,7 @@ class Load(Client):
         while not self.stop.wait(0.3):
             self.call("admin", "GET", "hosts", timeout=2, watching=True)
 
-    def look_back(self, job, deadline):
+    def read_finished_job(self, job, deadline):
         """The pool has until the deadline to mend its copies. Every try is noted."""
         while True:
             verify = self.command("verify", job)
@@ -144,14 +144,14 @@ class Load(Client):
 
     def run(self):
         for user in OWNERS.values():
-            self.enrol(user)
+            self.add_user(user)
         for job in LONG_JOBS:
             self.submit(job)
         followers = [spawn(self.follow, job) for job in LONG_JOBS]
-        tasks = [spawn(task) for task in (self.read_ledgers, self.run_short_jobs, self.pause_and_resume, self.trespass)]
+        tasks = [spawn(task) for task in (self.read_drop_logs, self.run_short_jobs, self.pause_and_resume, self.try_forbidden_requests)]
         tasks += [spawn(self.try_old_tokens), spawn(self.read_metrics)]
         tasks += [spawn(self.read, server) for server in self.servers]
-        tasks += [spawn(self.watch_hosts)] if AIMED else []
+        tasks += [spawn(self.watch_hosts)] if TARGETED else []
         self.stop.wait()
         self.log.note("load-ended")
         for job in LONG_JOBS:
@@ -160,9 +160,9 @@ class Load(Client):
             task.join(90)
         deadline = time.time() + 60
         for job in self.jobs:
-            self.look_back(job, deadline)
-        for job, step in self.ledgers_read[::5]:
-            self.read_ledger(self.insist, job, step)
+            self.read_finished_job(job, deadline)
+        for job, step in self.drop_logs_read[::5]:
+            self.read_drop_log(self.insist, job, step)
         for user in self.revoked:
             self.insist(user, "GET", "jobs", forbidden=True)
         self.insist("admin", "GET", "hosts")

@@ -8,7 +8,7 @@ import pickle
 import sys
 
 import promises
-from common import AIMED, FORKS, load
+from common import TARGETED, FORKS, load
 from history import History
 
 
@@ -66,9 +66,9 @@ LIES = [
     ("nothing_confirmed_is_lost", lambda lines: last(lines, "listing")["steps"].pop()),
     ("nothing_confirmed_is_lost", lambda lines: last(lines, "call", path="jobs", code=200)["statuses"].pop()),
     ("followers_see_each_step_once", lambda lines: lines.append(last(lines, "followed"))),
-    ("books_balance", lambda lines: add(record(lines)["layers"][0], "dropped", 1)),
-    ("drops_match_ledger", lambda lines: add(next(line for line in lines if "ledger" in line)["ledger"], "repeats", 1)),
-    ("drops_match_ledger", lambda lines: next(line for line in lines if "ledger" in line)["ledger"]["reasons"].append("")),
+    ("tokens_add_up", lambda lines: add(record(lines)["layers"][0], "dropped", 1)),
+    ("drops_match_log", lambda lines: add(next(line for line in lines if "drop_log" in line)["drop_log"], "repeats", 1)),
+    ("drops_match_log", lambda lines: next(line for line in lines if "drop_log" in line)["drop_log"]["reasons"].append("")),
     ("same_as_one_host", lambda lines: add(record(lines), "digest", "0")),
     ("same_as_one_host", lambda lines: add(last(lines, "outputs"), "weights", "0")),
     ("mixtures_are_quotas", lambda lines: add(next(iter(last(lines, "step", job="wide")["record"]["sources"].values())), "tokens", 128)),
@@ -85,7 +85,7 @@ LIES = [
 ]
 if FORKS:
     LIES += [("only_due_steps_are_saved", lambda lines: add(last(lines, "call", path="jobs/lossy/cancel", code=200)["statuses"][0], "saved_step", -1))]
-if AIMED:
+if TARGETED:
     LIES += [
         ("healthy_hosts_stay_up", lambda lines: misreport(lines, "spared", state="down")),
         ("silence_is_noticed", lambda lines: misreport(lines, "silent", state="busy")),

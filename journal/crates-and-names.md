@@ -58,7 +58,7 @@ groups, batch partitions, token chunks and expert chunks. A last script then rep
 | loan | shadow expert | home | holder |
 
 The job keys `balance.slices`, `balance.steer.nudge` and `numerics.factors` keep their names, because saved jobs contain them. So does the
-`.ledgers` file extension. The audit keeps the names of its checks, because its recorded results cite them. The
+`.ledgers` file extension. The audit's recorded results keep the old names of two checks. The
 [glossary](../docs/glossary.md) has the terms that remain.
 
 ## The coordinator

@@ -62,7 +62,7 @@ class Cluster:
         request = urllib.request.Request(f"{self.layout['url']}/metrics", headers={"Authorization": f"Bearer {self.layout['token']}"})
         return urllib.request.urlopen(request, timeout=3).read()
 
-    def epoch(self, job):
+    def generation(self, job):
         return int(re.search(rf'^trimtab_job_generation{{id="{job}".*}} (\d+)', self.metrics().decode(), re.MULTILINE)[1])
 
     def submit(self, job, *settings):

@@ -58,18 +58,18 @@ def archive_is_mended(cluster):
     yield len(files) > 1 and codes == [0] * 4 and cluster("steps", "again")[1] == steps, f"{len(files)} harmed files are replaced, and it is restored: {codes}"
 
 
-def team(step):
+def hosts_in(step):
     return set(step["layers"][0]["host_load"])
 
 
-def until_team(cluster, wanted, seconds):
+def until_hosts(cluster, wanted, seconds):
     """Whether a step that is saved from now on, and within the time, has just these hosts."""
     after, deadline = cluster("status", "job")[1][0]["saved_step"], time.time() + seconds
     while time.time() < deadline:
         page = cluster.ask(cluster.layout["token"], f"jobs/job/steps?after={after}&wait_ms=1000")[1] or {"steps": []}
         for step in page["steps"]:
             after = step["step"]
-            if team(step) == set(wanted):
+            if hosts_in(step) == set(wanted):
                 return True
     return False
 
@@ -114,14 +114,14 @@ def data_hangs(cluster, host="h2", early=False):
             server.send_signal(signal.SIGSTOP)
         cluster.submit("job", *ENDLESS)
         if not early:
-            yield until_team(cluster, HOSTS, 30), "all five train"
+            yield until_hosts(cluster, HOSTS, 30), "all five train"
             server.send_signal(signal.SIGSTOP)
         began = time.time()
-        yield until_team(cluster, others, RECOVERY_SECONDS), f"the job goes on without {host}, after {time.time() - began:.1f} s"
+        yield until_hosts(cluster, others, RECOVERY_SECONDS), f"the job goes on without {host}, after {time.time() - began:.1f} s"
         time.sleep(15)
-        yield until_team(cluster, others, 5), "and keeps going"
+        yield until_hosts(cluster, others, 5), "and keeps going"
         server.send_signal(signal.SIGCONT)
-        yield until_team(cluster, HOSTS, 90), "it trains again once its read returns"
+        yield until_hosts(cluster, HOSTS, 90), "it trains again once its read returns"
         yield from unharmed(cluster, *ENDLESS)
 
 
@@ -138,13 +138,13 @@ def disk_hangs(cluster):
     with file_server(cluster, disk) as (server, mount):
         restart_seeing(cluster, "h1", mount, disk)
         cluster.submit("job", *ENDLESS)
-        yield until_team(cluster, HOSTS, 30), "all five train"
+        yield until_hosts(cluster, HOSTS, 30), "all five train"
         server.send_signal(signal.SIGSTOP)
         began = time.time()
-        yield until_team(cluster, set(HOSTS) - {"h1"}, RECOVERY_SECONDS), f"the job goes on without h1, after {time.time() - began:.1f} s"
+        yield until_hosts(cluster, set(HOSTS) - {"h1"}, RECOVERY_SECONDS), f"the job goes on without h1, after {time.time() - began:.1f} s"
         time.sleep(15)
         server.send_signal(signal.SIGCONT)
-        yield until_team(cluster, HOSTS, 120), "it is taken back"
+        yield until_hosts(cluster, HOSTS, 120), "it is taken back"
         yield from unharmed(cluster, *ENDLESS)
 
 
@@ -158,19 +158,19 @@ def data_differs(cluster):
     restart_seeing(cluster, "h3", copy, cluster.pool / "data")
     time.sleep(3)
     cluster.submit("job", *ENDLESS)
-    yield until_team(cluster, set(HOSTS) - {"h3"}, RECOVERY_SECONDS), "the job runs without it"
+    yield until_hosts(cluster, set(HOSTS) - {"h3"}, RECOVERY_SECONDS), "the job runs without it"
     time.sleep(10)
     yield from unharmed(cluster, *ENDLESS)
 
 
 def host_flaps(cluster):
     cluster.submit("job", *ENDLESS)
-    yield until_team(cluster, HOSTS, 30), "all five train"
+    yield until_hosts(cluster, HOSTS, 30), "all five train"
     for _ in range(16):
         cluster.kill("h4")
         cluster.start("h4")
         time.sleep(2)
-    yield until_team(cluster, HOSTS, 120), "it is taken back once it stays"
+    yield until_hosts(cluster, HOSTS, 120), "it is taken back once it stays"
     yield from unharmed(cluster, *ENDLESS)
 
 
@@ -180,9 +180,9 @@ def rack_is_lost(cluster):
     for host, rack in racks.items():
         cluster.start(host, flags=[f"--rack={rack}"])
     cluster.submit("job", *ENDLESS)
-    yield until_team(cluster, HOSTS, 30), "all five train"
+    yield until_hosts(cluster, HOSTS, 30), "all five train"
     cluster.kill(*HOSTS[:3])
-    yield until_team(cluster, HOSTS[3:], RECOVERY_SECONDS), "two go on after the rack of three is lost"
+    yield until_hosts(cluster, HOSTS[3:], RECOVERY_SECONDS), "two go on after the rack of three is lost"
     yield from unharmed(cluster, *ENDLESS)
 
 

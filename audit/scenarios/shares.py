@@ -8,7 +8,7 @@ from common import JOB_FILES
 from .cluster import HOSTS
 
 
-def enrol(cluster, *users):
+def add_user(cluster, *users):
     return [cluster("user", "add", user)[1][0]["token"] for user in users]
 
 
@@ -29,7 +29,7 @@ def shares(cluster, seconds):
 
 def priority_is_private(cluster):
     cluster.up(6)
-    ada, bo = enrol(cluster, "ada", "bo")
+    ada, bo = add_user(cluster, "ada", "bo")
     for priority in (100, 300, 200):
         submit(cluster, ada, f"ada{priority}", hosts=6, priority=priority)
     submit(cluster, bo, "bo", hosts=6, priority=0)
@@ -40,7 +40,7 @@ def priority_is_private(cluster):
 
 
 def nobody_starves(cluster):
-    ada, bo = enrol(cluster, "ada", "bo")
+    ada, bo = add_user(cluster, "ada", "bo")
     submit(cluster, ada, "small", hosts=5)
     cluster.until("small", lambda status: status["saved_step"] > 0)
     submit(cluster, bo, "whole", hosts=5, min_hosts=5)
@@ -60,8 +60,8 @@ def unequal_memory(cluster):
     time.sleep(3)
     cluster.submit("job", *settings)
     cluster.until("job", lambda status: status["state"] == "done")
-    teams = [len(step["layers"][0]["host_load"]) for step in cluster("steps", "job")[1]]
-    yield teams == [5, 5, 5], f"a job alone in the pool gets the small hosts too: {teams}"
+    host_sets = [len(step["layers"][0]["host_load"]) for step in cluster("steps", "job")[1]]
+    yield host_sets == [5, 5, 5], f"a job alone in the pool gets the small hosts too: {host_sets}"
 
 
 SCENARIOS = [priority_is_private, nobody_starves, unequal_memory]

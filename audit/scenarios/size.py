@@ -13,7 +13,7 @@ from promises import BUSIEST_HOST, RECOVERY_SECONDS, busiest_hosts
 
 from .cluster import one_host
 from .commands import digests_of_run
-from .hosts import ENDLESS, team, unharmed, until_team
+from .hosts import ENDLESS, team, unharmed, until_hosts
 
 
 def grow(cluster, *flags):
@@ -39,19 +39,19 @@ def up_restarts_only_for_new_flags(cluster):
 
 
 def bystanders_fail_alone(cluster):
-    """Hosts outside a job freeze, one and then four, and are killed. The job must not even begin a new epoch."""
+    """Hosts outside a job freeze, one and then four, and are killed. The job must not even begin a new generation."""
     grow(cluster)
     cluster.submit("job", *ENDLESS, "hosts=4")
     for what, count, number in (("one freezes", 1, signal.SIGSTOP), ("four freeze", 4, signal.SIGSTOP), ("four are killed", 4, signal.SIGKILL)):
         time.sleep(6)
         live = live_hosts(cluster)
-        victims = sorted(set(live) - set(team(cluster("steps", "job")[1][-1])))[:count]
-        epoch, step = cluster.epoch("job"), cluster("status", "job")[1][0]["saved_step"]
+        victims = sorted(set(live) - set(hosts_in(cluster("steps", "job")[1][-1])))[:count]
+        generation, step = cluster.generation("job"), cluster("status", "job")[1][0]["saved_step"]
         cluster.signal(number, *victims)
         time.sleep(12)
         lost, went_on = set(live) - set(live_hosts(cluster)), cluster("status", "job")[1][0]["saved_step"] > step
-        held = bool(victims) and lost == set(victims) and went_on and cluster.epoch("job") == epoch
-        yield held, f"of the other hosts {what}: {victims} harmed, {sorted(lost)} dropped, epoch {epoch} then {cluster.epoch('job')}"
+        held = bool(victims) and lost == set(victims) and went_on and cluster.generation("job") == generation
+        yield held, f"of the other hosts {what}: {victims} harmed, {sorted(lost)} dropped, generation {generation} then {cluster.generation('job')}"
         if number == signal.SIGSTOP:
             cluster.signal(signal.SIGCONT, *victims)
             time.sleep(4)
@@ -64,12 +64,12 @@ def four_hosts_freeze_together(cluster):
     group = live[::4]
     settings = [*ENDLESS, "tokens_per_step=32768", "parallelism.partition_tokens=8192"]
     cluster.submit("job", *settings, "hosts=16", "parallelism.expert_parallel_size=4", f"save.copies={len(group) + 1}")
-    yield until_team(cluster, live, 30), "all sixteen train"
+    yield until_hosts(cluster, live, 30), "all sixteen train"
     cluster.signal(signal.SIGSTOP, *group)
     began = time.time()
-    yield until_team(cluster, set(live) - set(group), RECOVERY_SECONDS), f"the job goes on without {group}, after {time.time() - began:.1f} s"
+    yield until_hosts(cluster, set(live) - set(group), RECOVERY_SECONDS), f"the job goes on without {group}, after {time.time() - began:.1f} s"
     cluster.signal(signal.SIGCONT, *group)
-    yield until_team(cluster, live, 60), "they are taken back"
+    yield until_hosts(cluster, live, 60), "they are taken back"
     yield from unharmed(cluster, *settings)
 
 

@@ -1,4 +1,4 @@
-"""The record store is lost, or goes back in time."""
+"""The metadata store is lost, or goes back in time."""
 
 import re
 import signal

@@ -9,27 +9,27 @@ from power import at_once, power_off, power_on
 from testbed import cut, cut_both_ways, shell
 
 
-class Aim:
+class Injector:
     def __init__(self, controls, hosts, log):
         self.controls, self.hosts, self.log = controls, hosts, log
         self.client, self.named = Client(hosts[0].pool, hosts[0].record), {host.name: host for host in hosts}
 
-    def roll(self):
+    def live_hosts(self):
         code, hosts = self.client.insist("admin", "GET", "hosts", watching=True)
         return [host for host in hosts if host["state"] != "down"] if code == 200 else []
 
     def host(self):
         """A live host, in `wide` if there is one."""
-        return self.named[max(self.roll(), key=lambda host: host["job"] == "wide")["id"]]
+        return self.named[max(self.live_hosts(), key=lambda host: host["job"] == "wide")["id"]]
 
     def host_and_peers(self):
         """Such a host, and four other live ones from across the pool."""
         host = self.host()
-        others = [self.named[other["id"]] for other in self.roll() if other["id"] != host.name]
+        others = [self.named[other["id"]] for other in self.live_hosts() if other["id"] != host.name]
         return host, others[len(others) // 5::len(others) // 5][:4]
 
     def leader(self):
-        self.roll()
+        self.live_hosts()
         return next(machine for machine in self.controls if machine.leads())
 
     def fault(self, what, silent=(), spared=()):
@@ -59,95 +59,95 @@ class Aim:
 
 
 def third(controls, hosts, log):
-    aim, pool = Aim(controls, hosts, log), controls + hosts
-    each, fault = aim.each, aim.fault
+    injector, pool = Injector(controls, hosts, log), controls + hosts
+    each, fault = injector.each, injector.fault
     yield 10; each(hosts, "freeze", "census", "thaw")
-    yield 18; frozen, peers = aim.host_and_peers(); each([frozen], "freeze"); fault("a host freezes", [frozen], peers)
-    yield 31; dark, peers = aim.host_and_peers(); power_off([dark]); fault("a host loses power", [dark], peers)
-    yield 44; host, peers = aim.host_and_peers(); cut_both_ways(host, peers); fault("a host is cut from four peers", [], [host, *peers])
+    yield 18; frozen, peers = injector.host_and_peers(); each([frozen], "freeze"); fault("a host freezes", [frozen], peers)
+    yield 31; dark, peers = injector.host_and_peers(); power_off([dark]); fault("a host loses power", [dark], peers)
+    yield 44; host, peers = injector.host_and_peers(); cut_both_ways(host, peers); fault("a host is cut from four peers", [], [host, *peers])
     yield 64; each([frozen], "thaw"); power_on([dark])
-    yield 77; aim.heal()
-    yield 84; host, peers = aim.host_and_peers(); cut_both_ways(host, [aim.leader()]); fault("a host is cut from the leader", [host], peers)
-    yield 98; host = aim.host(); cut_both_ways(host, [aim.leader()]); fault("another is cut from the leader", [host])
-    yield 131; aim.heal()
+    yield 77; injector.heal()
+    yield 84; host, peers = injector.host_and_peers(); cut_both_ways(host, [injector.leader()]); fault("a host is cut from the leader", [host], peers)
+    yield 98; host = injector.host(); cut_both_ways(host, [injector.leader()]); fault("another is cut from the leader", [host])
+    yield 131; injector.heal()
     yield 138; each(hosts, "freeze", "census", "thaw")
-    yield 146; host, peers = aim.host_and_peers(); group = [host, *peers]; others = [aim.named[host["id"]] for host in aim.roll()]
+    yield 146; host, peers = injector.host_and_peers(); group = [host, *peers]; others = [injector.named[host["id"]] for host in injector.live_hosts()]
     log.note("outage"); each(group, "freeze"); fault("a host freezes with four peers", group, [host for host in others if host not in group])
     yield 158; each(group, "thaw"); log.note("outage-over")
-    yield 172; dark, _ = aim.host_and_peers(); each([aim.leader()], "freeze:server"); power_off([dark]); fault("the leader freezes and a host loses power")
+    yield 172; dark, _ = injector.host_and_peers(); each([injector.leader()], "freeze:server"); power_off([dark]); fault("the leader freezes and a host loses power")
     yield 205; each(controls, "thaw:server"); power_on([dark])
-    yield 212; leader = aim.leader(); power_off([leader]); fault("the leader's machine loses power")
-    yield 226; dark = aim.host(); power_off([dark]); fault("another host loses power", [dark])
+    yield 212; leader = injector.leader(); power_off([leader]); fault("the leader's machine loses power")
+    yield 226; dark = injector.host(); power_off([dark]); fault("another host loses power", [dark])
     yield 244; power_on([leader])
     yield 258; power_on([dark])
-    yield 266; aim.black_out("all hosts lose power", hosts)
-    yield 272; aim.restore(hosts)
-    yield 292; aim.black_out("the whole pool loses power", pool)
-    yield 298; aim.restore(pool)
-    yield 320; dark, peers = aim.host_and_peers(); power_off([dark]); dark.replace_disk(); fault("a host is destroyed", [dark], peers)
-    yield 334; aim.black_out("all servers and etcd members lose power", controls)
-    yield 338; aim.restore(controls)
+    yield 266; injector.black_out("all hosts lose power", hosts)
+    yield 272; injector.restore(hosts)
+    yield 292; injector.black_out("the whole pool loses power", pool)
+    yield 298; injector.restore(pool)
+    yield 320; dark, peers = injector.host_and_peers(); power_off([dark]); dark.replace_disk(); fault("a host is destroyed", [dark], peers)
+    yield 334; injector.black_out("all servers and etcd members lose power", controls)
+    yield 338; injector.restore(controls)
     yield 356; power_on([dark])
-    yield 366; aim.black_out("the whole pool loses power again", pool)
-    yield 372; aim.restore(pool)
+    yield 366; injector.black_out("the whole pool loses power again", pool)
+    yield 372; injector.restore(pool)
     yield 405
 
 
 def fourth(controls, hosts, log):
     """Faults of hosts, links, servers and etcd members overlap. Hosts that are lost together share a rack, and so no file."""
-    aim, pool = Aim(controls, hosts, log), controls + hosts
-    each, fault = aim.each, aim.fault
+    injector, pool = Injector(controls, hosts, log), controls + hosts
+    each, fault = injector.each, injector.fault
 
     def rack_of(host):
         return [host, *(other for other in hosts if other.rack == host.rack and other is not host)]
 
     def in_wide():
-        return [aim.named[host["id"]] for host in sorted(aim.roll(), key=lambda host: host["job"] != "wide")]
+        return [injector.named[host["id"]] for host in sorted(injector.live_hosts(), key=lambda host: host["job"] != "wide")]
 
     def snapshot(machines, role):
         each(machines, f"snapshot:{role}")
         shell("sync -f " + " ".join(str(machine.disk) for machine in machines))
 
     yield 12; each(hosts, "freeze", "census", "thaw")
-    yield 18; frozen, peers = aim.host_and_peers(); each([frozen], "freeze"); fault("a host freezes", [frozen], peers)
-    yield 30; dark = rack_of(frozen)[1]; each([aim.leader()], "kill:server"); power_off([dark]); fault("its neighbour loses power, the leader dies")
+    yield 18; frozen, peers = injector.host_and_peers(); each([frozen], "freeze"); fault("a host freezes", [frozen], peers)
+    yield 30; dark = rack_of(frozen)[1]; each([injector.leader()], "kill:server"); power_off([dark]); fault("its neighbour loses power, the leader dies")
     yield 40; one, *others = in_wide(); cut_both_ways(one, others[:1]); each(controls, "start"); fault("a link dies as well")
     yield 54; each([frozen], "thaw"); snapshot(controls[1:2], "etcd")
     yield 63; power_on([dark])
-    yield 72; aim.heal()
+    yield 72; injector.heal()
     yield 78; one, *others = in_wide(); cut((one, other) for other in others[:3]); fault("a one-way cut, a frozen leader, an empty member")
-    yield 81; each([aim.leader()], "freeze:server"); each(controls[:1], "wipe:etcd", "start:etcd")
+    yield 81; each([injector.leader()], "freeze:server"); each(controls[:1], "wipe:etcd", "start:etcd")
     yield 95; old, empty = rack_of(others[3]); snapshot([old], "host")
-    yield 111; aim.heal(); each(controls, "thaw:server")
+    yield 111; injector.heal(); each(controls, "thaw:server")
     yield 116; each(hosts, "freeze", "census", "thaw")
-    yield 122; leader = aim.leader(); each([old], "roll_back"); each([empty], "wipe"); each([leader], "kill:server"); fault("an old and an empty disk, an old member, no leader")
+    yield 122; leader = injector.leader(); each([old], "roll_back"); each([empty], "wipe"); each([leader], "kill:server"); fault("an old and an empty disk, an old member, no leader")
     each(controls[1:2], "roll_back:etcd"); each([old, empty, *controls], "start")
-    yield 146; leader, dark = aim.leader(), aim.host(); cut_both_ways(leader, pool); power_off([dark]); fault("the leader is cut off, a host loses power")
+    yield 146; leader, dark = injector.leader(), injector.host(); cut_both_ways(leader, pool); power_off([dark]); fault("the leader is cut off, a host loses power")
     yield 166; at_once(lambda machine: machine.heal(), [machine for machine in pool if machine is not dark])
     yield 172; snapshot(controls, "etcd")
     yield 180; power_on([dark])
-    yield 188; aim.black_out("the pool loses power, and etcd goes back", pool); each(controls, "roll_back:etcd")
+    yield 188; injector.black_out("the pool loses power, and etcd goes back", pool); each(controls, "roll_back:etcd")
     yield 193; power_on(pool); each(controls[:1], "recover:etcd"); log.note("outage-over")
-    yield 222; rotten, full = rack_of(aim.host()); each([rotten], "rot", "kill", "start"); each([full], "fill"); fault("a corrupt and a full disk")
+    yield 222; corrupt, full = rack_of(injector.host()); each([corrupt], "corrupt", "kill", "start"); each([full], "fill"); fault("a corrupt and a full disk")
     yield 254; each([full], "unfill")
     yield 262
 
 
 def large(controls, hosts, log):
-    aim, pool = Aim(controls, hosts, log), controls + hosts
-    each, fault = aim.each, aim.fault
+    injector, pool = Injector(controls, hosts, log), controls + hosts
+    each, fault = injector.each, injector.fault
     rack = [host for host in hosts if host.rack == "r1"]
-    yield 40; gone, peers = aim.host_and_peers(); power_off([gone]); gone.replace_disk(); fault("a host is destroyed", [gone], peers)
-    yield 75; dark = aim.host(); power_off([dark]); fault("another host loses power", [dark])
+    yield 40; gone, peers = injector.host_and_peers(); power_off([gone]); gone.replace_disk(); fault("a host is destroyed", [gone], peers)
+    yield 75; dark = injector.host(); power_off([dark]); fault("another host loses power", [dark])
     yield 108; power_on([dark, gone]); fault("both come back, one with an empty disk")
-    yield 135; shell("ip link add island up type bridge"); aim.plug(rack, "island"); fault(f"a rack of {len(rack)} is cut off", rack)
-    yield 170; aim.plug(rack, "switch"); fault("the rack comes back")
-    yield 205; each([aim.leader()], "freeze:server"); fault("the leader freezes")
+    yield 135; shell("ip link add island up type bridge"); injector.plug(rack, "island"); fault(f"a rack of {len(rack)} is cut off", rack)
+    yield 170; injector.plug(rack, "switch"); fault("the rack comes back")
+    yield 205; each([injector.leader()], "freeze:server"); fault("the leader freezes")
     yield 240; each(controls, "thaw:server"); fault("it thaws")
-    yield 255; frozen, peers = aim.host_and_peers(); each([frozen], "freeze"); fault("a host freezes", [frozen], peers)
+    yield 255; frozen, peers = injector.host_and_peers(); each([frozen], "freeze"); fault("a host freezes", [frozen], peers)
     yield 288; each([frozen], "thaw"); fault("it thaws")
-    yield 305; aim.black_out("the whole pool loses power", pool)
-    yield 315; aim.restore(pool)
+    yield 305; injector.black_out("the whole pool loses power", pool)
+    yield 315; injector.restore(pool)
     yield 375
 
 
