@@ -48,12 +48,24 @@ def describe(history):
 def describe_faults(history):
     """For `wide`, the longest wait from one saved step to the next that began between a fault and the next."""
     records, faults = history.records("wide"), history.lines["fault"]
-    waits = [(after["saved_at"] - before["saved_at"], before["saved_at"], after) for before, after in zip(records, records[1:])]
+    waits = [
+        (after["saved_at"] - before["saved_at"], before["saved_at"], after)
+        for before, after in zip(records, records[1:])
+    ]
     print(f"a step of wide takes {statistics.median(wait[0] for wait in waits):.2f} s at the median")
     for fault, following in zip(faults, [*faults[1:], *history.lines["load-ended"]]):
-        near = [wait for wait in waits if fault["at"] < wait[2]["saved_at"] and wait[1] < max(fault["at"], following["at"] - 3)]
+        near = [
+            wait
+            for wait in waits
+            if fault["at"] < wait[2]["saved_at"] and wait[1] < max(fault["at"], following["at"] - 3)
+        ]
         seconds, _, step = max(near, key=lambda wait: wait[0], default=(0, 0, None))
-        print(f"{fault['what']:44}", f"{seconds:5.1f} s, to step {step['step']} on {len(step['layers'][0]['host_load'])} hosts" if step else "no step followed")
+        print(
+            f"{fault['what']:44}",
+            f"{seconds:5.1f} s, to step {step['step']} on {len(step['layers'][0]['host_load'])} hosts"
+            if step
+            else "no step followed",
+        )
 
 
 def judge(history):

@@ -56,10 +56,15 @@ class Client:
 
     def scrape(self):
         """Notes the saved steps that `/metrics` shows, if it answers."""
-        url, headers = f"https://{random.choice(self.servers)}:7400/metrics", {"Authorization": f"Bearer {self.tokens['admin']}"}
+        url, headers = (
+            f"https://{random.choice(self.servers)}:7400/metrics",
+            {"Authorization": f"Bearer {self.tokens['admin']}"},
+        )
         sent = time.time()
         with suppress(OSError, http.client.HTTPException):
-            page = urllib.request.urlopen(urllib.request.Request(url, headers=headers), timeout=5, context=self.trust).read()
+            page = urllib.request.urlopen(
+                urllib.request.Request(url, headers=headers), timeout=5, context=self.trust
+            ).read()
             self.log.note("metrics", sent=sent, steps=steps_in_metrics(page))
 
     def summary(self, answer):
@@ -88,13 +93,20 @@ class Client:
 
     def command(self, *arguments):
         """Starts the program as the administrator, with its output on a pipe."""
-        return subprocess.Popen([self.pool / "trimtab", *arguments, "--json"], env=environment(self.pool), stdout=subprocess.PIPE)
+        return subprocess.Popen(
+            [self.pool / "trimtab", *arguments, "--json"], env=environment(self.pool), stdout=subprocess.PIPE
+        )
 
 
 def environment(pool):
     """In which the program's commands reach the pool as its administrator."""
     urls = ",".join(f"https://{server}:7400" for server in json.loads((pool / "pool.json").read_text())["servers"])
-    return {**os.environ, "TRIMTAB_URL": urls, "TRIMTAB_TOKEN": (pool / "token").read_text(), "TRIMTAB_CA": str(pool / "ca.pem")}
+    return {
+        **os.environ,
+        "TRIMTAB_URL": urls,
+        "TRIMTAB_TOKEN": (pool / "token").read_text(),
+        "TRIMTAB_CA": str(pool / "ca.pem"),
+    }
 
 
 def summarize_drops(drops):

@@ -15,7 +15,9 @@ WORKLOAD = os.environ.get("AUDIT_WORKLOAD", "second")
 JOB_FILES = {path.stem: path for path in sorted((Path(__file__).parent / "jobs" / WORKLOAD).glob("*.toml"))}
 SPECS = {name: tomllib.loads(path.read_text()) for name, path in JOB_FILES.items()}
 LONG_JOBS = ["wide", "lossy", "triple"]
-HOST_COUNT, RACKS = {"short": (8, None), "third": (24, None), "fourth": (14, 7), "large": (141, 9)}.get(WORKLOAD, (12, None))
+HOST_COUNT, RACKS = {"short": (8, None), "third": (24, None), "fourth": (14, 7), "large": (141, 9)}.get(
+    WORKLOAD, (12, None)
+)
 TARGETED = WORKLOAD in ("third", "fourth", "large")
 FORKS = WORKLOAD == "fourth"
 THREADS = [2, 3, 1] if WORKLOAD == "fourth" else [1]

@@ -33,7 +33,9 @@ class History:
         return [self.steps[job][step] for step in sorted(self.steps[job])]
 
     def outages(self):
-        return [(begin["at"], end["at"]) for begin, end in zip(self.lines["outage"], self.lines["outage-over"], strict=True)]
+        return [
+            (begin["at"], end["at"]) for begin, end in zip(self.lines["outage"], self.lines["outage-over"], strict=True)
+        ]
 
     def censuses(self):
         """Lists of disks that were read together: a census ends where a machine comes up again."""
@@ -45,5 +47,9 @@ class History:
 
     def still_until(self, census):
         """The end of a census, or the moment that a host whose disk had been read ran again, if that came first."""
-        wakings = [line["at"] for line in self.lines["action"] if line["role"] == "host" and line["action"] in ("start", "thaw")]
+        wakings = [
+            line["at"]
+            for line in self.lines["action"]
+            if line["role"] == "host" and line["action"] in ("start", "thaw")
+        ]
         return min([census[-1]["at"], *(at for at in wakings if at > census[0]["at"])])

@@ -52,6 +52,8 @@ def timetable(controls, hosts, log):
     def census():
         each(hosts, "freeze", "census", "thaw")
 
+    # One line for each moment of the timetable.
+    # fmt: off
     if WORKLOAD == "short":
         yield 10; census(); each(controls, "snapshot:etcd")
         yield 14; each(hosts[1:2], "kill"); each(controls, "freeze:leader")
@@ -96,6 +98,7 @@ def timetable(controls, hosts, log):
         yield 328; each(hosts, "start"); log.note("outage-over")
         yield 350; each(hosts[9:10], "corrupt", "kill", "start")
         yield 370
+    # fmt: on
 
 
 def record(folder, program):

@@ -25,9 +25,15 @@ class Machine:
         """`enter` is a command that runs its arguments on this machine."""
         self.pool, self.address, self.disk, self.record, self.enter = pool, address, disk, record, enter
         layout = json.loads((pool / "pool.json").read_text())
-        self.servers, self.members, self.hosts, racks = (layout[key] for key in ("servers", "members", "hosts", "racks"))
+        self.servers, self.members, self.hosts, racks = (
+            layout[key] for key in ("servers", "members", "hosts", "racks")
+        )
         self.everyone = sorted({*self.servers, *self.members, *self.hosts})
-        self.roles = [role for role, machines in (("etcd", self.members), ("server", self.servers), ("host", self.hosts)) if address in machines]
+        self.roles = [
+            role
+            for role, machines in (("etcd", self.members), ("server", self.servers), ("host", self.hosts))
+            if address in machines
+        ]
         self.log = Log(record, address)
         if address in self.hosts:
             index = self.hosts.index(address)
@@ -47,14 +53,21 @@ class Machine:
     def leads(self):
         trust = ssl.create_default_context(cafile=self.pool / "ca.pem")
         with suppress(OSError):
-            return b"leading" in urllib.request.urlopen(f"https://{self.address}:7400/v1/health", timeout=1, context=trust).read()
+            return (
+                b"leading"
+                in urllib.request.urlopen(f"https://{self.address}:7400/v1/health", timeout=1, context=trust).read()
+            )
 
     def flags(self, role):
         def every(machines, pattern):
             return ",".join(pattern.format(address, index=index) for index, address in enumerate(machines))
 
         if role == "host":
-            ports = {"servers": every(self.servers, "{}:7401"), "listen": "0.0.0.0:7402", "advertise": f"{self.address}:7402"}
+            ports = {
+                "servers": every(self.servers, "{}:7401"),
+                "listen": "0.0.0.0:7402",
+                "advertise": f"{self.address}:7402",
+            }
             return {"id": self.name, **ports, "threads": self.threads, "rack": self.rack}
         index, pool = (self.members if role == "etcd" else self.servers).index(self.address), self.pool
         certificate, key, authority = pool / "pool.pem", pool / "pool-key.pem", pool / "ca.pem"
@@ -62,9 +75,17 @@ class Machine:
         if role == "etcd":
             return {"id": f"e{index}", "members": every(self.members, "e{index}={}:7410"), **store}
         return {
-            "id": f"s{index}", "listen": "0.0.0.0:7401", "api": "0.0.0.0:7400", "advertise-api": f"{self.address}:7400",
-            "store": every(self.members, "https://{}:7410"), "data-root": pool / "data", "token-file": pool / "token",
-            "tls-certificate": certificate, "tls-key": key, "tls-ca": authority, **store,
+            "id": f"s{index}",
+            "listen": "0.0.0.0:7401",
+            "api": "0.0.0.0:7400",
+            "advertise-api": f"{self.address}:7400",
+            "store": every(self.members, "https://{}:7410"),
+            "data-root": pool / "data",
+            "token-file": pool / "token",
+            "tls-certificate": certificate,
+            "tls-key": key,
+            "tls-ca": authority,
+            **store,
         }
 
     def pid(self, role):
@@ -80,14 +101,21 @@ class Machine:
         if self.pid(role):
             return
         flags = {"dir": self.disk / role, "secret-file": self.pool / "secret", **self.flags(role)}
-        command = [*self.enter, self.pool / "trimtab", role, *(f"--{name}={value}" for name, value in flags.items() if value)]
+        command = [
+            *self.enter,
+            self.pool / "trimtab",
+            role,
+            *(f"--{name}={value}" for name, value in flags.items() if value),
+        ]
         environment = {**os.environ, "PATH": f"{self.pool}:{os.environ['PATH']}"}
         process = self.spawn(command, environment, self.record / f"{self.address}.{role}.log")
         (self.record / f"{self.address}.{role}.pid").write_text(str(process.pid))
 
     def spawn(self, command, environment, log):
         with open(log, "ab") as output:
-            return subprocess.Popen(command, env=environment, stdin=subprocess.DEVNULL, stdout=output, stderr=output, process_group=0)
+            return subprocess.Popen(
+                command, env=environment, stdin=subprocess.DEVNULL, stdout=output, stderr=output, process_group=0
+            )
 
     def kill(self, role):
         self.signal(role, signal.SIGKILL)
@@ -115,7 +143,11 @@ class Machine:
 
     def recover(self, role):
         """The operator's part when most of etcd's disks are lost. It does not wait, so the timetable keeps its seconds."""
-        subprocess.run([self.pool / "trimtab", "recover-etcd", f"--dir={self.disk / role}", "--no-wait"], check=True, capture_output=True)
+        subprocess.run(
+            [self.pool / "trimtab", "recover-etcd", f"--dir={self.disk / role}", "--no-wait"],
+            check=True,
+            capture_output=True,
+        )
 
     def corrupt(self, role):
         """Flips a bit in the middle of every file."""

@@ -46,7 +46,14 @@ class Node(testbed.LocalMachine):
 
     def spawn(self, command, environment, log):
         environment |= {"TRIMTAB_LOG": "info,phase=debug", "NO_COLOR": "1"}
-        self.process = subprocess.Popen(command, env=environment, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, process_group=0)
+        self.process = subprocess.Popen(
+            command,
+            env=environment,
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.PIPE,
+            process_group=0,
+        )
         threading.Thread(target=self.read_log, args=[self.process, log], daemon=True).start()
         return self.process
 
@@ -77,8 +84,11 @@ class Pool:
     """Carries out the nemesis's requests, each of which is a method here. It numbers the hosts first, then servers, then etcd members."""
 
     def __init__(self, folder, hosts, servers, members):
-        self.nodes = [Node(folder, address, 256 if address in hosts else 1300, self.on_phase) for address in hosts + servers + members]
-        self.members = self.nodes[-len(members):]
+        self.nodes = [
+            Node(folder, address, 256 if address in hosts else 1300, self.on_phase)
+            for address in hosts + servers + members
+        ]
+        self.members = self.nodes[-len(members) :]
         self.dark, self.full, self.forgetful, self.crashes = set(), set(), set(), []
         self.trap, self.trap_lock, self.victims = None, threading.Lock(), queue.Queue()
         for node in reversed(self.nodes):
@@ -117,7 +127,9 @@ class Pool:
         for member in replaced:
             member.has_voted = False
         self.forgetful = {member for member in self.forgetful | replaced if not member.has_voted}
-        if 2 * len(self.forgetful) > len(self.members) and any(any(member.disk.glob("etcd/data/*")) for member in self.members):
+        if 2 * len(self.forgetful) > len(self.members) and any(
+            any(member.disk.glob("etcd/data/*")) for member in self.members
+        ):
             member = self.nodes[nodes[0]]
             (member.disk / "etcd").mkdir(exist_ok=True)
             member.do("recover")
@@ -193,20 +205,44 @@ def play(top, seed, only):
     """One round, inside its own namespaces. It leaves `history.jsonl` and `round.json` in its folder."""
     testbed.isolate()
     folder, (host_count, racks, copies) = top / f"round-{seed}", LAYOUTS[seed % len(LAYOUTS)]
-    hosts, servers, members = testbed.addresses(100, host_count), testbed.addresses(10, SERVERS), testbed.addresses(20, MEMBERS)
+    hosts, servers, members = (
+        testbed.addresses(100, host_count),
+        testbed.addresses(10, SERVERS),
+        testbed.addresses(20, MEMBERS),
+    )
     install(folder / "pool", top / "trimtab", servers, hosts, members, racks)
     subprocess.run([top / "trimtab-chaos", "data", folder / "pool/data"], check=True)
     pool = Pool(folder, hosts, servers, members)
     site = {
-        "layout": {"host_count": host_count, "server_count": SERVERS, "store_count": MEMBERS, "racks": racks, "copies": copies},
+        "layout": {
+            "host_count": host_count,
+            "server_count": SERVERS,
+            "store_count": MEMBERS,
+            "racks": racks,
+            "copies": copies,
+        },
         "disks": [str(node.disk / node.role) for node in pool.nodes],
         "store_urls": [f"https://{member}:7410" for member in members],
         "store_tls": [str(folder / "pool" / name) for name in ("ca.pem", "pool.pem", "pool-key.pem")],
     }
-    command = [top / "trimtab-chaos", "attack", JOB, *settings(folder, seed), f"--trimtab={top / 'trimtab'}", f"--history={folder / 'history.jsonl'}"]
+    command = [
+        top / "trimtab-chaos",
+        "attack",
+        JOB,
+        *settings(folder, seed),
+        f"--trimtab={top / 'trimtab'}",
+        f"--history={folder / 'history.jsonl'}",
+    ]
     command += [f"--seed={seed}", f"--only={only}", f"--site={json.dumps(site)}"]
     with open(folder / "nemesis.log", "w") as log:
-        nemesis = subprocess.Popen(command, env=environment(folder / "pool"), stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, text=True)
+        nemesis = subprocess.Popen(
+            command,
+            env=environment(folder / "pool"),
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=log,
+            text=True,
+        )
     report = pool.serve(nemesis)
     report["failures"] += pool.crashes
     (folder / "round.json").write_text(json.dumps(report))
@@ -215,12 +251,19 @@ def play(top, seed, only):
 def print_recoveries(rounds):
     recoveries = {}
     for landed in (landed for report in rounds.values() for landed in report["landed"]):
-        fault = landed["fault"] if isinstance(landed["fault"], str) else "{}({})".format(*next(iter(landed["fault"].items())))
+        fault = (
+            landed["fault"]
+            if isinstance(landed["fault"], str)
+            else "{}({})".format(*next(iter(landed["fault"].items())))
+        )
         recoveries.setdefault(fault, []).append(landed["recovery_s"])
     print(f"{'fault':24}{'landed':>7}   seconds until two more steps were saved: median, worst")
     for fault, times in sorted(recoveries.items()):
         seconds = [time for time in times if time is not None]
-        print(f"{fault:24}{len(times):7}" + (f"{statistics.median_low(seconds):8.1f}{max(seconds):7.1f}" if seconds else ""))
+        print(
+            f"{fault:24}{len(times):7}"
+            + (f"{statistics.median_low(seconds):8.1f}{max(seconds):7.1f}" if seconds else "")
+        )
     print(f"{'all':24}{sum(map(len, recoveries.values())):7}")
 
 
@@ -241,21 +284,34 @@ def campaign(top, program, seeds, only, parallel):
     clean = write_clean_run(top / "trimtab", JOB, settings(top / f"round-{seeds[0]}", 0), top, last_step)
     for seed, report in rounds.items():
         folder = top / f"round-{seed}"
-        check = [top / "trimtab-chaos", "check", JOB, *settings(folder, seed), f"--last-step={report['last_step']}", f"--history={folder / 'history.jsonl'}"]
-        verdict = subprocess.run(check + [f"--clean={clean}"] * bool(report["last_step"]), capture_output=True, text=True)
+        check = [
+            top / "trimtab-chaos",
+            "check",
+            JOB,
+            *settings(folder, seed),
+            f"--last-step={report['last_step']}",
+            f"--history={folder / 'history.jsonl'}",
+        ]
+        verdict = subprocess.run(
+            check + [f"--clean={clean}"] * bool(report["last_step"]), capture_output=True, text=True
+        )
         report["failures"] += [verdict.stdout + verdict.stderr] * bool(verdict.returncode)
         for failure in report["failures"]:
             print(f"round {seed}: {failure}")
     print_recoveries(rounds)
     failed = sum(bool(report["failures"]) for report in rounds.values())
-    print(f"{len(rounds)} rounds, {failed} failed; {sum(report['last_step'] for report in rounds.values())} steps compared with one host's")
+    print(
+        f"{len(rounds)} rounds, {failed} failed; {sum(report['last_step'] for report in rounds.values())} steps compared with one host's"
+    )
     return not failed
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path, help="a new folder for logs and histories")
-    parser.add_argument("--program", type=Path, default="target/release/trimtab", help="trimtab-chaos must be beside it")
+    parser.add_argument(
+        "--program", type=Path, default="target/release/trimtab", help="trimtab-chaos must be beside it"
+    )
     parser.add_argument("--seed", type=int, default=0, help="the first round's")
     parser.add_argument("--rounds", type=int, default=1)
     parser.add_argument("--parallel", type=int, default=1)

@@ -34,7 +34,10 @@ def run(pool, folder, name, last, threads):
 def write_clean_run(program, job_file, settings, folder, steps):
     """Writes the records of a job's first steps on one host, as `trimtab-chaos check` reads them, and returns the file."""
     command = [program, "run", job_file, *settings, f"--dir={folder / 'clean'}", "--hosts=1", "--json"]
-    with open(folder / "clean.log", "w") as log, subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log) as process:
+    with (
+        open(folder / "clean.log", "w") as log,
+        subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log) as process,
+    ):
         records = list(itertools.islice(process.stdout, steps))
         process.terminate()
     assert len(records) == steps, f"the clean run stopped short; see {log.name}"

@@ -53,7 +53,10 @@ class PoweredMachine(LocalMachine):
         shell(f"ip netns del {self.address}; until umount {self.disk} 2>/dev/null; do sleep 0.05; done")
         self.await_release()
         self.mount()
-        kept = {name: (path := self.disk / name).exists() and path.read_text() == self.canary for name in ("synced", "unsynced")}
+        kept = {
+            name: (path := self.disk / name).exists() and path.read_text() == self.canary
+            for name in ("synced", "unsynced")
+        }
         self.log.note("power-cut", machine=self.address, **kept)
 
     def await_release(self):

@@ -17,13 +17,17 @@ VOCABULARY = 256 if WORKLOAD == "first" else 320
 SOURCES = {
     "first": ["charmap=/usr/share/i18n/charmaps/GB18030.gz", "locales=/usr/share/i18n/locales", "tcl=/usr/share/tcltk"],
     "second": [
-        "unicode=/usr/share/perl/5.36.0/unicore", "mime=/usr/share/mime/application",
-        "keyboards=/usr/share/X11/xkb/symbols", "certificates=/usr/share/ca-certificates",
+        "unicode=/usr/share/perl/5.36.0/unicore",
+        "mime=/usr/share/mime/application",
+        "keyboards=/usr/share/X11/xkb/symbols",
+        "certificates=/usr/share/ca-certificates",
     ],
     "short": ["licenses=/usr/share/common-licenses", "certificates=/usr/share/ca-certificates"],
     "fourth": [
-        "headers=/usr/include/openssl", "editor=/usr/share/vim/vim90/indent",
-        "codecs=/usr/lib/python3.11/encodings", "collation=/usr/share/perl/5.36.0/Unicode",
+        "headers=/usr/include/openssl",
+        "editor=/usr/share/vim/vim90/indent",
+        "codecs=/usr/lib/python3.11/encodings",
+        "collation=/usr/share/perl/5.36.0/Unicode",
     ],
 }[WORKLOAD if WORKLOAD in ("first", "short", "fourth") else "second"]
 
@@ -35,17 +39,25 @@ def install(folder, program, servers, hosts, members, racks):
     for name in ("etcd", "etcdctl"):
         shutil.copy(shutil.which(name), folder / name)
     certify = REPOSITORY / "examples/make-certificates.sh"
-    subprocess.run([certify, folder, ",".join(["pool", *sorted({*servers, *members})])], check=True, capture_output=True)
+    subprocess.run(
+        [certify, folder, ",".join(["pool", *sorted({*servers, *members})])], check=True, capture_output=True
+    )
     for name in ("secret", "token"):
         (folder / name).write_text(secrets.token_hex(32))
-    (folder / "pool.json").write_text(json.dumps({"servers": servers, "members": members, "hosts": hosts, "racks": racks}))
+    (folder / "pool.json").write_text(
+        json.dumps({"servers": servers, "members": members, "hosts": hosts, "racks": racks})
+    )
 
 
 def prepare(folder, program, controls, hosts):
     """Each of `controls` runs a server and an etcd member. Each of `hosts` runs a host."""
     install(folder, program, controls, hosts, controls, RACKS)
     sources = [f"--source={source}" for source in SOURCES]
-    subprocess.run([folder / "trimtab", "data", "prepare", folder / "data", f"--vocab={VOCABULARY}", "--separator=\n", *sources], check=True, capture_output=True)
+    subprocess.run(
+        [folder / "trimtab", "data", "prepare", folder / "data", f"--vocab={VOCABULARY}", "--separator=\n", *sources],
+        check=True,
+        capture_output=True,
+    )
 
 
 if __name__ == "__main__":

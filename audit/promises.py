@@ -30,21 +30,34 @@ def never_goes_back(history):
         if "steps" in call:
             steps, first = [step for step, _ in call["steps"]], call["after"] + 1
             whole = steps == list(range(first, first + len(steps)))
-            yield whole and bool(steps or history.known(call["job"], call["sent"]) < first), f"{call['path']} gave {steps[:9]}"
+            yield (
+                whole and bool(steps or history.known(call["job"], call["sent"]) < first),
+                f"{call['path']} gave {steps[:9]}",
+            )
 
 
 def metrics_show_saved_steps(history):
     """No older than what was known before, and no newer than the first status that was asked for afterwards."""
     for line in history.lines["metrics"]:
         for job, step in line["steps"].items():
-            later = (status["saved_step"] for call, status in history.statuses if call["sent"] > line["at"] and status["id"] == job)
-            yield history.known(job, line["sent"]) <= step <= next(later), f"/metrics showed {job} at {step} at {line['at']:.1f}"
+            later = (
+                status["saved_step"]
+                for call, status in history.statuses
+                if call["sent"] > line["at"] and status["id"] == job
+            )
+            yield (
+                history.known(job, line["sent"]) <= step <= next(later),
+                f"/metrics showed {job} at {step} at {line['at']:.1f}",
+            )
 
 
 def never_changes(history):
     for line in history.lines["step"]:
         record = line["record"]
-        yield record == history.steps[line["job"]][record["step"]], f"{line['job']} step {record['step']} has two records"
+        yield (
+            record == history.steps[line["job"]][record["step"]],
+            f"{line['job']} step {record['step']} has two records",
+        )
     for _, status in history.statuses:
         if step := status["saved_step"]:
             record = history.steps[status["id"]].get(step, {})
@@ -70,7 +83,10 @@ def nothing_confirmed_is_lost(history):
     listings = {line["job"]: line["steps"] for line in history.lines["listing"]}
     for job in history.jobs:
         shown = [[record["step"], fingerprint(record)] for record in history.records(job)]
-        yield listings.get(job) == shown and len(shown) == history.known(job), f"the last listing of {job} is not what was shown"
+        yield (
+            listings.get(job) == shown and len(shown) == history.known(job),
+            f"the last listing of {job} is not what was shown",
+        )
 
 
 def unconfirmed_shows_nothing(history):
@@ -89,7 +105,10 @@ def unconfirmed_shows_nothing(history):
 def followers_see_each_step_once(history):
     for job in LONG_JOBS:
         steps = [line["step"][0] for line in history.lines["followed"] if line["job"] == job]
-        yield steps == list(range(1, history.known(job) + 1)), f"`steps {job} --follow` gave {len(steps)} of {history.known(job)}"
+        yield (
+            steps == list(range(1, history.known(job) + 1)),
+            f"`steps {job} --follow` gave {len(steps)} of {history.known(job)}",
+        )
 
 
 def same_as_one_host(history):
@@ -140,7 +159,9 @@ def drops_match_log(history):
             listed, due = Counter(drop_log["by_expert"]), True
             for index, layer in enumerate(record["layers"]):
                 counts = [listed.pop(f"{index}/{expert}", 0) for expert in range(len(layer["demand"]))]
-                due &= sum(counts) == layer["dropped"] and all(least <= count <= most for count, (least, most) in zip(counts, excess(job, record, layer)))
+                due &= sum(counts) == layer["dropped"] and all(
+                    least <= count <= most for count, (least, most) in zip(counts, excess(job, record, layer))
+                )
             same = marks.setdefault(call["path"], drop_log["mark"]) == drop_log["mark"]
             explained = set(drop_log["reasons"]) <= {"allowance" if partitions(job) > 1 else "capacity"}
             yield same and due and not listed and explained and drop_log["repeats"] == 0, call["path"]
@@ -153,7 +174,10 @@ def mixtures_are_quotas(history):
         weights = [phase["weights"] for phase in phases if phase["from_step"] <= record["step"]][-1]
         due = {source: record["tokens"] * weight / sum(weights.values()) for source, weight in weights.items()}
         got = {source: counts["tokens"] for source, counts in record["sources"].items()}
-        yield all(abs(got.get(source, 0) - due.get(source, 0)) < slack for source in {*got, *due}), f"wide step {record['step']}: {got}"
+        yield (
+            all(abs(got.get(source, 0) - due.get(source, 0)) < slack for source in {*got, *due}),
+            f"wide step {record['step']}: {got}",
+        )
 
 
 def busiest_hosts(records, layer):
@@ -179,10 +203,16 @@ def hosts_level(history):
 def stalls(history, job):
     """Stretches without a saved step, less outages and the time that the scheduler or the owner kept the job waiting."""
     moments = [record["saved_at"] for record in history.records(job)]
-    moments += [call["at"] for call, status in history.statuses if status["id"] == job and status["state"] in ("queued", "paused")]
+    moments += [
+        call["at"]
+        for call, status in history.statuses
+        if status["id"] == job and status["state"] in ("queued", "paused")
+    ]
     end = history.lines["load-ended"][0]["at"] if job in LONG_JOBS else max(moments)
     outages = history.outages()
-    moments = sorted(moment for moment in [*moments, *itertools.chain(*outages), end] if history.times[job][0] <= moment <= end)
+    moments = sorted(
+        moment for moment in [*moments, *itertools.chain(*outages), end] if history.times[job][0] <= moment <= end
+    )
     for begin, until in itertools.pairwise(moments):
         if not any(low <= begin < high for low, high in outages):
             yield begin, until - begin
@@ -217,17 +247,33 @@ def enough_copies(history):
 
         def shards(parts):
             """A manifest names its shards first. The history that follows them is merged away as the job goes on."""
-            return parts[: 1 + max((index for index, part in enumerate(parts) if part in files and files[part][2] == "shard"), default=0)]
+            return parts[
+                : 1
+                + max(
+                    (index for index, part in enumerate(parts) if part in files and files[part][2] == "shard"),
+                    default=0,
+                )
+            ]
 
         for job in history.jobs:
-            shown, due, every = history.known(job, at), setting(job, "save", "copies", 2), setting(job, "save", "keep_every", 0)
+            shown, due, every = (
+                history.known(job, at),
+                setting(job, "save", "copies", 2),
+                setting(job, "save", "keep_every", 0),
+            )
             if shown > 0:
                 # A step's shards may go only once two later steps are saved; until then no other step stands in for it.
                 overtaken = any(file[::2] == (job, "manifest") and file[1] >= shown + 2 for file in files.values())
                 found = fewest(job, lambda step: step == shown or overtaken and step > shown, list)
                 # But the next step's records and drop log absorb its own, once that is saved, perhaps before any client has looked.
                 if history.steps[job].get(shown + 1, {}).get("saved_at", math.inf) < at:
-                    found = max(found, min(fewest(job, lambda step: step == shown, shards), fewest(job, lambda step: step == shown + 1, list)))
+                    found = max(
+                        found,
+                        min(
+                            fewest(job, lambda step: step == shown, shards),
+                            fewest(job, lambda step: step == shown + 1, list),
+                        ),
+                    )
                 yield found >= due, f"{job} step {shown} had {found} of {due} copies at {at:.1f}"
             for kept in range(every, shown, every) if every else []:
                 found = fewest(job, lambda step: step == kept, shards)
@@ -248,13 +294,25 @@ def pause_and_cancel_hold(history):
                     continue
                 until = min((call["sent"] for call in resumes if call["sent"] > order["at"]), default=math.inf)
             held = order["statuses"][0]
-            cancelled = min((call["sent"] for call in history.calls if call["path"] == f"jobs/{job}/cancel" and "job" in call), default=math.inf)
-            later = [(call["at"], status) for call, status in history.statuses if status["id"] == job and order["at"] < call["sent"] and call["at"] < until]
-            moved = [
-                status for at, status in later
-                if status["saved_step"] != held["saved_step"] or status["state"] not in (held["state"], *(["cancelled"] if at > cancelled else []))
+            cancelled = min(
+                (call["sent"] for call in history.calls if call["path"] == f"jobs/{job}/cancel" and "job" in call),
+                default=math.inf,
+            )
+            later = [
+                (call["at"], status)
+                for call, status in history.statuses
+                if status["id"] == job and order["at"] < call["sent"] and call["at"] < until
             ]
-            yield not moved, f"{order['path']} answered at {order['at']:.1f} with step {held['saved_step']}, then {moved[:1]}"
+            moved = [
+                status
+                for at, status in later
+                if status["saved_step"] != held["saved_step"]
+                or status["state"] not in (held["state"], *(["cancelled"] if at > cancelled else []))
+            ]
+            yield (
+                not moved,
+                f"{order['path']} answered at {order['at']:.1f} with step {held['saved_step']}, then {moved[:1]}",
+            )
 
 
 def requests_repeat_safely(history):
@@ -273,13 +331,19 @@ def requests_repeat_safely(history):
 def strangers_are_refused(history):
     for call in history.calls:
         if call.get("forbidden") and call["code"] not in NO_ANSWER:
-            yield call["code"] in (401, 403, 404), f"{call['user']} got {call['code']} for {call['method']} {call['path']}"
+            yield (
+                call["code"] in (401, 403, 404),
+                f"{call['user']} got {call['code']} for {call['method']} {call['path']}",
+            )
 
 
 def users_are_remembered(history):
     for call in history.calls:
         if call["user"] != "admin" and not call.get("forbidden") and call["code"] not in NO_ANSWER:
-            yield call["code"] not in (401, 403), f"{call['user']} got {call['code']} for {call['path']} at {call['at']:.1f}"
+            yield (
+                call["code"] not in (401, 403),
+                f"{call['user']} got {call['code']} for {call['path']} at {call['at']:.1f}",
+            )
 
 
 def finishes(history):
@@ -326,9 +390,23 @@ def power_cuts_are_real(history):
 
 
 PROMISES = [
-    enough_copies, never_goes_back, never_changes, nothing_confirmed_is_lost, followers_see_each_step_once, tokens_add_up,
-    drops_match_log, mixtures_are_quotas, same_as_one_host, hosts_level, recovers, pause_and_cancel_hold,
-    requests_repeat_safely, strangers_are_refused, users_are_remembered, metrics_show_saved_steps, finishes,
+    enough_copies,
+    never_goes_back,
+    never_changes,
+    nothing_confirmed_is_lost,
+    followers_see_each_step_once,
+    tokens_add_up,
+    drops_match_log,
+    mixtures_are_quotas,
+    same_as_one_host,
+    hosts_level,
+    recovers,
+    pause_and_cancel_hold,
+    requests_repeat_safely,
+    strangers_are_refused,
+    users_are_remembered,
+    metrics_show_saved_steps,
+    finishes,
     unconfirmed_shows_nothing,
     *([only_due_steps_are_saved] if FORKS else []),
     *([healthy_hosts_stay_up, silence_is_noticed, power_cuts_are_real] if TARGETED else []),

@@ -59,7 +59,9 @@ class Load(Client):
             self.call("admin", "GET", "jobs", server=server)
             for job in {*LONG_JOBS, self.jobs[-1]}:
                 after = max(0, self.newest.get(job, 0) - 4)
-                code, page = self.call("admin", "GET", f"jobs/{job}/steps?after={after}", server=server, job=job, after=after)
+                code, page = self.call(
+                    "admin", "GET", f"jobs/{job}/steps?after={after}", server=server, job=job, after=after
+                )
                 if code == 200 and page["steps"]:
                     self.newest[job] = page["steps"][-1]["step"]
 
@@ -148,7 +150,10 @@ class Load(Client):
         for job in LONG_JOBS:
             self.submit(job)
         followers = [spawn(self.follow, job) for job in LONG_JOBS]
-        tasks = [spawn(task) for task in (self.read_drop_logs, self.run_short_jobs, self.pause_and_resume, self.try_forbidden_requests)]
+        tasks = [
+            spawn(task)
+            for task in (self.read_drop_logs, self.run_short_jobs, self.pause_and_resume, self.try_forbidden_requests)
+        ]
         tasks += [spawn(self.try_old_tokens), spawn(self.read_metrics)]
         tasks += [spawn(self.read, server) for server in self.servers]
         tasks += [spawn(self.watch_hosts)] if TARGETED else []

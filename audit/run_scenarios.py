@@ -18,7 +18,9 @@ from scenarios.cluster import Cluster
 def run(pool, scenario):
     name, verdicts = scenario.__name__, []
     with tempfile.TemporaryDirectory() as folder:
-        cluster = Cluster(pool, Path(folder), "etcd" if "etcd" in name else "embedded", 2 if "small_pool" in name else 5)
+        cluster = Cluster(
+            pool, Path(folder), "etcd" if "etcd" in name else "embedded", 2 if "small_pool" in name else 5
+        )
         try:
             for verdict in scenario(cluster):
                 verdicts.append(verdict)
@@ -39,7 +41,22 @@ if __name__ == "__main__":
     parser.add_argument("--parallel", type=int, default=1)
     options = parser.parse_args()
     kept = []
-    for scenarios, parallel in ((forks.SCENARIOS + limits.SCENARIOS + store.SCENARIOS + hosts.SCENARIOS + shares.SCENARIOS + commands.SCENARIOS + size.SCENARIOS, options.parallel), (size.ALONE, 1)):
+    for scenarios, parallel in (
+        (
+            forks.SCENARIOS
+            + limits.SCENARIOS
+            + store.SCENARIOS
+            + hosts.SCENARIOS
+            + shares.SCENARIOS
+            + commands.SCENARIOS
+            + size.SCENARIOS,
+            options.parallel,
+        ),
+        (size.ALONE, 1),
+    ):
         with ThreadPoolExecutor(parallel) as workers:
-            kept += workers.map(lambda scenario: run(options.pool.resolve(), scenario), [scenario for scenario in scenarios if re.search(options.only, scenario.__name__)])
+            kept += workers.map(
+                lambda scenario: run(options.pool.resolve(), scenario),
+                [scenario for scenario in scenarios if re.search(options.only, scenario.__name__)],
+            )
     sys.exit(not all(kept))

@@ -62,29 +62,54 @@ LIES = [
     ("enough_copies", lambda lines: lose_a_copy(lines, "shard")),
     ("enough_copies", lambda lines: lose_a_copy(lines, "records")),
     ("never_goes_back", lambda lines: add(last(lines, "call", path="jobs", code=200)["statuses"][0], "saved_step", -1)),
-    ("never_changes", lambda lines: lines.append({**last(lines, "step", job="lossy"), "record": {**record(lines), "saved_at": 0}})),
+    (
+        "never_changes",
+        lambda lines: lines.append({**last(lines, "step", job="lossy"), "record": {**record(lines), "saved_at": 0}}),
+    ),
     ("nothing_confirmed_is_lost", lambda lines: last(lines, "listing")["steps"].pop()),
     ("nothing_confirmed_is_lost", lambda lines: last(lines, "call", path="jobs", code=200)["statuses"].pop()),
     ("followers_see_each_step_once", lambda lines: lines.append(last(lines, "followed"))),
     ("tokens_add_up", lambda lines: add(record(lines)["layers"][0], "dropped", 1)),
-    ("drops_match_log", lambda lines: add(next(line for line in lines if "drop_log" in line)["drop_log"], "repeats", 1)),
-    ("drops_match_log", lambda lines: next(line for line in lines if "drop_log" in line)["drop_log"]["reasons"].append("")),
+    (
+        "drops_match_log",
+        lambda lines: add(next(line for line in lines if "drop_log" in line)["drop_log"], "repeats", 1),
+    ),
+    (
+        "drops_match_log",
+        lambda lines: next(line for line in lines if "drop_log" in line)["drop_log"]["reasons"].append(""),
+    ),
     ("same_as_one_host", lambda lines: add(record(lines), "digest", "0")),
     ("same_as_one_host", lambda lines: add(last(lines, "outputs"), "weights", "0")),
-    ("mixtures_are_quotas", lambda lines: add(next(iter(last(lines, "step", job="wide")["record"]["sources"].values())), "tokens", 128)),
+    (
+        "mixtures_are_quotas",
+        lambda lines: add(next(iter(last(lines, "step", job="wide")["record"]["sources"].values())), "tokens", 128),
+    ),
     ("hosts_level", overload_a_host),
     ("recovers", stall),
-    ("pause_and_cancel_hold", lambda lines: add(last(lines, "call", path="jobs/triple/cancel", code=200)["statuses"][0], "saved_step", -1)),
+    (
+        "pause_and_cancel_hold",
+        lambda lines: add(last(lines, "call", path="jobs/triple/cancel", code=200)["statuses"][0], "saved_step", -1),
+    ),
     ("requests_repeat_safely", lambda lines: last(lines, "call", method="POST", path="jobs").update(code=500)),
     ("strangers_are_refused", lambda lines: last(lines, "call", user="stranger").update(code=200)),
     ("users_are_remembered", lambda lines: last(lines, "call", user="bo").update(code=401)),
-    ("metrics_show_saved_steps", lambda lines: add(next(line["steps"] for line in lines if line["kind"] == "metrics" and "wide" in line["steps"]), "wide", 9999)),
+    (
+        "metrics_show_saved_steps",
+        lambda lines: add(
+            next(line["steps"] for line in lines if line["kind"] == "metrics" and "wide" in line["steps"]), "wide", 9999
+        ),
+    ),
     ("finishes", lambda lines: last(lines, "verify").update(code=1)),
     ("unconfirmed_shows_nothing", lambda lines: withhold(lines, state="running")),
     ("unconfirmed_shows_nothing", lambda lines: withhold(lines, digest="0")),
 ]
 if FORKS:
-    LIES += [("only_due_steps_are_saved", lambda lines: add(last(lines, "call", path="jobs/lossy/cancel", code=200)["statuses"][0], "saved_step", -1))]
+    LIES += [
+        (
+            "only_due_steps_are_saved",
+            lambda lines: add(last(lines, "call", path="jobs/lossy/cancel", code=200)["statuses"][0], "saved_step", -1),
+        )
+    ]
 if TARGETED:
     LIES += [
         ("healthy_hosts_stay_up", lambda lines: misreport(lines, "spared", state="down")),

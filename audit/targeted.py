@@ -26,7 +26,7 @@ class Injector:
         """Such a host, and four other live ones from across the pool."""
         host = self.host()
         others = [self.named[other["id"]] for other in self.live_hosts() if other["id"] != host.name]
-        return host, others[len(others) // 5::len(others) // 5][:4]
+        return host, others[len(others) // 5 :: len(others) // 5][:4]
 
     def leader(self):
         self.live_hosts()
@@ -44,7 +44,11 @@ class Injector:
         at_once(lambda machine: machine.heal(), self.controls + self.hosts)
 
     def plug(self, machines, switch):
-        shell("ip -batch - <<END\n" + "".join(f"link set {machine.port} master {switch}\n" for machine in machines) + "END")
+        shell(
+            "ip -batch - <<END\n"
+            + "".join(f"link set {machine.port} master {switch}\n" for machine in machines)
+            + "END"
+        )
 
     def black_out(self, what, machines):
         self.log.note("outage")
@@ -61,6 +65,8 @@ class Injector:
 def third(controls, hosts, log):
     injector, pool = Injector(controls, hosts, log), controls + hosts
     each, fault = injector.each, injector.fault
+    # One line for each moment of the timetable.
+    # fmt: off
     yield 10; each(hosts, "freeze", "census", "thaw")
     yield 18; frozen, peers = injector.host_and_peers(); each([frozen], "freeze"); fault("a host freezes", [frozen], peers)
     yield 31; dark, peers = injector.host_and_peers(); power_off([dark]); fault("a host loses power", [dark], peers)
@@ -91,6 +97,7 @@ def third(controls, hosts, log):
     yield 366; injector.black_out("the whole pool loses power again", pool)
     yield 372; injector.restore(pool)
     yield 405
+    # fmt: on
 
 
 def fourth(controls, hosts, log):
@@ -102,12 +109,16 @@ def fourth(controls, hosts, log):
         return [host, *(other for other in hosts if other.rack == host.rack and other is not host)]
 
     def in_wide():
-        return [injector.named[host["id"]] for host in sorted(injector.live_hosts(), key=lambda host: host["job"] != "wide")]
+        return [
+            injector.named[host["id"]] for host in sorted(injector.live_hosts(), key=lambda host: host["job"] != "wide")
+        ]
 
     def snapshot(machines, role):
         each(machines, f"snapshot:{role}")
         shell("sync -f " + " ".join(str(machine.disk) for machine in machines))
 
+    # One line for each moment of the timetable.
+    # fmt: off
     yield 12; each(hosts, "freeze", "census", "thaw")
     yield 18; frozen, peers = injector.host_and_peers(); each([frozen], "freeze"); fault("a host freezes", [frozen], peers)
     yield 30; dark = rack_of(frozen)[1]; each([injector.leader()], "kill:server"); power_off([dark]); fault("its neighbour loses power, the leader dies")
@@ -131,12 +142,15 @@ def fourth(controls, hosts, log):
     yield 222; corrupt, full = rack_of(injector.host()); each([corrupt], "corrupt", "kill", "start"); each([full], "fill"); fault("a corrupt and a full disk")
     yield 254; each([full], "unfill")
     yield 262
+    # fmt: on
 
 
 def large(controls, hosts, log):
     injector, pool = Injector(controls, hosts, log), controls + hosts
     each, fault = injector.each, injector.fault
     rack = [host for host in hosts if host.rack == "r1"]
+    # One line for each moment of the timetable.
+    # fmt: off
     yield 40; gone, peers = injector.host_and_peers(); power_off([gone]); gone.replace_disk(); fault("a host is destroyed", [gone], peers)
     yield 75; dark = injector.host(); power_off([dark]); fault("another host loses power", [dark])
     yield 108; power_on([dark, gone]); fault("both come back, one with an empty disk")
@@ -149,6 +163,7 @@ def large(controls, hosts, log):
     yield 305; injector.black_out("the whole pool loses power", pool)
     yield 315; injector.restore(pool)
     yield 375
+    # fmt: on
 
 
 TIMETABLES = {"third": third, "fourth": fourth, "large": large}

@@ -22,7 +22,10 @@ def isolate():
     """Starts this program again as the first process of new namespaces, and makes the bridge there."""
     if os.getpid() != 1:
         as_root = ["--map-root-user"] if os.geteuid() else []
-        os.execvp("unshare", ["unshare", *as_root, "--net", "--pid", "--mount-proc", "--kill-child", sys.executable, *sys.argv])
+        os.execvp(
+            "unshare",
+            ["unshare", *as_root, "--net", "--pid", "--mount-proc", "--kill-child", sys.executable, *sys.argv],
+        )
     shell("""set -e; mount -t tmpfs run /run; ip link set lo up
         ip link add switch type bridge; ip addr add 10.9.0.1/24 dev switch; ip link set switch up""")
 
@@ -39,7 +42,13 @@ class LocalMachine(Machine):
     """Its disk is a small tmpfs, which really fills up but never loses an unsynced write. See power.py for one that does."""
 
     def __init__(self, folder, address, disk_mib, enter=()):
-        super().__init__(folder / "pool", address, folder / "disks" / address, folder / "record", ["ip", "netns", "exec", address, *enter])
+        super().__init__(
+            folder / "pool",
+            address,
+            folder / "disks" / address,
+            folder / "record",
+            ["ip", "netns", "exec", address, *enter],
+        )
         self.port, self.disk_mib, self.cuts = "port" + address.split(".")[-1], disk_mib, Counter()
         self.disk.mkdir(parents=True)
         self.format()
@@ -66,7 +75,10 @@ class LocalMachine(Machine):
 
     def route(self, peers):
         """There is no ARP, so nothing tells a sender that a machine is off. Packets over a cut link go to an address that nobody has."""
-        self.configure(f"neigh replace {peer} lladdr {NOBODY if self.cuts[peer] else hardware_address(peer)} dev eth0" for peer in peers)
+        self.configure(
+            f"neigh replace {peer} lladdr {NOBODY if self.cuts[peer] else hardware_address(peer)} dev eth0"
+            for peer in peers
+        )
 
 
 def cut(pairs, times=1):

@@ -56,16 +56,25 @@ class Job:
         disks = [f"--disk={process['dir']}" for process in cluster.processes.values() if process["role"] == "host"]
         command = [trial.chaos, "watch", *self.spec, f"--trimtab={trial.program}", f"--history={self.history}", *disks]
         environment = {**os.environ, "TRIMTAB_URL": cluster.layout["url"], "TRIMTAB_TOKEN": cluster.layout["token"]}
-        self.clients = subprocess.Popen(command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self.clients = subprocess.Popen(
+            command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+        )
         self.id = self.clients.stdout.readline().strip()
-        self.follower = subprocess.Popen([trial.program, "steps", self.id, "--follow", "--json"], env=environment, stdout=subprocess.PIPE)
-        threading.Thread(target=lambda: [self.steps.append(json.loads(line)) for line in self.follower.stdout], daemon=True).start()
+        self.follower = subprocess.Popen(
+            [trial.program, "steps", self.id, "--follow", "--json"], env=environment, stdout=subprocess.PIPE
+        )
+        threading.Thread(
+            target=lambda: [self.steps.append(json.loads(line)) for line in self.follower.stdout], daemon=True
+        ).start()
 
     def saved_after(self, instant):
         return [step for step in list(self.steps) if step["saved_at"] > instant]
 
     def await_steps(self, after, hosts, count):
-        wait_for(f"{count} steps on {hosts} hosts", lambda: sum(len(hosts_of(step)) == hosts for step in self.saved_after(after)) >= count)
+        wait_for(
+            f"{count} steps on {hosts} hosts",
+            lambda: sum(len(hosts_of(step)) == hosts for step in self.saved_after(after)) >= count,
+        )
 
     def stop_watching(self):
         """Returns the newest step."""
@@ -78,7 +87,9 @@ class Job:
         last_step = self.stop_watching()
         check = [self.trial.chaos, "check", *self.spec, f"--last-step={last_step}", f"--history={self.history}"]
         if compare:
-            check.append(f"--clean={write_clean_run(self.trial.program, self.spec[0], self.spec[1:], self.cluster.folder, last_step)}")
+            check.append(
+                f"--clean={write_clean_run(self.trial.program, self.spec[0], self.spec[1:], self.cluster.folder, last_step)}"
+            )
         subprocess.run(check, check=True)
         return self.cluster("steps", self.id)[1]
 
@@ -123,14 +134,19 @@ class Trial:
                 time.sleep(delay_ms / 1000)
                 lost_at = time.time()
                 cluster.signal(signal.SIGSTOP if silently else signal.SIGKILL, victim)
-                without = wait_for("a step without the host", lambda: [step for step in job.saved_after(lost_at) if victim not in hosts_of(step)])
+                without = wait_for(
+                    "a step without the host",
+                    lambda: [step for step in job.saved_after(lost_at) if victim not in hosts_of(step)],
+                )
                 seconds.append(without[0]["saved_at"] - lost_at)
                 if silently:
                     cluster.signal(signal.SIGCONT, victim)
                 else:
                     restart(cluster, victim)
                 job.await_steps(time.time(), self.hosts, 2)
-            print(f"{len(seconds)} losses of one of {self.hosts} hosts: next saved step after {quantile(seconds, 0.5):.2f} s (median), {max(seconds):.2f} s (worst)")
+            print(
+                f"{len(seconds)} losses of one of {self.hosts} hosts: next saved step after {quantile(seconds, 0.5):.2f} s (median), {max(seconds):.2f} s (worst)"
+            )
             print(f"the median step took {quantile(step_seconds(job.judge(self.options.compare)), 0.5):.2f} s")
         assert max(seconds) <= RECOVERY_SECONDS, f"a recovery took more than {RECOVERY_SECONDS} s"
 
@@ -150,7 +166,9 @@ class Trial:
         cores = sorted(os.sched_getaffinity(0))
         assert len(cores) >= 2 * self.hosts, f"this needs {2 * self.hosts} cores, two for each host"
         with ThreadPoolExecutor(2) as workers:
-            (clean, clean_steps), (faulty, steps) = workers.map(self.timed_run, ["clean", "faulty"], [cores[half::2][:self.hosts] for half in (0, 1)])
+            (clean, clean_steps), (faulty, steps) = workers.map(
+                self.timed_run, ["clean", "faulty"], [cores[half::2][: self.hosts] for half in (0, 1)]
+            )
         same = [ours["digest"] == theirs["digest"] for ours, theirs in zip(steps, clean_steps)]
         assert all(same), f"step {same.index(False) + 1} differs from the clean run's"
         print(f"goodput with faults is {faulty / clean:.1%} of the clean run's; {len(same)} digests are the same")
@@ -169,10 +187,15 @@ class Trial:
             time.sleep(max(0, began + 60 * minutes - time.time()))
             ended, steps = time.time(), job.judge(compare=False)
         timed = [step for step in steps if began < step["saved_at"] <= ended]
-        dropped = [sum(layer["dropped"] for layer in step["layers"]) / sum(sum(layer["demand"]) for layer in step["layers"]) for step in timed]
+        dropped = [
+            sum(layer["dropped"] for layer in step["layers"]) / sum(sum(layer["demand"]) for layer in step["layers"])
+            for step in timed
+        ]
         goodput = sum(step["tokens"] * (1 - share) for step, share in zip(timed, dropped)) / (ended - began)
         median, slow, worst = (quantile(step_seconds(timed), share) for share in (0.5, 0.99, 1))
-        print(f"{name}: {goodput:.0f} tokens/s; steps took {median:.2f} s (median), {slow:.2f} s (99%), {worst:.2f} s (worst)")
+        print(
+            f"{name}: {goodput:.0f} tokens/s; steps took {median:.2f} s (median), {slow:.2f} s (99%), {worst:.2f} s (worst)"
+        )
         return goodput, steps
 
     def wipe(self):
@@ -197,10 +220,14 @@ class Trial:
             # The server then has nothing in memory to answer from.
             cluster.kill("s0")
             restart(cluster, "s0")
-            assert before == [outputs(cluster, job.id, steps, "after") for job in (finished, running)], "steps, drops or export have changed"
+            assert before == [outputs(cluster, job.id, steps, "after") for job in (finished, running)], (
+                "steps, drops or export have changed"
+            )
             assert (state, cluster("status", finished.id)[1][0]["state"]) == ("running", "done"), "a job has stopped"
         drops = sum(len(drops) for _, drops, _ in before)
-        print(f"{self.hosts} hosts wiped in turn: {steps} records of two jobs, {drops} drops and both exports are unchanged")
+        print(
+            f"{self.hosts} hosts wiped in turn: {steps} records of two jobs, {drops} drops and both exports are unchanged"
+        )
 
 
 def restart(cluster, name):
@@ -219,8 +246,14 @@ def outputs(cluster, job, last_step, when):
     model = cluster.folder / f"{job}-{when}"
     orders = [("steps", job), ("drops", job), ("export", job, model, f"--step={last_step}")]
     codes, (steps, drops, _) = zip(*(cluster(*order, timeout=HANG_SECONDS) for order in orders))
-    assert codes == (0, 0, 0) and len(steps) >= last_step and any(model.iterdir()), f"job {job} lacks steps or an export"
-    return steps[:last_step], [drop for drop in drops if drop["step"] <= last_step], {path.name: path.read_bytes() for path in model.iterdir()}
+    assert codes == (0, 0, 0) and len(steps) >= last_step and any(model.iterdir()), (
+        f"job {job} lacks steps or an export"
+    )
+    return (
+        steps[:last_step],
+        [drop for drop in drops if drop["step"] <= last_step],
+        {path.name: path.read_bytes() for path in model.iterdir()},
+    )
 
 
 if __name__ == "__main__":
@@ -228,11 +261,17 @@ if __name__ == "__main__":
     parser.add_argument("trial", choices=["recovery", "attrition", "goodput", "wipe"])
     parser.add_argument("job", type=Path, help="a job file that sets `hosts`; its `steps` is ignored")
     parser.add_argument("folder", type=Path, help="a new folder")
-    parser.add_argument("--program", type=Path, default="target/release/trimtab", help="trimtab-chaos must be beside it")
+    parser.add_argument(
+        "--program", type=Path, default="target/release/trimtab", help="trimtab-chaos must be beside it"
+    )
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="change a key of the job file")
-    parser.add_argument("--compare", action="store_true", help="recovery, attrition: compare every step with a run on one host")
+    parser.add_argument(
+        "--compare", action="store_true", help="recovery, attrition: compare every step with a run on one host"
+    )
     parser.add_argument("--losses", type=int, help="recovery: 20 by default; attrition: 3")
-    parser.add_argument("--silently", action="store_true", help="recovery: freeze the host, so that only a timeout can tell")
+    parser.add_argument(
+        "--silently", action="store_true", help="recovery: freeze the host, so that only a timeout can tell"
+    )
     parser.add_argument("--minutes", type=int, default=10, help="goodput")
     parser.add_argument("--down-seconds", type=int, default=5, help="goodput: how long a killed host stays down")
     parser.add_argument("--steps", type=int, default=20, help="wipe: the steps to compare")

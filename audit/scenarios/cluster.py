@@ -33,14 +33,19 @@ class Cluster:
     def __call__(self, *arguments, timeout=60):
         """The exit status, or None if the command is still waiting, and what it printed."""
         try:
-            done = subprocess.run([self.pool / "trimtab", *arguments, f"--dir={self.dir}", "--json"], capture_output=True, timeout=timeout)
+            done = subprocess.run(
+                [self.pool / "trimtab", *arguments, f"--dir={self.dir}", "--json"], capture_output=True, timeout=timeout
+            )
         except subprocess.TimeoutExpired:
             return None, []
         return done.returncode, [json.loads(line) for line in done.stdout.splitlines()]
 
     def ask(self, token, path, method="GET", body=None, timeout=3):
         """One try at the API. The code is 0 if no answer came."""
-        url, headers = self.layout["url"].split(",")[0], {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        url, headers = (
+            self.layout["url"].split(",")[0],
+            {"Authorization": f"Bearer {token}", "Content-Type": "application/json"},
+        )
         request = urllib.request.Request(f"{url}/v1/{path}", body and json.dumps(body).encode(), headers, method=method)
         try:
             return 200, json.loads(urllib.request.urlopen(request, timeout=timeout).read() or "null")
@@ -59,11 +64,15 @@ class Cluster:
         return steps
 
     def metrics(self):
-        request = urllib.request.Request(f"{self.layout['url']}/metrics", headers={"Authorization": f"Bearer {self.layout['token']}"})
+        request = urllib.request.Request(
+            f"{self.layout['url']}/metrics", headers={"Authorization": f"Bearer {self.layout['token']}"}
+        )
         return urllib.request.urlopen(request, timeout=3).read()
 
     def generation(self, job):
-        return int(re.search(rf'^trimtab_job_generation{{id="{job}".*}} (\d+)', self.metrics().decode(), re.MULTILINE)[1])
+        return int(
+            re.search(rf'^trimtab_job_generation{{id="{job}".*}} (\d+)', self.metrics().decode(), re.MULTILINE)[1]
+        )
 
     def submit(self, job, *settings):
         settings = [f"--set={setting}" for setting in (f"data.path={self.pool}/data", "hosts=5", *settings)]
@@ -111,7 +120,8 @@ def paused_at(cluster, job, step):
 def brief(statuses):
     """Only an unconfirmed job may lack its step."""
     return {
-        status["id"]: (status["state"], status.get("saved_step"), status.get("digest")) if status["state"] == "unconfirmed"
+        status["id"]: (status["state"], status.get("saved_step"), status.get("digest"))
+        if status["state"] == "unconfirmed"
         else (status["state"], status["saved_step"], status["digest"])
         for status in statuses
     }

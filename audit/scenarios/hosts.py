@@ -20,7 +20,10 @@ def every_copy_is_away(cluster):
     cluster.until("job", lambda status: status["saved_step"] >= 3)
     cluster.kill(*HOSTS[:3])
     stalled = cluster.until("job", lambda status: "expert" in (status["reason"] or ""))
-    yield stalled["state"] == "stalled" and "expert" in stalled["reason"], f"the job stalls and names experts: {stalled['reason']}"
+    yield (
+        stalled["state"] == "stalled" and "expert" in stalled["reason"],
+        f"the job stalls and names experts: {stalled['reason']}",
+    )
     yield cluster("export", "job", cluster.folder / "model", timeout=10)[0] != 0, "half a model is not exported"
     cluster.start(*HOSTS[:3])
     going = cluster.until("job", lambda status: status["saved_step"] > stalled["saved_step"] + 2)
@@ -36,7 +39,10 @@ def drain_and_archive(cluster):
     yield cluster("verify", "job")[0] == 0, "drained hosts are not needed"
     steps = cluster("steps", "job")[1]
     codes = [cluster(*order)[0] for order in (("archive", "job"), ("delete", "job"), ("restore", "job", "--id=again"))]
-    yield codes == [0, 0, 0] and cluster("steps", "again")[1] == steps, f"the archive gives the same steps back: {codes}"
+    yield (
+        codes == [0, 0, 0] and cluster("steps", "again")[1] == steps,
+        f"the archive gives the same steps back: {codes}",
+    )
     yield cluster("status", "again")[1][0]["digest"] == done["digest"], "and the same digest"
     yield cluster("export", "again", cluster.folder / "model", "--step=5")[0] == 0, "and the kept steps"
 
@@ -47,15 +53,23 @@ def archive_is_mended(cluster):
     cluster.until("job", lambda status: status["state"] == "done")
     steps = cluster("steps", "job")[1]
     yield cluster("archive", "job")[0] == 0, "it is archived"
-    files = sorted(path for path in (cluster.folder / "archive").rglob("*") if path.is_file() and NAME.fullmatch(path.name))
+    files = sorted(
+        path for path in (cluster.folder / "archive").rglob("*") if path.is_file() and NAME.fullmatch(path.name)
+    )
     for path in files[::2]:
         path.unlink()
     for path in files[1::2]:
         content = bytearray(path.read_bytes())
         content[len(content) // 2] ^= 1
         path.write_bytes(content)
-    codes = [cluster(*order)[0] for order in (("archive", "job"), ("delete", "job"), ("restore", "job", "--id=again"), ("verify", "again"))]
-    yield len(files) > 1 and codes == [0] * 4 and cluster("steps", "again")[1] == steps, f"{len(files)} harmed files are replaced, and it is restored: {codes}"
+    codes = [
+        cluster(*order)[0]
+        for order in (("archive", "job"), ("delete", "job"), ("restore", "job", "--id=again"), ("verify", "again"))
+    ]
+    yield (
+        len(files) > 1 and codes == [0] * 4 and cluster("steps", "again")[1] == steps,
+        f"{len(files)} harmed files are replaced, and it is restored: {codes}",
+    )
 
 
 def hosts_in(step):
@@ -80,7 +94,10 @@ def unharmed(cluster, *settings):
     steps = cluster("steps", "job")[1]
     gap = max(after["saved_at"] - before["saved_at"] for before, after in itertools.pairwise(steps))
     yield gap <= RECOVERY_SECONDS, f"the longest stall was {gap:.1f} s"
-    yield [step["digest"] for step in steps] == one_host(cluster, len(steps), *settings), f"{len(steps)} digests equal one host's"
+    yield (
+        [step["digest"] for step in steps] == one_host(cluster, len(steps), *settings),
+        f"{len(steps)} digests equal one host's",
+    )
 
 
 def restart_seeing(cluster, host, folder, at):
@@ -117,7 +134,10 @@ def data_hangs(cluster, host="h2", early=False):
             yield until_hosts(cluster, HOSTS, 30), "all five train"
             server.send_signal(signal.SIGSTOP)
         began = time.time()
-        yield until_hosts(cluster, others, RECOVERY_SECONDS), f"the job goes on without {host}, after {time.time() - began:.1f} s"
+        yield (
+            until_hosts(cluster, others, RECOVERY_SECONDS),
+            f"the job goes on without {host}, after {time.time() - began:.1f} s",
+        )
         time.sleep(15)
         yield until_hosts(cluster, others, 5), "and keeps going"
         server.send_signal(signal.SIGCONT)
@@ -141,7 +161,10 @@ def disk_hangs(cluster):
         yield until_hosts(cluster, HOSTS, 30), "all five train"
         server.send_signal(signal.SIGSTOP)
         began = time.time()
-        yield until_hosts(cluster, set(HOSTS) - {"h1"}, RECOVERY_SECONDS), f"the job goes on without h1, after {time.time() - began:.1f} s"
+        yield (
+            until_hosts(cluster, set(HOSTS) - {"h1"}, RECOVERY_SECONDS),
+            f"the job goes on without h1, after {time.time() - began:.1f} s",
+        )
         time.sleep(15)
         server.send_signal(signal.SIGCONT)
         yield until_hosts(cluster, HOSTS, 120), "it is taken back"
@@ -187,6 +210,14 @@ def rack_is_lost(cluster):
 
 
 SCENARIOS = [
-    every_copy_is_away, drain_and_archive, data_hangs, data_hangs_at_rank_0, data_hangs_from_the_start, disk_hangs, data_differs,
-    host_flaps, rack_is_lost, archive_is_mended,
+    every_copy_is_away,
+    drain_and_archive,
+    data_hangs,
+    data_hangs_at_rank_0,
+    data_hangs_from_the_start,
+    disk_hangs,
+    data_differs,
+    host_flaps,
+    rack_is_lost,
+    archive_is_mended,
 ]

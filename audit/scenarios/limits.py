@@ -13,14 +13,26 @@ from pathlib import Path
 from .cluster import HOSTS, one_host, paused_at
 from .hosts import ENDLESS, restart_seeing, unharmed
 
-GREEDY = ("tokens_per_step=131072", "model.layers=1", "model.seq_len=16", "model.hidden=8", "model.expert_width=8", "balance.controller=none", "balance.capacity_factor=1.0")
+GREEDY = (
+    "tokens_per_step=131072",
+    "model.layers=1",
+    "model.seq_len=16",
+    "model.hidden=8",
+    "model.expert_width=8",
+    "balance.controller=none",
+    "balance.capacity_factor=1.0",
+)
 
 
 def fragments(model):
     """Sixteen bytes from the middle of each matrix of an export."""
     content = (model / "model.safetensors").read_bytes()
     start = 8 + struct.unpack("<Q", content[:8])[0]
-    tensors = [tensor for name, tensor in json.loads(content[8:start]).items() if name != "__metadata__" and len(tensor["shape"]) > 1]
+    tensors = [
+        tensor
+        for name, tensor in json.loads(content[8:start]).items()
+        if name != "__metadata__" and len(tensor["shape"]) > 1
+    ]
     middles = [start + sum(tensor["data_offsets"]) // 32 * 16 for tensor in tensors]
     return [content[middle : middle + 16] for middle in middles]
 
@@ -66,8 +78,15 @@ def weights_flip_in_memory(cluster, *more):
         places.append(flip(cluster.processes[host]["pid"], wanted[index::4]))
         cluster.signal(signal.SIGCONT, host)
     saved = cluster("status", "job")[1][0]["saved_step"]
-    yield cluster.until("job", lambda status: status["saved_step"] > saved + 20)["saved_step"] > saved + 20, f"it goes on after flips in {places} places"
-    found = [line for line in (cluster.dir / "logs/s0.log").read_text().splitlines() if "memory" in line or "checksum" in line]
+    yield (
+        cluster.until("job", lambda status: status["saved_step"] > saved + 20)["saved_step"] > saved + 20,
+        f"it goes on after flips in {places} places",
+    )
+    found = [
+        line
+        for line in (cluster.dir / "logs/s0.log").read_text().splitlines()
+        if "memory" in line or "checksum" in line
+    ]
     yield all(places) and bool(found), f"the flips were real, and {len(found)} lines of the server's log tell of them"
     yield from unharmed(cluster, *settings)
 
@@ -85,14 +104,24 @@ def restart_with(cluster, *flags):
 def disk_limit(cluster):
     """Without a controller the job drops far more than its estimate allows for, and its drop log outgrows the disks."""
     restart_with(cluster, "--disk-mib=24")
-    yield cluster.submit("modest", "steps=12") == 0 and cluster.until("modest", lambda status: status["state"] == "done")["state"] == "done", "a small job is done"
+    yield (
+        cluster.submit("modest", "steps=12") == 0
+        and cluster.until("modest", lambda status: status["state"] == "done")["state"] == "done",
+        "a small job is done",
+    )
     settings = ("steps=1000", *GREEDY)
     yield cluster.submit("job", *settings) == 0, "the greedy job is admitted"
     for _ in range(3):
         ended = cluster.until("job", lambda status: status["state"] in ("failed", "done"))
-    yield ended["state"] == "failed" and "disk" in ended["reason"], f"it is {ended['state']} at step {ended['saved_step']}: {ended['reason']}"
+    yield (
+        ended["state"] == "failed" and "disk" in ended["reason"],
+        f"it is {ended['state']} at step {ended['saved_step']}: {ended['reason']}",
+    )
     steps = [step["digest"] for step in cluster("steps", "job")[1]]
-    yield len(steps) == ended["saved_step"] and steps == one_host(cluster, len(steps), *settings), "its saved steps remain, and equal one host's"
+    yield (
+        len(steps) == ended["saved_step"] and steps == one_host(cluster, len(steps), *settings),
+        "its saved steps remain, and equal one host's",
+    )
     yield cluster("verify", "modest")[0] == 0, "the other job is whole"
 
 
@@ -125,8 +154,20 @@ def memory_limit(cluster):
     settings = ("steps=10", "model.hidden=128", "model.experts=32", "model.expert_width=128")
     cluster.submit("job", *settings)
     ended = cluster.until("job", lambda status: status["state"] in ("failed", "done"))
-    yield ended.get("state") == "done", f"one that is admitted finishes within the limit: {ended.get('state')}, {ended.get('reason')}"
-    yield [step["digest"] for step in cluster("steps", "job")[1]] == one_host(cluster, 10, *settings), "10 digests equal one host's"
+    yield (
+        ended.get("state") == "done",
+        f"one that is admitted finishes within the limit: {ended.get('state')}, {ended.get('reason')}",
+    )
+    yield (
+        [step["digest"] for step in cluster("steps", "job")[1]] == one_host(cluster, 10, *settings),
+        "10 digests equal one host's",
+    )
 
 
-SCENARIOS = [weights_flip_in_memory, weights_flip_between_saves, disk_limit, disk_is_filled_by_something_else, memory_limit]
+SCENARIOS = [
+    weights_flip_in_memory,
+    weights_flip_between_saves,
+    disk_limit,
+    disk_is_filled_by_something_else,
+    memory_limit,
+]

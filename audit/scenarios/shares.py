@@ -8,12 +8,17 @@ from common import JOB_FILES
 from .cluster import HOSTS
 
 
-def add_user(cluster, *users):
+def add_users(cluster, *users):
     return [cluster("user", "add", user)[1][0]["token"] for user in users]
 
 
 def submit(cluster, token, job, hosts, min_hosts=2, priority=0):
-    text = JOB_FILES["short"].read_text().replace('"data"', f'"{cluster.pool}/data"').replace("steps = 60", "steps = 50000")
+    text = (
+        JOB_FILES["short"]
+        .read_text()
+        .replace('"data"', f'"{cluster.pool}/data"')
+        .replace("steps = 60", "steps = 50000")
+    )
     text = text.replace("hosts = 3", f"hosts = {hosts}\nmin_hosts = {min_hosts}\npriority = {priority}")
     assert cluster.ask(token, "jobs", "POST", {"id": job, "job_file": text}, timeout=30)[0] == 200
 
@@ -29,22 +34,28 @@ def shares(cluster, seconds):
 
 def priority_is_private(cluster):
     cluster.up(6)
-    ada, bo = add_user(cluster, "ada", "bo")
+    ada, bo = add_users(cluster, "ada", "bo")
     for priority in (100, 300, 200):
         submit(cluster, ada, f"ada{priority}", hosts=6, priority=priority)
     submit(cluster, bo, "bo", hosts=6, priority=0)
     cluster.until("bo", lambda status: status["saved_step"] > 0)
     time.sleep(15)
     had = shares(cluster, 15)
-    yield had == {"ada300": 3, "bo": 3}, f"hosts are split evenly between users, and the highest priority gets its owner's part: {dict(had)}"
+    yield (
+        had == {"ada300": 3, "bo": 3},
+        f"hosts are split evenly between users, and the highest priority gets its owner's part: {dict(had)}",
+    )
 
 
 def nobody_starves(cluster):
-    ada, bo = add_user(cluster, "ada", "bo")
+    ada, bo = add_users(cluster, "ada", "bo")
     submit(cluster, ada, "small", hosts=5)
     cluster.until("small", lambda status: status["saved_step"] > 0)
     submit(cluster, bo, "whole", hosts=5, min_hosts=5)
-    yield cluster.until("whole", lambda status: status["saved_step"] > 0)["saved_step"] > 0, "a job that needs the whole pool gets it"
+    yield (
+        cluster.until("whole", lambda status: status["saved_step"] > 0)["saved_step"] > 0,
+        "a job that needs the whole pool gets it",
+    )
     step = cluster("status", "small")[1][0]["saved_step"]
     yield cluster.until("small", lambda status: status["saved_step"] > step)["saved_step"] > step, "and gives it back"
 

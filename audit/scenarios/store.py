@@ -24,7 +24,10 @@ def store_is_lost(cluster):
     cluster.replace_disk("s0")
     cluster.start("s0")
     after = brief(cluster("queue")[1])
-    yield after == before and confirmed(before), f"the first queue after the store is lost is the last before: {sorted(before.items() ^ after.items())}"
+    yield (
+        after == before and confirmed(before),
+        f"the first queue after the store is lost is the last before: {sorted(before.items() ^ after.items())}",
+    )
 
 
 def store_is_lost_between_saves(cluster):
@@ -45,10 +48,16 @@ def store_is_lost_between_saves(cluster):
     cluster.start("s0")
     time.sleep(3)
     after = {job: cluster("steps", job)[1] for job in jobs}
-    yield all(before[job] and after[job][: len(before[job])] == before[job] for job in jobs), f"no record is lost or changed: {[len(steps) for steps in before.values()]}"
+    yield (
+        all(before[job] and after[job][: len(before[job])] == before[job] for job in jobs),
+        f"no record is lost or changed: {[len(steps) for steps in before.values()]}",
+    )
     yield all(after[job] == before[job] for job in list(jobs)[2:]), "the paused jobs have not moved"
     clean = one_host(cluster, max(map(len, after.values())), "steps=5000")
-    yield all([step["digest"] for step in steps] == clean[: len(steps)] for steps in after.values()), "every digest equals one host's"
+    yield (
+        all([step["digest"] for step in steps] == clean[: len(steps)] for steps in after.values()),
+        "every digest equals one host's",
+    )
 
 
 def server_returns_first(cluster, old, bystanders=False):
@@ -62,13 +71,20 @@ def server_returns_first(cluster, old, bystanders=False):
         cluster.snapshot("s0")
     cluster("resume", "job")
     before = paused_at(cluster, "job", first["saved_step"] + 10)
-    team = {host for step in cluster("steps", "job")[1] for host in step["layers"][0]["host_load"]} if bystanders else HOSTS
+    job_hosts = (
+        {host for step in cluster("steps", "job")[1] for host in step["layers"][0]["host_load"]}
+        if bystanders
+        else HOSTS
+    )
     cluster.kill("s0", *HOSTS)
     cluster.replace_disk("s0")
-    cluster.start("s0", *(host for host in HOSTS if host not in team))
+    cluster.start("s0", *(host for host in HOSTS if host not in job_hosts))
     code, shown = cluster("status", "job", timeout=20)
-    yield code in (None, 1) or brief(shown) == brief([before]), f"no answer rather than a stale one: {brief([before])}, then exit {code} {brief(shown)}"
-    cluster.start(*team)
+    yield (
+        code in (None, 1) or brief(shown) == brief([before]),
+        f"no answer rather than a stale one: {brief([before])}, then exit {code} {brief(shown)}",
+    )
+    cluster.start(*job_hosts)
     after = cluster.until("job", lambda status: status["saved_step"] >= before["saved_step"])
     yield after.get("digest") == before["digest"], "the saved step is back once the hosts are"
 
@@ -98,24 +114,29 @@ def old_store_and_one_witness(cluster):
     cluster.signal(signal.SIGCONT, "s0")
     cluster("user", "add", "ada")
     shown = cluster.until("job", lambda status: status["saved_step"] >= first["saved_step"] + 40)["saved_step"]
-    team = {host for step in cluster("steps", "job")[1] for host in step["layers"][0]["host_load"]}
+    job_hosts = {host for step in cluster("steps", "job")[1] for host in step["layers"][0]["host_load"]}
     cluster.kill("s0", *HOSTS)
     cluster.replace_disk("s0")
     cluster.start("s0")
-    for returning in ([host for host in HOSTS if host not in team], sorted(team)[:1], sorted(team)[1:]):
+    for returning in ([host for host in HOSTS if host not in job_hosts], sorted(job_hosts)[:1], sorted(job_hosts)[1:]):
         cluster.start(*returning)
         seen, deadline = set(), time.time() + 15
         while time.time() < deadline:
             seen |= cluster.saved_steps("job")
             time.sleep(0.2)
-        yield min(seen, default=shown) >= shown, f"with {returning} back, no route shows less than step {shown}: {min(seen, default=None)}"
+        yield (
+            min(seen, default=shown) >= shown,
+            f"with {returning} back, no route shows less than step {shown}: {min(seen, default=None)}",
+        )
     yield bool(seen), "it answers once all are back"
 
 
 def etcd_kept_all(cluster):
     """Users outlive the store, so only the servers' logs tell etcd's memory from the hosts'."""
     logs = "".join(path.read_text() for path in (cluster.dir / "logs").glob("s?.log"))
-    return "leading" in logs and not re.search("metadata store (was lost or )?has gone back", logs), "no server had to mend the store"
+    return "leading" in logs and not re.search(
+        "metadata store (was lost or )?has gone back", logs
+    ), "no server had to mend the store"
 
 
 def request_recovery(cluster):
@@ -137,7 +158,10 @@ def etcd_member_forgets(cluster, old):
             cluster.start(returning)
         code, users = cluster("user", "list", timeout=60 if returning else 25)
         knows = any(user["user"] == "ada" for user in users)
-        yield knows or (not returning and code != 0), f"with {returning or 'nobody'} back who knows: exit {code}, {users}"
+        yield (
+            knows or (not returning and code != 0),
+            f"with {returning or 'nobody'} back who knows: exit {code}, {users}",
+        )
     yield etcd_kept_all(cluster)
 
 
@@ -168,7 +192,11 @@ def outdate_the_store(cluster, stores, ignorant):
         assert cluster(*order)[0] == 0, order
     tokens["added"] = cluster("user", "add", "added")[1][0]["token"]
     queue = brief(cluster("queue")[1])
-    assert confirmed(queue) and queue["advanced"][1] == step and cluster.ask(cluster.layout["token"], "users/revoked", "DELETE", timeout=30)[0] == 200
+    assert (
+        confirmed(queue)
+        and queue["advanced"][1] == step
+        and cluster.ask(cluster.layout["token"], "users/revoked", "DELETE", timeout=30)[0] == 200
+    )
     cluster.kill(*(name for name in cluster.processes if name not in ignorant))
     return tokens, queue
 
@@ -176,7 +204,9 @@ def outdate_the_store(cluster, stores, ignorant):
 def only_withholds(answer, queue):
     """Whether every job is listed, either as it is or with no step and no state."""
     shown = brief(answer)
-    return shown.keys() == queue.keys() and all(shown[job] in (queue[job], ("unconfirmed", None, None)) for job in queue)
+    return shown.keys() == queue.keys() and all(
+        shown[job] in (queue[job], ("unconfirmed", None, None)) for job in queue
+    )
 
 
 def watch(cluster, tokens, queue, seconds, enough=None):
@@ -187,7 +217,9 @@ def watch(cluster, tokens, queue, seconds, enough=None):
             code, answer = cluster.ask(token, "jobs")
             if code == 401 if user == "revoked" else code == 200 and brief(answer) == queue:
                 right += 1
-            elif code not in (0, 429, 503) and not (code == 200 and user != "revoked" and only_withholds(answer, queue)):
+            elif code not in (0, 429, 503) and not (
+                code == 200 and user != "revoked" and only_withholds(answer, queue)
+            ):
                 wrong.add(f"{user}: {code} {answer and sorted(brief(answer).items() ^ queue.items())}")
             if right == enough:
                 break
@@ -206,7 +238,10 @@ def orders_outlive(cluster, old, stores=("s0",)):
     for returning, seconds in ((None, 25), ("h2", 12), ("h3", 6)):
         cluster.start(*filter(None, [returning]))
         wrong, right = watch(cluster, tokens, queue, seconds)
-        yield not wrong, f"with {returning or 'only the ignorant'} back, no stale job, user or token: {right} right, {wrong}"
+        yield (
+            not wrong,
+            f"with {returning or 'only the ignorant'} back, no stale job, user or token: {right} right, {wrong}",
+        )
     cluster.start("h4")
     wrong, right = watch(cluster, tokens, queue, 45, enough=40)
     yield not wrong and right == 40, f"with all back, every order stands: {right} right, {wrong}"
@@ -266,7 +301,10 @@ def hosts_are_forgotten(cluster):
     codes = [cluster("drain", host, "--forget")[0] for host in HOSTS[:3]]
     yield codes == [0, 0, 0], f"the administrator can forget them meanwhile: {codes}"
     cluster.submit("job", "steps=5")
-    yield cluster.until("job", lambda status: status["state"] == "done").get("saved_step") == 5, "and the pool trains again"
+    yield (
+        cluster.until("job", lambda status: status["state"] == "done").get("saved_step") == 5,
+        "and the pool trains again",
+    )
     yield cluster.ask(token, "jobs")[0] == 200, "with its users"
 
 
@@ -283,18 +321,21 @@ def one_job_is_unconfirmed(cluster):
     cluster("user", "add", "ada")
     first = cluster("status", "away")[1][0]
     shown = cluster.until("away", lambda status: status["saved_step"] >= first["saved_step"] + 40)["saved_step"]
-    team = {host for step in cluster("steps", "away")[1] for host in step["layers"][0]["host_load"]}
+    job_hosts = {host for step in cluster("steps", "away")[1] for host in step["layers"][0]["host_load"]}
     cluster.kill("s0", *HOSTS)
     cluster.replace_disk("s0")
-    cluster.start("s0", *(host for host in HOSTS if host not in team))
+    cluster.start("s0", *(host for host in HOSTS if host not in job_hosts))
     queue = {job["id"]: job for job in cluster("queue")[1]}
     away = queue.get("away", {})
     bare = away.keys() == {"id", "name", "user", "submitted_at", "state", "reason"}
     yield bare and away["state"] == "unconfirmed", f"the queue lists it bare: {away}"
     yield "here" in queue and brief([queue["here"]]) == brief([here]), f"and the other as it was: {queue.get('here')}"
     codes = [cluster.ask(token, f"jobs/away{route}", timeout=30)[0] for route in ("", "/steps", "/report", "/timeline")]
-    yield codes == [503] * 4 and b'id="away"' not in cluster.metrics(), f"its own routes give {codes}, and /metrics leaves it out"
-    cluster.start(*team)
+    yield (
+        codes == [503] * 4 and b'id="away"' not in cluster.metrics(),
+        f"its own routes give {codes}, and /metrics leaves it out",
+    )
+    cluster.start(*job_hosts)
     yield cluster.until("away", lambda status: True).get("saved_step", 0) >= shown, "it is confirmed once they are back"
 
 
@@ -311,12 +352,29 @@ def many_hosts_leave(cluster):
             cluster.replace_disk("s0")
         cluster.start("s0")
         queue, hosts = brief(cluster("queue")[1]), [host["id"] for host in cluster("hosts")[1]]
-        yield queue == brief([done]) and hosts == HOSTS[3:] and cluster("verify", "job")[0] == 0, f"a leader with {disk} store lists {hosts}, and the job is whole"
+        yield (
+            queue == brief([done]) and hosts == HOSTS[3:] and cluster("verify", "job")[0] == 0,
+            f"a leader with {disk} store lists {hosts}, and the job is whole",
+        )
 
 
 SCENARIOS = [
-    store_is_lost, old_server_returns_first, empty_server_returns_first, old_server_and_bystanders, empty_server_and_bystanders,
-    old_store_and_one_witness, old_etcd_member, empty_etcd_member, two_etcd_disks_are_lost, orders_outlive_old_store,
-    orders_outlive_empty_store, orders_outlive_old_etcd, orders_outlive_empty_etcd, orders_outlive_small_pool, hosts_are_forgotten,
-    one_job_is_unconfirmed, many_hosts_leave, store_is_lost_between_saves,
+    store_is_lost,
+    old_server_returns_first,
+    empty_server_returns_first,
+    old_server_and_bystanders,
+    empty_server_and_bystanders,
+    old_store_and_one_witness,
+    old_etcd_member,
+    empty_etcd_member,
+    two_etcd_disks_are_lost,
+    orders_outlive_old_store,
+    orders_outlive_empty_store,
+    orders_outlive_old_etcd,
+    orders_outlive_empty_etcd,
+    orders_outlive_small_pool,
+    hosts_are_forgotten,
+    one_job_is_unconfirmed,
+    many_hosts_leave,
+    store_is_lost_between_saves,
 ]
