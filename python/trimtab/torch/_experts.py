@@ -1,0 +1,119 @@
+"""The layer that hands a model's routed experts to the runtime.
+
+- Built by the runtime, the layer holds no weights. Each expert is built only on the hosts that need it.
+- Built anywhere else, it holds all its experts and is an ordinary module, which routes as evaluation does.
+- The bias only selects experts. The gates are whatever the model passes in.
+
+Shapes: T tokens, D hidden size, E experts, K choices, G groups of experts.
+"""
+
+from __future__ import annotations
+
+import contextvars
+from collections.abc import Callable
+from typing import Protocol
+
+import torch
+from torch import Tensor, nn
+
+building_for_runtime = contextvars.ContextVar("building_for_runtime", default=False)
+
+
+class UnsupportedModel(Exception):
+    """A model that the runtime cannot train. The message says what to change."""
+
+
+class Runtime(Protocol):
+    """What stands behind the `Experts` layers of a model. `layer` counts them in the order of their calls."""
+
+    def choose(self, layer: int, scores_TE: Tensor) -> Tensor:
+        """Each token's experts, `[T, K]` int64. The scores are still attached, for a balance loss."""
+
+    def combine(self, layer: int, rows_TD: Tensor, chosen_TK: Tensor, gates_TK: Tensor) -> Tensor:
+        """Each token's sum of gate times expert output. Differentiable in the rows and the gates."""
+
+
+class Experts(nn.Module):
+    """The routed experts of one MoE layer.
+
+        self.experts = Experts(lambda: MyExpert(512), count=64, top_k=2)
+
+        scores = self.router(x).sigmoid()
+        chosen = self.experts.choose(scores)
+        y = self.experts(x, chosen, scores.gather(-1, chosen))
+
+    Every forward pass must call `choose` and then the layer, once each, for all of its tokens.
+
+    Args:
+        make: Returns one initialised expert, which maps `[rows, hidden]` to the same shape, row by row.
+        count: Experts in the layer.
+        top_k: Experts that each token chooses.
+        groups: With `top_groups`, DeepSeek-V3's group-limited routing. The experts form this many equal groups.
+        top_groups: A token may use only this many groups: those whose two best biased scores add up highest.
+
+    Attributes:
+        selection_bias: Added to the scores to choose experts. The runtime steers it, and an export holds it.
+    """
+
+    selection_bias: Tensor
+
+    def __init__(
+        self, make: Callable[[], nn.Module], count: int, top_k: int, *, groups: int = 1, top_groups: int = 1
+    ) -> None:
+        super().__init__()
+        if not 1 <= top_groups <= groups or count % groups or (groups > 1 and count < 2 * groups):
+            raise UnsupportedModel(
+                f"cannot choose {top_groups} of {groups} groups of {count} experts; "
+                "the groups must be equal, and have at least two experts each"
+            )
+        if not 1 <= top_k <= (within_reach := count // groups * top_groups):
+            raise UnsupportedModel(f"top_k is {top_k}, and must be between 1 and {within_reach}")
+        self.make, self.count, self.top_k = make, count, top_k
+        self.groups, self.top_groups = (groups, top_groups) if top_groups < groups else (1, 1)
+        self.layer = -1
+        self.runtime: Runtime | None = None
+        self.register_buffer("selection_bias", torch.zeros(count))
+        if not building_for_runtime.get():
+            for number in range(count):
+                self.add_module(str(number), make())
+
+    def choose(self, scores: Tensor) -> Tensor:
+        """Takes `[..., count]` scores between 0 and 1, and returns each token's experts, `[..., top_k]`."""
+        scores_TE = scores.float().reshape(-1, scores.shape[-1])
+        if self.runtime is not None:
+            chosen_TK = self.runtime.choose(self.layer, scores_TE)
+        else:
+            chosen_TK = self._within_groups(scores_TE + self.selection_bias).topk(self.top_k).indices
+        return chosen_TK.view(*scores.shape[:-1], self.top_k)
+
+    def forward(self, rows: Tensor, chosen: Tensor, gates: Tensor) -> Tensor:
+        """Returns each token's sum of gate times expert output. `chosen` must be what `choose` returned."""
+        rows_TD = rows.reshape(-1, rows.shape[-1])
+        chosen_TK, gates_TK = chosen.reshape(-1, chosen.shape[-1]), gates.reshape(-1, gates.shape[-1])
+        if self.runtime is not None:
+            output_TD = self.runtime.combine(self.layer, rows_TD.float(), chosen_TK, gates_TK.float())
+        else:
+            output_TD = self._combine_here(rows_TD, chosen_TK, gates_TK)
+        return output_TD.to(rows.dtype).view(rows.shape)
+
+    def extra_repr(self) -> str:
+        return f"count={self.count}, top_k={self.top_k}"
+
+    def _within_groups(self, biased_TE: Tensor) -> Tensor:
+        if self.groups == 1:
+            return biased_TE
+        by_group = biased_TE.view(len(biased_TE), self.groups, -1)
+        best = by_group.topk(2).values.sum(-1).topk(self.top_groups).indices
+        is_out_TG = torch.ones_like(by_group[..., 0], dtype=torch.bool).scatter(1, best, False)
+        return by_group.masked_fill(is_out_TG[..., None], -torch.inf).flatten(1)
+
+    def _combine_here(self, rows_TD: Tensor, chosen_TK: Tensor, gates_TK: Tensor) -> Tensor:
+        if not self._modules:
+            raise UnsupportedModel("an Experts layer was called while the model was being built")
+        output_TD = torch.zeros_like(rows_TD)
+        for number, expert in enumerate(self.children()):
+            tokens, choices = torch.where(chosen_TK == number)
+            if len(tokens):
+                gated = expert(rows_TD[tokens]) * gates_TK[tokens, choices, None]
+                output_TD.index_add_(0, tokens, gated.to(output_TD.dtype))
+        return output_TD
