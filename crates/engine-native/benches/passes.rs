@@ -26,12 +26,16 @@ const EXPERTS_HELD: usize = 8;
 fn main() {
     let given = |word: &str| std::env::args().any(|argument| argument == word);
     let tide = ModelConfig::default();
-    let reef = ModelConfig { layers: 8, hidden: 512, heads: 8, seq_len: 1024, ..tide };
+    let reef = ModelConfig { layers: 8, hidden: 512, heads: 8, seq_len: 1024, ..tide.clone() };
     let shapes = [
-        ("tide-128", ModelConfig { experts: 512, ..tide }, 1024),
-        ("tide-1000", ModelConfig { experts: 4000, ..tide }, 1024),
-        ("reef", ModelConfig { experts: 64, top_k: 8, expert_width: 128, ..reef }, 32_768),
-        ("large", ModelConfig { layers: 2, hidden: 1024, top_k: 4, expert_width: 704, ..reef }, 32_000),
+        ("tide-128", ModelConfig { experts: 512, ..tide.clone() }, 1024),
+        ("tide-1000", ModelConfig { experts: 4000, ..tide.clone() }, 1024),
+        ("reef", ModelConfig { experts: 64, top_k: 8, expert_width: 128, ..reef.clone() }, 32_768),
+        (
+            "large",
+            ModelConfig { layers: 2, hidden: 1024, top_k: 4, expert_width: 704, ..reef.clone() },
+            32_000,
+        ),
         ("vocab-150k", tide.clone(), 150_000),
     ];
     let (name, model, vocab) =

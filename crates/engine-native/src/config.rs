@@ -1,6 +1,7 @@
 //! The `[model]` and `[optimizer]` sections of the job file.
 
 use std::f64::consts::PI;
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use trimtab_numerics::math;
@@ -71,6 +72,13 @@ pub struct ModelConfig {
     pub document_mask: bool,
     /// The token that ends a document. Binding a job with `document_mask` takes it from the data.
     pub end_of_text: Option<u32>,
+    /// A folder with a `model.py`, which takes the place of the built-in model.
+    pub code: Option<PathBuf>,
+    /// Keyword arguments for that file's `model`.
+    #[serde(skip_serializing_if = "toml::Table::is_empty")]
+    pub args: toml::Table,
+    /// The digest of that folder's files.
+    pub digest: Option<String>,
 }
 
 /// How the router's logits become scores. The choice also decides which transformers class the model is.
@@ -120,6 +128,9 @@ impl Default for ModelConfig {
             vocab: None,
             document_mask: false,
             end_of_text: None,
+            code: None,
+            args: toml::Table::new(),
+            digest: None,
         }
     }
 }

@@ -32,7 +32,7 @@ pub struct ModelDescription {
 /// The dense parameters that are first used between two MoE layers. They form one flat vector.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Stage {
-    /// How that vector is cut for the optimizer and for saving. There is at least one chunk.
+    /// How that vector is cut for the optimizer and for saving. A stage without parameters has no chunks.
     pub chunks: Vec<ChunkSize>,
     /// The size of the stage's [`Weights`](crate::Weights).
     pub weights_bytes: u64,

@@ -31,6 +31,10 @@ const EXPERT_CHUNK_ROWS_MIN: usize = 4;
 const EXPERT_CHUNKS_PER_STEP_WANTED: usize = 512;
 const EXPERT_CHUNKS_PER_MICROBATCH_WANTED: usize = 16;
 
+/// Every call into PyTorch has a fixed cost, so a small job of that engine gets fewer and larger chunks.
+const TORCH_CHUNKS_WANTED: usize = 8;
+const TORCH_EXPERT_CHUNK_ROWS_MIN: usize = 256;
+
 /// A routing round of fewer whole sequences than this is a poor sample, so it takes a run of every sequence instead.
 const ROUND_SEQUENCES_MIN: usize = 4;
 
@@ -62,7 +66,11 @@ impl JobSpec {
     pub fn batch_layout(&self) -> BatchLayout {
         let (tokens, seq_len, top_k) = (self.tokens_per_step, self.model.seq_len, self.model.top_k);
         let sequences = tokens / seq_len;
-        let chunk_sequences = (CHUNK_TOKENS / seq_len).min(sequences / CHUNKS_WANTED).max(1);
+        let (chunk_tokens, chunks_wanted, expert_chunk_rows_min) = match &self.torch {
+            Some(torch) => (torch.chunk_tokens, TORCH_CHUNKS_WANTED, TORCH_EXPERT_CHUNK_ROWS_MIN),
+            None => (CHUNK_TOKENS, CHUNKS_WANTED, EXPERT_CHUNK_ROWS_MIN),
+        };
+        let chunk_sequences = (chunk_tokens / seq_len).min(sequences / chunks_wanted).max(1);
         let chunks = sequences.div_ceil(chunk_sequences);
         let tokens_for = |rows_per_expert: usize| rows_per_expert * self.model.experts / top_k;
 
@@ -96,7 +104,7 @@ impl JobSpec {
                 .map_or(1, |wanted| partition_tokens.div_ceil(wanted).min(sequences / partitions)),
             expert_chunk_rows: match expert_chunk_rows {
                 EXPERT_CHUNK_ROWS_MAX.. => EXPERT_CHUNK_ROWS_MAX,
-                rows => 1 << rows.max(EXPERT_CHUNK_ROWS_MIN).ilog2(),
+                rows => 1 << rows.max(expert_chunk_rows_min).ilog2(),
             },
         }
     }

@@ -14,7 +14,10 @@ pub type ImportSum = [i64; 2];
 impl Job {
     /// The model's shape and costs. This is much cheaper than making the engine.
     pub fn description(&self) -> ModelDescription {
-        self.native().description()
+        match self.spec.probe() {
+            Some(probe) => probe.description(&self.spec.model),
+            None => self.native().description(),
+        }
     }
 
     /// The job's model and optimizer.

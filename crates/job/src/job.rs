@@ -29,6 +29,7 @@ impl Job {
         spec.data.path = data.path().to_owned();
         spec.validate()?;
         bind_model(&mut spec.model, data)?;
+        spec.check_probed(data.vocab())?;
         spec.check_model_size(data.vocab())?;
         spec.data.check_sources(data)?;
         if let Some(init) = &mut spec.init {

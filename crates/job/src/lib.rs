@@ -15,6 +15,7 @@ mod history_size;
 mod init;
 mod job;
 mod limits;
+mod own_model;
 mod parse;
 mod spec;
 

@@ -33,6 +33,7 @@ impl JobSpec {
     pub fn validate(&self) -> Result<(), JobError> {
         self.model.validate()?;
         self.optimizer.validate()?;
+        self.check_own_model()?;
         self.balance.validate()?;
         self.data.validate()?;
         self.init.as_ref().map_or(Ok(()), InitConfig::validate)?;
@@ -104,6 +105,9 @@ impl JobSpec {
         let [layers, hidden, experts] =
             [model.moe_layers(), model.hidden, model.experts].map(|size| size as u64);
         at_most("model.experts", "times model.layers", layers * experts, EXPERTS_IN_ALL_LAYERS_MAX)?;
+        if self.torch.is_some() {
+            return Ok(());
+        }
         let expert = 3 * hidden * model.expert_width as u64;
         at_most("model.expert_width", "times 3 times model.hidden", expert, EXPERT_PARAMETERS_MAX)?;
         let layout = ModelLayout::new(model, vocab);

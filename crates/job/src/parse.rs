@@ -62,6 +62,9 @@ impl JobSpec {
         if !names_gate {
             spec.model.gate = default_gate(&spec.model);
         }
+        if spec.model.code.is_some() {
+            spec.torch.get_or_insert_default();
+        }
         spec.validate()?;
         Ok((spec, retired))
     }
@@ -75,6 +78,7 @@ impl JobSpec {
         let inherited = inherited_keys(path, &parse_table(&text, overrides)?)?;
         let mut spec = Self::parse(&text, &[overrides, &inherited].concat())?;
         spec.paths_mut().for_each(|(_, named)| look_beside(path, named));
+        spec.model.code.iter_mut().for_each(|named| look_beside(path, named));
         Ok(spec)
     }
 }
@@ -99,7 +103,7 @@ fn inherited_keys(job_file: &Path, job: &Table) -> Result<Vec<String>, JobError>
         return Ok(Vec::new());
     };
     look_beside(job_file, &mut folder);
-    if !folder.exists() {
+    if !folder.exists() || job.get("model").is_some_and(|model| model.get("code").is_some()) {
         return Ok(Vec::new());
     }
     let is_left_out =

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use trimtab_balance::BalanceConfig;
 use trimtab_data::DataConfig;
 use trimtab_engine_native::{ModelConfig, OptimizerConfig};
+use trimtab_engine_torch::TorchConfig;
 use trimtab_numerics::{Precision, RowPrecision};
 
 use crate::{ForkPoint, InitConfig};
@@ -34,6 +35,8 @@ pub struct JobSpec {
     /// The model's sizes.
     #[serde(default)]
     pub model: ModelConfig,
+    /// How the model in `model.code` is run.
+    pub torch: Option<TorchConfig>,
     /// AdamW and its schedule.
     #[serde(default)]
     pub optimizer: OptimizerConfig,
@@ -87,6 +90,7 @@ impl JobSpec {
             priority: 0,
             save: SaveConfig::default(),
             eval: EvalConfig::default(),
+            torch: self.torch.as_ref().map(TorchConfig::result_keys),
             ..self.clone()
         };
         spec.balance.spill = true;
@@ -94,6 +98,7 @@ impl JobSpec {
         let ParallelismConfig { microbatch_tokens, partition_tokens, .. } = self.parallelism;
         spec.parallelism = ParallelismConfig { microbatch_tokens, partition_tokens, ..Default::default() };
         spec.paths_mut().for_each(|(_, path)| path.clear());
+        spec.model.code.iter_mut().for_each(PathBuf::clear);
         spec
     }
 
