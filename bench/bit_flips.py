@@ -8,11 +8,15 @@ that host's disk. It finds that value and its neighbours in the host's memory, e
 rounded copies that a step computes with. It flips one random bit there through /proc/PID/mem, and lets the host go on.
 The run must then end `done`, with the digests of a clean run at every step.
 
+The first layer's input consists of rows of the embedding, so a row's bytes also occur among the activations. Those are
+not weights, and no checksum covers them (docs/integrity.md), so a value of the embedding is flipped only in its table.
+
 Memory also holds dead copies of a checkpoint, such as freed buffers, and a flip there does nothing. So trials continue
 until --flips of them have been caught. It needs permission to trace the hosts: root, or kernel.yama.ptrace_scope=0.
 """
 
 import argparse
+import functools
 import json
 import math
 import os
@@ -35,14 +39,30 @@ WORKING_COPY_BITS = 11
 # A flip that nothing reports and that changes nothing is harmless. This many for each caught one means a broken search.
 TRIALS_PER_FLIP_MAX = 20
 RUN_TIMEOUT_S = 900
+# So many of the embedding's first blocks tell its table from rows that were looked up.
+TABLE_BLOCKS = 8
 
 
-def start(args, folder):
-    settings = [word for setting in args.set for word in ("--set", setting)]
+def start(args, folder, *more):
+    settings = [word for setting in [*args.set, *more] for word in ("--set", setting)]
     command = [args.trimtab, "run", args.job, "--dir", folder, "--hosts", str(args.hosts), "--json", *settings]
     command = ["timeout", str(RUN_TIMEOUT_S), *command]
     environment = {**os.environ, "TRIMTAB_THREADS": "1"}
     return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, env=environment)
+
+
+def embedding_of(args, folder, step):
+    """The bytes of the embedding as a kept step saved them."""
+    out = folder.parent / f"export-{step}"
+    name = json.loads(subprocess.check_output([args.trimtab, "queue", "--all", "--dir", folder, "--json"]))["id"]
+    subprocess.run([args.trimtab, "export", name, out, "--dir", folder, "--step", str(step)], check=True, capture_output=True)
+    for path in out.glob("*.safetensors"):
+        content = path.read_bytes()
+        start = 8 + int.from_bytes(content[:8], "little")
+        if tensor := json.loads(content[8:start]).get("model.embed_tokens.weight"):
+            assert tensor["dtype"] == "F32"
+            return content[start + tensor["data_offsets"][0] : start + tensor["data_offsets"][1]]
+    sys.exit("the export has no embedding")
 
 
 def writable_regions(pid):
@@ -87,7 +107,27 @@ def forms_of(block):
     }
 
 
-def flip_one_bit(host, rng):
+@functools.cache
+def rounded_head(embedding):
+    starts = range(0, min(TABLE_BLOCKS, len(embedding) // BLOCK_BYTES) * BLOCK_BYTES, BLOCK_BYTES)
+    return b"".join(forms_of(embedding[start : start + BLOCK_BYTES])["weights in use"] for start in starts)
+
+
+def is_activation(memory, address, saved, embeddings):
+    """Whether `address`, which holds the rounded form of the bytes `saved`, is in a row that was looked up."""
+
+    def is_in_table(embedding):
+        head = rounded_head(embedding)
+        try:
+            return os.pread(memory.fileno(), len(head), address - embedding.find(saved)) == head
+        except OSError:
+            return False
+
+    sources = [embedding for embedding in embeddings if saved in embedding]
+    return bool(sources) and not any(map(is_in_table, sources))
+
+
+def flip_one_bit(host, rng, embeddings):
     """Returns the form in which it flipped a value, or None if it found none in the stopped host's memory."""
     shards = [shard for shard in newest_shards(host) if len(shard) >= BLOCK_BYTES]
     if not shards:
@@ -97,8 +137,10 @@ def flip_one_bit(host, rng):
         runs = [(first, os.pread(memory.fileno(), size, first)) for first, size in resident_runs(host["pid"])]
         for _ in range(SEARCHES_MAX):
             shard = rng.choice(shards)
-            block = forms_of(shard[rng.randrange(len(shard) // BLOCK_BYTES) * BLOCK_BYTES :][:BLOCK_BYTES]).get(form)
-            pattern = block[rng.randrange(0, len(block), PATTERN_BYTES) :][:PATTERN_BYTES] if block else b""
+            saved = shard[rng.randrange(len(shard) // BLOCK_BYTES) * BLOCK_BYTES :][:BLOCK_BYTES]
+            block = forms_of(saved).get(form, b"")
+            offset = rng.randrange(0, len(block), PATTERN_BYTES) if block else 0
+            pattern = block[offset:][:PATTERN_BYTES]
             if len(set(pattern)) < PATTERN_BYTES // 2:
                 continue  # Zeros and ones would match anything.
             addresses = []
@@ -106,6 +148,9 @@ def flip_one_bit(host, rng):
                 at = -1
                 while (at := content.find(pattern, at + 1)) >= 0:
                     addresses.append(first + at)
+            if form == "weights in use":
+                saved = saved[offset:][:PATTERN_BYTES]
+                addresses = [it for it in addresses if not is_activation(memory, it, saved, embeddings)]
             if addresses:
                 byte, bit = rng.randrange(PATTERN_BYTES), rng.randrange(8)
                 os.pwrite(memory.fileno(), bytes([pattern[byte] ^ 1 << bit]), rng.choice(addresses) + byte)
@@ -113,7 +158,7 @@ def flip_one_bit(host, rng):
     return None
 
 
-def attack(folder, rng, step_s):
+def attack(folder, rng, step_s, embeddings):
     time.sleep(rng.uniform(0, step_s))
     processes = json.loads((folder / "cluster.json").read_text())["processes"]
     host = rng.choice([process for process in processes if process["role"] == "host"])
@@ -121,12 +166,12 @@ def attack(folder, rng, step_s):
     try:
         while Path(f"/proc/{host['pid']}/stat").read_text().rpartition(")")[2].split()[0] not in "TZ":
             time.sleep(0.001)
-        return flip_one_bit(host, rng)
+        return flip_one_bit(host, rng, embeddings)
     finally:
         os.kill(host["pid"], signal.SIGCONT)
 
 
-def trial(args, clean, rng):
+def trial(args, clean, embeddings, rng):
     with tempfile.TemporaryDirectory() as temporary:
         folder = Path(temporary) / "run"
         run, digests, flipped = start(args, folder), [], None
@@ -135,7 +180,7 @@ def trial(args, clean, rng):
             digests.append(json.loads(line)["digest"])
             if not flipped and len(digests) < len(clean) - 1:
                 try:
-                    flipped = attack(folder, rng, step_s)
+                    flipped = attack(folder, rng, step_s, embeddings)
                 except (FileNotFoundError, ProcessLookupError):
                     pass  # The job ended first.
         if run.wait() != 0:
@@ -161,13 +206,15 @@ def main():
     args = parser.parse_args()
 
     with tempfile.TemporaryDirectory() as temporary:
-        run = start(args, Path(temporary) / "run")
+        folder = Path(temporary) / "run"
+        run = start(args, folder, "save.keep_every=1")
         clean = [json.loads(line) for line in run.stdout]
         if run.wait() != 0 or len(clean) < 3:
             sys.exit("the clean run failed, or has fewer than three steps")
+        embeddings = [embedding_of(args, folder, record["step"]) for record in clean]
     rng, outcomes = random.Random(args.seed), Counter()
     for _ in range(args.flips * TRIALS_PER_FLIP_MAX):
-        outcomes[trial(args, clean, rng)] += 1
+        outcomes[trial(args, clean, embeddings, rng)] += 1
         print(json.dumps(outcomes), flush=True)
         if any(outcome.startswith(("WRONG", "FAILED")) for outcome in outcomes):
             sys.exit("a flipped bit changed a saved step or failed the job")

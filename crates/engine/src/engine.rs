@@ -84,7 +84,8 @@ pub trait Engine: Send + Sync {
 
 /// The weights of one stage or one expert, in whatever form the engine computes with.
 pub trait Weights: Any + Send + Sync {
-    /// Reads all of them from memory. Any one flipped bit must change the result.
+    /// Reads all of them from memory. Any one flipped bit must change the result, and two loads of the same
+    /// parameters must give the same one.
     fn checksum(&self) -> u64;
 }
 

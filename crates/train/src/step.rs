@@ -7,14 +7,13 @@
 //! [`check_step`](crate::check_step) has passed it and the saver has committed it.
 
 use bytes::Bytes;
-use futures::future::{try_join_all, try_join5};
+use futures::future::{try_join, try_join_all, try_join5};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use trimtab_balance::encode_drops;
 use trimtab_job::BatchLayout;
-use trimtab_placement::Bucket;
-use trimtab_placement::Schedule;
+use trimtab_placement::{Bucket, Schedule};
 
 use crate::accounting::Accounts;
 use crate::batch::{Batch, Microbatch, Reader};
@@ -166,7 +165,13 @@ impl Trainer {
             capacity,
             layout,
             read,
-            schedule: Schedule::new(&layout, context.model().top_k, &parallelism.groups, &self.speeds, step),
+            schedule: Schedule::new(
+                &layout,
+                context.model().top_k,
+                &parallelism.groups,
+                &self.speeds,
+                step,
+            ),
             speeds: &self.speeds,
             controllers: &self.state.controllers,
             model: LoadedModel::empty(context.model().moe_layers()),
@@ -191,8 +196,11 @@ impl Trainer {
 
         // A bucket's gradients leave when the last microbatch has passed it backward.
         let reduce = async |bucket: Bucket| {
-            drop(passes[bucket.index()].acquire_many(mine.len() as u32).await);
-            replicas.reduce(context, peers, model, bucket).await
+            let reduce = async {
+                drop(passes[bucket.index()].acquire_many(mine.len() as u32).await);
+                replicas.reduce(context, peers, model, bucket).await
+            };
+            Ok(try_join(reduce, replicas.prepare_check(context, model, bucket)).await?.0)
         };
         let reductions = try_join_all(context.chunks.buckets().rev().filter(|_| is_training).map(reduce));
 

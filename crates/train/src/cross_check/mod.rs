@@ -222,7 +222,7 @@ impl Ring<'_> {
     async fn verify_weights(&self, expert: Option<Arc<LoadedExpert>>) -> Result<(), TrainError> {
         let (context, stages) = (self.batch.context, self.batch.model.guarded_stages().await);
         let verify = move || match expert {
-            Some(expert) => expert.check(),
+            Some(expert) => expert.weights.check(),
             None => stages.iter().try_for_each(|stage| stage.check()),
         };
         context.pool.run(task(URGENT), verify).await.map_err(|error| error.on(context.rank))
@@ -289,7 +289,7 @@ impl Ring<'_> {
         let (engine, from) = (context.engine.clone(), self.previous);
         let load = move || {
             let copy = WorkingCopy::after(None, shape, &sent).ok_or(TaskError::Garbled { from })?;
-            LoadedExpert::new(&*engine, layer, Arc::new(copy), false).map(Arc::new)
+            LoadedExpert::new(engine, layer, Arc::new(copy), false).map(Arc::new)
         };
         context.pool.run(task(WHEN_IDLE), load).await.map(Some).map_err(|error| error.on(context.rank))
     }
@@ -300,9 +300,9 @@ impl Ring<'_> {
         let (engine, format, tamper) = (context.engine.clone(), context.format, sampling.tamper);
         let stages = model.stages_to(context.model().moe_layers()).await.weights;
         let compute = move || match expert {
-            Some(expert) => expert.with_weights(&*engine, |weights| {
-                Ok(expert_chunk::replay(&*engine, weights, format, tamper, &input))
-            }),
+            Some(expert) => expert
+                .weights
+                .with_weights(|weights| Ok(expert_chunk::replay(&*engine, weights, format, tamper, &input))),
             None => Ok(token_chunk::replay(&*engine, &stages, tamper, &input)),
         };
         let result =

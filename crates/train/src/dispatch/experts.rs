@@ -273,7 +273,7 @@ async fn segments(
                 let load = move || {
                     let copy = parts.first().and_then(|weights| WorkingCopy::after(None, shape, weights));
                     LoadedExpert::new(
-                        &*engine,
+                        engine,
                         layer,
                         Arc::new(copy.ok_or(TaskError::Garbled { from: lender })?),
                         false,
@@ -326,7 +326,7 @@ impl Work {
         }
         let mut replies = vec![0; rows.len() * row_bytes];
         let inputs = |holder: usize| &self.inbound[holder].inputs;
-        segment.expert.with_weights(&*self.engine, |weights| {
+        segment.expert.weights.with_weights(|weights| {
             BUFFERS.with_borrow_mut(|[inputs_rd, outputs_rd]| {
                 for (rows, replies) in
                     rows.chunks(self.chunk_rows).zip(replies.chunks_mut(self.chunk_rows * row_bytes))
@@ -355,7 +355,7 @@ impl Work {
         let mut replies = vec![0; rows.len() * row_bytes];
         let inputs = |holder: usize| &self.inbound[holder].inputs;
         let d_outputs = |holder: usize| &gradients[holder].d_outputs;
-        segment.expert.with_weights(&*self.engine, |weights| {
+        segment.expert.weights.with_weights(|weights| {
             BUFFERS.with_borrow_mut(|[inputs_rd, d_rows_rd]| {
                 for (rows, replies) in
                     rows.chunks(self.chunk_rows).zip(replies.chunks_mut(self.chunk_rows * row_bytes))

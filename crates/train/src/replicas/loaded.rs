@@ -2,11 +2,12 @@
 //!
 //! Each bucket becomes available when it has arrived, so the first layers compute while later ones still travel.
 //!
-//! Invariant: weights that the engine has arranged are checked against their checksum after their last use.
+//! Invariant: weights that the engine has arranged are compared, after their last use, with a second arrangement of the
+//! same working copies. A checksum of their own would vouch for a bit that flipped while they were being written.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use futures::future::join_all;
 use tokio::sync::SetOnce;
@@ -16,42 +17,76 @@ use trimtab_wire::WorkingCopy;
 
 use crate::error::TaskError;
 
-/// An engine's weights, with their checksum from when they were made.
-#[derive(Clone)]
+type Arranged = Result<Arc<dyn Weights>, TaskError>;
+
+/// A stage's or an expert's weights, with the means to tell whether they have changed.
 pub(crate) struct Guarded {
-    weights: Arc<dyn Weights>,
-    checksum: u64,
+    arrange: Box<dyn Fn() -> Arranged + Send + Sync>,
+    /// `None` if they are arranged for each use, to save memory.
+    kept: Option<Arc<dyn Weights>>,
+    reference_checksum: OnceLock<u64>,
 }
 
 impl Guarded {
-    fn new(weights: Arc<dyn Weights>) -> Self {
-        Self { checksum: weights.checksum(), weights }
+    fn new(keep: bool, arrange: impl Fn() -> Arranged + Send + Sync + 'static) -> Result<Self, TaskError> {
+        let kept = keep.then(&arrange).transpose()?;
+        Ok(Self { arrange: Box::new(arrange), kept, reference_checksum: OnceLock::new() })
     }
 
-    pub fn check(&self) -> Result<(), TaskError> {
-        if self.weights.checksum() == self.checksum {
-            Ok(())
-        } else {
-            Err(TaskError::Corrupt("the weights in use"))
+    /// The checksum of an arrangement that nothing computes with. The first call makes it.
+    pub fn reference_checksum(&self) -> Result<u64, TaskError> {
+        if let Some(&checksum) = self.reference_checksum.get() {
+            return Ok(checksum);
         }
+        let checksum = (self.arrange)()?.checksum();
+        Ok(*self.reference_checksum.get_or_init(|| checksum))
+    }
+
+    /// Fails if the weights that it keeps arranged have changed. Others are checked at each use.
+    pub fn check(&self) -> Result<(), TaskError> {
+        self.kept.as_deref().map_or(Ok(()), |kept| self.compare(kept))
+    }
+
+    pub fn with_weights<Output>(
+        &self,
+        work: impl FnOnce(&dyn Weights) -> Result<Output, TaskError>,
+    ) -> Result<Output, TaskError> {
+        if let Some(kept) = &self.kept {
+            return work(&**kept);
+        }
+        let arranged = (self.arrange)()?;
+        let output = work(&*arranged);
+        self.compare(&*arranged).and(output)
+    }
+
+    fn compare(&self, weights: &dyn Weights) -> Result<(), TaskError> {
+        let is_sound = weights.checksum() == self.reference_checksum()?;
+        if is_sound { Ok(()) } else { Err(TaskError::Corrupt("the weights in use")) }
     }
 }
 
 pub(crate) struct LoadedStage {
-    weights: Guarded,
+    weights: Arc<Guarded>,
     sums: Arc<GradientSums>,
 }
 
 impl LoadedStage {
-    pub fn new(engine: &dyn Engine, stage: usize, copies: &[Arc<WorkingCopy>]) -> Result<Self, TaskError> {
+    pub fn new(
+        engine: Arc<dyn Engine>,
+        stage: usize,
+        copies: Vec<Arc<WorkingCopy>>,
+    ) -> Result<Self, TaskError> {
         let sums =
             GradientSums::new(copies.iter().map(|copy| (copy.parameters(), copy.gradient_exponents())));
-        let mut parameters = vec![0.0; copies.iter().map(|copy| copy.parameters()).sum()];
-        let mut rest = &mut parameters[..];
-        for copy in copies {
-            copy.read_weights(rest.split_off_mut(..copy.parameters()).expect("the lengths add up"))?;
-        }
-        Ok(Self { weights: Guarded::new(engine.load_stage(stage, parameters)?), sums: Arc::new(sums) })
+        let arrange = move || {
+            let mut parameters = vec![0.0; copies.iter().map(|copy| copy.parameters()).sum()];
+            let mut rest = &mut parameters[..];
+            for copy in &copies {
+                copy.read_weights(rest.split_off_mut(..copy.parameters()).expect("the lengths add up"))?;
+            }
+            Ok(engine.load_stage(stage, parameters)?)
+        };
+        Ok(Self { weights: Arc::new(Guarded::new(true, arrange)?), sums: Arc::new(sums) })
     }
 }
 
@@ -59,52 +94,31 @@ impl LoadedStage {
 pub(crate) struct LoadedExpert {
     pub copy: Arc<WorkingCopy>,
     pub sums: Arc<GradientSums>,
-    layer: usize,
-    /// `None` if they are arranged for each use, to save memory.
-    weights: Option<Guarded>,
+    pub weights: Arc<Guarded>,
 }
 
 impl LoadedExpert {
     pub fn new(
-        engine: &dyn Engine,
+        engine: Arc<dyn Engine>,
         layer: usize,
         copy: Arc<WorkingCopy>,
         keep: bool,
     ) -> Result<Self, TaskError> {
-        let sums = Arc::new(GradientSums::new([(copy.parameters(), copy.gradient_exponents())]));
-        let weights =
-            if keep { Some(arrange(engine, layer, &copy)?) } else { copy.check().map(|()| None)? };
-        Ok(Self { copy, sums, layer, weights })
-    }
-
-    /// Fails if the weights that it keeps arranged have changed. Others are checked at each use.
-    pub fn check(&self) -> Result<(), TaskError> {
-        self.weights.as_ref().map_or(Ok(()), Guarded::check)
-    }
-
-    pub fn with_weights<Output>(
-        &self,
-        engine: &dyn Engine,
-        work: impl FnOnce(&dyn Weights) -> Result<Output, TaskError>,
-    ) -> Result<Output, TaskError> {
-        match &self.weights {
-            Some(kept) => work(&*kept.weights),
-            None => {
-                let arranged = arrange(engine, self.layer, &self.copy)?;
-                let output = work(&*arranged.weights);
-                arranged.check().and(output)
-            }
+        thread_local!(static PARAMETERS: RefCell<Vec<f32>> = RefCell::default());
+        if !keep {
+            copy.check()?;
         }
+        let (sums, source) =
+            (GradientSums::new([(copy.parameters(), copy.gradient_exponents())]), copy.clone());
+        let arrange = move || {
+            PARAMETERS.with_borrow_mut(|parameters| {
+                parameters.resize(source.parameters(), 0.0);
+                source.read_weights(parameters)?;
+                Ok(engine.load_expert(layer, parameters)?)
+            })
+        };
+        Ok(Self { copy, sums: Arc::new(sums), weights: Arc::new(Guarded::new(keep, arrange)?) })
     }
-}
-
-fn arrange(engine: &dyn Engine, layer: usize, copy: &WorkingCopy) -> Result<Guarded, TaskError> {
-    thread_local!(static PARAMETERS: RefCell<Vec<f32>> = RefCell::default());
-    PARAMETERS.with_borrow_mut(|parameters| {
-        parameters.resize(copy.parameters(), 0.0);
-        copy.read_weights(parameters)?;
-        Ok(Guarded::new(engine.load_expert(layer, parameters)?))
-    })
 }
 
 /// The experts of one layer that a host holds, by their index in the layer.
@@ -133,14 +147,14 @@ impl LoadedModel {
         let mut stages = Stages::default();
         for stage in &self.stages[..=stage] {
             let stage = stage.wait().await;
-            stages.weights.push(stage.weights.weights.clone());
+            stages.weights.push(stage.weights.kept.clone().expect("a stage is always kept"));
             stages.sums.push(stage.sums.clone());
         }
         stages
     }
 
     /// Waits for every stage.
-    pub async fn guarded_stages(&self) -> Vec<Guarded> {
+    pub async fn guarded_stages(&self) -> Vec<Arc<Guarded>> {
         join_all(self.stages.iter().map(async |stage| stage.wait().await.weights.clone())).await
     }
 
@@ -156,11 +170,11 @@ impl LoadedModel {
         }
     }
 
-    pub(super) async fn guarded(&self, bucket: Bucket) -> Vec<Guarded> {
+    pub(super) async fn guarded(&self, bucket: Bucket) -> Vec<Arc<Guarded>> {
         match bucket {
             Bucket::Stage(stage) => vec![self.stages[stage].wait().await.weights.clone()],
             Bucket::Experts(layer) => {
-                self.experts(layer).await.values().filter_map(|it| it.weights.clone()).collect()
+                self.experts(layer).await.values().map(|it| it.weights.clone()).collect()
             }
         }
     }

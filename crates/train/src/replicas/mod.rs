@@ -163,13 +163,13 @@ impl Replicas {
             Bucket::Stage(stage) => {
                 let copies = context.pool.try_map(task, sources, Source::into_copy).await.map_err(here)?;
                 let all = copies.clone();
-                let loaded = context.pool.run(task, move || LoadedStage::new(&*engine, stage, &all)).await;
+                let loaded = context.pool.run(task, move || LoadedStage::new(engine, stage, all)).await;
                 (copies, model.stages[stage].set(loaded.map_err(here)?).is_ok())
             }
             Bucket::Experts(layer) => {
                 let keep = context.placement.parallelism.memory.keep_experts_loaded;
                 let load = move |source: Source| {
-                    LoadedExpert::new(&*engine, layer, source.into_copy()?, keep).map(Arc::new)
+                    LoadedExpert::new(engine.clone(), layer, source.into_copy()?, keep).map(Arc::new)
                 };
                 let experts = context.pool.try_map(task, sources, load).await.map_err(here)?;
                 let (first, copies) = (
@@ -251,20 +251,34 @@ impl Replicas {
         Ok(gradients)
     }
 
-    /// Fails if the bucket's weights have changed in memory since they were loaded.
+    /// Prepares [`Self::check`] while a thread is idle, so that the end of the step does not have to.
+    pub async fn prepare_check(
+        &self,
+        context: &Context,
+        model: &LoadedModel,
+        bucket: Bucket,
+    ) -> Result<(), TrainError> {
+        let (task, guarded) = (checking(bucket), model.guarded(bucket).await);
+        let prepared = context.pool.try_map(task, guarded, |weights| weights.reference_checksum()).await;
+        prepared.map(drop).map_err(|error| error.on(context.rank))
+    }
+
+    /// Fails if the bucket's weights in memory are not what their working copies give.
     pub async fn check(
         &self,
         context: &Context,
         model: &LoadedModel,
         bucket: Bucket,
     ) -> Result<(), TrainError> {
-        // Nobody waits for it until the end of the step, so it fills time that would be idle.
-        let task =
-            Task { phase: Phase::Checking, priority: u64::MAX, name: "check weights", index: bucket.index() };
-        let checked =
-            context.pool.try_map(task, model.guarded(bucket).await, |weights| weights.check()).await;
+        let (task, guarded) = (checking(bucket), model.guarded(bucket).await);
+        let checked = context.pool.try_map(task, guarded, |weights| weights.check()).await;
         checked.map(drop).map_err(|error| error.on(context.rank))
     }
+}
+
+/// Nobody waits for it until the end of the step, so it fills time that would be idle.
+fn checking(bucket: Bucket) -> Task {
+    Task { phase: Phase::Checking, priority: u64::MAX, name: "check weights", index: bucket.index() }
 }
 
 impl Source {

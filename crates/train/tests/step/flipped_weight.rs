@@ -1,4 +1,4 @@
-//! A weight that changes after a host has loaded it gets the step refused, even if no sampled unit reads it.
+//! A weight that changes while a host loads it, or later, gets the step refused, even if no sampled unit reads it.
 
 use std::any::Any;
 use std::ops::Range;
@@ -16,26 +16,31 @@ type Outcome<T = ()> = Result<T, EngineError>;
 struct FlippingEngine {
     inner: Arc<dyn Engine>,
     victim: usize,
+    flips_while_loading: bool,
     loads: AtomicUsize,
+    /// Whether the victim's bit has flipped.
+    has_flipped: Arc<AtomicBool>,
 }
 
-/// Weights that are `sound` when their checksum is first taken, and `flipped` from then on.
+/// Weights that are `flipped` from their first use at the latest, and `sound` before.
 struct Flipping {
     sound: Arc<dyn Weights>,
     flipped: Arc<dyn Weights>,
-    has_flipped: AtomicBool,
+    has_flipped: Arc<AtomicBool>,
 }
 
 struct FlippingPass(Box<dyn Pass>);
 
 impl Weights for Flipping {
     fn checksum(&self) -> u64 {
-        if self.has_flipped.swap(true, Relaxed) { &self.flipped } else { &self.sound }.checksum()
+        if self.has_flipped.load(Relaxed) { &self.flipped } else { &self.sound }.checksum()
     }
 }
 
 fn in_use(weights: &dyn Weights) -> &Arc<dyn Weights> {
-    &(weights as &dyn Any).downcast_ref::<Flipping>().unwrap().flipped
+    let weights = (weights as &dyn Any).downcast_ref::<Flipping>().unwrap();
+    weights.has_flipped.store(true, Relaxed);
+    &weights.flipped
 }
 
 fn all_in_use(stages: &[Arc<dyn Weights>]) -> Vec<Arc<dyn Weights>> {
@@ -48,13 +53,15 @@ impl FlippingEngine {
         mut parameters: Vec<f32>,
         load: impl Fn(&[f32]) -> Outcome<Arc<dyn Weights>>,
     ) -> Outcome<Arc<dyn Weights>> {
-        let sound = load(&parameters)?;
+        let (sound, mut has_flipped) = (load(&parameters)?, Arc::default());
         if self.loads.fetch_add(1, Relaxed) == self.victim {
             // The highest bit of the mantissa survives the engine's rounding.
             let at = parameters.len() / 2;
             parameters[at] = f32::from_bits(parameters[at].to_bits() ^ 1 << 22);
+            has_flipped = self.has_flipped.clone();
+            has_flipped.store(self.flips_while_loading, Relaxed);
         }
-        Ok(Arc::new(Flipping { sound, flipped: load(&parameters)?, has_flipped: false.into() }))
+        Ok(Arc::new(Flipping { sound, flipped: load(&parameters)?, has_flipped }))
     }
 }
 
@@ -116,25 +123,39 @@ impl Pass for FlippingPass {
     fn d_moe_output(&self) -> &[f32] { self.0.d_moe_output() }
 }
 
-/// The second step also evaluates, so the victims are the stages and experts of both kinds of pass.
 #[tokio::test]
 async fn a_flip_in_any_loaded_weights_gets_the_step_refused() {
+    flip_each_load_in_turn(false).await;
+}
+
+#[tokio::test]
+async fn a_flip_while_any_weights_are_loaded_gets_the_step_refused() {
+    flip_each_load_in_turn(true).await;
+}
+
+/// The second step also evaluates, so the victims are the stages and experts of both kinds of pass.
+async fn flip_each_load_in_turn(flips_while_loading: bool) {
     let fixture = Fixture::new(&[]);
     let mut clean = fixture.start(3, 0, None).await;
     clean.step().await.unwrap();
-    let expected = clean.step().await.unwrap();
+    let (expected, mut refusals) = (clean.step().await.unwrap(), 0);
     for victim in 0.. {
         // A host's first pass always has a sampled unit, whose cross-check would also find the flip.
         let mut cluster = fixture.start(3, 0, None).await;
         cluster.step().await.unwrap();
-        let engine = Arc::new(FlippingEngine { inner: fixture.job.engine(), victim, loads: 0.into() });
+        let (inner, (loads, has_flipped)) = (fixture.job.engine(), Default::default());
+        let engine = Arc::new(FlippingEngine { inner, victim, flips_while_loading, loads, has_flipped });
         cluster.trainers[1].context.engine = engine.clone();
         let outcome = cluster.step().await;
-        if engine.loads.load(Relaxed) <= victim {
-            assert!(victim >= 10, "two passes load three stages and at least two experts each");
-            return assert_eq!(outcome.unwrap().digest(), expected.digest());
+        if engine.has_flipped.load(Relaxed) {
+            let error = outcome.err();
+            assert!(matches!(error, Some(TrainError::Corrupt { rank: 1, .. })), "load {victim}: {error:?}");
+            refusals += 1;
+        } else {
+            assert_eq!(outcome.unwrap().digest(), expected.digest(), "nothing computes with load {victim}");
         }
-        let error = outcome.err();
-        assert!(matches!(error, Some(TrainError::Corrupt { rank: 1, .. })), "load {victim}: {error:?}");
+        if engine.loads.load(Relaxed) <= victim {
+            return assert!(refusals >= 10, "two passes load three stages and at least two experts each");
+        }
     }
 }
