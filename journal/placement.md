@@ -36,7 +36,7 @@ when one host was lost.
 
 ## What failed
 
-The load promise, that no host processes more than 1.3 times the mean, was broken three times by the new freedom.
+The load promise, that no host processes more than 1.3 times the mean, was broken four times by the new freedom.
 
 1. **A forced size** could leave groups with unequal numbers of microbatches. The simulator found 1.39 to 1.49 times the mean in 8 of 800
    seeds. The promise now comes before the size that a job asks for (`915b198`).
@@ -45,6 +45,15 @@ The load promise, that no host processes more than 1.3 times the mean, was broke
    review found this by reading, and a model of the deal gave 1.5 times the mean when 40% is dropped. The microbatches are now renumbered by
    an offset that changes with the step (`7a909a0`). We had loosened a property test's bound while fixing the second defect, and that hid
    the third.
+4. **Groups were level only over several steps** if the job dropped much, and a host may take part in just one. The audit saw 1.31 and 1.33 times the mean
+   after a job of three microbatches, dropping 8%, grew into groups of three and two hosts.
 
-**One case remains open.** Groups are level only over a few steps if the job drops much and has very few microbatches. The audit saw 1.31 times the mean in the first
-step after a job of three microbatches, dropping 8%, grew into groups of three and two hosts. Planning a single group for such a job would cure it.
+| Cure for the fourth | Verdict |
+|---|---|
+| Spill between groups | It would hold whatever is dropped, but makes every group wait for all others' counts. Not built. |
+| One group for every job that drops | It holds too, but a job on 1,000 hosts would then send every token across the pool. Not built. |
+| Plan by the drops of the last saved step | A job has none at its start, when it drops most. Not built. |
+| **Assume a share of drops from the job file** | Built (`crates/placement/src/load.rs`). A job without steering is assumed to keep half, and so gets about ten microbatches a group, or one group. |
+
+Steered jobs with a capacity factor of 1.1 or more are planned as before. A job that drops more than was assumed is still level only over several steps.
+The test of the step has its old bound again: 1.25 times the mean after drops, in every single step.

@@ -8,7 +8,7 @@ scenarios, which were mostly renamed, we read only the changed lines that have a
 
 | Old test | What became of it | Verdict |
 |---|---|---|
-| `in_any_districts_across_restarts_on_other_hosts`: in each step the busiest host has at most 1.25 times the mean load. | `in_any_groups_across_restarts_on_other_hosts` compares with the mean *before drops*. `groups_take_turns_at_the_microbatches_that_drop_most` checks 21 steps. | **Weaker, and it hides [a defect](#unequal-groups-and-drops).** At a capacity of 0.6 the bound is over twice the mean. The second test has equal groups only. |
+| `in_any_districts_across_restarts_on_other_hosts`: in each step the busiest host has at most 1.25 times the mean load. | `in_any_groups_across_restarts_on_other_hosts` compared with the mean *before drops*. | It was weaker, and hid [a defect](#unequal-groups-and-drops). **Closed:** the old bound is back, for the groups that the planner chooses. |
 | `a_member_keeps_its_seat_only_if_its_disk_is_beyond_doubt`, fourth case: etcd's log alone is put back. | The whole folder is put back, from a backup that is 2 s old. | It was weaker. **Closed:** the old case is back unchanged, with three new ones. [See below](#old-etcd-disks-that-vote). |
 | `a_replica_that_has_drifted_gets_the_step_refused` changed a dense weight on one host. | `a_controller_that_has_drifted_gets_the_step_refused` changes a bias. Other new tests damage an owner's state, a restored chunk and a working copy. | It was weaker for replicas. **Closed:** `a_flip_in_any_loaded_weights_gets_the_step_refused` flips a weight in each stage and expert that one host loads, and fails if `Replicas::check` does nothing. |
 | `a_lane_that_runs_ahead_is_held_back_and_blocks_no_other` | `messages_that_nobody_has_asked_for_block_no_others_and_are_bounded` | As strict about blocking. **Weaker about memory:** a link now bounds its messages, at 262,144, and not their bytes. The bytes are bounded by the microbatches in flight, the two unsaved steps and the job's memory limit. |
@@ -45,8 +45,7 @@ Both showed on a machine with a load of about 90. No assertion changed.
 
 ## Unequal groups and drops
 
-The deal was fixed in `7a909a0`, with a new test of unequal groups over many steps. The bound on a single step is still weaker than the old test's, and
-[the system does not always keep the old one](placement.md#what-failed). The rest of this section describes the code before that fix.
+The deal was fixed in `7a909a0`, with a new test of unequal groups over many steps, and [the planner now allows for drops](placement.md#what-failed) in single steps. The rest of this section describes the code before these fixes.
 
 Capacity is spent in the order of the microbatches, so the late ones lose most. `deal_microbatches` rotates the group that starts the deal, but a group that takes fewer
 microbatches always takes early ones. We copied the deal into a script, and assumed that early microbatches are kept whole and late ones are dropped. These figures are the

@@ -12,11 +12,11 @@ use trimtab_engine::ModelDescription;
 use trimtab_job::{BatchLayout, Job};
 
 use super::memory::MemoryModel;
-use super::schedule::{load_per_microbatch, microbatch_counts};
-use super::{HostShape, Parallelism};
+use super::schedule::microbatch_counts;
+use super::{HostShape, LoadModel, Parallelism};
 use trimtab_wire::RowFormat;
 
-/// The most expert work that a host is planned to have, over the mean. It leaves room for groups that drop unequally.
+/// The most expert work that a host is planned to have, over the mean. It leaves room for drops that were not foreseen.
 const PLANNED_LOAD_MAX: f64 = 1.2;
 
 const THREAD_MACS_PER_S: f64 = 6e10;
@@ -104,12 +104,13 @@ struct Traffic {
 
 impl CostModel<'_> {
     fn of(&self, groups: Vec<Vec<u32>>) -> Candidate {
-        let Self { hosts, model, layout, .. } = self;
+        let Self { hosts, layout, .. } = self;
         let sizes: Vec<usize> = groups.iter().map(Vec::len).collect();
         let threads =
             |ranks: &Vec<u32>| ranks.iter().map(|&rank| f64::from(hosts[rank as usize].threads.max(1))).sum();
         let threads: Vec<f64> = groups.iter().map(threads).collect();
-        let counts = microbatch_counts(layout, model.top_k, &sizes, &threads);
+        let loads = LoadModel::of(&self.job.spec);
+        let counts = microbatch_counts(layout, loads, &sizes, &threads);
         let (memory, memory_bytes, excess_bytes) = self.memory.plan(hosts, &groups, &counts);
 
         let (mut load, mut compute_s, mut token_bytes, mut weight_bytes) = (0f64, 0f64, 0.0, 0.0);
@@ -118,9 +119,8 @@ impl CostModel<'_> {
         for ((ranks, &count), threads) in groups.iter().zip(&counts).zip(threads) {
             // Where microbatches differ in size, a group may get one token chunk more than its share.
             let extra = (layout.sequences_in(0) * layout.microbatches) as f64 / layout.sequences as f64 - 1.0;
-            load = load.max(
-                (count as f64 + extra) * load_per_microbatch(layout, model.top_k, ranks.len(), hosts.len()),
-            );
+            let weight = if groups.len() > 1 { loads.with_drops(count as f64 + extra) } else { count as f64 };
+            load = load.max(weight * loads.per_microbatch(layout, ranks.len(), hosts.len()));
             let (tokens, weights) =
                 (self.tokens(ranks.len(), count), self.weights(ranks.len(), groups.len()));
             let (group_machines, group_racks) = self.census(ranks.iter().copied());

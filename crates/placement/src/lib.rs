@@ -8,6 +8,7 @@
 mod chunks;
 mod cost;
 mod holders;
+mod load;
 mod memory;
 mod owners;
 mod schedule;
@@ -18,6 +19,7 @@ use trimtab_job::Job;
 
 pub use chunks::{Bucket, Chunks, Content};
 pub use holders::{Coordinates, Holders};
+pub use load::LoadModel;
 pub use memory::{Footprint, UNSETTLED_BYTES_MAX, footprint};
 pub use owners::OwnerHint;
 pub use schedule::{Schedule, TokenHolder};

@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use trimtab_job::BatchLayout;
 
-use super::Speeds;
+use super::{LoadModel, Speeds};
 
 /// The most expert work that a host is given, over the mean. The promise is 1.3.
 const LOAD_MAX: f64 = 1.25;
@@ -39,10 +39,16 @@ pub struct Schedule {
 
 impl Schedule {
     /// Shares out the batch of `step` by the hosts' speeds.
-    pub fn new(layout: &BatchLayout, top_k: usize, groups: &[Vec<u32>], speeds: &Speeds, step: u64) -> Self {
+    pub fn new(
+        layout: &BatchLayout,
+        load: LoadModel,
+        groups: &[Vec<u32>],
+        speeds: &Speeds,
+        step: u64,
+    ) -> Self {
         let sizes: Vec<usize> = groups.iter().map(Vec::len).collect();
         let group_speeds: Vec<f64> = groups.iter().map(|ranks| speeds.of_group(ranks)).collect();
-        let counts = microbatch_counts(layout, top_k, &sizes, &group_speeds);
+        let counts = microbatch_counts(layout, load, &sizes, &group_speeds);
         let microbatches_of = deal_microbatches(layout.microbatches, &counts, step);
 
         let mut group_of = vec![0; layout.microbatches];
@@ -77,29 +83,21 @@ impl Schedule {
     }
 }
 
-/// The expert work of the busiest host of a group of `size`, for a mean microbatch, over the mean host's in a whole step.
-pub(super) fn load_per_microbatch(layout: &BatchLayout, top_k: usize, size: usize, hosts: usize) -> f64 {
-    let rows = (layout.tokens() * top_k).div_ceil(layout.microbatches);
-    // Spill levels a group to within one expert chunk.
-    let busiest = (rows.div_ceil(size) + layout.expert_chunk_rows).min(rows);
-    (busiest * hosts) as f64 / (layout.tokens() * top_k) as f64
-}
-
 /// How many microbatches each group takes, so that the last finishes as early as the load promise allows.
 pub(super) fn microbatch_counts(
     layout: &BatchLayout,
-    top_k: usize,
+    model: LoadModel,
     sizes: &[usize],
     speeds: &[f64],
 ) -> Vec<usize> {
     let hosts = sizes.iter().sum();
-    let loads: Vec<f64> = sizes.iter().map(|&size| load_per_microbatch(layout, top_k, size, hosts)).collect();
+    let loads: Vec<f64> = sizes.iter().map(|&size| model.per_microbatch(layout, size, hosts)).collect();
     // If the promise cannot be kept, the limit is the least load at which all microbatches find a group.
     let mut by_load = Dealer::new(&Vec::from_iter(loads.iter().map(|load| 1.0 / load)));
     let mut limits = vec![0; sizes.len()];
     (0..layout.microbatches).for_each(|_| limits[by_load.deal(|_, _| true)] += 1);
     for (limit, load) in limits.iter_mut().zip(loads) {
-        *limit = usize::max(*limit, (LOAD_MAX / load) as usize);
+        *limit = usize::max(*limit, model.count_within(LOAD_MAX / load));
     }
     let (mut by_speed, mut counts) = (Dealer::new(speeds), vec![0; sizes.len()]);
     (0..layout.microbatches).for_each(|_| counts[by_speed.deal(|group, count| count < limits[group])] += 1);

@@ -80,7 +80,7 @@ fn on_any_number_of_hosts_no_group_is_overloaded_and_each_holds_every_expert_eve
         (0..9).for_each(|_| {
             speeds.observe(&Vec::from_iter((0..hosts).map(|rank| 50 + rank as i64 / 8 % 5 * 25)), 0.5)
         });
-        let schedule = Schedule::new(&layout, 2, groups, &speeds, 1);
+        let schedule = Schedule::new(&layout, LoadModel::of(&job.spec), groups, &speeds, 1);
         for (group, ranks) in groups.iter().enumerate() {
             let load = (schedule.microbatches_of[group].len() * hosts) as f64
                 / (ranks.len() * layout.microbatches) as f64;
@@ -95,11 +95,13 @@ fn on_any_number_of_hosts_no_group_is_overloaded_and_each_holds_every_expert_eve
 /// Capacity is spent in order, so a group that always had the first microbatches would keep the most.
 #[test]
 fn over_a_hundred_steps_no_group_gets_earlier_microbatches_than_the_rest() {
-    let layout = job(REEF, 3 << 15).batch_layout();
+    let spec = job(REEF, 3 << 15).spec;
+    let layout = spec.batch_layout();
     for groups in [vec![vec![0], vec![1, 2]], vec![vec![0], vec![1], vec![2, 3]]] {
         let (hosts, mut kept) = (groups.concat().len(), vec![0.0; groups.len()]);
         for step in 1..=100 {
-            let schedule = Schedule::new(&layout, 8, &groups, &Speeds::new(&vec![1; hosts]), step);
+            let schedule =
+                Schedule::new(&layout, LoadModel::of(&spec), &groups, &Speeds::new(&vec![1; hosts]), step);
             schedule.group_of[..layout.microbatches / 2].iter().for_each(|&group| kept[group] += 1.0);
         }
         let mean = kept.iter().sum::<f64>() / hosts as f64;
@@ -107,5 +109,27 @@ fn over_a_hundred_steps_no_group_gets_earlier_microbatches_than_the_rest() {
             kept.iter().zip(&groups).all(|(kept, ranks)| kept / ranks.len() as f64 <= 1.05 * mean),
             "{kept:?}"
         );
+    }
+}
+
+/// Whichever microbatch finds the experts full, and in every step, since a host may take part in only one.
+#[test]
+fn a_job_without_steering_is_level_in_each_step_that_keeps_half() {
+    let small = "model = { seq_len = 40, experts = 19, top_k = 3 }\nparallelism.microbatch_tokens = 3333";
+    for (model, tokens, sizes) in [(small, 10_000, 2..9), (TIDE, 8 << 15, 5..10), (TIDE, 128 << 15, 120..129)]
+    {
+        let job = job(&format!("balance.controller = 'sign'\n{model}"), tokens);
+        let layout = job.batch_layout();
+        for (hosts, step) in sizes.flat_map(|hosts| (1..20).map(move |step| (hosts, step))) {
+            let groups = Parallelism::choose(&job, &HostShape::uniform(hosts, 1, 1)).groups;
+            let speeds = Speeds::new(&vec![1; hosts]);
+            let schedule = Schedule::new(&layout, LoadModel::of(&job.spec), &groups, &speeds, step);
+            for kept in layout.microbatches.div_ceil(2)..=layout.microbatches {
+                for (ranks, microbatches) in groups.iter().zip(&schedule.microbatches_of) {
+                    let mine = microbatches.iter().filter(|&&microbatch| microbatch < kept).count();
+                    assert!(mine * hosts * 4 <= kept * ranks.len() * 5, "{kept} kept in {groups:?}");
+                }
+            }
+        }
     }
 }

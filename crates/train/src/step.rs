@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use trimtab_balance::encode_drops;
 use trimtab_job::BatchLayout;
-use trimtab_placement::{Bucket, Schedule};
+use trimtab_placement::{Bucket, LoadModel, Schedule};
 
 use crate::accounting::Accounts;
 use crate::batch::{Batch, Microbatch, Reader};
@@ -167,7 +167,7 @@ impl Trainer {
             read,
             schedule: Schedule::new(
                 &layout,
-                context.model().top_k,
+                LoadModel::of(&context.job.spec),
                 &parallelism.groups,
                 &self.speeds,
                 step,

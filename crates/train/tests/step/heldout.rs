@@ -14,7 +14,8 @@ async fn record_with(other_source: Option<&str>) -> StepRecord {
     other_source.into_iter().for_each(|name| writer.add_source(name, [Ok(tokens().collect())]).unwrap());
     let data = Arc::new(writer.finish().unwrap());
     let job = Job::bind(JobSpec::parse(JOB, &["eval.every=1".into()]).unwrap(), &data).unwrap();
-    let fixture = Fixture { job: Arc::new(job), data, _folder: folder };
+    let job = Arc::new(job);
+    let fixture = Fixture { planned: job.clone(), job, data, _folder: folder };
     fixture.start(2, 0, None).await.step().await.unwrap().record
 }
 

@@ -38,6 +38,8 @@ const PARTITIONS: [&str; 2] = ["parallelism.partition_tokens=450", "parallelism.
 
 struct Fixture {
     job: Arc<Job>,
+    /// The job that the groups are chosen for.
+    planned: Arc<Job>,
     data: Arc<Dataset>,
     _folder: TempDir,
 }
@@ -60,8 +62,16 @@ impl Fixture {
         let folder = TempDir::new().unwrap();
         let data = write_synthetic(folder.path(), 300, &[("prose", 240_000), ("code", 160_000)]).unwrap();
         let overrides: Vec<String> = overrides.iter().map(|&text| text.to_owned()).collect();
-        let job = Job::bind(JobSpec::parse(JOB, &overrides).unwrap(), &data).unwrap();
-        Self { job: Arc::new(job), data: Arc::new(data), _folder: folder }
+        let job = Arc::new(Job::bind(JobSpec::parse(JOB, &overrides).unwrap(), &data).unwrap());
+        // The planner avoids small groups for a job that drops much. The step must be right in them all the same.
+        let mut planned = Job::clone(&job);
+        planned.spec.balance.capacity_factor = f64::INFINITY;
+        Self { job, planned: Arc::new(planned), data: Arc::new(data), _folder: folder }
+    }
+
+    /// Has the groups chosen as in a pool, with regard to the job's drops.
+    fn planned_for_drops(self) -> Self {
+        Self { planned: self.job.clone(), ..self }
     }
 
     /// With no `threads`, each host computes inside its own future.
@@ -71,7 +81,7 @@ impl Fixture {
 
     async fn start_on(&self, hosts: Vec<HostShape>, threads: usize, from: Option<&Saved>) -> Cluster {
         let (communicators, placement) =
-            (Communicator::in_process(hosts.len()).await, Arc::new(Placement::fresh(&self.job, hosts)));
+            (Communicator::in_process(hosts.len()).await, Arc::new(Placement::fresh(&self.planned, hosts)));
         let start = |communicator| {
             let saved = from.map(|saved| Checkpoint::unguarded(saved.record.step, saved.chunks.clone()));
             let compute = Compute { threads, ..Compute::default() };

@@ -104,12 +104,20 @@ async fn in_any_groups_across_restarts_on_other_hosts() {
     ];
     for overrides in jobs.map(|overrides| [&PARTITIONS, overrides].concat()) {
         let oracle = Fixture::new(&overrides).digests(1).await;
-        for choice in choices {
-            let (fixture, mut saved) = (Fixture::new(&[&overrides, choice].concat()), None);
+        for (choice, is_planned_for_drops) in choices.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+            let (mut fixture, mut saved) = (Fixture::new(&[&overrides, choice].concat()), None);
+            if is_planned_for_drops {
+                fixture = fixture.planned_for_drops();
+            }
             for (hosts, expected) in [8, 25, 13, 24].into_iter().zip(&oracle) {
                 let step = fixture.start(hosts, 0, saved.as_ref()).await.step().await.unwrap();
                 assert_eq!(&step.digest(), expected, "{overrides:?}, {choice:?}, on {hosts} hosts");
-                // A group whose microbatches lose nothing to capacity is that much above the mean for this one step.
+                let busiest = step.record.busiest_host();
+                assert!(
+                    busiest <= 1.25 || !is_planned_for_drops,
+                    "{busiest}: {overrides:?}, {choice:?}, {hosts} hosts"
+                );
+                // In any groups, no host is far above the mean before drops.
                 for LayerRecord { host_load, .. } in &step.record.layers {
                     let busiest = *host_load.values().max().unwrap() as usize;
                     assert!(busiest * hosts <= 3600 * 5 / 4, "{host_load:?} with {overrides:?}");
