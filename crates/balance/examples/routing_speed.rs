@@ -28,8 +28,10 @@ fn main() {
         let scores: Vec<f32> = (0..SEQUENCE_TOKENS * experts)
             .map(|index| 0.5 + 0.05 * random.normal(index as u64) as f32)
             .collect();
-        let controller =
-            Controller::new(&BalanceConfig::default(), Shape { experts, top_k: k, seed: 0, layer: 0 });
+        let controller = Controller::new(
+            &BalanceConfig::default(),
+            Shape { experts, top_k: k, group_limit: None, seed: 0, layer: 0 },
+        );
         let steering = controller.steering(1, 8 * ROUND_TOKENS);
         let mut chosen = vec![0; SEQUENCE_TOKENS * k];
         let (mut round, mut step) = (vec![0; controller.round_words()], vec![0; controller.step_words()]);

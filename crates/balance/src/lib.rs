@@ -16,6 +16,7 @@ mod capacity;
 mod config;
 mod control;
 mod dither;
+mod group_limit;
 mod margins;
 mod plan;
 mod select;
@@ -28,5 +29,6 @@ pub use accounting::{
 pub use capacity::{DROP_SHARE_WARNED, allowance, capacity, drop_warning};
 pub use config::*;
 pub use control::{Controller, RoundSetting, Shape, StateError, Steering};
+pub use group_limit::GroupLimit;
 pub use plan::{Plan, Segment};
 pub use select::top_k;

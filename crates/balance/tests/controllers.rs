@@ -1,6 +1,6 @@
 //! The controllers in a closed loop, on made-up scores.
 
-use trimtab_balance::{BalanceConfig, Controller, Shape, capacity};
+use trimtab_balance::{BalanceConfig, Controller, GroupLimit, Shape, capacity};
 use trimtab_numerics::Random;
 
 const ROUNDS: usize = 16;
@@ -18,8 +18,13 @@ impl Layer {
     fn new(config: &str, experts: usize, top_k: usize, tokens: usize) -> Self {
         let config: BalanceConfig = toml::from_str(config).unwrap();
         config.validate().unwrap();
-        let shape = Shape { experts, top_k, seed: 1, layer: 0 };
+        let shape = Shape { experts, top_k, group_limit: None, seed: 1, layer: 0 };
         Self { controller: Controller::new(&config, shape), config, shape, tokens, step: 0 }
+    }
+
+    fn within_groups(mut self, groups: usize, top_groups: usize) -> Self {
+        self.shape.group_limit = Some(GroupLimit { groups, top_groups });
+        Self { controller: Controller::new(&self.config, self.shape), ..self }
     }
 
     /// Routes a step whose scores are `score(step, token, expert)`, and returns its demand.
@@ -183,5 +188,15 @@ fn bad_values_name_their_key() {
     for key in ["capacity_factor = 0", "count_lag = []", "count_lag = 65", "slices = 0", "sign.rate = nan"] {
         let error = toml::from_str::<BalanceConfig>(key).unwrap().validate().unwrap_err();
         assert!(key.starts_with(error.key), "{error}");
+    }
+}
+
+/// Masking the other groups' scores, with no margins for the choice of groups, drops 7% in the last case.
+#[test]
+fn steer_balances_experts_that_are_chosen_by_groups() {
+    for (experts, top_k, groups, top_groups) in [(8, 2, 4, 1), (64, 6, 8, 3), (256, 8, 8, 4), (64, 2, 8, 1)] {
+        let dropped =
+            Layer::new("", experts, top_k, 8192).within_groups(groups, top_groups).dropped(2, moving);
+        assert!(dropped < 0.001, "{dropped} of top-{top_k} of {experts} in {top_groups} of {groups} groups");
     }
 }

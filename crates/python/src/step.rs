@@ -38,7 +38,7 @@ impl Step {
     ) -> PyResult<Self> {
         let config: BalanceConfig = toml::from_str(balance).map_err(value_error)?;
         config.validate().map_err(value_error)?;
-        let shape = Shape { experts: bias.len(), top_k, seed, layer };
+        let shape = Shape { experts: bias.len(), top_k, group_limit: None, seed, layer };
         let mut controller = match state {
             [] => Controller::new(&config, shape),
             saved => Controller::from_bytes(&config, shape, saved).map_err(value_error)?,

@@ -89,7 +89,13 @@ async fn take_step(
 fn plant_bias(job: &Job, state: &mut State) {
     let model = &job.spec.model;
     for (layer, (_, bytes)) in state.iter_mut().rev().take(model.moe_layers()).rev().enumerate() {
-        let shape = Shape { experts: model.experts, top_k: model.top_k, seed: job.spec.seed, layer };
+        let shape = Shape {
+            experts: model.experts,
+            top_k: model.top_k,
+            group_limit: None,
+            seed: job.spec.seed,
+            layer,
+        };
         let mut controller = Controller::new(&job.spec.balance, shape);
         controller.set_bias(
             &(0..model.experts)

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub use steering::{RoundSetting, Steering};
 
-use crate::{BalanceConfig, ControllerKind, UpdateRule, margins};
+use crate::{BalanceConfig, ControllerKind, GroupLimit, UpdateRule, margins};
 
 /// No bias goes beyond this. Scores lie in 0..1, so more could only be wind-up.
 const BIAS_MAX: f64 = 1.0;
@@ -26,6 +26,8 @@ pub struct Shape {
     pub experts: usize,
     /// Experts that each token chooses.
     pub top_k: usize,
+    /// Set if a token may use only some groups of experts.
+    pub group_limit: Option<GroupLimit>,
     /// The job's seed, which keys the dither.
     pub seed: u64,
     /// The layer's index, which keys it too.

@@ -12,7 +12,7 @@ use super::update_rule::{BiasUpdater, Round, Shifts};
 use super::{BIAS_MAX, Shape, State};
 use crate::dither::Dither;
 use crate::select::Selector;
-use crate::{BalanceConfig, ControllerKind, Cutoff};
+use crate::{BalanceConfig, ControllerKind, Cutoff, GroupLimit};
 
 /// The least and most that an expert is steered to draw in a round, in shares. The least is not
 /// zero, because no finite bias is known to give that.
@@ -39,6 +39,7 @@ pub struct RoundSetting {
 pub struct Steering {
     kind: ControllerKind,
     top_k: usize,
+    group_limit: Option<GroupLimit>,
     group_tokens: usize,
     cutoff: Cutoff,
     updater: BiasUpdater,
@@ -68,7 +69,7 @@ impl Steering {
         step: u64,
         group_tokens: usize,
     ) -> Self {
-        let Shape { experts, top_k, seed, layer } = shape;
+        let Shape { experts, top_k, group_limit, seed, layer } = shape;
         let dither_per_error = config.steer.dither * DITHER_PER_ERROR;
         let dither = (config.controller == ControllerKind::Steer && dither_per_error > 0.0).then(|| {
             let random = Random::new(seed, "dither").fork(step).fork(layer as u64);
@@ -78,6 +79,7 @@ impl Steering {
         Self {
             kind: config.controller,
             top_k,
+            group_limit,
             group_tokens,
             cutoff: match config.controller {
                 ControllerKind::Quantile => config.quantile.cutoff,
@@ -132,7 +134,10 @@ impl Steering {
             cutoff: self.cutoff,
             ..Selector::new(&self.bias, self.top_k)
         };
-        let mut select = |histogram: &mut [i64]| selector.select(scores, first_token, chosen, histogram);
+        let mut select = |histogram: &mut [i64]| match self.group_limit {
+            Some(limit) => limit.select(&selector, scores, first_token, chosen, histogram),
+            None => selector.select(scores, first_token, chosen, histogram),
+        };
         let overridden = match (self.kind, &self.updater) {
             (ControllerKind::Steer, BiasUpdater::Margins { .. }) => select(round_stats),
             (ControllerKind::Steer, BiasUpdater::Counts { .. }) => {
@@ -144,6 +149,16 @@ impl Steering {
             _ => select(&mut []),
         };
         step_stats[0] += overridden as i64;
+    }
+
+    /// Chooses by biased score alone, as evaluation and exported models do.
+    pub fn choose_for_evaluation(&self, scores: &[f32], chosen: &mut [u32]) {
+        match self.group_limit {
+            Some(limit) => {
+                _ = limit.select(&Selector::new(&self.bias, self.top_k), scores, 0, chosen, &mut [])
+            }
+            None => crate::top_k(scores, &self.bias, self.top_k, chosen),
+        }
     }
 
     /// Ends a round, given its statistics summed over the group, and sets the next one's bias.

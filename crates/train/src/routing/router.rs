@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use trimtab_balance::{RoundSetting, Steering, top_k};
+use trimtab_balance::{RoundSetting, Steering};
 use trimtab_collectives::pack;
 use trimtab_engine::Pass;
 use trimtab_engine::Weights;
@@ -137,7 +137,7 @@ impl Round {
         if self.is_training {
             steering.choose(scores_te, first_token, experts_tk, &mut sums.by_group[group], &mut sums.of_step);
         } else {
-            top_k(scores_te, steering.bias(), self.top_k, experts_tk);
+            steering.choose_for_evaluation(scores_te, experts_tk);
         }
         experts_tk.iter().for_each(|&expert| sums.counts_e[expert as usize] += 1);
     }

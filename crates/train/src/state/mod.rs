@@ -169,5 +169,11 @@ impl State {
 }
 
 fn controller_shape(job: &Job, layer: usize) -> Shape {
-    Shape { experts: job.spec.model.experts, top_k: job.spec.model.top_k, seed: job.spec.seed, layer }
+    Shape {
+        experts: job.spec.model.experts,
+        top_k: job.spec.model.top_k,
+        group_limit: None,
+        seed: job.spec.seed,
+        layer,
+    }
 }
