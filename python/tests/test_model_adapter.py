@@ -35,7 +35,7 @@ def test_tensor_names_are_those_of_the_models_own_checkpoints(name, tmp_path):
         saved = load_file(tmp_path / "model.safetensors")
     ours = {it["name"]: it["shape"] for it in checkpoint["dense"]}
     for layer in checkpoint["layers"]:
-        if not layer["bias"]["name"].endswith("steering.bias"):
+        if not layer["bias"]["is_added"]:
             ours[layer["bias"]["name"]] = layer["bias"]["shape"]
         for it in layer["expert"]:
             if "{expert}" in it["name"]:

@@ -3,6 +3,7 @@
 //! A bound job names a folder and the digest of its weights, and the digest is part of the job's
 //! fingerprint. Optimizer moments, the schedule and the data all start afresh.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -10,9 +11,9 @@ use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 use trimtab_data::Dataset;
 use trimtab_engine_native::ModelConfig;
-use trimtab_weights::ModelFolder;
+use trimtab_weights::{ModelFolder, TensorPart};
 
-use crate::JobError;
+use crate::{Job, JobError, JobSpec};
 
 /// Where a job's initial weights and biases come from: either `path`, or `job` with `step`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -39,15 +40,38 @@ impl InitConfig {
         }
     }
 
-    /// Opens the folder, and checks that its sizes are the job's.
-    pub fn open(&self, model: &ModelConfig, vocab: usize) -> Result<ModelFolder, JobError> {
-        let folder = ModelFolder::open(self.folder()?)?;
-        Self::check_sizes((model, vocab), (folder.config(), folder.vocab()))?;
-        Ok(folder)
+    /// Opens the folder. For the native model, also checks that its `config.json` gives the job's sizes.
+    pub(crate) fn open(&self, spec: &JobSpec, vocab: usize) -> Result<ModelFolder, JobError> {
+        if spec.torch.is_none() {
+            let (theirs, their_vocab) = ModelFolder::read_config(self.folder()?)?;
+            Self::check_sizes((&spec.model, vocab), (&theirs, their_vocab))?;
+        }
+        Ok(ModelFolder::open(self.folder()?)?)
+    }
+
+    /// Fails unless `job` can start from an export of `source`.
+    pub fn check_source(job: &Job, source: &Job) -> Result<(), JobError> {
+        let Some(model) = job.spec.own_model()? else {
+            if source.spec.torch.is_some() {
+                return Err(JobError::key("init.job", "trains a model of its own; set the same model.code"));
+            }
+            return Self::check_sizes((&job.spec.model, job.vocab), (&source.spec.model, source.vocab));
+        };
+        let theirs: BTreeMap<_, _> = source.spec.tensors(source.vocab)?.into_iter().collect();
+        let is_missing = |it: &TensorPart| theirs.get(&it.name).map_or(!it.is_added, |its| *its != it.shape);
+        model.parts().map(|(_, part)| part).find(is_missing).map_or(
+            Ok(()),
+            |TensorPart { name, shape, .. }| {
+                Err(JobError::key(
+                    "init.job",
+                    format!("has no tensor {name} of shape {shape:?}; use the same model.args"),
+                ))
+            },
+        )
     }
 
     /// Fails unless a job's model can start from the weights of another. Each comes with its vocabulary's size.
-    pub fn check_sizes(
+    fn check_sizes(
         (model, vocab): (&ModelConfig, usize),
         (theirs, their_vocab): (&ModelConfig, usize),
     ) -> Result<(), JobError> {
@@ -92,18 +116,22 @@ impl InitConfig {
         Err(JobError::key("init.path", problem))
     }
 
-    pub(crate) fn bind(&mut self, model: &ModelConfig, data: &Dataset) -> Result<(), JobError> {
-        let folder = self.open(model, data.vocab())?;
+    pub(crate) fn bind(&self, spec: &JobSpec, data: &Dataset) -> Result<Self, JobError> {
+        let folder = self.open(spec, data.vocab())?;
         if folder.has_other_tokenizer(&data.tokenizer_json()?)? {
             return Err(Self::other_tokenizer());
         }
-        let digest = folder.digest()?;
+        let mut tensors = spec.tensors(data.vocab())?;
+        if let Some(model) = spec.own_model()? {
+            let added: BTreeSet<_> =
+                model.parts().filter(|(_, it)| it.is_added).map(|(_, it)| it.name).collect();
+            tensors.retain(|(name, _)| folder.has(name) || !added.contains(name));
+        }
+        let digest = folder.digest(tensors)?;
         self.check_digest(&digest)?;
         let path = fs::canonicalize(self.folder()?).ok().filter(|path| path.to_str().is_some());
-        self.path =
-            Some(path.ok_or_else(|| JobError::key("init.path", "must be a folder with a UTF-8 path"))?);
-        self.digest = Some(digest);
-        Ok(())
+        let path = path.ok_or_else(|| JobError::key("init.path", "must be a folder with a UTF-8 path"))?;
+        Ok(Self { path: Some(path), digest: Some(digest), ..self.clone() })
     }
 
     fn folder(&self) -> Result<&PathBuf, JobError> {

@@ -31,10 +31,9 @@ impl Job {
         bind_model(&mut spec.model, data)?;
         spec.check_probed(data.vocab())?;
         spec.check_model_size(data.vocab())?;
+        spec.own_model()?;
         spec.data.check_sources(data)?;
-        if let Some(init) = &mut spec.init {
-            init.bind(&spec.model, data)?;
-        }
+        spec.init = spec.init.as_ref().map(|init| init.bind(&spec, data)).transpose()?;
         Ok(Self { spec, vocab: data.vocab(), data_digest: data.digest() })
     }
 

@@ -18,11 +18,12 @@ mod limits;
 mod own_model;
 mod parse;
 mod spec;
+mod tensors;
 
 pub use batch_layout::BatchLayout;
-pub use engine::{Import, ImportSum};
 pub use error::JobError;
 pub use fork::{Change, ForkPoint};
 pub use init::InitConfig;
 pub use job::Job;
 pub use spec::{EvalConfig, ExchangeConfig, JobSpec, NumericsConfig, ParallelismConfig, SaveConfig};
+pub use tensors::{Import, ImportSum};

@@ -6,6 +6,7 @@
 //!   plans or checks a job therefore reads the same keys for both engines.
 
 use trimtab_engine_torch::Probe;
+use trimtab_weights::{OwnModel, OwnModelSizes};
 
 use crate::{JobError, JobSpec};
 
@@ -13,6 +14,21 @@ impl JobSpec {
     /// The shape of the job's own model, once the client has found it.
     pub fn probe(&self) -> Option<&Probe> {
         self.torch.as_ref()?.probe.as_ref()
+    }
+
+    /// The tensors of the job's own model, if it has one. This never fails for a bound job.
+    pub fn own_model(&self) -> Result<Option<OwnModel>, JobError> {
+        let Some(probe) = self.probe() else { return Ok(None) };
+        let sizes = OwnModelSizes {
+            layers: self.model.layers,
+            experts: self.model.experts,
+            dense_parameters: probe.chunks.iter().map(|[parameters, _]| parameters).sum(),
+            expert_parameters: probe.expert_parameters(),
+        };
+        let problem = "makes tensors that cannot be exported: there are too many, or two have the same name";
+        OwnModel::parse(&probe.checkpoint, sizes)
+            .map(Some)
+            .ok_or_else(|| JobError::key("model.code", problem))
     }
 
     pub(crate) fn check_own_model(&self) -> Result<(), JobError> {

@@ -4,7 +4,7 @@ use std::fs;
 
 use trimtab_engine::ChunkId;
 use trimtab_job::{ImportSum, InitConfig, Job, JobSpec};
-use trimtab_weights::{ExportFile, ModelFolder, config_json, safetensors_header};
+use trimtab_weights::{ExportFile, ModelFolder, safetensors_header};
 
 /// The weights and biases in the order of an export, and the sum of their shares of the digest.
 fn read_all(job: &Job) -> (Vec<f32>, ImportSum) {
@@ -35,16 +35,16 @@ fn the_chunks_are_an_exports_body_and_their_sum_shows_any_change() {
         Job { spec: JobSpec::parse(text, &[]).unwrap(), vocab: 4001, data_digest: blake3::hash(b"") };
     assert!(job.import().unwrap().is_none());
     let (folder, (header, file_bytes)) =
-        (tempfile::tempdir().unwrap(), safetensors_header(&job.spec.model, job.vocab));
+        (tempfile::tempdir().unwrap(), safetensors_header(job.spec.tensors(job.vocab).unwrap()));
     let write = |values: &[f32]| {
         let bytes = header.iter().copied().chain(values.iter().flat_map(|value| value.to_le_bytes()));
         fs::write(folder.path().join(ExportFile::Weights.name()), bytes.collect::<Vec<_>>()).unwrap();
     };
     let values: Vec<f32> = (0..(file_bytes as usize - header.len()) / 4).map(|at| at as f32).collect();
     write(&values);
-    fs::write(folder.path().join(ExportFile::Config.name()), config_json(&job.spec.model, job.vocab, None))
-        .unwrap();
-    let digest = ModelFolder::open(folder.path()).unwrap().digest().unwrap();
+    fs::write(folder.path().join(ExportFile::Config.name()), job.config_json(None).unwrap()).unwrap();
+    let digest =
+        ModelFolder::open(folder.path()).unwrap().digest(job.spec.tensors(job.vocab).unwrap()).unwrap();
     job.spec.init =
         Some(InitConfig { path: Some(folder.path().into()), digest: Some(digest), ..InitConfig::default() });
 

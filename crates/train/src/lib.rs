@@ -44,7 +44,7 @@ pub use error::TrainError;
 pub use exec::{Clocks, Compute, TIMELINE_TARGET, TaskRunner};
 pub use record::{Breakdown, LayerRecord, SourceRecord, StepRecord};
 pub use report::{HostReport, StepSummary, check_step, read_drop_log};
-pub use state::{Checkpoint, NamedTensor, Recut, exported_bytes, named_tensors};
+pub use state::{Checkpoint, NamedTensor, Recut, export_runs, exported_bytes, named_tensors};
 pub use step::StepOutput;
 pub use trainer::Trainer;
 pub use trimtab_balance::{DropReason, DropRecord};

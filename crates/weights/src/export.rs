@@ -6,7 +6,8 @@
 use safetensors::Dtype;
 use safetensors::tensor::{Metadata, TensorInfo};
 use serde_json::{Value, json};
-use trimtab_engine_native::{ModelConfig, hugging_face};
+
+use crate::TensorList;
 
 /// A file of an export.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,15 +38,15 @@ impl ExportFile {
 }
 
 /// The start of [`ExportFile::Weights`], and the size of the whole file. The values of
-/// [`crate::tensors`] follow it, end to end, so the file can be streamed.
-pub fn safetensors_header(config: &ModelConfig, vocab: usize) -> (Vec<u8>, u64) {
+/// `tensors` follow it, end to end, so the file can be streamed.
+pub fn safetensors_header(tensors: TensorList) -> (Vec<u8>, u64) {
     let mut end = 0;
     let describe = |(name, shape): (String, Vec<usize>)| {
         let start = end;
         end += shape.iter().product::<usize>() * size_of::<f32>();
         (name, TensorInfo { dtype: Dtype::F32, shape, data_offsets: (start, end) })
     };
-    let tensors = crate::tensors(config, vocab).into_iter().map(describe).collect();
+    let tensors = tensors.into_iter().map(describe).collect();
     let metadata = Metadata::new(Some([("format".into(), "pt".into())].into()), tensors);
     let mut json = serde_json::to_vec(&metadata.expect("the offsets are contiguous")).expect("plain data");
     json.resize(json.len().next_multiple_of(8), b' ');
@@ -54,9 +55,8 @@ pub fn safetensors_header(config: &ModelConfig, vocab: usize) -> (Vec<u8>, u64) 
     (header, file_bytes)
 }
 
-/// The contents of [`ExportFile::Config`].
-pub fn config_json(config: &ModelConfig, vocab: usize, end_of_text: Option<u32>) -> Vec<u8> {
-    let mut json = hugging_face::config_json(config, vocab);
+/// The contents of [`ExportFile::Config`], given the model's keys.
+pub fn config_json(mut json: Value, end_of_text: Option<u32>) -> Vec<u8> {
     json["eos_token_id"] = json!(end_of_text);
     pretty(&json)
 }

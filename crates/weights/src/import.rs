@@ -16,7 +16,7 @@ use safetensors::tensor::{Metadata, TensorInfo};
 use serde_json::Value;
 use trimtab_engine_native::{ModelConfig, hugging_face};
 
-use crate::{ExportFile, FolderError, TensorSum};
+use crate::{ExportFile, FolderError, TensorList, TensorSum};
 
 const INDEX_FILE: &str = "model.safetensors.index.json";
 /// As in the safetensors library.
@@ -28,8 +28,6 @@ const READ_VALUES: usize = 1 << 18;
 #[derive(Debug)]
 pub struct ModelFolder {
     path: PathBuf,
-    config: ModelConfig,
-    vocab: usize,
     shards: Vec<Shard>,
     /// Each tensor's shard, and its place there.
     tensors: BTreeMap<String, (usize, TensorInfo)>,
@@ -43,9 +41,8 @@ struct Shard {
 }
 
 impl ModelFolder {
-    /// Reads the configuration and the files' headers, but no weights.
+    /// Reads the files' headers, but no weights.
     pub fn open(path: &Path) -> Result<Self, FolderError> {
-        let (config, vocab) = Self::read_config(path)?;
         let (mut shards, mut tensors) = (Vec::new(), BTreeMap::new());
         for name in shard_names(path)? {
             let path = path.join(name);
@@ -54,23 +51,18 @@ impl ModelFolder {
                 .extend(metadata.tensors().into_iter().map(|(name, it)| (name, (shards.len(), it.clone()))));
             shards.push(Shard { path, file, data_offset });
         }
-        Ok(Self { path: path.to_owned(), config, vocab, shards, tensors })
+        Ok(Self { path: path.to_owned(), shards, tensors })
     }
 
-    /// Reads only `config.json`: the model and its vocabulary.
+    /// Reads only `config.json`, as that of a native model: its sizes and its vocabulary.
     pub fn read_config(path: &Path) -> Result<(ModelConfig, usize), FolderError> {
         hugging_face::parse_config(&read_json(&path.join(ExportFile::Config.name()))?)
             .map_err(|error| FolderError::new(path, format!("cannot be used: {error}")))
     }
 
-    /// The sizes that `config.json` gives.
-    pub fn config(&self) -> &ModelConfig {
-        &self.config
-    }
-
-    /// The vocabulary that `config.json` gives.
-    pub fn vocab(&self) -> usize {
-        self.vocab
+    /// Whether the folder has a tensor of this name.
+    pub fn has(&self, name: &str) -> bool {
+        self.tensors.contains_key(name)
     }
 
     /// Whether the folder has a tokenizer that numbers tokens differently from `tokenizer_json`.
@@ -91,7 +83,7 @@ impl ModelFolder {
         assert!(first + values.len() <= shape.iter().product());
         let Some((shard, info)) = self.tensors.get(name).filter(|(_, info)| info.shape == shape) else {
             let problem = format!(
-                "has no tensor {name} of shape {shape:?}, which its config.json calls for; download or export the model again"
+                "has no tensor {name} of shape {shape:?}, which the job's model has; use a whole folder of the same model"
             );
             return Err(FolderError::new(&self.path, problem));
         };
@@ -115,10 +107,10 @@ impl ModelFolder {
         Ok(TensorSum::of(name, first, values))
     }
 
-    /// Reads every tensor, and gives their digest. Check [`ModelFolder::config`] first.
-    pub fn digest(&self) -> Result<String, FolderError> {
+    /// Reads all of `tensors`, and gives their digest.
+    pub fn digest(&self, tensors: TensorList) -> Result<String, FolderError> {
         let (mut sum, mut values) = (TensorSum::default(), vec![0.0; READ_VALUES]);
-        for (name, shape) in crate::tensors(&self.config, self.vocab) {
+        for (name, shape) in tensors {
             let len: usize = shape.iter().product();
             for first in (0..len).step_by(READ_VALUES) {
                 sum += self.read(&name, &shape, first, &mut values[..READ_VALUES.min(len - first)])?;

@@ -5,13 +5,18 @@
 mod digest;
 mod export;
 mod import;
+mod own_model;
 
 use std::path::{Path, PathBuf};
 
 pub use digest::TensorSum;
 pub use export::{ExportFile, config_json, safetensors_header, tokenizer_config_json};
 pub use import::ModelFolder;
+pub use own_model::{OwnModel, OwnModelSizes, TensorPart, Vector};
 use trimtab_engine_native::{Gate, Layout, ModelConfig, ModelLayout, hugging_face};
+
+/// The names and shapes of a model's tensors.
+pub type TensorList = Vec<(String, Vec<usize>)>;
 
 /// A folder that cannot be used. The message names the file and the remedy.
 #[derive(Debug, thiserror::Error)]
@@ -27,9 +32,9 @@ impl FolderError {
     }
 }
 
-/// The name and shape of every tensor, in the order of an export: the experts layer by layer, the
+/// The name and shape of every tensor of the native model, in the order of an export: the experts layer by layer, the
 /// dense stages, and each layer's bias. A saved step's chunks come in the same order.
-pub fn tensors(config: &ModelConfig, vocab: usize) -> Vec<(String, Vec<usize>)> {
+pub fn tensors(config: &ModelConfig, vocab: usize) -> TensorList {
     let mut tensors = Vec::new();
     let mut add = |prefix: &str, layout: &Layout| {
         tensors.extend(layout.tensors().iter().map(|it| (format!("{prefix}{}", it.name), it.shape.clone())));

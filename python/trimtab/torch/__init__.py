@@ -28,12 +28,13 @@ from torch import Tensor, nn
 
 from .._job_file import settings
 from ._experts import Experts, UnsupportedModel
+from ._export import from_pretrained
 from ._mixing import MixingCheck, UnmixedBatchesWarning
 from ._ranks import Ranks
 from ._routers import FAMILIES, Family, family_of, limits_groups, within_groups
 from ._steps import HostStep, Step, StepSettings
 
-__all__ = ["Experts", "Steering", "UnmixedBatchesWarning", "UnsupportedModel", "steer"]
+__all__ = ["Experts", "Steering", "UnmixedBatchesWarning", "UnsupportedModel", "from_pretrained", "steer"]
 
 _STEP_BYTES = 8
 # Forward passes whose backward pass may still be to come, as in a pipeline schedule.

@@ -78,7 +78,7 @@ class Model:
         self, folder: str | Path, vocab: int, args: Mapping[str, Any], seed: int, seq_len: int = 16
     ) -> None:
         self.code = import_code(Path(folder))
-        self._vocab, self._args, self._seed = vocab, dict(args), seed
+        self._vocab, self._args, self._seed, self._seq_len = vocab, dict(args), seed, seq_len
         self.module = build_dense(self.code, vocab, args, seed).train()
         if not any(isinstance(it, Experts) for it in self.module.modules()):
             raise UnsupportedModel(
@@ -151,7 +151,8 @@ class Model:
                     (f"{path}.{{expert}}.{name}", list(it.shape)) for name, it in expert.named_parameters()
                 ]
                 bias = f"{path}.selection_bias"
-            layers.append({"expert": [tensor(*it) for it in tensors], "bias": tensor(bias, [layer.count])})
+            described = tensor(bias, [layer.count]) | {"is_added": bias.endswith(_stock.ADDED_BIAS)}
+            layers.append({"expert": [tensor(*it) for it in tensors], "bias": described})
         dense = [tensor(name, weight.shape) for name, weight in self.module.named_parameters()]
         return {"config": self._config(), "dense": dense, "layers": layers}
 
@@ -164,7 +165,8 @@ class Model:
                 "architectures": [architecture],
                 "dtype": "float32",
             }
-        return config | {"trimtab": {"vocab": self._vocab, "args": self._args, "seed": self._seed}}
+        job = {"vocab": self._vocab, "args": self._args, "seed": self._seed, "seq_len": self._seq_len}
+        return config | {"trimtab": job}
 
     def _check_experts(self) -> None:
         def sizes(number: int) -> tuple[int, ...]:

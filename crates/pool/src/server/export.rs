@@ -21,8 +21,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use trimtab_coordinator::SavedStep;
 use trimtab_data::{DataError, Dataset};
 use trimtab_job::Job;
-use trimtab_train::{Chunks, exported_bytes};
-use trimtab_weights::{ExportFile, config_json, safetensors_header, tokenizer_config_json};
+use trimtab_train::{Chunks, export_runs, exported_bytes};
+use trimtab_weights::{ExportFile, safetensors_header, tokenizer_config_json};
 
 use super::Server;
 use super::error::{ApiError, Path, Query};
@@ -105,7 +105,7 @@ pub(super) async fn contents(saved: &Arc<SavedStep>, file: ExportFile) -> Result
         ExportFile::Config => {
             // The weights stay usable when the data is gone. The tokenizer's files then report that.
             let end_of_text = from_data(job, |data| Ok(data.end_of_text())).await.unwrap_or_default();
-            config_json(&job.spec.model, job.vocab, end_of_text)
+            job.config_json(end_of_text).map_err(ApiError::internal)?
         }
         ExportFile::Tokenizer => from_data(job, Dataset::tokenizer_json).await?,
         ExportFile::TokenizerConfig => {
@@ -113,25 +113,27 @@ pub(super) async fn contents(saved: &Arc<SavedStep>, file: ExportFile) -> Result
             tokenizer_config_json(from_data(job, keys).await?)
         }
         ExportFile::Weights => {
-            let (header, bytes) = safetensors_header(&job.spec.model, job.vocab);
-            return Ok((bytes, once(header).chain(weights(saved.clone())).boxed()));
+            let (header, bytes) =
+                safetensors_header(job.spec.tensors(job.vocab).map_err(ApiError::internal)?);
+            return Ok((bytes, once(header).chain(weights(saved.clone())?).boxed()));
         }
     };
     Ok((whole.len() as u64, once(whole).boxed()))
 }
 
-fn weights(saved: Arc<SavedStep>) -> Contents {
+fn weights(saved: Arc<SavedStep>) -> Result<Contents, ApiError> {
     let chunks = Chunks::saved_under(saved.job(), saved.manifest().numerics);
-    let count = chunks.count();
-    let read = move |number| {
+    let runs = export_runs(saved.job(), &chunks).map_err(ApiError::internal)?;
+    let read = move |(number, range)| {
         let (saved, chunks) = (saved.clone(), chunks.clone());
         async move {
             exported_bytes(saved.job(), &chunks, number, saved.chunk(number).await?)
+                .map(|bytes| bytes.slice(range))
                 .map_err(ApiError::internal)
         }
     };
-    let weights = stream::iter(0..count).map(read).buffered(CHUNKS_IN_FLIGHT);
-    weights.inspect_err(|error| tracing::warn!(%error, "an export broke off")).boxed()
+    let weights = stream::iter(runs).map(read).buffered(CHUNKS_IN_FLIGHT);
+    Ok(weights.inspect_err(|error| tracing::warn!(%error, "an export broke off")).boxed())
 }
 
 pub(super) async fn from_data<T: Send + 'static>(

@@ -59,8 +59,7 @@ impl InitSource {
             return Err(about_init_job(ApiError::invalid(problem)));
         }
         let source = &self.job.submission.job;
-        InitConfig::check_sizes((&job.spec.model, job.vocab), (&source.spec.model, source.vocab))
-            .map_err(ApiError::invalid)?;
+        InitConfig::check_source(job, source).map_err(ApiError::invalid)?;
         if source.data_digest != job.data_digest
             && token_numbers(source.clone()).await? != token_numbers(Arc::new(job.clone())).await?
         {

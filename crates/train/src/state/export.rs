@@ -1,17 +1,46 @@
 //! Saved chunks on their way out to a Hugging Face folder. The optimizer's state stays behind.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use trimtab_balance::Controller;
-use trimtab_job::Job;
-use trimtab_placement::Content;
+use trimtab_job::{Job, JobError};
+use trimtab_placement::{Bucket, Content};
+use trimtab_weights::Vector;
 
 use super::controller_shape;
 use crate::{Chunks, TrainError};
 
-/// Turns a saved chunk into a part of an export's body. Those of all chunks, in order, are the values of
-/// [`trimtab_weights::tensors`].
+/// The body of an export, as chunks with ranges of their [`exported_bytes`]. A chunk comes several times if its values
+/// belong to tensors that stack all experts of a layer.
+pub fn export_runs(job: &Job, chunks: &Chunks) -> Result<Vec<(u32, Range<usize>)>, JobError> {
+    let (experts, controllers) = (chunks.description().experts, chunks.controllers());
+    let values = |chunk| if controllers.contains(&chunk) { experts } else { chunks.parameters(chunk) };
+    let bytes = |values: Range<usize>| values.start * size_of::<f32>()..values.end * size_of::<f32>();
+    let Some(model) = job.spec.own_model()? else {
+        return Ok((0..chunks.count()).map(|chunk| (chunk, bytes(0..values(chunk)))).collect());
+    };
+    let mut runs: Vec<(u32, Range<usize>)> = Vec::new();
+    let mut add = |chunk, range: Range<usize>| match runs.last_mut() {
+        Some((last, run)) if *last == chunk && run.end == range.start => run.end = range.end,
+        _ => runs.push((chunk, range)),
+    };
+    let mut dense = chunks.of_bucket(Bucket::Stage(0));
+    for (vector, part) in model.parts() {
+        match vector {
+            Vector::Expert(layer, expert) => {
+                add(chunks.of_bucket(Bucket::Experts(layer)).start + expert as u32, bytes(part.in_vector));
+            }
+            // The dense vector is exported whole, in its own order.
+            Vector::Dense => dense.by_ref().for_each(|chunk| add(chunk, bytes(0..values(chunk)))),
+            Vector::Bias(layer) => add(controllers.start + layer as u32, bytes(part.in_vector)),
+        }
+    }
+    Ok(runs)
+}
+
+/// The weights or the bias in a saved chunk.
 pub fn exported_bytes(job: &Job, chunks: &Chunks, number: u32, saved: Bytes) -> Result<Bytes, TrainError> {
     let exported = chunks.get(number).and_then(|content| match content {
         Content::Model(id) => {
@@ -42,9 +71,12 @@ pub struct NamedTensor {
 /// Decodes all the chunks of a saved step into the model's weights and biases.
 pub fn named_tensors(job: &Job, saved: &BTreeMap<u32, Bytes>) -> Result<Vec<NamedTensor>, TrainError> {
     let (chunks, mut bytes) = (Chunks::of(job), Vec::new());
-    for number in 0..chunks.count() {
+    for (number, range) in export_runs(job, &chunks)? {
         let missing = || TrainError::BadChunk(format!("{} is missing", chunks.describe(number)));
-        bytes.extend(exported_bytes(job, &chunks, number, saved.get(&number).ok_or_else(missing)?.clone())?);
+        bytes.extend(
+            exported_bytes(job, &chunks, number, saved.get(&number).ok_or_else(missing)?.clone())?
+                .slice(range),
+        );
     }
     let mut values = bytes.as_chunks().0.iter().map(|value| f32::from_le_bytes(*value));
     let cut = |(name, shape): (String, Vec<usize>)| NamedTensor {
@@ -52,5 +84,5 @@ pub fn named_tensors(job: &Job, saved: &BTreeMap<u32, Bytes>) -> Result<Vec<Name
         values: values.by_ref().take(shape.iter().product()).collect(),
         shape,
     };
-    Ok(trimtab_weights::tensors(&job.spec.model, job.vocab).into_iter().map(cut).collect())
+    Ok(job.spec.tensors(job.vocab)?.into_iter().map(cut).collect())
 }

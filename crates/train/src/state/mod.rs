@@ -17,7 +17,7 @@ use trimtab_balance::{Controller, Shape};
 use trimtab_engine::ChunkGradient;
 use trimtab_job::Job;
 
-pub use export::{NamedTensor, exported_bytes, named_tensors};
+pub use export::{NamedTensor, export_runs, exported_bytes, named_tensors};
 pub use recut::Recut;
 pub(crate) use scales::GradientScales;
 pub use start::Checkpoint;

@@ -1,0 +1,119 @@
+//! A job's weights as the tensors of a model folder, and reading those that its `[init]` section names.
+
+use trimtab_engine::{ChunkId, ModelDescription};
+use trimtab_engine_native::{ModelConfig, ModelLayout, hugging_face};
+use trimtab_weights::{ModelFolder, OwnModel, TensorList, TensorSum, Vector};
+
+use crate::{InitConfig, Job, JobError, JobSpec};
+
+/// A share of the digest of imported weights. Shares add word by word, with wrapping.
+pub type ImportSum = [i64; 2];
+
+impl JobSpec {
+    /// The tensors of an export, in order, for data with `vocab` tokens.
+    pub fn tensors(&self, vocab: usize) -> Result<TensorList, JobError> {
+        Ok(self.own_model()?.map_or_else(|| trimtab_weights::tensors(&self.model, vocab), |it| it.tensors()))
+    }
+}
+
+impl Job {
+    /// The contents of an export's `config.json`.
+    pub fn config_json(&self, end_of_text: Option<u32>) -> Result<Vec<u8>, JobError> {
+        let native = || hugging_face::config_json(&self.spec.model, self.vocab);
+        Ok(trimtab_weights::config_json(
+            self.spec.own_model()?.map_or_else(native, |it| it.config()),
+            end_of_text,
+        ))
+    }
+
+    /// Opens the folder of `[init]`, if the job has one. No weights are read yet.
+    pub fn import(&self) -> Result<Option<Import>, JobError> {
+        let Some(init) = self.spec.init.clone() else { return Ok(None) };
+        let folder = init.open(&self.spec, self.vocab)?;
+        let layout = match self.spec.own_model()? {
+            Some(model) => Layout::Own(model, self.description()),
+            None => Layout::Native(self.native().layout()),
+        };
+        Ok(Some(Import { init, folder, model: self.spec.model.clone(), layout }))
+    }
+}
+
+/// Reads a job's initial weights one checkpoint chunk at a time, so that no host holds more than it owns.
+#[derive(Debug)]
+pub struct Import {
+    init: InitConfig,
+    folder: ModelFolder,
+    model: ModelConfig,
+    layout: Layout,
+}
+
+#[derive(Debug)]
+enum Layout {
+    Native(ModelLayout),
+    Own(OwnModel, ModelDescription),
+}
+
+impl Import {
+    /// Reads exactly the weights of one chunk.
+    pub fn weights(&self, chunk: ChunkId, weights: &mut [f32]) -> Result<ImportSum, JobError> {
+        match (&self.layout, chunk) {
+            (Layout::Native(layout), _) => {
+                let mut sum = TensorSum::default();
+                for part in layout.parts_of(chunk) {
+                    sum +=
+                        self.folder.read(&part.name, part.shape, part.first, &mut weights[part.in_chunk])?;
+                }
+                Ok(sum.0)
+            }
+            (Layout::Own(model, _), ChunkId::Expert { layer, expert }) => {
+                self.read(model, Vector::Expert(layer, expert), 0, weights)
+            }
+            (Layout::Own(model, description), ChunkId::Dense { stage, index }) => {
+                let start = description.stages[stage].chunks[..index].iter().map(|it| it.parameters).sum();
+                self.read(model, Vector::Dense, start, weights)
+            }
+        }
+    }
+
+    /// Reads the routing bias of one MoE layer.
+    pub fn bias(&self, layer: usize) -> Result<(Vec<f32>, ImportSum), JobError> {
+        let mut bias = vec![0.0; self.model.experts];
+        let sum = match &self.layout {
+            Layout::Own(model, _) => self.read(model, Vector::Bias(layer), 0, &mut bias)?,
+            Layout::Native(_) => {
+                let (name, shape) = hugging_face::bias_tensor(&self.model, layer);
+                self.folder.read(&name, &shape, 0, &mut bias)?.0
+            }
+        };
+        Ok((bias, sum))
+    }
+
+    /// Fails unless `sum`, over every chunk and every bias once, shows that the values read are the job's.
+    pub fn check(&self, sum: ImportSum) -> Result<(), JobError> {
+        self.init.check_digest(&TensorSum(sum).digest())
+    }
+
+    /// Fills `values` with those of `vector` from index `start` on.
+    fn read(
+        &self,
+        model: &OwnModel,
+        vector: Vector,
+        start: usize,
+        values: &mut [f32],
+    ) -> Result<ImportSum, JobError> {
+        let mut sum = TensorSum::default();
+        for part in model.parts_of(vector) {
+            let (from, to) = (part.in_vector.start.max(start), part.in_vector.end.min(start + values.len()));
+            if from < to && (!part.is_added || self.folder.has(&part.name)) {
+                let first = part.first + from - part.in_vector.start;
+                sum += self.folder.read(
+                    &part.name,
+                    &part.shape,
+                    first,
+                    &mut values[from - start..to - start],
+                )?;
+            }
+        }
+        Ok(sum.0)
+    }
+}
