@@ -16,7 +16,9 @@ def swinging_experts(job, records):
     extremes, swinging = {}, set()
     for record in records[50:]:
         step = record["step"]
-        for index, layer in enumerate([] if any(0 <= step - shift < 10 for shift in shifts) else record["layers"]):
+        for index, layer in enumerate(
+            [] if any(0 <= step - shift < 10 for shift in shifts) else record["layers"]
+        ):
             share = sum(layer["demand"]) / len(layer["demand"])
             for expert, demand in enumerate(layer["demand"]):
                 if not 0.2 * share <= demand <= 3 * share:
@@ -33,7 +35,9 @@ def describe(history):
     for job in LONG_JOBS:
         records = history.records(job)
         host_sets = {frozenset(record["layers"][0]["host_load"]) for record in records}
-        ratios = [ratio for layer in range(len(records[0]["layers"])) for _, ratio in busiest_hosts(records, layer)]
+        ratios = [
+            ratio for layer in range(len(records[0]["layers"])) for _, ratio in busiest_hosts(records, layer)
+        ]
         dropped = sum(layer["dropped"] for record in records for layer in record["layers"])
         demand = sum(sum(layer["demand"]) for record in records for layer in record["layers"])
         gap = max(after["saved_at"] - before["saved_at"] for before, after in zip(records, records[1:]))

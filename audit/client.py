@@ -75,9 +75,16 @@ class Client:
                 return {"statuses": [answer]}
             case [{"submitted_at": _}, *_]:
                 unconfirmed = [job for job in answer if "saved_step" not in job]
-                return {"statuses": [job for job in answer if "saved_step" in job], "unconfirmed": unconfirmed}
+                return {
+                    "statuses": [job for job in answer if "saved_step" in job],
+                    "unconfirmed": unconfirmed,
+                }
             case [{"stored_bytes": _}, *_]:
-                return {"answer": [{key: host[key] for key in ("id", "state", "reason", "job")} for host in answer]}
+                return {
+                    "answer": [
+                        {key: host[key] for key in ("id", "state", "reason", "job")} for host in answer
+                    ]
+                }
             case {"drops": list(drops), "next": None}:
                 return {"drop_log": summarize_drops(drops)}
             case {"token": _}:
@@ -100,7 +107,9 @@ class Client:
 
 def environment(pool):
     """In which the program's commands reach the pool as its administrator."""
-    urls = ",".join(f"https://{server}:7400" for server in json.loads((pool / "pool.json").read_text())["servers"])
+    urls = ",".join(
+        f"https://{server}:7400" for server in json.loads((pool / "pool.json").read_text())["servers"]
+    )
     return {
         **os.environ,
         "TRIMTAB_URL": urls,

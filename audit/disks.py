@@ -9,7 +9,9 @@ from contextlib import suppress
 
 from common import fingerprint
 
-NAME = re.compile(r"([^.]+)\.(\d+)(?:_after_\d+)?\.\d+\.(\d+)\.([0-9a-f]{64})\.(shard|manifest|records|ledgers|card)")
+NAME = re.compile(
+    r"([^.]+)\.(\d+)(?:_after_\d+)?\.\d+\.(\d+)\.([0-9a-f]{64})\.(shard|manifest|records|ledgers|card)"
+)
 INTEGER = rb"[\x80-\xff]*[\x00-\x7f]"
 
 

@@ -34,7 +34,8 @@ class History:
 
     def outages(self):
         return [
-            (begin["at"], end["at"]) for begin, end in zip(self.lines["outage"], self.lines["outage-over"], strict=True)
+            (begin["at"], end["at"])
+            for begin, end in zip(self.lines["outage"], self.lines["outage-over"], strict=True)
         ]
 
     def censuses(self):

@@ -104,13 +104,17 @@ def timetable(controls, hosts, log):
 def record(folder, program):
     prepare(folder / "pool", program, CONTROLS, HOSTS)
     if TARGETED:
-        testbed.shell(f"set -e; mount --make-rshared /; mkdir {folder}/images; mount -t tmpfs images {folder}/images")
+        testbed.shell(
+            f"set -e; mount --make-rshared /; mkdir {folder}/images; mount -t tmpfs images {folder}/images"
+        )
     controls, hosts = ([build(folder, address) for address in group] for group in (CONTROLS, HOSTS))
     for machine in controls + hosts:
         machine.do("start")
     while not any(machine.leads() for machine in controls):
         time.sleep(0.5)
-    load = subprocess.Popen([sys.executable, Path(__file__).with_name("record.py"), folder / "pool", folder / "record"])
+    load = subprocess.Popen(
+        [sys.executable, Path(__file__).with_name("record.py"), folder / "pool", folder / "record"]
+    )
     began = time.time()
     for second in TIMETABLES.get(WORKLOAD, timetable)(controls, hosts, Log(folder / "record", "timetable")):
         time.sleep(max(0, began + second - time.time()))

@@ -55,7 +55,9 @@ class Machine:
         with suppress(OSError):
             return (
                 b"leading"
-                in urllib.request.urlopen(f"https://{self.address}:7400/v1/health", timeout=1, context=trust).read()
+                in urllib.request.urlopen(
+                    f"https://{self.address}:7400/v1/health", timeout=1, context=trust
+                ).read()
             )
 
     def flags(self, role):
@@ -114,7 +116,12 @@ class Machine:
     def spawn(self, command, environment, log):
         with open(log, "ab") as output:
             return subprocess.Popen(
-                command, env=environment, stdin=subprocess.DEVNULL, stdout=output, stderr=output, process_group=0
+                command,
+                env=environment,
+                stdin=subprocess.DEVNULL,
+                stdout=output,
+                stderr=output,
+                process_group=0,
             )
 
     def kill(self, role):

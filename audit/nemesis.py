@@ -315,11 +315,15 @@ if __name__ == "__main__":
     parser.add_argument("--seed", type=int, default=0, help="the first round's")
     parser.add_argument("--rounds", type=int, default=1)
     parser.add_argument("--parallel", type=int, default=1)
-    parser.add_argument("--only", default="", help="only faults whose names contain one of these, as in Kill,Disk")
+    parser.add_argument(
+        "--only", default="", help="only faults whose names contain one of these, as in Kill,Disk"
+    )
     parser.add_argument("--round", type=int, help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.round is not None:
         play(options.folder, options.round, options.only)
     else:
         seeds = range(options.seed, options.seed + options.rounds)
-        sys.exit(not campaign(options.folder.resolve(), options.program, seeds, options.only, options.parallel))
+        sys.exit(
+            not campaign(options.folder.resolve(), options.program, seeds, options.only, options.parallel)
+        )

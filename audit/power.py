@@ -25,7 +25,9 @@ class PoweredMachine(LocalMachine):
         super().__init__(folder, address, disk_mib, ["sh", "-c", boot, "sh"])
 
     def format(self):
-        shell(f"rm -f {self.image}; truncate -s {self.disk_mib}M {self.image}; mkfs.ext4 -q -b 4096 -m 0 {self.image}")
+        shell(
+            f"rm -f {self.image}; truncate -s {self.disk_mib}M {self.image}; mkfs.ext4 -q -b 4096 -m 0 {self.image}"
+        )
         self.mount()
 
     def mount(self):

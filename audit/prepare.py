@@ -15,7 +15,11 @@ from common import RACKS, WORKLOAD
 REPOSITORY = Path(__file__).resolve().parent.parent
 VOCABULARY = 256 if WORKLOAD == "first" else 320
 SOURCES = {
-    "first": ["charmap=/usr/share/i18n/charmaps/GB18030.gz", "locales=/usr/share/i18n/locales", "tcl=/usr/share/tcltk"],
+    "first": [
+        "charmap=/usr/share/i18n/charmaps/GB18030.gz",
+        "locales=/usr/share/i18n/locales",
+        "tcl=/usr/share/tcltk",
+    ],
     "second": [
         "unicode=/usr/share/perl/5.36.0/unicore",
         "mime=/usr/share/mime/application",
@@ -54,7 +58,15 @@ def prepare(folder, program, controls, hosts):
     install(folder, program, controls, hosts, controls, RACKS)
     sources = [f"--source={source}" for source in SOURCES]
     subprocess.run(
-        [folder / "trimtab", "data", "prepare", folder / "data", f"--vocab={VOCABULARY}", "--separator=\n", *sources],
+        [
+            folder / "trimtab",
+            "data",
+            "prepare",
+            folder / "data",
+            f"--vocab={VOCABULARY}",
+            "--separator=\n",
+            *sources,
+        ],
         check=True,
         capture_output=True,
     )

@@ -61,14 +61,21 @@ def never_changes(history):
     for _, status in history.statuses:
         if step := status["saved_step"]:
             record = history.steps[status["id"]].get(step, {})
-            yield status["digest"] == record.get("digest"), f"{status['id']} step {step} was shown with another digest"
+            yield (
+                status["digest"] == record.get("digest"),
+                f"{status['id']} step {step} was shown with another digest",
+            )
 
 
 def only_due_steps_are_saved(history):
     """With `save.every`, no answer shows a job at a step between two saves."""
     for _, status in history.statuses:
         job, step = status["id"], status["saved_step"]
-        periods = [setting(job, "save", "every", 1), setting(job, "save", "keep_every", 0), SPECS[shape(job)]["steps"]]
+        periods = [
+            setting(job, "save", "every", 1),
+            setting(job, "save", "keep_every", 0),
+            SPECS[shape(job)]["steps"],
+        ]
         yield any(period and step % period == 0 for period in periods), f"{job} was shown at step {step}"
 
 
@@ -76,7 +83,9 @@ def nothing_confirmed_is_lost(history):
     for call in history.calls:
         if call["code"] == 200 and (call["method"], call["path"]) == ("GET", "jobs"):
             listed = {job["id"] for job in call.get("statuses", []) + call.get("unconfirmed", [])}
-            missing = [job for job in history.jobs if job not in listed and history.known(job, call["sent"]) >= 0]
+            missing = [
+                job for job in history.jobs if job not in listed and history.known(job, call["sent"]) >= 0
+            ]
             yield not missing, f"the queue lacked {missing} at {call['at']:.1f}"
         elif "job" in call and history.known(call["job"], call["sent"]) >= 0:
             yield call["code"] != 404, f"{call['path']} was not found at {call['at']:.1f}"
@@ -115,10 +124,16 @@ def same_as_one_host(history):
     answers = {(line["job"], line["step"]): line["result"] for line in history.lines["oracle"]}
     for line in history.lines["step"]:
         step = line["record"]["step"]
-        yield result(line["record"]) == answers.get((shape(line["job"]), step)), f"{line['job']} step {step} differs"
+        yield (
+            result(line["record"]) == answers.get((shape(line["job"]), step)),
+            f"{line['job']} step {step} differs",
+        )
     outputs = {line["job"]: line for line in history.lines["oracle-outputs"]}
     for line, output in itertools.product(history.lines["outputs"], ("drops", "weights")):
-        yield line[output] == outputs.get(shape(line["job"]), {}).get(output), f"the {output} of {line['job']} differ"
+        yield (
+            line[output] == outputs.get(shape(line["job"]), {}).get(output),
+            f"the {output} of {line['job']} differ",
+        )
 
 
 def partitions(job):
@@ -138,7 +153,10 @@ def excess(job, record, layer):
     if factor == math.inf:
         return [(0, 0)] * len(layer["demand"])
     capacity = math.ceil(factor * share)
-    return [(max(0, demand - capacity), max(0, demand - capacity // partitions(job))) for demand in layer["demand"]]
+    return [
+        (max(0, demand - capacity), max(0, demand - capacity // partitions(job)))
+        for demand in layer["demand"]
+    ]
 
 
 def tokens_add_up(history):
@@ -146,7 +164,9 @@ def tokens_add_up(history):
         assignments = SPECS[shape(job)]["tokens_per_step"] * setting(job, "model", "top_k", 2)
         for record in history.records(job):
             for layer in record["layers"]:
-                whole = sum(layer["demand"]) == assignments == sum(layer["host_load"].values()) + layer["dropped"]
+                whole = (
+                    sum(layer["demand"]) == assignments == sum(layer["host_load"].values()) + layer["dropped"]
+                )
                 least, most = map(sum, zip(*excess(job, record, layer)))
                 yield whole and least <= layer["dropped"] <= most, f"{job} step {record['step']}"
 
@@ -172,7 +192,9 @@ def mixtures_are_quotas(history):
     phases, slack = SPECS["wide"]["data"]["mixture"], 2 * SPECS["wide"]["model"]["seq_len"]
     for record in history.records("wide"):
         weights = [phase["weights"] for phase in phases if phase["from_step"] <= record["step"]][-1]
-        due = {source: record["tokens"] * weight / sum(weights.values()) for source, weight in weights.items()}
+        due = {
+            source: record["tokens"] * weight / sum(weights.values()) for source, weight in weights.items()
+        }
         got = {source: counts["tokens"] for source, counts in record["sources"].items()}
         yield (
             all(abs(got.get(source, 0) - due.get(source, 0)) < slack for source in {*got, *due}),
@@ -211,7 +233,9 @@ def stalls(history, job):
     end = history.lines["load-ended"][0]["at"] if job in LONG_JOBS else max(moments)
     outages = history.outages()
     moments = sorted(
-        moment for moment in [*moments, *itertools.chain(*outages), end] if history.times[job][0] <= moment <= end
+        moment
+        for moment in [*moments, *itertools.chain(*outages), end]
+        if history.times[job][0] <= moment <= end
     )
     for begin, until in itertools.pairwise(moments):
         if not any(low <= begin < high for low, high in outages):
@@ -241,16 +265,25 @@ def enough_copies(history):
 
         def fewest(job, wanted, needs):
             """The copies of the rarest file that a manifest needs, for the best of the wanted manifests."""
-            manifests = [digest for digest, file in files.items() if file[::2] == (job, "manifest") and wanted(file[1])]
+            manifests = [
+                digest for digest, file in files.items() if file[::2] == (job, "manifest") and wanted(file[1])
+            ]
             parts = {digest: needs(named[contents[digest].most_common(1)[0][0]]) for digest in manifests}
-            return max((min(map(copies, [digest, *parts[digest]])) for digest in manifests if parts[digest]), default=0)
+            return max(
+                (min(map(copies, [digest, *parts[digest]])) for digest in manifests if parts[digest]),
+                default=0,
+            )
 
         def shards(parts):
             """A manifest names its shards first. The history that follows them is merged away as the job goes on."""
             return parts[
                 : 1
                 + max(
-                    (index for index, part in enumerate(parts) if part in files and files[part][2] == "shard"),
+                    (
+                        index
+                        for index, part in enumerate(parts)
+                        if part in files and files[part][2] == "shard"
+                    ),
                     default=0,
                 )
             ]
@@ -263,7 +296,9 @@ def enough_copies(history):
             )
             if shown > 0:
                 # A step's shards may go only once two later steps are saved; until then no other step stands in for it.
-                overtaken = any(file[::2] == (job, "manifest") and file[1] >= shown + 2 for file in files.values())
+                overtaken = any(
+                    file[::2] == (job, "manifest") and file[1] >= shown + 2 for file in files.values()
+                )
                 found = fewest(job, lambda step: step == shown or overtaken and step > shown, list)
                 # But the next step's records and drop log absorb its own, once that is saved, perhaps before any client has looked.
                 if history.steps[job].get(shown + 1, {}).get("saved_at", math.inf) < at:
@@ -292,10 +327,16 @@ def pause_and_cancel_hold(history):
             if order["path"].endswith("/pause"):
                 if any(call["code"] in NO_ANSWER and 0 < order["at"] - call["sent"] < 60 for call in resumes):
                     continue
-                until = min((call["sent"] for call in resumes if call["sent"] > order["at"]), default=math.inf)
+                until = min(
+                    (call["sent"] for call in resumes if call["sent"] > order["at"]), default=math.inf
+                )
             held = order["statuses"][0]
             cancelled = min(
-                (call["sent"] for call in history.calls if call["path"] == f"jobs/{job}/cancel" and "job" in call),
+                (
+                    call["sent"]
+                    for call in history.calls
+                    if call["path"] == f"jobs/{job}/cancel" and "job" in call
+                ),
                 default=math.inf,
             )
             later = [
@@ -351,7 +392,10 @@ def finishes(history):
     last = {status["id"]: status for _, status in history.statuses}
     verified = {line["job"]: line for line in history.lines["verify"]}
     for job in history.jobs:
-        yield last[job]["state"] == ("cancelled" if job in LONG_JOBS else "done"), f"{job} ended {last[job]['state']}"
+        yield (
+            last[job]["state"] == ("cancelled" if job in LONG_JOBS else "done"),
+            f"{job} ended {last[job]['state']}",
+        )
         yield verified.get(job, {}).get("code") == 0, f"verify: {verified.get(job)}"
     for call in history.calls:
         if call["path"] == "hosts" and call["code"] == 200 and not call.get("watching"):
@@ -368,7 +412,9 @@ def host_lists(history, begin, end):
 
 def healthy_hosts_stay_up(history):
     for fault in history.lines["fault"]:
-        for at, hosts in host_lists(history, fault["at"], fault["at"] + WATCH_SECONDS) if fault["spared"] else []:
+        for at, hosts in (
+            host_lists(history, fault["at"], fault["at"] + WATCH_SECONDS) if fault["spared"] else []
+        ):
             dropped = [name for name in fault["spared"] if hosts[name]["state"] == "down"]
             yield not dropped, f"{at - fault['at']:.1f} s after {fault['what']}, {dropped} were down"
 

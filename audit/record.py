@@ -44,7 +44,9 @@ class Load(Client):
         """It changes nothing, so it must give its parent's results."""
         for _ in range(2):
             path = f"jobs/{parent}/fork?ticket={secrets.token_hex(8)}"
-            while self.insist(OWNERS[shape(job)], "POST", path, {"id": job, "step": step}, fork=job)[0] == 202:
+            while (
+                self.insist(OWNERS[shape(job)], "POST", path, {"id": job, "step": step}, fork=job)[0] == 202
+            ):
                 pass
         self.jobs.append(job)
 
@@ -152,7 +154,12 @@ class Load(Client):
         followers = [spawn(self.follow, job) for job in LONG_JOBS]
         tasks = [
             spawn(task)
-            for task in (self.read_drop_logs, self.run_short_jobs, self.pause_and_resume, self.try_forbidden_requests)
+            for task in (
+                self.read_drop_logs,
+                self.run_short_jobs,
+                self.pause_and_resume,
+                self.try_forbidden_requests,
+            )
         ]
         tasks += [spawn(self.try_old_tokens), spawn(self.read_metrics)]
         tasks += [spawn(self.read, server) for server in self.servers]

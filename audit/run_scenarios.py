@@ -30,7 +30,9 @@ def run(pool, scenario):
             cluster("cluster", "down")
         if not (kept := all(held for held, _ in verdicts)):
             (cluster.dir / "logs").rename(tempfile.mkdtemp(prefix=f"{name}-logs-"))
-    print("\n".join(f"{name:27} {'held' if held else 'BROKEN':7} {what}" for held, what in verdicts), flush=True)
+    print(
+        "\n".join(f"{name:27} {'held' if held else 'BROKEN':7} {what}" for held, what in verdicts), flush=True
+    )
     return kept
 
 

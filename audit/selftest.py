@@ -61,10 +61,15 @@ def withhold(lines, **fields):
 LIES = [
     ("enough_copies", lambda lines: lose_a_copy(lines, "shard")),
     ("enough_copies", lambda lines: lose_a_copy(lines, "records")),
-    ("never_goes_back", lambda lines: add(last(lines, "call", path="jobs", code=200)["statuses"][0], "saved_step", -1)),
+    (
+        "never_goes_back",
+        lambda lines: add(last(lines, "call", path="jobs", code=200)["statuses"][0], "saved_step", -1),
+    ),
     (
         "never_changes",
-        lambda lines: lines.append({**last(lines, "step", job="lossy"), "record": {**record(lines), "saved_at": 0}}),
+        lambda lines: lines.append(
+            {**last(lines, "step", job="lossy"), "record": {**record(lines), "saved_at": 0}}
+        ),
     ),
     ("nothing_confirmed_is_lost", lambda lines: last(lines, "listing")["steps"].pop()),
     ("nothing_confirmed_is_lost", lambda lines: last(lines, "call", path="jobs", code=200)["statuses"].pop()),
@@ -82,21 +87,30 @@ LIES = [
     ("same_as_one_host", lambda lines: add(last(lines, "outputs"), "weights", "0")),
     (
         "mixtures_are_quotas",
-        lambda lines: add(next(iter(last(lines, "step", job="wide")["record"]["sources"].values())), "tokens", 128),
+        lambda lines: add(
+            next(iter(last(lines, "step", job="wide")["record"]["sources"].values())), "tokens", 128
+        ),
     ),
     ("hosts_level", overload_a_host),
     ("recovers", stall),
     (
         "pause_and_cancel_hold",
-        lambda lines: add(last(lines, "call", path="jobs/triple/cancel", code=200)["statuses"][0], "saved_step", -1),
+        lambda lines: add(
+            last(lines, "call", path="jobs/triple/cancel", code=200)["statuses"][0], "saved_step", -1
+        ),
     ),
-    ("requests_repeat_safely", lambda lines: last(lines, "call", method="POST", path="jobs").update(code=500)),
+    (
+        "requests_repeat_safely",
+        lambda lines: last(lines, "call", method="POST", path="jobs").update(code=500),
+    ),
     ("strangers_are_refused", lambda lines: last(lines, "call", user="stranger").update(code=200)),
     ("users_are_remembered", lambda lines: last(lines, "call", user="bo").update(code=401)),
     (
         "metrics_show_saved_steps",
         lambda lines: add(
-            next(line["steps"] for line in lines if line["kind"] == "metrics" and "wide" in line["steps"]), "wide", 9999
+            next(line["steps"] for line in lines if line["kind"] == "metrics" and "wide" in line["steps"]),
+            "wide",
+            9999,
         ),
     ),
     ("finishes", lambda lines: last(lines, "verify").update(code=1)),
@@ -107,7 +121,9 @@ if FORKS:
     LIES += [
         (
             "only_due_steps_are_saved",
-            lambda lines: add(last(lines, "call", path="jobs/lossy/cancel", code=200)["statuses"][0], "saved_step", -1),
+            lambda lines: add(
+                last(lines, "call", path="jobs/lossy/cancel", code=200)["statuses"][0], "saved_step", -1
+            ),
         )
     ]
 if TARGETED:

@@ -33,7 +33,9 @@ class Injector:
         return next(machine for machine in self.controls if machine.leads())
 
     def fault(self, what, silent=(), spared=()):
-        self.log.note("fault", what=what, silent=[host.name for host in silent], spared=[host.name for host in spared])
+        self.log.note(
+            "fault", what=what, silent=[host.name for host in silent], spared=[host.name for host in spared]
+        )
 
     def each(self, machines, *actions):
         for action in actions:
@@ -110,7 +112,8 @@ def fourth(controls, hosts, log):
 
     def in_wide():
         return [
-            injector.named[host["id"]] for host in sorted(injector.live_hosts(), key=lambda host: host["job"] != "wide")
+            injector.named[host["id"]]
+            for host in sorted(injector.live_hosts(), key=lambda host: host["job"] != "wide")
         ]
 
     def snapshot(machines, role):

@@ -24,7 +24,16 @@ def isolate():
         as_root = ["--map-root-user"] if os.geteuid() else []
         os.execvp(
             "unshare",
-            ["unshare", *as_root, "--net", "--pid", "--mount-proc", "--kill-child", sys.executable, *sys.argv],
+            [
+                "unshare",
+                *as_root,
+                "--net",
+                "--pid",
+                "--mount-proc",
+                "--kill-child",
+                sys.executable,
+                *sys.argv,
+            ],
         )
     shell("""set -e; mount -t tmpfs run /run; ip link set lo up
         ip link add switch type bridge; ip addr add 10.9.0.1/24 dev switch; ip link set switch up""")
@@ -66,7 +75,9 @@ class LocalMachine(Machine):
         self.heal()
 
     def configure(self, commands):
-        subprocess.run(["ip", "-n", self.address, "-batch", "-"], input="\n".join(commands), text=True, check=True)
+        subprocess.run(
+            ["ip", "-n", self.address, "-batch", "-"], input="\n".join(commands), text=True, check=True
+        )
 
     def heal(self):
         """Ends every cut of what this machine sends."""

@@ -53,9 +53,22 @@ class Job:
     def __init__(self, trial, cluster, *settings):
         self.trial, self.cluster, self.steps = trial, cluster, []
         self.spec, self.history = [*trial.spec, *settings], cluster.folder / f"history-{time.time_ns()}.jsonl"
-        disks = [f"--disk={process['dir']}" for process in cluster.processes.values() if process["role"] == "host"]
-        command = [trial.chaos, "watch", *self.spec, f"--trimtab={trial.program}", f"--history={self.history}", *disks]
-        environment = {**os.environ, "TRIMTAB_URL": cluster.layout["url"], "TRIMTAB_TOKEN": cluster.layout["token"]}
+        disks = [
+            f"--disk={process['dir']}" for process in cluster.processes.values() if process["role"] == "host"
+        ]
+        command = [
+            trial.chaos,
+            "watch",
+            *self.spec,
+            f"--trimtab={trial.program}",
+            f"--history={self.history}",
+            *disks,
+        ]
+        environment = {
+            **os.environ,
+            "TRIMTAB_URL": cluster.layout["url"],
+            "TRIMTAB_TOKEN": cluster.layout["token"],
+        }
         self.clients = subprocess.Popen(
             command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
         )
@@ -83,9 +96,17 @@ class Job:
 
     def judge(self, compare):
         """Pauses the job, checks its history, and returns its steps."""
-        assert self.cluster("pause", self.id)[0] == 0, "the job cannot be paused; if it has ended, give it larger steps"
+        assert self.cluster("pause", self.id)[0] == 0, (
+            "the job cannot be paused; if it has ended, give it larger steps"
+        )
         last_step = self.stop_watching()
-        check = [self.trial.chaos, "check", *self.spec, f"--last-step={last_step}", f"--history={self.history}"]
+        check = [
+            self.trial.chaos,
+            "check",
+            *self.spec,
+            f"--last-step={last_step}",
+            f"--history={self.history}",
+        ]
         if compare:
             check.append(
                 f"--clean={write_clean_run(self.trial.program, self.spec[0], self.spec[1:], self.cluster.folder, last_step)}"
@@ -147,7 +168,9 @@ class Trial:
             print(
                 f"{len(seconds)} losses of one of {self.hosts} hosts: next saved step after {quantile(seconds, 0.5):.2f} s (median), {max(seconds):.2f} s (worst)"
             )
-            print(f"the median step took {quantile(step_seconds(job.judge(self.options.compare)), 0.5):.2f} s")
+            print(
+                f"the median step took {quantile(step_seconds(job.judge(self.options.compare)), 0.5):.2f} s"
+            )
         assert max(seconds) <= RECOVERY_SECONDS, f"a recovery took more than {RECOVERY_SECONDS} s"
 
     def attrition(self):
@@ -171,7 +194,9 @@ class Trial:
             )
         same = [ours["digest"] == theirs["digest"] for ours, theirs in zip(steps, clean_steps)]
         assert all(same), f"step {same.index(False) + 1} differs from the clean run's"
-        print(f"goodput with faults is {faulty / clean:.1%} of the clean run's; {len(same)} digests are the same")
+        print(
+            f"goodput with faults is {faulty / clean:.1%} of the clean run's; {len(same)} digests are the same"
+        )
 
     def timed_run(self, name, cores):
         # Every process that a thread starts inherits its cores.
@@ -188,7 +213,8 @@ class Trial:
             ended, steps = time.time(), job.judge(compare=False)
         timed = [step for step in steps if began < step["saved_at"] <= ended]
         dropped = [
-            sum(layer["dropped"] for layer in step["layers"]) / sum(sum(layer["demand"]) for layer in step["layers"])
+            sum(layer["dropped"] for layer in step["layers"])
+            / sum(sum(layer["demand"]) for layer in step["layers"])
             for step in timed
         ]
         goodput = sum(step["tokens"] * (1 - share) for step, share in zip(timed, dropped)) / (ended - began)
@@ -223,7 +249,9 @@ class Trial:
             assert before == [outputs(cluster, job.id, steps, "after") for job in (finished, running)], (
                 "steps, drops or export have changed"
             )
-            assert (state, cluster("status", finished.id)[1][0]["state"]) == ("running", "done"), "a job has stopped"
+            assert (state, cluster("status", finished.id)[1][0]["state"]) == ("running", "done"), (
+                "a job has stopped"
+            )
         drops = sum(len(drops) for _, drops, _ in before)
         print(
             f"{self.hosts} hosts wiped in turn: {steps} records of two jobs, {drops} drops and both exports are unchanged"
@@ -264,16 +292,22 @@ if __name__ == "__main__":
     parser.add_argument(
         "--program", type=Path, default="target/release/trimtab", help="trimtab-chaos must be beside it"
     )
-    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="change a key of the job file")
     parser.add_argument(
-        "--compare", action="store_true", help="recovery, attrition: compare every step with a run on one host"
+        "--set", action="append", default=[], metavar="KEY=VALUE", help="change a key of the job file"
+    )
+    parser.add_argument(
+        "--compare",
+        action="store_true",
+        help="recovery, attrition: compare every step with a run on one host",
     )
     parser.add_argument("--losses", type=int, help="recovery: 20 by default; attrition: 3")
     parser.add_argument(
         "--silently", action="store_true", help="recovery: freeze the host, so that only a timeout can tell"
     )
     parser.add_argument("--minutes", type=int, default=10, help="goodput")
-    parser.add_argument("--down-seconds", type=int, default=5, help="goodput: how long a killed host stays down")
+    parser.add_argument(
+        "--down-seconds", type=int, default=5, help="goodput: how long a killed host stays down"
+    )
     parser.add_argument("--steps", type=int, default=20, help="wipe: the steps to compare")
     options = parser.parse_args()
     getattr(Trial(options), options.trial)()

@@ -20,7 +20,12 @@ from common import JOB_FILES
 class Cluster:
     def __init__(self, pool, folder, store, hosts):
         self.pool, self.folder, self.dir = pool, folder, folder / "cluster"
-        flags = ["--threads=1", "--no-restart", f"--data-root={self.pool}/data", f"--archive={self.folder}/archive"]
+        flags = [
+            "--threads=1",
+            "--no-restart",
+            f"--data-root={self.pool}/data",
+            f"--archive={self.folder}/archive",
+        ]
         (folder / "root").mkdir()
         self.flags = [*flags, f"--data-root={folder}/root", f"--store={store}"]
         self.up(hosts)
@@ -34,7 +39,9 @@ class Cluster:
         """The exit status, or None if the command is still waiting, and what it printed."""
         try:
             done = subprocess.run(
-                [self.pool / "trimtab", *arguments, f"--dir={self.dir}", "--json"], capture_output=True, timeout=timeout
+                [self.pool / "trimtab", *arguments, f"--dir={self.dir}", "--json"],
+                capture_output=True,
+                timeout=timeout,
             )
         except subprocess.TimeoutExpired:
             return None, []
@@ -46,7 +53,9 @@ class Cluster:
             self.layout["url"].split(",")[0],
             {"Authorization": f"Bearer {token}", "Content-Type": "application/json"},
         )
-        request = urllib.request.Request(f"{url}/v1/{path}", body and json.dumps(body).encode(), headers, method=method)
+        request = urllib.request.Request(
+            f"{url}/v1/{path}", body and json.dumps(body).encode(), headers, method=method
+        )
         try:
             return 200, json.loads(urllib.request.urlopen(request, timeout=timeout).read() or "null")
         except urllib.error.HTTPError as error:
@@ -58,7 +67,9 @@ class Cluster:
         """What the queue, the job's status and `/metrics` each give as its saved step, of those that answer."""
         token = self.layout["token"]
         statuses = [*(self.ask(token, "jobs")[1] or []), *filter(None, [self.ask(token, f"jobs/{job}")[1]])]
-        steps = {status["saved_step"] for status in statuses if status["id"] == job and "saved_step" in status}
+        steps = {
+            status["saved_step"] for status in statuses if status["id"] == job and "saved_step" in status
+        }
         with suppress(OSError):
             steps |= set(steps_in_metrics(self.metrics()).values())
         return steps
@@ -71,7 +82,9 @@ class Cluster:
 
     def generation(self, job):
         return int(
-            re.search(rf'^trimtab_job_generation{{id="{job}".*}} (\d+)', self.metrics().decode(), re.MULTILINE)[1]
+            re.search(
+                rf'^trimtab_job_generation{{id="{job}".*}} (\d+)', self.metrics().decode(), re.MULTILINE
+            )[1]
         )
 
     def submit(self, job, *settings):
@@ -97,7 +110,9 @@ class Cluster:
         for name in names:
             process = self.processes[name]
             with open(self.dir / "logs" / f"{name}.log", "ab") as log:
-                process["pid"] = subprocess.Popen([*enter, *process["argv"], *flags], stdout=log, stderr=log).pid
+                process["pid"] = subprocess.Popen(
+                    [*enter, *process["argv"], *flags], stdout=log, stderr=log
+                ).pid
 
     def snapshot(self, name):
         shutil.copytree(self.processes[name]["dir"], self.folder / name)
@@ -132,7 +147,9 @@ def one_host(cluster, steps, *settings, job="short"):
     flags = [f"--set={setting}" for setting in (f"data.path={cluster.pool}/data", *settings)]
     command = [cluster.pool / "trimtab", "run", JOB_FILES[job], *flags, "--hosts=1", "--threads=2", "--json"]
     folder = tempfile.mkdtemp(dir=cluster.folder)
-    with subprocess.Popen([*command, f"--dir={folder}"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
+    with subprocess.Popen(
+        [*command, f"--dir={folder}"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
+    ) as process:
         digests = [json.loads(line)["digest"] for line in itertools.islice(process.stdout, steps)]
         process.terminate()
     return digests

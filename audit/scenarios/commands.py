@@ -29,7 +29,9 @@ def bad_input(cluster):
         yield cluster(*order)[0] == 2, f"`{order[0]}` of what does not exist exits with 2"
     layout = cluster.dir / "cluster.json"
     yield layout.stat().st_mode & 0o077 == 0, "cluster.json is its owner's alone"
-    public = json.dumps(cluster.processes) + "".join(path.read_text() for path in (cluster.dir / "logs").iterdir())
+    public = json.dumps(cluster.processes) + "".join(
+        path.read_text() for path in (cluster.dir / "logs").iterdir()
+    )
     yield json.loads(layout.read_text())["token"] not in public, "the token is in no log or argument"
     cluster("cluster", "down")
     yield (
@@ -67,7 +69,10 @@ def same_bits(cluster):
     second = run("mixed", "--hosts=5", "--threads=2", "--set=balance.spill=false", TRIMTAB_SIMD="avx2")
     steps = [json.loads(line) for line in second.stdout]
     yield steps[:8] == shown, "it prints the same records again, from step 1"
-    yield [step["digest"] for step in steps] == clean and len(clean) == 30, "and ends with the digests of one host"
+    yield (
+        [step["digest"] for step in steps] == clean and len(clean) == 30,
+        "and ends with the digests of one host",
+    )
 
 
 def digests_of_run(cluster, settings, hosts, harm=None, **environment):
@@ -110,7 +115,10 @@ def every_arithmetic(cluster):
         ]
         digests = digests_of_run(cluster, settings, hosts, TRIMTAB_SIMD=simd)
         held = len(digests) == 6 and digests == one_host(cluster, 6, *settings, job="wide")
-        yield held, f"{rows} rows, {factors} factors, {microbatches} microbatches, on {hosts} hosts with {simd}"
+        yield (
+            held,
+            f"{rows} rows, {factors} factors, {microbatches} microbatches, on {hosts} hosts with {simd}",
+        )
 
 
 def large_vocabulary(cluster):
@@ -125,7 +133,12 @@ def large_vocabulary(cluster):
         "--source=mime=/usr/share/mime/application",
     ]
     subprocess.run(prepare, check=True, capture_output=True)
-    settings = ["steps=4", "model.hidden=72", f"data.path={data}", "data.mixture=[{from_step=1,weights={mime=1}}]"]
+    settings = [
+        "steps=4",
+        "model.hidden=72",
+        f"data.path={data}",
+        "data.mixture=[{from_step=1,weights={mime=1}}]",
+    ]
     digests = digests_of_run(cluster, settings, 6, TRIMTAB_SIMD="avx2")
     yield (
         len(digests) == 4 and digests == one_host(cluster, 4, *settings, job="wide"),
@@ -161,7 +174,12 @@ def intruders(cluster):
             for argument, after in itertools.pairwise([*argv, ""])
             if argument.startswith("--secret-file")
         )
-        flags = [f"--id={name}", f"--dir={cluster.folder / name}", f"--servers={servers}", f"--secret-file={key}"]
+        flags = [
+            f"--id={name}",
+            f"--dir={cluster.folder / name}",
+            f"--servers={servers}",
+            f"--secret-file={key}",
+        ]
         with subprocess.Popen([argv[0], "host", *flags], stderr=subprocess.DEVNULL) as host:
             time.sleep(4)
             listed = name in [host["id"] for host in cluster("hosts")[1]]
@@ -185,7 +203,10 @@ def intruders(cluster):
     (link := cluster.folder / "root/link").symlink_to(cluster.folder / "outside")
     yield cluster.submit("linked", f"data.path={link}") == 2, "a link cannot leave the data root"
     code = cluster.ask(token, "jobs", "POST", {"job_file": "#" * 600_000})[0]
-    yield code in (0, 413) and cluster.ask(token, "jobs") == (200, []), f"a body over 512 KiB is refused: {code}"
+    yield (
+        code in (0, 413) and cluster.ask(token, "jobs") == (200, []),
+        f"a body over 512 KiB is refused: {code}",
+    )
 
 
 SCENARIOS = [bad_input, intruders, same_bits, every_arithmetic, large_vocabulary, run_restarts]

@@ -91,7 +91,9 @@ def changed_forks_agree(cluster):
 
 def shards_on(cluster, host):
     return {
-        file[3] for file in inventory(Path(cluster.processes[host]["dir"]))["files"] if file[:3] == ["job", 18, "shard"]
+        file[3]
+        for file in inventory(Path(cluster.processes[host]["dir"]))["files"]
+        if file[:3] == ["job", 18, "shard"]
     }
 
 
@@ -102,7 +104,10 @@ def fork_is_made_while_a_copy_is_away(cluster, number=signal.SIGKILL):
     other = max(HOSTS[1:], key=lambda host: len(shards_on(cluster, host) & shards_on(cluster, "h0")))
     yield bool(shards_on(cluster, other) & shards_on(cluster, "h0")), f"h0 and {other} share a shard"
     cluster.signal(number, "h0")
-    codes = [fork(cluster, "longer", "--set=steps=30", "--hosts=9", "--set=min_hosts=9"), cluster("delete", "job")[0]]
+    codes = [
+        fork(cluster, "longer", "--set=steps=30", "--hosts=9", "--set=min_hosts=9"),
+        cluster("delete", "job")[0],
+    ]
     cluster.kill(other, *(["h0"] if number == signal.SIGSTOP else []))
     cluster.replace_disk(other)
     cluster.start(other, "h0")

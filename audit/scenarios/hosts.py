@@ -24,7 +24,10 @@ def every_copy_is_away(cluster):
         stalled["state"] == "stalled" and "expert" in stalled["reason"],
         f"the job stalls and names experts: {stalled['reason']}",
     )
-    yield cluster("export", "job", cluster.folder / "model", timeout=10)[0] != 0, "half a model is not exported"
+    yield (
+        cluster("export", "job", cluster.folder / "model", timeout=10)[0] != 0,
+        "half a model is not exported",
+    )
     cluster.start(*HOSTS[:3])
     going = cluster.until("job", lambda status: status["saved_step"] > stalled["saved_step"] + 2)
     yield going["saved_step"] > stalled["saved_step"] + 2, "it goes on by itself"
@@ -38,7 +41,10 @@ def drain_and_archive(cluster):
         cluster.kill(host)
     yield cluster("verify", "job")[0] == 0, "drained hosts are not needed"
     steps = cluster("steps", "job")[1]
-    codes = [cluster(*order)[0] for order in (("archive", "job"), ("delete", "job"), ("restore", "job", "--id=again"))]
+    codes = [
+        cluster(*order)[0]
+        for order in (("archive", "job"), ("delete", "job"), ("restore", "job", "--id=again"))
+    ]
     yield (
         codes == [0, 0, 0] and cluster("steps", "again")[1] == steps,
         f"the archive gives the same steps back: {codes}",
@@ -54,7 +60,9 @@ def archive_is_mended(cluster):
     steps = cluster("steps", "job")[1]
     yield cluster("archive", "job")[0] == 0, "it is archived"
     files = sorted(
-        path for path in (cluster.folder / "archive").rglob("*") if path.is_file() and NAME.fullmatch(path.name)
+        path
+        for path in (cluster.folder / "archive").rglob("*")
+        if path.is_file() and NAME.fullmatch(path.name)
     )
     for path in files[::2]:
         path.unlink()
@@ -64,7 +72,12 @@ def archive_is_mended(cluster):
         path.write_bytes(content)
     codes = [
         cluster(*order)[0]
-        for order in (("archive", "job"), ("delete", "job"), ("restore", "job", "--id=again"), ("verify", "again"))
+        for order in (
+            ("archive", "job"),
+            ("delete", "job"),
+            ("restore", "job", "--id=again"),
+            ("verify", "again"),
+        )
     ]
     yield (
         len(files) > 1 and codes == [0] * 4 and cluster("steps", "again")[1] == steps,
@@ -80,7 +93,9 @@ def until_hosts(cluster, wanted, seconds):
     """Whether a step that is saved from now on, and within the time, has just these hosts."""
     after, deadline = cluster("status", "job")[1][0]["saved_step"], time.time() + seconds
     while time.time() < deadline:
-        page = cluster.ask(cluster.layout["token"], f"jobs/job/steps?after={after}&wait_ms=1000")[1] or {"steps": []}
+        page = cluster.ask(cluster.layout["token"], f"jobs/job/steps?after={after}&wait_ms=1000")[1] or {
+            "steps": []
+        }
         for step in page["steps"]:
             after = step["step"]
             if hosts_in(step) == set(wanted):
@@ -103,7 +118,9 @@ def unharmed(cluster, *settings):
 def restart_seeing(cluster, host, folder, at):
     """Restarts a host that alone sees `folder` in place of `at`."""
     cluster.kill(host)
-    cluster.start(host, enter=["unshare", "--mount", "sh", "-c", f'mount --bind {folder} {at} && exec "$@"', "sh"])
+    cluster.start(
+        host, enter=["unshare", "--mount", "sh", "-c", f'mount --bind {folder} {at} && exec "$@"', "sh"]
+    )
 
 
 @contextlib.contextmanager

@@ -44,7 +44,10 @@ def flip(pid, wanted):
         for line in Path(f"/proc/{pid}/smaps").read_text().splitlines():
             fields = line.split()
             if not fields[0].endswith(":"):
-                (low, high), writable = (int(bound, 16) for bound in fields[0].split("-")), fields[1] == "rw-p"
+                (low, high), writable = (
+                    (int(bound, 16) for bound in fields[0].split("-")),
+                    fields[1] == "rw-p",
+                )
             elif fields[0] == "Rss:" and int(fields[1]) and writable:
                 with suppress(OSError):
                     memory.seek(low)
@@ -87,7 +90,10 @@ def weights_flip_in_memory(cluster, *more):
         for line in (cluster.dir / "logs/s0.log").read_text().splitlines()
         if "memory" in line or "checksum" in line
     ]
-    yield all(places) and bool(found), f"the flips were real, and {len(found)} lines of the server's log tell of them"
+    yield (
+        all(places) and bool(found),
+        f"the flips were real, and {len(found)} lines of the server's log tell of them",
+    )
     yield from unharmed(cluster, *settings)
 
 
@@ -139,7 +145,10 @@ def disk_is_filled_by_something_else(cluster):
             os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(disk).free - 2**20)
         for _ in range(3):
             ended = cluster.until("job", lambda status: status["state"] in ("failed", "done"))
-        yield ended["state"] == "done", f"the job is {ended['state']} at step {ended['saved_step']}: {ended['reason']}"
+        yield (
+            ended["state"] == "done",
+            f"the job is {ended['state']} at step {ended['saved_step']}: {ended['reason']}",
+        )
     finally:
         subprocess.run(["umount", "--lazy", disk], check=True)
 

@@ -57,7 +57,10 @@ def nobody_starves(cluster):
         "a job that needs the whole pool gets it",
     )
     step = cluster("status", "small")[1][0]["saved_step"]
-    yield cluster.until("small", lambda status: status["saved_step"] > step)["saved_step"] > step, "and gives it back"
+    yield (
+        cluster.until("small", lambda status: status["saved_step"] > step)["saved_step"] > step,
+        "and gives it back",
+    )
 
 
 def unequal_memory(cluster):

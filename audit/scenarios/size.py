@@ -35,7 +35,10 @@ def up_restarts_only_for_new_flags(cluster):
         before, cluster.flags = cluster.processes, list(plain)
         yield len(live := grow(cluster, *flags)) == 16, f"with {flags}, the leader hears {len(live)} of 16"
         kept = [cluster.processes[name]["pid"] == process["pid"] for name, process in before.items()]
-        yield not any(kept) if flags else all(kept), f"and `up` restarted {kept.count(False)} of {len(kept)} processes"
+        yield (
+            not any(kept) if flags else all(kept),
+            f"and `up` restarted {kept.count(False)} of {len(kept)} processes",
+        )
 
 
 def bystanders_fail_alone(cluster):
@@ -53,7 +56,10 @@ def bystanders_fail_alone(cluster):
         generation, step = cluster.generation("job"), cluster("status", "job")[1][0]["saved_step"]
         cluster.signal(number, *victims)
         time.sleep(12)
-        lost, went_on = set(live) - set(live_hosts(cluster)), cluster("status", "job")[1][0]["saved_step"] > step
+        lost, went_on = (
+            set(live) - set(live_hosts(cluster)),
+            cluster("status", "job")[1][0]["saved_step"] > step,
+        )
         held = bool(victims) and lost == set(victims) and went_on and cluster.generation("job") == generation
         yield (
             held,
@@ -70,7 +76,9 @@ def four_hosts_freeze_together(cluster):
     live = grow(cluster)
     group = live[::4]
     settings = [*ENDLESS, "tokens_per_step=32768", "parallelism.partition_tokens=8192"]
-    cluster.submit("job", *settings, "hosts=16", "parallelism.expert_parallel_size=4", f"save.copies={len(group) + 1}")
+    cluster.submit(
+        "job", *settings, "hosts=16", "parallelism.expert_parallel_size=4", f"save.copies={len(group) + 1}"
+    )
     yield until_hosts(cluster, live, 30), "all sixteen train"
     cluster.signal(signal.SIGSTOP, *group)
     began = time.time()
@@ -88,7 +96,9 @@ def bytes_between(cluster):
     names = {str(process["pid"]): name for name, process in cluster.processes.items()}
     table = subprocess.check_output(["ss", "-tinpHO", "state", "established"], text=True)
     sockets = [
-        row for row in re.findall(r"(\S+) +(\S+) +users:\S*pid=(\d+).* bytes_acked:(\d+)", table) if row[2] in names
+        row
+        for row in re.findall(r"(\S+) +(\S+) +users:\S*pid=(\d+).* bytes_acked:(\d+)", table)
+        if row[2] in names
     ]
     owners, sent = {(local, peer): names[pid] for local, peer, pid, _ in sockets}, Counter()
     for local, peer, pid, count in sockets:
@@ -124,11 +134,21 @@ def rows_stay_in_groups(cluster):
         sent = bytes_between(cluster) - before
         groups = {
             frozenset(
-                [host, *(to for (by, to), count in sent.items() if by == host and count > max(sent.values()) / 5)]
+                [
+                    host,
+                    *(
+                        to
+                        for (by, to), count in sent.items()
+                        if by == host and count > max(sent.values()) / 5
+                    ),
+                ]
             )
             for host in live_hosts(cluster)
         }
-        yield sorted(map(len, groups)) == sizes, f"with {asked}, rows stay within groups of {sorted(map(len, groups))}"
+        yield (
+            sorted(map(len, groups)) == sizes,
+            f"with {asked}, rows stay within groups of {sorted(map(len, groups))}",
+        )
         cluster("pause", "job")
     steps = cluster("steps", "job")[1]
     yield (
@@ -150,7 +170,9 @@ def every_group_size(cluster):
     settings = ["steps=12", "parallelism.partition_tokens=16384"]
     clean = one_host(cluster, 12, *settings, job="wide")
     for hosts, size in ((17, 4), (11, 24), (13, 5), (19, 4), (9, 24), (7, 1)):
-        digests = digests_of_run(cluster, [*settings, f"parallelism.expert_parallel_size={size}"], hosts, harm)
+        digests = digests_of_run(
+            cluster, [*settings, f"parallelism.expert_parallel_size={size}"], hosts, harm
+        )
         yield len(digests) == 12 and digests == clean, f"on {hosts} hosts in groups of about {size}"
 
 
@@ -179,7 +201,8 @@ def heavy_drops_in_unequal_groups(cluster):
     layers = [step["layers"][0] for step in steps]
     capacity = math.ceil(0.8 * sum(layers[0]["demand"]) / len(layers[0]["demand"]))
     exact = all(
-        layer["dropped"] == sum(max(0, demand - capacity) for demand in layer["demand"]) > 0 for layer in layers
+        layer["dropped"] == sum(max(0, demand - capacity) for demand in layer["demand"]) > 0
+        for layer in layers
     )
     yield (
         len(steps) == 130 and exact,
@@ -192,7 +215,10 @@ def heavy_drops_in_unequal_groups(cluster):
     )
     worst = max(ratio for _, ratio in busiest_hosts(steps, 0))
     yield worst <= BUSIEST_HOST, f"the busiest host has {worst:.3f}x the mean"
-    yield [step["digest"] for step in steps] == one_host(cluster, 130, *settings), "130 digests equal one host's"
+    yield (
+        [step["digest"] for step in steps] == one_host(cluster, 130, *settings),
+        "130 digests equal one host's",
+    )
 
 
 def drops_come_and_go(cluster, *more):
@@ -231,7 +257,10 @@ def drops_come_and_go(cluster, *more):
     layers = [layer for step in steps for layer in step["layers"]]
     capacity = math.ceil(1.6 * sum(layers[0]["demand"]) / len(layers[0]["demand"]))
     yield (
-        all(layer["dropped"] == sum(max(0, demand - capacity) for demand in layer["demand"]) for layer in layers),
+        all(
+            layer["dropped"] == sum(max(0, demand - capacity) for demand in layer["demand"])
+            for layer in layers
+        ),
         "each drops just its demand beyond capacity",
     )
     yield (
@@ -243,7 +272,10 @@ def drops_come_and_go(cluster, *more):
         all(len(cluster("drops", "job", f"--step={step}")[1]) == dropped[step - 1] for step in surprises),
         f"the logs of steps {surprises} have every drop",
     )
-    yield [step["digest"] for step in steps] == one_host(cluster, 120, *settings), "120 digests equal one host's"
+    yield (
+        [step["digest"] for step in steps] == one_host(cluster, 120, *settings),
+        "120 digests equal one host's",
+    )
 
 
 def drops_come_and_go_between_saves(cluster):
@@ -255,7 +287,9 @@ def crowded_machine(cluster):
 
     def harm(step, processes):
         if step == 3:
-            os.kill(next(process for process in processes if process["role"] == "host")["pid"], signal.SIGKILL)
+            os.kill(
+                next(process for process in processes if process["role"] == "host")["pid"], signal.SIGKILL
+            )
 
     settings = [
         "steps=8",

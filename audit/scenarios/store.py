@@ -113,12 +113,18 @@ def old_store_and_one_witness(cluster):
     cluster.snapshot("s0")
     cluster.signal(signal.SIGCONT, "s0")
     cluster("user", "add", "ada")
-    shown = cluster.until("job", lambda status: status["saved_step"] >= first["saved_step"] + 40)["saved_step"]
+    shown = cluster.until("job", lambda status: status["saved_step"] >= first["saved_step"] + 40)[
+        "saved_step"
+    ]
     job_hosts = {host for step in cluster("steps", "job")[1] for host in step["layers"][0]["host_load"]}
     cluster.kill("s0", *HOSTS)
     cluster.replace_disk("s0")
     cluster.start("s0")
-    for returning in ([host for host in HOSTS if host not in job_hosts], sorted(job_hosts)[:1], sorted(job_hosts)[1:]):
+    for returning in (
+        [host for host in HOSTS if host not in job_hosts],
+        sorted(job_hosts)[:1],
+        sorted(job_hosts)[1:],
+    ):
         cluster.start(*returning)
         seen, deadline = set(), time.time() + 15
         while time.time() < deadline:
@@ -320,7 +326,9 @@ def one_job_is_unconfirmed(cluster):
     cluster.signal(signal.SIGCONT, "s0")
     cluster("user", "add", "ada")
     first = cluster("status", "away")[1][0]
-    shown = cluster.until("away", lambda status: status["saved_step"] >= first["saved_step"] + 40)["saved_step"]
+    shown = cluster.until("away", lambda status: status["saved_step"] >= first["saved_step"] + 40)[
+        "saved_step"
+    ]
     job_hosts = {host for step in cluster("steps", "away")[1] for host in step["layers"][0]["host_load"]}
     cluster.kill("s0", *HOSTS)
     cluster.replace_disk("s0")
@@ -329,14 +337,23 @@ def one_job_is_unconfirmed(cluster):
     away = queue.get("away", {})
     bare = away.keys() == {"id", "name", "user", "submitted_at", "state", "reason"}
     yield bare and away["state"] == "unconfirmed", f"the queue lists it bare: {away}"
-    yield "here" in queue and brief([queue["here"]]) == brief([here]), f"and the other as it was: {queue.get('here')}"
-    codes = [cluster.ask(token, f"jobs/away{route}", timeout=30)[0] for route in ("", "/steps", "/report", "/timeline")]
+    yield (
+        "here" in queue and brief([queue["here"]]) == brief([here]),
+        f"and the other as it was: {queue.get('here')}",
+    )
+    codes = [
+        cluster.ask(token, f"jobs/away{route}", timeout=30)[0]
+        for route in ("", "/steps", "/report", "/timeline")
+    ]
     yield (
         codes == [503] * 4 and b'id="away"' not in cluster.metrics(),
         f"its own routes give {codes}, and /metrics leaves it out",
     )
     cluster.start(*job_hosts)
-    yield cluster.until("away", lambda status: True).get("saved_step", 0) >= shown, "it is confirmed once they are back"
+    yield (
+        cluster.until("away", lambda status: True).get("saved_step", 0) >= shown,
+        "it is confirmed once they are back",
+    )
 
 
 def many_hosts_leave(cluster):
