@@ -34,7 +34,7 @@ fn main() -> ExitCode {
     let cli = Cli::parse();
     output::log_to_stderr();
     let forced_path = trimtab_numerics::Path::forced().bad_input();
-    match forced_path.and_then(|_| cli.command.run(Output::new(cli.json))) {
+    match forced_path.and_then(|_| cli.command.run(Output { json: cli.json })) {
         Ok(()) => ExitCode::SUCCESS,
         Err(failure) => failure.report(),
     }

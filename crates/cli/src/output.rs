@@ -19,10 +19,6 @@ pub struct Output {
 }
 
 impl Output {
-    pub fn new(json: bool) -> Self {
-        Self { json }
-    }
-
     /// Prints one result: `value` under `--json`, otherwise `text`.
     pub fn result(self, value: &impl Serialize, text: impl Display) -> Outcome {
         if self.json { line(serde_json::to_string(value)?) } else { line(text) }

@@ -3,6 +3,8 @@
 use std::io::{self, Write};
 use std::process::ExitCode;
 
+use trimtab_pool::ClientError;
+
 /// What a command returns.
 pub type Outcome<T = ()> = Result<T, Failure>;
 
@@ -11,7 +13,8 @@ pub type Outcome<T = ()> = Result<T, Failure>;
 #[error("stdout is closed")]
 pub struct StdoutClosed;
 
-/// Why a command did not succeed. `?` gives [`Failure::Other`]; bad input is named with [`BadInput`].
+/// Why a command did not succeed. `?` gives [`Failure::Other`], except for a request that a pool refused as wrong.
+/// Other bad input is named with [`BadInput`].
 #[derive(Debug)]
 pub enum Failure {
     /// The user can put it right by changing what they gave. Exit status 2.
@@ -47,7 +50,11 @@ impl Failure {
 
 impl<E: Into<anyhow::Error>> From<E> for Failure {
     fn from(error: E) -> Self {
-        Self::Other(error.into())
+        let error: anyhow::Error = error.into();
+        match error.downcast_ref::<ClientError>() {
+            Some(refusal) if refusal.is_bad_input() => Self::BadInput(error),
+            _ => Self::Other(error),
+        }
     }
 }
 

@@ -16,7 +16,7 @@ use trimtab_pool::Client;
 use trimtab_pool::api::{JobState, JobStatus, LogsQuery, Submission};
 use trimtab_train::NUMERICS_VERSION;
 
-use super::client::{Answered, JobFile, default_folder, describe_estimate, until_done};
+use super::client::{JobFile, default_folder, describe_estimate, until_done};
 use crate::output::Output;
 use trimtab_launcher::cluster::{
     ClusterLock, Folder, Layout, Lifetime, LocalSettings, Running, Settings, write_private,
@@ -233,12 +233,11 @@ async fn submit(client: &Client, folder: &Folder, job: &Job) -> Outcome<JobStatu
     write_private(&folder.job(), serde_json::to_vec(&recorded)?)?;
     let id = format!("run-{:.10}", job.fingerprint().to_hex());
     match client.submit(Submission { id: Some(id), job_file: job.spec.to_toml() }).await {
-        Ok(status) if status.state == JobState::Paused => client.resume(&status.id).await,
+        Ok(status) if status.state == JobState::Paused => Ok(client.resume(&status.id).await?),
         Err(refusal) if is_first && refusal.is_bad_input() => {
             fs::remove_file(folder.job())?;
-            Err(refusal)
+            Err(refusal.into())
         }
-        answer => answer,
+        answer => Ok(answer?),
     }
-    .answered()
 }

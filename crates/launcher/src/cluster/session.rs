@@ -11,7 +11,7 @@ use trimtab_pool::Client;
 use super::control::{ClusterLock, Running};
 use super::folder::Folder;
 use super::layout::{Layout, Lifetime};
-use crate::failure::{BadInput, Outcome};
+use crate::failure::Outcome;
 
 /// A command's use of a pool.
 pub struct Session {
@@ -24,7 +24,7 @@ pub struct Session {
 /// Reaches the cluster in `dir`, or without one the pool that the environment names.
 pub async fn connect(dir: Option<&Path>) -> Outcome<Session> {
     let Some(dir) = dir else {
-        return Ok(Session { client: Client::from_env().bad_input()?, stopped: false, local: None });
+        return Ok(Session { client: Client::from_env()?, stopped: false, local: None });
     };
     let folder = Folder::existing(dir)?;
     let lock = ClusterLock::open(&folder)?;

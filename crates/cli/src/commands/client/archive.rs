@@ -3,12 +3,12 @@
 use indicatif::HumanBytes;
 use trimtab_pool::api::{Archived, JobState};
 
-use super::{Answered, Pool, Target};
+use super::{Pool, Target};
 use crate::output::Output;
 use trimtab_launcher::failure::Outcome;
 
 pub async fn store(target: Target, output: Output) -> Outcome {
-    let archived = target.connect().await?.client.archive(&target.job).await.answered()?;
+    let archived = target.connect().await?.client.archive(&target.job).await?;
     let Archived { id, step, files, copied_bytes } = &archived;
     let copied = HumanBytes(*copied_bytes);
     output.result(
@@ -29,7 +29,7 @@ pub struct RestoreArgs {
 }
 
 pub async fn restore(args: RestoreArgs, output: Output) -> Outcome {
-    let job = args.pool.connect().await?.client.restore(&args.job, args.id).await.answered()?;
+    let job = args.pool.connect().await?.client.restore(&args.job, args.id).await?;
     if job.state == JobState::Paused {
         output.note(format_args!("To train on: {}", args.pool.suggest(&format!("resume {}", job.id))));
     }

@@ -1,25 +1,21 @@
 //! `trimtab pause`, `resume`, `cancel` and `delete`.
 
 use serde_json::json;
+use trimtab_pool::api::JobStatus;
+use trimtab_pool::{Client, ClientError};
 
-use super::{Answered, Target, note_if_stopped};
+use super::{Target, note_if_stopped};
 use crate::output::Output;
 use trimtab_launcher::failure::Outcome;
 
-pub enum Change {
-    Pause,
-    Resume,
-    Cancel,
-}
-
-pub async fn run(target: Target, change: Change, output: Output) -> Outcome {
+/// `change` is the client's method for the command.
+pub async fn run(
+    target: Target,
+    change: impl AsyncFnOnce(&Client, &str) -> Result<JobStatus, ClientError>,
+    output: Output,
+) -> Outcome {
     let session = target.connect().await?;
-    let job = match change {
-        Change::Pause => session.client.pause(&target.job).await,
-        Change::Resume => session.client.resume(&target.job).await,
-        Change::Cancel => session.client.cancel(&target.job).await,
-    };
-    let job = job.answered()?;
+    let job = change(&session.client, &target.job).await?;
     note_if_stopped(&session, [&job], output);
     output.result(
         &job,
@@ -28,9 +24,8 @@ pub async fn run(target: Target, change: Change, output: Output) -> Outcome {
 }
 
 pub async fn delete(target: Target, output: Output) -> Outcome {
-    let session = target.connect().await?;
-    let id = session.client.status(&target.job).await.answered()?.id;
-    session.client.delete(&id).await.answered()?;
+    let (session, JobStatus { id, .. }) = target.find().await?;
+    session.client.delete(&id).await?;
     output.result(
         &json!({ "id": id, "deleted": true }),
         format_args!("{id} is deleted; hosts free its space shortly"),

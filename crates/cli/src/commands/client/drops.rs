@@ -2,7 +2,7 @@
 
 use trimtab_pool::api::{DropRecord, DropsQuery};
 
-use super::{Answered, Target};
+use super::Target;
 use crate::output::Output;
 use trimtab_launcher::failure::Outcome;
 
@@ -16,13 +16,12 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, output: Output) -> Outcome {
-    let session = args.target.connect().await?;
-    let job = session.client.status(&args.target.job).await.answered()?;
+    let (session, job) = args.target.find().await?;
     let (from_step, to_step) = args.step.map_or((1, job.saved_step), |step| (step, step));
     let mut next = (to_step > 0).then_some(DropsQuery { from_step, to_step, skip: None });
     let mut count = 0;
     while let Some(query) = next {
-        let page = session.client.drops(&job.id, query).await.answered()?;
+        let page = session.client.drops(&job.id, query).await?;
         for drop in &page.drops {
             if count == 0 && !output.json {
                 output.text("   step  layer      token  expert  reason")?;

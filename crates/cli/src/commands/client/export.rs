@@ -7,7 +7,7 @@ use trimtab_data::StagedFolder;
 use trimtab_pool::ClientError;
 use trimtab_weights::ExportFile;
 
-use super::{Answered, Target};
+use super::Target;
 use crate::output::Output;
 use trimtab_launcher::failure::{BadInput, Outcome};
 
@@ -24,20 +24,19 @@ pub struct Args {
 
 pub async fn run(Args { target, out, step }: Args, output: Output) -> Outcome {
     let staged = StagedFolder::create(&out).bad_input()?;
-    let session = target.connect().await?;
-    let job = session.client.status(&target.job).await.answered()?;
+    let (session, job) = target.find().await?;
     let fetch = async |file: ExportFile, step| {
         session.client.export(&job.id, file, step, &staged.path().join(file.name())).await
     };
-    let step = fetch(ExportFile::Weights, step).await.answered()?;
+    let step = fetch(ExportFile::Weights, step).await?;
     // The other files are the same at every step, and a running job may have left this one behind by now.
-    fetch(ExportFile::Config, None).await.answered()?;
+    fetch(ExportFile::Config, None).await?;
     match fetch(ExportFile::Tokenizer, None).await {
         // Data gets moved and deleted. That must not lock the weights in.
         Err(ClientError::Refused { status: 409, message }) => {
             output.note(format_args!("warning: no tokenizer: {message}"))
         }
-        fetched => _ = fetched.and(fetch(ExportFile::TokenizerConfig, None).await).answered()?,
+        fetched => _ = fetched.and(fetch(ExportFile::TokenizerConfig, None).await)?,
     }
     staged.finish(ExportFile::Config.name())?;
     let path = out.display().to_string();

@@ -10,7 +10,6 @@ use trimtab_balance::DROP_SHARE_WARNED;
 use trimtab_pool::Client;
 use trimtab_pool::api::{JobState, JobStatus, StepRecord, StepsPage, StepsQuery};
 
-use super::Answered;
 use super::table::percent;
 use crate::output::Output;
 use trimtab_launcher::failure::{Failure, Outcome};
@@ -20,35 +19,39 @@ pub const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(3600);
 const POLL_WAIT_MS: u32 = 2000;
 /// Without a terminal there is no bar, but a line this often.
 const LINE_INTERVAL: Duration = Duration::from_secs(5);
-/// The pace is measured over this many steps.
-const PACE_STEPS: usize = 16;
+/// The speed is measured over this many steps.
+const TIMED_STEPS: usize = 16;
 
 /// A job's saved steps, a page at a time.
 pub struct Feed {
     client: Client,
     job: String,
     last_step: u64,
-    follows: bool,
+    /// The step to stop after. With `None` the feed follows the job until it ends.
+    stop_step: Option<u64>,
+    is_finished: bool,
 }
 
 impl Feed {
-    /// The steps after `last_step`. A feed that `follows` waits a little for new ones.
+    /// The steps after `last_step` that `job` has saved, and if the feed `follows`, all later ones too.
     pub fn new(client: &Client, job: &JobStatus, last_step: u64, follows: bool) -> Self {
         let client = if follows { client.with_timeout(FOLLOWER_TIMEOUT) } else { client.clone() };
-        Self { client, job: job.id.clone(), last_step, follows }
+        let stop_step = (!follows).then_some(job.saved_step);
+        Self { client, job: job.id.clone(), last_step, stop_step, is_finished: false }
     }
 
-    pub async fn next(&mut self) -> Outcome<StepsPage> {
-        let wait_ms = self.follows.then_some(POLL_WAIT_MS);
+    /// There is always a first page, though it may be empty.
+    pub async fn next(&mut self) -> Outcome<Option<StepsPage>> {
+        if self.is_finished {
+            return Ok(None);
+        }
+        let wait_ms = self.stop_step.is_none().then_some(POLL_WAIT_MS);
         let query = StepsQuery { after: Some(self.last_step), limit: None, wait_ms };
-        let page = self.client.steps(&self.job, query).await.answered()?;
+        let page = self.client.steps(&self.job, query).await?;
         self.last_step = page.steps.last().map_or(self.last_step, |record| record.step);
-        Ok(page)
-    }
-
-    /// Whether every step that `job` had saved has been yielded.
-    pub fn has_caught_up(&self, job: &JobStatus) -> bool {
-        self.last_step >= job.saved_step
+        let final_step = page.job.state.has_ended().then_some(page.job.saved_step);
+        self.is_finished = self.stop_step.or(final_step).is_some_and(|step| self.last_step >= step);
+        Ok(Some(page))
     }
 }
 
@@ -57,8 +60,8 @@ pub async fn until_done(client: &Client, job: &JobStatus, output: Output) -> Out
     let shown = if output.json { 0 } else { job.saved_step.saturating_sub(1) };
     let mut feed = Feed::new(client, job, shown, true);
     let mut progress = Progress::new(job, output);
-    loop {
-        let page = feed.next().await?;
+    let mut latest = job.clone();
+    while let Some(page) = feed.next().await? {
         let is_dropping = page.steps.iter().any(|record| record.dropped_share() > DROP_SHARE_WARNED);
         for record in page.steps {
             if output.json {
@@ -70,18 +73,17 @@ pub async fn until_done(client: &Client, job: &JobStatus, output: Output) -> Out
         if is_dropping && !progress.has_warned && !page.job.state.has_ended() {
             progress.warn(client, &job.id).await;
         }
-        if page.job.state.has_ended() && feed.has_caught_up(&page.job) {
-            progress.bar.finish_and_clear();
-            return conclude(client, &page.job, output).await;
-        }
+        latest = page.job;
     }
+    progress.bar.finish_and_clear();
+    conclude(client, &latest, output).await
 }
 
 async fn conclude(client: &Client, job: &JobStatus, output: Output) -> Outcome {
     if job.state != JobState::Done {
         return Err(unfinished(job));
     }
-    let report = client.report(&job.id).await.answered()?;
+    let report = client.report(&job.id).await?;
     report.warnings.iter().for_each(|warning| output.note(format_args!("warning: {warning}")));
     let losses = report.recent.map(|recent| {
         let heldout = recent.heldout_loss.map(|loss| format!(", held-out loss {loss:.4}"));
@@ -112,7 +114,7 @@ struct Progress {
     steps: u64,
     /// When the last few steps were finished.
     finished_at: VecDeque<f64>,
-    /// Steps up to this one were saved before the command began, so they say nothing of the pace now.
+    /// Steps up to this one were saved before the command began, so they say nothing of the speed now.
     step_at_start: u64,
     printed_at: Option<Instant>,
     hold_up: Option<String>,
@@ -142,13 +144,13 @@ impl Progress {
             return;
         }
         self.finished_at.push_back(record.finished_at());
-        if self.finished_at.len() > PACE_STEPS {
+        if self.finished_at.len() > TIMED_STEPS {
             self.finished_at.pop_front();
         }
         let step_seconds = (record.finished_at() - self.finished_at[0]) / (self.finished_at.len() - 1) as f64;
         let seconds_left =
             Duration::try_from_secs_f64(step_seconds * self.steps.saturating_sub(record.step) as f64);
-        let (pace, left) = match seconds_left {
+        let (speed, left) = match seconds_left {
             Ok(left) if step_seconds > 0.0 => (
                 format!("  {} tokens/s", HumanCount((record.tokens as f64 / step_seconds) as u64)),
                 format!("  {:#} left", HumanDuration(left)),
@@ -156,7 +158,7 @@ impl Progress {
             _ => Default::default(),
         };
         let (loss, busiest, dropped) = (record.loss, record.busiest_host(), percent(record.dropped_share()));
-        let message = format!("loss {loss:.3}{pace}  busiest host {busiest:.2}x  drops {dropped}{left}");
+        let message = format!("loss {loss:.3}{speed}  busiest host {busiest:.2}x  drops {dropped}{left}");
         let is_due =
             self.printed_at.is_none_or(|at| at.elapsed() >= LINE_INTERVAL) || record.step == self.steps;
         if self.bar.is_hidden() && is_due && !self.output.json {

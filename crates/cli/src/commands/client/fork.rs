@@ -11,7 +11,7 @@ use trimtab_pool::Client;
 use trimtab_pool::api::{ForkRequest, JobState, JobStatus, LogsQuery, QueueEntry};
 
 use super::submit::show_queued;
-use super::{Answered, Pool, Target};
+use super::{Pool, Target};
 use crate::commands::run::{check_free, follow, with_cluster};
 use crate::output::Output;
 
@@ -39,7 +39,7 @@ pub struct Args {
 pub async fn run(args: Args, output: Output) -> Outcome {
     let pool = Pool { dir: args.parent.dir()? };
     let session = cluster::connect(pool.dir.as_deref()).await?;
-    let parent = session.client.status(&args.parent.job).await.answered()?;
+    let parent = session.client.status(&args.parent.job).await?;
     let folder = pool.dir.as_deref().map(Folder::at).transpose()?;
     let run_folder = folder.filter(|folder| session.stopped && folder.job().exists());
 
@@ -50,7 +50,7 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     };
     let id = args.id.or_else(|| run_folder.is_some().then(repeatable_id));
     let set = args.sets.into_iter().chain(args.hosts.map(|hosts| format!("hosts={hosts}"))).collect();
-    let fork = session.client.fork(&parent.id, ForkRequest { id, step: args.step, set }).await.answered()?;
+    let fork = session.client.fork(&parent.id, ForkRequest { id, step: args.step, set }).await?;
     if session.stopped {
         // Asking makes the server write the fork's first log line, which it would lose when the cluster stops.
         let _ = session.client.with_timeout(Duration::ZERO).logs(&fork.id, LogsQuery::default()).await;
@@ -76,10 +76,10 @@ pub async fn run(args: Args, output: Output) -> Outcome {
 
 /// Pauses the folder's other unfinished jobs, which would compete for its hosts. Their own commands resume them.
 async fn make_way(client: &Client, fork: &JobStatus, output: Output) -> Outcome {
-    for entry in client.queue().await.answered()? {
+    for entry in client.queue().await? {
         let QueueEntry::Confirmed(job) = entry else { continue };
         if job.id != fork.id && !job.state.has_ended() && job.state != JobState::Paused {
-            client.pause(&job.id).await.answered()?;
+            client.pause(&job.id).await?;
             output.note(format_args!(
                 "{} is paused at step {}, so that the fork has the hosts",
                 job.name, job.saved_step
@@ -87,7 +87,7 @@ async fn make_way(client: &Client, fork: &JobStatus, output: Output) -> Outcome 
         }
     }
     if fork.state == JobState::Paused {
-        client.resume(&fork.id).await.answered()?;
+        client.resume(&fork.id).await?;
     }
     Ok(())
 }

@@ -7,15 +7,15 @@ use serde_json::json;
 use trimtab_pool::Client;
 use trimtab_pool::api::{HostState, HostStatus};
 
+use super::Pool;
 use super::table::columns;
-use super::{Answered, Pool};
 use crate::output::Output;
 use trimtab_launcher::failure::{Failure, Outcome};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub async fn list(pool: Pool, output: Output) -> Outcome {
-    let hosts = pool.connect().await?.client.hosts().await.answered()?;
+    let hosts = pool.connect().await?.client.hosts().await?;
     if output.json {
         return hosts.iter().try_for_each(|host| output.result(host, ""));
     }
@@ -61,7 +61,7 @@ pub async fn drain(args: DrainArgs, output: Output) -> Outcome {
     let session = args.pool.connect().await?;
     if args.forget {
         for id in &args.hosts {
-            session.client.forget_host(id).await.answered()?;
+            session.client.forget_host(id).await?;
             output.result(&json!({ "id": id, "forgotten": true }), format_args!("{id} is forgotten"))?;
         }
         return Ok(());
@@ -69,7 +69,7 @@ pub async fn drain(args: DrainArgs, output: Output) -> Outcome {
     // All are told first, so that no copy moves to a host that is about to leave too.
     let mut hosts = Vec::new();
     for id in &args.hosts {
-        hosts.push(session.client.drain(id, !args.undo).await.answered()?);
+        hosts.push(session.client.drain(id, !args.undo).await?);
     }
     for mut host in hosts {
         if !args.undo && !args.no_wait {
@@ -88,7 +88,7 @@ pub async fn drain(args: DrainArgs, output: Output) -> Outcome {
 async fn await_drained(client: &Client, mut host: HostStatus) -> Outcome<HostStatus> {
     while host.state == HostState::Draining {
         tokio::time::sleep(POLL_INTERVAL).await;
-        let found = client.hosts().await.answered()?.into_iter().find(|found| found.id == host.id);
+        let found = client.hosts().await?.into_iter().find(|found| found.id == host.id);
         host = found.ok_or_else(|| Failure::other(format!("the pool no longer knows host {}", host.id)))?;
     }
     if host.state != HostState::Drained {
@@ -112,7 +112,7 @@ pub struct ReadmitArgs {
 pub async fn readmit(args: ReadmitArgs, output: Output) -> Outcome {
     let session = args.pool.connect().await?;
     for id in &args.hosts {
-        let host = session.client.readmit(id).await.answered()?;
+        let host = session.client.readmit(id).await?;
         output
             .result(&host, format_args!("{id} is readmitted; the jobs that it helped compute stay marked"))?;
     }

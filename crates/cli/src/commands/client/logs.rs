@@ -6,8 +6,8 @@ use chrono::{DateTime, Local};
 use trimtab_launcher::failure::Outcome;
 use trimtab_pool::api::{LogLine, LogsQuery};
 
+use super::Target;
 use super::follow::FOLLOWER_TIMEOUT;
-use super::{Answered, Target};
 use crate::output::Output;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -22,13 +22,12 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, output: Output) -> Outcome {
-    let session = args.target.connect().await?;
-    let job = session.client.status(&args.target.job).await.answered()?;
+    let (session, job) = args.target.find().await?;
     let follows = args.follow && !session.stopped;
     let client = if follows { session.client.with_timeout(FOLLOWER_TIMEOUT) } else { session.client.clone() };
     let mut after = None;
     loop {
-        let page = client.logs(&job.id, LogsQuery { after }).await.answered()?;
+        let page = client.logs(&job.id, LogsQuery { after }).await?;
         page.lines.iter().try_for_each(|line| output.result(line, row(line)))?;
         after = page.lines.last().map(|line| line.number).or(after);
         if !follows || page.job.state.has_ended() {

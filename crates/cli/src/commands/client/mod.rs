@@ -20,10 +20,9 @@ mod verify;
 use std::path::{Path, PathBuf};
 
 use clap::Subcommand;
-use trimtab_pool::ClientError;
+use trimtab_pool::Client;
 use trimtab_pool::api::JobStatus;
 
-use self::control::Change;
 pub use self::follow::until_done;
 pub use self::submit::{JobFile, describe_estimate};
 use crate::output::Output;
@@ -87,9 +86,9 @@ impl Command {
             Self::Tensorboard(args) => tensorboard::run(args, output).await,
             Self::Verify(target) => verify::run(target, output).await,
             Self::Export(args) => export::run(args, output).await,
-            Self::Pause(target) => control::run(target, Change::Pause, output).await,
-            Self::Resume(target) => control::run(target, Change::Resume, output).await,
-            Self::Cancel(target) => control::run(target, Change::Cancel, output).await,
+            Self::Pause(target) => control::run(target, Client::pause, output).await,
+            Self::Resume(target) => control::run(target, Client::resume, output).await,
+            Self::Cancel(target) => control::run(target, Client::cancel, output).await,
             Self::Delete(target) => control::delete(target, output).await,
             Self::Archive(target) => archive::store(target, output).await,
             Self::Restore(args) => archive::restore(args, output).await,
@@ -143,6 +142,13 @@ impl Target {
         cluster::connect(self.dir()?.as_deref()).await
     }
 
+    /// Connects, and looks the job up.
+    pub async fn find(&self) -> Outcome<(Session, JobStatus)> {
+        let session = self.connect().await?;
+        let job = session.client.status(&self.job).await?;
+        Ok((session, job))
+    }
+
     /// The local cluster's folder, if it is one. Where no pool is named, that is where `trimtab run` puts the job.
     fn dir(&self) -> Outcome<Option<PathBuf>> {
         let is_named =
@@ -164,17 +170,4 @@ impl Target {
 /// Where `trimtab run` keeps the job with this name.
 pub fn default_folder(name: &str) -> PathBuf {
     Path::new("runs").join(name)
-}
-
-/// Gives a pool's refusal its exit status.
-pub trait Answered<T> {
-    fn answered(self) -> Outcome<T>;
-}
-
-impl<T> Answered<T> for Result<T, ClientError> {
-    fn answered(self) -> Outcome<T> {
-        self.map_err(
-            |error| if error.is_bad_input() { Failure::BadInput(error.into()) } else { error.into() },
-        )
-    }
 }

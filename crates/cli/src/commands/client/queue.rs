@@ -4,7 +4,7 @@ use trimtab_pool::api::QueueEntry::{Confirmed, Unconfirmed};
 use trimtab_pool::api::{JobStatus, UnconfirmedJob};
 
 use super::table::columns;
-use super::{Answered, Pool, note_if_stopped};
+use super::{Pool, note_if_stopped};
 use crate::output::Output;
 use trimtab_launcher::failure::Outcome;
 
@@ -25,7 +25,7 @@ pub struct Args {
 
 pub async fn run(args: Args, output: Output) -> Outcome {
     let session = args.pool.connect().await?;
-    let mut entries = session.client.queue().await.answered()?;
+    let mut entries = session.client.queue().await?;
     entries.retain(|(Confirmed(JobStatus { user, .. }) | Unconfirmed(UnconfirmedJob { user, .. }))| {
         args.user.as_ref().is_none_or(|wanted| wanted == user)
     });

@@ -8,7 +8,7 @@ use trimtab_pool::ClientError;
 use trimtab_pool::api::{Copies, JobReport, JobStatus, Recent};
 
 use super::table::percent;
-use super::{Answered, Target, note_if_stopped};
+use super::{Target, note_if_stopped};
 use crate::output::Output;
 use trimtab_launcher::failure::Outcome;
 
@@ -23,12 +23,12 @@ struct Status {
 pub async fn run(target: Target, output: Output) -> Outcome {
     let session = target.connect().await?;
     // The state matters most when things are broken, so it does not wait for the report.
-    let hasty = session.client.with_timeout(Duration::ZERO);
-    let (job, mut report) = tokio::join!(session.client.status(&target.job), hasty.report(&target.job));
-    let job = job.answered()?;
+    let no_retries = session.client.with_timeout(Duration::ZERO);
+    let (job, mut report) = tokio::join!(session.client.status(&target.job), no_retries.report(&target.job));
+    let job = job?;
     note_if_stopped(&session, [&job], output);
     if matches!(report, Err(ClientError::Unavailable { .. })) {
-        report = hasty.report(&job.id).await;
+        report = no_retries.report(&job.id).await;
     }
     let report = match report {
         Ok(report) => Some(report),
@@ -102,7 +102,7 @@ fn recent_lines(recent: &Recent) -> Vec<(&'static str, String)> {
         .collect();
     let mut lines = vec![("loss", format!("{:.4}{heldout}", recent.loss))];
     lines.extend(
-        recent.tokens_per_second.map(|pace| ("pace", format!("{} tokens/s", HumanCount(pace as u64)))),
+        recent.tokens_per_second.map(|speed| ("speed", format!("{} tokens/s", HumanCount(speed as u64)))),
     );
     lines.extend([
         ("balance", format!("the busiest host had {:.2}x the mean load {window}", recent.busiest_host)),

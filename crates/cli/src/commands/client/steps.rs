@@ -6,9 +6,9 @@ use serde_json::json;
 use trimtab_pool::Scalars;
 use trimtab_pool::api::{JobState, StepRecord};
 
+use super::Target;
 use super::follow::{Feed, unfinished};
 use super::table::percent;
-use super::{Answered, Target};
 use crate::output::Output;
 use trimtab_launcher::failure::Outcome;
 
@@ -30,8 +30,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, output: Output) -> Outcome {
-    let session = args.target.connect().await?;
-    let job = session.client.status(&args.target.job).await.answered()?;
+    let (session, mut job) = args.target.find().await?;
     // Nothing trains in a stopped cluster, so there is nothing to wait for.
     let follows = args.follow && !session.stopped;
     let mut feed = Feed::new(&session.client, &job, args.from - 1, follows);
@@ -39,8 +38,7 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     if !output.json && !args.scalars {
         output.text(HEADING)?;
     }
-    loop {
-        let page = feed.next().await?;
+    while let Some(page) = feed.next().await? {
         page.steps.iter().try_for_each(|record| match &mut scalars {
             None => output.result(record, row(record)),
             Some(scalars) => {
@@ -49,13 +47,9 @@ pub async fn run(args: Args, output: Output) -> Outcome {
                 output.result(&line, &line)
             }
         })?;
-        if !follows && feed.has_caught_up(&job) {
-            return Ok(());
-        }
-        if page.job.state.has_ended() && feed.has_caught_up(&page.job) {
-            return if page.job.state == JobState::Failed { Err(unfinished(&page.job)) } else { Ok(()) };
-        }
+        job = page.job;
     }
+    if follows && job.state == JobState::Failed { Err(unfinished(&job)) } else { Ok(()) }
 }
 
 fn row(record: &StepRecord) -> String {

@@ -7,7 +7,7 @@ use trimtab_job::JobSpec;
 use trimtab_pool::api::{Estimate, HostNeeds, JobStatus, Submission};
 
 use super::follow::until_done;
-use super::{Answered, Pool, note_if_stopped};
+use super::{Pool, note_if_stopped};
 use crate::output::Output;
 use trimtab_launcher::cluster::Session;
 use trimtab_launcher::failure::{BadInput, Failure, Outcome};
@@ -67,10 +67,10 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     let submission = Submission { id: args.id, job_file: spec.to_toml() };
     let session = args.pool.connect().await?;
     if args.dry_run {
-        let estimate = session.client.estimate(&submission).await.answered()?;
+        let estimate = session.client.estimate(&submission).await?;
         return output.result(&estimate, describe_estimate(&estimate));
     }
-    let job = session.client.submit(submission).await.answered()?;
+    let job = session.client.submit(submission).await?;
     show_queued(&session, &args.pool, &job, args.no_wait, output).await
 }
 

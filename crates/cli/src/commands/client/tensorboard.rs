@@ -10,8 +10,8 @@ use std::path::PathBuf;
 use anyhow::Context;
 use trimtab_pool::tensorboard;
 
+use super::Target;
 use super::follow::Feed;
-use super::{Answered, Target};
 use crate::output::Output;
 use trimtab_launcher::failure::{BadInput, Outcome};
 
@@ -27,8 +27,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, output: Output) -> Outcome {
-    let session = args.target.connect().await?;
-    let job = session.client.status(&args.target.job).await.answered()?;
+    let (session, job) = args.target.find().await?;
     let path = args.out.join(tensorboard::file_path(&job));
     let created = path.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| File::create(&path));
     let cannot_write = || format!("cannot write {}", path.display());
@@ -44,17 +43,10 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     let mut feed = Feed::new(&session.client, &job, 0, follows);
     let mut encoder = tensorboard::Encoder::default();
     let mut steps = 0;
-    loop {
-        let page = feed.next().await?;
+    while let Some(page) = feed.next().await? {
         let events: Vec<u8> = page.steps.iter().flat_map(|record| encoder.step(record)).collect();
         file.write_all(&events).with_context(cannot_write)?;
         steps += page.steps.len();
-        let has_all = page.job.state.has_ended() && feed.has_caught_up(&page.job);
-        if has_all || (!follows && feed.has_caught_up(&job)) {
-            return output.result(
-                &serde_json::json!({ "path": path, "steps": steps }),
-                format!("Wrote {steps} steps."),
-            );
-        }
     }
+    output.result(&serde_json::json!({ "path": path, "steps": steps }), format!("Wrote {steps} steps."))
 }

@@ -3,8 +3,8 @@
 use serde_json::json;
 use trimtab_pool::api::Role;
 
+use super::Pool;
 use super::table::columns;
-use super::{Answered, Pool};
 use crate::output::Output;
 use trimtab_launcher::failure::Outcome;
 
@@ -40,12 +40,12 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     match args.action {
         Action::Add { name, admin } => {
             let role = if admin { Role::Admin } else { Role::Owner };
-            let credentials = session.client.add_user(&name, role).await.answered()?;
+            let credentials = session.client.add_user(&name, role).await?;
             output.note(format_args!("This is {name}'s TRIMTAB_TOKEN. The pool cannot show it again."));
             output.result(&credentials, &credentials.token)
         }
         Action::List => {
-            let users = session.client.users().await.answered()?;
+            let users = session.client.users().await?;
             if output.json {
                 return users.iter().try_for_each(|user| output.result(user, ""));
             }
@@ -53,7 +53,7 @@ pub async fn run(args: Args, output: Output) -> Outcome {
             output.text(columns(["USER", "ROLE"], rows))
         }
         Action::Revoke { name } => {
-            session.client.revoke_user(&name).await.answered()?;
+            session.client.revoke_user(&name).await?;
             output
                 .result(&json!({ "user": name, "revoked": true }), format_args!("{name}'s token is revoked"))
         }

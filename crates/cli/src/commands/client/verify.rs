@@ -2,13 +2,13 @@
 
 use trimtab_pool::api::Verification;
 
-use super::{Answered, Target};
+use super::Target;
 use crate::output::Output;
 use trimtab_launcher::failure::{Failure, Outcome};
 
 pub async fn run(target: Target, output: Output) -> Outcome {
     let session = target.connect().await?;
-    let found = session.client.verify(&target.job).await.answered()?;
+    let found = session.client.verify(&target.job).await?;
     output.result(&found, describe(&found))?;
     match found.problems.first() {
         Some(first) => {
