@@ -1,4 +1,4 @@
-//! What a coordinator is built from.
+//! The settings and services that a server gives its coordinator.
 
 use std::sync::Arc;
 

@@ -67,7 +67,7 @@ impl Size {
 
 impl Policy for FairShare {
     fn decide(&mut self, now: Duration, claims: &[Claim], offers: &[Offer]) -> BTreeMap<JobId, Grant> {
-        self.size_up(claims, offers);
+        self.update_sizes(claims, offers);
         let mut claims: Vec<&Claim> = claims.iter().collect();
         claims.sort_by(|one, other| one.submitted_at.total_cmp(&other.submitted_at));
         let indices: BTreeMap<&HostId, usize> = offers.iter().map(|offer| &offer.id).zip(0..).collect();
@@ -100,7 +100,7 @@ impl Policy for FairShare {
 }
 
 impl FairShare {
-    fn size_up(&mut self, claims: &[Claim], offers: &[Offer]) {
+    fn update_sizes(&mut self, claims: &[Claim], offers: &[Offer]) {
         let mut memories: Vec<u64> = offers.iter().map(|offer| offer.memory_bytes).collect();
         memories.sort_unstable_by(|one, other| other.cmp(one));
         let mut known = std::mem::take(&mut self.sizes);

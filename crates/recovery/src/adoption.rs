@@ -47,7 +47,7 @@ pub fn decide(
         return if next_is_unfinished { Adoption::IfLoadable } else { Adoption::Wait };
     }
     let is_missing = |file: &FileId| inventory.sources(file).is_empty();
-    let named = manifest.shard_files().chain(manifest.history_files());
+    let named = manifest.files();
     let mut written: Vec<FileId> =
         named.filter(|file| file.step == candidate.step).chain([candidate]).cloned().collect();
     // Shards and the hosts' drop logs are durable before their manifest is written, and abandoning a step removes all.

@@ -18,7 +18,7 @@ pub struct Wanted<'a> {
     pub file: &'a FileId,
     pub shard: Option<&'a Shard>,
     /// Whether it will be replaced sooner than it could be repaired.
-    pub fleeting: bool,
+    pub is_short_lived: bool,
 }
 
 /// What one job needs of the disks.
@@ -39,17 +39,21 @@ impl<'a> Needs<'a> {
         manifests: &'a Manifests,
         state_is_fleeting: bool,
     ) -> Self {
-        let lasting = |file| Wanted { file, shard: None, fleeting: false };
+        let lasting = |file| Wanted { file, shard: None, is_short_lived: false };
         let mut wanted = vec![lasting(submission)];
         let newest = manifests.first().and_then(|(_, manifest)| manifest.as_deref());
         wanted.extend(newest.into_iter().flat_map(Manifest::history_files).map(lasting));
         for (id, manifest) in manifests {
-            let fleeting = state_is_fleeting
+            let is_short_lived = state_is_fleeting
                 && !record.submission.job.spec.save.keeps(id.step)
                 && newest.is_some_and(|newest| newest.kept.binary_search(id).is_err());
-            wanted.push(Wanted { file: id, shard: None, fleeting });
+            wanted.push(Wanted { file: id, shard: None, is_short_lived });
             let shards = manifest.iter().flat_map(|manifest| &manifest.shards);
-            wanted.extend(shards.map(|shard| Wanted { file: &shard.file, shard: Some(shard), fleeting }));
+            wanted.extend(shards.map(|shard| Wanted {
+                file: &shard.file,
+                shard: Some(shard),
+                is_short_lived,
+            }));
         }
         let named = wanted.iter().map(|wanted| wanted.file).collect();
         let unread = manifests.iter().filter(|(_, read)| read.is_none()).map(|(id, _)| id.step).collect();
@@ -97,13 +101,17 @@ mod tests {
         let record = JobRecord::new(submission("save.keep_every = 5"));
         let file = |step, kind| File::new("j".parse().unwrap(), step, 1, kind, "".into()).id().clone();
         let submission = file(1, Kind::Submission);
-        for (step, fleeting) in [(4, true), (5, false)] {
+        for (step, is_short_lived) in [(4, true), (5, false)] {
             let shards = vec![Shard { file: file(step, Kind::Shard), chunks: Vec::new() }];
             let manifest = Manifest { step, shards, ..Manifest::before_first_step(0, blake3::hash(b"")) };
             let manifests = vec![(file(step, Kind::Manifest), Some(manifest.into()))];
             let needs = Needs::new(&record, &submission, &manifests, true);
-            let found: Vec<bool> = needs.wanted.iter().map(|wanted| wanted.fleeting).collect();
-            assert_eq!(found, [false, fleeting, fleeting], "submission, manifest and shard at step {step}");
+            let found: Vec<bool> = needs.wanted.iter().map(|wanted| wanted.is_short_lived).collect();
+            assert_eq!(
+                found,
+                [false, is_short_lived, is_short_lived],
+                "submission, manifest and shard at step {step}"
+            );
         }
     }
 }

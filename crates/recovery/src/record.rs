@@ -65,6 +65,19 @@ pub struct StopMarker {
 }
 
 impl Submission {
+    /// The first version of a submission, for a job that should run.
+    pub fn new(user: &str, job: Arc<Job>, submitted_at: f64) -> Self {
+        Self {
+            user: user.to_owned(),
+            job,
+            submitted_at,
+            desired_state: DesiredState::Run,
+            version: 1,
+            stop_marker: None,
+            initial_step: None,
+        }
+    }
+
     pub fn to_file(&self, id: &JobId) -> File {
         let bytes = serde_json::to_vec(self).expect("plain data always encodes");
         File::new(id.clone(), self.version, 0, Kind::Submission, bytes.into())

@@ -110,7 +110,7 @@ impl BlobStore {
         let name = file.id().to_string();
         let partial = format!("{name}.{}{PARTIAL_SUFFIX}", self.0.puts.fetch_add(1, Ordering::Relaxed));
         let _claim = self.claim(&partial);
-        let written = patiently(file.id().bytes, async {
+        let written = with_timeout(file.id().bytes, async {
             disk.write(&partial, file.bytes().clone()).await?;
             if !planted(Bug::NoFsync) {
                 disk.sync(&partial).await?;
@@ -138,8 +138,8 @@ impl BlobStore {
             return Err(BlobStoreError::Damaged);
         }
         let disk = &self.0.disk;
-        if patiently(0, disk.link(&from.to_string(), &to.to_string())).await.is_ok() {
-            return patiently(0, disk.sync_folder()).await;
+        if with_timeout(0, disk.link(&from.to_string(), &to.to_string())).await.is_ok() {
+            return with_timeout(0, disk.sync_folder()).await;
         }
         let content = self.read(from, 0..from.bytes).await?;
         self.put(&File::checked(to, content).ok_or(BlobStoreError::Damaged)?).await
@@ -147,7 +147,7 @@ impl BlobStore {
 
     /// Reads part of a file without checking it. The caller checks the part against its own hash.
     pub async fn read(&self, id: &FileId, range: Range<u64>) -> Result<Bytes, BlobStoreError> {
-        patiently(range.end.saturating_sub(range.start), self.0.disk.read(&id.to_string(), range)).await
+        with_timeout(range.end.saturating_sub(range.start), self.0.disk.read(&id.to_string(), range)).await
     }
 
     /// Reads a whole file back from the disk, and marks it if it is damaged.
@@ -182,7 +182,7 @@ impl BlobStore {
     /// Removes a file, if it is here.
     pub async fn remove(&self, id: &FileId) -> Result<(), BlobStoreError> {
         self.0.damaged.lock().remove(id);
-        match patiently(id.bytes, self.0.disk.remove(&id.to_string())).await {
+        match with_timeout(id.bytes, self.0.disk.remove(&id.to_string())).await {
             Err(BlobStoreError::Absent) => Ok(()),
             other => other,
         }
@@ -190,12 +190,12 @@ impl BlobStore {
 
     /// Lists the files of one job, or of all.
     pub async fn listing(&self, job: Option<&JobId>) -> Result<DiskListing, BlobStoreError> {
-        let free_bytes = patiently(0, self.0.disk.free_bytes()).await?;
-        let names = patiently(0, self.0.disk.list()).await?;
+        let free_bytes = with_timeout(0, self.0.disk.free_bytes()).await?;
+        let names = with_timeout(0, self.0.disk.list()).await?;
         // A put that is running or was interrupted may have left a name that is not durable yet. If the sync
         // fails, as on a disk that has become read-only, the files can still be read but do not count as
         // copies.
-        let durable = patiently(0, self.0.disk.sync_folder()).await.is_ok();
+        let durable = with_timeout(0, self.0.disk.sync_folder()).await.is_ok();
         let damaged = self.0.damaged.lock();
         let mut files: Vec<Held> = names
             .into_iter()
@@ -212,7 +212,7 @@ impl BlobStore {
     pub async fn scrub(&self) {
         let mut seen_before = BTreeSet::new();
         loop {
-            let listing = patiently(0, self.0.disk.list()).await.unwrap_or_default();
+            let listing = with_timeout(0, self.0.disk.list()).await.unwrap_or_default();
             let seen: BTreeSet<String> = listing.into_iter().map(|(name, _)| name).collect();
             // Most files are garbage collected within two steps, so only those that are in two listings are
             // read.
@@ -221,7 +221,7 @@ impl BlobStore {
                     let _ = self.check(&id).await;
                     sleep(Duration::from_secs_f64(id.bytes.min(1 << 32) as f64 / SCRUB_BYTES_PER_S)).await;
                 } else if name.ends_with(PARTIAL_SUFFIX) && !self.is_being_written(name) {
-                    let _ = patiently(0, self.0.disk.remove(name)).await;
+                    let _ = with_timeout(0, self.0.disk.remove(name)).await;
                 }
             }
             seen_before = seen;
@@ -243,7 +243,7 @@ impl BlobStore {
     }
 }
 
-async fn patiently<T>(bytes: u64, work: impl Future<Output = io::Result<T>>) -> Result<T, BlobStoreError> {
+async fn with_timeout<T>(bytes: u64, work: impl Future<Output = io::Result<T>>) -> Result<T, BlobStoreError> {
     match timeout(DISK_TIMEOUT + Duration::from_micros(bytes), work).await {
         Ok(Ok(value)) => Ok(value),
         Ok(Err(error)) if error.kind() == io::ErrorKind::NotFound => Err(BlobStoreError::Absent),

@@ -85,17 +85,16 @@ pub struct ManifestError(String);
 impl Manifest {
     /// The empty manifest that precedes step 1.
     pub fn before_first_step(numerics: u32, fingerprint: Hash) -> Self {
-        let (shards, records, drops, kept) = Default::default();
         Self {
             numerics,
             fingerprint,
             step: 0,
-            shards,
-            records,
-            drops,
+            shards: Vec::new(),
+            records: Vec::new(),
+            drops: Vec::new(),
             chain: CHAIN_START,
             previous: None,
-            kept,
+            kept: Vec::new(),
             contributors: BTreeMap::new(),
             drop_logs: Vec::new(),
         }
@@ -122,6 +121,11 @@ impl Manifest {
     pub fn digest(&self) -> Hash {
         let chunks = self.shards.iter().flat_map(|shard| &shard.chunks);
         state_digest(self.step, chunks.map(|chunk| (chunk.index, chunk.hash)))
+    }
+
+    /// Every file that the step needs, apart from the manifest itself.
+    pub fn files(&self) -> impl Iterator<Item = &FileId> {
+        self.shard_files().chain(self.history_files())
     }
 
     /// The files of the state.

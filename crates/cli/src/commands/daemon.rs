@@ -41,7 +41,7 @@ impl Daemon {
     }
 
     /// Takes this process's part in its cluster, if it is in one. Call this before taking a port or a disk.
-    pub fn sign_in(&self, address: &str) -> Outcome<Option<Claim>> {
+    pub fn claim_id(&self, address: &str) -> Outcome<Option<Claim>> {
         raise_open_file_limit();
         let id = self.id()?;
         Ok(self

@@ -87,7 +87,7 @@ async fn serve(args: Args) -> Outcome {
     };
     check_reachable(args.advertise.as_ref().unwrap_or(&address), "--advertise")?;
     let endpoint = args.daemon.endpoint(args.encrypt)?;
-    let claim = args.daemon.sign_in(&address)?;
+    let claim = args.daemon.claim_id(&address)?;
     let acceptor = listen(&endpoint, &address).await?;
     let address = args.advertise.as_deref().unwrap_or(acceptor.address());
     if let Some(claim) = &claim {

@@ -80,7 +80,7 @@ async fn serve(args: Args) -> Outcome {
     let ApiTlsArgs { tls_certificate, tls_key, tls_ca: authority } = args.tls.clone();
     let tls = tls_certificate.zip(tls_key).map(|(certificate, key)| TlsFiles { certificate, key, authority });
     let endpoint = args.daemon.endpoint(args.encrypt)?;
-    let _claim = args.daemon.sign_in(advertised)?;
+    let _claim = args.daemon.claim_id(advertised)?;
     let store = open_store(&args)?;
     await_port(&args.api).await;
     let acceptor = listen(&endpoint, &args.listen).await?;

@@ -7,7 +7,7 @@ use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
-use crate::security::{add_user, sign_in, status_of};
+use crate::security::{add_user, claim_id, status_of};
 use crate::support::{Background, Process, Workspace, wait_for, wait_until};
 
 /// Asks for a job's weights, and reads no more than the status of the answer.
@@ -27,9 +27,9 @@ fn unread_downloads_block_nobody_else_and_end_when_their_user_is_revoked() {
     let mut workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 2");
     let [ada, bo] = ["ada", "bo"].map(|name| add_user(&workspace, name));
-    sign_in(&mut workspace, &bo);
+    claim_id(&mut workspace, &bo);
     workspace.run("submit job.toml --id bos");
-    sign_in(&mut workspace, &ada);
+    claim_id(&mut workspace, &ada);
     workspace
         .run("submit job.toml --id adas --set steps=1 --set model.experts=56 --set model.expert_width=2048");
 
@@ -57,7 +57,7 @@ fn a_dry_run_writes_nothing_and_initial_weights_stay_their_owners() {
     };
     let weights = || paths().into_iter().find(|path| path.ends_with("model.safetensors"));
     let [ada, bo] = ["ada", "bo"].map(|name| add_user(&workspace, name));
-    sign_in(&mut workspace, &ada);
+    claim_id(&mut workspace, &ada);
     workspace.run("submit job.toml --id first");
 
     let (before, from_first) = (paths(), "submit job.toml --set init.job=first --set init.step=12");
@@ -71,11 +71,11 @@ fn a_dry_run_writes_nothing_and_initial_weights_stay_their_owners() {
     workspace.run(&format!("{from_first} --id second"));
     let folder = weights().unwrap().parent().unwrap().to_owned();
     assert_eq!(fs::metadata(folder.parent().unwrap()).unwrap().permissions().mode() & 0o077, 0);
-    sign_in(&mut workspace, &bo);
+    claim_id(&mut workspace, &bo);
     let theft = workspace.try_run(&format!("submit job.toml --set init.path={}", folder.display()));
     assert!(theft.stderr.contains("another user's job"), "{theft:?}");
 
-    sign_in(&mut workspace, &ada);
+    claim_id(&mut workspace, &ada);
     workspace.run("delete second");
     assert_eq!(weights(), None);
 }

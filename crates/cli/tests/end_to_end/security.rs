@@ -45,7 +45,7 @@ pub fn add_user(workspace: &Workspace, name: &str) -> String {
     workspace.run(&format!("user add {name} --dir pool"))[0]["token"].as_str().unwrap().to_owned()
 }
 
-pub fn sign_in(workspace: &mut Workspace, token: &str) {
+pub fn claim_id(workspace: &mut Workspace, token: &str) {
     workspace
         .environment
         .extend([("TRIMTAB_URL", workspace.listing("pool").url), ("TRIMTAB_TOKEN", token.into())]);
@@ -57,7 +57,7 @@ fn a_stranger_can_do_nothing_and_a_user_nothing_to_anothers_job() {
     workspace.run("cluster up --dir pool --hosts 2 --data-root data");
     let [ada, bo, revoked] = ["ada", "bo", "cy"].map(|name| add_user(&workspace, name));
     workspace.run("user revoke cy --dir pool");
-    sign_in(&mut workspace, &ada);
+    claim_id(&mut workspace, &ada);
     workspace.run("submit job.toml --id adas --no-wait --set steps=1000000");
     let address = workspace.process("pool", "s0").address;
 
@@ -80,7 +80,7 @@ fn a_stranger_can_do_nothing_and_a_user_nothing_to_anothers_job() {
         }
     }
     assert_eq!(status_of(&address, "POST", "/v1/jobs", &bo, &" ".repeat(600_000)), 413);
-    sign_in(&mut workspace, &bo);
+    claim_id(&mut workspace, &bo);
     let takeover =
         workspace.try_run("submit job.toml --id adas --no-wait --set steps=1000000 --set priority=-9");
     assert_eq!(takeover.status, Some(2));

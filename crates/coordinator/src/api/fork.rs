@@ -17,7 +17,7 @@ use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::saved::fork::{Names, Share, inherit};
 use trimtab_checkpoint::saved::{Manifest, SHARD_BYTES_TARGET, Shard, pack_shards};
 use trimtab_job::{ForkPoint, Job};
-use trimtab_recovery::record::{DesiredState, Submission};
+use trimtab_recovery::record::Submission;
 use trimtab_train::{NUMERICS_VERSION, Recut};
 
 use crate::api::leader::{Leader, LeaderError};
@@ -84,15 +84,7 @@ impl Fork {
 
         // A later leader may have swept the files away.
         leader.confirm().await?;
-        let submission = Submission {
-            user: user.to_owned(),
-            job: Arc::new(job),
-            submitted_at: (leader.term.config.platform.unix_time_s)(),
-            desired_state: DesiredState::Run,
-            version: 1,
-            stop_marker: None,
-            initial_step: None,
-        };
+        let submission = Submission::new(user, Arc::new(job), (leader.term.config.platform.unix_time_s)());
         leader.import(submission, file.id(), &manifest).await.map_err(|error| match error {
             // That was most likely a repeat of this request, which the next attempt finds out.
             LeaderError::Conflict(taken) => LeaderError::Unavailable(taken),
@@ -107,7 +99,7 @@ async fn check_present(leader: &Leader, id: &JobId, forked_at: u64) -> Result<()
         return Ok(());
     }
     let saved = leader.open(id, None).await?;
-    let mut files = saved.manifest().shard_files().chain(saved.manifest().history_files());
+    let mut files = saved.manifest().files();
     let missing = files.find(|file| saved.inventory.sources(file).is_empty());
     missing.map_or(Ok(()), |file| Err(saved.missing(file, &format!("part of step {forked_at} of job {id}"))))
 }

@@ -218,16 +218,7 @@ impl Leader {
                     return Err(no_such_job(id));
                 }
                 let submitted_at = (self.term.config.platform.unix_time_s)();
-                let submission = Submission {
-                    user: user.to_owned(),
-                    job,
-                    submitted_at,
-                    desired_state: DesiredState::Run,
-                    version: 1,
-                    stop_marker: None,
-                    initial_step: None,
-                };
-                return Ok(Some(JobRecord::new(submission)));
+                return Ok(Some(JobRecord::new(Submission::new(user, job, submitted_at))));
             };
             let submission = &record.submission;
             if submission.user != user

@@ -69,7 +69,7 @@ impl Leader {
 
 async fn check_copies(saved: &SavedStep, found: &mut Verification) {
     let newest = saved.manifest();
-    let mut files: Vec<FileId> = newest.shard_files().chain(newest.history_files()).cloned().collect();
+    let mut files: Vec<FileId> = newest.files().cloned().collect();
     files.push(saved.manifest_id().clone());
     for earlier in newest.earlier().cloned().collect::<Vec<_>>() {
         files.extend(

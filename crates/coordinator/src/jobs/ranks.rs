@@ -22,15 +22,15 @@ pub(crate) fn in_rank_order<'a>(
     claims.sort_by_key(|(_, last_rank)| {
         Reverse(last_rank.map(|last_rank| (last_rank.generation.job == *job, last_rank.generation.number)))
     });
-    let (mut ranks, mut backoff) = (vec![None; hosts.len()], Vec::new());
+    let (mut ranks, mut unranked) = (vec![None; hosts.len()], Vec::new());
     for (host, last_rank) in claims {
         match last_rank.and_then(|last_rank| ranks.get_mut(last_rank.rank)) {
             Some(free @ None) => *free = Some(host),
-            _ => backoff.push(host),
+            _ => unranked.push(host),
         }
     }
-    let mut backoff = backoff.into_iter();
-    ranks.into_iter().filter_map(|seated| seated.or_else(|| backoff.next())).cloned().collect()
+    let mut unranked = unranked.into_iter();
+    ranks.into_iter().filter_map(|holder| holder.or_else(|| unranked.next())).cloned().collect()
 }
 
 #[cfg(test)]

@@ -42,13 +42,13 @@ pub(crate) async fn admit(term: &Arc<Term>, acceptor: &mut Acceptor) {
     loop {
         if let (Purpose::Control, connection) = acceptor.next().await {
             while sessions.try_join_next().is_some() {}
-            sessions.spawn(attend(term.clone(), connection));
+            sessions.spawn(serve_host(term.clone(), connection));
         }
     }
 }
 
 /// Serves one host's connection until it ends.
-async fn attend(term: Arc<Term>, connection: Connection) {
+async fn serve_host(term: Arc<Term>, connection: Connection) {
     let (mut sender, mut receiver) = connection.split();
     let Ok((Hello { numerics, info, last_rank }, _)) = receiver.receive(MESSAGE_BYTES_MAX).await else {
         return;

@@ -106,8 +106,7 @@ pub(crate) async fn announce_adoption(
     let is_news = {
         let state = term.state.lock();
         let manifest_holders = state.register.runs.get(job).map_or(&[][..], |run| &run.manifest_holders);
-        state.jobs[job].live.is_current
-            && !manifest_holders.iter().any(|manifest_writer| holders.contains(manifest_writer))
+        state.jobs[job].live.is_current && !manifest_holders.iter().any(|known| holders.contains(known))
     };
     if is_news { announce_run(term, job, holders).await } else { Ok(()) }
 }

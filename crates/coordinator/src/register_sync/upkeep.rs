@@ -60,7 +60,7 @@ async fn read(term: &Term, inventory: &Inventory, wanted: impl Fn(&FileId) -> bo
 }
 
 /// Publishes what has changed, gives the newest revision to the hosts that lack it, and clears away older ones.
-pub(crate) async fn tend(term: &Arc<Term>, inventory: &Inventory) -> Result<(), Deposed> {
+pub(crate) async fn refresh(term: &Arc<Term>, inventory: &Inventory) -> Result<(), Deposed> {
     // Even an old revision may come from a history that the store has lost, and contain a revoked token.
     read(term, inventory, |_| true).await;
     let before = {

@@ -52,7 +52,7 @@ const REPAIRS_AT_ONCE: usize = 8;
 struct Snapshot {
     record: JobRecord,
     /// Whether its state is about to be replaced.
-    fleeting: bool,
+    is_short_lived: bool,
     /// Whether somebody is reading an older step.
     in_use: bool,
     _pin: Pin,
@@ -138,7 +138,7 @@ impl Repairer {
         if let Some(sweep) = sweep {
             sweep.finish(&inventory).await;
         }
-        upkeep::tend(&self.term, &inventory).await?;
+        upkeep::refresh(&self.term, &inventory).await?;
 
         let mut known = std::mem::take(&mut self.manifests);
         let mut all_safe = self.term.state.lock().register.is_settled();
@@ -148,9 +148,9 @@ impl Repairer {
         }
         for (id, snapshot) in snapshots {
             let manifests = self.read_manifests(&snapshot.record, &inventory, &mut known).await;
-            let (copies, precious) = self.keep(&id, &snapshot, &manifests, &inventory).await;
+            let (copies, needing_every_copy) = self.repair_job(&id, &snapshot, &manifests, &inventory).await;
             all_safe &= copies.files_short == 0 && self.term.with_job(&id, |entry| entry.live.is_current);
-            for peer in precious.iter().flat_map(|file| inventory.sources(file)) {
+            for peer in needing_every_copy.iter().flat_map(|file| inventory.sources(file)) {
                 drained.remove(&peer.id);
             }
             self.term.with_job(&id, |entry| entry.live.copies = Some(copies));
@@ -191,7 +191,7 @@ impl Repairer {
             let in_use = entry.pinned_steps().any(|pinned| pinned < step);
             let snapshot = Snapshot {
                 record: entry.record.clone(),
-                fleeting: !entry.live.involved.is_empty() && now - seen.1 < STATE_IS_STALE_AFTER,
+                is_short_lived: !entry.live.involved.is_empty() && now - seen.1 < STATE_IS_STALE_AFTER,
                 in_use,
                 _pin: entry.pin(),
             };
@@ -241,7 +241,7 @@ impl Repairer {
 
     /// Repairs and garbage collects one job. Returns its replication status, and the files that need every
     /// copy they have.
-    async fn keep(
+    async fn repair_job(
         &self,
         id: &JobId,
         snapshot: &Snapshot,
@@ -251,10 +251,12 @@ impl Repairer {
         let Snapshot { record, .. } = snapshot;
         let (job, submission) = (&record.submission.job, record.submission.to_file(id));
         let wanted_copies = job.spec.save.copies;
-        let needs = Needs::new(record, submission.id(), manifests, snapshot.fleeting);
+        let needs = Needs::new(record, submission.id(), manifests, snapshot.is_short_lived);
         let wanted = &needs.wanted;
-        let repairs: Vec<_> =
-            wanted.iter().map(|wanted| self.repair(wanted, &submission, wanted_copies, inventory)).collect();
+        let repairs: Vec<_> = wanted
+            .iter()
+            .map(|wanted| self.repair_file(wanted, &submission, wanted_copies, inventory))
+            .collect();
         let holders: Vec<Vec<usize>> = stream::iter(repairs).buffered(REPAIRS_AT_ONCE).collect().await;
 
         if !snapshot.in_use {
@@ -293,14 +295,14 @@ impl Repairer {
         (copies, short().map(|(wanted, _)| wanted.file).chain(in_doubt).cloned().collect())
     }
 
-    async fn repair(
+    async fn repair_file(
         &self,
         wanted: &Wanted<'_>,
         submission: &File,
         copies: usize,
         inventory: &Inventory,
     ) -> Vec<usize> {
-        if wanted.fleeting {
+        if wanted.is_short_lived {
             return inventory.lasting_holders(wanted.file);
         }
         let content = match wanted.shard {

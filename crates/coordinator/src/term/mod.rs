@@ -6,9 +6,9 @@
 //! - The lock on the state is never held across an await.
 
 pub(crate) mod backoff;
-mod currency;
 pub(crate) mod host;
 pub(crate) mod job;
+mod staleness;
 
 use std::{collections::BTreeMap, sync::Arc};
 

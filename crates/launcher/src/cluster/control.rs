@@ -189,7 +189,7 @@ impl Running {
             Some(status) if status.success() => Err(Failure::other("the cluster was stopped")),
             Some(status) => Err(Failure::other(format!(
                 "the cluster's supervisor ended ({status}); {}",
-                self.folder.last_words("supervisor")
+                self.folder.log_tail("supervisor")
             ))),
         }
     }

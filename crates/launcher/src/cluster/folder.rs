@@ -139,7 +139,7 @@ impl Folder {
     }
 
     /// The end of a process's log, for a message about why it is not running.
-    pub fn last_words(&self, id: &str) -> String {
+    pub fn log_tail(&self, id: &str) -> String {
         let log = fs::read(self.log(id)).unwrap_or_default();
         let log = String::from_utf8_lossy(&log);
         let lines: Vec<_> = log.lines().collect();

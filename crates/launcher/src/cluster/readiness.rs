@@ -64,11 +64,11 @@ impl Running {
                 last_look = Instant::now();
                 is_hopeless |= !is_queued && self.are_all_dead(&missing);
                 if is_queued && !std::mem::replace(&mut has_explained, true) {
-                    tracing::info!("waiting for {}; {}", missing.join(", "), self.last_words(&missing[0]));
+                    tracing::info!("waiting for {}; {}", missing.join(", "), self.log_tail(&missing[0]));
                 }
             }
             if is_hopeless {
-                let log = self.last_words(&missing[0]);
+                let log = self.log_tail(&missing[0]);
                 return match unanswered {
                     Some(unanswered) => {
                         Err(Failure::other(format!("no server is ready ({unanswered}); {log}")))
@@ -141,8 +141,8 @@ impl Running {
     }
 
     /// A host that Ray never started has no log, but Ray's driver has.
-    fn last_words(&self, id: &str) -> String {
+    fn log_tail(&self, id: &str) -> String {
         let is_unstarted = self.layout.settings.on == Backend::Ray && !self.folder.log(id).exists();
-        self.folder.last_words(if is_unstarted { "ray" } else { id })
+        self.folder.log_tail(if is_unstarted { "ray" } else { id })
     }
 }

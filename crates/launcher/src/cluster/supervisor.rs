@@ -162,7 +162,7 @@ impl Supervisor {
             }
         }
         for part in 0..self.parts.len() {
-            self.tend(part, restart);
+            self.start_or_adopt(part, restart);
         }
         self.point_to_a_live_server();
         if self.listing_is_stale && self.parts.iter().all(|part| part.process.pid.is_some()) {
@@ -177,7 +177,7 @@ impl Supervisor {
         self.ticks += 1;
     }
 
-    fn tend(&mut self, part: usize, restart: bool) {
+    fn start_or_adopt(&mut self, part: usize, restart: bool) {
         let Part { process, state, .. } = &mut self.parts[part];
         let needs_look = match state {
             State::Launched(_) if self.layout.is_local(process.role) => process.role == Role::Etcd,
@@ -188,12 +188,12 @@ impl Supervisor {
             return;
         }
         let file = self.folder.presences().join(&process.id);
-        if let Some(player) = Presence::of(&file) {
+        if let Some(running) = Presence::of(&file) {
             if !matches!(state, State::Launched(_)) {
                 *state = State::Adopted;
             }
-            self.listing_is_stale |= process.pid != Some(player.pid) || process.address != player.address;
-            (process.pid, process.address) = (Some(player.pid), player.address);
+            self.listing_is_stale |= process.pid != Some(running.pid) || process.address != running.address;
+            (process.pid, process.address) = (Some(running.pid), running.address);
             return;
         }
         match *state {

@@ -30,7 +30,7 @@ use trimtab_metastore::{EtcdMember, EtcdTls, MemberInfo, MetaStoreError};
 pub use self::disk::RECOVERY_REQUEST;
 use self::disk::{Age, Disk};
 pub use self::member::Member;
-use self::process::{Etcd, Start, check_surroundings};
+use self::process::{Etcd, Start, check_can_run};
 use self::standby::{Contents, Next, Standby, Status};
 use crate::cluster::require_program;
 use crate::failure::{BadInput, Failure, Outcome};
@@ -72,7 +72,7 @@ pub async fn run(config: Config) -> Outcome {
         disk: Disk::open(&config.dir, &config.me)?,
         config: &config,
     };
-    check_surroundings(&config)?;
+    check_can_run(&config)?;
     loop {
         let Some(start) = wrapper.prepare().await? else { continue };
         let (is_fresh, is_alone) =
@@ -85,7 +85,7 @@ pub async fn run(config: Config) -> Outcome {
             ending = etcd.ended() => match ending? {
                 // By itself: it has found its disk damaged, or its membership gone.
                 ending if ending.code().is_some() && (has_voted || !is_fresh) => {
-                    check_surroundings(&config)?;
+                    check_can_run(&config)?;
                     tracing::warn!("etcd failed ({ending}); giving up this disk");
                 }
                 ending => return Err(ended(ending)),
@@ -110,9 +110,9 @@ impl Wrapper<'_> {
     async fn prepare(&self) -> Outcome<Option<Start>> {
         let age = self.disk.age();
         if age != Age::Current
-            && let Some((helper, members)) = self.majority_after_election().await
+            && let Some((voter, members)) = self.majority_after_election().await
         {
-            return self.rejoin(helper, &members).await;
+            return self.rejoin(voter, &members).await;
         }
         if age == Age::Unknown {
             return self.stand_by().await;
@@ -143,7 +143,7 @@ impl Wrapper<'_> {
                 Next::AwaitOperator | Next::AwaitOthers => {}
                 Next::TakeSnapshot => {
                     require_program("etcdctl", "recovery", "apt-get install etcd-client")?;
-                    check_surroundings(self.config)?;
+                    check_can_run(self.config)?;
                     // A seal that names an earlier address would hold again if the member moved back.
                     self.disk.unseal()?;
                     contents = snapshot::save(self.config, &self.disk.data()).await?;
@@ -194,8 +194,8 @@ impl Wrapper<'_> {
     }
 
     /// Rule 2. A learner's disk is sealed at once, because its promotion may take effect without our hearing of it.
-    async fn rejoin(&self, helper: &EtcdMember, members: &[MemberInfo]) -> Outcome<Option<Start>> {
-        match self.replace_membership(helper, members).await? {
+    async fn rejoin(&self, voter: &EtcdMember, members: &[MemberInfo]) -> Outcome<Option<Start>> {
+        match self.replace_membership(voter, members).await? {
             Ok((id, members)) => {
                 tracing::info!("joining with an empty disk, and no vote until it has caught up");
                 self.disk.replace(None)?;
@@ -212,7 +212,7 @@ impl Wrapper<'_> {
     /// Removes our member, if there is one, and adds a learner in its place.
     async fn replace_membership(
         &self,
-        helper: &EtcdMember,
+        voter: &EtcdMember,
         members: &[MemberInfo],
     ) -> Outcome<Result<(u64, Vec<MemberInfo>), MetaStoreError>> {
         let peer_url = self.config.me.peer_url(self.config);
@@ -222,14 +222,14 @@ impl Wrapper<'_> {
             // etcd has room for one learner, and one that died would keep it for ever.
             let is_abandoned = member.is_learner && !is_ours(member) && self.is_abandoned(member).await;
             if (is_ours(member) || is_abandoned)
-                && let Err(refusal) = helper.remove(member.id).await
+                && let Err(refusal) = voter.remove(member.id).await
             {
                 // The disk stays sealed: if we are still a member, the others may need our vote.
                 return Ok(Err(refusal));
             }
         }
         self.disk.unseal()?;
-        Ok(helper.add_learner(&peer_url).await)
+        Ok(voter.add_learner(&peer_url).await)
     }
 
     async fn is_abandoned(&self, member: &MemberInfo) -> bool {
@@ -262,13 +262,13 @@ impl Wrapper<'_> {
                 sleep(VOTER_POLL).await;
                 continue;
             }
-            if let Some((helper, members)) = self.majority().await {
+            if let Some((voter, members)) = self.majority().await {
                 majority_seen = Instant::now();
                 match members.iter().find(|member| member.peer_urls.contains(&peer_url)) {
                     None => return Ok("the others have a majority that we are no member of"),
                     // A learner gets its name once it runs and follows the leader. etcd refuses while it is behind.
                     Some(ours) if ours.is_learner && !ours.name.is_empty() => {
-                        drop(helper.promote(ours.id).await)
+                        drop(voter.promote(ours.id).await)
                     }
                     Some(_) => {}
                 }

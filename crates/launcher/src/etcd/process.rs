@@ -104,7 +104,7 @@ pub fn etcd_command(config: &Config, data: &Path) -> tokio::process::Command {
 }
 
 /// Fails if etcd could not run on any disk, so that a sound one is never given up for such a reason.
-pub fn check_surroundings(config: &Config) -> Outcome {
+pub fn check_can_run(config: &Config) -> Outcome {
     let trial = Command::new("etcd").args(FLAGS).args(&config.flags).arg("--version").output();
     let trial =
         trial.context("cannot run `etcd`; install it with `apt-get install etcd-server`").bad_input()?;

@@ -11,12 +11,12 @@ use trimtab_checkpoint::files::FileId;
 
 use super::{Archive, ArchiveError, FILES_AT_ONCE};
 
-const GENTLE_BYTES_PER_SECOND: f64 = 4e6;
+const LIMITED_BYTES_PER_SECOND: f64 = 4e6;
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Pace {
-    Full,
-    Gentle,
+pub(super) enum ReadRate {
+    Unlimited,
+    Limited,
 }
 
 impl Archive {
@@ -24,18 +24,18 @@ impl Archive {
     pub(super) async fn damaged_files(
         &self,
         id: &JobId,
-        pace: Pace,
+        rate: ReadRate,
     ) -> Result<BTreeSet<FileId>, ArchiveError> {
         let checks: Vec<_> =
-            self.files(id).await?.into_iter().map(|file| self.if_damaged(file, pace)).collect();
-        let at_once = if pace == Pace::Full { FILES_AT_ONCE } else { 1 };
+            self.files(id).await?.into_iter().map(|file| self.if_damaged(file, rate)).collect();
+        let at_once = if rate == ReadRate::Unlimited { FILES_AT_ONCE } else { 1 };
         let found: Vec<_> = stream::iter(checks).buffer_unordered(at_once).try_collect().await?;
         Ok(found.into_iter().flatten().collect())
     }
 
-    async fn if_damaged(&self, file: FileId, pace: Pace) -> Result<Option<FileId>, ArchiveError> {
-        if pace == Pace::Gentle {
-            tokio::time::sleep(Duration::from_secs_f64(file.bytes as f64 / GENTLE_BYTES_PER_SECOND)).await;
+    async fn if_damaged(&self, file: FileId, rate: ReadRate) -> Result<Option<FileId>, ArchiveError> {
+        if rate == ReadRate::Limited {
+            tokio::time::sleep(Duration::from_secs_f64(file.bytes as f64 / LIMITED_BYTES_PER_SECOND)).await;
         }
         match self.read(&file).await {
             // A newer step may have replaced it since it was listed.

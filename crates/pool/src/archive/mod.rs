@@ -30,7 +30,7 @@ use trimtab_checkpoint::files::{File, FileId};
 use trimtab_checkpoint::saved::{Manifest, ManifestError};
 use trimtab_coordinator::{JobView, Leader, LeaderError, SavedStep};
 
-use self::check::Pace;
+use self::check::ReadRate;
 use self::index::Index;
 use crate::api::Archived;
 
@@ -71,7 +71,7 @@ impl Archive {
     /// Brings the archive up to the job's newest saved step, with its kept steps and all its history.
     /// Reads back what is there already, and replaces what is damaged.
     pub(crate) async fn store(&self, leader: &Leader, id: &JobId) -> Result<Archived, ArchiveError> {
-        self.update(leader, id, &self.damaged_files(id, Pace::Full).await?).await
+        self.update(leader, id, &self.damaged_files(id, ReadRate::Unlimited).await?).await
     }
 
     /// Copies the files that the archive lacks, and those in `damaged`. It does not check the others.
@@ -174,7 +174,7 @@ impl Archive {
 
 async fn files_of(saved: &SavedStep) -> Result<BTreeSet<FileId>, ArchiveError> {
     let newest = saved.manifest();
-    let mut files: BTreeSet<FileId> = newest.shard_files().chain(newest.history_files()).cloned().collect();
+    let mut files: BTreeSet<FileId> = newest.files().cloned().collect();
     files.insert(saved.manifest_id().clone());
     for earlier in newest.earlier().cloned().collect::<Vec<_>>() {
         files.extend(Manifest::from_file(&saved.file(&earlier).await?)?.shard_files().cloned());

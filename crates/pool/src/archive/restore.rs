@@ -37,7 +37,7 @@ impl Archive {
         }
 
         let _importing = leader.begin_import(id).await?;
-        let mut arrival = Arrival {
+        let mut importer = Importer {
             archive: self,
             leader,
             id,
@@ -47,29 +47,20 @@ impl Archive {
         let newest = Manifest::from_file(&self.read(&name).await?)?;
         for earlier in newest.earlier().cloned().collect::<Vec<_>>() {
             let manifest = Manifest::from_file(&self.read(&earlier).await?)?;
-            arrival.copy_in(manifest.shard_files().collect()).await?;
-            arrival.add_manifest(&earlier, manifest).await?;
+            importer.copy_in(manifest.shard_files().collect()).await?;
+            importer.add_manifest(&earlier, manifest).await?;
         }
-        arrival.copy_in(newest.shard_files().chain(newest.history_files()).collect()).await?;
-        let (name, manifest) = arrival.add_manifest(&name, newest).await?;
-        Ok(leader
-            .import(
-                Submission {
-                    desired_state: DesiredState::Pause,
-                    version: 1,
-                    stop_marker: None,
-                    initial_step: None,
-                    ..index.submission
-                },
-                &name,
-                &manifest,
-            )
-            .await?)
+        importer.copy_in(newest.files().collect()).await?;
+        let (name, manifest) = importer.add_manifest(&name, newest).await?;
+        let Submission { user, job, submitted_at, .. } = index.submission;
+        let submission =
+            Submission { desired_state: DesiredState::Pause, ..Submission::new(&user, job, submitted_at) };
+        Ok(leader.import(submission, &name, &manifest).await?)
     }
 }
 
 /// A file's name holds its job's id, so files and the manifests that list them are renamed on the way in.
-struct Arrival<'a> {
+struct Importer<'a> {
     archive: &'a Archive,
     leader: &'a Leader,
     id: &'a JobId,
@@ -78,7 +69,7 @@ struct Arrival<'a> {
     names: BTreeMap<FileId, FileId>,
 }
 
-impl Arrival<'_> {
+impl Importer<'_> {
     async fn copy_in(&self, files: Vec<&FileId>) -> Result<(), ArchiveError> {
         let copies: Vec<_> = files.into_iter().map(|file| self.copy_one(file)).collect();
         stream::iter(copies).buffer_unordered(FILES_AT_ONCE).try_collect().await
@@ -96,16 +87,13 @@ impl Arrival<'_> {
         old: &FileId,
         mut manifest: Manifest,
     ) -> Result<(FileId, Manifest), ArchiveError> {
-        let Manifest { shards, records, drops, previous, kept, drop_logs, .. } = &mut manifest;
-        let history = records.iter_mut().chain(drops).map(|segment| &mut segment.file);
-        let history = history.chain(drop_logs.iter_mut().flatten());
-        for file in shards.iter_mut().map(|shard| &mut shard.file).chain(history).chain(previous).chain(kept)
-        {
-            match self.names.get(file) {
-                Some(renamed) => file.clone_from(renamed),
-                None => file.job = self.id.clone(),
-            }
-        }
+        let rename = |file: &mut FileId| match self.names.get(file) {
+            Some(renamed) => file.clone_from(renamed),
+            None => file.job = self.id.clone(),
+        };
+        manifest.shards.iter_mut().map(|shard| &mut shard.file).for_each(rename);
+        manifest.history_files_mut().for_each(rename);
+        manifest.previous.iter_mut().chain(&mut manifest.kept).for_each(rename);
         let file = manifest.to_file(self.id.clone(), old.generation);
         self.leader.import_file(&file, self.copies).await?;
         self.names.insert(old.clone(), file.id().clone());

@@ -10,7 +10,7 @@ use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::FileId;
 use trimtab_coordinator::{JobView, Leader, Role};
 
-use super::{Archive, ArchiveError, Pace};
+use super::{Archive, ArchiveError, ReadRate};
 
 const PASS_EVERY: Duration = Duration::from_secs(2);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(30);
@@ -92,7 +92,7 @@ impl Archive {
 
     async fn check(&self, id: &JobId, findings: &Findings) -> Result<(), ArchiveError> {
         if !self.steps(id).await?.is_empty() || !self.files(id).await?.is_empty() {
-            let damaged = self.damaged_files(id, Pace::Gentle).await?;
+            let damaged = self.damaged_files(id, ReadRate::Limited).await?;
             findings.lock().insert(id.clone(), damaged);
         }
         Ok(())

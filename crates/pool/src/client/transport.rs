@@ -102,9 +102,9 @@ pub(super) struct Call<'a> {
     pub(super) timeout: Duration,
 }
 
-enum Miss {
+enum AttemptError {
     Final(ClientError),
-    Passing(String),
+    Transient(String),
 }
 
 impl Transport {
@@ -139,7 +139,8 @@ impl Transport {
         path: &Path,
     ) -> Result<HeaderMap, ClientError> {
         let limit = call.timeout;
-        let unwritable = |error| Miss::Final(ClientError::Unwritable { path: path.to_owned(), error });
+        let unwritable =
+            |error| AttemptError::Final(ClientError::Unwritable { path: path.to_owned(), error });
         let receive = |mut response: Response| async move {
             let mut file = tokio::fs::File::create(path).await.map_err(unwritable)?;
             while let Some(bytes) = within(limit, response.chunk()).await? {
@@ -151,7 +152,7 @@ impl Transport {
         self.send_and_receive(call, complete, receive).await
     }
 
-    async fn send_and_receive<T, Body: Future<Output = Result<T, Miss>>>(
+    async fn send_and_receive<T, Body: Future<Output = Result<T, AttemptError>>>(
         &self,
         call: Call<'_>,
         complete: impl Fn(RequestBuilder) -> RequestBuilder,
@@ -172,8 +173,8 @@ impl Transport {
             let request = self.http.request(call.method.clone(), url).bearer_auth(self.token.expose());
             let last = match try_once(complete(request), limit).and_then(&receive).await {
                 Ok(body) => return Ok(body),
-                Err(Miss::Final(error)) => return Err(error),
-                Err(Miss::Passing(why)) => {
+                Err(AttemptError::Final(error)) => return Err(error),
+                Err(AttemptError::Transient(why)) => {
                     format!("{}: {why}", self.urls[server].origin().ascii_serialization())
                 }
             };
@@ -191,11 +192,14 @@ impl Transport {
     }
 }
 
-async fn within<T>(limit: Duration, wait: impl Future<Output = reqwest::Result<T>>) -> Result<T, Miss> {
-    timeout(limit, wait).await.map_err(|_| Miss::Passing("timed out".into()))?.map_err(classify)
+async fn within<T>(
+    limit: Duration,
+    wait: impl Future<Output = reqwest::Result<T>>,
+) -> Result<T, AttemptError> {
+    timeout(limit, wait).await.map_err(|_| AttemptError::Transient("timed out".into()))?.map_err(classify)
 }
 
-async fn try_once(request: RequestBuilder, limit: Duration) -> Result<Response, Miss> {
+async fn try_once(request: RequestBuilder, limit: Duration) -> Result<Response, AttemptError> {
     let response = within(limit, request.send()).await?;
     let status = response.status();
     if status.is_success() {
@@ -209,20 +213,20 @@ async fn try_once(request: RequestBuilder, limit: Duration) -> Result<Response, 
         | StatusCode::TOO_MANY_REQUESTS
         | StatusCode::BAD_GATEWAY
         | StatusCode::SERVICE_UNAVAILABLE
-        | StatusCode::GATEWAY_TIMEOUT => Err(Miss::Passing(message)),
-        _ => Err(Miss::Final(ClientError::Refused { status: status.as_u16(), message })),
+        | StatusCode::GATEWAY_TIMEOUT => Err(AttemptError::Transient(message)),
+        _ => Err(AttemptError::Final(ClientError::Refused { status: status.as_u16(), message })),
     }
 }
 
-fn classify(error: reqwest::Error) -> Miss {
+fn classify(error: reqwest::Error) -> AttemptError {
     let cause = root_cause(&error);
     // The TLS error is wrapped in I/O errors that hide its type. A bad certificate is not worth a retry.
     if cause.contains("invalid peer certificate") {
-        return Miss::Final(ClientError::Settings(format!(
+        return AttemptError::Final(ClientError::Settings(format!(
             "the server is not trusted ({cause}); set TRIMTAB_CA to the certificate of the pool's authority"
         )));
     }
-    Miss::Passing(cause)
+    AttemptError::Transient(cause)
 }
 
 pub(crate) fn root_cause(mut error: &dyn std::error::Error) -> String {

@@ -6,7 +6,7 @@ use trimtab_checkpoint::JobId;
 
 use super::Server;
 use super::error::{ApiError, Path, Query};
-use super::jobs::find_own;
+use super::lookup::OwnJob;
 use crate::api::{Archived, JobStatus, RestoreQuery, Ticket, User};
 use crate::archive::{Archive, ArchiveError};
 
@@ -36,12 +36,10 @@ fn archive_of(server: &Server) -> Result<Archive, ApiError> {
 )]
 pub(super) async fn store(
     State(server): State<Server>,
-    caller: User,
-    Path(job): Path<String>,
+    OwnJob { leader, caller, view }: OwnJob,
     Query(ticket): Query<Ticket>,
 ) -> Result<Response, ApiError> {
-    let leader = server.leader()?;
-    let (id, archive) = (find_own(&leader, &caller, &job)?.id, archive_of(&server)?);
+    let (id, archive) = (view.id, archive_of(&server)?);
     server
         .long_tasks
         .run(&caller, format!("archive {id}"), ticket, async move { Ok(archive.store(&leader, &id).await?) })

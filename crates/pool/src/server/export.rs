@@ -26,7 +26,7 @@ use trimtab_weights::{ExportFile, safetensors_header, tokenizer_config_json};
 
 use super::Server;
 use super::error::{ApiError, Path, Query};
-use super::jobs::find_own;
+use super::lookup::find_own;
 use super::users::authenticate;
 use crate::api::{EXPORTED_STEP_HEADER, ExportQuery, User};
 

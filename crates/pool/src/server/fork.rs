@@ -7,8 +7,9 @@ use trimtab_coordinator::{JobView, Leader};
 
 use super::Server;
 use super::admission::{check_fits, check_may_submit, on_disk, open_checked};
-use super::error::{ApiError, Body, Path, Query};
-use super::jobs::{check_quota, find_own};
+use super::error::{ApiError, Body, Query};
+use super::jobs::check_quota;
+use super::lookup::OwnJob;
 use crate::api::{ForkRequest, JobStatus, Ticket, User};
 use crate::client::fresh_job_id;
 
@@ -22,13 +23,10 @@ const NAME_STEM_BYTES_MAX: usize = 52;
 )]
 pub(super) async fn fork(
     State(server): State<Server>,
-    caller: User,
-    Path(job): Path<String>,
+    OwnJob { leader, caller, view: parent }: OwnJob,
     Query(ticket): Query<Ticket>,
     request: Result<Body<ForkRequest>, ApiError>,
 ) -> Result<Response, ApiError> {
-    let leader = server.leader()?;
-    let parent = find_own(&leader, &caller, &job)?;
     check_may_submit(&server, &caller)?;
     let Body(request) = request?;
     let what = format!("fork {} {}", parent.id, blake3::hash(format!("{request:?}").as_bytes()));

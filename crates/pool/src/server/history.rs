@@ -5,22 +5,23 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
+use axum::response::Response;
 use tokio::time::{sleep, timeout};
 use trimtab_balance::drop_warning;
 use trimtab_coordinator::{DropPosition, JobView, Leader};
 
 use super::Server;
-use super::error::{ApiError, Path, Query, Reply};
-use super::jobs::find_own;
+use super::error::{ApiError, Query, Reply};
+use super::lookup::OwnJob;
 use super::recent::summarize;
 use crate::api::{
     DropsPage, DropsQuery, JobReport, LogsPage, LogsQuery, Recent, StepRecord, StepsPage, StepsQuery,
-    SuspectSteps, User,
+    SuspectSteps, Ticket, Verification,
 };
 
 const WAIT_MS_MAX: u32 = 10_000;
 /// Every commit of any job wakes every following client, so each checks at most this often.
-const NEWS_INTERVAL: Duration = Duration::from_millis(10);
+const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const STEPS_PER_PAGE_MAX: usize = 1000;
 /// A page holds about this many numbers. A record has a few for each expert and each host in each layer.
 const FIGURES_PER_PAGE: usize = 1 << 18;
@@ -53,15 +54,12 @@ pub(super) async fn read_steps(
 #[utoipa::path(get, path = "/v1/jobs/{job}/report", params(("job" = String, Path)), responses((status = OK, body = JobReport)))]
 pub(super) async fn report(
     State(server): State<Server>,
-    caller: User,
-    Path(job): Path<String>,
+    OwnJob { leader, view, .. }: OwnJob,
 ) -> Reply<JobReport> {
-    let leader = server.leader()?;
-    let JobView { id, copies, .. } = find_own(&leader, &caller, &job)?;
-    if copies.is_none() {
-        let _ = timeout(RECENT_TIMEOUT, first_look_at_the_disks(&leader)).await;
+    if view.copies.is_none() {
+        let _ = timeout(RECENT_TIMEOUT, first_repair_pass(&leader)).await;
     }
-    let view = leader.status(&id)?;
+    let view = leader.status(&view.id)?;
     let (spec, mut warnings) = (&view.submission.job.spec, Vec::new());
     let suspect = suspect_steps(&leader, &view).await;
     match &suspect {
@@ -106,7 +104,7 @@ async fn recent_figures(
 }
 
 /// Waits for the first repair pass, because a new leader knows nothing about any job's copies until then.
-async fn first_look_at_the_disks(leader: &Leader) {
+async fn first_repair_pass(leader: &Leader) {
     let mut changes = leader.changes();
     while leader.jobs().iter().all(|job| job.copies.is_none() && job.generation > 0)
         && changes.changed().await.is_ok()
@@ -120,13 +118,11 @@ async fn first_look_at_the_disks(leader: &Leader) {
 )]
 pub(super) async fn logs(
     State(server): State<Server>,
-    caller: User,
-    Path(job): Path<String>,
+    OwnJob { leader, view, .. }: OwnJob,
     Query(LogsQuery { after }): Query<LogsQuery>,
 ) -> Reply<LogsPage> {
-    let leader = server.leader()?;
     // First, so that the lines cover all that the status shows.
-    let view = leader.status(&find_own(&leader, &caller, &job)?.id)?;
+    let view = leader.status(&view.id)?;
     let mut lines = server.logs.update(&leader, &view.id).await.map_err(ApiError::unavailable)?;
     lines.retain(|line| Some(line.number) > after);
     Ok(Json(LogsPage { job: (&view).into(), lines }))
@@ -139,15 +135,12 @@ pub(super) async fn logs(
 )]
 pub(super) async fn steps(
     State(server): State<Server>,
-    caller: User,
-    Path(job): Path<String>,
+    OwnJob { leader, view: asked, .. }: OwnJob,
     Query(query): Query<StepsQuery>,
 ) -> Reply<StepsPage> {
-    let leader = server.leader()?;
-    let asked = find_own(&leader, &caller, &job)?;
     let after = query.after.unwrap_or(0);
     let wait = Duration::from_millis(query.wait_ms.unwrap_or(0).min(WAIT_MS_MAX).into());
-    let _ = timeout(wait, news(&leader, &asked, after)).await;
+    let _ = timeout(wait, await_change(&leader, &asked, after)).await;
 
     let view = leader.status(&asked.id)?;
     let limit = steps_per_page(&view).min(query.limit.map_or(usize::MAX, |limit| limit as usize));
@@ -159,12 +152,12 @@ pub(super) async fn steps(
 }
 
 /// Returns once there is a step past `after`, or the job's state has changed or never will.
-async fn news(leader: &Leader, asked: &JobView, after: u64) {
+async fn await_change(leader: &Leader, asked: &JobView, after: u64) {
     let mut changes = leader.changes();
     let is_unchanged =
         |view: JobView| view.saved_step <= after && view.state == asked.state && !view.state.has_ended();
     while leader.job(&asked.id).is_ok_and(is_unchanged) {
-        sleep(NEWS_INTERVAL).await;
+        sleep(CHECK_INTERVAL).await;
         tokio::select! {
             _ = changes.changed() => {}
             () = leader.deposed() => return,
@@ -179,12 +172,10 @@ async fn news(leader: &Leader, asked: &JobView, after: u64) {
 )]
 pub(super) async fn drops(
     State(server): State<Server>,
-    caller: User,
-    Path(job): Path<String>,
+    OwnJob { leader, view, .. }: OwnJob,
     Query(DropsQuery { from_step, to_step, skip }): Query<DropsQuery>,
 ) -> Reply<DropsPage> {
-    let leader = server.leader()?;
-    let JobView { id, saved_step, .. } = leader.status(&find_own(&leader, &caller, &job)?.id)?;
+    let JobView { id, saved_step, .. } = leader.status(&view.id)?;
     if from_step == 0 || from_step > to_step {
         return Err(ApiError::invalid("`from_step` must be from 1 to `to_step`"));
     }
@@ -202,4 +193,21 @@ pub(super) async fn drops(
         skip: Some(next.skip).filter(|&skip| skip > 0),
     });
     Ok(Json(DropsPage { drops, next }))
+}
+
+/// Reread every copy, follow the hash chain, recount the drop log, and recompute the newest step
+#[utoipa::path(
+    post, path = "/v1/jobs/{job}/verify", params(("job" = String, Path), Ticket),
+    responses((status = OK, body = Verification), (status = ACCEPTED, description = "Not finished; ask again")),
+)]
+pub(super) async fn verify(
+    State(server): State<Server>,
+    OwnJob { leader, caller, view }: OwnJob,
+    Query(ticket): Query<Ticket>,
+) -> Result<Response, ApiError> {
+    let id = view.id;
+    server
+        .long_tasks
+        .run(&caller, format!("verify {id}"), ticket, async move { Ok(leader.verify(&id).await?) })
+        .await
 }

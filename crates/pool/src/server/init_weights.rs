@@ -25,7 +25,7 @@ use trimtab_weights::ExportFile;
 use super::Server;
 use super::error::ApiError;
 use super::export::{contents, from_data};
-use super::jobs::find_own;
+use super::lookup::find_own;
 use crate::api::User;
 
 /// The parent of all such folders, inside a data set's folder.

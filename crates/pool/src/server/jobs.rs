@@ -11,6 +11,7 @@ use super::Server;
 use super::admission::{Admitted, admit, on_disk};
 use super::error::{ApiError, Body, Path, Reply};
 use super::init_weights::{folder_of, remove_if_unused};
+use super::lookup::{OwnJob, find};
 use crate::api::{
     Estimate, JobState, JobStatus, Parent, QueueEntry, Submission, UnconfirmedJob, UnconfirmedState, User,
 };
@@ -18,7 +19,6 @@ use crate::client::fresh_job_id;
 
 /// Protects the metadata store and the scheduler from a runaway script.
 const LIVE_JOBS_PER_USER_MAX: usize = 2000;
-const NAMESAKES_LISTED_MAX: usize = 8;
 
 impl From<&JobView> for JobStatus {
     fn from(view: &JobView) -> Self {
@@ -40,40 +40,6 @@ impl From<&JobView> for JobStatus {
             loss: None,
         }
     }
-}
-
-/// The job with this id, or else the only one with this name; the caller's own come before others'.
-pub(crate) fn find(leader: &Leader, caller: &User, job: &str) -> Result<JobView, ApiError> {
-    if let Some(view) = job.parse().ok().and_then(|id| leader.job(&id).ok()) {
-        return Ok(view);
-    }
-    let mut named: Vec<JobView> =
-        leader.jobs().into_iter().filter(|view| view.submission.job.spec.name == job).collect();
-    if named.iter().any(|view| view.submission.user == caller.user) {
-        named.retain(|view| view.submission.user == caller.user);
-    }
-    if named.len() > 1 {
-        let ids: Vec<&str> = named.iter().take(NAMESAKES_LISTED_MAX).map(|view| view.id.as_str()).collect();
-        return Err(ApiError::conflict(format!(
-            "{} jobs are named `{job}`; give an id, such as {}",
-            named.len(),
-            ids.join(", ")
-        )));
-    }
-    if named.is_empty() {
-        leader.check_no_job_is_hidden()?;
-        leader.check_not_lost(job)?;
-    }
-    named.pop().ok_or_else(|| {
-        ApiError::not_found(format!("there is no job `{job:.80}`; `trimtab queue` lists them"))
-    })
-}
-
-/// [`find`], for a job that the caller must be allowed to read and control.
-pub(crate) fn find_own(leader: &Leader, caller: &User, job: &str) -> Result<JobView, ApiError> {
-    let view = find(leader, caller, job)?;
-    caller.must_own(&view.submission.user)?;
-    Ok(view)
 }
 
 /// List every job, oldest first
@@ -181,37 +147,24 @@ pub(super) async fn status(
 
 /// Hold a job at its saved step, and free its hosts
 #[utoipa::path(post, path = "/v1/jobs/{job}/pause", params(("job" = String, Path)), responses((status = OK, body = JobStatus)))]
-pub(super) async fn pause(
-    State(server): State<Server>,
-    caller: User,
-    Path(job): Path<String>,
-) -> Reply<JobStatus> {
-    change(&server, &caller, &job, DesiredState::Pause).await
+pub(super) async fn pause(job: OwnJob) -> Reply<JobStatus> {
+    change(job, DesiredState::Pause).await
 }
 
 /// Queue a paused or failed job again
 #[utoipa::path(post, path = "/v1/jobs/{job}/resume", params(("job" = String, Path)), responses((status = OK, body = JobStatus)))]
-pub(super) async fn resume(
-    State(server): State<Server>,
-    caller: User,
-    Path(job): Path<String>,
-) -> Reply<JobStatus> {
-    change(&server, &caller, &job, DesiredState::Run).await
+pub(super) async fn resume(job: OwnJob) -> Reply<JobStatus> {
+    change(job, DesiredState::Run).await
 }
 
 /// Stop a job for good; no step is saved after this has answered
 #[utoipa::path(post, path = "/v1/jobs/{job}/cancel", params(("job" = String, Path)), responses((status = OK, body = JobStatus)))]
-pub(super) async fn cancel(
-    State(server): State<Server>,
-    caller: User,
-    Path(job): Path<String>,
-) -> Reply<JobStatus> {
-    change(&server, &caller, &job, DesiredState::Cancel).await
+pub(super) async fn cancel(job: OwnJob) -> Reply<JobStatus> {
+    change(job, DesiredState::Cancel).await
 }
 
-async fn change(server: &Server, caller: &User, job: &str, desired_state: DesiredState) -> Reply<JobStatus> {
-    let leader = server.leader()?;
-    let JobView { id, state, .. } = find_own(&leader, caller, job)?;
+async fn change(OwnJob { leader, caller, view }: OwnJob, desired_state: DesiredState) -> Reply<JobStatus> {
+    let JobView { id, state, .. } = view;
     if state == JobState::Failed && desired_state != DesiredState::Run {
         return Err(ApiError::conflict(format!("job {id} has failed; it can only be resumed or deleted")));
     }
@@ -225,13 +178,7 @@ async fn change(server: &Server, caller: &User, job: &str, desired_state: Desire
     delete, path = "/v1/jobs/{job}", params(("job" = String, Path)),
     responses((status = NO_CONTENT, description = "Deleted")),
 )]
-pub(super) async fn delete(
-    State(server): State<Server>,
-    caller: User,
-    Path(job): Path<String>,
-) -> Result<StatusCode, ApiError> {
-    let leader = server.leader()?;
-    let view = find_own(&leader, &caller, &job)?;
+pub(super) async fn delete(OwnJob { leader, caller, view }: OwnJob) -> Result<StatusCode, ApiError> {
     let (id, state) = (view.id.clone(), view.state);
     if !state.has_ended() {
         return Err(ApiError::conflict(format!("job {id} is {state}; run `trimtab cancel {id}` first")));

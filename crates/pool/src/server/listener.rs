@@ -87,9 +87,9 @@ pub(super) async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, rout
 async fn open(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router) {
     let _ = stream.set_nodelay(true);
     let stream = with_write_timeout(stream);
-    let Some(tls) = tls else { return converse(stream, router).await };
+    let Some(tls) = tls else { return serve_http(stream, router).await };
     if let Ok(Ok(stream)) = timeout(OPENING_TIMEOUT, tls.accept(stream)).await {
-        converse(stream, router).await;
+        serve_http(stream, router).await;
     }
 }
 
@@ -99,7 +99,7 @@ fn with_write_timeout<Stream: AsyncRead + AsyncWrite>(stream: Stream) -> Pin<Box
     Box::pin(stream)
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, router: Router) {
+async fn serve_http(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, router: Router) {
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(OPENING_TIMEOUT)
@@ -122,7 +122,7 @@ mod tests {
         let router = Router::new().route("/", axum::routing::get(async || vec![0_u8; 1 << 20]));
         let ((mut client, server), start) = (tokio::io::duplex(1024), Instant::now());
         client.write_all(b"GET / HTTP/1.1\r\nHost: pool\r\n\r\n").await.unwrap();
-        timeout(2 * WRITE_TIMEOUT, converse(with_write_timeout(server), router)).await.unwrap();
+        timeout(2 * WRITE_TIMEOUT, serve_http(with_write_timeout(server), router)).await.unwrap();
         assert!(start.elapsed() >= WRITE_TIMEOUT);
     }
 }

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
@@ -18,10 +17,8 @@ use serde_json::Value;
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::Server;
-use super::error::{ApiError, Path, Query};
-use super::jobs::find_own;
-use crate::api::{Ticket, User, Verification};
+use super::error::ApiError;
+use crate::api::{Ticket, User};
 
 const WAIT: Duration = Duration::from_secs(3);
 /// A task that nobody has polled for this long is stopped when the next request arrives.
@@ -92,23 +89,4 @@ impl LongTasks {
         tasks.insert(key, (outcome.clone(), Instant::now()));
         Ok(outcome)
     }
-}
-
-/// Reread every copy, follow the hash chain, recount the drop log, and recompute the newest step
-#[utoipa::path(
-    post, path = "/v1/jobs/{job}/verify", params(("job" = String, Path), Ticket),
-    responses((status = OK, body = Verification), (status = ACCEPTED, description = "Not finished; ask again")),
-)]
-pub(super) async fn verify(
-    State(server): State<Server>,
-    caller: User,
-    Path(job): Path<String>,
-    Query(ticket): Query<Ticket>,
-) -> Result<Response, ApiError> {
-    let leader = server.leader()?;
-    let id = find_own(&leader, &caller, &job)?.id;
-    server
-        .long_tasks
-        .run(&caller, format!("verify {id}"), ticket, async move { Ok(leader.verify(&id).await?) })
-        .await
 }

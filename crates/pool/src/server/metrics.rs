@@ -8,6 +8,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use prometheus::{GaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
+use strum::VariantArray;
 use trimtab_coordinator::{HostView, JobView};
 
 use super::Server;
@@ -15,14 +16,6 @@ use super::error::ApiError;
 use crate::api::{HostState, JobState, StepRecord, User};
 
 const JOB_LABELS: [&str; 3] = ["id", "name", "user"];
-const JOB_STATES: [JobState; 7] = {
-    use JobState::*;
-    [Queued, Running, Stalled, Paused, Done, Failed, Cancelled]
-};
-const HOST_STATES: [HostState; 8] = {
-    use HostState::*;
-    [Idle, Busy, Storage, SetAside, Quarantined, Draining, Drained, Down]
-};
 
 /// A name, its help text, and how to read it.
 type Figure<Of> = (&'static str, &'static str, fn(&Of) -> Option<f64>);
@@ -84,16 +77,16 @@ struct Scrape(Registry);
 impl Scrape {
     fn add_pool(&self, jobs: &[JobView], hosts: &[HostView]) -> prometheus::Result<()> {
         let count = self.gauge("jobs", "Jobs in each state.", &["state"])?;
-        for state in JOB_STATES {
+        for state in JobState::VARIANTS {
             count
-                .with_label_values(&[label(state)])
-                .set(jobs.iter().filter(|job| job.state == state).count() as f64);
+                .with_label_values(&[state.to_string()])
+                .set(jobs.iter().filter(|job| job.state == *state).count() as f64);
         }
         let count = self.gauge("hosts", "Hosts in each state.", &["state"])?;
-        for state in HOST_STATES {
+        for state in HostState::VARIANTS {
             count
-                .with_label_values(&[label(state)])
-                .set(hosts.iter().filter(|host| host.state == state).count() as f64);
+                .with_label_values(&[state.to_string()])
+                .set(hosts.iter().filter(|host| host.state == *state).count() as f64);
         }
         let stored_bytes: u64 = hosts.iter().map(|host| host.stored_bytes).sum();
         self.single("stored_bytes", "Saved files on all hosts, copies included.", stored_bytes as f64)?;
@@ -119,7 +112,7 @@ impl Scrape {
             self.gauge("job_step_seconds", "Where the newest step's time went.", &labels_and("work"))?;
         for job in jobs {
             let [id, name, user] = labels_of(job);
-            state.with_label_values(&[id, name, user, &label(job.state)]).set(1.0);
+            state.with_label_values(&[id, name, user, &job.state.to_string()]).set(1.0);
             for (kind, seconds) in job.latest.iter().flat_map(|step| step.seconds.parts()) {
                 work.with_label_values(&[id, name, user, kind]).set(seconds);
             }
@@ -154,9 +147,4 @@ impl Scrape {
 
 fn labels_of(job: &JobView) -> [&str; 3] {
     [job.id.as_str(), &job.submission.job.spec.name, &job.submission.user]
-}
-
-/// A state's name as the API spells it.
-fn label(state: impl serde::Serialize) -> String {
-    serde_json::json!(state).as_str().unwrap_or_default().to_owned()
 }

@@ -20,6 +20,7 @@ mod init_weights;
 mod jobs;
 mod listener;
 mod long_tasks;
+mod lookup;
 mod losses;
 mod metrics;
 mod recent;

@@ -16,9 +16,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::error::ApiError;
-use super::{
-    Server, archive, dashboard, export, fork, forward, history, hosts, jobs, long_tasks, metrics, users,
-};
+use super::{Server, archive, dashboard, export, fork, forward, history, hosts, jobs, metrics, users};
 use crate::api::{Health, Problem};
 
 pub(super) const BODY_BYTES_MAX: usize = 512 << 10;
@@ -48,7 +46,7 @@ const PROBLEMS: [(&str, &str); 11] = [
 struct Description;
 
 /// The routes that the leader answers.
-fn led() -> OpenApiRouter<Server> {
+fn leader_routes() -> OpenApiRouter<Server> {
     OpenApiRouter::new()
         .routes(routes!(jobs::list, jobs::submit))
         .routes(routes!(jobs::estimate))
@@ -64,7 +62,7 @@ fn led() -> OpenApiRouter<Server> {
         .routes(routes!(export::export))
         .routes(routes!(dashboard::timeline))
         .routes(routes!(metrics::metrics))
-        .routes(routes!(long_tasks::verify))
+        .routes(routes!(history::verify))
         .routes(routes!(archive::store))
         .routes(routes!(archive::restore))
         .routes(routes!(hosts::list))
@@ -76,14 +74,15 @@ fn led() -> OpenApiRouter<Server> {
 }
 
 /// The routes that any server answers.
-fn own() -> OpenApiRouter<Server> {
+fn local_routes() -> OpenApiRouter<Server> {
     OpenApiRouter::with_openapi(Description::openapi()).routes(routes!(health))
 }
 
 pub(super) fn router(server: Server) -> Router {
-    let led = Router::from(led()).route_layer(from_fn_with_state(server.clone(), forward::to_the_leader));
-    Router::from(own())
-        .merge(led)
+    let forwarded =
+        Router::from(leader_routes()).route_layer(from_fn_with_state(server.clone(), forward::to_the_leader));
+    Router::from(local_routes())
+        .merge(forwarded)
         .merge(dashboard::router())
         .route("/v1/openapi.json", get(async || Json(openapi())))
         .fallback(async || ApiError::not_found("there is no such route; /v1/openapi.json lists them"))
@@ -94,7 +93,7 @@ pub(super) fn router(server: Server) -> Router {
 
 /// The API's OpenAPI description.
 pub fn openapi() -> utoipa::openapi::OpenApi {
-    let mut description = own().merge(led()).into_openapi();
+    let mut description = local_routes().merge(leader_routes()).into_openapi();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description.components.get_or_insert_default().add_security_scheme("token", bearer);
     for item in description.paths.paths.values_mut() {

@@ -34,10 +34,10 @@ impl From<Account> for User {
 }
 
 impl FromRequestParts<Server> for User {
-    type Rejection = axum::response::Response;
+    type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, server: &Server) -> Result<Self, Self::Rejection> {
-        authenticate(&parts.headers, server).map_err(axum::response::IntoResponse::into_response)
+        authenticate(&parts.headers, server)
     }
 }
 

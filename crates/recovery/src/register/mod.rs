@@ -10,13 +10,13 @@
 //! those hosts are at least half of the pool. That looks exactly as if the other half had died, so no rule can avoid it
 //! and still continue without half of the hosts. journal/an-old-store.md has the cases.
 //!
-//! This module does no I/O. `currency` makes the decisions, and `register_sync` does the reading and writing.
+//! This module does no I/O. `staleness` makes the decisions, and `register_sync` does the reading and writing.
 
 pub mod accounts;
-pub mod currency;
 pub mod job_list;
 pub mod quarantine;
 pub mod revision;
+pub mod staleness;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

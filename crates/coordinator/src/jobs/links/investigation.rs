@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::jobs::links::cover::{Cover, DeadLinks};
-use crate::jobs::links::sweep::{Sweep, Timeout};
+use crate::jobs::links::round::{ProbeRound, Timeout};
 use crate::jobs::links::{is_implausible, leave_out};
 use crate::term::job::{Interruption, Live};
 use crate::term::{State, Term};
@@ -37,21 +37,21 @@ impl Investigation {
     pub async fn run(&mut self, term: &Term, hosts: &[HostId], reported: &[(HostId, HostId)]) {
         let ends = reported.iter().flat_map(|(reporter, peer)| [reporter, peer]);
         let hosts = Vec::from_iter(hosts.iter().chain(ends).cloned().collect::<BTreeSet<_>>());
-        let sweep = Sweep::of(term, &hosts, &[]);
+        let round = ProbeRound::of(term, &hosts, &[]);
         let timeout = if self.was_inconclusive { Timeout::Long } else { Timeout::Short };
-        let mut dead = sweep.run(term, timeout).await;
+        let mut dead = round.run(term, timeout).await;
 
-        let indices = |(reporter, peer): &(HostId, HostId)| sweep.index(reporter).zip(sweep.index(peer));
+        let indices = |(reporter, peer): &(HostId, HostId)| round.index(reporter).zip(round.index(peer));
         let reported: Vec<(usize, usize)> = reported.iter().filter_map(indices).collect();
         dead.extend(reported.iter().copied());
-        let mut cover = culprits(term, &sweep, &dead);
-        self.was_inconclusive = timeout == Timeout::Short && is_implausible(&cover, &sweep);
+        let mut cover = culprits(term, &round, &dead);
+        self.was_inconclusive = timeout == Timeout::Short && is_implausible(&cover, &round);
         if self.was_inconclusive {
             dead = DeadLinks::default();
             dead.extend(reported.iter().copied());
-            cover = culprits(term, &sweep, &dead);
+            cover = culprits(term, &round, &dead);
         }
-        penalize(&mut term.state.lock(), &sweep, &cover, &reported);
+        penalize(&mut term.state.lock(), &round, &cover, &reported);
     }
 }
 
@@ -69,18 +69,18 @@ pub(crate) async fn probe_when_overdue(term: &Term, job: &JobId, members: &[Host
             sleep(POLL).await;
         }
         if saved_step() == step {
-            let sweep = Sweep::of(term, members, &[]);
-            let cover = culprits(term, &sweep, &sweep.run(term, Timeout::Short).await);
+            let round = ProbeRound::of(term, members, &[]);
+            let cover = culprits(term, &round, &round.run(term, Timeout::Short).await);
             if let Some((&host, peers)) = cover.first_key_value()
                 && saved_step() == step
-                && !is_implausible(&cover, &sweep)
+                && !is_implausible(&cover, &round)
             {
                 let cause =
-                    format!("hosts {} and {} cannot reach each other", sweep.id(host), sweep.id(peers[0]));
+                    format!("hosts {} and {} cannot reach each other", round.id(host), round.id(peers[0]));
                 tracing::warn!(%job, "its next step is overdue: {cause}");
                 let state = &mut *term.state.lock();
                 state.job(job).live.interruption.get_or_insert(Interruption::now(cause));
-                penalize(state, &sweep, &cover, &[]);
+                penalize(state, &round, &cover, &[]);
                 term.announce();
             }
         }
@@ -102,23 +102,23 @@ fn usual_step_time(live: &Live) -> Duration {
 }
 
 /// The two ends of a lone link take turns at being left out, in case the fault is one that probes cannot see.
-fn culprits(term: &Term, sweep: &Sweep, dead: &DeadLinks) -> Cover {
+fn culprits(term: &Term, round: &ProbeRound, dead: &DeadLinks) -> Cover {
     let offences: Vec<u32> = {
         let state = term.state.lock();
-        let of = |host| state.hosts.get(sweep.id(host)).map_or(0, |host| host.backoff.offences());
-        (0..sweep.host_count()).map(of).collect()
+        let of = |host| state.hosts.get(round.id(host)).map_or(0, |host| host.backoff.offences());
+        (0..round.host_count()).map(of).collect()
     };
     dead.cover(|host| Some(Reverse(offences[host])))
 }
 
-fn penalize(state: &mut State, sweep: &Sweep, cover: &Cover, reported: &[(usize, usize)]) {
-    let if_reported = PENALTY_PER_HOST_IF_REPORTED.saturating_mul(sweep.host_count() as u32).max(PENALTY);
+fn penalize(state: &mut State, round: &ProbeRound, cover: &Cover, reported: &[(usize, usize)]) {
+    let if_reported = PENALTY_PER_HOST_IF_REPORTED.saturating_mul(round.host_count() as u32).max(PENALTY);
     for (&host, peers) in cover {
         let was_reported = reported.iter().any(|&(reporter, peer)| host == reporter || host == peer);
-        if let Some(entry) = state.hosts.get_mut(sweep.id(host)) {
-            let why = format!("its link with {} failed", sweep.id(peers[0]));
+        if let Some(entry) = state.hosts.get_mut(round.id(host)) {
+            let why = format!("its link with {} failed", round.id(peers[0]));
             entry.backoff.set_aside(Instant::now(), if was_reported { if_reported } else { PENALTY }, why);
         }
     }
-    leave_out(state, sweep, cover);
+    leave_out(state, round, cover);
 }

@@ -11,7 +11,7 @@
 
 mod cover;
 mod investigation;
-mod sweep;
+mod round;
 
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 
@@ -24,7 +24,7 @@ use trimtab_protocol::Assignment;
 pub(super) use self::investigation::{Investigation, probe_when_overdue};
 use self::{
     cover::{Cover, DeadLinks},
-    sweep::{Sweep, Timeout},
+    round::{ProbeRound, Timeout},
 };
 use crate::election::store::Deposed;
 use crate::jobs::schedule::reschedule;
@@ -35,8 +35,8 @@ const RECHECK_PAUSE: Duration = Duration::from_secs(2);
 const LINKS_RECHECKED_PER_HOST: usize = 8;
 
 /// Whether a result would leave out so many hosts that slow probes are a likelier cause than dead links.
-fn is_implausible(cover: &Cover, sweep: &Sweep) -> bool {
-    cover.len() > sweep.host_count().div_ceil(4)
+fn is_implausible(cover: &Cover, round: &ProbeRound) -> bool {
+    cover.len() > round.host_count().div_ceil(4)
 }
 
 /// The hosts that `job` has been granted, and that need a probe before it may use them.
@@ -55,24 +55,24 @@ pub(super) async fn verify_joining(term: Arc<Term>, job: JobId) -> Result<(), De
         let verified = live.joining.iter().filter(|(_, verified)| **verified).map(|(id, _)| id);
         (unverified(&state, &job), live.grant.iter().chain(verified).cloned().collect::<Vec<_>>())
     };
-    let sweep = Sweep::of(&term, &newcomers, &members);
+    let round = ProbeRound::of(&term, &newcomers, &members);
     // The members are known to work together, so it is the newcomers that wait.
-    let among_newcomers = |dead: &DeadLinks| dead.cover(|host| sweep.is_subject(host).then_some(()));
-    let mut cover = among_newcomers(&sweep.run(&term, Timeout::Short).await);
-    if is_implausible(&cover, &sweep) {
-        let dead = sweep.run(&term, Timeout::Long).await;
+    let among_newcomers = |dead: &DeadLinks| dead.cover(|host| round.is_subject(host).then_some(()));
+    let mut cover = among_newcomers(&round.run(&term, Timeout::Short).await);
+    if is_implausible(&cover, &round) {
+        let dead = round.run(&term, Timeout::Long).await;
         cover = among_newcomers(&dead);
         // One member that takes no new connections must not keep most of the pool idle.
-        let among_all = dead.cover(|host| Some(sweep.is_subject(host)));
-        if is_implausible(&cover, &sweep) && among_all.len() < cover.len() {
+        let among_all = dead.cover(|host| Some(round.is_subject(host)));
+        if is_implausible(&cover, &round) && among_all.len() < cover.len() {
             cover = among_all;
         }
     }
     {
         let state = &mut *term.state.lock();
-        leave_out(state, &sweep, &cover);
+        leave_out(state, &round, &cover);
         let live = &mut state.job(&job).live;
-        for id in newcomers.iter().filter(|id| sweep.index(id).is_some_and(|host| !cover.contains_key(&host)))
+        for id in newcomers.iter().filter(|id| round.index(id).is_some_and(|host| !cover.contains_key(&host)))
         {
             live.joining.entry(id.clone()).and_modify(|verified| *verified = true);
         }
@@ -83,16 +83,16 @@ pub(super) async fn verify_joining(term: Arc<Term>, job: JobId) -> Result<(), De
     Ok(())
 }
 
-fn leave_out(state: &mut State, sweep: &Sweep, cover: &Cover) {
-    let left_out: BTreeSet<&HostId> = cover.keys().map(|&host| sweep.id(host)).collect();
+fn leave_out(state: &mut State, round: &ProbeRound, cover: &Cover) {
+    let left_out: BTreeSet<&HostId> = cover.keys().map(|&host| round.id(host)).collect();
     for host in state.hosts.values_mut() {
         host.backoff.dead_links.retain(|peer| !left_out.contains(peer));
     }
     for (&host, peers) in cover {
-        let Some(entry) = state.hosts.get_mut(sweep.id(host)) else { continue };
-        let (count, first) = (peers.len(), sweep.id(peers[0]));
-        tracing::warn!(host = %sweep.id(host), "set aside: it cannot reach {count} of the other hosts, such as {first}");
-        entry.backoff.dead_links = peers.iter().map(|&peer| sweep.id(peer).clone()).collect();
+        let Some(entry) = state.hosts.get_mut(round.id(host)) else { continue };
+        let (count, first) = (peers.len(), round.id(peers[0]));
+        tracing::warn!(host = %round.id(host), "set aside: it cannot reach {count} of the other hosts, such as {first}");
+        entry.backoff.dead_links = peers.iter().map(|&peer| round.id(peer).clone()).collect();
     }
 }
 
@@ -124,11 +124,11 @@ pub(super) async fn recheck(term: &Term) -> Result<Infallible, Deposed> {
 }
 
 async fn recheck_host(term: &Term, id: &HostId, peers: &[HostId]) {
-    let sweep =
-        Sweep::of(term, std::slice::from_ref(id), &peers[..peers.len().min(LINKS_RECHECKED_PER_HOST)]);
-    if sweep.index(id).is_some()
-        && sweep.run(term, Timeout::Long).await.is_empty()
-        && sweep.index(id).is_some()
+    let round =
+        ProbeRound::of(term, std::slice::from_ref(id), &peers[..peers.len().min(LINKS_RECHECKED_PER_HOST)]);
+    if round.index(id).is_some()
+        && round.run(term, Timeout::Long).await.is_empty()
+        && round.index(id).is_some()
     {
         tracing::info!(host = %id, "its links work again");
         if let Some(host) = term.state.lock().hosts.get_mut(id) {

@@ -158,8 +158,8 @@ pub fn sweep(folder: &Folder, layout: &Layout) -> Outcome {
     let deadline = Instant::now() + STOP_TIMEOUT;
     loop {
         taken.retain(|file| presence::is_taken(file));
-        for player in taken.iter().filter_map(|file| Presence::of(file)).filter(Presence::is_here) {
-            for pid in [player.holder_pid, player.pid] {
+        for running in taken.iter().filter_map(|file| Presence::of(file)).filter(Presence::is_here) {
+            for pid in [running.holder_pid, running.pid] {
                 signal(pid, Signal::KILL);
                 dying.push(pid);
             }

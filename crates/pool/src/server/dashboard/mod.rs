@@ -17,9 +17,8 @@ use utoipa::IntoParams;
 use self::summaries::{OPEN_ENDED, extend};
 use self::timeline::Timeline;
 use super::Server;
-use super::error::{ApiError, Path, Query, Reply};
-use super::jobs::find_own;
-use crate::api::User;
+use super::error::{ApiError, Query, Reply};
+use super::lookup::OwnJob;
 
 /// Which steps to summarise.
 #[derive(Deserialize, IntoParams)]
@@ -40,12 +39,9 @@ pub(super) struct TimelineQuery {
 )]
 pub(super) async fn timeline(
     State(server): State<Server>,
-    caller: User,
-    Path(job): Path<String>,
+    OwnJob { leader, view, .. }: OwnJob,
     Query(query): Query<TimelineQuery>,
 ) -> Reply<Timeline> {
-    let leader = server.leader()?;
-    let view = find_own(&leader, &caller, &job)?;
     let (from_step, to_step) = (query.from_step.unwrap_or(1), query.to_step.unwrap_or(OPEN_ENDED));
     if from_step == 0 || from_step > to_step.min(view.saved_step + 1) {
         return Err(ApiError::invalid("`from_step` must be a saved step, and not past `to_step`"));

@@ -29,25 +29,25 @@ struct Probed {
 }
 
 /// The hosts to probe. The first `subject_count` of them are paired with all; the others only with those.
-pub(super) struct Sweep {
+pub(super) struct ProbeRound {
     hosts: Vec<Probed>,
     subject_count: usize,
     heartbeat_timeout: Duration,
 }
 
-impl Sweep {
+impl ProbeRound {
     /// Leaves out the hosts that are absent.
     pub fn of(term: &Term, subjects: &[HostId], others: &[HostId]) -> Self {
         let state = term.state.lock();
-        let mut sweep = Self { hosts: Vec::new(), subject_count: 0, heartbeat_timeout: Duration::ZERO };
+        let mut round = Self { hosts: Vec::new(), subject_count: 0, heartbeat_timeout: Duration::ZERO };
         for (place, id) in subjects.iter().chain(others).enumerate() {
             let Some(session) = state.hosts.get(id).and_then(|host| host.session.as_ref()) else { continue };
             let (address, gone) = (session.info.peer.address.clone(), session.gone.clone());
-            sweep.hosts.push(Probed { id: id.clone(), address, gone });
-            sweep.subject_count += usize::from(place < subjects.len());
-            sweep.heartbeat_timeout = sweep.heartbeat_timeout.max(session.info.heartbeat_timeout);
+            round.hosts.push(Probed { id: id.clone(), address, gone });
+            round.subject_count += usize::from(place < subjects.len());
+            round.heartbeat_timeout = round.heartbeat_timeout.max(session.info.heartbeat_timeout);
         }
-        sweep
+        round
     }
 
     pub fn host_count(&self) -> usize {

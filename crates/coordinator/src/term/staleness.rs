@@ -8,8 +8,8 @@ use crate::term::State;
 use crate::term::host::HostEntry;
 use crate::term::job::JobEntry;
 use trimtab_recovery::inventory::Inventory;
-use trimtab_recovery::register::currency::Snapshot;
 use trimtab_recovery::register::revision::Revision;
+use trimtab_recovery::register::staleness::Snapshot;
 use trimtab_recovery::register::{Finding, JobRecords};
 
 impl State {
