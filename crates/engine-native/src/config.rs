@@ -373,6 +373,11 @@ impl OptimizerConfig {
         check("optimizer.clip_norm", clip_norm, clip_norm > 0.0, "above 0, or to inf for no clipping")
     }
 
+    /// What the mean gradient is multiplied by, given its norm.
+    pub fn clip_factor(&self, gradient_norm: f64) -> f64 {
+        (self.clip_norm / (gradient_norm + 1e-6)).min(1.0)
+    }
+
     /// The rate of `step`, counted from 1, in a job of `steps`. A decay would end one step after the last, so no step's
     /// rate is zero.
     pub fn learning_rate(&self, step: u64, steps: u64) -> f64 {

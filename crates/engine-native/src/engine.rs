@@ -155,7 +155,7 @@ impl Engine for NativeEngine {
     }
 
     fn clip_factor(&self, gradient_norm: f64) -> f64 {
-        (self.optimizer.clip_norm / (gradient_norm + 1e-6)).min(1.0)
+        self.optimizer.clip_factor(gradient_norm)
     }
 
     fn update(

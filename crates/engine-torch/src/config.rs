@@ -15,7 +15,7 @@ pub struct TorchConfig {
     pub device: Device,
     /// Which of PyTorch's CPU kernels may be used.
     pub kernels: Kernels,
-    /// Whether the loss and the experts go through `torch.compile`.
+    /// Whether the dense layers and the loss go through `torch.compile`.
     pub compile: bool,
     /// About how many tokens go through the dense layers together.
     pub chunk_tokens: usize,

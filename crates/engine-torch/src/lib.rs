@@ -1,7 +1,34 @@
 //! The engine for a user's own PyTorch model.
+//!
+//! The model runs in Python processes inside the job's sandbox. One of them builds the model, and forks the
+//! single-threaded *workers* that compute. The step, the gradient sums and all state stay in the host.
+//!
+//! - The host trusts nothing that a worker sends, and every wait for one has a time limit.
+//! - After any failure all the processes are killed, and every call returns that first error.
+//! - The Python side is `python/trimtab/torch/_worker`. journal/pytorch-engine.md gives the reasons for this design.
 
 mod config;
+mod connection;
+mod engine;
+mod memory;
+mod pass;
 mod probe;
+mod protocol;
+mod self_test;
+mod workers;
 
 pub use config::{Device, Kernels, TorchConfig};
+pub use engine::{TorchEngine, TorchJob};
 pub use probe::{Costs, Probe, TensorShape};
+pub use protocol::Report;
+
+/// The Python files that a job's sandbox must have on its import path.
+pub fn support_files() -> Vec<(String, Vec<u8>)> {
+    const FILES: &[(&str, &str)] = include!(concat!(env!("OUT_DIR"), "/python_files.rs"));
+    // The real packages import the extension module, which a worker has no use for.
+    let packages = [
+        ("trimtab/__init__.py", ""),
+        ("trimtab/torch/__init__.py", "from ._experts import Experts, UnsupportedModel\n"),
+    ];
+    FILES.iter().chain(&packages).map(|&(path, text)| (path.into(), text.into())).collect()
+}

@@ -27,6 +27,10 @@ const PRODUCTS_BOTH_WAYS: u64 = 3;
 pub struct Probe {
     /// What `model` was called with.
     pub vocab: usize,
+    /// The equal groups that a layer's experts form, for group-limited routing.
+    pub groups: usize,
+    /// How many of them a token may use.
+    pub top_groups: usize,
     /// The parameters outside the routed experts, in the order of their flat vector.
     pub dense: Vec<TensorShape>,
     /// The parameters of one routed expert, in the order of its flat vector.

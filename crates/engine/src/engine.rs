@@ -14,6 +14,9 @@ use crate::{ChunkId, ModelDescription, UnitGradient};
 /// A target that adds nothing to the loss, like PyTorch's `ignore_index`.
 pub const IGNORED_TARGET: u32 = u32::MAX;
 
+/// The `unit` of an expert chunk of the held-out sample, in which an expert must use no dropout.
+pub const EVALUATION_UNIT: u64 = 0;
+
 /// The model's own code failed. The message is shown to the job's owner.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
@@ -132,7 +135,7 @@ pub trait Pass: Send {
         choose: &mut dyn FnMut(&[f32], &mut [u32]),
     ) -> Result<(), EngineError>;
 
-    /// `[t, d]`: the rows that go to the experts of the current layer.
+    /// `[t, d]`: the rows that go to the experts of the current layer. It may be empty until every token is routed.
     fn expert_inputs(&self) -> &[f32];
 
     /// `[t, k]`: the weight of each choice in the current layer's output.

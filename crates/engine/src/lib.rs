@@ -13,7 +13,11 @@
 mod description;
 mod engine;
 mod gradient;
+mod worker_time;
 
 pub use description::{ChunkId, ChunkSize, ModelDescription, Stage};
-pub use engine::{Engine, EngineError, IGNORED_TARGET, MoeGradient, Pass, PassOptions, Weights};
+pub use engine::{
+    EVALUATION_UNIT, Engine, EngineError, IGNORED_TARGET, MoeGradient, Pass, PassOptions, Weights,
+};
 pub use gradient::{ChunkGradient, GradientSums, SCALE_BLOCK, UnitGradient, comparable_bits};
+pub use worker_time::{note_worker_time, worker_time};

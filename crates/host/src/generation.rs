@@ -101,7 +101,9 @@ async fn train_and_save(
         confirm_step: assignment.confirm_step,
         tamper: host.config.platform.tamper,
     };
-    let training = |compute| train(assigned, communicator, compute, checks, chunks, computed);
+    let engine = host.engines.for_job(&assignment.job, host.config.info.threads);
+    let engine = engine.map_err(|error| Fault::Refused(error.to_string()))?;
+    let training = |compute| train(engine, assigned, communicator, compute, checks, chunks, computed);
     let training = host.config.platform.train(host.config.info.threads, training);
     let training = async { training.await.map_err(|crash| blame(host, crash))? };
     let saving = async {
@@ -132,6 +134,7 @@ async fn load(files: &FileClient, sources: &[Source]) -> Result<BTreeMap<u32, By
 }
 
 async fn train(
+    engine: Arc<dyn trimtab_engine::Engine>,
     assignment: Arc<Assignment>,
     communicator: Communicator,
     compute: Compute,
@@ -145,7 +148,8 @@ async fn train(
     let hashes =
         sources.iter().flat_map(|source| &source.chunks).map(|chunk| (chunk.index, chunk.hash)).collect();
     let saved = (*saved_step > 0).then_some(Checkpoint { step: *saved_step, chunks, hashes });
-    let starting = Trainer::start(job.clone(), data, communicator, placement.clone(), compute, saved);
+    let starting =
+        Trainer::start_with(engine, job.clone(), data, communicator, placement.clone(), compute, saved);
     let mut trainer = starting.await.map_err(fault)?;
     trainer.set_checks(checks);
 

@@ -8,6 +8,7 @@
 
 mod disk_limit;
 mod drop_log;
+mod engines;
 mod generation;
 mod manifest_writer;
 mod memory_limit;
@@ -61,6 +62,7 @@ pub struct HostConfig {
 struct Host {
     config: HostConfig,
     files: FileClient,
+    engines: engines::Engines,
     mesh_listener: MeshListener,
     /// Refers to the compute thread of an earlier generation, for as long as that thread hangs.
     hung: Mutex<Weak<Watchdog>>,
@@ -78,8 +80,13 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
     assert!(!config.servers.is_empty(), "a host needs the address of a server");
     let blob_store = BlobStore::new(config.info.peer.id.clone(), config.disk.clone());
     let files = FileClient::new(config.endpoint.clone(), Some(blob_store.clone()));
-    let host =
-        Arc::new(Host { config, files, mesh_listener: MeshListener::default(), hung: Mutex::default() });
+    let host = Arc::new(Host {
+        config,
+        files,
+        engines: Default::default(),
+        mesh_listener: MeshListener::default(),
+        hung: Mutex::default(),
+    });
     let follow = async {
         let mut last_rank = None;
         loop {

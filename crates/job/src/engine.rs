@@ -16,8 +16,9 @@ impl Job {
         }
     }
 
-    /// The job's model and optimizer.
+    /// The built-in model and its optimizer. A job with `model.code` needs [`Job::torch_engine`].
     pub fn engine(&self) -> Arc<dyn Engine> {
+        assert!(self.spec.torch.is_none(), "a job's own model needs a sandbox");
         Arc::new(NativeEngine::new(self.native()))
     }
 

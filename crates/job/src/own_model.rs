@@ -5,10 +5,16 @@
 //! - A bound job has its probe, and `model.layers`, `hidden`, `experts` and `top_k` are then the model's own. All that
 //!   plans or checks a job therefore reads the same keys for both engines.
 
-use trimtab_engine_torch::Probe;
+use std::sync::Arc;
+
+use trimtab_balance::ControllerKind;
+use trimtab_engine::EngineError;
+use trimtab_engine_native::{Gate, ModelConfig};
+use trimtab_engine_torch::{Probe, Report, TorchEngine, TorchJob};
+use trimtab_sandbox::Sandbox;
 use trimtab_weights::{OwnModel, OwnModelSizes};
 
-use crate::{JobError, JobSpec};
+use crate::{Job, JobError, JobSpec};
 
 impl JobSpec {
     /// The shape of the job's own model, once the client has found it.
@@ -29,6 +35,43 @@ impl JobSpec {
         OwnModel::parse(&probe.checkpoint, sizes)
             .map(Some)
             .ok_or_else(|| JobError::key("model.code", problem))
+    }
+
+    /// Builds the job's own model in `sandbox`, for data with `vocab` tokens, and records its shape.
+    pub fn probe_model(&mut self, vocab: usize, sandbox: &Sandbox) -> Result<(), JobError> {
+        let ModelConfig { seq_len, vocab: rows, code, args, digest, .. } = self.model.clone();
+        let own = ModelConfig { seq_len, vocab: rows, code, args, digest, ..ModelConfig::default() };
+        let unused = Self { model: own.clone(), ..self.clone() }.changes(self).into_iter().next();
+        if let Some(change) = unused.filter(|_| self.probe().is_none()) {
+            let problem =
+                "is for the built-in model: leave it out, and give your model its sizes in model.args";
+            return Err(JobError::key(change.key, problem));
+        }
+        let found = self.torch_job(vocab).probe(sandbox);
+        let Report { layers, hidden, experts, top_k, probe } =
+            found.map_err(|error| JobError::key("model.code", format!("cannot be trained: {error}")))?;
+        // The estimate of what saving costs reads this width.
+        let expert_width = (probe.expert_parameters() / 3 / hidden.max(1)).clamp(1, 1 << 17);
+        // One head and the sigmoid gate pass the built-in model's checks at every width.
+        let (heads, gate) = (1, Gate::Sigmoid);
+        self.model = ModelConfig { layers, hidden, experts, top_k, expert_width, heads, gate, ..own };
+        self.torch.get_or_insert_default().probe = Some(probe);
+        self.validate()
+    }
+
+    fn torch_job(&self, vocab: usize) -> TorchJob {
+        let layout = self.batch_layout();
+        TorchJob {
+            model: self.model.clone(),
+            torch: self.torch.clone().unwrap_or_default(),
+            optimizer: self.optimizer.clone(),
+            vocab: self.model.padded_vocab(vocab),
+            steps: self.steps,
+            seed: self.seed,
+            chunk_sequences: layout.chunk_sequences,
+            expert_chunk_rows: layout.expert_chunk_rows,
+            has_aux_loss: self.balance.controller == ControllerKind::Aux,
+        }
     }
 
     pub(crate) fn check_own_model(&self) -> Result<(), JobError> {
@@ -74,5 +117,12 @@ impl JobSpec {
             )),
             _ => Ok(()),
         }
+    }
+}
+
+impl Job {
+    /// The engine of the job's own model, for a host with so many compute threads.
+    pub fn torch_engine(&self, sandbox: Arc<Sandbox>, threads: usize) -> Result<TorchEngine, EngineError> {
+        TorchEngine::new(self.spec.torch_job(self.vocab), sandbox, threads)
     }
 }

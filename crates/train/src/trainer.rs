@@ -6,6 +6,7 @@ use std::time::Duration;
 use tokio::sync::Notify;
 use trimtab_collectives::Communicator;
 use trimtab_data::{Batches, Dataset, Heldout};
+use trimtab_engine::Engine;
 use trimtab_job::{BatchLayout, Job};
 use trimtab_placement::{Holders, Speeds};
 use trimtab_wire::RowFormat;
@@ -46,9 +47,22 @@ impl Trainer {
         compute: Compute,
         saved: Option<Checkpoint>,
     ) -> Result<Self, TrainError> {
+        Self::start_with(job.engine(), job, data, communicator, placement, compute, saved).await
+    }
+
+    /// Like [`Self::start`], with an engine that the caller has made, as it must for a job's own model.
+    pub async fn start_with(
+        engine: Arc<dyn Engine>,
+        job: Arc<Job>,
+        data: Arc<Dataset>,
+        communicator: Communicator,
+        placement: Arc<Placement>,
+        compute: Compute,
+        saved: Option<Checkpoint>,
+    ) -> Result<Self, TrainError> {
         let (chunks, batches) = (Chunks::of(&job), job.batches(data.clone())?);
         let context = Context {
-            engine: job.engine(),
+            engine,
             format: RowFormat::new(job.spec.exchange.precision, chunks.description().hidden),
             holders: Holders::new(&placement, &chunks),
             rank: communicator.rank(),

@@ -113,12 +113,15 @@ impl Pass for CheckedPass {
         choose: &mut dyn FnMut(&[f32], &mut [u32]),
     ) -> Result<(), EngineError> {
         let Some(checksum) = &mut self.checksum else { return self.pass.route(stages, tokens, choose) };
-        let mut chosen = Vec::new();
+        let (mut chosen, had_inputs) = (Vec::new(), !self.pass.expert_inputs().is_empty());
         self.pass.route(stages, tokens.clone(), &mut |scores_te, experts_tk| {
             checksum.add_values(scores_te);
             choose(scores_te, experts_tk);
             chosen = experts_tk.to_vec();
         })?;
+        if !had_inputs {
+            checksum.add_values(self.pass.expert_inputs());
+        }
         self.record(|| Call::Route { tokens, experts_tk: chosen });
         Ok(())
     }

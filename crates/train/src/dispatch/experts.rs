@@ -50,7 +50,8 @@ struct Work {
     layer: usize,
     format: RowFormat,
     chunk_rows: usize,
-    unit_keys: Random,
+    /// `None` in an evaluation.
+    unit_keys: Option<Random>,
     /// By token holder.
     inbound: Vec<Inbound>,
 }
@@ -118,7 +119,7 @@ impl Experts {
             layer,
             format: context.format,
             chunk_rows: batch.layout.expert_chunk_rows,
-            unit_keys: batch.unit_keys("expert chunk").fork(layer as u64),
+            unit_keys: batch.is_training.then(|| batch.unit_keys("expert chunk").fork(layer as u64)),
             inbound,
         });
         let experts = Self { microbatch, layer, work: work.clone(), segments, shadows };
@@ -401,7 +402,9 @@ impl Work {
     fn chunk<'a>(&'a self, segment: &'a Segment, weights: &'a dyn Weights, rows: &[Row]) -> ExpertChunk<'a> {
         let (Self { engine, sampling, layer, .. }, Segment { number, expert, .. }) = (self, segment);
         // An expert chunk is named by its expert and its first token.
-        let unit = self.unit_keys.fork(u64::from(*number)).bits(u64::from(rows[0].token));
+        let unit = self.unit_keys.map_or(trimtab_engine::EVALUATION_UNIT, |keys| {
+            keys.fork(u64::from(*number)).bits(u64::from(rows[0].token))
+        });
         ExpertChunk { engine: &**engine, sampling, layer: *layer, number: *number, expert, weights, unit }
     }
 

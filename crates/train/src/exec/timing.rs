@@ -100,9 +100,10 @@ impl Timer {
     }
 
     pub fn time<Output>(&self, task: Task, work: impl FnOnce() -> Output) -> Output {
-        let (wall, processor) = (self.now(), (self.clocks.thread)());
+        let processor_time = || (self.clocks.thread)() + trimtab_engine::worker_time();
+        let (wall, processor) = (self.now(), processor_time());
         let output = work();
-        let (processor, wall) = ((self.clocks.thread)() - processor, self.now() - wall);
+        let (processor, wall) = (processor_time() - processor, self.now() - wall);
         let mut totals = self.totals.lock();
         *totals.processor.parts_mut()[task.phase as usize] += processor.as_secs_f64();
         *totals.wall.parts_mut()[task.phase as usize] += wall.as_secs_f64();

@@ -10,6 +10,7 @@ use trimtab_engine::Pass;
 use trimtab_engine::Weights;
 use trimtab_job::BatchLayout;
 use trimtab_placement::TokenHolder;
+use trimtab_wire::RowFormat;
 
 use super::{DispatchPlan, balance_groups, is_steered, statistics_words};
 use crate::TrainError;
@@ -25,6 +26,7 @@ struct Round {
     layout: BatchLayout,
     number: usize,
     top_k: usize,
+    format: RowFormat,
     stages: Vec<Arc<dyn Weights>>,
     /// Each balance group of this host's sequences, with its bias.
     groups: Vec<(usize, Steering)>,
@@ -75,6 +77,7 @@ pub(crate) async fn route(
             layout: *layout,
             number,
             top_k,
+            format: context.format,
             stages: stages.clone(),
             groups: groups.clone(),
             is_training,
@@ -120,6 +123,10 @@ impl Round {
                         kept_tk.copy_from_slice(experts_tk);
                     })?;
                 }
+            }
+            // An engine may name the experts' inputs only once it knows the choices.
+            if chunk.rows.is_empty() {
+                chunk.rows = self.format.encode_all(chunk.tokens.start, chunk.pass.expert_inputs());
             }
         }
         Ok((chunks, statistics))

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use indicatif::{HumanBytes, HumanCount};
 use trimtab_job::JobSpec;
 use trimtab_pool::api::{Estimate, HostNeeds, JobStatus, Submission};
+use trimtab_sandbox::{Code, Contents, Environment, Isolation, Limits, Sandbox};
 
 use super::follow::until_done;
 use super::{Pool, note_if_stopped};
@@ -30,8 +31,31 @@ impl JobFile {
     pub fn read(&self) -> Outcome<JobSpec> {
         let hosts = self.hosts.map(|hosts| format!("hosts={hosts}"));
         let sets: Vec<String> = self.sets.iter().cloned().chain(hosts).collect();
-        JobSpec::read(&self.path, &sets).bad_input()
+        let mut spec = JobSpec::read(&self.path, &sets).bad_input()?;
+        probe_own_model(&mut spec)?;
+        Ok(spec)
     }
+}
+
+/// Builds the model in `model.code` here, so that no server has to run it, and mistakes show at once.
+fn probe_own_model(spec: &mut JobSpec) -> Outcome {
+    let Some(folder) = &mut spec.model.code else { return Ok(()) };
+    *folder = std::path::absolute(&*folder)?;
+    let contents =
+        Contents { code: Code::pack(folder).bad_input()?, support: trimtab_engine_torch::support_files() };
+    let vocab = match spec.model.vocab {
+        Some(vocab) => vocab,
+        None => trimtab_data::Dataset::open(&spec.data.path).map(|data| data.vocab()).map_err(|error| {
+            Failure::bad_input(format!(
+                "{error}; if only the pool has the data, set `model.vocab` to its vocabulary"
+            ))
+        })?,
+    };
+    let environment = Environment::inspect("python3").bad_input()?;
+    let limits = Limits { memory_bytes: u64::MAX >> 16, cores: 1, cuda: false };
+    let sandbox =
+        Sandbox::new(environment.clone(), Isolation::best(&environment), contents, limits).bad_input()?;
+    spec.probe_model(vocab, &sandbox).bad_input()
 }
 
 #[derive(clap::Args)]

@@ -1,0 +1,292 @@
+//! The [`Engine`] whose arithmetic is done by workers.
+//!
+//! Invariant: no worker computes anything unless the model that it has built is the one in the job's probe.
+
+use std::sync::{Arc, OnceLock};
+
+use trimtab_engine::{
+    ChunkId, Engine, EngineError, ModelDescription, Pass, PassOptions, SCALE_BLOCK, UnitGradient, Weights,
+};
+use trimtab_engine_native::{ModelConfig, OptimizerConfig};
+use trimtab_sandbox::Sandbox;
+
+use crate::connection::Failure;
+use crate::memory::{SharedWeights, WeightsMemory};
+use crate::pass::TorchPass;
+use crate::protocol::{ALIGNMENT_VALUES, Build, Report, Request, Stop};
+use crate::workers::{Call, Ended, Parent, Runs, Workers, cannot_start};
+use crate::{Probe, TorchConfig};
+
+/// The step's weights, a second load that checks them, those of a generation that is still stopping, and borrowed experts.
+const COPIES_OF_WEIGHTS_MAX: usize = 8;
+/// The decay of the mean square of the gradients, which sets the scale of their integer sums.
+const MEAN_SQUARE_DECAY: f32 = 0.95;
+
+/// What this engine needs to know of a job.
+#[derive(Clone, Debug)]
+pub struct TorchJob {
+    /// The `[model]` section.
+    pub model: ModelConfig,
+    /// The `[torch]` section.
+    pub torch: TorchConfig,
+    /// The `[optimizer]` section.
+    pub optimizer: OptimizerConfig,
+    /// What `model` is called with.
+    pub vocab: usize,
+    /// The job's last step.
+    pub steps: u64,
+    /// The job's seed.
+    pub seed: u64,
+    /// The most sequences in a token chunk.
+    pub chunk_sequences: usize,
+    /// The most rows in an expert chunk.
+    pub expert_chunk_rows: usize,
+    /// Whether the balance controller adds a term to the loss.
+    pub has_aux_loss: bool,
+}
+
+impl TorchJob {
+    /// Builds the model in `sandbox`, and runs one sequence forward and backward.
+    pub fn probe(&self, sandbox: &Sandbox) -> Result<Report, EngineError> {
+        let build = Build { compile: false, measures_costs: true, ..self.build() };
+        let weights = WeightsMemory::new(ALIGNMENT_VALUES).map_err(cannot_start)?;
+        Parent::start(sandbox, &self.torch, &build, &weights)
+            .map(|(_, report)| report)
+            .map_err(|ended| ended.error)
+    }
+
+    fn build(&self) -> Build<'_> {
+        Build {
+            vocab: self.vocab,
+            seed: self.seed,
+            seq_len: self.model.seq_len,
+            chunk_sequences: self.chunk_sequences,
+            compile: self.torch.compile,
+            has_aux_loss: self.has_aux_loss,
+            measures_costs: false,
+            args: &self.model.args,
+            optimizer: &self.optimizer,
+        }
+    }
+
+    fn probed(&self) -> &Probe {
+        self.torch.probe.as_ref().expect("a bound job has its probe")
+    }
+}
+
+/// A job's own model. Its processes start at the first call that needs them, and end when it is dropped.
+pub struct TorchEngine(pub(crate) Arc<Shared>);
+
+/// What an engine shares with its passes.
+pub(crate) struct Shared {
+    pub job: TorchJob,
+    pub description: ModelDescription,
+    sandbox: Arc<Sandbox>,
+    threads: usize,
+    weights: Arc<WeightsMemory>,
+    workers: OnceLock<Result<Arc<Workers>, Ended>>,
+}
+
+impl TorchEngine {
+    /// An engine for a host with so many compute threads.
+    pub fn new(job: TorchJob, sandbox: Arc<Sandbox>, threads: usize) -> Result<Self, EngineError> {
+        let description = job.probed().description(&job.model);
+        let padding = (description.moe_layers() * description.experts + 1) * ALIGNMENT_VALUES;
+        let model_values =
+            (description.dense_parameters() + description.expert_parameters()) as usize + padding;
+        let dense_values = description.dense_parameters() as usize;
+        // A worker can make the kernel allocate all of it, simply by reading.
+        let limit_values = (sandbox.limits().memory_bytes as usize / size_of::<f32>()).max(2 * dense_values);
+        let values = (COPIES_OF_WEIGHTS_MAX * (model_values + threads * description.expert.parameters))
+            .min(limit_values);
+        let weights = WeightsMemory::new(values).map_err(cannot_start)?;
+        Ok(Self(Arc::new(Shared { job, description, sandbox, threads, weights, workers: OnceLock::new() })))
+    }
+
+    /// Whether its processes have ended. It is then of no further use.
+    pub fn has_failed(&self) -> bool {
+        self.0
+            .workers
+            .get()
+            .is_some_and(|workers| workers.as_ref().map_or(true, |workers| workers.has_failed()))
+    }
+
+    /// Whether it failed because something outside the job, such as an operator, killed one of its processes.
+    pub fn was_killed(&self) -> bool {
+        let ended = self.0.workers.get().and_then(|it| it.as_ref().map_or_else(Some, |it| it.failure.get()));
+        ended.is_some_and(|ended| ended.was_killed)
+    }
+
+    /// Kills its processes, if the model has been built. Calls that are waiting for them then return.
+    pub fn close(&self) {
+        if let Some(Ok(workers)) = self.0.workers.get() {
+            workers.fail(Failure::Message("the host has closed the model's processes".into()));
+        }
+    }
+
+    fn load(&self, layer: usize, parameters: &[f32]) -> Result<Arc<dyn Weights>, EngineError> {
+        let full = || EngineError("the model's weights do not fit this host's memory; use more hosts".into());
+        Ok(Arc::new(self.0.weights.load(layer, parameters).ok_or_else(full)?))
+    }
+
+    /// Where a chunk's state has the mean squares, which are the host's own.
+    fn mean_squares_at(&self, chunk: ChunkId) -> usize {
+        let size = self.0.description.size_of(chunk);
+        size.state_values - size.parameters.div_ceil(SCALE_BLOCK)
+    }
+}
+
+impl Shared {
+    pub fn workers(&self) -> Result<&Arc<Workers>, EngineError> {
+        self.workers.get_or_init(|| self.start()).as_ref().map_err(|ended| ended.error.clone())
+    }
+
+    fn start(&self) -> Result<Arc<Workers>, Ended> {
+        let (job, model) = (&self.job, &self.description);
+        let (parent, found) = Parent::start(&self.sandbox, &job.torch, &job.build(), &self.weights)?;
+        let ModelConfig { layers, hidden, experts, top_k, .. } = job.model;
+        // The estimates and the text of the model's configuration may differ between machines.
+        let Probe { costs, checkpoint, .. } = found.probe.clone();
+        if found
+            != (Report {
+                layers,
+                hidden,
+                experts,
+                top_k,
+                probe: Probe { costs, checkpoint, ..job.probed().clone() },
+            })
+        {
+            return Err(EngineError(
+                "model.py builds another model on this host than it did where the job was submitted; give both the same \
+                 package versions, and let `model` depend on its arguments alone"
+                    .into(),
+            ).into());
+        }
+        let chunks = model.stages[0].chunks.iter().chain([&model.expert]);
+        let of_update = chunks.map(|chunk| chunk.state_values + chunk.parameters).max().unwrap_or(0);
+        let of_pass = job.chunk_sequences * job.model.seq_len * (hidden + experts + top_k) + experts;
+        let of_expert = job.expert_chunk_rows * (2 * hidden + 1);
+        Ok(Workers::new(parent, of_update.max(of_pass).max(of_expert), self.threads))
+    }
+}
+
+fn place_of(chunk: ChunkId) -> (Option<usize>, usize) {
+    match chunk {
+        ChunkId::Expert { layer, expert } => (Some(layer), expert),
+        ChunkId::Dense { index, .. } => (None, index),
+    }
+}
+
+impl Engine for TorchEngine {
+    fn description(&self) -> &ModelDescription {
+        &self.0.description
+    }
+
+    fn tensor_name(&self, chunk: ChunkId, offset: usize) -> String {
+        let probe = self.0.job.probed();
+        let (tensors, start, owner) = match place_of(chunk) {
+            (Some(layer), expert) => (&probe.expert, 0, format!(" of expert {expert} of layer {layer}")),
+            (None, index) => {
+                (&probe.dense, probe.chunks[..index].iter().map(|it| it[0]).sum(), String::new())
+            }
+        };
+        let mut end = 0;
+        let found = tensors.iter().find(|tensor| {
+            end += tensor.values();
+            end > start + offset
+        });
+        format!("{}{owner}", found.map_or("a tensor", |tensor| &tensor.name))
+    }
+
+    fn initial_weights(&self, chunk: ChunkId, weights: &mut [f32]) -> Result<(), EngineError> {
+        let ((layer, index), mut lease) = (place_of(chunk), self.0.workers()?.lease(None)?);
+        let request = Request::InitialWeights { layer, index };
+        lease.call(Call { request, inputs: &[], expected: Stop::Done, gradient: None })?;
+        lease.read(&mut [weights]);
+        Ok(())
+    }
+
+    fn load_stage(&self, stage: usize, parameters: Vec<f32>) -> Result<Arc<dyn Weights>, EngineError> {
+        self.load(stage, &parameters)
+    }
+
+    fn load_expert(&self, layer: usize, parameters: &[f32]) -> Result<Arc<dyn Weights>, EngineError> {
+        self.load(layer, parameters)
+    }
+
+    fn begin_pass(&self, inputs_t: Vec<u32>, targets_t: Vec<u32>, options: PassOptions) -> Box<dyn Pass> {
+        Box::new(TorchPass::new(self.0.clone(), inputs_t, targets_t, options))
+    }
+
+    fn expert_forward(
+        &self,
+        weights: &dyn Weights,
+        unit: u64,
+        inputs_rd: &[f32],
+        outputs_rd: &mut [f32],
+    ) -> Result<(), EngineError> {
+        let (&SharedWeights { layer, offset, .. }, mut lease) =
+            (SharedWeights::of(weights), self.0.workers()?.lease(None)?);
+        let rows = inputs_rd.len() / self.0.description.hidden;
+        let request = Request::ExpertForward { layer, weights: offset, unit, rows };
+        lease.call(Call { request, inputs: &[inputs_rd], expected: Stop::Done, gradient: None })?;
+        lease.read(&mut [outputs_rd]);
+        Ok(())
+    }
+
+    fn expert_backward(
+        &self,
+        weights: &dyn Weights,
+        unit: u64,
+        inputs_rd: &[f32],
+        d_rows_rd: &mut [f32],
+        gates_r: &mut [f32],
+        gradient: &mut UnitGradient,
+    ) -> Result<(), EngineError> {
+        let (&SharedWeights { layer, offset, len, .. }, mut lease) =
+            (SharedWeights::of(weights), self.0.workers()?.lease(None)?);
+        lease.call(Call {
+            request: Request::ExpertBackward { layer, weights: offset, unit, rows: gates_r.len() },
+            inputs: &[d_rows_rd, gates_r, inputs_rd],
+            expected: Stop::Done,
+            gradient: Some((gradient, &mut Runs::new(len))),
+        })?;
+        lease.read(&mut [d_rows_rd, gates_r]);
+        Ok(())
+    }
+
+    fn learning_rate(&self, step: u64) -> f64 {
+        self.0.job.optimizer.learning_rate(step, self.0.job.steps)
+    }
+
+    fn clip_factor(&self, gradient_norm: f64) -> f64 {
+        self.0.job.optimizer.clip_factor(gradient_norm)
+    }
+
+    fn update(
+        &self,
+        chunk: ChunkId,
+        step: u64,
+        gradient: &[f32],
+        state: &mut [f32],
+    ) -> Result<(), EngineError> {
+        let (state, mean_squares) = state.split_at_mut(self.mean_squares_at(chunk));
+        // Until the decay takes over this is a plain mean, which needs no bias correction.
+        let share = (1.0 - MEAN_SQUARE_DECAY).max(1.0 / step as f32);
+        for (mean_square, block) in mean_squares.iter_mut().zip(gradient.chunks(SCALE_BLOCK)) {
+            let squares: f32 = block.iter().map(|value| value * value).sum();
+            *mean_square += share * (squares / block.len() as f32 - *mean_square);
+            // A row that no token uses decays for ever, and subnormals are slow.
+            *mean_square = if mean_square.is_normal() { *mean_square } else { 0.0 };
+        }
+        let ((layer, index), mut lease) = (place_of(chunk), self.0.workers()?.lease(None)?);
+        let request = Request::Update { layer, index, step, rate: self.learning_rate(step) };
+        lease.call(Call { request, inputs: &[state, gradient], expected: Stop::Done, gradient: None })?;
+        lease.read(&mut [state]);
+        Ok(())
+    }
+
+    fn gradient_rms(&self, chunk: ChunkId, _: u64, state: &[f32]) -> Vec<f32> {
+        state[self.mean_squares_at(chunk)..].iter().map(|mean_square| mean_square.sqrt()).collect()
+    }
+}

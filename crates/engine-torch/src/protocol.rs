@@ -1,0 +1,97 @@
+//! What a host and its Python processes say to each other.
+//!
+//! A message is a length and that many bytes of JSON. Each request gets one reply, `{"ok": ...}` or `{"error": text}`.
+//! Tensors go through the worker's buffer, which begins with the *gradient window*. A message's arrays follow it one
+//! after another, and the host knows their lengths without being told.
+
+use serde::{Deserialize, Serialize};
+use trimtab_engine_native::OptimizerConfig;
+
+use crate::Probe;
+
+/// Small enough to stay in the cache between the worker's write and the host's read.
+pub const WINDOW_VALUES: usize = 1 << 18;
+/// The bits of some kernels depend on the alignment of their operands.
+pub const ALIGNMENT_VALUES: usize = 16;
+
+/// The one request to the first process. It travels as TOML, because JSON has no `inf`.
+#[derive(Serialize)]
+pub struct Build<'a> {
+    pub vocab: usize,
+    pub seed: u64,
+    pub seq_len: usize,
+    pub chunk_sequences: usize,
+    pub compile: bool,
+    pub has_aux_loss: bool,
+    pub measures_costs: bool,
+    pub args: &'a toml::Table,
+    pub optimizer: &'a OptimizerConfig,
+}
+
+/// What building a model found.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct Report {
+    /// Layers that have routed experts.
+    pub layers: usize,
+    /// The width of the experts' rows.
+    pub hidden: usize,
+    /// Routed experts in each layer.
+    pub experts: usize,
+    /// Experts that each token chooses.
+    pub top_k: usize,
+    /// Its tensors and chunks.
+    pub probe: Probe,
+}
+
+/// A request to a worker. `weights` is a place in the host's [`WeightsMemory`](crate::memory::WeightsMemory). A chunk
+/// is an expert's `layer` and `index`, or a dense chunk's `index` alone.
+#[derive(Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request {
+    /// Returns the weights.
+    InitialWeights { layer: Option<usize>, index: usize },
+    /// Takes the inputs and the targets, and runs a new pass to its first [`Stop`].
+    Begin { id: u64, unit: u64, tokens: usize, weights: usize, training: bool },
+    /// Takes the answer to a pass's [`Stop`], and runs it to the next.
+    Resume { id: u64 },
+    /// Frees passes that will not be finished.
+    Abandon { ids: Vec<u64> },
+    /// Takes the inputs, and returns the outputs.
+    ExpertForward { layer: usize, weights: usize, unit: u64, rows: usize },
+    /// Takes the outputs' gradient, the gates and the inputs. Returns the gradients of the inputs and of the gates.
+    ExpertBackward { layer: usize, weights: usize, unit: u64, rows: usize },
+    /// Takes the state and the gradient, and returns the state.
+    Update { layer: Option<usize>, index: usize, step: u64, rate: f64 },
+    /// The answer to [`Stop::WindowFull`].
+    WindowEmptied,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome<Value> {
+    Ok(Value),
+    Error(String),
+}
+
+/// A worker's reply.
+#[derive(Deserialize)]
+pub struct Reply {
+    pub stop: Stop,
+    /// The offset in the flat vector, and the length, of each run of gradients in the window.
+    pub gradients: Vec<[usize; 2]>,
+}
+
+/// Where a worker has stopped. The numbers are MoE layers. After the forward pass, a pass's last array is each
+/// sequence's loss.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stop {
+    /// Has the scores, and wants the choices.
+    Scores(usize),
+    /// Has the experts' inputs and the gates, and wants the layer's output.
+    Rows(usize),
+    /// Has the gradient of the layer's output, and wants those of the inputs and the gates, and the `aux` weights.
+    OutputGradient(usize),
+    WindowFull,
+    Done,
+}

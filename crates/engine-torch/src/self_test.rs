@@ -1,0 +1,71 @@
+//! A fixed piece of work, by which hosts find out whether they compute a model with the same bits.
+
+use std::sync::Arc;
+
+use bytemuck::cast_slice;
+use trimtab_engine::{ChunkId, Engine, EngineError, MoeGradient, PassOptions, UnitGradient, Weights};
+use trimtab_numerics::Random;
+
+use crate::TorchEngine;
+
+const UNIT: u64 = 1;
+
+impl TorchEngine {
+    /// Hashes the initial weights, a token chunk's pass, an expert chunk of each layer and two updates.
+    pub fn self_test(&self) -> Result<blake3::Hash, EngineError> {
+        let (job, model, mut hasher) = (&self.0.job, self.description(), blake3::Hasher::new());
+        let initial_state = |chunk| {
+            let size = model.size_of(chunk);
+            let mut state = vec![0.0; size.state_values];
+            self.initial_weights(chunk, &mut state[..size.parameters]).map(|()| state)
+        };
+        let mut dense = Vec::new();
+        for (index, size) in model.stages[0].chunks.iter().enumerate() {
+            dense.extend(&initial_state(ChunkId::Dense { stage: 0, index })?[..size.parameters]);
+        }
+        hasher.update(cast_slice(&dense));
+        let stages = [self.load_stage(0, dense)?];
+
+        let (tokens, random) = (job.chunk_sequences * job.model.seq_len, Random::new(job.seed, "self-test"));
+        let text: Vec<u32> =
+            (0..=tokens as u64).map(|at| (random.bits(at) % job.vocab as u64) as u32).collect();
+        let options = PassOptions { unit: UNIT, training: true, recompute: false };
+        let mut pass = self.begin_pass(text[..tokens].to_vec(), text[1..].to_vec(), options);
+        let rows = job.expert_chunk_rows.min(tokens);
+        for layer in 0..model.moe_layers() {
+            pass.forward(&stages, layer)?;
+            pass.route(&stages, 0..tokens, &mut |scores_te, experts_tk| {
+                hasher.update(cast_slice(scores_te));
+                (0..).zip(experts_tk).for_each(|(at, expert)| *expert = at % model.experts as u32);
+            })?;
+            let (chunk, mut rows_td) = (ChunkId::Expert { layer, expert: 0 }, pass.expert_inputs().to_vec());
+            let mut state = initial_state(chunk)?;
+            let weights = state[..model.expert.parameters].to_vec();
+            let expert: Arc<dyn Weights> = self.load_expert(layer, &weights)?;
+            let (inputs_rd, rows_rd) =
+                (&pass.expert_inputs()[..rows * model.hidden], &mut rows_td[..rows * model.hidden]);
+            self.expert_forward(&*expert, UNIT, inputs_rd, rows_rd)?;
+            let (outcome, checksum) = UnitGradient::discarded().with_checksum(|gradient| {
+                self.expert_backward(&*expert, UNIT, inputs_rd, rows_rd, &mut vec![1.0; rows], gradient)
+            });
+            outcome?;
+            (1..=2).try_for_each(|step| self.update(chunk, step, &weights, &mut state))?;
+            hasher.update(&checksum.to_le_bytes()).update(cast_slice(&state)).update(cast_slice(&rows_td));
+            pass.add_moe_output(&rows_td)?;
+        }
+        let (loss, checksum) = UnitGradient::discarded().with_checksum(|gradient| {
+            let loss = pass.loss_and_backward(&stages, gradient)?;
+            for layer in (0..model.moe_layers()).rev() {
+                let (d_inputs_td, d_gates_tk) = (&pass.d_moe_output().to_vec(), &pass.gates()?);
+                pass.backward(
+                    &stages,
+                    layer,
+                    MoeGradient { d_inputs_td, d_gates_tk, aux_e: None },
+                    gradient,
+                )?;
+            }
+            Ok::<_, EngineError>(loss)
+        });
+        Ok(hasher.update(&loss?.to_le_bytes()).update(&checksum.to_le_bytes()).finalize())
+    }
+}

@@ -1,0 +1,73 @@
+"""Builds the job's model once, and then forks a worker whenever the host asks for one.
+
+- Every process computes on one thread, because PyTorch's bits depend on the number of threads.
+- If a worker dies, this process exits in the same way, so that the host learns why.
+"""
+
+from __future__ import annotations
+
+import gc
+import os
+import signal
+import socket
+import tomllib
+
+import torch
+import torch._dynamo
+
+from .._model import Model
+from .channel import Channel, SharedMemory
+from .passes import seed
+from .probe import describe, rehearse
+from .worker import Worker
+
+_SOCKET_DESCRIPTOR, _WEIGHTS_DESCRIPTOR = 3, 4
+
+
+def main() -> None:
+    parent = Channel(socket.socket(fileno=_SOCKET_DESCRIPTOR))
+    with parent.reporting_errors():
+        _make_reproducible()
+        job = tomllib.loads(parent.receive()["job"])
+        seed(job["seed"])
+        model = Model(os.environ["TRIMTAB_CODE"], job["vocab"], job["args"], job["seed"], job["seq_len"])
+        worker = Worker(model, job)
+        if job["compile"]:
+            # Compiled here, the model is compiled for all workers.
+            rehearse(worker, job["chunk_sequences"])
+        parent.send(describe(worker))
+    # The collector would otherwise write to every object, and so copy its page in every worker.
+    gc.freeze()
+    signal.signal(signal.SIGCHLD, _exit_like_a_failed_child)
+    while descriptors := socket.recv_fds(parent.socket, 1, 2)[1]:
+        if os.fork() == 0:
+            signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+            parent.socket.close()
+            channel = Channel(socket.socket(fileno=descriptors[0]))
+            with channel.reporting_errors():
+                buffer = SharedMemory(descriptors[1], writable=True)
+                worker.serve(channel, buffer, SharedMemory(_WEIGHTS_DESCRIPTOR, writable=False))
+        for descriptor in descriptors:
+            os.close(descriptor)
+
+
+def _make_reproducible() -> None:
+    torch.set_num_threads(1)
+    torch.set_flush_denormal(True)
+    # By default, which code runs for a shape depends on the shapes that this process has seen before.
+    torch._dynamo.config.automatic_dynamic_shapes = False
+    torch._dynamo.config.recompile_limit = 256
+    torch._dynamo.config.fail_on_recompile_limit_hit = True
+
+
+def _exit_like_a_failed_child(*_: object) -> None:
+    try:
+        while (child := os.waitpid(-1, os.WNOHANG))[0]:
+            if code := os.waitstatus_to_exitcode(child[1]):
+                os._exit(128 - code if code < 0 else code)
+    except ChildProcessError:
+        pass
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,165 @@
+"""Runs a model's unchanged forward and backward pass, and suspends it at each MoE layer.
+
+A pass has a thread of its own, which sleeps inside a custom operator until the host answers. Autograd, autocast and
+activation checkpointing keep their state by thread, so passes do not disturb each other.
+
+- Only one thread of a process runs at a time, so each can have the global generators to itself.
+- The generators are seeded whenever a pass wakes, so its randomness does not depend on what ran meanwhile.
+
+Shapes: T tokens, D hidden size, E experts, K choices.
+"""
+
+from __future__ import annotations
+
+import hashlib
+import queue
+import random
+import threading
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import numpy
+import torch
+from torch import Tensor
+
+_here = threading.local()
+
+
+def seed(*key: object) -> None:
+    number = int.from_bytes(hashlib.sha256(repr(key).encode()).digest()[:8], "little")
+    torch.default_generator.manual_seed(number)
+    random.seed(number)
+    numpy.random.seed(number % 2**32)
+
+
+class Stop(NamedTuple):
+    """Where a pass sleeps, and what it hands to the host there. A pass that has ended has no layer."""
+
+    kind: str
+    layer: int | None
+    tensors: tuple[Tensor, ...]
+
+
+class _Abandoned(BaseException):
+    """Unwinds a pass whose step will not be finished."""
+
+
+class Pass:
+    """`work` begins at the first `resume`.
+
+    Attributes:
+        losses: Each sequence's summed loss, once the forward pass has ended.
+    """
+
+    def __init__(self, unit: int, work: Callable[[Pass], None]) -> None:
+        self.stop = Stop("new", None, ())
+        self.losses = torch.zeros(0)
+        self._unit = unit
+        self._answers: dict[tuple[str, int], tuple[Tensor, ...]] = {}
+        self._inbox: queue.SimpleQueue[tuple[Tensor, ...] | None] = queue.SimpleQueue()
+        self._outbox: queue.SimpleQueue[Stop | BaseException] = queue.SimpleQueue()
+        self._thread = threading.Thread(target=self._run, args=(work,), daemon=True)
+        self._thread.start()
+
+    def resume(self, *answer: Tensor) -> Stop:
+        self._inbox.put(answer)
+        if isinstance(outcome := self._outbox.get(), BaseException):
+            raise outcome
+        if outcome.layer is None:
+            self._thread.join()
+        self.stop = outcome
+        return outcome
+
+    def abandon(self) -> None:
+        self._inbox.put(None)
+        self._thread.join()
+
+    def _run(self, work: Callable[[Pass], None]) -> None:
+        _here.current = self
+        try:
+            self._sleep()
+            seed(self._unit)
+            # Otherwise all passes would share a GPU's one backward thread.
+            with torch.autograd.set_multithreading_enabled(False):
+                work(self)
+            self._outbox.put(Stop("done", None, ()))
+        except _Abandoned:
+            pass
+        except BaseException as error:
+            self._outbox.put(error)
+
+    def _sleep(self) -> tuple[Tensor, ...]:
+        if (answer := self._inbox.get()) is None:
+            raise _Abandoned
+        return answer
+
+    def _ask(self, kind: str, layer: int, *tensors: Tensor) -> tuple[Tensor, ...]:
+        # Activation checkpointing repeats a part of the forward pass, which gets its first answers again.
+        if (answer := self._answers.get((kind, layer))) is None:
+            self._outbox.put(Stop(kind, layer, tensors))
+            answer = self._sleep()
+            if kind != "output_gradient":
+                self._answers[kind, layer] = answer
+        seed(self._unit, kind, layer)
+        return answer
+
+
+@torch.library.custom_op("trimtab::choose", mutates_args=())
+def _choose(scores_TE: Tensor, layer: int, top_k: int) -> Tensor:
+    chosen_TK: Tensor = _here.current._ask("scores", layer, scores_TE)[0]
+    return chosen_TK.clone()
+
+
+@torch.library.custom_op("trimtab::combine", mutates_args=())
+def _combine(
+    rows_TD: Tensor, gates_TK: Tensor, shares_TE: Tensor, anchor: Tensor, chosen_TK: Tensor, layer: int
+) -> Tensor:
+    output_TD: Tensor = _here.current._ask("rows", layer, rows_TD, gates_TK)[0]
+    return output_TD.clone()
+
+
+@torch.library.custom_op("trimtab::combine_backward", mutates_args=())
+def _combine_backward(d_output_TD: Tensor, layer: int, top_k: int, experts: int) -> tuple[Tensor, Tensor, Tensor]:
+    d_rows_TD, d_gates_TK, aux_E = _here.current._ask("output_gradient", layer, d_output_TD)
+    return d_rows_TD, d_gates_TK, aux_E[:experts].clone()
+
+
+def _note_sizes(ctx: Any, inputs: Any, output: Tensor) -> None:
+    _, gates_TK, shares_TE, _, _, layer = inputs
+    ctx.sizes = layer, gates_TK.shape[1], shares_TE.shape[1]
+
+
+def _differentiate(ctx: Any, d_output_TD: Tensor) -> tuple[Tensor | None, ...]:
+    d_rows_TD, d_gates_TK, aux_E = _combine_backward(d_output_TD, *ctx.sizes)
+    return d_rows_TD, d_gates_TK, aux_E.expand(len(d_rows_TD), -1), None, None, None
+
+
+_combine.register_autograd(_differentiate, setup_context=_note_sizes)
+_choose.register_fake(lambda scores, layer, top_k: scores.new_empty(len(scores), top_k, dtype=torch.int64))
+_combine.register_fake(lambda rows, *_: rows.new_empty(rows.shape))
+_combine_backward.register_fake(
+    lambda d, layer, top_k, experts: (d.new_empty(d.shape), d.new_empty(len(d), top_k), d.new_empty(experts))
+)
+
+
+class HostRuntime:
+    """The `Runtime` of a model's `Experts` layers, which suspends the calling pass."""
+
+    def __init__(self, top_k: int, has_aux_loss: bool) -> None:
+        self._top_k, self._has_aux_loss = top_k, has_aux_loss
+        # The experts need their gradient even if all that lies before them is frozen.
+        self._anchor = torch.zeros((), requires_grad=True)
+        # No other pass runs between the return of `choose` and the call of `combine`.
+        self._shares_TE: Tensor | None = None
+
+    def choose(self, layer: int, scores_TE: Tensor) -> Tensor:
+        scores_TE = scores_TE.float()
+        chosen_TK: Tensor = _choose(scores_TE.detach(), layer, self._top_k)
+        if self._has_aux_loss:
+            self._shares_TE = scores_TE / scores_TE.sum(1, keepdim=True)
+        return chosen_TK
+
+    def combine(self, layer: int, rows_TD: Tensor, chosen_TK: Tensor, gates_TK: Tensor) -> Tensor:
+        shares_TE = self._shares_TE if self._has_aux_loss else rows_TD.new_empty(len(rows_TD), 0)
+        output_TD: Tensor = _combine(rows_TD.float(), gates_TK.float(), shares_TE, self._anchor, chosen_TK, layer)
+        return output_TD.to(rows_TD.dtype)

@@ -1,0 +1,69 @@
+"""What the host is told about a model that has been built."""
+
+from __future__ import annotations
+
+import json
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+
+from .._experts import UnsupportedModel
+from .worker import Worker
+
+
+def rehearse(worker: Worker, sequences: int) -> int:
+    """Runs a forward and a backward pass without a host. Returns about how many bytes autograd kept."""
+    model, shape = worker.model, (sequences, worker.job["seq_len"])
+    weights = {weight.untyped_storage().data_ptr() for weight in worker.dense.weights}
+    kept: dict[int, int] = {}
+
+    def note(tensor: Tensor) -> Tensor:
+        if (storage := tensor.untyped_storage()).data_ptr() not in weights:
+            kept[storage.data_ptr()] = storage.nbytes()
+        return tensor.detach()
+
+    inputs, targets = (torch.zeros(shape, dtype=torch.int64) for _ in range(2))
+    hooks = torch.autograd.graph.saved_tensors_hooks(note, lambda tensor: tensor)
+    this = worker.start_pass(1, inputs, targets, True, around=hooks)
+    kind, layer, tensors = this.resume()
+    while layer is not None:
+        if kind == "scores":
+            answer = [tensors[0].topk(model.top_k).indices]
+        else:
+            zeros = torch.zeros(tensors[0].shape), torch.zeros(len(tensors[0]), model.top_k)
+            answer = [zeros[0]] if kind == "rows" else [*zeros, torch.zeros(model.experts)]
+        kind, layer, tensors = this.resume(*answer)
+    model.module.zero_grad()
+    return sum(kept.values())
+
+
+def describe(worker: Worker) -> dict[str, Any]:
+    """`Report` of crates/engine-torch/src/protocol.rs."""
+    model, job, layers = worker.model, worker.job, len(worker.experts)
+    if len({chunk.optimizer_values for chunk in worker.expert_chunks}) > 1:
+        raise UnsupportedModel("the optimizer's state must have the same size for the experts of all layers")
+    costs = {"dense_macs_per_token": 0, "activation_bytes_per_token": 0}
+    if job["measures_costs"]:
+        embedded = sum(it.weight.numel() for it in model.module.modules() if isinstance(it, nn.Embedding))
+        used = sum(weight.numel() for _, weight in model.module.named_parameters(remove_duplicate=False))
+        costs["dense_macs_per_token"] = max(used - embedded, 0) + layers * job["seq_len"] * model.hidden
+        # A pass also keeps each layer's output, in case that layer is recomputed.
+        costs["activation_bytes_per_token"] = rehearse(worker, 1) // job["seq_len"] + 4 * layers * model.hidden
+
+    def shapes(module: nn.Module) -> list[dict[str, Any]]:
+        return [{"name": name, "shape": list(weight.shape)} for name, weight in module.named_parameters()]
+
+    probe = {
+        "vocab": job["vocab"],
+        "groups": model.groups,
+        "top_groups": model.top_groups,
+        "dense": shapes(model.module),
+        "expert": shapes(worker.experts[0].module),
+        "chunks": [[chunk.parameters, chunk.optimizer_values] for chunk in worker.dense_chunks],
+        "expert_optimizer_values": worker.expert_chunks[0].optimizer_values,
+        "checkpoint": json.dumps(model.checkpoint(), separators=(",", ":")),
+        "costs": costs,
+    }
+    sizes = {"layers": layers, "hidden": model.hidden, "experts": model.experts, "top_k": model.top_k}
+    return {"ok": sizes | {"probe": probe}}
