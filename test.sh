@@ -71,7 +71,7 @@ build_lint() {
 
 run_lint() {
     cargo fmt --all --check
-    cargo clippy --locked --workspace --all-targets --features trimtab-python/extension -- -D warnings
+    cargo clippy --locked --workspace --all-targets --features trimtab-python/extension,trimtab-fuzz/targets -- -D warnings
 }
 
 announce() { printf '\n=== %s (%d s in)\n' "$1" "$SECONDS"; }

@@ -3,7 +3,7 @@
 # an input that takes over 20 s, or over 1 GiB of memory. Needs `cargo install cargo-fuzz`; stable Rust will do.
 set -euo pipefail
 cd "$(dirname "$0")"
-cargo fuzz build --sanitizer none --debug-assertions --codegen-units 16
+cargo fuzz build --sanitizer none --debug-assertions --codegen-units 16 --features libfuzzer --target-dir target
 
 fuzz() {
   mkdir -p "corpus/$1" "artifacts/$1"

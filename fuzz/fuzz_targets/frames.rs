@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use tokio::io::{AsyncWriteExt, copy_bidirectional};
 use tokio::time::timeout;
-use trimtab_net::{Endpoint, InMemory, Network, Purpose, Secret};
-use trimtab_fuzz::block_on;
 use trimtab_checkpoint::files::{DiskListing, Peer};
 use trimtab_checkpoint::saved::Manifest;
+use trimtab_fuzz::block_on;
+use trimtab_net::{Endpoint, InMemory, Network, Purpose, Secret};
 
 const FRAME_BYTES_MAX: usize = 1 << 20;
 

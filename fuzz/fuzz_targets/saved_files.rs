@@ -4,14 +4,14 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use trimtab_fuzz::{DATA, train};
-use trimtab_job::{Job, JobSpec};
-use trimtab_train::read_drop_log;
 use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::saved::{Manifest, history};
+use trimtab_fuzz::{DATA, SavedChunks, train};
+use trimtab_job::{Job, JobSpec};
+use trimtab_train::read_drop_log;
 
 /// A job for each controller, and the chunks of its first step.
-static SAVED: LazyLock<[(Job, Vec<(u32, Bytes)>); 4]> = LazyLock::new(|| {
+static SAVED: LazyLock<[(Job, SavedChunks); 4]> = LazyLock::new(|| {
     ["steer", "pid", "quantile", "sign"].map(|controller| {
         let sets = [format!("balance.controller={controller}")];
         let spec = JobSpec::parse(include_str!("../seeds/job_file/small.toml"), &sets).unwrap();
@@ -23,10 +23,12 @@ static SAVED: LazyLock<[(Job, Vec<(u32, Bytes)>); 4]> = LazyLock::new(|| {
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| match input {
     [0, bytes @ ..] => manifest(bytes),
-    [1, bytes @ ..] =>
-        history::entries(Bytes::copy_from_slice(bytes)).for_each(|entry| {
-            drop(trimtab_checkpoint::saved::drop_log::StepDrops::decode(entry).map(|step| read_drop_log(1, &step.inline)))
-        }),
+    [1, bytes @ ..] => history::entries(Bytes::copy_from_slice(bytes)).for_each(|entry| {
+        drop(
+            trimtab_checkpoint::saved::drop_log::StepDrops::decode(entry)
+                .map(|step| read_drop_log(1, &step.inline)),
+        )
+    }),
     [2, bytes @ ..] => drop(FileId::parse(&String::from_utf8_lossy(bytes))),
     [3, job, chunk, low, high, bytes @ ..] =>
         shard(*job, *chunk, u16::from_le_bytes([*low, *high]).into(), bytes),
