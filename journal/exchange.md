@@ -4,7 +4,7 @@
 bytes, and moved 40–75 MB/s a host. A tide step has eight all-to-alls of 8 MiB a host, about eighteen short sums in
 sequence, and one dense sum. At 128 hosts that is more than its arithmetic, and loopback hides it.
 
-The loopback figures below are from `crates/collectives/examples/floor.rs` on one 32-core machine that was busy with other
+The loopback figures below are from a bare exchange (`examples/floor.rs` at `ea8e7e9`) on one 32-core machine that was busy with other
 work (load about 25), so read them to within a third. Each is the slowest member's time, median of 15 samples at 8
 processes, of 3 at 128, and one sample at 1,000.
 

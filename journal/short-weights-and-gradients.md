@@ -21,7 +21,7 @@ and are packed to the bits that they need on the wire.
 
 Every unit also adds to a bound on the sums. If the bound passes 31 bits, all hosts redo the step with wider scales for the chunks concerned, as in
 dynamic loss scaling. The bound does not depend on the order of adding, so a step is redone on any hosts or on none.
-`crates/train/src/tests/range.rs` trains with `init_std` of 1 and of 30.
+`crates/train/tests/step/range.rs` trains with `init_std` of 1 and of 30.
 
 ## Weights and activations
 

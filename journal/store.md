@@ -61,7 +61,7 @@ that the store has gone back, and the jobs are rolled forward. So are users, sin
 - **`--force-new-cluster` loses confirmed writes.** When two disks are gone, the third founds the cluster anew with that flag. My test added a
   user, and after the refounding the user was gone. The flag discards entries that the log does not *know* to be committed, and a member writes
   that down only with later entries. Worse, the founder's own file may have applied them, so it would differ from those who join it. Now we append
-  one record to the log that commits all of it (`crates/launcher/src/etcd/log.rs`). Checked also on a member that had itself joined by snapshot.
+  one record to the log that commits all of it ([since removed](etcd-public-interfaces.md)). Checked also on a member that had itself joined by snapshot.
 - **Raft drops a change of members silently** while another is under way. With the usual 5 s limit a first start took 6 s; with 1 s and a retry, 3 s.
 - **etcd's check for corruption at start** asks the other members, and members that start together wait for each other: 8 s to restart
   three with a 70 MB file. It now runs only when a majority is already there, and a stopped pool comes up in 2.2 s with a small file.

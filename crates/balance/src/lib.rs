@@ -6,7 +6,7 @@
 //! 1. [`Controller::steering`] for each group of sequences.
 //! 2. For each round, [`Steering::choose`] on this host's rows; sum the round's statistics over the
 //!    group's hosts; [`Steering::correct_bias`]. Then [`Steering::report`], on one host of the group.
-//! 3. Keep the assignments that fit the [`capacity`], or a batch partition's [`allowance`] of it.
+//! 3. Keep the assignments that fit the [`capacity()`], or a batch partition's [`allowance`] of it.
 //!    [`Plan`] says which host computes them.
 //! 4. Senders and experts count their [`LayerAssignments`], which must agree before the step is saved.
 //! 5. Sum the step's statistics over all hosts; [`Controller::finish_step`].

@@ -3,7 +3,7 @@
 //! Invariants:
 //! - Safety rests on one thing: a job's record changes only by compare-and-swap from the value that
 //!   this leader last saw. Leases and timeouts decide who tries, never who is right.
-//! - All else here is soft state. It belongs to a [`term`], dies with it, and is rebuilt from the
+//! - All else here is soft state. It belongs to a `term`, dies with it, and is rebuilt from the
 //!   store and from an inventory of the hosts' disks.
 //! - Nothing of a step is shown before its swap has succeeded.
 //!

@@ -75,7 +75,7 @@ impl Batches {
         self.mixture.weights(step)
     }
 
-    /// Sources are scattered through the batch, so that no slice, group or host sees only one.
+    /// Sources are scattered through the batch, so that no routing round, partition or host sees only one.
     fn slot(&self, step: u64, sequence: u64) -> u64 {
         if self.order == Order::Sequential && !self.mixture.is_mixed(step) {
             return sequence;

@@ -1,7 +1,7 @@
 //! Which job runs on which hosts. No clock and no I/O: time is an argument.
 //!
-//! A round has three parts: [`history`] notes what happened since the last, [`shares`] works out how many
-//! hosts each job deserves, and [`moves`] goes as far toward that as is worth its cost.
+//! A round has three parts: `history` notes what happened since the last, `shares` works out how many
+//! hosts each job deserves, and `moves` goes as far toward that as is worth its cost.
 //!
 //! Invariants of every round:
 //! - A host is in at most one job, and only in a job that it suits.

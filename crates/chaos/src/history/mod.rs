@@ -2,7 +2,7 @@
 //!
 //! A history is evidence, so it borrows no type from the runtime: records are parsed from the JSON that the
 //! public commands print. On disk it is one JSON object a line. The simulator, the clients of real processes and scripts on
-//! other machines all write the same form, and [`check`] judges them alike.
+//! other machines all write the same form, and [`check()`] judges them alike.
 
 mod accounting;
 mod check;

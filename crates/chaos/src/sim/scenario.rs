@@ -66,7 +66,7 @@ pub struct Scenario {
     pub layout: Layout,
     /// Its surroundings.
     pub weather: Weather,
-    /// An index into [`VARIANTS`].
+    /// An index into `VARIANTS`.
     pub variant: usize,
     /// The hosts that the job wants.
     pub hosts_wanted: usize,

@@ -4,7 +4,7 @@
 //! Time is counted in the supervisor's own ticks, so a process that was itself frozen or starved does not wake up
 //! and blame others.
 
-/// The ticks in [`MeshOptions::heartbeat_timeout`](super::MeshOptions::silence).
+/// The ticks in [`MeshOptions::heartbeat_timeout`](super::MeshOptions::heartbeat_timeout).
 pub(super) const TIMEOUT_TICKS: u32 = 12;
 const PING_TICKS: u32 = 3;
 /// Ten seconds by default: well within the time for which networks remember an idle path.

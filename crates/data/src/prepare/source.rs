@@ -70,8 +70,8 @@ fn is_tokenized(files: &[InputFile]) -> bool {
     };
     let has_index = files.iter().any(|file| is(file, &["idx"]));
     let (arrays, others): (Vec<_>, Vec<_>) = files.iter().partition(|file| is(file, &["npy", "bin", "idx"]));
-    let rivals = others.into_iter().filter(|file| !has_index || file.format() == Format::Text);
-    arrays.iter().map(|file| file.bytes).sum::<u64>() > rivals.map(|file| file.bytes).sum()
+    let text = others.into_iter().filter(|file| !has_index || file.format() == Format::Text);
+    arrays.iter().map(|file| file.bytes).sum::<u64>() > text.map(|file| file.bytes).sum()
 }
 
 fn starts_with_conversation(files: &[InputFile], field: Option<&str>) -> Result<bool, DataError> {

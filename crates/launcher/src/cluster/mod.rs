@@ -1,7 +1,7 @@
 //! A cluster that lives in one folder, and is started and stopped as a whole.
 //!
-//! A command takes the folder's lock, writes a [`layout`] and starts a [`supervisor`], which is a process
-//! of its own. The supervisor has a [`backend`] start the rest, restarts what dies, and keeps
+//! A command takes the folder's lock, writes a `layout` and starts a [`supervisor`], which is a process
+//! of its own. The supervisor has a `backend` start the rest, restarts what dies, and keeps
 //! `cluster.json` current. Every process is stopped with SIGKILL: none has anything to finish, because each
 //! must survive a power cut anyway.
 

@@ -3,14 +3,14 @@
 //! Raft is safe only while a member remembers every write that it acknowledged. etcd cannot tell that its
 //! disk was wiped or restored from a backup, so this wrapper decides before every start:
 //!
-//! 1. If the [`disk`] is surely the one that we last ran on, we go on with it.
+//! 1. If the `disk` is surely the one that we last ran on, we go on with it.
 //! 2. If the others have a majority without us, our disk is not needed. We remove our membership, join as a
 //!    learner with an empty disk, and are promoted once we have caught up.
 //! 3. If the only doubt is that the machine has restarted, we go on with the disk: this is a power cut.
 //!    Were it a snapshot after all, the hosts would notice that the store has gone back.
-//! 4. Otherwise we go on [`standby`], where we do not vote. If every member does so with an empty disk, one starts a
+//! 4. Otherwise we go on `standby`, where we do not vote. If every member does so with an empty disk, one starts a
 //!    new cluster. If any disk has data, the majority is lost, and the members wait for `trimtab recover-etcd`.
-//!    The newest disk's [`snapshot`] then becomes the new cluster. The other members follow rule 2.
+//!    The newest disk's `snapshot` then becomes the new cluster. The other members follow rule 2.
 //!
 //! Only etcd's flags, its membership API and `etcdctl` are used. Its files are never opened.
 
