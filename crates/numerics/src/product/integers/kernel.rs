@@ -189,27 +189,28 @@ impl Piece<'_> {
         column: usize,
     ) -> [[M::V; VECTORS]; ROWS] {
         let (mut sums, (blocks, rest)) = ([[M::V::splat(0.0); VECTORS]; ROWS], blocks_and_rest(self.words));
-        let (mut left, mut right) = (row * ROW_STEP, column);
         // SAFETY: the caller's promise.
         unsafe {
+            let (mut left, mut right) =
+                (self.left.words.as_ptr().add(row * ROW_STEP), self.right.words.as_ptr().add(column));
             for i in 0..if blocks > 0 { M::CROSSED_ROWS } else { 0 } {
                 for j in 0..VECTORS {
-                    let offsets: M::V = load(self.right.offsets, column + j * LANES);
-                    sums[i][j] = offsets.add_integers(splat(self.left.offsets, row + i));
+                    let offsets: M::V = load(self.right.offsets.as_ptr(), column + j * LANES);
+                    sums[i][j] = offsets.add_integers(splat(self.left.offsets.as_ptr(), row + i));
                 }
             }
             for _ in 0..blocks {
-                let words = [self.left.words.get_unchecked(left..), self.right.words.get_unchecked(right..)];
-                add_block::<M, VECTORS, ROW_STEP, WORD_STEP>(&mut sums, words);
-                (left, right) = (left + self.left.block_step, right + BLOCK_WORDS * PANEL);
+                add_block::<M, VECTORS, ROW_STEP, WORD_STEP>(&mut sums, [left, right]);
+                (left, right) =
+                    (left.wrapping_add(self.left.block_step), right.wrapping_add(BLOCK_WORDS * PANEL));
             }
             for word in 0..rest {
                 let mut b = [M::V::splat(0.0); VECTORS];
                 for j in 0..VECTORS {
-                    b[j] = load(self.right.words, right + word * PANEL + j * LANES);
+                    b[j] = load(right, word * PANEL + j * LANES);
                 }
                 for i in 0..ROWS {
-                    let a = splat(self.left.words, left + i * ROW_STEP + word * WORD_STEP);
+                    let a = splat(left, i * ROW_STEP + word * WORD_STEP);
                     for j in 0..VECTORS {
                         sums[i][j] = M::add(sums[i][j], a, b[j]);
                     }
@@ -238,9 +239,9 @@ impl Piece<'_> {
         unsafe {
             let mut scales = [V::splat(0.0); VECTORS];
             for j in 0..VECTORS {
-                scales[j] = load(self.right.scales, column + j * LANES);
+                scales[j] = load(self.right.scales.as_ptr(), column + j * LANES);
                 for i in 0..ROWS {
-                    sums[i][j] = sums[i][j].integers_as_floats() * splat(self.left.scales, row + i);
+                    sums[i][j] = sums[i][j].integers_as_floats() * splat(self.left.scales.as_ptr(), row + i);
                 }
             }
             let line = |i: usize, j: usize| &mut *out.add(i * stride + j * LANES).cast();
@@ -267,46 +268,68 @@ impl Piece<'_> {
 #[inline(always)]
 unsafe fn add_block<M: Multiplier, const VECTORS: usize, const ROW_STEP: usize, const WORD_STEP: usize>(
     sums: &mut [[M::V; VECTORS]; ROWS],
-    [left, right]: [&[f32]; 2],
+    [left, right]: [*const f32; 2],
+) {
+    for word in (0..HALF).step_by(4) {
+        // SAFETY: the caller's promise.
+        unsafe {
+            let words = [left.add(word * WORD_STEP), right.add(word * PANEL)];
+            // Unrolled by hand, since the loop's own instructions would take a tenth of the processor's issue slots.
+            add_words::<M, VECTORS, ROW_STEP, WORD_STEP>(sums, words, 0);
+            add_words::<M, VECTORS, ROW_STEP, WORD_STEP>(sums, words, 1);
+            add_words::<M, VECTORS, ROW_STEP, WORD_STEP>(sums, words, 2);
+            add_words::<M, VECTORS, ROW_STEP, WORD_STEP>(sums, words, 3);
+        }
+    }
+}
+
+/// Adds one word from each run of a block.
+///
+/// # Safety
+///
+/// `left` and `right` hold a tile's rows and columns at `word` and at `word + HALF`.
+#[inline(always)]
+unsafe fn add_words<M: Multiplier, const VECTORS: usize, const ROW_STEP: usize, const WORD_STEP: usize>(
+    sums: &mut [[M::V; VECTORS]; ROWS],
+    [left, right]: [*const f32; 2],
+    word: usize,
 ) {
     // SAFETY: the caller's promise.
     unsafe {
-        for word in 0..HALF {
-            let mut b = [[M::V::splat(0.0); 2]; VECTORS];
+        let mut b = [[M::V::splat(0.0); 2]; VECTORS];
+        for j in 0..VECTORS {
+            let at = word * PANEL + j * LANES;
+            b[j] = [load(right, at), load(right, at + HALF * PANEL)];
+        }
+        for i in 0..ROWS {
+            let at = i * ROW_STEP + word * WORD_STEP;
+            let a = [splat(left, at), splat(left, at + HALF * WORD_STEP)];
             for j in 0..VECTORS {
-                let at = word * PANEL + j * LANES;
-                b[j] = [load(right, at), load(right, at + HALF * PANEL)];
+                sums[i][j] = match i < M::CROSSED_ROWS {
+                    true => M::add_crossed(sums[i][j], a, b[j]),
+                    false => M::add(M::add(sums[i][j], a[0], b[j][0]), a[1], b[j][1]),
+                };
             }
-            for i in 0..ROWS {
-                let at = i * ROW_STEP + word * WORD_STEP;
-                let a = [splat(left, at), splat(left, at + HALF * WORD_STEP)];
-                for j in 0..VECTORS {
-                    sums[i][j] = match i < M::CROSSED_ROWS {
-                        true => M::add_crossed(sums[i][j], a, b[j]),
-                        false => M::add(M::add(sums[i][j], a[0], b[j][0]), a[1], b[j][1]),
-                    };
-                }
-            }
-            // AVX2 has no register to spare for starting the next word's loads early.
-            std::hint::black_box(());
         }
     }
+    // AVX2 has no register to spare for starting the next word's loads early.
+    std::hint::black_box(());
 }
 
 /// # Safety
 ///
 /// `values` holds a whole vector at `at`.
 #[inline(always)]
-unsafe fn load<V: Vector>(values: &[f32], at: usize) -> V {
+unsafe fn load<V: Vector>(values: *const f32, at: usize) -> V {
     // SAFETY: the caller's promise.
-    V::load(unsafe { &*values.as_ptr().add(at).cast() })
+    V::load(unsafe { &*values.add(at).cast() })
 }
 
 /// # Safety
 ///
 /// `at` is within `values`.
 #[inline(always)]
-unsafe fn splat<V: Vector>(values: &[f32], at: usize) -> V {
+unsafe fn splat<V: Vector>(values: *const f32, at: usize) -> V {
     // SAFETY: the caller's promise.
-    V::splat(unsafe { *values.get_unchecked(at) })
+    V::splat(unsafe { *values.add(at) })
 }
