@@ -11,30 +11,27 @@ const BINS_A_SIDE: usize = 16;
 pub(crate) const BINS: usize = 2 * BINS_A_SIDE;
 /// The exponent field of a float in the first bin's upper half.
 const FIRST_EXPONENT: u32 = 127 - BINS_A_SIDE as u32;
+/// A tile's margins for one expert usually lie in no more bins than this.
+const BINS_AT_ONCE: usize = 6;
 
 /// Adds one expert's margins over the first `rows` tokens of a tile to its `counts`.
 #[inline(always)]
 pub(crate) fn count(biased: &Column<f32>, cutoffs: &Column<f32>, rows: usize, counts: &mut [i64; BINS]) {
-    let mut bins = [0u8; TILE_ROWS];
+    let (mut bins, mut occupied) = ([0u8; TILE_ROWS], 0u32);
     for row in 0..TILE_ROWS {
-        let past_end = u8::from(row as u8 >= rows as u8).wrapping_neg();
-        bins[row] = bin_of(biased[row] - cutoffs[row]) as u8 | past_end;
+        let (bin, past_end) = (bin_of(biased[row] - cutoffs[row]), u8::from(row as u8 >= rows as u8));
+        bins[row] = bin as u8 | past_end.wrapping_neg();
+        occupied |= 1u32.wrapping_shl(bin);
     }
-    // A few comparisons of all the bytes at once beat an increment for each token.
-    let first = bins.iter().copied().fold(u8::MAX, u8::min);
-    let mut bins_to_go = bins;
-    bins_to_go.iter_mut().for_each(|bin| *bin = bin.wrapping_sub(first));
-    let mut uncounted = rows as u8;
-    for count in &mut counts[usize::from(first)..] {
-        let mut found = 0u8;
-        for to_go in &mut bins_to_go {
-            found = found.wrapping_add(u8::from(*to_go == 0));
-            *to_go = to_go.wrapping_sub(1);
-        }
-        *count += i64::from(found);
-        uncounted -= found;
-        if uncounted == 0 {
-            break;
+    // A few comparisons of all the bytes at once beat an increment for each token. They come in batches, so that the
+    // branch is predictable. Once no bin is left they look for `BINS`, which no token has.
+    while occupied != 0 {
+        for _ in 0..BINS_AT_ONCE {
+            let bin = occupied.trailing_zeros() as u8;
+            let found = bins.iter().fold(0u8, |found, &it| found.wrapping_add(u8::from(it == bin)));
+            let count = &mut counts[usize::from(bin) % BINS];
+            *count = count.wrapping_add(found.into());
+            occupied &= occupied.wrapping_sub(1);
         }
     }
 }

@@ -5,12 +5,15 @@
 
 use std::cell::RefCell;
 
-use trimtab_numerics::{Path, Vector, dispatch};
+use trimtab_numerics::{LANES, Path, Vector, dispatch};
 
 use crate::Cutoff;
 use crate::dither::Dither;
 use crate::margins::{self, BINS};
 use crate::tile::{Column, TILE_ROWS, transpose};
+
+/// So many columns stay in the first-level cache through all passes over them.
+const CACHED_COLUMNS: usize = 64;
 
 thread_local! {
     /// A tile is a megabyte at 4,000 experts: too much to allocate for every sequence.
@@ -69,25 +72,27 @@ fn rank_tile<V: Vector>(
     podium: &mut Podium,
     histogram: &mut [i64],
 ) {
-    transpose::<V>(scores, columns);
     podium.places.fill(Place::VACANT);
     podium.raw.fill(Place::VACANT.value);
     let token_salts = match selector.dither {
         Some(dither) => dither.token_salts(first_token),
         None => [0; TILE_ROWS],
     };
-    for (expert, (column, &bias)) in columns.iter_mut().zip(selector.bias).enumerate() {
-        let mut values = *column;
-        podium.offer_raw(values);
-        for value in &mut values {
-            // This also turns NaN into a value that beats a vacant place.
-            *value = larger(*value + bias, f32::MIN);
+    for (first, columns) in (0..).step_by(CACHED_COLUMNS).zip(columns.chunks_mut(CACHED_COLUMNS)) {
+        transpose::<V>(scores, selector.bias.len(), first, columns);
+        podium.offer_raw::<V>(columns);
+        for ((expert, column), &bias) in (first..).zip(&mut *columns).zip(&selector.bias[first..]) {
+            let mut values = *column;
+            for value in &mut values {
+                // This also turns NaN into a value that beats a vacant place.
+                *value = larger(*value + bias, f32::MIN);
+            }
+            if let Some(dither) = selector.dither {
+                dither.add_to(&mut values, &token_salts, expert);
+            }
+            *column = values;
         }
-        if let Some(dither) = selector.dither {
-            dither.add_to(&mut values, &token_salts, expert);
-        }
-        podium.offer(values, expert as u32);
-        *column = values;
+        podium.offer::<V>(first as u32, columns);
     }
     let cutoffs = podium.cutoffs(selector.cutoff);
     for (column, counts) in columns.iter().zip(histogram.as_chunks_mut::<BINS>().0) {
@@ -107,41 +112,85 @@ struct Podium {
 #[repr(align(64))]
 struct Place {
     value: Column<f32>,
-    expert: Column<u32>,
+    /// The bits of a `u32`.
+    expert: Column<f32>,
 }
 
 impl Place {
-    const VACANT: Self = Self { value: [f32::NEG_INFINITY; TILE_ROWS], expert: [0; TILE_ROWS] };
+    const VACANT: Self = Self { value: [f32::NEG_INFINITY; TILE_ROWS], expert: [0.0; TILE_ROWS] };
+}
+
+/// Runs `body` with a list of at least `len` places. Short lists get their own copies of `body`, which keep them in
+/// registers.
+macro_rules! with_best {
+    ($best:ident = [$vacant:expr; $len:expr], $body:block) => {
+        match $len {
+            ..=2 => with_best!($best = [$vacant; 2] => $body),
+            3 => with_best!($best = [$vacant; 3] => $body),
+            4..=5 => with_best!($best = [$vacant; 5] => $body),
+            6..=9 => with_best!($best = [$vacant; 9] => $body),
+            len => with_best!($best = vec![$vacant; len] => $body),
+        }
+    };
+    ($best:ident = $list:expr => $body:block) => {{
+        let $best = &mut $list[..];
+        $body
+    }};
+}
+
+/// Inserts an expert among the `best` values and experts: it takes the first place that it beats, and the rest move down.
+///
+/// The vectors are explicit because the compiler turns such choices into masked stores, which Zen 3 runs from microcode.
+#[inline(always)]
+fn insert<V: Vector>(best: &mut [[V; 2]], offered: V, expert: V) {
+    for place in (1..best.len()).rev() {
+        let ([above, expert_above], [held, holder]) = (best[place - 1], best[place]);
+        let holder = offered.if_greater(above, expert_above, offered.if_greater(held, expert, holder));
+        best[place] = [above.min(offered).max(held), holder];
+    }
+    let [held, holder] = best[0];
+    best[0] = [offered.max(held), offered.if_greater(held, expert, holder)];
 }
 
 impl Podium {
-    /// Inserts an expert: it takes the first place that it beats, and the rest move down.
+    /// Takes in the biased scores of the experts from `first_expert` on.
     #[inline(always)]
-    fn offer(&mut self, offered: Column<f32>, expert: u32) {
-        let mut moving = Place { value: offered, expert: [expert; TILE_ROWS] };
-        for place in &mut self.places {
-            let held = *place;
-            let mut stays = held;
-            for (row, &offered) in offered.iter().enumerate() {
-                let beaten = offered > held.value[row];
-                stays.value[row] = larger(moving.value[row], held.value[row]);
-                moving.value[row] = smaller(held.value[row], moving.value[row]);
-                let swap = (moving.expert[row] ^ held.expert[row]) & u32::from(beaten).wrapping_neg();
-                stays.expert[row] ^= swap;
-                moving.expert[row] ^= swap;
-            }
-            *place = stays;
+    fn offer<V: Vector>(&mut self, first_expert: u32, columns: &[Column<f32>]) {
+        for first in (0..TILE_ROWS).step_by(LANES) {
+            with_best!(best = [[V::splat(f32::NEG_INFINITY); 2]; self.places.len()], {
+                for (best, place) in best.iter_mut().zip(&self.places) {
+                    *best = [V::read(&place.value, first), V::read(&place.expert, first)];
+                }
+                for (expert, column) in (first_expert..).zip(columns) {
+                    insert(best, V::read(column, first), V::splat(f32::from_bits(expert)));
+                }
+                for (place, [value, expert]) in self.places.iter_mut().zip(&*best) {
+                    value.write(&mut place.value, first);
+                    expert.write(&mut place.expert, first);
+                }
+            });
         }
     }
 
+    /// Takes in raw scores, and ignores NaN.
     #[inline(always)]
-    fn offer_raw(&mut self, mut moving: Column<f32>) {
-        for place in &mut self.raw {
-            let mut held = *place;
-            for (held, moving) in held.iter_mut().zip(&mut moving) {
-                (*held, *moving) = (larger(*moving, *held), smaller(*held, *moving));
-            }
-            *place = held;
+    fn offer_raw<V: Vector>(&mut self, columns: &[Column<f32>]) {
+        for first in (0..TILE_ROWS).step_by(LANES) {
+            with_best!(best = [V::splat(f32::NEG_INFINITY); self.raw.len()], {
+                for (best, raw) in best.iter_mut().zip(&self.raw) {
+                    *best = V::read(raw, first);
+                }
+                for column in columns {
+                    let offered = V::read(column, first);
+                    for place in (1..best.len()).rev() {
+                        best[place] = best[place - 1].min(offered).max(best[place]);
+                    }
+                    best[0] = offered.max(best[0]);
+                }
+                for (raw, value) in self.raw.iter_mut().zip(&*best) {
+                    value.write(raw, first);
+                }
+            });
         }
     }
 
@@ -164,6 +213,7 @@ impl Podium {
             let rows = scores.chunks_exact(experts).zip(chosen.chunks_exact_mut(top_k));
             for ((scores, chosen), (&expert, &bar)) in rows.zip(place.expert.iter().zip(&self.raw[top_k - 1]))
             {
+                let expert = expert.to_bits();
                 chosen[choice] = expert;
                 overridden += u64::from(scores[expert as usize] < bar);
             }
@@ -176,11 +226,6 @@ impl Podium {
 #[inline(always)]
 fn larger(a: f32, b: f32) -> f32 {
     if a > b { a } else { b }
-}
-
-#[inline(always)]
-fn smaller(a: f32, b: f32) -> f32 {
-    if a < b { a } else { b }
 }
 
 #[cfg(test)]
@@ -197,7 +242,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn every_path_matches_a_stable_sort(experts in 1..70usize, k in 1..9usize, rows in 1..150usize, seed: u64) {
+        fn every_path_matches_a_stable_sort(experts in 1..150usize, k in 1..13usize, rows in 1..150usize, seed: u64) {
             let top_k = k.min(experts);
             let (scores, bias) = (grid("scores", seed, rows * experts), grid("bias", seed, experts));
             let (mut expected, mut overridden) = (Vec::new(), 0);
@@ -218,7 +263,7 @@ mod tests {
         }
 
         #[test]
-        fn neither_path_nor_cut_changes_choices_or_margins(experts in 3..70usize, cut in 0..150usize, seed: u64) {
+        fn neither_path_nor_cut_changes_choices_or_margins(experts in 3..150usize, cut in 0..150usize, seed: u64) {
             let (scores, bias) = (grid("scores", seed, 150 * experts), grid("bias", seed, experts));
             let dither = Dither::new(Random::new(seed, "dither"), experts, 0.01);
             let route = |path, cut: usize| {

@@ -31,4 +31,4 @@ pub use random::Random;
 pub use rounding::{SCALE_BLOCK, add_rounded, power_of_two};
 pub use row_precision::RowPrecision;
 pub use saved::SavedMatrix;
-pub use vector::{LANES, Vector, add_scaled, dot, scale, transpose_square};
+pub use vector::{LANES, Vector, add_scaled, dot, scale};

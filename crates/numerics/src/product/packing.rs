@@ -4,7 +4,7 @@ use super::factors::{PANEL, Shape};
 use super::format::{Format, RUN, with_format};
 use super::{Products, Rounding, integers};
 use crate::path::inlined;
-use crate::{LANES, Vector, View, dispatch, transpose_square};
+use crate::{LANES, Vector, View, dispatch};
 
 /// Where a factor's words go.
 pub(super) struct Place<'a> {
@@ -135,7 +135,7 @@ fn by_squares<F: Format>(format: F, matrix: View, Place { words, shape, .. }: Pl
 /// Writes the columns of `square` as rows of a panel.
 #[inline(always)]
 pub(super) fn write_transposed<V: Vector>(square: [V; LANES], panel: &mut [f32]) {
-    let square = transpose_square(square);
+    let square = V::transpose(square);
     let panel = &mut panel[..(LANES - 1) * PANEL + LANES];
     for (row, vector) in square.iter().enumerate() {
         vector.write(panel, row * PANEL);

@@ -110,6 +110,28 @@ fn eight_sums<const INTEGERS: bool>(rows: &[Avx2]) -> __m256 {
     }
 }
 
+/// Transposes one register of each of eight rows.
+#[inline(always)]
+fn transpose_quarter<const HIGH: bool>(rows: &[Avx2]) -> [__m256; 8] {
+    unsafe {
+        let (mut fours, mut columns) = ([_mm256_setzero_ps(); 8], [_mm256_setzero_ps(); 8]);
+        for first in [0, 4] {
+            let [a, b, c, d] = [rows[first], rows[first + 1], rows[first + 2], rows[first + 3]];
+            let [a, b, c, d] = if HIGH { [a.1, b.1, c.1, d.1] } else { [a.0, b.0, c.0, d.0] };
+            let low = [_mm256_unpacklo_ps(a, c), _mm256_unpacklo_ps(b, d)];
+            let high = [_mm256_unpackhi_ps(a, c), _mm256_unpackhi_ps(b, d)];
+            for (at, [even, odd]) in [(first, low), (first + 2, high)] {
+                (fours[at], fours[at + 1]) = (_mm256_unpacklo_ps(even, odd), _mm256_unpackhi_ps(even, odd));
+            }
+        }
+        for column in 0..4 {
+            columns[column] = _mm256_permute2f128_ps::<0x20>(fours[column], fours[column + 4]);
+            columns[column + 4] = _mm256_permute2f128_ps::<0x31>(fours[column], fours[column + 4]);
+        }
+        columns
+    }
+}
+
 macro_rules! reduce {
     ($vector:expr, $join_eight:ident, $join_four:ident) => {
         unsafe {
@@ -190,6 +212,16 @@ impl Vector for Avx2 {
     #[inline(always)]
     fn min(self, other: Self) -> Self {
         unsafe { Self(_mm256_min_ps(self.0, other.0), _mm256_min_ps(self.1, other.1)) }
+    }
+
+    #[inline(always)]
+    fn if_greater(self, other: Self, yes: Self, no: Self) -> Self {
+        unsafe {
+            Self(
+                _mm256_blendv_ps(no.0, yes.0, _mm256_cmp_ps::<_CMP_GT_OQ>(self.0, other.0)),
+                _mm256_blendv_ps(no.1, yes.1, _mm256_cmp_ps::<_CMP_GT_OQ>(self.1, other.1)),
+            )
+        }
     }
 
     #[inline(always)]
@@ -340,6 +372,19 @@ impl Vector for Avx2 {
     fn integers_as_floats(self) -> Self {
         let [low, high] = self.bits();
         unsafe { Self(_mm256_cvtepi32_ps(low), _mm256_cvtepi32_ps(high)) }
+    }
+
+    /// By quarters, in 96 shuffles instead of 256.
+    #[inline(always)]
+    fn transpose(rows: [Self; LANES]) -> [Self; LANES] {
+        let mut columns = rows;
+        let left = [transpose_quarter::<false>(&rows[..8]), transpose_quarter::<false>(&rows[8..])];
+        let right = [transpose_quarter::<true>(&rows[..8]), transpose_quarter::<true>(&rows[8..])];
+        for column in 0..8 {
+            columns[column] = Self(left[0][column], left[1][column]);
+            columns[column + 8] = Self(right[0][column], right[1][column]);
+        }
+        columns
     }
 
     #[inline(always)]

@@ -96,6 +96,11 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
+    fn if_greater(self, other: Self, yes: Self, no: Self) -> Self {
+        unsafe { Self(_mm512_mask_blend_ps(_mm512_cmp_ps_mask::<_CMP_GT_OQ>(self.0, other.0), no.0, yes.0)) }
+    }
+
+    #[inline(always)]
     fn first_or(self, count: usize, other: Self) -> Self {
         unsafe { Self(_mm512_mask_blend_ps(first(count), other.0, self.0)) }
     }

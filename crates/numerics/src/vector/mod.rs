@@ -63,6 +63,8 @@ pub trait Vector:
     fn max(self, other: Self) -> Self;
     /// `if self < other { self } else { other }`, so a NaN in `other` is kept.
     fn min(self, other: Self) -> Self;
+    /// `if self > other { yes } else { no }`, which keeps their bits.
+    fn if_greater(self, other: Self, yes: Self, no: Self) -> Self;
     /// The first `count` lanes of `self`, and the rest of `other`.
     fn first_or(self, count: usize, other: Self) -> Self;
     /// Adds lanes 8 apart, then 4, 2 and 1.
@@ -114,6 +116,12 @@ pub trait Vector:
     fn sums<const INTEGERS: bool>(rows: &[Self; LANES]) -> Self {
         let eight: [Self; 8] = fold::<Self, INTEGERS, 8>(rows);
         fold::<Self, INTEGERS, 1>(&fold::<Self, INTEGERS, 2>(&fold::<Self, INTEGERS, 4>(&eight)))[0]
+    }
+
+    /// Swaps each value's row with its lane, by four perfect shuffles of all 256.
+    #[inline(always)]
+    fn transpose(square: [Self; LANES]) -> [Self; LANES] {
+        shuffle(shuffle(shuffle(shuffle(square))))
     }
 
     /// Reads `row[at..]`, with zeros past its end.
@@ -182,12 +190,6 @@ fn exp2_factors<V: Vector>(power: V) -> (V, V) {
         fraction = fraction.mul_add(rest, V::splat(*coefficient));
     }
     (fraction, shifted.low_bits_as_exponent())
-}
-
-/// Swaps each value's row with its lane, by four perfect shuffles of all 256.
-#[inline(always)]
-pub fn transpose_square<V: Vector>(square: [V; LANES]) -> [V; LANES] {
-    shuffle(shuffle(shuffle(shuffle(square))))
 }
 
 #[inline(always)]

@@ -126,6 +126,11 @@ impl Vector for Portable {
     }
 
     #[inline(always)]
+    fn if_greater(self, other: Self, yes: Self, no: Self) -> Self {
+        Self::each(|lane| if self.0[lane] > other.0[lane] { yes.0[lane] } else { no.0[lane] })
+    }
+
+    #[inline(always)]
     fn first_or(self, count: usize, other: Self) -> Self {
         Self::each(|lane| if lane < count { self.0[lane] } else { other.0[lane] })
     }
