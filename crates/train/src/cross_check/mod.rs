@@ -1,7 +1,7 @@
 //! Finding a host that computes wrongly, by computing a sample of its units again on other hosts.
 //!
 //! A unit gives the same bits on every host, so any difference is an error. Samples travel round the ring of ranks:
-//! the next rank computes each again when it has nothing else to do, and passes those that differ on to a third.
+//! the next rank computes each again beside its own work, and passes those that differ on to a third.
 //!
 //! Invariants:
 //! - No host joins the step's all-reduce before it has settled every sample that was sent to it.
@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::future::try_join4;
-use futures::{TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
 use trimtab_checkpoint::sabotage::{NO_TAMPERING, Tamper};
@@ -124,9 +124,12 @@ impl Sampling {
 }
 
 impl Sample {
+    /// What it counts toward the limit. One large sample alone must not stop all microbatches while one thread checks it.
     fn bytes(&self) -> usize {
-        self.input.len()
-            + self.expert.as_ref().map_or(0, |expert| size_of::<i16>() * expert.copy.parameters())
+        match &self.expert {
+            Some(expert) => self.input.len() + size_of::<i16>() * expert.copy.parameters(),
+            None => self.input.len().min(UNSETTLED_BYTES_MAX / 2 + 1),
+        }
     }
 }
 
@@ -164,15 +167,16 @@ pub(crate) async fn run(batch: &Batch<'_>, TakenSamples(mut taken): TakenSamples
         }
         ring.end(TO_SECOND)
     };
-    let note_settled = async {
-        let mut number = 0;
-        while let Some(size) = unsettled.recv().await {
-            peers.receive(next, Kind::SampleSettled, [TO_SECOND, number, 0]).await?;
-            batch.sampling.unsettled_bytes.send_modify(|bytes| *bytes -= size);
-            number += 1;
-        }
-        Ok(())
+    let note_one_settled = move |(number, size)| async move {
+        peers.receive(next, Kind::SampleSettled, [TO_SECOND, number, 0]).await?;
+        batch.sampling.unsettled_bytes.send_modify(|bytes| *bytes -= size);
+        Ok::<_, TrainError>(())
     };
+    let note_settled = stream::poll_fn(move |context| unsettled.poll_recv(context))
+        .enumerate()
+        .map(Ok)
+        .try_for_each_concurrent(None, note_one_settled)
+        .boxed();
     let check = async {
         ring.review_all(TO_SECOND).await?;
         ring.end(TO_THIRD)
@@ -247,7 +251,8 @@ impl Ring<'_> {
         let at_once = if sampling.sampler.as_ref().is_some_and(Sampler::picks_all) {
             threads
         } else {
-            threads.div_ceil(THREADS_PER_REVIEW)
+            // The expert chunks' samples must get past a token chunk's, which takes far longer.
+            threads.div_ceil(THREADS_PER_REVIEW) + usize::from(threads > 1)
         };
         stream::try_unfold(0, receive).try_for_each_concurrent(at_once, settle).await
     }
@@ -299,6 +304,8 @@ impl Ring<'_> {
         let Batch { context, model, sampling, .. } = self.batch;
         let (engine, format, tamper) = (context.engine.clone(), context.format, sampling.tamper);
         let stages = model.stages_to(context.model().moe_layers()).await.weights;
+        // Left for last, a token chunk would keep one thread busy and all others waiting.
+        let priority = if expert.is_none() && context.pool.threads() > 1 { URGENT } else { WHEN_IDLE };
         let compute = move || match expert {
             Some(expert) => expert
                 .weights
@@ -306,7 +313,7 @@ impl Ring<'_> {
             None => Ok(token_chunk::replay(&*engine, &stages, tamper, &input)),
         };
         let result =
-            context.pool.run(task(WHEN_IDLE), compute).await.map_err(|error| error.on(context.rank))?;
+            context.pool.run(task(priority), compute).await.map_err(|error| error.on(context.rank))?;
         // The first host did compute it, so a failure here is a result that differs.
         Ok(result.unwrap_or_default())
     }
