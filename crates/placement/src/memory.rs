@@ -133,7 +133,9 @@ impl MemoryModel {
     fn plans(&self, share: Share) -> Vec<MemoryPlan> {
         // Every thread needs a token chunk, and a second microbatch gives a host work while the first one's tokens travel.
         let needed = (share.threads * share.group_size).div_ceil(self.layout.chunks_in(0)).max(2);
-        let is_cheap = |&count: &usize| self.activation_bytes(share, count, false) <= SPARE_ACTIVATION_BYTES;
+        // A host with much state can afford more, and with only one chunk for each thread some threads always wait.
+        let spare_bytes = SPARE_ACTIVATION_BYTES.max(self.state_bytes(share.hosts));
+        let is_cheap = |&count: &usize| self.activation_bytes(share, count, false) <= spare_bytes;
         let wanted = (needed..=IN_FLIGHT_USEFUL.max(2 * needed)).rfind(is_cheap).unwrap_or(needed);
         let in_flight = match self.spec.parallelism.microbatches_in_flight {
             Some(count) => [count; 4],
