@@ -213,6 +213,7 @@ pub(super) fn train_fault(members: &[Peer], error: TrainError) -> Fault {
             Fault::Disputed { step, hosts: ranks.map(|rank| members[rank].id.clone()), what }
         }
         TrainError::Refused(why) => Fault::Refused(why),
+        TrainError::Engine(error) => Fault::Model(error.0),
         other => Fault::Refused(other.to_string()),
     }
 }

@@ -12,6 +12,7 @@ mod engines;
 mod generation;
 mod manifest_writer;
 mod memory_limit;
+mod python;
 mod retention;
 mod saver;
 
@@ -41,6 +42,8 @@ use trimtab_protocol::{
 };
 use trimtab_train::NUMERICS_VERSION;
 
+pub use python::PythonConfig;
+
 const REDIAL_FIRST: Duration = Duration::from_millis(20);
 const REDIAL_MAX: Duration = Duration::from_millis(500);
 const REDIAL_AFTER_REFUSAL: Duration = Duration::from_secs(5);
@@ -57,6 +60,8 @@ pub struct HostConfig {
     pub disk: Arc<dyn Disk>,
     /// Its compute threads and clock.
     pub platform: Platform,
+    /// What it runs jobs' own code with.
+    pub python: PythonConfig,
 }
 
 struct Host {

@@ -1,7 +1,7 @@
 //! The job file of a fork: its parent's, with changes that take effect after the step it is forked at.
 //!
 //! Invariants:
-//! - A fork has its parent's model, controller, data and seed, so the saved state fits it.
+//! - A fork has its parent's model and code, controller, data and seed, so the saved state fits it.
 //! - Each source goes on with the sequence that it would have given next, whatever the new mixture and batch are.
 //! - A fork that changes neither of those two reads exactly its parent's batches.
 
@@ -141,7 +141,7 @@ impl Job {
                 splice(parent.data.phases(&data), spec.data.phases(&data), point.step, old_batch);
         }
         spec.fork = Some(point);
-        Ok(Self::bind(spec, &data)?)
+        Ok(Self { upload: self.upload.clone(), ..Self::bind(spec, &data)? })
     }
 }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use trimtab_data::{BatchShape, Batches, Dataset, Heldout};
 use trimtab_engine_native::ModelConfig;
 
-use crate::{BatchLayout, JobError, JobSpec};
+use crate::{BatchLayout, JobError, JobSpec, Upload};
 
 /// A job. One that arrives through serde has been checked like a job file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,6 +18,9 @@ pub struct Job {
     pub vocab: usize,
     /// The data set's digest. A host whose copy has another is refused.
     pub data_digest: blake3::Hash,
+    /// What `model.code` held. [`Job::bind`] leaves it out, and [`Job::with_upload`] adds it.
+    #[serde(default)]
+    pub upload: Option<Upload>,
 }
 
 impl Job {
@@ -34,7 +37,7 @@ impl Job {
         spec.own_model()?;
         spec.data.check_sources(data)?;
         spec.init = spec.init.as_ref().map(|init| init.bind(&spec, data)).transpose()?;
-        Ok(Self { spec, vocab: data.vocab(), data_digest: data.digest() })
+        Ok(Self { spec, vocab: data.vocab(), data_digest: data.digest(), upload: None })
     }
 
     /// Equal for two jobs exactly when nothing that changes the result differs.

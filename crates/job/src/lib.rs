@@ -17,13 +17,18 @@ mod job;
 mod limits;
 mod own_model;
 mod parse;
+mod self_test;
 mod spec;
 mod tensors;
+mod upload;
 
 pub use batch_layout::BatchLayout;
 pub use error::JobError;
 pub use fork::{Change, ForkPoint};
 pub use init::InitConfig;
 pub use job::Job;
+pub use self_test::SelfTest;
 pub use spec::{EvalConfig, ExchangeConfig, JobSpec, NumericsConfig, ParallelismConfig, SaveConfig};
 pub use tensors::{Import, ImportSum};
+pub use trimtab_sandbox::Code;
+pub use upload::Upload;

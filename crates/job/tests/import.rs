@@ -31,8 +31,12 @@ fn read_all(job: &Job) -> (Vec<f32>, ImportSum) {
 #[test]
 fn the_chunks_are_an_exports_body_and_their_sum_shows_any_change() {
     let text = "steps = 1\ndata.path = 'data'\n[model]\nhidden = 70\nexperts = 3\nshared_experts = 1";
-    let mut job =
-        Job { spec: JobSpec::parse(text, &[]).unwrap(), vocab: 4001, data_digest: blake3::hash(b"") };
+    let mut job = Job {
+        spec: JobSpec::parse(text, &[]).unwrap(),
+        vocab: 4001,
+        data_digest: blake3::hash(b""),
+        upload: None,
+    };
     assert!(job.import().unwrap().is_none());
     let (folder, (header, file_bytes)) =
         (tempfile::tempdir().unwrap(), safetensors_header(job.spec.tensors(job.vocab).unwrap()));

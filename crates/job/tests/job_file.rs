@@ -11,7 +11,12 @@ fn parse(text: &str, overrides: &[&str]) -> Result<JobSpec, JobError> {
 }
 
 fn job(overrides: &[&str]) -> Job {
-    Job { spec: parse(TIDE, overrides).unwrap(), vocab: 256, data_digest: blake3::hash(b"data") }
+    Job {
+        spec: parse(TIDE, overrides).unwrap(),
+        vocab: 256,
+        data_digest: blake3::hash(b"data"),
+        upload: None,
+    }
 }
 
 #[test]

@@ -14,6 +14,7 @@ fn job(model: &str, tokens: usize) -> Job {
         spec: spec.unwrap(),
         vocab: if model == REEF { 32_768 } else { 1024 },
         data_digest: blake3::hash(b""),
+        upload: None,
     }
 }
 

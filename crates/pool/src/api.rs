@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 pub use trimtab_coordinator::{Copies, HostState, JobState, Recovery, SuspectSteps, Verification};
+use trimtab_job::Code;
 pub use trimtab_train::{DropRecord, StepRecord};
 use utoipa::{IntoParams, ToSchema};
 
@@ -143,6 +144,10 @@ pub struct Submission {
     /// The job file's TOML. A relative `data.path` is looked up under the pool's data roots.
     #[schema(example = "steps = 10\ndata.path = \"reference\"")]
     pub job_file: String,
+    /// The folder that `model.code` names, as `trimtab submit` packs it; see docs/api.md.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub code: Option<Code>,
 }
 
 /// A fork to queue.

@@ -28,7 +28,7 @@ use crate::api::LogLine;
 const KEY_PREFIX: &str = "logs/";
 const LINES_MAX: usize = 200;
 const LOG_BYTES_MAX: usize = 16 << 10;
-const MESSAGE_CHARS_MAX: usize = 2000;
+const MESSAGE_CHARS_MAX: usize = 4000;
 const PENDING_JOBS_MAX: usize = 4096;
 const WRITE_INTERVAL: Duration = Duration::from_millis(500);
 

@@ -11,7 +11,9 @@
 mod messages;
 mod platform;
 pub mod probe;
+mod python;
 pub mod watchdog;
 
 pub use messages::*;
 pub use platform::{Crashed, MemoryMeter, Platform};
+pub use python::{CodeRefusal, PythonInfo};

@@ -15,9 +15,11 @@ use trimtab_checkpoint::files::{FileId, Peer};
 use trimtab_checkpoint::saved::{Chunk, Manifest};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_collectives::MeshOptions;
-use trimtab_job::Job;
+use trimtab_job::{Job, SelfTest};
 use trimtab_net::Sender;
 use trimtab_train::Placement;
+
+use crate::PythonInfo;
 
 pub const MESSAGE_BYTES_MAX: usize = 256 << 20;
 /// The length of a connection's send queue. A peer that lets it overflow is disconnected.
@@ -36,6 +38,8 @@ pub struct HostInfo {
     pub threads: usize,
     /// The host and the leader disconnect after receiving nothing from each other for this long.
     pub heartbeat_timeout: Duration,
+    /// The code that it can run.
+    pub python: PythonInfo,
 }
 
 impl HostInfo {
@@ -99,6 +103,8 @@ pub enum Report {
         /// The newest records since the previous saved step, as JSON. The last is this step's.
         records_json: Vec<Bytes>,
     },
+    /// From every rank, in place of training, if the job has its own code and the assignment has no reference.
+    SelfTested(SelfTest),
     Failed(Fault),
 }
 
@@ -136,6 +142,8 @@ pub struct Assignment {
     pub times_quarantined: Vec<u32>,
     /// A step in which every unit must be computed again on another host.
     pub confirm_step: Option<u64>,
+    /// For a job with its own code, the self-test that the host must reproduce before it trains.
+    pub reference: Option<SelfTest>,
 }
 
 impl Assignment {
@@ -204,6 +212,15 @@ pub enum Fault {
     /// The job has passed its memory or disk limit on a host.
     #[error("{0}")]
     OverLimit(String),
+    /// The job's own code raised an exception, crashed, or passed a limit. This says nothing against the host.
+    #[error("{0}")]
+    Model(String),
+    /// Something outside the job killed one of its processes.
+    #[error("{0}")]
+    WorkerKilled(String),
+    /// The host lacks what the job's own code needs, or differs from the job's other hosts.
+    #[error("{0}")]
+    Unsuitable(String),
     /// A check failed that points to no host.
     #[error("the step was refused: {0}")]
     Refused(String),

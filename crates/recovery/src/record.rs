@@ -14,7 +14,7 @@ use std::{collections::VecDeque, sync::Arc};
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Kind};
-use trimtab_job::Job;
+use trimtab_job::{Job, SelfTest};
 
 /// The state that a job should be in.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,7 +27,7 @@ pub enum DesiredState {
     Cancel,
     /// It cannot go on, for this reason.
     Fail(String),
-    /// Free its space. Only the submission stays, so that an old disk cannot bring the job back.
+    /// Free its space. Only the submission stays, without its code, so that an old disk cannot bring the job back.
     Delete,
 }
 
@@ -44,7 +44,7 @@ pub struct Submission {
     /// The state that it should be in.
     #[serde(rename = "wish")]
     pub desired_state: DesiredState,
-    /// Counts the changes of desired state.
+    /// Counts its changes.
     pub version: u64,
     /// Where it stood when it was stopped; `None` while it should run.
     #[serde(default)]
@@ -53,6 +53,9 @@ pub struct Submission {
     /// The saved step that it had when it was forked or imported. A rebuilt record never starts below it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub initial_step: Option<Saved>,
+    /// For a job with its own code, what its first hosts computed. Every later host must compute the same.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reference: Option<SelfTest>,
 }
 
 /// The generation and saved step at which a job was stopped. A later step may have been durable but not
@@ -149,7 +152,12 @@ impl JobRecord {
         let generation = self.generation + 1;
         let stop_marker = (desired_state != DesiredState::Run)
             .then(|| StopMarker { generation, saved: self.saved.clone() });
+        let mut job = self.submission.job.clone();
+        if desired_state == DesiredState::Delete && job.upload.is_some() {
+            Arc::make_mut(&mut job).upload = None;
+        }
         let submission = Submission {
+            job,
             desired_state,
             version: self.submission.version + 1,
             stop_marker,
@@ -193,6 +201,7 @@ pub mod tests {
             version: 1,
             stop_marker: None,
             initial_step: None,
+            reference: None,
         }
     }
 

@@ -42,6 +42,26 @@ pub(crate) fn user_to_become() -> Option<u32> {
     is_root.then(|| UNASSIGNED_USERS + std::process::id())
 }
 
+/// A command that fails where containers or security policies forbid what [`command`] needs.
+pub(crate) fn trial(bwrap: &Path) -> Command {
+    let mut command = Command::new(bwrap);
+    command.args(user_to_become().is_none().then_some("--unshare-user"));
+    command.args([
+        "--unshare-pid",
+        "--ro-bind",
+        "/",
+        "/",
+        "--proc",
+        "/proc",
+        "--size",
+        "4096",
+        "--tmpfs",
+        "/dev",
+    ]);
+    command.arg(bwrap).arg("--version");
+    command
+}
+
 /// A command to which the program and its arguments remain to be added. It adds what it must inherit to `descriptors`.
 pub(crate) fn command(
     bwrap: &Path,

@@ -33,7 +33,7 @@ pub enum SandboxError {
     #[error("cannot run {}: {}", .0.display(), .1)]
     Python(PathBuf, String),
     /// Processes cannot be isolated here.
-    #[error("there is no sandbox: {0}")]
+    #[error("{0}")]
     NoIsolation(String),
     /// The operating system refused something.
     #[error("cannot start the model's process: {0}")]
@@ -50,25 +50,32 @@ pub enum Isolation {
 }
 
 impl Isolation {
-    /// Bubblewrap, once it has been seen to run `environment` on this machine.
-    pub fn bubblewrap(environment: &Environment) -> Result<Self, SandboxError> {
+    /// Bubblewrap, if this machine lets it make namespaces. This takes a few milliseconds, and needs no Python.
+    pub fn find_bubblewrap() -> Result<Self, SandboxError> {
         let path = std::env::var_os("PATH").unwrap_or_default();
         let bwrap =
             std::env::split_paths(&path).map(|folder| folder.join("bwrap")).find(|bwrap| bwrap.is_file());
         let missing = || SandboxError::NoIsolation("`bwrap` is not on PATH; install bubblewrap".into());
-        let isolation = Self::Bubblewrap(std::path::absolute(bwrap.ok_or_else(missing)?)?);
+        let bwrap = std::path::absolute(bwrap.ok_or_else(missing)?)?;
+        let output = bubblewrap::trial(&bwrap).output()?;
+        match output.status.success() {
+            true => Ok(Self::Bubblewrap(bwrap)),
+            false => Err(does_not_work(String::from_utf8_lossy(&output.stderr).trim())),
+        }
+    }
+
+    /// Bubblewrap, once it has been seen to run `environment` on this machine.
+    pub fn bubblewrap(environment: &Environment) -> Result<Self, SandboxError> {
+        let isolation = Self::find_bubblewrap()?;
         let code = Code::from_files(&Files::new()).expect("no files are within every limit");
         let contents = Contents { code, support: Vec::new() };
         let limits = Limits { memory_bytes: 1 << 30, cores: 1, cuda: false };
         let sandbox = Sandbox::new(environment.clone(), isolation.clone(), contents, limits)?;
         match sandbox.spawn(&["-c", ""], &[], Vec::new())?.ending(TRIAL_TIMEOUT) {
             Some(ending) if ending.cause == Cause::Exited(0) => Ok(isolation),
-            Some(ending) => {
-                let why = ending.output.lines().last().map_or_else(|| ending.to_string(), str::to_owned);
-                Err(SandboxError::NoIsolation(format!(
-                    "bubblewrap does not work here ({why}); see docs/security.md"
-                )))
-            }
+            Some(ending) => Err(does_not_work(
+                &ending.output.lines().last().map_or_else(|| ending.to_string(), str::to_owned),
+            )),
             None => Err(SandboxError::NoIsolation("bubblewrap does not return".into())),
         }
     }
@@ -77,6 +84,10 @@ impl Isolation {
     pub fn best(environment: &Environment) -> Self {
         Self::bubblewrap(environment).unwrap_or(Self::None)
     }
+}
+
+fn does_not_work(why: &str) -> SandboxError {
+    SandboxError::NoIsolation(format!("bubblewrap does not work here: {why}"))
 }
 
 /// The files that a sandbox holds beside its environment.
@@ -110,6 +121,9 @@ enum Place {
 struct Watch {
     processes: Vec<Weak<Shared>>,
     has_thread: bool,
+    is_closed: bool,
+    /// What the host itself holds of the memory that the job may use.
+    host_bytes: Option<fn() -> u64>,
 }
 
 impl Sandbox {
@@ -135,6 +149,18 @@ impl Sandbox {
             }
         };
         Ok(Self { environment, code, support, limits, place, watch: Arc::default() })
+    }
+
+    /// Counts what `host_bytes` returns toward the limit on memory too.
+    pub fn share_memory_with(&self, host_bytes: fn() -> u64) {
+        self.watch.lock().host_bytes = Some(host_bytes);
+    }
+
+    /// Kills its processes, and any that it is asked to start later.
+    pub fn close(&self) {
+        let mut watch = self.watch.lock();
+        watch.is_closed = true;
+        watch.processes.iter().filter_map(Weak::upgrade).for_each(|process| process.kill(None));
     }
 
     /// What its processes may use.
@@ -208,6 +234,9 @@ impl Sandbox {
 
     fn watch(&self, process: &Process) -> std::io::Result<()> {
         let mut watch = self.watch.lock();
+        if watch.is_closed {
+            return Err(std::io::Error::other("the job has been stopped"));
+        }
         watch.processes.push(Arc::downgrade(&process.0));
         if !watch.has_thread {
             let (shared, limits) = (self.watch.clone(), self.limits);
@@ -236,7 +265,8 @@ fn enforce(watch: &Mutex<Watch>, limits: &Limits) {
         };
         let pids: Vec<u32> = processes.iter().filter_map(|process| process.pid()).collect();
         let elapsed = std::mem::replace(&mut polled_at, Instant::now()).elapsed();
-        if let Err(what) = meter.check(&pids, elapsed, limits) {
+        let host_bytes = watch.lock().host_bytes.map_or(0, |host_bytes| host_bytes());
+        if let Err(what) = meter.check(&pids, host_bytes, elapsed, limits) {
             processes.iter().for_each(|process| process.kill(Some(&what)));
             meter = Meter::default();
         }

@@ -53,7 +53,13 @@ pub(crate) struct Meter {
 
 impl Meter {
     /// Measures `roots` and their descendants, `elapsed` after the last call. Says which limit they have passed.
-    pub fn check(&mut self, roots: &[u32], elapsed: Duration, limits: &Limits) -> Result<(), String> {
+    pub fn check(
+        &mut self,
+        roots: &[u32],
+        host_bytes: u64,
+        elapsed: Duration,
+        limits: &Limits,
+    ) -> Result<(), String> {
         let mut processes: Vec<Measured> = Vec::new();
         let mut unvisited = roots.to_vec();
         while let Some(pid) = unvisited.pop() {
@@ -62,14 +68,14 @@ impl Meter {
                 return Err(format!("started more than {} processes", limits.processes_max()));
             }
         }
-        let file_bytes = file_bytes(&processes);
-        let total = |bytes: fn(&Measured) -> u64| file_bytes + processes.iter().map(bytes).sum::<u64>();
+        let other_bytes = host_bytes + file_bytes(&processes);
+        let total = |bytes: fn(&Measured) -> u64| other_bytes + processes.iter().map(bytes).sum::<u64>();
         // The second measure counts the pages that forked processes share only once, but is slow to take.
         if total(|process| process.resident_bytes) > limits.memory_bytes {
             let used_bytes = total(Measured::proportional_bytes);
             if used_bytes > limits.memory_bytes {
                 let (used, limit) = (ByteSize(used_bytes), ByteSize(limits.memory_bytes));
-                return Err(format!("passed its memory limit: it used {used}, and the host allows {limit}"));
+                return Err(format!("passed its memory limit: it used {used}, and may use {limit}"));
             }
         }
         self.charge(processes.iter().map(|process| process.cpu_seconds).sum(), elapsed, limits)

@@ -44,10 +44,21 @@ pub async fn host(layout: Layout, network: SimNetwork, disk: SimDisk) {
         memory_bytes: MEMORY_BYTES,
         threads: 1,
         heartbeat_timeout: HostInfo::DEFAULT_HEARTBEAT_TIMEOUT,
+        python: Default::default(),
     };
     let servers = layout.servers().map(address).collect();
-    host::serve(HostConfig { info, servers, endpoint, disk: Arc::new(disk), platform: PLATFORM }, acceptor)
-        .await;
+    host::serve(
+        HostConfig {
+            info,
+            servers,
+            endpoint,
+            disk: Arc::new(disk),
+            platform: PLATFORM,
+            python: Default::default(),
+        },
+        acceptor,
+    )
+    .await;
 }
 
 /// `trimtab server`, with a client in place of the HTTP API.

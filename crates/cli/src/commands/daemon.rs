@@ -51,6 +51,12 @@ impl Daemon {
             .transpose()?)
     }
 
+    /// What no job may read. In a local cluster, that includes the other processes' folders.
+    pub fn private_paths(&self) -> Vec<PathBuf> {
+        let cluster = self.register.as_ref().and_then(|folder| folder.ancestors().nth(2));
+        [&*self.dir, &*self.secret_file].into_iter().chain(cluster).map(Into::into).collect()
+    }
+
     pub fn endpoint(&self, encrypt: bool) -> Outcome<Endpoint> {
         let read = || anyhow::Ok(fs::read_to_string(&self.secret_file)?.parse::<Secret>()?);
         let secret =

@@ -9,12 +9,13 @@ use anyhow::Context;
 use rustix::thread::{CpuSet, sched_setaffinity};
 use trimtab_checkpoint::files::{LocalDisk, Peer};
 use trimtab_host as host;
-use trimtab_host::HostConfig;
+use trimtab_host::{HostConfig, PythonConfig};
 use trimtab_protocol::{HostInfo, Platform};
 
 use super::block_on;
 use super::daemon::{Daemon, check_reachable, host_and_port, listen};
 use crate::timeline;
+use trimtab_launcher::cluster::{NamedPython, find_program};
 use trimtab_launcher::failure::{BadInput, Failure, Outcome};
 use trimtab_launcher::process::{allocator, machine_name, memory};
 
@@ -64,11 +65,24 @@ pub struct Args {
     /// Encrypt every connection to and from this host
     #[arg(long)]
     encrypt: bool,
+    /// A Python that jobs with `model.code` may name in `torch.environment` [default: default=python3]
+    #[arg(long, value_name = "NAME=PATH", env = "TRIMTAB_PYTHONS", value_delimiter = ',')]
+    python: Vec<NamedPython>,
+    /// Run no job's own code
+    #[arg(long, conflicts_with = "python")]
+    no_python: bool,
 }
 
 impl Args {
     fn memory_bytes(&self) -> u64 {
         self.memory_mib.map_or_else(memory::job_limit_bytes, |mib| mib.saturating_mul(1 << 20))
+    }
+
+    fn python(&self) -> PythonConfig {
+        let default = find_program("python3").filter(|_| self.python.is_empty() && !self.no_python);
+        let named = self.python.iter().map(|python| (python.name.clone(), python.path.clone()));
+        let environments = named.chain(default.map(|path| ("default".into(), path))).collect();
+        PythonConfig { environments, private_paths: self.daemon.private_paths() }
     }
 }
 
@@ -94,12 +108,14 @@ async fn serve(args: Args) -> Outcome {
         claim.announce(std::process::id(), address)?;
     }
     let threads = args.threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
+    let python = args.python();
     let info = HostInfo {
         peer: Peer { id: args.daemon.id()?, address: address.into() },
         domain: args.rack.clone().unwrap_or_else(machine_name),
         memory_bytes: if args.overstate_memory { 1 << 50 } else { args.memory_bytes() },
         threads: if args.storage_only { 0 } else { threads },
         heartbeat_timeout: Duration::from_secs(args.heartbeat_timeout),
+        python: python.info(),
     };
     tracing::info!(threads = info.threads, "host {} listens on {address}", info.peer.id);
     timeline::name_process(info.peer.id.as_str());
@@ -108,7 +124,7 @@ async fn serve(args: Args) -> Outcome {
     let disk = Arc::new(LocalDisk::new(args.daemon.dir).with_capacity(capacity_bytes));
     let platform =
         Platform { compute_nice: args.nice, release_memory: memory::release, memory_meter, ..Platform::REAL };
-    host::serve(HostConfig { info, servers: args.servers, endpoint, disk, platform }, acceptor).await;
+    host::serve(HostConfig { info, servers: args.servers, endpoint, disk, platform, python }, acceptor).await;
     Ok(())
 }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
 use trimtab_data::Dataset;
-use trimtab_job::{Change, Job, JobSpec};
+use trimtab_job::{Change, Job, JobSpec, Upload};
 use trimtab_pool::Client;
 use trimtab_pool::api::{JobState, JobStatus, LogsQuery, Submission};
 use trimtab_train::NUMERICS_VERSION;
@@ -116,6 +116,7 @@ pub(super) async fn with_cluster(
 
 fn load(file: &JobFile) -> Outcome<Job> {
     let mut spec = file.read()?;
+    let upload = spec.pack_code().bad_input()?.map(|code| Upload { code, is_trusted: true });
     let (key, fewest) = match spec.min_hosts {
         Some(min_hosts) if min_hosts > spec.save.copies => ("min_hosts", min_hosts),
         _ => ("save.copies", spec.save.copies),
@@ -130,7 +131,7 @@ fn load(file: &JobFile) -> Outcome<Job> {
         _ => {}
     }
     let data = Dataset::open(&spec.data.path).bad_input()?;
-    let job = Job::bind(spec, &data).bad_input()?;
+    let job = Job { upload, ..Job::bind(spec, &data).bad_input()? };
     // Hosts check what they read, but then a changed file would fail the job halfway through.
     data.verify_before_training().bad_input()?;
     Ok(job)
@@ -153,6 +154,10 @@ fn check_same_job(folder: &Folder, job: &Job) -> Outcome {
         return Ok(());
     }
     let remedy = "Undo the change to resume it, or give another --dir";
+    if let Some(file) = changed_file(&saved, job) {
+        let problem = format!("{dir} holds a different job: {file} in `model.code` has changed. {remedy}");
+        return Err(Failure::bad_input(problem));
+    }
     let problem = match (changes.iter().find(|change| !change.suits_a_fork()), changes.first()) {
         (Some(change), _) => format!("{change}. {remedy}"),
         (None, Some(change)) if saved.data_digest == job.data_digest => {
@@ -163,6 +168,12 @@ fn check_same_job(folder: &Folder, job: &Job) -> Outcome {
         _ => format!("the data at `data.path` has changed. {remedy}"),
     };
     Err(Failure::bad_input(format!("{dir} holds a different job: {problem}")))
+}
+
+/// A file of the model's code that was added, removed or edited.
+fn changed_file(saved: &Job, job: &Job) -> Option<String> {
+    let (old, new) = (saved.upload.as_ref()?.code.files(), job.upload.as_ref()?.code.files());
+    old.keys().chain(new.keys()).find(|&path| old.get(path) != new.get(path)).cloned()
 }
 
 /// The command that forks the folder's job with those of `changes` that a fork can make.
@@ -232,7 +243,8 @@ async fn submit(client: &Client, folder: &Folder, job: &Job) -> Outcome<JobStatu
     let recorded = Recorded { job: job.clone(), numerics: Some(NUMERICS_VERSION) };
     write_private(&folder.job(), serde_json::to_vec(&recorded)?)?;
     let id = format!("run-{:.10}", job.fingerprint().to_hex());
-    match client.submit(Submission { id: Some(id), job_file: job.spec.to_toml() }).await {
+    let code = job.upload.clone().map(|upload| upload.code);
+    match client.submit(Submission { id: Some(id), job_file: job.spec.to_toml(), code }).await {
         Ok(status) if status.state == JobState::Paused => Ok(client.resume(&status.id).await?),
         Err(refusal) if is_first && refusal.is_bad_input() => {
             fs::remove_file(folder.job())?;

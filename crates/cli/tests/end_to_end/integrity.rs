@@ -30,11 +30,13 @@ fn start_faulty_host(workspace: &Workspace, tamper: Tamper) -> Runtime {
             memory_bytes: 1 << 32,
             threads: 1,
             heartbeat_timeout: HostInfo::DEFAULT_HEARTBEAT_TIMEOUT,
+            python: Default::default(),
         },
         servers: flag("--servers").split(',').map(str::to_owned).collect(),
         endpoint,
         disk: Arc::new(LocalDisk::new(workspace.path(FAULTY))),
         platform: Platform { tamper, ..Platform::REAL },
+        python: Default::default(),
     };
     runtime.spawn(trimtab_host::serve(config, acceptor));
     wait_until("the faulty host to join", || !faulty_host(workspace).is_null());

@@ -79,7 +79,7 @@ fn a_stranger_can_do_nothing_and_a_user_nothing_to_anothers_job() {
             assert_eq!(status_of(&address, &method, &path, &bo, body), 403, "{method} {path}");
         }
     }
-    assert_eq!(status_of(&address, "POST", "/v1/jobs", &bo, &" ".repeat(600_000)), 413);
+    assert_eq!(status_of(&address, "POST", "/v1/jobs", &bo, &" ".repeat(2_100_000)), 413);
     claim_id(&mut workspace, &bo);
     let takeover =
         workspace.try_run("submit job.toml --id adas --no-wait --set steps=1000000 --set priority=-9");

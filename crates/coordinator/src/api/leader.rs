@@ -221,6 +221,12 @@ impl Leader {
                 return Ok(Some(JobRecord::new(Submission::new(user, job, submitted_at))));
             };
             let submission = &record.submission;
+            if submission.user == user && submission.job.spec.model.digest != job.spec.model.digest && job.runs_code() {
+                return Err(LeaderError::Conflict(format!(
+                    "job {id} was submitted with other code than `model.code` holds now; put that code back, or submit \
+                     under a new id"
+                )));
+            }
             if submission.user != user
                 || submission.desired_state == DesiredState::Delete
                 || submission.job.fingerprint() != job.fingerprint()

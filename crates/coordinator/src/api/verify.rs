@@ -165,6 +165,9 @@ fn tokens_add_up(job: &Job, record: &StepRecord, drops: &[[u32; 3]]) -> bool {
 /// The digest of the saved step computed afresh in this process, or why that cannot be done.
 async fn recompute(saved: &SavedStep) -> Result<blake3::Hash, String> {
     let (job, config, manifest) = (saved.job().clone(), &saved.leader.term.config, saved.manifest());
+    if job.runs_code() {
+        return Err("that would run the job's own code, which a server never does".into());
+    }
     let too_large = |needed_bytes: u64| {
         format!(
             "it needs {} MB of memory, and the server has {}",

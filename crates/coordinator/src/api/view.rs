@@ -44,7 +44,7 @@ pub enum JobState {
     Paused,
     /// Its last step is saved.
     Done,
-    /// It diverged, passed its memory or disk limit, or its steps keep being refused.
+    /// It diverged, its own code failed, it passed its memory or disk limit, or its steps keep being refused.
     Failed,
     /// Its owner has ended it.
     Cancelled,
@@ -203,12 +203,13 @@ fn state_of_a_runnable_job(entry: &JobEntry, trainers: &BTreeSet<&HostId>) -> (J
     if let Some(why) = live.blocked.as_ref().or(live.trouble.as_ref().filter(|_| !live.grant.is_empty())) {
         return (JobState::Stalled, Some(why.clone()));
     }
-    let refusal = live.avoid.iter().next().map(|(host, (_, why))| format!("host {host} is left out: {why}"));
+    let left_out = live.left_out();
+    let refusal = left_out.first_key_value().map(|(host, why)| format!("host {host} is left out: {why}"));
     if !live.grant.is_empty() {
         return (JobState::Running, refusal.or_else(|| live.note.clone()));
     }
     let job = &record.submission.job;
-    let usable = trainers.len() - live.avoid.keys().filter(|host| trainers.contains(host)).count();
+    let usable = trainers.len() - left_out.keys().filter(|host| trainers.contains(*host)).count();
     if usable >= job.min_hosts() && trainers.len() >= job.spec.save.copies {
         return (JobState::Queued, Some(live.note.clone().unwrap_or("it is about to be scheduled".into())));
     }

@@ -90,7 +90,7 @@ impl LockedKey {
 /// A swap whose outcome is known, unless the store stays away until `STORE_TIMEOUT` after `since`.
 ///
 /// `new` must be a value that only this caller would write, since finding it counts as success.
-pub(super) async fn swap_surely(
+pub(crate) async fn swap_surely(
     store: &dyn MetaStore,
     key: &str,
     expected: Option<&[u8]>,

@@ -56,6 +56,7 @@ pub(crate) fn assignments(
         head: head.take(),
         times_quarantined: Vec::new(),
         confirm_step: None,
+        reference: record.submission.reference.clone(),
     };
     copysets(&sites, size, job.spec.save.copies).into_iter().enumerate().map(assign).collect()
 }

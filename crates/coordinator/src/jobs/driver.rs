@@ -10,18 +10,20 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::{HostId, JobId};
+use trimtab_job::SelfTest;
 use trimtab_protocol::{CommitAck, Fault, Order, Report};
 use trimtab_train::StepRecord;
 
+use crate::api::view;
 use crate::election::store::Deposed;
-use crate::jobs::blame::Suspicion;
+use crate::jobs::blame::{Suspicion, Verdict};
 use crate::jobs::generation::{Ending, Generation};
 use crate::jobs::links::Investigation;
 use crate::jobs::schedule::reschedule;
-use crate::jobs::{blame, links, records, recoveries};
+use crate::jobs::{blame, links, own_code, records, recoveries};
 use crate::register_sync;
 use crate::term::Term;
-use crate::term::job::Interruption;
+use crate::term::job::{Interruption, JobEntry};
 use trimtab_recovery::record::{DesiredState, JobRecord, Saved};
 
 /// After the first report of a fault, how long to wait for others, or for the loss that explains it.
@@ -32,6 +34,8 @@ const RETRY_MAX: Duration = Duration::from_secs(2);
 const STALLED_AFTER_GENERATIONS: u32 = 3;
 /// A job fails if it passes a limit twice within this time.
 const OVER_LIMIT_FORGIVEN_AFTER: Duration = Duration::from_secs(24 * 3600);
+/// A failure of a job's own code is forgotten with the first step that is saved this long after it.
+const STRIKES_FORGIVEN_AFTER: Duration = Duration::from_secs(3600);
 /// Speeds are noisy while a generation warms up.
 const SPEED_SETTLES_AFTER: Duration = Duration::from_secs(20);
 const RECENT_RECORDS: usize = 128;
@@ -98,6 +102,9 @@ impl Driver {
 
     /// Commits the generation's steps until something ends it.
     async fn watch(&mut self, generation: &mut Generation) -> Result<Ending, Deposed> {
+        if generation.is_self_test {
+            return Ok(self.await_self_tests(generation).await);
+        }
         let mut changes = self.term.control.subscribe();
         changes.mark_changed();
         let (mut faults, mut deadline) = (Vec::new(), None);
@@ -116,6 +123,7 @@ impl Driver {
                     // A wrong result needs no other report, and another ending must not be allowed to hide
                     // it.
                     Report::Failed(fault @ Fault::WrongResult(..)) => return Ok(Ending::Faults(vec![(host, fault)])),
+                    Report::SelfTested(_) => {}
                     Report::Failed(fault) => {
                         faults.push((host, fault));
                         deadline.get_or_insert(Instant::now() + REPORT_WINDOW);
@@ -131,6 +139,43 @@ impl Driver {
                 }
             }
         }
+    }
+
+    /// Waits for every host, since one that fails at once must not decide for those that are still importing.
+    async fn await_self_tests(&self, generation: &mut Generation) -> Ending {
+        let mut changes = self.term.control.subscribe();
+        changes.mark_changed();
+        let (mut tests, mut faults) = (Vec::new(), Vec::new());
+        while tests.len() + faults.len() < generation.members.len() {
+            tokio::select! {
+                biased;
+                Some((host, report)) = generation.inbox.recv() => match report {
+                    Report::SelfTested(test) => tests.push((host, test)),
+                    Report::Failed(fault) => faults.push((host, fault)),
+                    Report::Prepared { .. } => {}
+                },
+                _ = changes.changed() => {
+                    if let Some(ending) = generation.reason_to_end(&self.term) {
+                        return ending;
+                    }
+                }
+            }
+        }
+        if tests.is_empty() {
+            return Ending::Faults(faults);
+        }
+        own_code::choose_reference(&tests).map_or_else(Ending::Faults, Ending::Tested)
+    }
+
+    /// The next generation copies the changed submission to the disks before it computes a step.
+    async fn set_reference(&self, reference: SelfTest) -> Result<(), Deposed> {
+        tracing::info!(job = %self.job, "its hosts must have {}", reference.platform);
+        let set = |now: Option<&JobRecord>| {
+            let mut next = now.filter(|now| now.wants_hosts())?.with_desired_state(DesiredState::Run);
+            next.submission.reference = Some(reference);
+            Some(next)
+        };
+        records::update(&self.term, &self.job, set).await.map(drop)
     }
 
     /// Commits a step by swapping the job's record. Returns whether the generation continues.
@@ -168,9 +213,22 @@ impl Driver {
         if let Some(verdict) =
             blame::too_slow(&record).filter(|_| now - generation.began > SPEED_SETTLES_AFTER)
         {
+            let verdict = match verdict {
+                // A job's own code can be slow on any host that it chooses.
+                Verdict::SetAside { host, why, .. }
+                    if state.jobs[&self.job].record.submission.job.runs_code() =>
+                {
+                    Verdict::Avoid { host, why }
+                }
+                verdict => verdict,
+            };
             state.apply(&self.job, verdict);
         }
         let entry = state.job(&self.job);
+        entry.live.strikes.kills = 0;
+        if entry.live.struck_at.take_if(|at| now - *at > STRIKES_FORGIVEN_AFTER).is_some() {
+            entry.live.strikes.hosts.clear();
+        }
         (self.failures, self.refusals, self.investigation) = (0, 0, Investigation::default());
         (entry.live.trouble, entry.live.awaits_first_step) = (None, false);
         entry.live.unconfirmed.take_if(|(unconfirmed_step, _)| *unconfirmed_step <= step);
@@ -200,8 +258,10 @@ impl Driver {
             Ending::Dismissed => return Ok(()),
             Ending::Unformed(why) => (why, false),
             Ending::Lost(hosts) => (self.count_losses(&hosts), false),
-            Ending::Faults(faults) => match &faults[..] {
-                [(_, Fault::WrongResult(culprit, what))] => self.quarantine(culprit, what).await?,
+            Ending::Tested(reference) => return self.set_reference(reference).await,
+            Ending::Faults(faults) => match (self.judge_own_code(&faults).await?, &faults[..]) {
+                (Some(outcome), _) => outcome,
+                (_, [(_, Fault::WrongResult(culprit, what))]) => self.quarantine(culprit, what).await?,
                 _ => {
                     self.investigate_links(&faults).await;
                     self.judge(&faults)
@@ -258,16 +318,54 @@ impl Driver {
             );
             return Ok((why, true));
         }
-        // The step before may be durable and not yet committed. Unless it is fenced off, the next generation adopts it.
+        self.discard_uncommitted_step().await?;
+        self.term.announce();
+        register_sync::publish(&self.term).await?;
+        Ok((format!("host {culprit} computed {what} wrongly, and was quarantined"), false))
+    }
+
+    /// The step before a wrong result may be durable and not yet committed. Unless it is fenced off, the next generation
+    /// adopts it.
+    async fn discard_uncommitted_step(&self) -> Result<(), Deposed> {
         let fence = |now: Option<&JobRecord>| {
             let mut next = now?.clone();
             next.generation += 1;
             Some(next)
         };
-        records::update(&self.term, &self.job, fence).await?;
-        self.term.announce();
-        register_sync::publish(&self.term).await?;
-        Ok((format!("host {culprit} computed {what} wrongly, and was quarantined"), false))
+        records::update(&self.term, &self.job, fence).await.map(drop)
+    }
+
+    /// Like [`Self::judge`], for the faults that a job's own code can cause. `None` if there are none.
+    async fn judge_own_code(&self, faults: &[(HostId, Fault)]) -> Result<Option<(String, bool)>, Deposed> {
+        let outcome = {
+            let state = &mut *self.term.state.lock();
+            let JobEntry { record, live } = &state.jobs[&self.job];
+            let usable = view::trainers(state).into_iter().filter(|id| !live.unsuitable.contains_key(id));
+            let (job, mut strikes) = (&record.submission.job, live.strikes.clone());
+            let judgement = own_code::judge(faults, usable.count() > job.min_hosts(), &mut strikes);
+            let Some(judgement) = judgement.filter(|_| job.runs_code()) else { return Ok(None) };
+            for (host, why) in judgement.unsuitable {
+                if let Some(session) = state.hosts.get(&host).and_then(|host| host.session.as_ref()) {
+                    let number = session.number;
+                    state.job(&self.job).live.unsuitable.insert(host, (number, why));
+                }
+            }
+            let live = &mut state.job(&self.job).live;
+            if strikes.hosts != live.strikes.hosts {
+                live.struck_at = Some(Instant::now());
+            }
+            live.strikes = strikes;
+            for (_, fault) in faults {
+                if let Fault::Disputed { step, .. } = fault {
+                    live.unconfirmed = Some((*step, fault.to_string()));
+                }
+            }
+            (judgement.cause, judgement.is_fatal)
+        };
+        if faults.iter().any(|(_, fault)| matches!(fault, Fault::WrongResult(..))) {
+            self.discard_uncommitted_step().await?;
+        }
+        Ok(Some(outcome))
     }
 
     /// Carries out the judgement on `faults`. Returns the likeliest cause, and whether it is the end of the job.

@@ -9,6 +9,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{sync::mpsc, time::Instant};
 use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::{HostId, JobId};
+use trimtab_job::SelfTest;
 use trimtab_protocol::{Assignment, Fault, GenerationId, Order, Report};
 
 use crate::election::store::Deposed;
@@ -32,6 +33,8 @@ pub(crate) enum Ending {
     Unformed(String),
     Lost(Vec<HostId>),
     Faults(Vec<(HostId, Fault)>),
+    /// Its hosts have tested the job's own code, and this is the result to hold all hosts to.
+    Tested(SelfTest),
 }
 
 /// A running generation.
@@ -46,6 +49,8 @@ pub(crate) struct Generation {
     pub sessions: BTreeMap<HostId, u64>,
     pub inbox: mpsc::Receiver<(HostId, Report)>,
     pub began: Instant,
+    /// Whether its hosts only test the job's own code, because there is no reference to train by yet.
+    pub is_self_test: bool,
     /// When the step that it starts from was saved, in Unix seconds.
     pub resumed_step_saved_at: Option<f64>,
 }
@@ -153,7 +158,19 @@ impl Generation {
         let live = &mut state.job(&id.job).live;
         (live.involved, live.awaits_first_step) = (sessions.keys().cloned().collect(), true);
         tracing::info!(job = %id.job, generation = id.number, hosts = members.len(), "starting after step {}", restored.record.saved_step());
-        Ok(Self { id, grant, members, manifest_holders, sessions, inbox, began: now, resumed_step_saved_at })
+        let submission = &restored.record.submission;
+        let is_self_test = submission.job.runs_code() && submission.reference.is_none();
+        Ok(Self {
+            id,
+            grant,
+            members,
+            manifest_holders,
+            sessions,
+            inbox,
+            began: now,
+            is_self_test,
+            resumed_step_saved_at,
+        })
     }
 
     /// Why the generation must end, given the current state of its hosts and its job. `None` if it can

@@ -4,6 +4,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::sabotage::{Bug, planted};
@@ -11,11 +12,13 @@ use trimtab_metastore::MetaStoreError;
 
 use crate::election::LAPSE;
 use crate::election::store::{Deposed, TermStore};
+use crate::jobs::uploads;
 use crate::term::Term;
 use crate::term::job::{JobEntry, Live};
 use trimtab_recovery::record::JobRecord;
 
 const KEY_PREFIX: &str = "jobs/";
+const READS_AT_ONCE: usize = 16;
 
 fn key(id: &JobId) -> String {
     format!("{KEY_PREFIX}{id}")
@@ -23,14 +26,24 @@ fn key(id: &JobId) -> String {
 
 pub(crate) async fn load(store: &TermStore) -> Result<BTreeMap<JobId, JobEntry>, MetaStoreError> {
     let mut jobs = BTreeMap::new();
-    for (key, stored) in store.inner.list(KEY_PREFIX).await? {
-        match (key[KEY_PREFIX.len()..].parse(), serde_json::from_slice::<JobRecord>(&stored)) {
+    let read = async |(key, stored): (String, Vec<u8>)| {
+        let job = match (key[KEY_PREFIX.len()..].parse::<JobId>(), serde_json::from_slice(&stored)) {
             (Ok(id), Ok(record)) => {
+                uploads::attach(&*store.inner, &id, record).await?.map(|record| (id, record))
+            }
+            _ => None,
+        };
+        Ok((key, stored, job))
+    };
+    let reads = Vec::from_iter(store.inner.list(KEY_PREFIX).await?.into_iter().map(read));
+    for (key, stored, job) in stream::iter(reads).buffered(READS_AT_ONCE).try_collect::<Vec<_>>().await? {
+        match job {
+            Some((id, record)) => {
                 let live = Live { recoveries: record.recoveries.clone(), ..Live::default() };
                 jobs.insert(id, JobEntry { record, live });
                 store.expect(&key, Some(stored));
             }
-            _ => {
+            None => {
                 // The record is then rebuilt from the submission and the manifests on the disks, like any
                 // lost record.
                 tracing::error!("the record {key} cannot be read; setting it aside");
@@ -54,16 +67,26 @@ pub(crate) async fn update(
     }
     let old = term.state.lock().jobs.get(id).map(|entry| entry.record.clone());
     let Some(changed) = change(old.as_ref()) else { return Ok(false) };
+    let has_other_code = old.as_ref().and_then(|old| old.submission.job.upload.as_ref())
+        != changed.submission.job.upload.as_ref();
     if let Some(old) = old.filter(|_| !planted(Bug::NoFencing)) {
         changed.assert_follows(&old);
     }
     let record = JobRecord { term_id: term.id, ..changed };
-    let bytes = serde_json::to_vec(&record).expect("plain data always encodes");
+    let bytes = uploads::encode_without_code(&record);
 
     // The swap runs in its own task, so that cancelling the caller cannot leave memory behind the store.
     let (term, id) = (term.clone(), id.clone());
     let swap = tokio::spawn(async move {
+        let (store, job) = (&*term.store.inner, &record.submission.job);
+        if has_other_code && uploads::put(store, &id, job).await != Ok(true) {
+            return Err(term.depose());
+        }
         stored.swap(bytes).await?;
+        if has_other_code && job.upload.is_none() {
+            // If this fails, the next leader does it.
+            let _ = uploads::remove(store, &id, job).await;
+        }
         let mut state = term.state.lock();
         let fresh = Live { is_current: state.register.is_settled(), ..Live::default() };
         let live = state.jobs.remove(&id).map_or(fresh, |entry| entry.live);

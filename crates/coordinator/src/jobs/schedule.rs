@@ -2,6 +2,7 @@
 //!
 //! Invariants, whatever the policy answers:
 //! - No host is granted to two jobs, and no job gets a host that was not offered or fewer hosts than it can run on.
+//! - No job gets a host that cannot run its code.
 //! - A job that can run on the hosts that it has gets a new one only after `links` has verified it.
 //! - While the pool gathers around a new leader, no job takes the hosts that another had under the last.
 
@@ -10,8 +11,10 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
+use trimtab_recovery::record::JobRecord;
 
 use crate::policy::{Claim, Grant, Offer};
+use crate::term::host::HostEntry;
 use crate::term::job::Live;
 use crate::term::{State, Term};
 
@@ -35,6 +38,7 @@ pub(crate) fn reschedule(term: &Term) {
     let mut changed = false;
     for (id, entry) in &mut state.jobs {
         let Grant { mut hosts, min_hosts, reason } = grants.remove(id).unwrap_or_default();
+        hosts.retain(|host| !entry.live.unsuitable.contains_key(host));
         hosts.retain(|host| reserved.get(host).is_none_or(|owner| owner == id) && free.remove(host));
         hosts.sort();
         let job = &entry.record.submission.job;
@@ -116,8 +120,12 @@ fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<C
     for (id, entry) in &mut state.jobs {
         let (record, live) = (&entry.record, &mut entry.live);
         live.avoid.retain(|_, (until, _)| now < *until);
+        if record.submission.job.runs_code() {
+            update_unsuitable(record, live, &state.hosts);
+        }
         if record.wants_hosts() && live.is_current && live.blocked.is_none() {
-            let usable = |host: &&HostId| offered.contains(host) && !live.avoid.contains_key(host);
+            let left_out = live.left_out();
+            let usable = |host: &&HostId| offered.contains(host) && !left_out.contains_key(host);
             let held: BTreeSet<&HostId> =
                 live.grant.iter().chain(live.joining.keys()).chain(&live.inherited).collect();
             claims.push(Claim {
@@ -127,9 +135,25 @@ fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<C
                 submitted_at: record.submission.submitted_at,
                 saved_step: record.saved_step(),
                 held: held.into_iter().filter(usable).cloned().collect(),
-                avoid: live.avoid.keys().cloned().collect(),
+                avoid: left_out.into_keys().cloned().collect(),
             });
         }
     }
     claims
+}
+
+/// Adds the hosts that may not run the job's code. A host that has restarted gets another try, as do all of them when the
+/// job is resumed.
+fn update_unsuitable(record: &JobRecord, live: &mut Live, hosts: &BTreeMap<HostId, HostEntry>) {
+    if !record.wants_hosts() {
+        (live.unsuitable, live.strikes) = Default::default();
+        return;
+    }
+    let session = |id: &HostId| hosts.get(id)?.session.as_ref().filter(|session| session.info.threads > 0);
+    live.unsuitable.retain(|id, (number, _)| session(id).is_some_and(|session| session.number == *number));
+    for (id, session) in hosts.keys().filter_map(|id| Some((id, session(id)?))) {
+        if let Some(refusal) = session.info.python.refusal(&record.submission.job) {
+            live.unsuitable.entry(id.clone()).or_insert_with(|| (session.number, refusal.to_string()));
+        }
+    }
 }

@@ -10,6 +10,7 @@ use tokio::time::Instant;
 use trimtab_checkpoint::HostId;
 use trimtab_train::StepRecord;
 
+use crate::jobs::own_code::Strikes;
 use trimtab_recovery::record::{JobRecord, Recovery};
 use trimtab_recovery::register::quarantine::CachedSuspects;
 
@@ -42,6 +43,12 @@ pub(crate) struct Live {
     pub awaits_first_step: bool,
     /// Hosts that must not run it for now, and why.
     pub avoid: BTreeMap<HostId, (Instant, String)>,
+    /// Hosts that cannot run its code, and why. Each is tried again when the session with this number has ended.
+    pub unsuitable: BTreeMap<HostId, (u64, String)>,
+    /// The evidence against its code.
+    pub strikes: Strikes,
+    /// When its code last failed.
+    pub struck_at: Option<Instant>,
     /// Why its saved step cannot be loaded. It gets no hosts until that changes.
     pub blocked: Option<String>,
     /// Why its generations keep ending before they save a step.
@@ -66,6 +73,12 @@ pub(crate) struct Live {
 }
 
 impl Live {
+    /// The hosts that must not run it now, and why.
+    pub fn left_out(&self) -> BTreeMap<&HostId, &str> {
+        let avoided = self.avoid.iter().map(|(host, (_, why))| (host, why.as_str()));
+        avoided.chain(self.unsuitable.iter().map(|(host, (_, why))| (host, why.as_str()))).collect()
+    }
+
     /// The hosts that are known to work together for it, sorted.
     pub fn incumbents(&self) -> &[HostId] {
         if self.grant.is_empty() { &self.inherited } else { &self.grant }

@@ -117,6 +117,7 @@ impl Cluster {
         let mut config = HostConfig {
             info: HostInfo {
                 heartbeat_timeout: HostInfo::DEFAULT_HEARTBEAT_TIMEOUT,
+                python: Default::default(),
                 peer,
                 domain: format!("rack{}", index % 2),
                 memory_bytes: u64::MAX,
@@ -125,6 +126,7 @@ impl Cluster {
             servers: vec![self.server_address.clone()],
             endpoint: self.endpoint.clone(),
             disk: Arc::new(LocalDisk::new(self.disk(index))),
+            python: Default::default(),
             platform: Platform::REAL,
         };
         change(&mut config);

@@ -21,6 +21,6 @@ pub mod supervisor;
 pub use control::{ClusterLock, Running};
 pub use folder::{Folder, write_private};
 pub(crate) use layout::require_program;
-pub use layout::{Layout, Lifetime};
+pub use layout::{Layout, Lifetime, find_program};
 pub use session::{Session, connect};
-pub use settings::{ApiTlsArgs, EtcdTlsArgs, LocalSettings, Settings, Store};
+pub use settings::{ApiTlsArgs, EtcdTlsArgs, LocalSettings, NamedPython, Settings, Store};

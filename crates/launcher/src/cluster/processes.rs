@@ -166,6 +166,18 @@ impl Layout {
         if self.settings.local.pin {
             argv.list("--cores", machine.cores.iter().cycle().skip(index * threads).take(threads));
         }
+        // Named here, so that a host finds the same Python whoever starts it again.
+        let named = &self.settings.local.python;
+        let on_path =
+            super::find_program("python3").filter(|_| named.is_empty() && self.is_local(Role::Host));
+        let default = on_path.and_then(|path| std::path::absolute(path).ok());
+        for (name, path) in named
+            .iter()
+            .map(|python| (&*python.name, &python.path))
+            .chain(default.iter().map(|path| ("default", path)))
+        {
+            argv.value("--python", format!("{name}={}", path.display()));
+        }
         argv.switch("--storage-only", index >= self.settings.hosts);
         argv.switch("--encrypt", self.settings.local.encrypt);
     }

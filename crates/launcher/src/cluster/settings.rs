@@ -34,8 +34,33 @@ pub struct LocalSettings {
     #[arg(long)]
     pub encrypt: bool,
 
+    /// A Python that jobs with `model.code` may name in `torch.environment` [default: default=python3]
+    #[arg(long, value_name = "NAME=PATH")]
+    pub python: Vec<NamedPython>,
+
     #[command(flatten)]
     pub etcd_tls: EtcdTlsArgs,
+}
+
+/// A Python environment that hosts offer to jobs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NamedPython {
+    pub name: String,
+    /// Of its interpreter. It is absolute, and its links are kept, since they tell Python its virtual environment.
+    pub path: PathBuf,
+}
+
+impl FromStr for NamedPython {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = || {
+            let (name, path) = text.split_once('=').filter(|(name, _)| !name.is_empty())?;
+            let on_path = super::find_program(path).filter(|_| !path.contains('/'));
+            Some(Self { name: name.into(), path: std::path::absolute(on_path.unwrap_or(path.into())).ok()? })
+        };
+        parse().ok_or("give NAME=PATH, as in default=/opt/venv/bin/python3")
+    }
 }
 
 /// Every choice about a cluster.

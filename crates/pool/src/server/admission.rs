@@ -7,7 +7,7 @@ use trimtab_checkpoint::files::disk_share;
 use trimtab_coordinator::host_shapes;
 use trimtab_coordinator::{HostView, Leader};
 use trimtab_data::Dataset;
-use trimtab_job::{Job, JobSpec};
+use trimtab_job::{Code, Job, JobSpec, Upload};
 use trimtab_train::{HostShape, Parallelism, footprint};
 
 use super::Server;
@@ -37,9 +37,12 @@ pub(super) async fn admit(
     leader: &Leader,
     caller: &User,
     job_file: String,
+    code: Option<Code>,
 ) -> Result<Admitted, ApiError> {
     check_may_submit(server, caller)?;
     let mut spec = JobSpec::parse(&job_file, &[]).map_err(ApiError::invalid)?;
+    spec.check_code(code.as_ref()).map_err(ApiError::invalid)?;
+    let upload = code.map(|code| Upload { code, is_trusted: caller.role == Role::Admin });
     spec.hosts.get_or_insert(trainers(leader).len().min(DEFAULT_HOSTS_MAX).max(spec.min_hosts()));
     let (roots, path) = (server.data_roots.clone(), spec.data.path.clone());
     let data = on_disk(server, move || open_checked(&roots.resolve("data.path", &path)?)).await?;
@@ -50,7 +53,7 @@ pub(super) async fn admit(
             *path = roots.resolve("init.path", path)?;
             check_may_read(&reader.0, &reader.1, &path.canonicalize().unwrap_or_default())?;
         }
-        Ok((Job::bind(spec, &data).map_err(ApiError::invalid)?, data))
+        Ok((Job { upload, ..Job::bind(spec, &data).map_err(ApiError::invalid)? }, data))
     };
     let (job, data) = on_disk(server, bind).await?;
     let estimate = check_fits(leader, &job)?;
@@ -84,10 +87,25 @@ pub(super) fn check_fits(leader: &Leader, job: &Job) -> Result<Estimate, ApiErro
             "`save.copies` is 1: set it to 2 or more, since this pool has the hosts",
         ));
     }
+    check_can_run_code(job, &hosts)?;
     let infos = hosts.iter().filter_map(|host| host.info.as_ref()).filter(|info| info.threads > 0);
     let estimate = estimate(job, &host_shapes(infos));
     check_room(estimate.wanted, &hosts)?;
     Ok(estimate)
+}
+
+/// Refuses a job's own code if there are hosts, and none of them may run it.
+fn check_can_run_code(job: &Job, hosts: &[HostView]) -> Result<(), ApiError> {
+    let refusals = hosts.iter().map(|host| Some((&host.id, host.info.as_ref()?.python.refusal(job)?)));
+    let Some((host, refusal)) = refusals.collect::<Option<Vec<_>>>().and_then(|mut all| all.pop()) else {
+        return Ok(());
+    };
+    let message = format!("no host can run `model.code`; host {host}, for one, cannot because {refusal}");
+    Err(if refusal.is_for_want_of_a_sandbox() {
+        ApiError::forbidden(message)
+    } else {
+        ApiError::invalid(message)
+    })
 }
 
 pub(super) fn open_checked(path: &Path) -> Result<Dataset, ApiError> {

@@ -10,7 +10,7 @@ use super::admission::{check_fits, check_may_submit, on_disk, open_checked};
 use super::error::{ApiError, Body, Query};
 use super::jobs::check_quota;
 use super::lookup::OwnJob;
-use crate::api::{ForkRequest, JobStatus, Ticket, User};
+use crate::api::{ForkRequest, JobStatus, Role, Ticket, User};
 use crate::client::fresh_job_id;
 
 /// Leaves room for the suffix within the limit on a job's name.
@@ -48,7 +48,11 @@ async fn queue(
     let (roots, parent_job, point) = (server.data_roots.clone(), fork.parent.clone(), fork.point.clone());
     let derive =
         move || parent_job.fork(point, &set, |path| open_checked(&roots.resolve("data.path", path)?));
-    let job = on_disk(&server, derive).await?;
+    let mut job = on_disk(&server, derive).await?;
+    if let Some(upload) = &mut job.upload {
+        // Forking another user's job does not vouch for its code.
+        upload.is_trusted &= caller.role == Role::Admin;
+    }
     check_fits(&leader, &job)?;
 
     let step = fork.point.step;

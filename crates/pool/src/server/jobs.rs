@@ -42,6 +42,16 @@ impl From<&JobView> for JobStatus {
     }
 }
 
+/// The reason of a job with its own code may quote that code, so other users do not get it.
+fn status_for(caller: &User, view: &JobView) -> JobStatus {
+    let is_private = view.submission.job.runs_code() && caller.must_own(&view.submission.user).is_err();
+    let mut status = JobStatus::from(view);
+    if let Some(reason) = status.reason.as_mut().filter(|_| is_private) {
+        *reason = "only its owner and administrators can see why".into();
+    }
+    status
+}
+
 /// List every job, oldest first
 #[utoipa::path(get, path = "/v1/jobs", operation_id = "queue", responses((status = OK, body = Vec<QueueEntry>)))]
 pub(super) async fn list(State(server): State<Server>, caller: User) -> Reply<Vec<QueueEntry>> {
@@ -54,7 +64,7 @@ pub(super) async fn list(State(server): State<Server>, caller: User) -> Reply<Ve
     let entry = |view: &JobView| match leader.check_current(view) {
         Ok(()) => QueueEntry::Confirmed(JobStatus {
             loss: server.losses.get(view).filter(|_| may_read(view)),
-            ..view.into()
+            ..status_for(&caller, view)
         }),
         Err(why) => {
             let JobStatus { id, name, user, submitted_at, .. } = view.into();
@@ -74,7 +84,7 @@ pub(super) async fn submit(
 ) -> Reply<JobStatus> {
     let leader = server.leader()?;
     let id: JobId = submission.id.unwrap_or_else(fresh_job_id).try_into().map_err(ApiError::invalid)?;
-    let admitted = admit(&server, &leader, &caller, submission.job_file).await?;
+    let admitted = admit(&server, &leader, &caller, submission.job_file, submission.code).await?;
     check_quota(&leader, &caller, &id)?;
     // The task is detached, so a request that times out leaves either a queued job or no exported weights.
     let queued = tokio::spawn(queue(server, leader.clone(), caller.clone(), id.clone(), admitted));
@@ -107,7 +117,9 @@ async fn queue(
     let folder = source.folder(&server, &caller, &id, &data);
     let queued = async {
         job.spec.init = Some(source.export(&leader, &job, &folder).await?);
-        let job = on_disk(&server, move || Job::bind(job.spec, &data).map_err(ApiError::invalid)).await?;
+        let bind =
+            move || Ok(Job { upload: job.upload, ..Job::bind(job.spec, &data).map_err(ApiError::invalid)? });
+        let job = on_disk(&server, bind).await?;
         Ok::<_, ApiError>(leader.submit(&id, &caller.user, job).await?)
     };
     let queued = queued.await;
@@ -127,7 +139,7 @@ pub(super) async fn estimate(
 ) -> Reply<Estimate> {
     submission.id.map(JobId::try_from).transpose().map_err(ApiError::invalid)?;
     let leader = server.leader()?;
-    let admitted = admit(&server, &leader, &caller, submission.job_file).await?;
+    let admitted = admit(&server, &leader, &caller, submission.job_file, submission.code).await?;
     if let Some(source) = &admitted.init_source {
         source.open_for(&leader, &admitted.job).await?;
     }
@@ -142,7 +154,7 @@ pub(super) async fn status(
     Path(job): Path<String>,
 ) -> Reply<JobStatus> {
     let leader = server.leader()?;
-    Ok(Json((&leader.status(&find(&leader, &caller, &job)?.id)?).into()))
+    Ok(Json(status_for(&caller, &leader.status(&find(&leader, &caller, &job)?.id)?)))
 }
 
 /// Hold a job at its saved step, and free its hosts

@@ -97,8 +97,12 @@ mod tests {
     fn every_weight_and_moment_reaches_its_new_place() {
         let text =
             "steps = 1\ndata.path = 'data'\nmodel = { layers = 2, hidden = 72, heads = 2, experts = 4 }";
-        let job =
-            Job { spec: JobSpec::parse(text, &[]).unwrap(), vocab: 300, data_digest: blake3::hash(b"") };
+        let job = Job {
+            spec: JobSpec::parse(text, &[]).unwrap(),
+            vocab: 300,
+            data_digest: blake3::hash(b""),
+            upload: None,
+        };
         assert!(Recut::from_version(&job, crate::NUMERICS_VERSION).is_none());
 
         let (old, mut recut) =

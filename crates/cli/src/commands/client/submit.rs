@@ -77,6 +77,7 @@ pub struct Args {
 
 pub async fn run(args: Args, output: Output) -> Outcome {
     let mut spec = args.job.read()?;
+    let code = spec.pack_code().bad_input()?;
     for (key, path) in spec.paths_mut() {
         // A folder that is not on this machine is left for the server to find under its data roots.
         if path.exists() {
@@ -88,7 +89,7 @@ pub async fn run(args: Args, output: Output) -> Outcome {
             )));
         }
     }
-    let submission = Submission { id: args.id, job_file: spec.to_toml() };
+    let submission = Submission { id: args.id, job_file: spec.to_toml(), code };
     let session = args.pool.connect().await?;
     if args.dry_run {
         let estimate = session.client.estimate(&submission).await?;

@@ -1,0 +1,69 @@
+//! A job's code in the metadata store.
+//!
+//! In memory, on the hosts' disks and in the archive, the code is part of the job's submission. In the store it has a key
+//! of its own, because the job's record is written again for every step.
+//!
+//! Invariants:
+//! - The code is stored before the first record that needs it, and removed after the record that deletes the job.
+//! - Its key holds its digest, so a deposed leader cannot replace it with other code.
+
+use std::sync::Arc;
+
+use tokio::time::Instant;
+use trimtab_checkpoint::JobId;
+use trimtab_job::{Job, Upload};
+use trimtab_metastore::{MetaStore, MetaStoreError};
+use trimtab_recovery::record::{DesiredState, JobRecord};
+
+use crate::election::store::swap_surely;
+
+fn key(id: &JobId, job: &Job) -> Option<String> {
+    Some(format!("code/{id}/{}", job.spec.model.digest.as_ref()?))
+}
+
+/// The record as it is stored.
+pub(super) fn encode_without_code(record: &JobRecord) -> Vec<u8> {
+    let mut record = record.clone();
+    if record.submission.job.upload.is_some() {
+        Arc::make_mut(&mut record.submission.job).upload = None;
+    }
+    serde_json::to_vec(&record).expect("plain data always encodes")
+}
+
+/// Completes a record that was read from the store. `None` if its code is missing or damaged.
+pub(super) async fn attach(
+    store: &dyn MetaStore,
+    id: &JobId,
+    mut record: JobRecord,
+) -> Result<Option<JobRecord>, MetaStoreError> {
+    let Some(key) = key(id, &record.submission.job) else { return Ok(Some(record)) };
+    if record.submission.desired_state == DesiredState::Delete {
+        // The leader that deleted the job may have died before it had removed the code.
+        return remove(store, id, &record.submission.job).await.map(|()| Some(record));
+    }
+    let upload = store.get(&key).await?.and_then(|bytes| serde_json::from_slice::<Upload>(&bytes).ok());
+    let Ok(job) = Job::clone(&record.submission.job).with_upload(upload) else { return Ok(None) };
+    record.submission.job = Arc::new(job);
+    Ok(Some(record))
+}
+
+/// Stores the job's code, if it has any. Says whether the store now holds it.
+pub(super) async fn put(store: &dyn MetaStore, id: &JobId, job: &Job) -> Result<bool, MetaStoreError> {
+    let (Some(key), Some(upload)) = (key(id, job), &job.upload) else { return Ok(true) };
+    let bytes = serde_json::to_vec(upload).expect("plain data always encodes");
+    // One request has room for one copy of the largest code, so whatever is there goes first.
+    match store.get(&key).await? {
+        Some(old) if old == bytes => return Ok(true),
+        Some(old) => drop(store.swap(&key, Some(&old), None).await?),
+        None => {}
+    }
+    swap_surely(store, &key, None, &bytes, Instant::now()).await
+}
+
+pub(super) async fn remove(store: &dyn MetaStore, id: &JobId, job: &Job) -> Result<(), MetaStoreError> {
+    let Some(key) = key(id, job) else { return Ok(()) };
+    if let Some(old) = store.get(&key).await? {
+        store.swap(&key, Some(&old), None).await?;
+    }
+    Ok(())
+}

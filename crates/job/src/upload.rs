@@ -1,0 +1,62 @@
+//! The code that is uploaded with a job.
+//!
+//! Invariant: a job holds only the code that its `model.digest` names, so its fingerprint covers every byte of it.
+
+use serde::{Deserialize, Serialize};
+use trimtab_sandbox::Code;
+
+use crate::{Job, JobError, JobSpec};
+
+/// A job's code, as the pool keeps it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Upload {
+    /// The folder that `model.code` named.
+    pub code: Code,
+    /// Whether an administrator submitted it, so that a host without a sandbox may run it.
+    pub is_trusted: bool,
+}
+
+impl JobSpec {
+    /// Reads the folder that `model.code` names, if there is one, and fills in or checks `model.digest`.
+    pub fn pack_code(&mut self) -> Result<Option<Code>, JobError> {
+        let Some(folder) = &self.model.code else { return Ok(None) };
+        let refuse = |why: String| JobError::key("model.code", format!("({}) {why}", folder.display()));
+        if !folder.join("model.py").is_file() {
+            return Err(refuse("is not a folder with a model.py; name one".into()));
+        }
+        let code = Code::pack(folder).map_err(|error| refuse(format!("cannot be uploaded: {error}")))?;
+        self.model.digest.get_or_insert_with(|| code.digest().to_string());
+        self.check_code(Some(&code))?;
+        Ok(Some(code))
+    }
+
+    /// Fails unless `code` is what this job file names.
+    pub fn check_code(&self, code: Option<&Code>) -> Result<(), JobError> {
+        match (code.map(|code| code.digest().to_string()), &self.model.code) {
+            (None, None) => Ok(()),
+            (None, Some(_)) => {
+                Err(JobError::key("model.code", "was not uploaded; submit the job with `trimtab submit`"))
+            }
+            (digest, _) if digest == self.model.digest => Ok(()),
+            (Some(digest), _) => Err(JobError::key(
+                "model.digest",
+                format!(
+                    "is not {digest}, the digest of the code; put the code back as it was, or leave the key out"
+                ),
+            )),
+        }
+    }
+}
+
+impl Job {
+    /// This job with its code, which a job of the built-in model does not have.
+    pub fn with_upload(self, upload: Option<Upload>) -> Result<Self, JobError> {
+        self.spec.check_code(upload.as_ref().map(|upload| &upload.code))?;
+        Ok(Self { upload, ..self })
+    }
+
+    /// Whether training this job runs its owner's code.
+    pub fn runs_code(&self) -> bool {
+        self.spec.model.code.is_some()
+    }
+}
