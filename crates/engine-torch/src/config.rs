@@ -21,6 +21,8 @@ pub struct TorchConfig {
     pub chunk_tokens: usize,
     /// The longest that one call into the model's code may take.
     pub timeout_seconds: u64,
+    /// The most memory that the job may use on a host, if that is less than the host allows.
+    pub memory_mib: Option<u64>,
     /// What the client found when it built the model.
     pub probe: Option<Probe>,
 }
@@ -56,6 +58,7 @@ impl Default for TorchConfig {
             compile: false,
             chunk_tokens: 1024,
             timeout_seconds: 600,
+            memory_mib: None,
             probe: None,
         }
     }
@@ -71,6 +74,7 @@ impl TorchConfig {
         for (key, value, most) in [
             ("torch.chunk_tokens", self.chunk_tokens as u64, 1 << 20),
             ("torch.timeout_seconds", self.timeout_seconds, 3600),
+            ("torch.memory_mib", self.memory_mib.unwrap_or(1), 1 << 30),
         ] {
             if !(1..=most).contains(&value) {
                 return Err(ConfigError { key, remedy: format!("is {value}: set it from 1 to {most}") });
@@ -79,9 +83,14 @@ impl TorchConfig {
         self.probe.as_ref().map_or(Ok(()), Probe::validate)
     }
 
+    /// What the job may use on a machine that allows `allowed_bytes`.
+    pub fn memory_limit_bytes(&self, allowed_bytes: u64) -> u64 {
+        self.memory_mib.map_or(allowed_bytes, |mib| allowed_bytes.min(mib << 20))
+    }
+
     /// This section with the keys that cannot change the result set to fixed values.
     pub fn result_keys(&self) -> Self {
         let probe = self.probe.clone().map(|probe| Probe { costs: Default::default(), ..probe });
-        Self { environment: String::new(), timeout_seconds: 0, probe, ..self.clone() }
+        Self { environment: String::new(), timeout_seconds: 0, memory_mib: None, probe, ..self.clone() }
     }
 }

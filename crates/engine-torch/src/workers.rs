@@ -25,8 +25,9 @@ use crate::{Kernels, TorchConfig};
 
 /// The memory plan keeps up to two token chunks in flight for each thread, and experts need workers too.
 const WORKERS_PER_THREAD_MAX: usize = 3;
-/// A process closes its socket a moment before its end is known.
-const ENDING_TIMEOUT: Duration = Duration::from_secs(3);
+/// A process closes its socket a moment before its end is known. On a busy machine, a killed worker must still be
+/// recognised as such, or it would count against the job.
+const ENDING_TIMEOUT: Duration = Duration::from_secs(8);
 const SIGKILL: i32 = 9;
 const SIGTERM: i32 = 15;
 

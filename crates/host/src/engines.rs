@@ -1,32 +1,198 @@
-//! The engine that a host trains with.
+//! The processes of a job's own model on this host.
 //!
-//! A job's own model takes seconds to start, so the newest such engine outlives its generation.
+//! They take seconds to start, so they outlive their generation for a while. Invariants:
+//! - The host has those of one job at most, and kills them before it starts on another job.
+//! - Code that no administrator submitted runs only in a sandbox, whatever the leader has ordered.
+//! - The model trains only after its self-test has given the job's reference.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use trimtab_engine::Engine;
-use trimtab_engine_torch::{TorchEngine, support_files};
-use trimtab_job::Job;
-use trimtab_sandbox::{Code, Contents, Environment, Isolation, Limits, Sandbox};
+use trimtab_engine_torch::{Device, Kernels, TorchEngine, support_files};
+use trimtab_job::{Job, SelfTest};
+use trimtab_protocol::{Fault, Platform};
+use trimtab_sandbox::{Contents, Limits, Sandbox};
 
+use crate::HostConfig;
+
+/// Longer than a recovery or a change of leader takes.
+const WARM_FOR: Duration = Duration::from_secs(30);
+/// The message becomes part of the job's record and of its log.
+const MESSAGE_CHARS_MAX: usize = 3000;
+
+/// Remembers the model that is still warm.
 #[derive(Default)]
 pub(crate) struct Engines {
-    warm: Mutex<Option<(Job, Arc<TorchEngine>)>>,
+    warm: Mutex<Weak<Processes>>,
 }
 
+struct Processes {
+    job: Arc<Job>,
+    platform: String,
+    sandbox: Arc<Sandbox>,
+    engine: Arc<TorchEngine>,
+    /// It starts when it is first awaited, and goes on even if that generation ends.
+    digest: Shared<BoxFuture<'static, Result<blake3::Hash, Fault>>>,
+}
+
+/// One generation's use of a job's own model.
+pub(crate) struct OwnModel(Arc<Processes>);
+
 impl Engines {
-    pub fn for_job(&self, job: &Job, threads: usize) -> Result<Arc<dyn Engine>, Box<dyn std::error::Error>> {
-        let mut warm = self.warm.lock();
-        warm.take_if(|(of, engine)| of != job || engine.has_failed());
-        let Some(folder) = &job.spec.model.code else { return Ok(job.engine()) };
-        if warm.is_none() {
-            let environment = Environment::inspect("python3")?;
-            let contents = Contents { code: Code::pack(folder)?, support: support_files() };
-            let limits = Limits { memory_bytes: 1 << 36, cores: threads, cuda: false };
-            let sandbox = Sandbox::new(environment.clone(), Isolation::best(&environment), contents, limits)?;
-            *warm = Some((job.clone(), Arc::new(job.torch_engine(Arc::new(sandbox), threads)?)));
+    /// Kills the warm processes, unless `job` can use them.
+    pub fn make_way_for(&self, job: &Job) {
+        let is_of_use = |warm: Arc<Processes>| *warm.job == *job && !warm.engine.has_failed();
+        let warm = self.warm.lock().upgrade();
+        if !warm.is_some_and(is_of_use) {
+            self.close();
         }
-        Ok(warm.as_ref().expect("it was just set").1.clone())
+    }
+
+    /// Kills the warm processes, which ends every call that waits for them. Says whether there were any.
+    pub fn close(&self) -> bool {
+        std::mem::take(&mut *self.warm.lock()).upgrade().map(|warm| warm.sandbox.close()).is_some()
+    }
+
+    /// `None` for a job of the built-in model.
+    pub async fn own_model(&self, config: &HostConfig, job: &Arc<Job>) -> Result<Option<OwnModel>, Fault> {
+        let Some(torch) = &job.spec.torch else { return Ok(None) };
+        self.make_way_for(job);
+        if let Some(warm) = self.warm.lock().upgrade() {
+            return Ok(Some(OwnModel(warm)));
+        }
+        let upload = job.upload.clone().filter(|upload| job.spec.check_code(Some(&upload.code)).is_ok());
+        let upload =
+            upload.ok_or_else(|| Fault::Refused("the job's code is not what `model.digest` names".into()))?;
+        let (python, name) = (config.python.clone(), torch.environment.clone());
+        let (is_trusted, code) = (upload.is_trusted, upload.code.clone());
+        let inspect = move || {
+            let (environment, isolation) = python.open(&name, is_trusted)?;
+            Ok((environment.versions_for(&code), environment, isolation))
+        };
+        let inspected = tokio::task::spawn_blocking(inspect).await.map_err(|_| Fault::Panicked)?;
+        let (versions, environment, isolation) = inspected.map_err(Fault::Unsuitable)?;
+
+        let (threads, meter) = (config.info.threads, config.platform.memory_meter);
+        let host_limit_bytes = meter.map_or(config.info.memory_bytes, |meter| meter.limit_bytes);
+        let memory_bytes = torch.memory_limit_bytes(host_limit_bytes);
+        let limits = Limits { memory_bytes, cores: threads, cuda: torch.device == Device::Cuda };
+        let contents = Contents { code: upload.code, support: support_files() };
+        let sandbox = Sandbox::new(environment, isolation, contents, limits);
+        let sandbox = Arc::new(sandbox.map_err(|error| Fault::Unsuitable(error.to_string()))?);
+        if let Some(meter) = meter {
+            sandbox.share_memory_with(meter.live_bytes);
+        }
+        let engine = job.torch_engine(sandbox.clone(), threads);
+        let engine = Arc::new(engine.map_err(|error| Fault::Model(error.0))?);
+        let processes = Arc::new(Processes {
+            job: job.clone(),
+            platform: format!("{versions} on {}", kind_of_processor(torch.kernels)),
+            digest: test_twice(config.platform, engine.clone()).boxed().shared(),
+            sandbox,
+            engine,
+        });
+        *self.warm.lock() = Arc::downgrade(&processes);
+        Ok(Some(OwnModel(processes)))
+    }
+}
+
+impl OwnModel {
+    pub fn engine(&self) -> Arc<dyn Engine> {
+        self.0.engine.clone()
+    }
+
+    pub async fn self_test(&self) -> Result<SelfTest, Fault> {
+        Ok(SelfTest { platform: self.0.platform.clone(), digest: self.0.digest.clone().await? })
+    }
+
+    /// Fails unless this host computes as the job's first hosts did.
+    pub async fn reproduce(&self, reference: &SelfTest) -> Result<(), Fault> {
+        let difference = if self.0.platform != reference.platform {
+            format!("it has {}, and the job began with {}", self.0.platform, reference.platform)
+        } else if self.self_test().await? != *reference {
+            "the model's self-test gives other bits on it than on the job's first hosts".into()
+        } else {
+            return Ok(());
+        };
+        Err(Fault::Unsuitable(format!(
+            "{difference}; make it like them and restart it, or use `trimtab fork` to go on with other bits"
+        )))
+    }
+
+    /// Tells a killed worker from an error of the code, and makes what the code said safe to store and to show.
+    pub fn explain(&self, fault: Fault) -> Fault {
+        match fault {
+            Fault::Model(text) if self.0.engine.was_killed() => Fault::WorkerKilled(tidy(&text)),
+            Fault::Model(text) => Fault::Model(tidy(&text)),
+            other => other,
+        }
+    }
+}
+
+impl Drop for OwnModel {
+    fn drop(&mut self) {
+        let processes = self.0.clone();
+        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+            runtime.spawn(tokio::time::sleep(WARM_FOR).map(|()| drop(processes)));
+        }
+    }
+}
+
+impl Drop for Processes {
+    fn drop(&mut self) {
+        // A compute thread that waits for an endless loop would keep the engine alive.
+        self.sandbox.close();
+    }
+}
+
+async fn test_twice(platform: Platform, engine: Arc<TorchEngine>) -> Result<blake3::Hash, Fault> {
+    let twice = platform
+        .compute(async move { engine.self_test().and_then(|first| Ok((first, engine.self_test()?))) });
+    match twice.await.map_err(|crash| Fault::Model(crash.to_string()))? {
+        Ok((first, second)) if first == second => Ok(first),
+        Ok(_) => Err(Fault::Model(
+            "the model is not reproducible: the same input gave two different results. It may draw randomness only \
+             from torch's own generator, and must not depend on the time or on earlier calls"
+                .into(),
+        )),
+        Err(error) => Err(Fault::Model(error.0)),
+    }
+}
+
+/// As much of it as decides which of PyTorch's kernels run.
+fn kind_of_processor(kernels: Kernels) -> String {
+    let description = std::fs::read_to_string("/proc/cpuinfo").unwrap_or_default();
+    let field =
+        |name| description.lines().find_map(|line| Some(line.strip_prefix(name)?.split_once(':')?.1.trim()));
+    let vendor = field("vendor_id").filter(|_| kernels != Kernels::Portable);
+    let flags = field("flags").filter(|_| kernels == Kernels::Native).unwrap_or_default();
+    let deciding = ["avx2", "avx512f", "avx512_bf16", "amx_bf16"];
+    let flags = deciding.into_iter().filter(|flag| flags.split(' ').any(|has| has == *flag));
+    Vec::from_iter([std::env::consts::ARCH].into_iter().chain(vendor).chain(flags)).join(" ")
+}
+
+/// Keeps the beginning, which says what happened, and the end of a traceback. Drops what a terminal would obey.
+fn tidy(text: &str) -> String {
+    let chars: Vec<char> = text.trim().chars().filter(|&c| c == '\n' || !c.is_control()).collect();
+    if chars.len() <= MESSAGE_CHARS_MAX {
+        return chars.into_iter().collect();
+    }
+    let (head, tail) = (MESSAGE_CHARS_MAX / 4, chars.len() - MESSAGE_CHARS_MAX * 3 / 4);
+    format!("{}\n...\n{}", String::from_iter(&chars[..head]), String::from_iter(&chars[tail..]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_message_is_bounded_and_cannot_drive_a_terminal() {
+        let tidied = tidy(&format!("Traceback\x1b[2J\r\n{}\nValueError", "é".repeat(100_000)));
+        assert!(tidied.starts_with("Traceback[2J\né") && tidied.ends_with("é\nValueError"));
+        assert!(tidied.chars().count() < MESSAGE_CHARS_MAX + 10);
     }
 }

@@ -16,6 +16,7 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 use trimtab_checkpoint::files::{FileClient, FileError, Peer};
 use trimtab_collectives::{Communicator, Mesh, MeshError, MeshErrorKind};
+use trimtab_engine::Engine;
 
 use super::{Host, memory_limit, saver::Saver};
 use trimtab_protocol::{Assignment, CommitAck, Crashed, Fault, GenerationId, Report, Source};
@@ -66,7 +67,8 @@ async fn take_part(host: Arc<Host>, assignment: Assignment, mut line: Line) {
         host.config.info.mesh_options(),
     );
     mesh.open_links();
-    let work = train_and_save(&host, &assignment, &mesh, &mut line);
+    host.engines.make_way_for(&assignment.job);
+    let work = test_and_train(&host, &assignment, &mesh, &mut line);
     if let Err(fault) = memory_limit::enforce(&host, &assignment, work).await {
         tracing::info!(job = %assignment.generation.job, generation = assignment.generation.number, "giving up the generation: {fault}");
         let is_over_limit = matches!(fault, Fault::OverLimit(_));
@@ -80,8 +82,31 @@ async fn take_part(host: Arc<Host>, assignment: Assignment, mut line: Line) {
     std::future::pending().await
 }
 
+/// A job's own model must pass its self-test first. In the job's first generation that is all that the hosts do.
+async fn test_and_train(
+    host: &Arc<Host>,
+    assignment: &Arc<Assignment>,
+    mesh: &Mesh,
+    line: &mut Line,
+) -> Result<(), Fault> {
+    let Some(model) = host.engines.own_model(&host.config, &assignment.job).await? else {
+        return train_and_save(host, assignment.job.engine(), assignment, mesh, line).await;
+    };
+    let work = async {
+        let Some(reference) = &assignment.reference else {
+            line.report(Report::SelfTested(model.self_test().await?)).await;
+            // The model stays warm for as long as the slowest host takes.
+            return std::future::pending().await;
+        };
+        model.reproduce(reference).await?;
+        train_and_save(host, model.engine(), assignment, mesh, line).await
+    };
+    work.await.map_err(|fault| model.explain(fault))
+}
+
 async fn train_and_save(
     host: &Arc<Host>,
+    engine: Arc<dyn Engine>,
     assignment: &Arc<Assignment>,
     mesh: &Mesh,
     line: &mut Line,
@@ -101,8 +126,6 @@ async fn train_and_save(
         confirm_step: assignment.confirm_step,
         tamper: host.config.platform.tamper,
     };
-    let engine = host.engines.for_job(&assignment.job, host.config.info.threads);
-    let engine = engine.map_err(|error| Fault::Refused(error.to_string()))?;
     let training = |compute| train(engine, assigned, communicator, compute, checks, chunks, computed);
     let training = host.config.platform.train(host.config.info.threads, training);
     let training = async { training.await.map_err(|crash| blame(host, crash))? };
@@ -134,7 +157,7 @@ async fn load(files: &FileClient, sources: &[Source]) -> Result<BTreeMap<u32, By
 }
 
 async fn train(
-    engine: Arc<dyn trimtab_engine::Engine>,
+    engine: Arc<dyn Engine>,
     assignment: Arc<Assignment>,
     communicator: Communicator,
     compute: Compute,

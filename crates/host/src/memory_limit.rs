@@ -29,12 +29,14 @@ pub(super) async fn enforce(
     let (info, Some(meter)) = (&host.config.info, host.config.platform.memory_meter) else {
         return work.await;
     };
-    let leftovers_are_freed = async {
+    let leftovers_are_freed = async || {
         while (meter.live_bytes)() > IDLE_BYTES.max(meter.limit_bytes / 8) {
             sleep(LEFTOVER_POLL).await;
         }
     };
-    if timeout(LEFTOVER_TIMEOUT, leftovers_are_freed).await.is_err() {
+    let are_stuck = async || timeout(LEFTOVER_TIMEOUT, leftovers_are_freed()).await.is_err();
+    // A thread that waits for the job's own code goes on once that code is killed.
+    if are_stuck().await && (!host.engines.close() || are_stuck().await) {
         (meter.free_stranded_memory)();
         return Err(Fault::Disk(
             info.peer.id.clone(),

@@ -3,8 +3,11 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use trimtab_protocol::PythonInfo;
-use trimtab_sandbox::Isolation;
+use trimtab_protocol::{CodeRefusal, PythonInfo};
+use trimtab_sandbox::{Environment, Isolation};
+
+/// A host that fails here is left out of the job until it restarts, so one killed process must not decide that.
+const ATTEMPTS: usize = 3;
 
 /// The default offers none, so the host trains only the built-in model.
 #[derive(Clone, Debug, Default)]
@@ -24,4 +27,24 @@ impl PythonConfig {
             no_sandbox: failure.map(|error| error.to_string()),
         }
     }
+
+    /// Looks at the environment `name` as it is now, and finds a sandbox for it. The error says why this host cannot be used.
+    pub(crate) fn open(&self, name: &str, is_trusted: bool) -> Result<(Environment, Isolation), String> {
+        let python =
+            self.environments.get(name).ok_or_else(|| CodeRefusal::NoEnvironment(name.into()).to_string())?;
+        let environment = persist(|| Environment::inspect(python)).map_err(|error| error.to_string())?;
+        let environment = environment.hiding(self.private_paths.iter().cloned());
+        match persist(|| Isolation::bubblewrap(&environment)) {
+            Ok(isolation) => Ok((environment, isolation)),
+            Err(error) if is_trusted => {
+                tracing::warn!("running an administrator's code without a sandbox: {error}");
+                Ok((environment, Isolation::None))
+            }
+            Err(error) => Err(CodeRefusal::NoSandbox(error.to_string()).to_string()),
+        }
+    }
+}
+
+fn persist<T, E>(attempt: impl Fn() -> Result<T, E>) -> Result<T, E> {
+    (1..ATTEMPTS).fold(attempt(), |outcome, _| outcome.or_else(|_| attempt()))
 }

@@ -78,6 +78,7 @@ impl Submission {
             version: 1,
             stop_marker: None,
             initial_step: None,
+            reference: None,
         }
     }
 

@@ -64,6 +64,8 @@ impl Environment {
     pub fn versions_for(&self, code: &Code) -> String {
         let mut imported = imported_modules(code);
         imported.insert("torch".into());
+        // A job gets this package from the host's program, whatever is installed.
+        imported.remove("trimtab");
         let mut versions = BTreeMap::new();
         let entries = self.import_path.iter().filter_map(|folder| folder.read_dir().ok()).flatten().flatten();
         for entry in entries.map(|entry| entry.file_name().to_string_lossy().to_lowercase()) {

@@ -149,7 +149,7 @@ fn it_sees_no_other_process_and_gains_no_privilege() {
 #[test]
 fn it_inherits_no_variable_and_no_descriptor() {
     let leaked = rustix::io::dup(tempfile::tempfile().unwrap()).unwrap();
-    assert!(std::env::var_os("CARGO_MANIFEST_DIR").is_some());
+    assert!(std::env::var_os("CARGO_MANIFEST_DIR").is_some(), "run this test with cargo");
     let source = format!(
         "import os\nprint('CARGO_MANIFEST_DIR' in os.environ, os.path.exists('/proc/self/fd/{}'))",
         leaked.as_raw_fd()

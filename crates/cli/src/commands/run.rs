@@ -115,8 +115,8 @@ pub(super) async fn with_cluster(
 }
 
 fn load(file: &JobFile) -> Outcome<Job> {
-    let mut spec = file.read()?;
-    let upload = spec.pack_code().bad_input()?.map(|code| Upload { code, is_trusted: true });
+    let (mut spec, code) = file.read()?;
+    let upload = code.map(|code| Upload { code, is_trusted: true });
     let (key, fewest) = match spec.min_hosts {
         Some(min_hosts) if min_hosts > spec.save.copies => ("min_hosts", min_hosts),
         _ => ("save.copies", spec.save.copies),

@@ -97,10 +97,11 @@ pub(super) fn check_fits(leader: &Leader, job: &Job) -> Result<Estimate, ApiErro
 /// Refuses a job's own code if there are hosts, and none of them may run it.
 fn check_can_run_code(job: &Job, hosts: &[HostView]) -> Result<(), ApiError> {
     let refusals = hosts.iter().map(|host| Some((&host.id, host.info.as_ref()?.python.refusal(job)?)));
-    let Some((host, refusal)) = refusals.collect::<Option<Vec<_>>>().and_then(|mut all| all.pop()) else {
-        return Ok(());
-    };
-    let message = format!("no host can run `model.code`; host {host}, for one, cannot because {refusal}");
+    let refusals = refusals.collect::<Option<Vec<_>>>().unwrap_or_default();
+    // A host that lacks only a sandbox is the nearest miss.
+    let nearest = refusals.into_iter().max_by_key(|(_, refusal)| refusal.is_for_want_of_a_sandbox());
+    let Some((host, refusal)) = nearest else { return Ok(()) };
+    let message = format!("no host can run `model.code`, such as host {host}: {refusal}");
     Err(if refusal.is_for_want_of_a_sandbox() {
         ApiError::forbidden(message)
     } else {

@@ -12,6 +12,7 @@ use super::{Pool, note_if_stopped};
 use crate::output::Output;
 use trimtab_launcher::cluster::Session;
 use trimtab_launcher::failure::{BadInput, Failure, Outcome};
+use trimtab_launcher::process::memory;
 
 /// A job file, and changes to it.
 #[derive(clap::Args)]
@@ -28,21 +29,22 @@ pub struct JobFile {
 }
 
 impl JobFile {
-    pub fn read(&self) -> Outcome<JobSpec> {
+    /// Also returns the code that `model.code` names.
+    pub fn read(&self) -> Outcome<(JobSpec, Option<Code>)> {
         let hosts = self.hosts.map(|hosts| format!("hosts={hosts}"));
         let sets: Vec<String> = self.sets.iter().cloned().chain(hosts).collect();
         let mut spec = JobSpec::read(&self.path, &sets).bad_input()?;
-        probe_own_model(&mut spec)?;
-        Ok(spec)
+        let code = spec.pack_code().bad_input()?;
+        if let Some(code) = &code {
+            probe_own_model(&mut spec, code)?;
+        }
+        Ok((spec, code))
     }
 }
 
 /// Builds the model in `model.code` here, so that no server has to run it, and mistakes show at once.
-fn probe_own_model(spec: &mut JobSpec) -> Outcome {
-    let Some(folder) = &mut spec.model.code else { return Ok(()) };
-    *folder = std::path::absolute(&*folder)?;
-    let contents =
-        Contents { code: Code::pack(folder).bad_input()?, support: trimtab_engine_torch::support_files() };
+fn probe_own_model(spec: &mut JobSpec, code: &Code) -> Outcome {
+    let contents = Contents { code: code.clone(), support: trimtab_engine_torch::support_files() };
     let vocab = match spec.model.vocab {
         Some(vocab) => vocab,
         None => trimtab_data::Dataset::open(&spec.data.path).map(|data| data.vocab()).map_err(|error| {
@@ -52,7 +54,8 @@ fn probe_own_model(spec: &mut JobSpec) -> Outcome {
         })?,
     };
     let environment = Environment::inspect("python3").bad_input()?;
-    let limits = Limits { memory_bytes: u64::MAX >> 16, cores: 1, cuda: false };
+    let memory_bytes = spec.torch.clone().unwrap_or_default().memory_limit_bytes(memory::job_limit_bytes());
+    let limits = Limits { memory_bytes, cores: 1, cuda: false };
     let sandbox =
         Sandbox::new(environment.clone(), Isolation::best(&environment), contents, limits).bad_input()?;
     spec.probe_model(vocab, &sandbox).bad_input()
@@ -76,8 +79,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, output: Output) -> Outcome {
-    let mut spec = args.job.read()?;
-    let code = spec.pack_code().bad_input()?;
+    let (mut spec, code) = args.job.read()?;
     for (key, path) in spec.paths_mut() {
         // A folder that is not on this machine is left for the server to find under its data roots.
         if path.exists() {
