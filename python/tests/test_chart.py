@@ -22,6 +22,7 @@ MOST = {
     "hosts": {
         "antiAffinity": "required",
         "storageClassName": "local",
+        "sandbox": True,
         "extraArgs": ["--heartbeat-timeout=8"],
         "nodeSelector": {"kind": "compute"},
         "tolerations": [{"key": "spot", "operator": "Exists"}],

@@ -19,6 +19,9 @@ hosts:
   storageClassName: ""
   # `required` puts at most one host on a node. Copies of a checkpoint go to different nodes either way.
   antiAffinity: preferred
+  # Lets hosts make the namespaces that isolate a job's own code. Without it only administrators may submit code.
+  # It needs user namespaces for pods, and a namespace whose policy allows unconfined seccomp and AppArmor profiles.
+  sandbox: false
   extraArgs: []
   nodeSelector: {}
   tolerations: []

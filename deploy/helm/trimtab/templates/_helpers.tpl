@@ -139,6 +139,12 @@ securityContext:
   allowPrivilegeEscalation: false
   readOnlyRootFilesystem: true
   capabilities: { drop: [ALL] }
+  {{- if .sandbox }}
+  # The default profiles forbid new namespaces, and the kernel mounts no new /proc beside one that is partly masked.
+  seccompProfile: { type: Unconfined }
+  appArmorProfile: { type: Unconfined }
+  procMount: Unmasked
+  {{- end }}
 terminationMessagePolicy: FallbackToLogsOnError
 env:
   - name: POD_NAME

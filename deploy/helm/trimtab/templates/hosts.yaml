@@ -1,8 +1,11 @@
 {{- $hosts := .Values.hosts }}
 {{ include "trimtab.statefulSet" (list . "host" $hosts) }}
+      {{- if $hosts.sandbox }}
+      hostUsers: false
+      {{- end }}
       containers:
         - name: host
-          {{- include "trimtab.container" . | nindent 10 }}
+          {{- include "trimtab.container" (dict "Values" .Values "Chart" .Chart "sandbox" $hosts.sandbox) | nindent 10 }}
             - name: POD_IP
               valueFrom: { fieldRef: { fieldPath: status.podIP } }
             - name: NODE_NAME
