@@ -41,6 +41,10 @@ class Job:
         size = f"tokens_per_step={TOKENS_PER_HOST * hosts}"
         return cls((size, f"data.path={json.dumps(str(data.resolve()))}", *overrides), BENCH / "reef.toml", 1)
 
+    def as_olmoe(self, *overrides):
+        """This reef job on the PyTorch engine."""
+        return Job((*self.overrides, *overrides), BENCH / "reef-olmoe.toml", self.untimed_steps)
+
     def keys(self):
         keys = tomllib.loads(self.file.read_text())
         for override in self.overrides:

@@ -7,6 +7,7 @@
     bench/run.py --hosts 128 --steps 10             on fewer cores than hosts, they share
     bench/run.py --job reef --hosts 4 --threads 4   reef-4
     bench/run.py --job reef --set tokens_per_step=32768 --against peers --microbatch-tokens 1024 2048 4096
+    bench/run.py --job reef --hosts 2 --threads 4 --set tokens_per_step=32768 --against peers olmoe     the PyTorch engine
 
 It builds what it needs, and makes the reference corpus if data/reference is missing (that takes Debian 12,
 after `apt-get update`). Every contender runs once a round, and ratios are taken within a round.
@@ -45,7 +46,7 @@ def arguments():
     add("--large", action="store_true", help="hidden 256, 4 layers, top-4, seq_len 512")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="as for `trimtab run`")
     add("--repeats", type=int, default=1, help="rounds")
-    add("--against", nargs="+", default=[], choices=["peers", "ceiling", "no-save", "threads"], help="who else runs")
+    add("--against", nargs="+", default=[], choices=["peers", "ceiling", "no-save", "threads", "olmoe"], help="who else runs")
     add("--microbatch-tokens", type=int, nargs="+", metavar="N", help="run each peer at each of these sizes")
     add("--skip-check", action="store_true", help="leave out the run on another number of hosts")
     add("--only", nargs="+", metavar="NAME", help="run just these contenders, to take a long round in parts")
@@ -78,9 +79,10 @@ class Digests:
 def peers(options):
     """Each peer's name, and its script with flags. reef's hosts may have fewer tokens than the peers' own default."""
     sizes = options.microbatch_tokens or {"tide": None, "reef": [1024]}[options.job]
+    scripts = PEERS | ({"olmoe-ddp": "olmoe_ddp.py"} if "olmoe" in options.against else {})
     if not sizes:
-        return PEERS
-    return {f"{name}-{size}": f"{script} --micro {size}" for name, script in PEERS.items() for size in sizes}
+        return scripts
+    return {f"{name}-{size}": f"{script} --micro {size}" for name, script in scripts.items() for size in sizes}
 
 
 def contenders(options, program, job, data, digests, scratch):
@@ -101,6 +103,12 @@ def contenders(options, program, job, data, digests, scratch):
     if {"peers", "ceiling"} & set(options.against):
         python = workspace.peers_python()
         runs["ceiling"] = partial(run_ceiling, python, job, vocab)
+    if "olmoe" in options.against:
+        # Hosts run the model with the python3 on their PATH.
+        os.environ["PATH"] = f"{workspace.peers_python().parent}{os.pathsep}{os.environ['PATH']}"
+        for name, keys in [("trimtab-olmoe", []), ("trimtab-olmoe-compiled", ["torch.compile=true"])]:
+            run = partial(run_trimtab, program, job.as_olmoe(*keys), hosts=hosts, threads=options.threads)
+            runs[name] = lambda cores, run=run: run(cores).figures()
     if "peers" in options.against:
         batches = scratch / "batches.bin"
         workspace.write_batches(job, batches)

@@ -22,6 +22,7 @@ from .._model import Model
 # Smaller chunks would spend their time in Python, and more would make the job file long.
 _CHUNK_PARAMETERS_MIN = 1 << 16
 _DENSE_CHUNKS_WANTED = 256
+_TRIAL_RATE = 1e-3
 
 
 @dataclasses.dataclass(frozen=True)
@@ -50,7 +51,7 @@ class Chunk:
         self._parts, self._make = parts, make
         self._sizes = [math.prod(part.shape) for part in parts]
         self.parameters = sum(self._sizes)
-        trained, optimizers = self._build(torch.ones(self.parameters), torch.ones(self.parameters))
+        trained, optimizers = self._build(torch.ones(self.parameters), torch.ones(self.parameters), _TRIAL_RATE)
         for optimizer in optimizers:
             optimizer.step()
         leaves, self._tree = pytree.tree_flatten(_states(trained, optimizers))
@@ -59,15 +60,13 @@ class Chunk:
 
     def update(self, weights: Tensor, saved: Tensor, gradient: Tensor, rate: float, is_first: bool) -> None:
         """Changes `weights` and `saved`, the optimizer's state, in place."""
-        trained, optimizers = self._build(weights, gradient)
+        trained, optimizers = self._build(weights, gradient, rate)
         places = saved.split([leaf.words for leaf in self._leaves]) if self._leaves else ()
         if not is_first:
             values = [leaf.read(place) for leaf, place in zip(self._leaves, places)]
             for optimizer, states in zip(optimizers, pytree.tree_unflatten(values, self._tree)):
                 optimizer.state.update((weight, state) for weight, state in zip(trained, states) if state)
         for optimizer in optimizers:
-            for group in optimizer.param_groups:
-                group["lr"] = rate * group.get("lr_scale", 1.0)
             optimizer.step()
         values, tree = pytree.tree_flatten(_states(trained, optimizers))
         if tree != self._tree or [_Leaf.of(value) for value in values] != self._leaves:
@@ -75,14 +74,17 @@ class Chunk:
         for leaf, place, value in zip(self._leaves, places, values):
             leaf.write(place, value)
 
-    def _build(self, weights: Tensor, gradient: Tensor) -> tuple[list[nn.Parameter], list[Optimizer]]:
+    def _build(self, weights: Tensor, gradient: Tensor, rate: float) -> tuple[list[nn.Parameter], list[Optimizer]]:
         trained = []
         for part, values, d_values in zip(self._parts, weights.split(self._sizes), gradient.split(self._sizes)):
             if part.is_trained:
                 weight = nn.Parameter(values.view(part.shape))
                 weight.grad = d_values.view(part.shape)
                 trained.append((part, weight))
-        return [weight for _, weight in trained], self._make(trained) if trained else []
+        optimizers = self._make(trained) if trained else []
+        for group in (group for optimizer in optimizers for group in optimizer.param_groups):
+            group["lr"] = rate * group.get("lr_scale", 1.0)
+        return [weight for _, weight in trained], optimizers
 
 
 def _states(weights: list[nn.Parameter], optimizers: list[Optimizer]) -> list[list[dict[str, Any]]]:

@@ -19,6 +19,7 @@ from torch import Tensor, nn
 
 from .._experts import UnsupportedModel
 from .._model import IGNORED_TARGET, Model
+from . import experts
 from .channel import Channel, GradientWindow, SharedMemory
 from .optimizers import cut
 from .passes import HostRuntime, Pass, seed
@@ -129,35 +130,22 @@ class Worker:
         for id in ids:
             self._passes.pop(id)[0].abandon()
 
-    def _run_expert(self, layer: int, weights: int, unit: int, inputs_RD: Tensor) -> Tensor:
+    def _expert(self, layer: int, weights: int, unit: int) -> FlatModule:
         self.experts[layer].use(self._weights, weights, unit != _EVALUATION_UNIT)
         seed(unit)
-        outputs_RD: Tensor = self.experts[layer].module(inputs_RD)
-        if outputs_RD.shape != inputs_RD.shape:
-            raise UnsupportedModel(
-                f"an expert returned {list(outputs_RD.shape)} for {list(inputs_RD.shape)}; it must keep the shape"
-            )
-        return outputs_RD
+        return self.experts[layer]
 
     def _expert_forward(self, layer: int, weights: int, unit: int, rows: int) -> None:
-        (inputs_RD,) = self._buffer.arrays((rows, self.model.hidden))
-        with torch.no_grad():
-            inputs_RD.copy_(self._run_expert(layer, weights, unit, inputs_RD))
+        (rows_RD,) = self._buffer.arrays((rows, self.model.hidden))
+        rows_RD.copy_(experts.forward(self._expert(layer, weights, unit).module, rows_RD))
 
     def _expert_backward(self, layer: int, weights: int, unit: int, rows: int) -> None:
-        expert, shape = self.experts[layer], (rows, self.model.hidden)
+        expert, shape = self._expert(layer, weights, unit), (rows, self.model.hidden)
         d_rows_RD, gates_R, inputs_RD = self._buffer.arrays(shape, (rows,), shape)
-        outputs_RD = self._run_expert(layer, weights, unit, inputs_RD.requires_grad_())
-        d_gates_R = (outputs_RD.detach() * d_rows_RD).sum(1)
-        trained = [(it, offset) for it, offset in zip(expert.weights, expert.offsets) if it.requires_grad]
-        d_inputs_RD, *gradients = torch.autograd.grad(
-            outputs_RD,
-            [inputs_RD, *(weight for weight, _ in trained)],
-            d_rows_RD.mul_(gates_R[:, None]),
-            materialize_grads=True,
-        )
-        for (_, offset), gradient in zip(trained, gradients):
-            self._window.add(offset, gradient)
+        d_inputs_RD, d_gates_R, gradients = experts.backward(expert.module, inputs_RD, gates_R, d_rows_RD)
+        for weight, offset in zip(expert.weights, expert.offsets):
+            if weight.requires_grad:
+                self._window.add(offset, gradients[weight])
         d_rows_RD.copy_(d_inputs_RD)
         gates_R.copy_(d_gates_R)
 
