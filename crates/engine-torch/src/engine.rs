@@ -14,7 +14,7 @@ use crate::connection::Failure;
 use crate::memory::{SharedWeights, WeightsMemory};
 use crate::pass::TorchPass;
 use crate::protocol::{ALIGNMENT_VALUES, Build, Report, Request, Stop};
-use crate::workers::{Call, Ended, Parent, Runs, Workers, cannot_start};
+use crate::workers::{Call, Ended, Parent, Runs, Wanted, Workers, cannot_start};
 use crate::{Probe, TorchConfig};
 
 /// The step's weights, a second load that checks them, those of a generation that is still stopping, and borrowed experts.
@@ -60,7 +60,6 @@ impl TorchJob {
             vocab: self.vocab,
             seed: self.seed,
             seq_len: self.model.seq_len,
-            chunk_sequences: self.chunk_sequences,
             compile: self.torch.compile,
             has_aux_loss: self.has_aux_loss,
             measures_costs: false,
@@ -199,7 +198,7 @@ impl Engine for TorchEngine {
     }
 
     fn initial_weights(&self, chunk: ChunkId, weights: &mut [f32]) -> Result<(), EngineError> {
-        let ((layer, index), mut lease) = (place_of(chunk), self.0.workers()?.lease(None)?);
+        let ((layer, index), mut lease) = (place_of(chunk), self.0.workers()?.lease(Wanted::Any)?);
         let request = Request::InitialWeights { layer, index };
         lease.call(Call { request, inputs: &[], expected: Stop::Done, gradient: None })?;
         lease.read(&mut [weights]);
@@ -226,7 +225,7 @@ impl Engine for TorchEngine {
         outputs_rd: &mut [f32],
     ) -> Result<(), EngineError> {
         let (&SharedWeights { layer, offset, .. }, mut lease) =
-            (SharedWeights::of(weights), self.0.workers()?.lease(None)?);
+            (SharedWeights::of(weights), self.0.workers()?.lease(Wanted::Any)?);
         let rows = inputs_rd.len() / self.0.description.hidden;
         let request = Request::ExpertForward { layer, weights: offset, unit, rows };
         lease.call(Call { request, inputs: &[inputs_rd], expected: Stop::Done, gradient: None })?;
@@ -244,7 +243,7 @@ impl Engine for TorchEngine {
         gradient: &mut UnitGradient,
     ) -> Result<(), EngineError> {
         let (&SharedWeights { layer, offset, len, .. }, mut lease) =
-            (SharedWeights::of(weights), self.0.workers()?.lease(None)?);
+            (SharedWeights::of(weights), self.0.workers()?.lease(Wanted::Any)?);
         lease.call(Call {
             request: Request::ExpertBackward { layer, weights: offset, unit, rows: gates_r.len() },
             inputs: &[d_rows_rd, gates_r, inputs_rd],
@@ -279,7 +278,7 @@ impl Engine for TorchEngine {
             // A row that no token uses decays for ever, and subnormals are slow.
             *mean_square = if mean_square.is_normal() { *mean_square } else { 0.0 };
         }
-        let ((layer, index), mut lease) = (place_of(chunk), self.0.workers()?.lease(None)?);
+        let ((layer, index), mut lease) = (place_of(chunk), self.0.workers()?.lease(Wanted::Any)?);
         let request = Request::Update { layer, index, step, rate: self.learning_rate(step) };
         lease.call(Call { request, inputs: &[state, gradient], expected: Stop::Done, gradient: None })?;
         lease.read(&mut [state]);

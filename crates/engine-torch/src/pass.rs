@@ -13,7 +13,7 @@ use crate::connection::Failure;
 use crate::engine::Shared;
 use crate::memory::SharedWeights;
 use crate::protocol::{Request, Stop};
-use crate::workers::{Call, Runs};
+use crate::workers::{Call, Runs, Wanted};
 
 pub struct TorchPass {
     engine: Arc<Shared>,
@@ -57,9 +57,7 @@ impl TorchPass {
     }
 
     fn begin(&mut self, stage: &Arc<dyn Weights>) -> Result<(), EngineError> {
-        let workers = self.engine.workers()?;
-        let mut lease = workers.lease(None)?;
-        workers.add_pass(lease.index);
+        let mut lease = self.engine.workers()?.lease(Wanted::ForNewPass)?;
         self.worker = Some((lease.index, stage.clone()));
         let PassOptions { unit, training, .. } = self.options;
         let (tokens, weights) = (self.inputs_t.len(), SharedWeights::of(&**stage).offset);
@@ -83,7 +81,7 @@ impl TorchPass {
         let (workers, index) = (self.engine.workers()?, self.worker.as_ref().expect("the pass has begun").0);
         let computed =
             if matches!(expected, Stop::Rows(_)) { cast_slice(&self.experts_tk) } else { &self.rows_td[..] };
-        let mut lease = workers.lease(Some(index))?;
+        let mut lease = workers.lease(Wanted::At(index))?;
         lease.call(Call {
             request: Request::Resume { id: self.id },
             inputs: answer.unwrap_or(&[computed]),

@@ -20,7 +20,6 @@ pub struct Build<'a> {
     pub vocab: usize,
     pub seed: u64,
     pub seq_len: usize,
-    pub chunk_sequences: usize,
     pub compile: bool,
     pub has_aux_loss: bool,
     pub measures_costs: bool,

@@ -137,6 +137,8 @@ struct Slot {
     /// `None` while a thread is using it.
     worker: Option<Worker>,
     passes: usize,
+    /// Such a worker has a large heap, and may have compiled the model.
+    has_run_a_pass: bool,
     /// Passes that the worker is still to be told to free.
     abandoned: Vec<u64>,
 }
@@ -159,6 +161,16 @@ pub struct Call<'a, 'g> {
 pub struct Runs {
     vector_len: usize,
     ends_by_start: BTreeMap<usize, usize>,
+}
+
+/// Which worker a request needs.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Wanted {
+    /// For a request that leaves nothing behind.
+    Any,
+    /// The lease counts the pass, until [`Workers::remove_pass`].
+    ForNewPass,
+    At(usize),
 }
 
 /// A worker that one thread has to itself.
@@ -191,18 +203,21 @@ impl Workers {
         error
     }
 
-    /// Takes the worker at `index`, or else an idle one with the fewest passes. It waits for one call at most.
-    pub fn lease(&self, index: Option<usize>) -> Result<Lease<'_>, EngineError> {
-        let mut slots = self.slots.lock();
+    /// Where there is a choice, takes an idle worker with the fewest passes. It waits only for calls, which have a limit.
+    pub fn lease(&self, wanted: Wanted) -> Result<Lease<'_>, EngineError> {
+        let (mut slots, is_new_pass) = (self.slots.lock(), wanted == Wanted::ForNewPass);
         let index = loop {
             if let Some(Ended { error, .. }) = self.failure.get() {
                 return Err(error.clone());
             }
-            let idle = (0..slots.len())
-                .filter(|&it| slots[it].worker.is_some() && index.is_none_or(|own| own == it));
-            let best = idle.min_by_key(|&it| slots[it].passes);
-            if index.is_none() && slots.len() < self.workers_max && best.is_none_or(|it| slots[it].passes > 0)
-            {
+            let best = match wanted {
+                Wanted::At(index) => Some(index).filter(|&it| slots[it].worker.is_some()),
+                _ => (0..slots.len())
+                    .filter(|&it| slots[it].worker.is_some())
+                    .min_by_key(|&it| (slots[it].passes, slots[it].has_run_a_pass != is_new_pass)),
+            };
+            let may_fork = !matches!(wanted, Wanted::At(_)) && slots.len() < self.workers_max;
+            if may_fork && best.is_none_or(|it| slots[it].passes > 0) {
                 let worker = self.fork().map_err(|error| self.fail(error.into()))?;
                 slots.push(Slot { worker: Some(worker), ..Slot::default() });
                 break slots.len() - 1;
@@ -212,6 +227,8 @@ impl Workers {
                 None => self.returned.wait(&mut slots),
             }
         };
+        slots[index].passes += usize::from(is_new_pass);
+        slots[index].has_run_a_pass |= is_new_pass;
         let ids = std::mem::take(&mut slots[index].abandoned);
         let mut lease = Lease { workers: self, index, worker: slots[index].worker.take() };
         drop(slots);
@@ -230,10 +247,6 @@ impl Workers {
         let ((connection, socket), (buffer, file)) = (Connection::new()?, Buffer::new(self.buffer_values)?);
         self.parent.connection.send_descriptors([socket.as_fd(), file.as_fd()])?;
         Ok(Worker { connection, buffer })
-    }
-
-    pub fn add_pass(&self, index: usize) {
-        self.slots.lock()[index].passes += 1;
     }
 
     /// `abandoned` is the pass's id, unless it has run to its end.

@@ -1,6 +1,8 @@
 """Builds the job's model once, and then forks a worker whenever the host asks for one.
 
 - Every process computes on one thread, because PyTorch's bits depend on the number of threads.
+- PyTorch refuses to run autograd in a fork of a process that has run it. On a host, this process therefore runs no
+  backward pass and compiles nothing.
 - If a worker dies, this process exits in the same way, so that the host learns why.
 """
 
@@ -18,7 +20,7 @@ import torch._dynamo
 from .._model import Model
 from .channel import Channel, SharedMemory
 from .passes import seed
-from .probe import describe, rehearse
+from .probe import describe
 from .worker import Worker
 
 _SOCKET_DESCRIPTOR, _WEIGHTS_DESCRIPTOR = 3, 4
@@ -32,9 +34,6 @@ def main() -> None:
         seed(job["seed"])
         model = Model(os.environ["TRIMTAB_CODE"], job["vocab"], job["args"], job["seed"], job["seq_len"])
         worker = Worker(model, job)
-        if job["compile"]:
-            # Compiled here, the model is compiled for all workers.
-            rehearse(worker, job["chunk_sequences"])
         parent.send(describe(worker))
     # The collector would otherwise write to every object, and so copy its page in every worker.
     gc.freeze()

@@ -51,7 +51,9 @@ class Chunk:
         self._parts, self._make = parts, make
         self._sizes = [math.prod(part.shape) for part in parts]
         self.parameters = sum(self._sizes)
-        trained, optimizers = self._build(torch.ones(self.parameters), torch.ones(self.parameters), _TRIAL_RATE)
+        trained, optimizers = self._build(
+            torch.ones(self.parameters), torch.ones(self.parameters), _TRIAL_RATE
+        )
         for optimizer in optimizers:
             optimizer.step()
         leaves, self._tree = pytree.tree_flatten(_states(trained, optimizers))
@@ -61,7 +63,7 @@ class Chunk:
     def update(self, weights: Tensor, saved: Tensor, gradient: Tensor, rate: float, is_first: bool) -> None:
         """Changes `weights` and `saved`, the optimizer's state, in place."""
         trained, optimizers = self._build(weights, gradient, rate)
-        places = saved.split([leaf.words for leaf in self._leaves]) if self._leaves else ()
+        places = torch.split(saved, [leaf.words for leaf in self._leaves]) if self._leaves else ()
         if not is_first:
             values = [leaf.read(place) for leaf, place in zip(self._leaves, places)]
             for optimizer, states in zip(optimizers, pytree.tree_unflatten(values, self._tree)):
@@ -74,9 +76,13 @@ class Chunk:
         for leaf, place, value in zip(self._leaves, places, values):
             leaf.write(place, value)
 
-    def _build(self, weights: Tensor, gradient: Tensor, rate: float) -> tuple[list[nn.Parameter], list[Optimizer]]:
+    def _build(
+        self, weights: Tensor, gradient: Tensor, rate: float
+    ) -> tuple[list[nn.Parameter], list[Optimizer]]:
         trained = []
-        for part, values, d_values in zip(self._parts, weights.split(self._sizes), gradient.split(self._sizes)):
+        for part, values, d_values in zip(
+            self._parts, torch.split(weights, self._sizes), torch.split(gradient, self._sizes)
+        ):
             if part.is_trained:
                 weight = nn.Parameter(values.view(part.shape))
                 weight.grad = d_values.view(part.shape)
@@ -105,7 +111,9 @@ class _Leaf:
             return _Leaf(Tensor, value.dtype, tuple(value.shape))
         if value is None or isinstance(value, int | float):
             return _Leaf(type(value))
-        raise UnsupportedModel(f"the optimizer's state holds a {type(value).__name__}; keep tensors and numbers")
+        raise UnsupportedModel(
+            f"the optimizer's state holds a {type(value).__name__}; keep tensors and numbers"
+        )
 
     @property
     def bytes(self) -> int:
@@ -138,7 +146,8 @@ def cut(model: Model, experts: list[nn.Module], job: dict[str, Any]) -> tuple[li
     def parts(named: Iterable[tuple[str, nn.Parameter]], is_dense: bool) -> Iterable[Part]:
         for name, weight in named:
             is_hidden_matrix = weight.ndim == 2 and not (
-                is_dense and (weight in embeddings or len(weight) == job["vocab"] or _is_router(name, weight, model))
+                is_dense
+                and (weight in embeddings or len(weight) == job["vocab"] or _is_router(name, weight, model))
             )
             takes_muon = keys["kind"] == "muon" and is_hidden_matrix
             is_decayed = keys["decay_norms"] or weight.ndim > 1

@@ -119,7 +119,9 @@ def _combine(
 
 
 @torch.library.custom_op("trimtab::combine_backward", mutates_args=())
-def _combine_backward(d_output_TD: Tensor, layer: int, top_k: int, experts: int) -> tuple[Tensor, Tensor, Tensor]:
+def _combine_backward(
+    d_output_TD: Tensor, layer: int, top_k: int, experts: int
+) -> tuple[Tensor, Tensor, Tensor]:
     d_rows_TD, d_gates_TK, aux_E = _here.current._ask("output_gradient", layer, d_output_TD)
     return d_rows_TD, d_gates_TK, aux_E[:experts].clone()
 
@@ -161,5 +163,7 @@ class HostRuntime:
 
     def combine(self, layer: int, rows_TD: Tensor, chosen_TK: Tensor, gates_TK: Tensor) -> Tensor:
         shares_TE = self._shares_TE if self._has_aux_loss else rows_TD.new_empty(len(rows_TD), 0)
-        output_TD: Tensor = _combine(rows_TD.float(), gates_TK.float(), shares_TE, self._anchor, chosen_TK, layer)
+        output_TD: Tensor = _combine(
+            rows_TD.float(), gates_TK.float(), shares_TE, self._anchor, chosen_TK, layer
+        )
         return output_TD.to(rows_TD.dtype)

@@ -12,9 +12,9 @@ from .._experts import UnsupportedModel
 from .worker import Worker
 
 
-def rehearse(worker: Worker, sequences: int) -> int:
-    """Runs a forward and a backward pass without a host. Returns about how many bytes autograd kept."""
-    model, shape = worker.model, (sequences, worker.job["seq_len"])
+def _rehearse(worker: Worker) -> int:
+    """Runs one sequence forward and backward without a host. Returns about how many bytes autograd kept."""
+    model, shape = worker.model, (1, worker.job["seq_len"])
     weights = {weight.untyped_storage().data_ptr() for weight in worker.dense.weights}
     kept: dict[int, int] = {}
 
@@ -34,7 +34,6 @@ def rehearse(worker: Worker, sequences: int) -> int:
             zeros = torch.zeros(tensors[0].shape), torch.zeros(len(tensors[0]), model.top_k)
             answer = [zeros[0]] if kind == "rows" else [*zeros, torch.zeros(model.experts)]
         kind, layer, tensors = this.resume(*answer)
-    model.module.zero_grad()
     return sum(kept.values())
 
 
@@ -49,7 +48,7 @@ def describe(worker: Worker) -> dict[str, Any]:
         used = sum(weight.numel() for _, weight in model.module.named_parameters(remove_duplicate=False))
         costs["dense_macs_per_token"] = max(used - embedded, 0) + layers * job["seq_len"] * model.hidden
         # A pass also keeps each layer's output, in case that layer is recomputed.
-        costs["activation_bytes_per_token"] = rehearse(worker, 1) // job["seq_len"] + 4 * layers * model.hidden
+        costs["activation_bytes_per_token"] = _rehearse(worker) // job["seq_len"] + 4 * layers * model.hidden
 
     def shapes(module: nn.Module) -> list[dict[str, Any]]:
         return [{"name": name, "shape": list(weight.shape)} for name, weight in module.named_parameters()]

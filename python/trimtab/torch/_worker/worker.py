@@ -91,7 +91,9 @@ class Worker:
     def _initial_weights(self, layer: int | None, index: int) -> None:
         if layer is not None:
             seed(self.job["seed"], layer, index)
-            self._buffer.write(nn.utils.parameters_to_vector(self.model.make_expert(layer, index).parameters()))
+            self._buffer.write(
+                nn.utils.parameters_to_vector(self.model.make_expert(layer, index).parameters())
+            )
             return
         start = sum(chunk.parameters for chunk in self.dense_chunks[:index])
         end = start + self.dense_chunks[index].parameters
