@@ -112,7 +112,7 @@ def peak_memory_bytes(folder):
     return max(peaks)
 
 
-def run_trimtab(program, job, cores, hosts, threads=1, stop_after=None):
+def run_trimtab(program, job, cores, hosts, threads=1, stop_after=None, after_step=None):
     steps, records, memory = job.keys()["steps"], [], 0
     with scratch() as folder, tempfile.TemporaryFile() as log:
         command = [program, "run", job.file, "--json", "--dir", folder, "--hosts", hosts, "--threads", threads]
@@ -127,12 +127,31 @@ def run_trimtab(program, job, cores, hosts, threads=1, stop_after=None):
                         memory = max(memory, peak_memory_bytes(Path(folder)))
                     except (OSError, IndexError):
                         pass  # The job has finished already, and its hosts have gone.
+                if after_step:
+                    after_step(len(records), Path(folder))
                 if len(records) == stop_after:
                     process.send_signal(signal.SIGINT)
         if len(records) < (stop_after or steps):
             log.seek(0)
             sys.exit(f"trimtab saved {len(records)} of {steps} steps:\n{log.read().decode()}")
     return Run(launched_at, records, memory, job.untimed_steps)
+
+
+def run_with_a_kill(program, job, cores, hosts, threads):
+    """Kills a host as the last step begins. It is restarted at once. Its cost is the time until that step is saved,
+    less the time of the step before."""
+    last, killed_at = job.keys()["steps"], []
+
+    def kill(step, folder):
+        if step == last - 1:
+            processes = json.loads((folder / "cluster.json").read_text())["processes"]
+            os.kill([it["pid"] for it in processes if it["role"] == "host"][-1], signal.SIGKILL)
+            killed_at.append(time.time())
+
+    run = run_trimtab(program, job, cores, hosts, threads, after_step=kill)
+    *_, earlier, before, after = (record["saved_at"] for record in run.records)
+    step_s = before - earlier + run.records[-1]["seconds"]["evaluation"]
+    return run.figures() | {"step_s": round(step_s, 1), "kill_cost_s": round(after - killed_at[0] - step_s, 1)}
 
 
 def run_peer(python, script, job, vocab, batches, hosts, cores):

@@ -22,7 +22,7 @@ from pathlib import Path
 
 import rounds
 import workspace
-from contenders import Job, run_ceiling, run_peer, run_trimtab
+from contenders import Job, run_ceiling, run_peer, run_trimtab, run_with_a_kill
 from report import report
 
 LARGE = ["model.hidden=256", "model.heads=4", "model.layers=4", "model.top_k=4", "model.seq_len=512"]
@@ -109,6 +109,7 @@ def contenders(options, program, job, data, digests, scratch):
         for name, keys in [("trimtab-olmoe", []), ("trimtab-olmoe-compiled", ["torch.compile=true"])]:
             run = partial(run_trimtab, program, job.as_olmoe(*keys), hosts=hosts, threads=options.threads)
             runs[name] = lambda cores, run=run: run(cores).figures()
+        runs["trimtab-olmoe-killed"] = partial(run_with_a_kill, program, job.as_olmoe(), hosts=hosts, threads=options.threads)
     if "peers" in options.against:
         batches = scratch / "batches.bin"
         workspace.write_batches(job, batches)

@@ -22,12 +22,24 @@ from torch.utils.checkpoint import checkpoint
 plain_forward = Block.forward
 Block.forward = lambda self, x: checkpoint(plain_forward, self, x, use_reentrant=False)
 """
+# Each router keeps its z-loss on itself, while other passes run in the same process.
 AUTOCAST = """
 import torch
+def keep_z_loss(router, _, logits):
+    router.z_loss = logits.float().logsumexp(-1).square()
+
+plain_model = model
+def model(vocab, **args):
+    module = plain_model(vocab, **args)
+    for block in module.blocks:
+        block.router.register_forward_hook(keep_z_loss)
+    return module
+
 def loss(model, inputs, targets):
     with torch.autocast("cpu", torch.bfloat16):
         logits = model(inputs)
-    return F.cross_entropy(logits.float().mT, targets, reduction="none")
+    z_loss = sum(block.router.z_loss for block in model.blocks)
+    return F.cross_entropy(logits.float().mT, targets, reduction="none") + 0.01 * z_loss
 """
 # Its state has a Python number, a list and a tensor that is not float32. It leaves the embedding frozen.
 OWN_OPTIMIZER = """

@@ -108,7 +108,7 @@ fn variables(kernels: Kernels) -> Vec<(&'static str, &'static str)> {
         // Fresh pages are slow, so tensors up to 32 MiB reuse the heap, and larger ones take huge pages.
         (
             "GLIBC_TUNABLES",
-            "glibc.malloc.arena_max=1:glibc.malloc.mmap_threshold=33554432:glibc.malloc.trim_threshold=268435456:\
+            "glibc.malloc.arena_max=1:glibc.malloc.mmap_threshold=33554432:glibc.malloc.trim_threshold=1073741824:\
              glibc.malloc.hugetlb=1",
         ),
     ];

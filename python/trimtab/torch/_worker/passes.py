@@ -5,6 +5,7 @@ activation checkpointing keep their state by thread, so passes do not disturb ea
 
 - Only one thread of a process runs at a time, so each can have the global generators to itself.
 - The generators are seeded whenever a pass wakes, so its randomness does not depend on what ran meanwhile.
+- Each pass sees its own values of the modules' attributes, such as a router's loss that is kept for `loss()`.
 
 Shapes: T tokens, D hidden size, E experts, K choices.
 """
@@ -20,7 +21,7 @@ from typing import Any, NamedTuple
 
 import numpy
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 
 _here = threading.local()
 
@@ -38,6 +39,18 @@ class Stop(NamedTuple):
     kind: str
     layer: int | None
     tensors: tuple[Tensor, ...]
+
+
+class Attributes:
+    """The attributes of a model's modules as they were at one moment. Their values are not copied."""
+
+    def __init__(self, modules: list[nn.Module]) -> None:
+        self._saved = [(vars(module), vars(module).copy()) for module in modules]
+
+    def restore(self) -> None:
+        for current, saved in self._saved:
+            current.clear()
+            current.update(saved)
 
 
 class _Abandoned(BaseException):
@@ -91,6 +104,8 @@ class Pass:
     def _sleep(self) -> tuple[Tensor, ...]:
         if (answer := self._inbox.get()) is None:
             raise _Abandoned
+        # Its casts belong to another pass's graph.
+        torch.clear_autocast_cache()
         return answer
 
     def _ask(self, kind: str, layer: int, *tensors: Tensor) -> tuple[Tensor, ...]:

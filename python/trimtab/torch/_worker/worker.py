@@ -10,6 +10,7 @@ Shapes: B sequences, S positions, T = B * S tokens, D hidden size, E experts, K 
 from __future__ import annotations
 
 import contextlib
+import dataclasses
 import functools
 import itertools
 from typing import Any, NoReturn
@@ -22,7 +23,7 @@ from .._model import IGNORED_TARGET, Model
 from . import experts
 from .channel import Channel, GradientWindow, SharedMemory
 from .optimizers import cut
-from .passes import HostRuntime, Pass, seed
+from .passes import Attributes, HostRuntime, Pass, seed
 
 # As in crates/engine/src/engine.rs.
 _EVALUATION_UNIT = 0
@@ -35,15 +36,22 @@ class FlatModule:
         self.module, self.weights = module, list(module.parameters())
         self.offsets = [0, *itertools.accumulate(weight.numel() for weight in self.weights)]
         self._start: int | None = None
-        self._is_training: bool | None = None
 
     def use(self, memory: SharedMemory, start: int, is_training: bool) -> None:
         if start != self._start:
             for weight, offset in zip(self.weights, self.offsets):
                 weight.data = memory.tensor(start + offset, weight.shape)
-        if is_training != self._is_training:
+        if is_training != self.module.training:
             self.module.train(is_training)
-        self._start, self._is_training = start, is_training
+        self._start = start
+
+
+@dataclasses.dataclass
+class _Suspended:
+    this: Pass
+    weights: int
+    is_training: bool
+    attributes: Attributes
 
 
 class Worker:
@@ -57,7 +65,9 @@ class Worker:
         self.dense_chunks, self.expert_chunks = cut(model, [it.module for it in self.experts], job)
         self._initial = [weight.detach().reshape(-1) for weight in self.dense.weights]
         self._loss = torch.compile(model.loss) if job["compile"] else model.loss
-        self._passes: dict[int, tuple[Pass, int, bool]] = {}
+        self._modules = list(model.module.modules())
+        self._attributes_as_built = Attributes(self._modules)
+        self._passes: dict[int, _Suspended] = {}
 
     def start_pass(
         self, unit: int, inputs_BS: Tensor, targets_BS: Tensor, is_training: bool, around: Any = None
@@ -104,13 +114,16 @@ class Worker:
         shape = (tokens // self.job["seq_len"], self.job["seq_len"])
         inputs_BS, targets_BS = (it.view(torch.int32).long() for it in self._buffer.arrays(shape, shape))
         targets_BS[targets_BS < 0] = IGNORED_TARGET
-        self._passes[id] = self.start_pass(unit, inputs_BS, targets_BS, training), weights, training
+        this = self.start_pass(unit, inputs_BS, targets_BS, training)
+        self._passes[id] = _Suspended(this, weights, training, self._attributes_as_built)
         return self._resume(id)
 
     def _resume(self, id: int) -> Any:
-        this, weights, is_training = self._passes[id]
-        self.dense.use(self._weights, weights, is_training)
+        suspended, this = self._passes[id], self._passes[id].this
+        suspended.attributes.restore()
+        self.dense.use(self._weights, suspended.weights, suspended.is_training)
         kind, layer, tensors = this.resume(*self._answer_to(this))
+        suspended.attributes = Attributes(self._modules)
         if layer is None:
             del self._passes[id]
         elif tensors[0].shape[1] != (self.model.experts if kind == "scores" else self.model.hidden):
@@ -130,7 +143,7 @@ class Worker:
 
     def _abandon(self, ids: list[int]) -> None:
         for id in ids:
-            self._passes.pop(id)[0].abandon()
+            self._passes.pop(id).this.abandon()
 
     def _expert(self, layer: int, weights: int, unit: int) -> FlatModule:
         self.experts[layer].use(self._weights, weights, unit != _EVALUATION_UNIT)
