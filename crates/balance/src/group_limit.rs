@@ -6,8 +6,6 @@
 //! As in [`select`](crate::select), a row's choices depend on that row alone, come best first, and are distinct
 //! whatever the scores hold. The lower index wins a tie.
 
-use serde::{Deserialize, Serialize};
-
 use crate::Cutoff;
 use crate::margins::{self, BINS};
 use crate::select::Selector;
@@ -17,8 +15,7 @@ use crate::tile::TILE_ROWS;
 const SCORE_LIMIT: f32 = 1e30;
 
 /// The experts of a layer form `groups` equal runs, of which each token may use `top_groups`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct GroupLimit {
     /// transformers calls it `n_group`.
     pub groups: usize,

@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use trimtab_balance::ControllerKind;
+use trimtab_balance::{ControllerKind, GroupLimit};
 use trimtab_engine::EngineError;
 use trimtab_engine_native::{Gate, ModelConfig};
 use trimtab_engine_torch::{Probe, Report, TorchEngine, TorchJob};
@@ -20,6 +20,12 @@ impl JobSpec {
     /// The shape of the job's own model, once the client has found it.
     pub fn probe(&self) -> Option<&Probe> {
         self.torch.as_ref()?.probe.as_ref()
+    }
+
+    /// Set if the job's own model lets a token use only some groups of experts.
+    pub fn group_limit(&self) -> Option<GroupLimit> {
+        let &Probe { groups, top_groups, .. } = self.probe()?;
+        (groups != top_groups).then_some(GroupLimit { groups, top_groups })
     }
 
     /// The tensors of the job's own model, if it has one. This never fails for a bound job.
@@ -96,6 +102,11 @@ impl JobSpec {
                 key,
                 "is for the built-in model: leave it out, and do the same in model.py",
             ));
+        }
+        if self.group_limit().is_some_and(|limit| !limit.suits(model.experts, model.top_k)) {
+            let problem =
+                "has groups that do not suit the experts: leave it out, since `trimtab submit` fills it in";
+            return Err(JobError::key("torch.probe", problem));
         }
         Ok(torch.validate()?)
     }

@@ -172,7 +172,7 @@ fn controller_shape(job: &Job, layer: usize) -> Shape {
     Shape {
         experts: job.spec.model.experts,
         top_k: job.spec.model.top_k,
-        group_limit: None,
+        group_limit: job.spec.group_limit(),
         seed: job.spec.seed,
         layer,
     }
