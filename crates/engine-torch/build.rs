@@ -3,9 +3,9 @@
 use std::path::Path;
 use std::{env, fs};
 
-/// Of `trimtab.torch`, these serve `steer()` or need the extension module.
-const LEFT_OUT: [&str; 6] =
-    ["__init__.py", "_kernels.py", "_mixing.py", "_ranks.py", "_routers.py", "_steps.py"];
+/// Of `trimtab.torch`, these serve `steer()`, load exports or need the extension module.
+const LEFT_OUT: [&str; 7] =
+    ["__init__.py", "_export.py", "_kernels.py", "_mixing.py", "_ranks.py", "_routers.py", "_steps.py"];
 
 fn main() -> std::io::Result<()> {
     let python = Path::new(&env::var("CARGO_MANIFEST_DIR").expect("cargo sets it")).join("../../python");

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import dataclasses
+import os
 import tempfile
 from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING, Any, Literal, Self, TypedDict
@@ -124,12 +125,18 @@ class Job:
         return int(self._run("export", out, *options(step=step))[0]["step"])
 
     def load(self, step: int | None = None) -> tuple[PreTrainedModel, PreTrainedTokenizerBase]:
-        """A saved step as a transformers model in eval mode, with its tokenizer."""
+        """A saved step as a transformers model in eval mode, with its tokenizer.
+
+        For a job with `model.code`, this runs that code and returns its model.
+        """
         from transformers import AutoModelForCausalLM, AutoTokenizer
 
         with tempfile.TemporaryDirectory() as folder:
             self.export(folder, step)
-            return AutoModelForCausalLM.from_pretrained(folder), AutoTokenizer.from_pretrained(folder)
+            load: Any = AutoModelForCausalLM.from_pretrained
+            if os.path.isdir(os.path.join(folder, "code")):
+                from .torch import from_pretrained as load
+            return load(folder), AutoTokenizer.from_pretrained(folder)
 
     def _run(self, command: str, *arguments: Path, timeout: float | None = None) -> list[Any]:
         return self.pool._run(command, self.id, *arguments, timeout=timeout)

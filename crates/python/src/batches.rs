@@ -28,7 +28,10 @@ pub struct Batches {
 impl Batches {
     #[new]
     fn new(job_file: PathBuf, overrides: Vec<String>) -> PyResult<Self> {
-        let spec = JobSpec { init: None, ..JobSpec::read(&job_file, &overrides).map_err(value_error)? };
+        let spec = JobSpec::read(&job_file, &overrides).map_err(value_error)?;
+        // The batches depend on neither the initial weights nor the model's code.
+        let mut spec = JobSpec { init: None, torch: None, ..spec };
+        (spec.model.code, spec.model.digest, spec.model.args) = Default::default();
         let data = Arc::new(Dataset::open(&spec.data.path).map_err(value_error)?);
         let job = Job::bind(spec, &data).map_err(value_error)?;
         let sources = data.source_names().into_iter().map(str::to_owned).collect();

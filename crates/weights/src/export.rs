@@ -20,11 +20,18 @@ pub enum ExportFile {
     Tokenizer,
     /// What `AutoTokenizer` needs beside it.
     TokenizerConfig,
+    /// The code of a job's own model, packed as it was uploaded. The client unpacks it into a folder of this name.
+    Code,
 }
 
 impl ExportFile {
-    /// Every file.
+    /// The files that every export has.
     pub const ALL: [Self; 4] = [Self::Weights, Self::Config, Self::Tokenizer, Self::TokenizerConfig];
+
+    /// The file with this [`name`](Self::name).
+    pub fn named(name: &str) -> Option<Self> {
+        Self::ALL.into_iter().chain([Self::Code]).find(|file| file.name() == name)
+    }
 
     /// The name under which transformers looks for it.
     pub fn name(self) -> &'static str {
@@ -33,6 +40,7 @@ impl ExportFile {
             Self::Config => "config.json",
             Self::Tokenizer => "tokenizer.json",
             Self::TokenizerConfig => "tokenizer_config.json",
+            Self::Code => "code",
         }
     }
 }

@@ -140,7 +140,7 @@ class Model:
             name = name.replace("_orig_mod.", "")
             return {"name": families[0].checkpoint_name(name) if families else name, "shape": list(shape)}
 
-        layers = []
+        layers: list[dict[str, Any]] = []
         for path, layer in zip(self._paths, self.layers):
             with torch.device("meta"):
                 expert = layer.make()
@@ -154,9 +154,10 @@ class Model:
             described = tensor(bias, [layer.count]) | {"is_added": bias.endswith(_stock.ADDED_BIAS)}
             layers.append({"expert": [tensor(*it) for it in tensors], "bias": described})
         dense = [tensor(name, weight.shape) for name, weight in self.module.named_parameters()]
-        return {"config": self._config(), "dense": dense, "layers": layers}
+        adds_bias = any(layer["bias"]["is_added"] for layer in layers)
+        return {"config": self._config(adds_bias), "dense": dense, "layers": layers}
 
-    def _config(self) -> dict[str, Any]:
+    def _config(self, adds_bias: bool) -> dict[str, Any]:
         config: dict[str, Any] = {}
         stock: Any = getattr(self.module, "config", None)
         if hasattr(stock, "to_json_string"):
@@ -166,7 +167,7 @@ class Model:
                 "dtype": "float32",
             }
         job = {"vocab": self._vocab, "args": self._args, "seed": self._seed, "seq_len": self._seq_len}
-        return config | {"trimtab": job}
+        return config | {"trimtab": job | {"adds_bias": adds_bias}}
 
     def _check_experts(self) -> None:
         def sizes(number: int) -> tuple[int, ...]:

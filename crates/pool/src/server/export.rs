@@ -59,7 +59,7 @@ impl Downloads {
     get, path = "/v1/jobs/{job}/export/{file}",
     params(
         ("job" = String, Path),
-        ("file" = String, Path, description = "model.safetensors, config.json, tokenizer.json or tokenizer_config.json"),
+        ("file" = String, Path, description = "model.safetensors, config.json, tokenizer.json, tokenizer_config.json or code"),
         ExportQuery,
     ),
     responses((
@@ -76,9 +76,9 @@ pub(super) async fn export(
 ) -> Result<Response, ApiError> {
     let leader = server.leader()?;
     let id = find_own(&leader, &caller, &job)?.id;
-    let file = ExportFile::ALL.into_iter().find(|file| file.name() == name).ok_or_else(|| {
+    let file = ExportFile::named(&name).ok_or_else(|| {
         ApiError::not_found(format!(
-            "an export has only {}",
+            "an export has only {} and code",
             ExportFile::ALL.map(ExportFile::name).join(", ")
         ))
     })?;
@@ -111,6 +111,11 @@ pub(super) async fn contents(saved: &Arc<SavedStep>, file: ExportFile) -> Result
         ExportFile::TokenizerConfig => {
             let keys = |data: &Dataset| Ok(data.special_tokens().tokenizer_config(&data.tokenizer_json()?));
             tokenizer_config_json(from_data(job, keys).await?)
+        }
+        ExportFile::Code => {
+            let upload =
+                job.upload.as_ref().ok_or_else(|| ApiError::not_found("the job has no model.code"))?;
+            String::from(upload.code.clone()).into_bytes()
         }
         ExportFile::Weights => {
             let (header, bytes) =

@@ -1,9 +1,11 @@
 //! `trimtab export`: a saved step as a folder that transformers loads.
 
+use std::fs;
 use std::path::PathBuf;
 
-use serde_json::json;
+use serde_json::{Value, json};
 use trimtab_data::StagedFolder;
+use trimtab_job::Code;
 use trimtab_pool::ClientError;
 use trimtab_weights::ExportFile;
 
@@ -38,12 +40,28 @@ pub async fn run(Args { target, out, step }: Args, output: Output) -> Outcome {
         }
         fetched => _ = fetched.and(fetch(ExportFile::TokenizerConfig, None).await)?,
     }
+    let config: Value = serde_json::from_slice(&fs::read(staged.path().join(ExportFile::Config.name()))?)?;
+    let mut loader = "AutoModelForCausalLM";
+    if let Some(own_model) = config.get("trimtab") {
+        fetch(ExportFile::Code, None).await?;
+        let path = staged.path().join(ExportFile::Code.name());
+        let code = Code::try_from(fs::read_to_string(&path)?)?;
+        fs::remove_file(&path)?;
+        code.unpack(&path)?;
+        loader = "trimtab.torch";
+        if own_model["adds_bias"] == true {
+            output.note(format_args!(
+                "warning: this model's class has no place for the router's bias, which is exported as \
+                 `steering.bias`. Loaded by transformers alone, the model routes without it"
+            ));
+        }
+    }
     staged.finish(ExportFile::Config.name())?;
     let path = out.display().to_string();
     output.result(
         &json!({"id": job.id, "step": step, "path": path}),
         format_args!(
-            "step {step} of {} is in {path}; load it with AutoModelForCausalLM.from_pretrained({path:?})",
+            "step {step} of {} is in {path}; load it with {loader}.from_pretrained({path:?})",
             job.name
         ),
     )
