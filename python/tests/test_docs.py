@@ -5,6 +5,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 DOCS = Path(__file__).parents[2] / "docs"
 INTERPRETERS = {"sh": ["bash", "-euo", "pipefail", "-c"], "python": [sys.executable, "-c"]}
 
@@ -23,10 +25,9 @@ def run(language, code, folder, env):
     return done.stdout
 
 
-def test_the_tutorial_goes_from_text_to_generated_text(tmp_path, shell_env):
-    printed = [
-        (language, run(language, code, tmp_path, shell_env)) for language, code in blocks("tutorial.md")
-    ]
+@pytest.mark.parametrize("page", ["tutorial.md", "own-model-tutorial.md"])
+def test_a_tutorial_goes_from_text_to_generated_text(page, tmp_path, shell_env):
+    printed = [(language, run(language, code, tmp_path, shell_env)) for language, code in blocks(page)]
     generated = dict(printed)["python"]
     assert generated.startswith("The class") and len(generated) > 40
 

@@ -45,5 +45,5 @@ def from_pretrained(folder: str | Path) -> nn.Module:
 def _fill(weights: Iterable[Tensor], tensors: Iterable[Tensor]) -> None:
     """A checkpoint may cut the same flat values into other tensors than the module does."""
     weights, flat = list(weights), torch.cat([tensor.flatten() for tensor in tensors])
-    for weight, values in zip(weights, flat.split([weight.numel() for weight in weights])):
+    for weight, values in zip(weights, torch.split(flat, [weight.numel() for weight in weights])):
         weight.detach().copy_(values.view_as(weight))
