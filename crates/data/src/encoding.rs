@@ -3,8 +3,6 @@
 //! In a source with a loss mask, a token that is not a target is stored as `token + vocab`. The mask is
 //! therefore covered by the tokens' own checksums, and costs no second read.
 
-use crate::manifest::SourceEntry;
-
 /// The target of a position that has no loss, like PyTorch's `ignore_index`.
 pub const NO_LOSS: u32 = u32::MAX;
 
@@ -27,8 +25,8 @@ impl Encoding {
         }
     }
 
-    pub fn file_bytes(self, source: &SourceEntry) -> u64 {
-        source.tokens * self.token_bytes() as u64
+    pub fn file_bytes(self, tokens: u64) -> u64 {
+        tokens * self.token_bytes() as u64
     }
 
     pub fn encode(self, stored: &[u32], bytes: &mut Vec<u8>) {

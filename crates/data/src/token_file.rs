@@ -157,7 +157,7 @@ struct Mapped {
 
 impl Mapped {
     fn tokens(folder: &Path, source: &SourceEntry, encoding: Encoding) -> Result<Self, DataError> {
-        Self::open(folder.join(tokens_name(&source.name)), encoding.file_bytes(source))
+        Self::open(folder.join(tokens_name(&source.name)), encoding.file_bytes(source.tokens))
     }
 
     #[allow(unsafe_code)]

@@ -1,7 +1,7 @@
 //! Times commits as a job makes them, one after another on one key. Kill or freeze a member meanwhile to
 //! see the longest stall.
 //!
-//!     cargo run --release -p trimtab-store --example commit_latency -- SECONDS FOLDER|URL,...
+//!     cargo run --release -p trimtab-metastore --example commit_latency -- SECONDS FOLDER|URL,...
 
 use std::path::Path;
 use std::time::{Duration, Instant};

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::check::{Expected, Promise, Sightings, Violation};
+use super::promise::{Expected, Promise, Sightings, Violation};
 use super::{Dropped, Observation, Seen, Step};
 
 /// What one expert may take from each partition. If there are no allowances, the batch is one partition.

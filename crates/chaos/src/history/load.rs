@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use super::Step;
-use super::check::{Promise, Violation};
+use super::promise::{Promise, Violation};
 
 const WINDOW_STEPS: usize = 100;
 const LOAD_RATIO_MAX: f64 = 1.3;

@@ -8,6 +8,7 @@ mod accounting;
 mod check;
 mod load;
 mod order;
+mod promise;
 #[cfg(test)]
 mod tests;
 
@@ -19,8 +20,9 @@ use anyhow::Context;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub use check::{Expected, Promise, Violation, check};
+pub use check::check;
 pub use load::worst_window;
+pub use promise::{Expected, Promise, Violation};
 
 /// One line of `trimtab steps --json`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

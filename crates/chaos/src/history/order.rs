@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::check::{Promise, Sightings, Violation};
+use super::promise::{Promise, Sightings, Violation};
 use super::{Observation, Seen};
 
 /// Listings run from step 1 without a gap, and so does each client's stream.

@@ -13,7 +13,7 @@ use trimtab_net::{Endpoint, Purpose, Receiver, Sender};
 
 use super::{
     BlobStore, BlobStoreError, DiskListing, File, FileId,
-    service::{FILE_BYTES_MAX, Reply, Request},
+    messages::{FILE_BYTES_MAX, Peer, Reply, Request},
 };
 use crate::{HostId, JobId};
 
@@ -22,15 +22,6 @@ const PEER_TIMEOUT: Duration = Duration::from_secs(6);
 const IDLE_LINKS_PER_PEER: usize = 4;
 /// An older idle connection may have died unnoticed, and finding that out would take a whole timeout.
 const IDLE_LINK_AGE_MAX: Duration = Duration::from_secs(30);
-
-/// A host, and where to reach it.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Peer {
-    /// The host's id.
-    pub id: HostId,
-    /// Where it listens.
-    pub address: Arc<str>,
-}
 
 /// Why a request failed.
 #[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]

@@ -7,11 +7,13 @@ mod blob_store;
 mod client;
 mod disk;
 mod file;
+mod messages;
 mod service;
 
 pub use blob_store::{BlobStore, BlobStoreError, DiskListing, Held};
-pub use client::{FileClient, FileError, Peer};
+pub use client::{FileClient, FileError};
 pub use disk::{Disk, LocalDisk, disk_share};
 pub(crate) use file::FileIdV2;
 pub use file::{File, FileId, Kind};
+pub use messages::Peer;
 pub use service::serve;

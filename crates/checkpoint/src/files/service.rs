@@ -3,44 +3,18 @@
 //! Every request is idempotent. During a long request the service sends keepalives, so a client can tell a
 //! slow disk from a dead host.
 
-use std::{ops::Range, time::Duration};
+use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use trimtab_net::Connection;
 
-use super::{BlobStore, BlobStoreError, DiskListing, File, FileClient, FileId, Peer};
-use crate::{HostId, JobId};
+use super::messages::{FILE_BYTES_MAX, Reply, Request};
+use super::{BlobStore, BlobStoreError, File, FileClient};
+use crate::HostId;
 
-/// The size limit of a file. Shards are much smaller, unless a single chunk is this large.
-pub(super) const FILE_BYTES_MAX: usize = 2 << 30;
 const WORKING_NOTICE: Duration = Duration::from_secs(1);
 /// A connection that nobody has used for this long is closed.
 const IDLE: Duration = Duration::from_secs(300);
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Request {
-    /// Store the payload.
-    Put(FileId),
-    Read(FileId, Range<u64>),
-    Check(FileId),
-    Remove(Vec<FileId>),
-    List(Option<JobId>),
-    /// Fetch the file from one of these peers, and store it.
-    Copy(FileId, Vec<Peer>),
-    /// Store the content of the first file under the second name too.
-    Link(FileId, FileId),
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Reply {
-    Working,
-    Done,
-    Listed(DiskListing),
-    Failed(BlobStoreError),
-    /// Another host now has this address. Storing the file here would break the planned placement of copies.
-    WrongHost,
-}
 
 /// Answers requests until the connection ends.
 pub async fn serve(connection: Connection, blob_store: BlobStore, client: FileClient) {

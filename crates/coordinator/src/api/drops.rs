@@ -7,10 +7,11 @@
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::saved::drop_log::{Part, StepDrops};
 use trimtab_train::{DropRecord, read_drop_log};
 
-use crate::api::leader::LeaderError;
+use crate::api::leader::{Leader, LeaderError};
 use crate::api::reading::{SavedStep, garbled};
 
 const SORTED_DROPS_MAX: u64 = 1 << 20;
@@ -27,8 +28,22 @@ pub struct DropPosition {
     pub skip: u64,
 }
 
+impl Leader {
+    /// A page of the drops of saved steps, from `from` to the end of step `last`: `drops_max` of them, or fewer.
+    /// Also returns where the next page begins, if there is one.
+    pub async fn drops(
+        &self,
+        id: &JobId,
+        from: DropPosition,
+        last: u64,
+        drops_max: usize,
+    ) -> Result<(Vec<DropRecord>, Option<DropPosition>), LeaderError> {
+        self.open(id, None).await?.drops(from, last, drops_max).await
+    }
+}
+
 impl SavedStep {
-    pub(super) async fn drops(
+    async fn drops(
         &self,
         from: DropPosition,
         last: u64,

@@ -190,6 +190,12 @@ impl Leader {
         ))
     }
 
+    /// Fails if the pool had a job with this id or name, and has lost it.
+    pub fn check_not_lost(&self, id_or_name: &str) -> Result<(), LeaderError> {
+        let loss = losses::describe_lost_job(&self.term.state.lock(), id_or_name);
+        loss.map_or(Ok(()), |why| Err(LeaderError::Lost(why)))
+    }
+
     fn awaiting(&self, why: &str) -> LeaderError {
         LeaderError::Unavailable(format!(
             "{why}; start the hosts that `trimtab hosts` shows as down, or `trimtab drain HOST... --forget` those that \

@@ -1,27 +1,21 @@
 //! Telling clients which jobs the pool has lost, or would lose if it forgot the hosts that are away.
 
-use crate::api::leader::{Leader, LeaderError};
 use crate::term::State;
 
 const NAMED_JOBS_MAX: usize = 8;
 
-impl Leader {
-    /// Fails if the pool had a job with this id or name, and has lost every trace of it but that.
-    pub fn check_not_lost(&self, id_or_name: &str) -> Result<(), LeaderError> {
-        let state = self.term.state.lock();
-        let mut lost = state.register.head.jobs.lost(|id| state.jobs.get(id).map(|entry| &entry.record));
-        let Some((id, job)) = lost.find(|(id, job)| {
-            !state.jobs.contains_key(id) && (id.as_str() == id_or_name || job.name == id_or_name)
-        }) else {
-            return Ok(());
-        };
-        Err(LeaderError::Lost(format!(
-            "data was lost: job {id} ({}) had saved at least {} steps, but the metadata store lost its record and no \
-             host has a copy; bring back a disk that has one, `trimtab restore` the job from the archive, or submit it \
-             again",
-            job.name, job.saved_step
-        )))
-    }
+/// What to say if the pool had a job with this id or name, and has lost every trace of it but that.
+pub(super) fn describe_lost_job(state: &State, id_or_name: &str) -> Option<String> {
+    let mut lost = state.register.head.jobs.lost(|id| state.jobs.get(id).map(|entry| &entry.record));
+    let (id, job) = lost.find(|(id, job)| {
+        !state.jobs.contains_key(id) && (id.as_str() == id_or_name || job.name == id_or_name)
+    })?;
+    Some(format!(
+        "data was lost: job {id} ({}) had saved at least {} steps, but the metadata store lost its record and no \
+         host has a copy; bring back a disk that has one, `trimtab restore` the job from the archive, or submit it \
+         again",
+        job.name, job.saved_step
+    ))
 }
 
 /// The end of a message about hosts that are away: what only they can have. Empty if nothing is known to be missing.

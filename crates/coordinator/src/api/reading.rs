@@ -10,9 +10,8 @@ use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId};
 use trimtab_checkpoint::saved::{Manifest, Segment, history};
 use trimtab_job::Job;
-use trimtab_train::{DropRecord, StepRecord};
+use trimtab_train::StepRecord;
 
-use crate::api::drops::DropPosition;
 use crate::api::leader::{Leader, LeaderError, no_such_job};
 use crate::jobs::restore::{describe_chunks, describe_file, read_manifest};
 use crate::term::job::Pin;
@@ -187,17 +186,5 @@ impl Leader {
             }
         }
         Ok(records)
-    }
-
-    /// A page of the drops of saved steps, from `from` to the end of step `last`: `drops_max` of them, or fewer.
-    /// Also returns where the next page begins, if there is one.
-    pub async fn drops(
-        &self,
-        id: &JobId,
-        from: DropPosition,
-        last: u64,
-        drops_max: usize,
-    ) -> Result<(Vec<DropRecord>, Option<DropPosition>), LeaderError> {
-        self.open(id, None).await?.drops(from, last, drops_max).await
     }
 }

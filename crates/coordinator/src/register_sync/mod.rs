@@ -20,7 +20,8 @@ use trimtab_metastore::{MetaStore, MetaStoreError};
 
 use crate::election::store::{Deposed, POLL, TermStore};
 use crate::term::{State, Term};
-use trimtab_recovery::register::revision::{Revision, Run};
+use trimtab_recovery::register::job_list::Run;
+use trimtab_recovery::register::revision::Revision;
 use trimtab_recovery::register::{Memory, Register};
 
 const KEY: &str = "register";

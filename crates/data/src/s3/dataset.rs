@@ -192,13 +192,13 @@ impl S3Dataset {
 
     /// Where some pages lie in a source's tokens and in its sums.
     fn byte_ranges(&self, source: &SourceEntry, pages: &Range<u64>) -> [Range<u64>; 2] {
-        let file_bytes = self.manifest.encoding(source).file_bytes(source);
+        let file_bytes = self.manifest.encoding(source).file_bytes(source.tokens);
         let (page, sum) = (PAGE_BYTES as u64, SUM_BYTES as u64);
         [pages.start * page..file_bytes.min(pages.end * page), pages.start * sum..pages.end * sum]
     }
 
     fn page_count(&self, source: &SourceEntry) -> u64 {
-        self.manifest.encoding(source).file_bytes(source).div_ceil(PAGE_BYTES as u64)
+        self.manifest.encoding(source).file_bytes(source.tokens).div_ceil(PAGE_BYTES as u64)
     }
 
     fn blocks(&self, source: &SourceEntry) -> impl Iterator<Item = Range<u64>> + use<> {

@@ -24,22 +24,22 @@ pub use self::wire::MemberInfo;
 use super::{Entry, MetaStore, MetaStoreError};
 
 /// How long a call may be outstanding before another member is tried as well.
-const TIMEOUT: Duration = Duration::from_millis(250);
+const HEDGE_AFTER: Duration = Duration::from_millis(250);
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(25);
 /// A swap goes directly to a member that has answered within this time. Otherwise a read first finds a live
 /// member.
-const TRUST: Duration = Duration::from_millis(500);
+const TRUSTED_FOR: Duration = Duration::from_millis(500);
 
 /// A metadata store under one key prefix of an etcd cluster.
 pub struct Etcd {
     members: Vec<EtcdMember>,
     prefix: String,
-    favourite: Mutex<Favourite>,
+    preferred: Mutex<Preferred>,
 }
 
 /// The member that last answered a read.
 #[derive(Clone, Copy)]
-struct Favourite {
+struct Preferred {
     member: usize,
     raft_term: u64,
     trusted_until: Instant,
@@ -49,8 +49,8 @@ impl Etcd {
     /// Keeps every key under `prefix`, so that several pools can share a cluster. Needs at least one member.
     pub fn new(members: Vec<EtcdMember>, prefix: &str) -> Self {
         assert!(!members.is_empty(), "an etcd cluster has members");
-        let favourite = Favourite { member: 0, raft_term: 0, trusted_until: Instant::now() };
-        Self { members, prefix: format!("{prefix}/"), favourite: Mutex::new(favourite) }
+        let preferred = Preferred { member: 0, raft_term: 0, trusted_until: Instant::now() };
+        Self { members, prefix: format!("{prefix}/"), preferred: Mutex::new(preferred) }
     }
 
     fn full_key(&self, key: &str) -> Vec<u8> {
@@ -58,7 +58,7 @@ impl Etcd {
     }
 
     async fn read(&self, range: wire::Range) -> Result<Vec<wire::KeyValue>, MetaStoreError> {
-        let mut turn = self.favourite.lock().member;
+        let mut turn = self.preferred.lock().member;
         let mut next_attempt = Instant::now();
         let deadline = next_attempt + CALL_TIMEOUT;
         let mut attempts = FuturesUnordered::new();
@@ -67,14 +67,14 @@ impl Etcd {
             if Instant::now() >= next_attempt {
                 let (member, range) = (turn % self.members.len(), range.clone());
                 attempts.push(async move { (member, self.members[member].range(range).await) });
-                (turn, next_attempt) = (turn + 1, Instant::now() + TIMEOUT);
+                (turn, next_attempt) = (turn + 1, Instant::now() + HEDGE_AFTER);
             }
             tokio::select! {
                 biased;
                 Some((member, answer)) = attempts.next() => match answer {
                     Ok(answer) => {
-                        let (raft_term, trusted_until) = (answer.header.raft_term, Instant::now() + TRUST);
-                        *self.favourite.lock() = Favourite { member, raft_term, trusted_until };
+                        let (raft_term, trusted_until) = (answer.header.raft_term, Instant::now() + TRUSTED_FOR);
+                        *self.preferred.lock() = Preferred { member, raft_term, trusted_until };
                         return Ok(answer.kvs);
                     }
                     Err(error) => (failure, next_attempt) = (error, Instant::now() + PAUSE_AFTER_REFUSAL),
@@ -85,13 +85,13 @@ impl Etcd {
         }
     }
 
-    /// Returns when a write sent to `favourite` has probably been lost, because that member is cut off or the
+    /// Returns when a write sent to `preferred` has probably been lost, because that member is cut off or the
     /// Raft leader has changed.
-    async fn write_is_in_doubt(&self, favourite: Favourite) -> MetaStoreError {
+    async fn write_is_in_doubt(&self, preferred: Preferred) -> MetaStoreError {
         loop {
-            sleep(TIMEOUT).await;
-            match self.members[favourite.member].probe().await {
-                Ok(raft_term) if raft_term == favourite.raft_term => {}
+            sleep(HEDGE_AFTER).await;
+            match self.members[preferred.member].probe().await {
+                Ok(raft_term) if raft_term == preferred.raft_term => {}
                 Ok(_) => return MetaStoreError("etcd changed its leader during a write".into()),
                 Err(error) => return error,
             }
@@ -122,16 +122,16 @@ impl MetaStore for Etcd {
         expected: Option<&[u8]>,
         new: Option<&[u8]>,
     ) -> Result<bool, MetaStoreError> {
-        if self.favourite.lock().trusted_until <= Instant::now() {
+        if self.preferred.lock().trusted_until <= Instant::now() {
             self.get(key).await?;
         }
-        let favourite = *self.favourite.lock();
+        let preferred = *self.preferred.lock();
         let txn = wire::Txn {
             compare: wire::Compare::holds(self.full_key(key), expected),
             success: wire::Operation::set(self.full_key(key), new),
         };
         let write = async {
-            let member = &self.members[favourite.member];
+            let member = &self.members[preferred.member];
             let answer = member.txn(txn).await?;
             if answer.succeeded {
                 member.write_nothing().await?;
@@ -141,11 +141,11 @@ impl MetaStore for Etcd {
         let answer = tokio::select! {
             biased;
             answer = write => answer,
-            doubt = self.write_is_in_doubt(favourite) => Err(doubt),
+            doubt = self.write_is_in_doubt(preferred) => Err(doubt),
         };
         if answer.is_err() {
-            let member = (favourite.member + 1) % self.members.len();
-            *self.favourite.lock() = Favourite { member, trusted_until: Instant::now(), ..favourite };
+            let member = (preferred.member + 1) % self.members.len();
+            *self.preferred.lock() = Preferred { member, trusted_until: Instant::now(), ..preferred };
         }
         answer.map(|answer| answer.succeeded)
     }

@@ -7,9 +7,9 @@ use axum::middleware::Next;
 use axum::response::Response;
 use trimtab_coordinator::Role;
 
+use super::BODY_BYTES_MAX;
 use super::Server;
 use super::error::ApiError;
-use super::routes::BODY_BYTES_MAX;
 use crate::client::transport::{root_cause, safe_url};
 
 /// Marks a request that has been forwarded once, so that two servers cannot pass it back and forth.

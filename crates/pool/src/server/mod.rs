@@ -49,6 +49,7 @@ use crate::archive::Archive;
 use crate::client::transport::http_client;
 use crate::job_log::JobLogs;
 
+const BODY_BYTES_MAX: usize = 2 << 20;
 /// Building a page of history takes tens of megabytes, so only this many are built at once.
 const HEAVY_READS_MAX: usize = 8;
 

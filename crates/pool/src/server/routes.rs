@@ -16,10 +16,11 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::error::ApiError;
-use super::{Server, archive, dashboard, export, fork, forward, history, hosts, jobs, metrics, users};
+use super::{
+    BODY_BYTES_MAX, Server, archive, dashboard, export, fork, forward, history, hosts, jobs, metrics, users,
+};
 use crate::api::{Health, Problem};
 
-pub(super) const BODY_BYTES_MAX: usize = 2 << 20;
 /// The time from a request's headers to the response's headers, including the arrival of the request's body.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 

@@ -8,10 +8,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::{HostId, JobId};
 
 use crate::record::{DesiredState, JobRecord};
-use crate::register::revision::Run;
 
 /// Every revision goes to every host, so only the newest jobs are listed.
 const LISTED_MAX: usize = 256;
@@ -28,6 +27,17 @@ pub struct JobList {
 pub struct ListedJob {
     pub name: String,
     /// A step that it had saved. A running job may have saved later ones.
+    pub saved_step: u64,
+}
+
+/// For a running job: which hosts know its newest step, and lower bounds for its record.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    /// Each of these has the manifest of a step before that step is committed.
+    #[serde(rename = "scribes")]
+    pub manifest_holders: Vec<HostId>,
+    #[serde(rename = "card_version")]
+    pub submission_version: u64,
     pub saved_step: u64,
 }
 

@@ -30,8 +30,9 @@ use trimtab_checkpoint::{HostId, JobId};
 
 use crate::record::JobRecord;
 use crate::register::accounts::Accounts;
+use crate::register::job_list::Run;
 use crate::register::quarantine::Quarantine;
-use crate::register::revision::{Revision, Run};
+use crate::register::revision::Revision;
 
 /// The newest revision that this process has seen, whether or not it was the leader then.
 pub type Memory = Arc<Mutex<Revision>>;

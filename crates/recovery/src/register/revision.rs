@@ -9,7 +9,7 @@ use trimtab_checkpoint::files::{File, Kind};
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::register::accounts::Accounts;
-use crate::register::job_list::JobList;
+use crate::register::job_list::{JobList, Run};
 use crate::register::quarantine::Quarantine;
 
 /// The id that revisions are filed under, which no job may have.
@@ -40,17 +40,6 @@ pub struct Revision {
     pub quarantine: Quarantine,
     /// The ids under which a restore from the archive has begun and not ended.
     pub imports: BTreeSet<JobId>,
-}
-
-/// For a running job: which hosts know its newest step, and lower bounds for its record.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Run {
-    /// Each of these has the manifest of a step before that step is committed.
-    #[serde(rename = "scribes")]
-    pub manifest_holders: Vec<HostId>,
-    #[serde(rename = "card_version")]
-    pub submission_version: u64,
-    pub saved_step: u64,
 }
 
 impl Revision {

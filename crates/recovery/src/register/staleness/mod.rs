@@ -12,7 +12,8 @@ use trimtab_checkpoint::{HostId, JobId};
 
 use crate::inventory::Inventory;
 use crate::record::JobRecord;
-use crate::register::revision::{Run, register_id};
+use crate::register::job_list::Run;
+use crate::register::revision::register_id;
 use crate::register::{JobRecords, Register};
 
 /// The pool at one moment, after the records have been moved forward to what `inventory` shows.

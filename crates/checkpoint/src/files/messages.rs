@@ -1,0 +1,44 @@
+//! The requests and replies of a host's file service.
+
+use std::{ops::Range, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use super::{BlobStoreError, DiskListing, FileId};
+use crate::{HostId, JobId};
+
+/// The size limit of a file. Shards are much smaller, unless a single chunk is this large.
+pub(super) const FILE_BYTES_MAX: usize = 2 << 30;
+
+/// A host, and where to reach it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Peer {
+    /// The host's id.
+    pub id: HostId,
+    /// Where it listens.
+    pub address: Arc<str>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Request {
+    /// Store the payload.
+    Put(FileId),
+    Read(FileId, Range<u64>),
+    Check(FileId),
+    Remove(Vec<FileId>),
+    List(Option<JobId>),
+    /// Fetch the file from one of these peers, and store it.
+    Copy(FileId, Vec<Peer>),
+    /// Store the content of the first file under the second name too.
+    Link(FileId, FileId),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Reply {
+    Working,
+    Done,
+    Listed(DiskListing),
+    Failed(BlobStoreError),
+    /// Another host now has this address. Storing the file here would break the planned placement of copies.
+    WrongHost,
+}
