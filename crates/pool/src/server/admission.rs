@@ -143,7 +143,7 @@ pub fn estimate(job: &Job, hosts: &[HostShape]) -> Estimate {
     let more = (hosts.len() as u32..).map(|number| HostShape { rack: number, machine: number, ..like });
     let hosts: Vec<HostShape> = hosts.iter().copied().chain(more).take(wanted.hosts).collect();
     let threads = hosts.iter().map(|host| host.threads as usize).min().unwrap_or(1);
-    let saving = save_cost(job, parameters, wanted.hosts, threads);
+    let saving = save_cost(job, wanted.hosts, threads);
     Estimate { parameters, wanted, fewest: needs(job.min_hosts()), saving, plan: plan(job, &hosts) }
 }
 

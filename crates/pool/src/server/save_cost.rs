@@ -19,25 +19,25 @@ const SAVED_BYTES_PER_CPU_SECOND: f64 = 670e6;
 const DISK_BYTES_PER_SECOND: f64 = 500e6;
 /// A commit is several synchronous writes in a row.
 const COMMIT_SECONDS: f64 = 0.01;
-/// A weight and its two moments.
-const SAVED_BYTES_PER_PARAMETER: f64 = 12.0;
 const EVERY_MAX: f64 = 1000.0;
 
-/// For a job of so many `parameters`, on `hosts` hosts with `threads` each.
-pub fn save_cost(job: &Job, parameters: u64, hosts: usize, threads: usize) -> SaveCost {
-    let (spec, model, threads) = (&job.spec, &job.spec.model, threads.max(1) as f64);
-    let unchosen = model.moe_layers() * (model.experts - model.top_k) * 3 * model.hidden * model.expert_width;
-    let attention = model.layers * model.seq_len * model.heads * model.head_dim();
-    let flops_per_token = 6.0 * (parameters.saturating_sub(unchosen as u64) + attention as u64) as f64;
+/// For a job on `hosts` hosts with `threads` each.
+pub fn save_cost(job: &Job, hosts: usize, threads: usize) -> SaveCost {
+    let (spec, model, threads) = (&job.spec, job.description(), threads.max(1) as f64);
+    let (layers, parameters) = (model.moe_layers(), model.dense_parameters() + model.expert_parameters());
+    let macs_per_token =
+        model.dense_macs_per_token + (layers * model.top_k) as u64 * model.expert_macs_per_row;
     let token_seconds =
-        flops_per_token / FLOPS_PER_THREAD + model.layers as f64 * SECONDS_PER_TOKEN_AND_LAYER;
+        2.0 * macs_per_token as f64 / FLOPS_PER_THREAD + layers as f64 * SECONDS_PER_TOKEN_AND_LAYER;
     let step_seconds = (spec.tokens_per_step as f64 * token_seconds
         + parameters as f64 * SECONDS_PER_PARAMETER)
         / hosts as f64
         / threads;
 
-    let bytes =
-        parameters as f64 * SAVED_BYTES_PER_PARAMETER * spec.save.copies.min(hosts) as f64 / hosts as f64;
+    let dense_values: usize =
+        model.stages.iter().flat_map(|stage| &stage.chunks).map(|chunk| chunk.state_values).sum();
+    let state_bytes = (dense_values + layers * model.experts * model.expert.state_values) * size_of::<f32>();
+    let bytes = state_bytes as f64 * spec.save.copies.min(hosts) as f64 / hosts as f64;
     let stall_seconds = (COMMIT_SECONDS + bytes / DISK_BYTES_PER_SECOND - step_seconds).max(0.0);
     let save_seconds = (bytes / SAVED_BYTES_PER_CPU_SECOND / threads).max(stall_seconds);
     let share = save_seconds / (save_seconds + step_seconds * spec.save.every as f64);
@@ -65,7 +65,7 @@ mod tests {
                 "steps = 9999\ndata.path = 'data'\nmodel.experts = 512\ntokens_per_step = {tokens}\nsave.every = {every}"
             );
             let job = Job::bind(JobSpec::parse(&file, &[]).unwrap(), &data).unwrap();
-            save_cost(&job, trimtab_train::footprint(&job, 1).parameters, 4, 1)
+            save_cost(&job, 4, 1)
         };
         assert_eq!(cost(1 << 22, 1).advised_every, None);
         let every = cost(1 << 13, 1).advised_every.unwrap();
