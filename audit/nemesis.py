@@ -58,7 +58,7 @@ class Node(testbed.LocalMachine):
         return self.process
 
     def read_log(self, process, path):
-        """Phase markers are left out, except the one that springs an ambush and those that a killed process still reached."""
+        """Phase markers are left out, except the one that fires a trigger and those that a killed process still reached."""
         is_killed = False
         with process.stderr as lines, open(path, "ab", buffering=0) as log:
             for line in lines:
@@ -67,9 +67,9 @@ class Node(testbed.LocalMachine):
                     log.write(line)
                 elif is_killed:
                     log.write(line.rstrip() + b" <- before the kill landed\n")
-                elif sprung := self.on_phase(self, phase[1].decode()):
-                    is_killed = sprung == (self, "Kill")
-                    log.write(line.rstrip() + b" <- the ambush springs\n")
+                elif fired := self.on_phase(self, phase[1].decode()):
+                    is_killed = fired == (self, "Kill")
+                    log.write(line.rstrip() + b" <- the trigger fires\n")
 
     def send(self, number):
         """To the whole group, since an etcd member is two processes."""
@@ -94,21 +94,21 @@ class Pool:
         for node in reversed(self.nodes):
             node.do("start")
 
-    def strike(self, nodes, blow):
+    def disrupt(self, nodes, disruption):
         """A cut of power is a kill behind a silenced link. Unsynced writes survive it; power.py has the real thing."""
         nodes = [self.nodes[node] for node in nodes]
-        if blow == "CutPower":
+        if disruption == "CutPower":
             for node in nodes:
                 node.send(signal.SIGSTOP)
             testbed.cut([(node, other) for node in set(nodes) - self.dark for other in self.nodes])
             self.dark |= set(nodes)
         for node in nodes:
-            node.send(signal.SIGSTOP if blow == "Freeze" else signal.SIGKILL)
+            node.send(signal.SIGSTOP if disruption == "Freeze" else signal.SIGKILL)
         for node in nodes:
-            if blow != "Freeze" and (process := node.process):
+            if disruption != "Freeze" and (process := node.process):
                 node.process = None
                 process.wait()
-        if blow == "Freeze" or set(nodes) & set(self.members):
+        if disruption == "Freeze" or set(nodes) & set(self.members):
             time.sleep(SETTLE_SECONDS)
 
     def revive(self, node):
@@ -146,7 +146,7 @@ class Pool:
             self.full.remove(node)
             node.do("unfill")
 
-    def ambush(self, limit_ms, **trap):
+    def await_trigger(self, limit_ms, **trap):
         self.trap = trap
         try:
             victim = self.victims.get(timeout=limit_ms / 1000)
@@ -155,7 +155,7 @@ class Pool:
                 self.trap = None
             victim = None if self.victims.empty() else self.victims.get()
         if victim:
-            self.strike([index := self.nodes.index(victim)], trap["blow"])
+            self.disrupt([index := self.nodes.index(victim)], trap["disruption"])
             return index
 
     def on_phase(self, node, phase):
@@ -168,10 +168,10 @@ class Pool:
                 return None
             victim = node if trap["victim"] is None else self.nodes[trap["victim"]]
             # A machine that is to go dark is held still until its link is silenced.
-            victim.send(signal.SIGKILL if trap["blow"] == "Kill" else signal.SIGSTOP)
+            victim.send(signal.SIGKILL if trap["disruption"] == "Kill" else signal.SIGSTOP)
             self.trap = None
             self.victims.put(victim)
-            return victim, trap["blow"]
+            return victim, trap["disruption"]
 
     def do_chores(self):
         """Does a supervisor's work, and keeps full disks full as their hosts collect garbage."""

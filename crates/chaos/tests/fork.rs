@@ -1,9 +1,9 @@
-//! Forks that are struck by a fault while they are being made must reach their parent's digests.
+//! Forks that meet a fault while they are being made must reach their parent's digests.
 
 use std::sync::LazyLock;
 
 use rayon::prelude::*;
-use trimtab_chaos::nemesis::{Blow, Files, Node, Testbed};
+use trimtab_chaos::nemesis::{Disruption, Files, Node, Testbed};
 use trimtab_chaos::rng::Rng;
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 
@@ -15,7 +15,7 @@ const SETTINGS: [&str; 3] = ["optimizer.decay_share=0", "balance.capacity_factor
 static SIMULATOR: LazyLock<Simulator> = LazyLock::new(|| Simulator::new().unwrap());
 
 /// Within about the time that a fork takes, stops some processes for a while. The store may lose its disk too.
-fn strike(cluster: &mut Scripted<'_>, scenario: &Scenario, rng: &mut Rng) {
+fn disrupt(cluster: &mut Scripted<'_>, scenario: &Scenario, rng: &mut Rng) {
     let (layout, weather) = (scenario.layout, scenario.weather);
     cluster.wait(rng.within(0..=10 * (weather.network_ms_max + weather.disk_ms_max)));
     let (leader, host) = (cluster.leader(), rng.index(layout.host_count));
@@ -26,10 +26,10 @@ fn strike(cluster: &mut Scripted<'_>, scenario: &Scenario, rng: &mut Rng) {
         layout.hosts().collect(),
         layout.all().collect(),
     ]);
-    cluster.strike(&victims, rng.pick(&[Blow::Kill, Blow::CutPower, Blow::Freeze]));
+    cluster.disrupt(&victims, rng.pick(&[Disruption::Kill, Disruption::CutPower, Disruption::Freeze]));
     if rng.one_in(3) {
         let store = layout.store().start;
-        cluster.strike(&[store], Blow::Kill);
+        cluster.disrupt(&[store], Disruption::Kill);
         cluster.replace_files(store, Files::new());
         cluster.revive(store);
     }
@@ -44,7 +44,7 @@ fn assert_follows_the_parent(cluster: &mut Scripted<'_>, id: &str, step: u64) {
     cluster.wait_until(&format!("{id} saves step {step}"), |cluster| reached(cluster).is_some());
     let view = reached(cluster).unwrap();
     let record = |cluster: &Scripted<'_>| {
-        cluster.witness().saved_after(0.0).into_iter().find(|record| record.step == view.saved_step)
+        cluster.recorder().saved_after(0.0).into_iter().find(|record| record.step == view.saved_step)
     };
     cluster.wait_until("the parent gets as far", |cluster| record(cluster).is_some());
     assert_eq!(view.digest, Some(record(cluster).unwrap().digest), "{id} at step {}", view.saved_step);
@@ -62,7 +62,7 @@ fn forks_interrupted(seed: u64) -> usize {
             cluster.job("job").is_some_and(|job| job.saved_step >= 9)
         });
         let mut fork = |cluster: &mut Scripted<'_>, from, id, settings: &[&str]| {
-            attempts.push(cluster.fork(from, id, settings, |cluster| strike(cluster, &scenario, rng)));
+            attempts.push(cluster.fork(from, id, settings, |cluster| disrupt(cluster, &scenario, rng)));
         };
         fork(cluster, ("job", Some(5)), "short", &["steps=8"]);
         assert_follows_the_parent(cluster, "short", 8);

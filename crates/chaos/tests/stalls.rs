@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use trimtab_chaos::history::Step;
-use trimtab_chaos::nemesis::{Blow, Node, Order, Testbed};
+use trimtab_chaos::nemesis::{Disruption, Node, Order, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 
 const HOSTS: usize = 16;
@@ -28,7 +28,7 @@ fn hosts_of(step: &Step) -> BTreeSet<Node> {
 }
 
 fn newest(cluster: &Scripted<'_>) -> Step {
-    cluster.witness().newest().unwrap()
+    cluster.recorder().newest().unwrap()
 }
 
 fn left_out(cluster: &Scripted<'_>) -> Vec<Node> {
@@ -39,7 +39,7 @@ fn left_out(cluster: &Scripted<'_>) -> Vec<Node> {
 fn await_a_step_on(cluster: &mut Scripted<'_>, hosts: usize) {
     let from_s = cluster.now_s();
     cluster.wait_until(&format!("a step is saved on {hosts} hosts"), |cluster| {
-        cluster.witness().saved_after(from_s).last().is_some_and(|step| hosts_of(step).len() == hosts)
+        cluster.recorder().saved_after(from_s).last().is_some_and(|step| hosts_of(step).len() == hosts)
     });
 }
 
@@ -47,7 +47,7 @@ fn await_a_step_on(cluster: &mut Scripted<'_>, hosts: usize) {
 fn stalls_within(cluster: &mut Scripted<'_>, seconds: u64) -> Vec<f64> {
     let from_s = newest(cluster).saved_at;
     cluster.wait(1000 * seconds);
-    let saves = cluster.witness().saved_after(from_s).into_iter().map(|step| step.saved_at);
+    let saves = cluster.recorder().saved_after(from_s).into_iter().map(|step| step.saved_at);
     let instants: Vec<f64> = [from_s].into_iter().chain(saves).chain([cluster.now_s()]).collect();
     instants.windows(2).map(|pair| pair[1] - pair[0]).filter(|gap_s| *gap_s > 5.0).collect()
 }
@@ -58,7 +58,7 @@ fn between(side: &[Node], others: &[Node]) -> Vec<(Node, Node)> {
 
 fn restart_the_server(cluster: &mut Scripted<'_>) {
     let server = cluster.layout().servers().start;
-    cluster.strike(&[server], Blow::Kill);
+    cluster.disrupt(&[server], Disruption::Kill);
     cluster.wait(1000);
     cluster.revive(server);
 }
@@ -126,7 +126,7 @@ fn a_link_that_died_while_idle_costs_no_more_than_one_in_use() {
 #[test]
 fn status_gives_the_time_between_saved_steps_whoever_leads() {
     on_a_running_job(HOSTS, &[], |cluster| {
-        cluster.strike(&[3], Blow::Freeze);
+        cluster.disrupt(&[3], Disruption::Freeze);
         await_a_step_on(cluster, HOSTS - 1);
         // The server dies at several points of a step, since the next leader may find that step on the disks.
         for restart in 0..6 {
@@ -137,7 +137,7 @@ fn status_gives_the_time_between_saved_steps_whoever_leads() {
         cluster.wait(3000);
 
         let (recoveries, steps) =
-            (cluster.job("job").unwrap().recoveries, cluster.witness().saved_after(0.0));
+            (cluster.job("job").unwrap().recoveries, cluster.recorder().saved_after(0.0));
         assert_eq!(recoveries.len(), 7, "{recoveries:?}");
         assert_eq!(recoveries[0].cause, "host h3 was lost");
         for recovery in recoveries {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use trimtab_checkpoint::files::{FileId, Kind};
 
 use super::copies::intact;
-use super::testbed::{Blow, Files, Node, Order, Testbed};
+use super::testbed::{Disruption, Files, Node, Order, Testbed};
 use super::{HEALING_LIMIT_MS, Nemesis, RECOVERY_LIMIT_MS, Remedy, scarcest_now};
 use crate::history::Status;
 use crate::rng::Rng;
@@ -36,8 +36,8 @@ impl<T: Testbed> Nemesis<'_, T> {
         hosts: &[Node],
         spoil: impl Fn(Files, &mut Rng) -> Files,
     ) -> Option<Remedy> {
-        let blow = self.rng.pick(&[Blow::Freeze, Blow::Kill]);
-        self.strike(hosts, blow);
+        let disruption = self.rng.pick(&[Disruption::Freeze, Disruption::Kill]);
+        self.disrupt(hosts, disruption);
         let spoiled = self.replace_sparing_last_copies(hosts, spoil);
         hosts.iter().for_each(|&host| self.testbed.revive(host));
         spoiled.then(Remedy::default)
@@ -55,7 +55,7 @@ impl<T: Testbed> Nemesis<'_, T> {
         if layout.host_count - victims.len() < layout.copies {
             return None;
         }
-        let remedy = self.strike(&victims, Blow::CutPower);
+        let remedy = self.disrupt(&victims, Disruption::CutPower);
         let destroyed = self.replace_sparing_last_copies(&victims, |_, _| Files::new());
         Some(Remedy { missed: !destroyed, ..remedy })
     }
@@ -63,10 +63,10 @@ impl<T: Testbed> Nemesis<'_, T> {
     /// Restarts every host without one shard of each recent step.
     pub(super) fn take_all_copies_away(&mut self) -> Option<Remedy> {
         // Files that are away could not be told from files that are lost.
-        let step = self.testbed.witness().newest().filter(|_| self.calm)?.step;
+        let step = self.testbed.recorder().newest().filter(|_| self.calm)?.step;
         let (hosts, job): (Vec<Node>, _) =
-            (self.testbed.layout().hosts().collect(), self.testbed.witness().job().clone());
-        self.strike(&hosts, Blow::Kill);
+            (self.testbed.layout().hosts().collect(), self.testbed.recorder().job().clone());
+        self.disrupt(&hosts, Disruption::Kill);
         let is_recent_shard = |name: &String| {
             FileId::parse(name).is_some_and(|id| id.job == job && id.kind == Kind::Shard && id.step >= step)
         };
@@ -76,7 +76,7 @@ impl<T: Testbed> Nemesis<'_, T> {
         for &host in &hosts {
             let (taken, left): (Files, Files) =
                 self.testbed.files(host).into_iter().partition(|(name, _)| wanted.contains(name));
-            self.testbed.witness().excuse(taken.keys().cloned());
+            self.testbed.recorder().excuse(taken.keys().cloned());
             self.testbed.replace_files(host, left);
             away.push((host, taken));
         }
@@ -87,7 +87,7 @@ impl<T: Testbed> Nemesis<'_, T> {
         };
         let said = wanted.is_empty()
             || self.within(RECOVERY_LIMIT_MS, |testbed| {
-                testbed.witness().last_status().is_some_and(|(_, status)| says_what_is_lost(status))
+                testbed.recorder().last_status().is_some_and(|(_, status)| says_what_is_lost(status))
             });
         let complaint = (!said).then(|| "the status does not say which chunks are lost".into());
         Some(Remedy { away, complaint, missed: wanted.is_empty(), ..Remedy::default() })
@@ -99,7 +99,7 @@ impl<T: Testbed> Nemesis<'_, T> {
             return None;
         }
         let drained = self.testbed.order(Order::Drain(host), HEALING_LIMIT_MS);
-        let remedy = self.strike(&[host], Blow::CutPower);
+        let remedy = self.disrupt(&[host], Disruption::CutPower);
         self.testbed.replace_files(host, Files::new());
         let (file, copies) = scarcest_now(self.testbed);
         let complaint = (!drained || copies < self.testbed.layout().copies)
@@ -129,12 +129,12 @@ impl<T: Testbed> Nemesis<'_, T> {
         }
         let left: Vec<_> = after.iter().map(intact).collect();
         let is_last = |name: &String| {
-            self.testbed.witness().is_excused(name) && !left.iter().any(|disk| disk.contains(name))
+            self.testbed.recorder().is_excused(name) && !left.iter().any(|disk| disk.contains(name))
         };
         if lost.iter().any(is_last) {
             return false;
         }
-        self.testbed.witness().excuse(lost);
+        self.testbed.recorder().excuse(lost);
         hosts.iter().for_each(|&host| self.testbed.replace_files(host, after[host].clone()));
         true
     }

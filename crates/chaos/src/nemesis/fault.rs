@@ -5,11 +5,11 @@
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::sabotage::TamperSite;
 
-use super::testbed::{Ambush, Blow, Defect, Files, Node, Order, Phase, Testbed};
+use super::testbed::{Defect, Disruption, Files, Node, Order, Phase, Testbed, Trigger};
 use super::{Nemesis, Remedy};
 
 /// Longer than any recovery, so a phase that does not come by then means that the job is not running.
-const AMBUSH_LIMIT_MS: u64 = 30_000;
+const TRIGGER_LIMIT_MS: u64 = 30_000;
 const FLAPS: usize = 6;
 /// Only this host ever computes wrongly, so that the others can outvote it.
 const WRONG_HOST: Node = 1;
@@ -192,16 +192,16 @@ impl<T: Testbed> Nemesis<'_, T> {
         match fault {
             Fault::KillIn(Phase::Recover) => Some(self.kill_during_recovery(host)),
             Fault::KillIn(Phase::Commit) if self.rng.one_in(2) => {
-                self.ambush(Phase::Commit, Blow::Kill, Some(leader))
+                self.await_trigger(Phase::Commit, Disruption::Kill, Some(leader))
             }
-            Fault::KillIn(phase) => self.ambush(phase, Blow::Kill, None),
-            Fault::KillLeader => Some(self.strike(&[leader], Blow::Kill)),
-            Fault::KillAll => Some(self.strike(&all, Blow::Kill)),
-            Fault::HostLosesPower => self.ambush(Phase::Write, Blow::CutPower, None),
-            Fault::AllLosePower => Some(self.strike(&all, Blow::CutPower)),
+            Fault::KillIn(phase) => self.await_trigger(phase, Disruption::Kill, None),
+            Fault::KillLeader => Some(self.disrupt(&[leader], Disruption::Kill)),
+            Fault::KillAll => Some(self.disrupt(&all, Disruption::Kill)),
+            Fault::HostLosesPower => self.await_trigger(Phase::Write, Disruption::CutPower, None),
+            Fault::AllLosePower => Some(self.disrupt(&all, Disruption::CutPower)),
             Fault::HostFlaps => Some(self.flap(host)),
-            Fault::HostFrozen => self.ambush(Phase::Dispatch, Blow::Freeze, None),
-            Fault::CoordinatorFrozen => self.ambush(Phase::Commit, Blow::Freeze, Some(leader)),
+            Fault::HostFrozen => self.await_trigger(Phase::Dispatch, Disruption::Freeze, None),
+            Fault::CoordinatorFrozen => self.await_trigger(Phase::Commit, Disruption::Freeze, Some(leader)),
             Fault::HostIsolated => Some(self.cut(both_ways(&[host], &all_but(host)))),
             Fault::HostIsolatedOneWay => {
                 let pairs =
@@ -221,15 +221,19 @@ impl<T: Testbed> Nemesis<'_, T> {
                 let pair = self.rng.pick(&[(host, leader), (leader, host)]);
                 Some(self.cut(vec![pair]))
             }
-            Fault::StoreMemberKilled => self.spare_member().map(|member| self.strike(&[member], Blow::Kill)),
+            Fault::StoreMemberKilled => {
+                self.spare_member().map(|member| self.disrupt(&[member], Disruption::Kill))
+            }
             Fault::StoreMemberWiped | Fault::StoreMemberOld => {
                 let member = self.spare_member()?;
                 Some(self.rewind_store(&[member], fault == Fault::StoreMemberOld))
             }
             Fault::QuorumLost => {
-                let (members, blow) =
-                    (self.rng.shuffled(layout.store()), self.rng.pick(&[Blow::Kill, Blow::Freeze]));
-                Some(self.strike(&members[..layout.store_count / 2 + 1], blow))
+                let (members, disruption) = (
+                    self.rng.shuffled(layout.store()),
+                    self.rng.pick(&[Disruption::Kill, Disruption::Freeze]),
+                );
+                Some(self.disrupt(&members[..layout.store_count / 2 + 1], disruption))
             }
             Fault::CommitUnanswered => self.silence_a_commit(leader),
             Fault::StoreLost | Fault::StoreRolledBack => {
@@ -267,14 +271,14 @@ impl<T: Testbed> Nemesis<'_, T> {
     /// A host's first unit is always checked, so a defect that comes with a restart can spoil no saved step.
     pub(super) fn restart_with(&mut self, host: Node, defect: Option<Defect>) -> Option<Remedy> {
         self.testbed.set_defect(host, defect).then(|| {
-            self.testbed.strike(&[host], Blow::Kill);
+            self.testbed.disrupt(&[host], Disruption::Kill);
             self.testbed.revive(host);
             Remedy { defective: Some(host), ..Remedy::default() }
         })
     }
 
-    pub(super) fn strike(&mut self, nodes: &[Node], blow: Blow) -> Remedy {
-        self.testbed.strike(nodes, blow);
+    pub(super) fn disrupt(&mut self, nodes: &[Node], disruption: Disruption) -> Remedy {
+        self.testbed.disrupt(nodes, disruption);
         Remedy::reviving(nodes)
     }
 
@@ -283,19 +287,25 @@ impl<T: Testbed> Nemesis<'_, T> {
         Remedy { cuts: pairs, ..Remedy::default() }
     }
 
-    fn ambush(&mut self, phase: Phase, blow: Blow, victim: Option<Node>) -> Option<Remedy> {
-        if self.testbed.witness().has_seen_the_end() {
+    fn await_trigger(
+        &mut self,
+        phase: Phase,
+        disruption: Disruption,
+        victim: Option<Node>,
+    ) -> Option<Remedy> {
+        if self.testbed.recorder().has_seen_the_end() {
             return None;
         }
         let skip = self.rng.index(if matches!(phase, Phase::Commit | Phase::Recover) { 2 } else { 8 });
-        let victim = self.testbed.ambush(Ambush { phase, skip, blow, victim }, AMBUSH_LIMIT_MS)?;
+        let victim =
+            self.testbed.await_trigger(Trigger { phase, skip, disruption, victim }, TRIGGER_LIMIT_MS)?;
         Some(Remedy::reviving(&[victim]))
     }
 
     fn kill_during_recovery(&mut self, first: Node) -> Remedy {
-        self.testbed.strike(&[first], Blow::Kill);
+        self.testbed.disrupt(&[first], Disruption::Kill);
         let mut remedy = self
-            .ambush(Phase::Recover, Blow::Kill, None)
+            .await_trigger(Phase::Recover, Disruption::Kill, None)
             .unwrap_or(Remedy { missed: true, ..Remedy::default() });
         remedy.stopped.push(first);
         remedy
@@ -303,7 +313,7 @@ impl<T: Testbed> Nemesis<'_, T> {
 
     fn flap(&mut self, host: Node) -> Remedy {
         for _ in 0..FLAPS {
-            self.testbed.strike(&[host], Blow::Kill);
+            self.testbed.disrupt(&[host], Disruption::Kill);
             self.testbed.wait(self.rng.any_scale(500));
             self.testbed.revive(host);
             self.testbed.wait(self.rng.within(100..=2000));
@@ -320,7 +330,7 @@ impl<T: Testbed> Nemesis<'_, T> {
     /// Cuts the store's answers to the leader, and looks in the store for a commit that got through.
     fn silence_a_commit(&mut self, leader: Node) -> Option<Remedy> {
         let members: Vec<Node> = self.testbed.layout().store().collect();
-        let writer = self.ambush(Phase::Write, Blow::Freeze, None)?;
+        let writer = self.await_trigger(Phase::Write, Disruption::Freeze, None)?;
         self.testbed.wait(100);
         let before = self.testbed.committed_step();
         let remedy = self.cut(one_way(&members, &[leader]));
@@ -331,7 +341,7 @@ impl<T: Testbed> Nemesis<'_, T> {
 
     /// Also returns the step at which the job stands, if the pause was confirmed.
     pub(super) fn pause(&mut self) -> Option<(Remedy, Option<u64>)> {
-        self.testbed.witness().newest().filter(|_| !self.testbed.witness().has_seen_the_end())?;
+        self.testbed.recorder().newest().filter(|_| !self.testbed.recorder().has_seen_the_end())?;
         let paused = self.testbed.order(Order::Pause, 5000);
         let step = self.testbed.committed_step();
         let moved = paused && step.is_some() && self.within(2000, |testbed| testbed.committed_step() > step);

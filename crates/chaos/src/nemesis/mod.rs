@@ -7,16 +7,16 @@ mod copies;
 mod disks;
 mod fault;
 mod links;
+mod recorder;
 mod store;
 mod testbed;
-mod witness;
 
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::files::{File, FileId};
 
 pub use fault::Fault;
-pub use testbed::{Ambush, Blow, Defect, Files, Layout, Node, Order, Phase, Position, Testbed};
-pub use witness::Witness;
+pub use recorder::Recorder;
+pub use testbed::{Defect, Disruption, Files, Layout, Node, Order, Phase, Position, Testbed, Trigger};
 
 use crate::history::{Promise, Violation};
 use crate::rng::Rng;
@@ -92,7 +92,7 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
             self.undo(remedy);
             self.demand_progress(&format!("after {fault:?}"))?;
             // A job that has ended makes no progress, so nothing else would show that its record is back.
-            if fault.erases_store() && self.testbed.witness().has_seen_the_end() {
+            if fault.erases_store() && self.testbed.recorder().has_seen_the_end() {
                 self.demand_answers()?;
             }
             self.demand_health()?;
@@ -122,7 +122,7 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
 
     /// Waits for the job's last step, and for all its copies.
     pub fn demand_the_end(&mut self) -> Result<(), Violation> {
-        if !self.within(HEALING_LIMIT_MS, |testbed| testbed.witness().has_seen_the_end()) {
+        if !self.within(HEALING_LIMIT_MS, |testbed| testbed.recorder().has_seen_the_end()) {
             return Err(Promise::Finishes.broken(self.stuck("the job does not end, though all is healed")));
         }
         self.demand_health()
@@ -163,7 +163,7 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
             self.restart_with(host, None);
         }
         for (host, mut files) in remedy.away {
-            self.testbed.strike(&[host], Blow::Freeze);
+            self.testbed.disrupt(&[host], Disruption::Freeze);
             files.extend(self.testbed.files(host));
             self.testbed.replace_files(host, files);
             self.testbed.revive(host);
@@ -191,7 +191,7 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
     fn two_steps_within(&mut self, limit_ms: u64) -> bool {
         let from_s = self.testbed.now_s();
         self.within(limit_ms, |testbed| {
-            testbed.witness().saved_after(from_s).len() >= 2 || testbed.witness().has_seen_the_end()
+            testbed.recorder().saved_after(from_s).len() >= 2 || testbed.recorder().has_seen_the_end()
         })
     }
 
@@ -204,14 +204,14 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
         if !self.two_steps_within(RECOVERY_LIMIT_MS) {
             return Err(Promise::Recovers.broken(self.stuck(&format!("no progress for 30 s {when}"))));
         }
-        Ok(self.testbed.witness().saved_after(from_s).get(1).map(|step| step.saved_at - from_s))
+        Ok(self.testbed.recorder().saved_after(from_s).get(1).map(|step| step.saved_at - from_s))
     }
 
     fn demand_answers(&mut self) -> Result<(), Violation> {
         let from_s = self.testbed.now_s();
-        let newest = self.testbed.witness().newest().map(|step| step.step);
+        let newest = self.testbed.recorder().newest().map(|step| step.step);
         if self.within(HEALING_LIMIT_MS, |testbed| {
-            testbed.committed_step() >= newest && testbed.witness().is_confirmed_after(from_s)
+            testbed.committed_step() >= newest && testbed.recorder().is_confirmed_after(from_s)
         }) {
             return Ok(());
         }
@@ -221,8 +221,8 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
     fn demand_health(&mut self) -> Result<(), Violation> {
         let (layout, from_s) = (self.testbed.layout(), self.testbed.now_s());
         let all_hosts_work = |testbed: &T| {
-            let newest = testbed.witness().newest().filter(|step| step.saved_at > from_s);
-            testbed.witness().has_seen_the_end()
+            let newest = testbed.recorder().newest().filter(|step| step.saved_at > from_s);
+            testbed.recorder().has_seen_the_end()
                 || newest.is_some_and(|step| step.layers[0].host_load.len() == layout.host_count)
         };
         if !self.within(HEALING_LIMIT_MS, all_hosts_work) {
@@ -240,21 +240,21 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
         format!(
             "at {:.3}, {what}; the last status was {:?}",
             self.testbed.now_s(),
-            self.testbed.witness().last_status()
+            self.testbed.recorder().last_status()
         )
     }
 }
 
 /// The scarcest file of the newest step, with no allowance for what the nemesis destroyed.
 fn scarcest_now(testbed: &impl Testbed) -> (String, usize) {
-    let step = testbed.witness().newest().map_or(0, |step| step.step);
+    let step = testbed.recorder().newest().map_or(0, |step| step.step);
     // Twice, since a running job replaces its files while a real disk is being read.
     let mut disks: Vec<Files> = testbed.layout().hosts().map(|host| testbed.files(host)).collect();
     disks.iter_mut().enumerate().for_each(|(host, disk)| disk.extend(testbed.files(host)));
     let read =
         |id: &FileId| disks.iter().find_map(|disk| File::checked(id, disk.get(&id.to_string())?.clone()));
     copies::scarcest_file(
-        testbed.witness().job(),
+        testbed.recorder().job(),
         step,
         &disks.iter().map(copies::intact).collect::<Vec<_>>(),
         read,

@@ -12,7 +12,7 @@ use crate::history::{Observation, Seen, Status, Step};
 
 /// Cheap to clone.
 #[derive(Clone)]
-pub struct Witness {
+pub struct Recorder {
     job: JobId,
     last_step: u64,
     state: Arc<Mutex<State>>,
@@ -25,7 +25,7 @@ struct State {
     destroyed_copies: BTreeMap<String, usize>,
 }
 
-impl Witness {
+impl Recorder {
     /// For a job that ends at `last_step`.
     pub fn new(job: JobId, last_step: u64) -> Self {
         Self { job, last_step, state: Arc::default() }

@@ -7,7 +7,7 @@ use serde::Deserialize;
 use trimtab_checkpoint::files::{FileId, Kind};
 
 use super::copies::intact;
-use super::testbed::{Blow, Files, Node, Testbed};
+use super::testbed::{Disruption, Files, Node, Testbed};
 use super::{Nemesis, Remedy};
 
 /// Long enough for a new leader to be elected and to start a generation.
@@ -36,7 +36,7 @@ impl<T: Testbed> Nemesis<'_, T> {
 
     pub(super) fn erase_store(&mut self, to_old: bool, dead: Option<Node>) -> Option<Remedy> {
         // Until then the disks need know nothing of the job.
-        self.testbed.witness().newest()?;
+        self.testbed.recorder().newest()?;
         let members: Vec<Node> = self.testbed.layout().store().collect();
         if to_old {
             let (disks, then) = self.age_a_copy(&members);
@@ -44,15 +44,16 @@ impl<T: Testbed> Nemesis<'_, T> {
         } else {
             self.rewind_store(&members, false);
         }
-        let remedy = self.strike(dead.as_slice(), Blow::Kill);
+        let remedy = self.disrupt(dead.as_slice(), Disruption::Kill);
         self.restart_some(dead.as_slice());
         Some(remedy)
     }
 
     pub(super) fn forget_a_pause(&mut self) -> Option<Remedy> {
         let layout = self.testbed.layout();
-        let (members, job): (Vec<Node>, _) = (layout.store().collect(), self.testbed.witness().job().clone());
-        self.testbed.witness().newest()?;
+        let (members, job): (Vec<Node>, _) =
+            (layout.store().collect(), self.testbed.recorder().job().clone());
+        self.testbed.recorder().newest()?;
         let (disks, then) = self.age_a_copy(&members);
         let (mut remedy, paused_at) = self.pause()?;
         let Some(paused_at) = paused_at.filter(|_| remedy.complaint.is_none() && self.can_be_noticed(&then))
@@ -65,11 +66,11 @@ impl<T: Testbed> Nemesis<'_, T> {
         };
         let newest = layout.hosts().map(submission_version).max()?;
         remedy.stopped = layout.hosts().filter(|&host| submission_version(host) == newest).collect();
-        self.strike(&remedy.stopped, Blow::Kill);
+        self.disrupt(&remedy.stopped, Disruption::Kill);
         self.put_back(&members, disks);
         self.restart_some(&remedy.stopped);
         let revived = self.within(REVIVAL_WATCH_MS, |testbed| {
-            testbed.witness().newest().is_some_and(|newest| newest.step > paused_at)
+            testbed.recorder().newest().is_some_and(|newest| newest.step > paused_at)
         });
         remedy.complaint = revived.then(|| "an old store revived a job that was paused".into());
         Some(remedy)
@@ -77,8 +78,8 @@ impl<T: Testbed> Nemesis<'_, T> {
 
     pub(super) fn forget_a_leader(&mut self, leader: Node) -> Option<Remedy> {
         let members: Vec<Node> = self.testbed.layout().store().collect();
-        self.testbed.witness().newest().filter(|_| !self.testbed.witness().has_seen_the_end())?;
-        self.strike(&[leader], Blow::Freeze);
+        self.testbed.recorder().newest().filter(|_| !self.testbed.recorder().has_seen_the_end())?;
+        self.disrupt(&[leader], Disruption::Freeze);
         let (disks, then) = self.age_a_copy(&members);
         let missed = !self.can_be_noticed(&then);
         if !missed {
@@ -90,7 +91,7 @@ impl<T: Testbed> Nemesis<'_, T> {
 
     /// Copies the disks of `members`, and lets the job move on.
     fn age_a_copy(&mut self, members: &[Node]) -> (Vec<Files>, Revision) {
-        self.strike(members, Blow::Freeze);
+        self.disrupt(members, Disruption::Freeze);
         let disks = members.iter().map(|&member| self.testbed.files(member)).collect();
         members.iter().for_each(|&member| self.testbed.revive(member));
         let revision = self.revision();
@@ -121,7 +122,7 @@ impl<T: Testbed> Nemesis<'_, T> {
     }
 
     fn put_back(&mut self, members: &[Node], disks: Vec<Files>) {
-        self.strike(members, Blow::Kill);
+        self.disrupt(members, Disruption::Kill);
         for (&member, files) in members.iter().zip(disks) {
             self.testbed.replace_files(member, files);
         }
@@ -133,7 +134,7 @@ impl<T: Testbed> Nemesis<'_, T> {
     fn restart_some(&mut self, dead: &[Node]) {
         let layout = self.testbed.layout();
         let forgetful = self.rng.pick(&[0..0, layout.servers(), 0..layout.servers().end]);
-        self.strike(&forgetful.clone().collect::<Vec<_>>(), Blow::Kill);
+        self.disrupt(&forgetful.clone().collect::<Vec<_>>(), Disruption::Kill);
         for node in self.rng.shuffled(forgetful.filter(|node| !dead.contains(node))) {
             self.testbed.revive(node);
             self.testbed.wait(self.rng.any_scale(300));

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use trimtab_checkpoint::sabotage::TamperSite;
 
-use super::Witness;
+use super::Recorder;
 
 /// A machine with one process and one disk. Hosts come first, then servers, then the store's members.
 pub type Node = usize;
@@ -74,7 +74,7 @@ impl Layout {
 
 /// A way to stop a process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
-pub enum Blow {
+pub enum Disruption {
     /// `kill -9`.
     Kill,
     /// The machine goes dark without closing its connections.
@@ -129,28 +129,28 @@ impl Phase {
     }
 }
 
-/// A blow that waits for a phase.
+/// A disruption that waits for a phase.
 #[derive(Clone, Copy, Debug)]
-pub struct Ambush {
+pub struct Trigger {
     /// The phase.
     pub phase: Phase,
     /// How many entries into it, by any process, to let pass.
     pub skip: usize,
     /// What to do.
-    pub blow: Blow,
+    pub disruption: Disruption,
     /// To whom, if not to the process that enters the phase.
     pub victim: Option<Node>,
 }
 
-impl Ambush {
-    /// Notes that `node` has entered `phase`, and returns the victim and the blow if that is due.
-    pub fn springs(slot: &mut Option<Self>, node: Node, phase: Phase) -> Option<(Node, Blow)> {
-        let ambush = slot.as_mut().filter(|ambush| ambush.phase == phase)?;
-        if ambush.skip > 0 {
-            ambush.skip -= 1;
+impl Trigger {
+    /// Notes that `node` has entered `phase`, and returns the victim and the disruption if that is due.
+    pub fn fires(slot: &mut Option<Self>, node: Node, phase: Phase) -> Option<(Node, Disruption)> {
+        let trigger = slot.as_mut().filter(|trigger| trigger.phase == phase)?;
+        if trigger.skip > 0 {
+            trigger.skip -= 1;
             return None;
         }
-        slot.take().map(|ambush| (ambush.victim.unwrap_or(node), ambush.blow))
+        slot.take().map(|trigger| (trigger.victim.unwrap_or(node), trigger.disruption))
     }
 }
 
@@ -172,7 +172,7 @@ pub trait Testbed {
     /// Its shape.
     fn layout(&self) -> Layout;
     /// What the clients have seen.
-    fn witness(&self) -> &Witness;
+    fn recorder(&self) -> &Recorder;
     /// The time, on the clock of the records' `saved_at`.
     fn now_s(&self) -> f64;
     /// Lets time pass.
@@ -182,9 +182,9 @@ pub trait Testbed {
     fn order(&mut self, order: Order, limit_ms: u64) -> bool;
 
     /// Stops processes all at once, except those that are dead already.
-    fn strike(&mut self, nodes: &[Node], blow: Blow);
-    /// Waits at most `limit_ms` for the ambush to spring, and returns its victim.
-    fn ambush(&mut self, ambush: Ambush, limit_ms: u64) -> Option<Node>;
+    fn disrupt(&mut self, nodes: &[Node], disruption: Disruption);
+    /// Waits at most `limit_ms` for the trigger to fire, and returns its victim.
+    fn await_trigger(&mut self, trigger: Trigger, limit_ms: u64) -> Option<Node>;
     /// Starts a dead process or wakes a frozen one.
     fn revive(&mut self, node: Node);
     /// A value in the metadata store, if the store answers.
@@ -221,7 +221,7 @@ pub trait Testbed {
 
     /// The job's saved step according to the metadata store itself.
     fn committed_step(&self) -> Option<u64> {
-        Some(Position::of(&self.record(&self.witness().record_key())?)?.step)
+        Some(Position::of(&self.record(&self.recorder().record_key())?)?.step)
     }
 }
 

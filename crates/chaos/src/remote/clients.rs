@@ -14,7 +14,7 @@ use trimtab_checkpoint::files::{File, FileId};
 
 use super::program::{Program, now_s, printed_steps, signal};
 use crate::history::Seen;
-use crate::nemesis::Witness;
+use crate::nemesis::Recorder;
 
 const STATUS_PAUSE: Duration = Duration::from_millis(250);
 const LISTING_PAUSE: Duration = Duration::from_secs(20);
@@ -27,7 +27,7 @@ pub struct Clients(Arc<Shared>);
 struct Shared {
     program: Program,
     job: String,
-    witness: Witness,
+    recorder: Recorder,
     disks: Vec<PathBuf>,
     /// The pid of the running `steps --follow`, if any; `None` once the clients must stop.
     follower: Mutex<Option<u32>>,
@@ -35,9 +35,9 @@ struct Shared {
 
 impl Clients {
     /// Starts a follower, a poller of status and a lister. `disks` are the folders of the hosts' files.
-    pub fn start(program: Program, witness: Witness, disks: Vec<PathBuf>) -> Self {
-        let job = witness.job().to_string();
-        let shared = Arc::new(Shared { program, job, witness, disks, follower: Mutex::new(Some(0)) });
+    pub fn start(program: Program, recorder: Recorder, disks: Vec<PathBuf>) -> Self {
+        let job = recorder.job().to_string();
+        let shared = Arc::new(Shared { program, job, recorder, disks, follower: Mutex::new(Some(0)) });
         let repeat = |pause: Duration, ask: fn(&Shared, u64) -> anyhow::Result<()>| {
             let shared = shared.clone();
             thread::spawn(move || {
@@ -62,7 +62,7 @@ impl Clients {
         let through_step = shared.list_steps()?;
         let asked_at = now_s();
         let dropped = shared.program.drops(&shared.job, through_step)?;
-        shared.witness.record("auditor", (asked_at, now_s()), Seen::Drops { through_step, dropped });
+        shared.recorder.record("auditor", (asked_at, now_s()), Seen::Drops { through_step, dropped });
         Ok(through_step)
     }
 }
@@ -79,7 +79,7 @@ impl Shared {
     fn ask_status(&self) -> anyhow::Result<()> {
         let asked_at = now_s();
         let status = self.program.status(&self.job)?;
-        self.witness.record("poller", (asked_at, now_s()), Seen::Status(status));
+        self.recorder.record("poller", (asked_at, now_s()), Seen::Status(status));
         Ok(())
     }
 
@@ -87,12 +87,12 @@ impl Shared {
         let asked_at = now_s();
         let steps = self.program.steps(&self.job)?;
         let newest = steps.last().map_or(0, |step| step.step);
-        self.witness.record("lister", (asked_at, now_s()), Seen::Steps(steps));
+        self.recorder.record("lister", (asked_at, now_s()), Seen::Steps(steps));
         Ok(newest)
     }
 
     fn follow(&self, round: u64) -> anyhow::Result<()> {
-        if self.witness.has_seen_the_end() {
+        if self.recorder.has_seen_the_end() {
             return Ok(());
         }
         let (client, asked_at) = (format!("follower {round}"), now_s());
@@ -108,7 +108,7 @@ impl Shared {
             if step.saved_at > asked_at {
                 self.count_copies(step.step);
             }
-            self.witness.record(&client, (asked_at, now_s()), Seen::Followed(step));
+            self.recorder.record(&client, (asked_at, now_s()), Seen::Followed(step));
         }
         self.follower.lock().iter_mut().for_each(|pid| *pid = 0);
         child.kill()?;
@@ -130,9 +130,9 @@ impl Shared {
         loop {
             let began = Instant::now();
             let listings: Vec<_> = self.disks.iter().map(names).collect();
-            let seen = self.witness.count_copies(step, &listings, read);
+            let seen = self.recorder.count_copies(step, &listings, read);
             if began.elapsed() < GLANCE_MAX {
-                return self.witness.record("disks", (now_s(), now_s()), seen);
+                return self.recorder.record("disks", (now_s(), now_s()), seen);
             }
         }
     }

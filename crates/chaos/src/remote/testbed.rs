@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use trimtab_metastore::{Etcd, EtcdMember, EtcdTls, MetaStore};
 
 use super::program::{Program, now_s};
-use crate::nemesis::{Ambush, Blow, Files, Layout, Node, Order, Testbed, Witness};
+use crate::nemesis::{Disruption, Files, Layout, Node, Order, Recorder, Testbed, Trigger};
 
 /// The servers' default `--pool`.
 const KEY_PREFIX: &str = "trimtab";
@@ -36,21 +36,21 @@ pub struct Site {
 pub struct RemoteTestbed {
     site: Site,
     program: Program,
-    witness: Witness,
+    recorder: Recorder,
     runtime: tokio::runtime::Runtime,
     store: Etcd,
 }
 
 impl RemoteTestbed {
-    /// For a pool that runs the job of `witness`.
-    pub fn new(site: Site, program: Program, witness: Witness) -> anyhow::Result<Self> {
+    /// For a pool that runs the job of `recorder`.
+    pub fn new(site: Site, program: Program, recorder: Recorder) -> anyhow::Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let [authority, certificate, key] = site.store_tls.clone();
         let tls = EtcdTls { authority, certificate, key };
         let members = site.store_urls.iter().map(|url| EtcdMember::new(url, Some(&tls)));
         let store = runtime
             .block_on(async { anyhow::Ok(Etcd::new(members.collect::<Result<_, _>>()?, KEY_PREFIX)) })?;
-        Ok(Self { site, program, witness, runtime, store })
+        Ok(Self { site, program, recorder, runtime, store })
     }
 }
 
@@ -77,8 +77,8 @@ impl Testbed for RemoteTestbed {
         self.site.layout
     }
 
-    fn witness(&self) -> &Witness {
-        &self.witness
+    fn recorder(&self) -> &Recorder {
+        &self.recorder
     }
 
     fn now_s(&self) -> f64 {
@@ -90,7 +90,7 @@ impl Testbed for RemoteTestbed {
     }
 
     fn order(&mut self, order: Order, limit_ms: u64) -> bool {
-        let (job, layout) = (self.witness.job(), self.site.layout);
+        let (job, layout) = (self.recorder.job(), self.site.layout);
         let words = match order {
             Order::Pause => format!("pause {job}"),
             Order::Resume => format!("resume {job}"),
@@ -105,12 +105,16 @@ impl Testbed for RemoteTestbed {
         child.kill().and_then(|()| child.wait()).expect(OWN).success()
     }
 
-    fn strike(&mut self, nodes: &[Node], blow: Blow) {
-        ask(json!({ "do": "strike", "nodes": nodes, "blow": blow }));
+    fn disrupt(&mut self, nodes: &[Node], disruption: Disruption) {
+        ask(json!({ "do": "disrupt", "nodes": nodes, "disruption": disruption }));
     }
 
-    fn ambush(&mut self, Ambush { phase, skip, blow, victim }: Ambush, limit_ms: u64) -> Option<Node> {
-        let request = json!({ "do": "ambush", "phase": phase, "skip": skip, "blow": blow, "victim": victim, "limit_ms": limit_ms });
+    fn await_trigger(
+        &mut self,
+        Trigger { phase, skip, disruption, victim }: Trigger,
+        limit_ms: u64,
+    ) -> Option<Node> {
+        let request = json!({ "do": "await_trigger", "phase": phase, "skip": skip, "disruption": disruption, "victim": victim, "limit_ms": limit_ms });
         ask(request).as_u64().map(|victim| victim as Node)
     }
 

@@ -19,14 +19,14 @@ use trimtab_job::{Job, JobError};
 
 use super::world::Life;
 use crate::history::{Dropped, Seen, Status, Step};
-use crate::nemesis::{Order, Witness};
+use crate::nemesis::{Order, Recorder};
 
 const POLL: Duration = Duration::from_secs(1);
 /// One poll in this many reads all the records and the whole drop log.
 const AUDIT_ODDS: usize = 30;
 
 /// What the clients of one job share.
-pub struct Errand {
+pub struct Workload {
     /// The job.
     pub job: Job,
     /// Whether another user submits the same job too, to compete for the hosts.
@@ -44,7 +44,7 @@ pub struct Errand {
     /// Every job, as last seen.
     pub views: Mutex<Vec<JobView>>,
     /// Where answers are written down.
-    pub witness: Witness,
+    pub recorder: Recorder,
     /// A leader has confirmed the submission, so it is never repeated.
     pub submitted: AtomicBool,
     /// Set to ask for a last reading of everything; cleared once that is done.
@@ -67,7 +67,7 @@ pub struct ForkOrder {
 /// The client at one server.
 pub struct Client {
     life: Life,
-    errand: Arc<Errand>,
+    workload: Arc<Workload>,
     id: JobId,
     name: String,
     followed_step: u64,
@@ -84,9 +84,9 @@ fn rival() -> JobId {
 
 impl Client {
     /// A client that has seen nothing yet.
-    pub fn new(life: Life, errand: Arc<Errand>) -> Self {
+    pub fn new(life: Life, workload: Arc<Workload>) -> Self {
         let name = format!("client of node {} since {}", life.node, life.world.now_ms());
-        Self { life, id: errand.witness.job().clone(), errand, name, followed_step: 0 }
+        Self { life, id: workload.recorder.job().clone(), workload, name, followed_step: 0 }
     }
 
     /// Asks whenever this server leads.
@@ -109,25 +109,25 @@ impl Client {
     }
 
     async fn ask(&mut self, leader: &Leader) -> Result<(), LeaderError> {
-        if !self.errand.submitted.load(Relaxed) {
-            leader.submit(&self.id, "ada", self.errand.job.clone()).await?;
-            if self.errand.has_rival {
-                leader.submit(&rival(), "bob", self.errand.job.clone()).await?;
+        if !self.workload.submitted.load(Relaxed) {
+            leader.submit(&self.id, "ada", self.workload.job.clone()).await?;
+            if self.workload.has_rival {
+                leader.submit(&rival(), "bob", self.workload.job.clone()).await?;
             }
-            self.errand.submitted.store(true, Relaxed);
+            self.workload.submitted.store(true, Relaxed);
         }
-        let submissions = self.errand.submissions.lock().clone();
+        let submissions = self.workload.submissions.lock().clone();
         for (id, user, job) in submissions {
             leader.submit(&id, &user, job).await?;
-            self.errand.submissions.lock().retain(|(other, ..)| *other != id);
+            self.workload.submissions.lock().retain(|(other, ..)| *other != id);
         }
         self.fork(leader).await?;
-        *self.errand.views.lock() = leader.jobs();
-        let unverified = self.errand.unverified.lock().clone();
+        *self.workload.views.lock() = leader.jobs();
+        let unverified = self.workload.unverified.lock().clone();
         if let Some(id) = unverified
             && leader.verify(&id).await?.problems.is_empty()
         {
-            self.errand.unverified.lock().take_if(|wanted| *wanted == id);
+            self.workload.unverified.lock().take_if(|wanted| *wanted == id);
         }
         self.readmit_repaired_hosts(leader).await?;
         self.carry_out_an_order(leader).await?;
@@ -151,10 +151,10 @@ impl Client {
                 self.record(asked_at, Seen::Followed(step));
             }
         }
-        if self.errand.audit_wanted.load(Relaxed) {
+        if self.workload.audit_wanted.load(Relaxed) {
             self.audit(leader).await?;
             self.verify(leader).await?;
-            self.errand.audit_wanted.store(false, Relaxed);
+            self.workload.audit_wanted.store(false, Relaxed);
         } else if self.life.world.roll(|rng| rng.one_in(AUDIT_ODDS)) {
             self.audit(leader).await?;
         }
@@ -162,16 +162,16 @@ impl Client {
     }
 
     async fn fork(&self, leader: &Leader) -> Result<(), LeaderError> {
-        let Some(ForkOrder { id, parent, step, settings }) = self.errand.fork.lock().clone() else {
+        let Some(ForkOrder { id, parent, step, settings }) = self.workload.fork.lock().clone() else {
             return Ok(());
         };
-        self.errand.fork_attempts.fetch_add(1, Relaxed);
+        self.workload.fork_attempts.fetch_add(1, Relaxed);
         let fork = leader.begin_fork(&parent, step, &id).await?;
         let job = fork
             .parent
             .fork(fork.point.clone(), &settings, |path| Dataset::open(path).map_err(JobError::from));
         fork.finish("ada", job.expect("the script's settings are valid")).await?;
-        self.errand.fork.lock().take_if(|order| order.id == id);
+        self.workload.fork.lock().take_if(|order| order.id == id);
         Ok(())
     }
 
@@ -194,7 +194,7 @@ impl Client {
     }
 
     async fn carry_out_an_order(&self, leader: &Leader) -> Result<(), LeaderError> {
-        let Some(order) = self.errand.orders.lock().front().copied() else { return Ok(()) };
+        let Some(order) = self.workload.orders.lock().front().copied() else { return Ok(()) };
         let id = |host| format!("h{host}").parse::<HostId>().expect("a valid id");
         let outcome = match order {
             Order::Pause => leader.set_desired_state(&self.id, DesiredState::Pause).await,
@@ -208,7 +208,7 @@ impl Client {
             (Ok(()), Order::Drain(host)) if !is_drained(host) => {}
             // A job that has just ended can be neither paused nor resumed.
             (Ok(()) | Err(LeaderError::Conflict(_)), _) => {
-                let mut orders = self.errand.orders.lock();
+                let mut orders = self.workload.orders.lock();
                 if orders.front() == Some(&order) {
                     orders.pop_front();
                 }
@@ -247,7 +247,7 @@ impl Client {
     }
 
     async fn verify(&self, leader: &Leader) -> Result<(), LeaderError> {
-        if self.errand.has_rival && leader.status(&rival())?.digest != leader.status(&self.id)?.digest {
+        if self.workload.has_rival && leader.status(&rival())?.digest != leader.status(&self.id)?.digest {
             return Err(LeaderError::Unavailable("the rival has not reached the same state".into()));
         }
         let verification = leader.verify(&self.id).await?;
@@ -260,7 +260,7 @@ impl Client {
 
     fn record(&self, asked_at: f64, seen: Seen) {
         if self.life.death().is_none() {
-            self.errand.witness.record(&self.name, (asked_at, self.life.world.now_s()), seen);
+            self.workload.recorder.record(&self.name, (asked_at, self.life.world.now_s()), seen);
         }
     }
 }

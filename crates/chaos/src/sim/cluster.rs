@@ -10,7 +10,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use trimtab_checkpoint::files::{File, FileId};
 
-use super::client::{Client, Errand};
+use super::client::{Client, Workload};
 use super::disk::{Drive, SimDisk};
 use super::markers::Aim;
 use super::network::{Links, SimNetwork};
@@ -20,7 +20,7 @@ use super::scenario::Weather;
 use super::store::{SimMetaStore, Store};
 use super::world::{Life, World};
 use crate::history::{Promise, Violation};
-use crate::nemesis::{Ambush, Blow, Defect, Files, Layout, Node, Order, Testbed, Witness};
+use crate::nemesis::{Defect, Disruption, Files, Layout, Node, Order, Recorder, Testbed, Trigger};
 
 const SQUALL_EVERY_MS: u64 = 4000;
 
@@ -36,7 +36,7 @@ pub struct Cluster {
     store: Arc<Mutex<Store>>,
     drives: Vec<Arc<Mutex<Drive>>>,
     processes: Vec<Option<Process>>,
-    errand: Arc<Errand>,
+    workload: Arc<Workload>,
     aim: Arc<Mutex<Aim>>,
     next_squall_ms: u64,
 }
@@ -52,7 +52,7 @@ impl Cluster {
         world: &World,
         layout: Layout,
         weather: Weather,
-        errand: Arc<Errand>,
+        workload: Arc<Workload>,
         aim: Arc<Mutex<Aim>>,
     ) -> Self {
         let drive =
@@ -66,7 +66,7 @@ impl Cluster {
             store: Arc::default(),
             drives: layout.hosts().map(drive).collect(),
             processes: (0..layout.servers().end).map(|_| None).collect(),
-            errand,
+            workload,
             aim,
             next_squall_ms: SQUALL_EVERY_MS,
         };
@@ -97,24 +97,24 @@ impl Cluster {
         }
         let (store, store_node, links) = (self.store.clone(), self.layout.store().start, self.links.clone());
         let records = SimMetaStore { life: life.clone(), store, store_node, links };
-        let client = Client::new(life.clone(), self.errand.clone());
+        let client = Client::new(life.clone(), self.workload.clone());
         Process::start(life, programs::server(self.layout, network, records, client))
     }
 
-    fn stop(&mut self, node: Node, blow: Blow) {
+    fn stop(&mut self, node: Node, disruption: Disruption) {
         let Some(slot) = self.processes.get_mut(node) else {
             self.store.lock().down = true;
             return;
         };
-        if blow == Blow::Freeze {
+        if disruption == Disruption::Freeze {
             slot.iter_mut().for_each(|process| process.frozen = true);
             return;
         }
         if let Some(process) = slot.take() {
-            process.life.end(blow.into());
+            process.life.end(disruption.into());
             self.links.bury(node, process);
         }
-        if blow == Blow::CutPower {
+        if disruption == Disruption::CutPower {
             self.links.with(|wires| wires.dark.insert(node));
             if let Some(drive) = self.drives.get(node) {
                 self.world.roll(|rng| drive.lock().lose_power(rng));
@@ -122,7 +122,7 @@ impl Cluster {
         }
     }
 
-    /// Runs until a time, or until an ambush springs, and returns its victim.
+    /// Runs until a time, or until a trigger fires, and returns its victim.
     fn run_until(&mut self, until_ms: u64) -> Option<Node> {
         while self.world.now_ms() < until_ms {
             let next_turn_ms =
@@ -139,9 +139,9 @@ impl Cluster {
                     process.busy_until_ms = self.world.now_ms() + computing_ms;
                 }
             }
-            let sprung = self.aim.lock().sprung.take();
-            if let Some((victim, blow)) = sprung {
-                self.strike(&[victim], blow);
+            let fired = self.aim.lock().fired.take();
+            if let Some((victim, disruption)) = fired {
+                self.disrupt(&[victim], disruption);
                 return Some(victim);
             }
         }
@@ -155,15 +155,15 @@ impl Cluster {
                 let detail =
                     format!("at {}, the job's record went from {before:?} to {after:?}", self.now_s());
                 self.violations.push(Promise::NeverGoesBack.broken(detail));
-            } else if after.step > before.step && key == self.witness().record_key() {
+            } else if after.step > before.step && key == self.recorder().record_key() {
                 let disks: Vec<Files> = self.drives.iter().map(|drive| drive.lock().safe_files()).collect();
                 let names: Vec<BTreeSet<String>> =
                     disks.iter().map(|disk| disk.keys().cloned().collect()).collect();
                 let read = |id: &FileId| {
                     disks.iter().find_map(|disk| File::checked(id, disk.get(&id.to_string())?.clone()))
                 };
-                let seen = self.witness().count_copies(after.step, &names, read);
-                self.witness().record("disks", (self.now_s(), self.now_s()), seen);
+                let seen = self.recorder().count_copies(after.step, &names, read);
+                self.recorder().record("disks", (self.now_s(), self.now_s()), seen);
             }
         }
     }
@@ -199,8 +199,8 @@ impl Testbed for Cluster {
         self.layout
     }
 
-    fn witness(&self) -> &Witness {
-        &self.errand.witness
+    fn recorder(&self) -> &Recorder {
+        &self.workload.recorder
     }
 
     fn now_s(&self) -> f64 {
@@ -214,23 +214,23 @@ impl Testbed for Cluster {
     /// An order that is late is still carried out, as by a user who keeps trying.
     fn order(&mut self, order: Order, limit_ms: u64) -> bool {
         tracing::info!("{order:?}");
-        self.errand.orders.lock().push_back(order);
+        self.workload.orders.lock().push_back(order);
         let until_ms = self.world.now_ms() + limit_ms;
-        while !self.errand.orders.lock().is_empty() && self.world.now_ms() < until_ms {
+        while !self.workload.orders.lock().is_empty() && self.world.now_ms() < until_ms {
             self.wait(100);
         }
-        self.errand.orders.lock().is_empty()
+        self.workload.orders.lock().is_empty()
     }
 
-    fn strike(&mut self, nodes: &[Node], blow: Blow) {
-        tracing::info!("{blow:?} {:?}", self.layout.names(nodes));
-        nodes.iter().for_each(|&node| self.stop(node, blow));
+    fn disrupt(&mut self, nodes: &[Node], disruption: Disruption) {
+        tracing::info!("{disruption:?} {:?}", self.layout.names(nodes));
+        nodes.iter().for_each(|&node| self.stop(node, disruption));
     }
 
-    fn ambush(&mut self, ambush: Ambush, limit_ms: u64) -> Option<Node> {
-        self.aim.lock().ambush = Some(ambush);
+    fn await_trigger(&mut self, trigger: Trigger, limit_ms: u64) -> Option<Node> {
+        self.aim.lock().trigger = Some(trigger);
         let victim = self.run_until(self.world.now_ms() + limit_ms);
-        self.aim.lock().ambush = None;
+        self.aim.lock().trigger = None;
         victim
     }
 

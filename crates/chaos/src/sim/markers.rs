@@ -1,4 +1,4 @@
-//! Listens to the runtime's `tracing` events: phase markers spring ambushes, and all else can be printed.
+//! Listens to the runtime's `tracing` events: phase markers fire triggers, and all else can be printed.
 
 use std::fmt::{self, Write};
 use std::mem;
@@ -11,15 +11,15 @@ use tracing_subscriber::layer::{Context, Layer};
 
 use super::process::running;
 use super::world::{Death, World};
-use crate::nemesis::{Ambush, Blow, Layout, Node, Phase};
+use crate::nemesis::{Disruption, Layout, Node, Phase, Trigger};
 
 /// What passes between the markers and the cluster.
 #[derive(Default)]
 pub struct Aim {
-    /// The ambush that waits.
-    pub ambush: Option<Ambush>,
-    /// The blow that is due.
-    pub sprung: Option<(Node, Blow)>,
+    /// The trigger that waits.
+    pub trigger: Option<Trigger>,
+    /// The disruption that is due.
+    pub fired: Option<(Node, Disruption)>,
     entered: bool,
 }
 
@@ -44,11 +44,11 @@ impl<S: Subscriber> Layer<S> for Markers {
         let (Some(phase), Some(life)) = (phase, running()) else { return };
         let aim = &mut *self.0.lock();
         aim.entered = true;
-        let Some((victim, blow)) = Ambush::springs(&mut aim.ambush, life.node, phase) else { return };
-        aim.sprung = Some((victim, blow));
+        let Some((victim, disruption)) = Trigger::fires(&mut aim.trigger, life.node, phase) else { return };
+        aim.fired = Some((victim, disruption));
         // Either this very instant, or once the process has done all that it can without waiting.
-        if victim == life.node && blow != Blow::Freeze && life.world.roll(|rng| rng.one_in(2)) {
-            life.end(Death::from(blow));
+        if victim == life.node && disruption != Disruption::Freeze && life.world.roll(|rng| rng.one_in(2)) {
+            life.end(Death::from(disruption));
         }
     }
 }

@@ -31,7 +31,7 @@ use tracing_subscriber::prelude::*;
 use trimtab_data::Dataset;
 use trimtab_job::{Job, JobSpec};
 
-use self::client::Errand;
+use self::client::Workload;
 use self::cluster::Cluster;
 use self::markers::{Aim, Markers, Printer};
 pub use self::scenario::Scenario;
@@ -39,7 +39,7 @@ use self::scenario::{JOB, STEPS, VARIANTS};
 pub use self::scripted::Scripted;
 use self::world::World;
 use crate::history::{Expected, Observation, Promise, Seen, Violation, check};
-use crate::nemesis::{Landed, Nemesis, Testbed, Witness};
+use crate::nemesis::{Landed, Nemesis, Recorder, Testbed};
 
 const VOCAB: usize = 32;
 const AUDIT_LIMIT_S: u64 = 120;
@@ -130,13 +130,13 @@ fn boot(
     scenario: &Scenario,
     job: Job,
     log: &Targets,
-) -> (Cluster, Arc<Errand>, World, DefaultGuard) {
-    let (world, aim, witness) = (
+) -> (Cluster, Arc<Workload>, World, DefaultGuard) {
+    let (world, aim, recorder) = (
         World::new(seed),
         Arc::new(Mutex::new(Aim::default())),
-        Witness::new("job".parse().expect("a valid id"), job.spec.steps),
+        Recorder::new("job".parse().expect("a valid id"), job.spec.steps),
     );
-    let errand = Arc::new(Errand {
+    let workload = Arc::new(Workload {
         job,
         has_rival: scenario.has_rival,
         orders: Mutex::default(),
@@ -145,7 +145,7 @@ fn boot(
         fork_attempts: 0.into(),
         unverified: Mutex::default(),
         views: Mutex::default(),
-        witness,
+        recorder,
         submitted: false.into(),
         audit_wanted: false.into(),
     });
@@ -155,22 +155,22 @@ fn boot(
         .set_default();
     tracing::info!("{scenario:?}");
 
-    let mut cluster = Cluster::start(&world, scenario.layout, scenario.weather, errand.clone(), aim);
+    let mut cluster = Cluster::start(&world, scenario.layout, scenario.weather, workload.clone(), aim);
     cluster.list_gone_hosts(scenario.gone_hosts);
-    (cluster, errand, world, listening)
+    (cluster, workload, world, listening)
 }
 
 fn play(seed: u64, scenario: &Scenario, job: Job, log: &Targets) -> (Outcome, Vec<Observation>) {
-    let (mut cluster, errand, world, _listening) = boot(seed, scenario, job, log);
+    let (mut cluster, workload, world, _listening) = boot(seed, scenario, job, log);
     let mut landed = Vec::new();
     let verdict =
-        catch_unwind(AssertUnwindSafe(|| attack(&mut cluster, seed, scenario, &errand, &mut landed)));
+        catch_unwind(AssertUnwindSafe(|| attack(&mut cluster, seed, scenario, &workload, &mut landed)));
     let verdict = verdict.unwrap_or_else(|_| Err(Promise::Recovers.broken("a process panicked".into())));
     let mut violations = std::mem::take(&mut cluster.violations);
     violations.extend(verdict.err());
     (
         Outcome { violations, landed, trace_hash: world.trace_hash(), simulated_s: world.now_s() },
-        errand.witness.history(),
+        workload.recorder.history(),
     )
 }
 
@@ -179,7 +179,7 @@ fn attack(
     cluster: &mut Cluster,
     seed: u64,
     scenario: &Scenario,
-    errand: &Errand,
+    workload: &Workload,
     landed: &mut Vec<Landed>,
 ) -> Result<(), Violation> {
     let mut nemesis = Nemesis::new(cluster, seed);
@@ -188,10 +188,10 @@ fn attack(
     cluster.weather.squalls = false;
     Nemesis::new(cluster, seed).demand_the_end()?;
 
-    errand.audit_wanted.store(true, Relaxed);
+    workload.audit_wanted.store(true, Relaxed);
     for _ in 0..AUDIT_LIMIT_S {
         cluster.wait(1000);
-        if !errand.audit_wanted.load(Relaxed) {
+        if !workload.audit_wanted.load(Relaxed) {
             return Ok(());
         }
     }

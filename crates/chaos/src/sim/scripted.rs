@@ -10,7 +10,7 @@ use tracing_subscriber::filter::Targets;
 use trimtab_coordinator::JobView;
 use trimtab_job::Job;
 
-use super::client::{Errand, ForkOrder};
+use super::client::{ForkOrder, Workload};
 use super::cluster::Cluster;
 use super::{Scenario, Simulator, boot};
 use crate::nemesis::Testbed;
@@ -22,7 +22,7 @@ pub struct Scripted<'a> {
     simulator: &'a Simulator,
     scenario: &'a Scenario,
     cluster: Cluster,
-    errand: Arc<Errand>,
+    workload: Arc<Workload>,
 }
 
 impl Simulator {
@@ -37,8 +37,8 @@ impl Simulator {
     ) {
         let log = std::env::var("TRIMTAB_LOG").ok().and_then(|log| log.parse::<Targets>().ok());
         let job = self.endless_job(scenario, settings);
-        let (cluster, errand, _, _listening) = boot(seed, scenario, job, &log.unwrap_or_default());
-        let mut scripted = Scripted { simulator: self, scenario, cluster, errand };
+        let (cluster, workload, _, _listening) = boot(seed, scenario, job, &log.unwrap_or_default());
+        let mut scripted = Scripted { simulator: self, scenario, cluster, workload };
         script(&mut scripted);
         assert_eq!(scripted.cluster.violations, []);
     }
@@ -53,7 +53,7 @@ impl Scripted<'_> {
     /// Submits another job, and waits until the leader lists it.
     pub fn submit(&mut self, id: &str, user: &str, settings: &[&str]) {
         let job = self.simulator.endless_job(self.scenario, settings);
-        self.errand.submissions.lock().push((id.parse().expect("a valid id"), user.into(), job));
+        self.workload.submissions.lock().push((id.parse().expect("a valid id"), user.into(), job));
         self.wait_until("the job is listed", |scripted| scripted.job(id).is_some());
     }
 
@@ -68,27 +68,27 @@ impl Scripted<'_> {
     ) -> usize {
         let [id, parent] = [id, parent].map(|id| id.parse().expect("a valid id"));
         let settings = settings.iter().map(ToString::to_string).collect();
-        self.errand.fork_attempts.store(0, Relaxed);
-        *self.errand.fork.lock() = Some(ForkOrder { id, parent, step, settings });
+        self.workload.fork_attempts.store(0, Relaxed);
+        *self.workload.fork.lock() = Some(ForkOrder { id, parent, step, settings });
         self.poll_until("a client begins the fork", 1, |scripted| {
-            scripted.errand.fork_attempts.load(Relaxed) > 0
+            scripted.workload.fork_attempts.load(Relaxed) > 0
         });
         disturb(self);
-        self.wait_until("the fork is confirmed", |scripted| scripted.errand.fork.lock().is_none());
-        self.errand.fork_attempts.load(Relaxed)
+        self.wait_until("the fork is confirmed", |scripted| scripted.workload.fork.lock().is_none());
+        self.workload.fork_attempts.load(Relaxed)
     }
 
     /// Waits until `verify` finds nothing wrong with a job.
     pub fn verify(&mut self, id: &str) {
-        *self.errand.unverified.lock() = Some(id.parse().expect("a valid id"));
+        *self.workload.unverified.lock() = Some(id.parse().expect("a valid id"));
         self.wait_until(&format!("{id} is found sound"), |scripted| {
-            scripted.errand.unverified.lock().is_none()
+            scripted.workload.unverified.lock().is_none()
         });
     }
 
     /// A job as a client last saw it. The scenario's own is called `job`.
     pub fn job(&self, id: &str) -> Option<JobView> {
-        self.errand.views.lock().iter().find(|view| view.id.as_str() == id).cloned()
+        self.workload.views.lock().iter().find(|view| view.id.as_str() == id).cloned()
     }
 
     /// Lets time pass until `condition` holds. Panics after ten simulated minutes.

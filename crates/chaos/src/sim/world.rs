@@ -14,7 +14,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
 use super::hardware::Hardware;
-use crate::nemesis::{Blow, Node};
+use crate::nemesis::{Disruption, Node};
 use crate::rng::Rng;
 
 type Event = Box<dyn FnOnce() + Send>;
@@ -177,8 +177,8 @@ impl Life {
     }
 }
 
-impl From<Blow> for Death {
-    fn from(blow: Blow) -> Self {
-        if blow == Blow::CutPower { Self::PowerLost } else { Self::Killed }
+impl From<Disruption> for Death {
+    fn from(disruption: Disruption) -> Self {
+        if disruption == Disruption::CutPower { Self::PowerLost } else { Self::Killed }
     }
 }

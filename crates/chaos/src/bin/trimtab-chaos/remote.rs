@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use serde::Deserialize;
 use serde_json::json;
 use trimtab_chaos::history::write_lines;
-use trimtab_chaos::nemesis::{Fault, Nemesis, Witness};
+use trimtab_chaos::nemesis::{Fault, Nemesis, Recorder};
 use trimtab_chaos::remote::{Clients, Program, RemoteTestbed, Site, now_s};
 use trimtab_chaos::rng::Rng;
 
@@ -63,10 +63,11 @@ pub struct Watched {
 }
 
 impl Watched {
-    fn start(&self, disks: Vec<PathBuf>) -> anyhow::Result<(Program, Witness, Clients)> {
+    fn start(&self, disks: Vec<PathBuf>) -> anyhow::Result<(Program, Recorder, Clients)> {
         let (program, spec) = (Program(self.trimtab.clone()), self.job.read()?);
-        let witness = Witness::new(program.submit(&spec, &self.history.with_extension("toml"))?, spec.steps);
-        Ok((program.clone(), witness.clone(), Clients::start(program, witness, disks)))
+        let recorder =
+            Recorder::new(program.submit(&spec, &self.history.with_extension("toml"))?, spec.steps);
+        Ok((program.clone(), recorder.clone(), Clients::start(program, recorder, disks)))
     }
 }
 
@@ -77,11 +78,11 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             attack(&watched, seed, &only, serde_json::from_str(&site)?)
         }
         Command::Watch { watched, disks } => {
-            let (_, witness, clients) = watched.start(disks)?;
-            println!("{}", witness.job());
+            let (_, recorder, clients) = watched.start(disks)?;
+            println!("{}", recorder.job());
             std::io::read_to_string(std::io::stdin())?;
             println!("{}", clients.finish()?);
-            write_lines(&watched.history, &witness.history())
+            write_lines(&watched.history, &recorder.history())
         }
         Command::Plan { job, victims } => {
             let spec = job.read()?;
@@ -104,34 +105,34 @@ fn attack(watched: &Watched, seed: u64, only: &[String], site: Site) -> anyhow::
     let is_wanted = |fault: &Fault| only.iter().any(|part| format!("{fault:?}").contains(part));
     let faults: Vec<Fault> = Fault::ALL.into_iter().filter(is_wanted).collect();
     ensure!(!faults.is_empty(), "--only matches no fault");
-    let (program, witness, clients) = watched.start(site.disks[site.layout.hosts()].to_vec())?;
-    let mut testbed = RemoteTestbed::new(site, program.clone(), witness.clone())?;
+    let (program, recorder, clients) = watched.start(site.disks[site.layout.hosts()].to_vec())?;
+    let mut testbed = RemoteTestbed::new(site, program.clone(), recorder.clone())?;
 
     let mut nemesis = Nemesis::new(&mut testbed, seed);
     let verdict = nemesis.one_at_a_time(&Rng::new(seed, "order").shuffled(faults));
     let mut failures: Vec<String> = verdict.err().iter().map(ToString::to_string).collect();
     let ending = || {
-        program.lines::<serde_json::Value>(&["pause", witness.job().as_str()])?;
+        program.lines::<serde_json::Value>(&["pause", recorder.job().as_str()])?;
         let last_step = clients.finish()?;
-        verify(&program, &witness).map(|()| last_step)
+        verify(&program, &recorder).map(|()| last_step)
     };
     let last_step =
         ending().map_err(|error| failures.push(format!("at {:.3}, {error:#}", now_s()))).unwrap_or(0);
-    write_lines(&watched.history, &witness.history())?;
+    write_lines(&watched.history, &recorder.history())?;
     println!("{}", json!({ "landed": nemesis.landed, "failures": failures, "last_step": last_step }));
     Ok(())
 }
 
 /// `verify` must find nothing. A spare copy that the nemesis has only just corrupted may not have been scrubbed
 /// yet: `verify` may name that, and nothing else, and then it must be mended in time.
-fn verify(program: &Program, witness: &Witness) -> anyhow::Result<()> {
+fn verify(program: &Program, recorder: &Recorder) -> anyhow::Result<()> {
     #[derive(Deserialize)]
     struct Found {
         problems: Vec<String>,
     }
     let began = Instant::now();
     loop {
-        let output = program.command(&["verify", witness.job().as_str()]).output()?;
+        let output = program.command(&["verify", recorder.job().as_str()]).output()?;
         if output.status.success() {
             return Ok(());
         }
@@ -140,7 +141,7 @@ fn verify(program: &Program, witness: &Witness) -> anyhow::Result<()> {
             serde_json::from_slice(&output.stdout).with_context(|| format!("verify: {complaint}"))?;
         let is_our_doing = |problem: &String| {
             problem.ends_with("the file is damaged")
-                && problem.split_once(": ").is_some_and(|(file, _)| witness.is_excused(file))
+                && problem.split_once(": ").is_some_and(|(file, _)| recorder.is_excused(file))
         };
         ensure!(problems.iter().all(is_our_doing) && began.elapsed() < MENDING_MAX, "verify: {problems:?}");
         sleep(Duration::from_secs(1));
