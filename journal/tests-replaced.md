@@ -11,7 +11,8 @@ scenarios, which were mostly renamed, we read only the changed lines that have a
 | `in_any_districts_across_restarts_on_other_hosts`: in each step the busiest host has at most 1.25 times the mean load. | `in_any_groups_across_restarts_on_other_hosts` compared with the mean *before drops*. | It was weaker, and hid [a defect](#unequal-groups-and-drops). **Closed:** the old bound is back, for the groups that the planner chooses. |
 | `a_member_keeps_its_seat_only_if_its_disk_is_beyond_doubt`, fourth case: etcd's log alone is put back. | The whole folder is put back, from a backup that is 2 s old. | It was weaker. **Closed:** the old case is back unchanged, with three new ones. [See below](#old-etcd-disks-that-vote). |
 | `a_replica_that_has_drifted_gets_the_step_refused` changed a dense weight on one host. | `a_controller_that_has_drifted_gets_the_step_refused` changes a bias. Other new tests damage an owner's state, a restored chunk and a working copy. | It was weaker for replicas. **Closed:** `a_flip_in_any_loaded_weights_gets_the_step_refused` flips a weight in each stage and expert that one host loads, and fails if `Replicas::check` does nothing. |
-| `a_lane_that_runs_ahead_is_held_back_and_blocks_no_other` | `messages_that_nobody_has_asked_for_block_no_others_and_are_bounded` | As strict about blocking. **Weaker about memory:** a link now bounds its messages, at 262,144, and not their bytes. The bytes are bounded by the microbatches in flight, the two unsaved steps and the job's memory limit. |
+| `a_lane_that_runs_ahead_is_held_back_and_blocks_no_other` | `messages_that_nobody_has_asked_for_block_no_others_and_are_bounded` | As strict about blocking. It was weaker about memory, since a link bounded only the number of its messages. **Closed:** `only_the_bytes_that_wait_for_a_receiver_count_towards_their_bound` checks a bound in bytes, to the byte. It is half of the host's memory. A peer that passes it ends the generation instead of being held back, because the step receives in any order and holding one message back could block a later one for good. |
+| The audit's `pause_and_cancel_hold`: a paused job keeps its state. | It allowed `cancelled` once a cancel had been sent. | It was weaker, since the cancel might have been refused. **Closed:** only a cancel that succeeded or got no answer counts, and the self-test plants a refused one. |
 | `when_a_slow_host_is_given_less`: a host at half speed sheds tokens and expert work. | The host has 0.3 of the speed. The assertions are the same. | The check of the bits is as strict. The policy changed on purpose, so a host at half speed now sheds mainly tokens, which `when_a_host_at_half_speed_sheds_tokens` asserts. **Closed.** |
 | `the_newest_disk_refounds_the_cluster_and_with_none_the_hosts_rebuild_it`, and the audit's and the nemesis's losses of most etcd disks | The same faults, followed by `trimtab recover-etcd`. | As strict about data. Recovery without an operator is no longer promised. |
 

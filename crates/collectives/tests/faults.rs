@@ -259,6 +259,30 @@ async fn messages_that_nobody_has_asked_for_block_no_others_and_are_bounded() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn only_the_bytes_that_wait_for_a_receiver_count_towards_their_bound() {
+    const MESSAGES: u64 = 16;
+    let part = Bytes::from(vec![0; (MeshOptions::default().unrequested_bytes_max / MESSAGES) as usize]);
+    let (_, [root, leaf]) = linked_pair().await;
+    let (behind, ahead) = (root.communicator(1), leaf.communicator(1));
+    let tag = |sequence| Tag { sequence, kind: 0, indices: [0; 3] };
+    let send = async |sequences: std::ops::Range<u64>| {
+        sequences.for_each(|sequence| ahead.send(0, tag(sequence), vec![part.clone()]).unwrap());
+        sleep(seconds(1)).await;
+    };
+    send(0..MESSAGES).await;
+    let (waiting, late) = (root.communicator(0), leaf.communicator(0));
+    // The link is full. It still delivers what is asked for, and each message that is taken makes room for another.
+    assert_eq!(join_all([count(waiting), count(late)]).await, [Ok(2); 2]);
+    behind.receive(1, tag(0)).await.unwrap();
+    send(MESSAGES..MESSAGES + 1).await;
+    assert!(behind.send(1, tag(0), Vec::new()).is_ok());
+
+    ahead.send(0, tag(MESSAGES + 1), vec![vec![0].into()]).unwrap();
+    sleep(seconds(1)).await;
+    assert_eq!(behind.receive(1, tag(1)).await.map(drop), error(1, MeshErrorKind::Overrun));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cancelled_collective_cannot_be_followed() {
     let (_, meshes) = linked_pair().await;
     let member = meshes[0].communicator(0);

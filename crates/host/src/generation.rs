@@ -246,5 +246,9 @@ pub(super) fn link_fault(members: &[Peer], error: &MeshError) -> Fault {
     match error.kind {
         MeshErrorKind::Silent | MeshErrorKind::Unreachable => Fault::Cut(peer),
         MeshErrorKind::Closed | MeshErrorKind::Protocol => Fault::Closed(peer),
+        MeshErrorKind::Overrun => Fault::OverLimit(format!(
+            "the job passed its memory limit: messages from host {peer} took half of another host's memory before they \
+             were needed; lower `parallelism.microbatch_tokens`, or use more `hosts` and `min_hosts`"
+        )),
     }
 }

@@ -52,6 +52,8 @@ impl HostInfo {
         MeshOptions {
             heartbeat_timeout: self.heartbeat_timeout * 3 / 2,
             join_timeout: self.heartbeat_timeout * 15 / 2,
+            // A job's own state and activations are larger than all that one peer sends ahead in a step.
+            unrequested_bytes_max: self.memory_bytes / 2,
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The queues between a member's communicators and its connection to one peer.
 //!
-//! The reader never stops, so a message that nobody has asked for yet cannot block a later one, or a ping.
+//! The reader never stops, so a message that nobody has asked for yet cannot block a later one, or a ping. Such
+//! messages are bounded in number and in bytes, and a peer that passes either bound fails the link.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
@@ -57,6 +58,7 @@ pub(super) enum Item {
 pub(crate) struct Link {
     pub peer: usize,
     pub(super) activity: Arc<Activity>,
+    inbox_bytes_max: u64,
     state: Mutex<State>,
     wake_writer: Notify,
     wake_closer: Notify,
@@ -66,6 +68,7 @@ pub(crate) struct Link {
 struct State {
     /// Messages that have arrived before anybody asked for them.
     inbox: BTreeMap<Envelope, Vec<Bytes>>,
+    inbox_bytes: u64,
     /// Those that were asked for first.
     receivers: BTreeMap<Envelope, oneshot::Sender<Vec<Bytes>>>,
     outbox: VecDeque<Item>,
@@ -73,6 +76,10 @@ struct State {
     kept_warm: bool,
     finishing: bool,
     ended: bool,
+}
+
+fn total_bytes(parts: &[Bytes]) -> u64 {
+    parts.iter().map(|part| part.len() as u64).sum()
 }
 
 /// The communicators' side.
@@ -97,7 +104,10 @@ impl Link {
         {
             let mut state = self.state.lock();
             match state.inbox.remove(&envelope) {
-                Some(parts) => return Ok(parts),
+                Some(parts) => {
+                    state.inbox_bytes -= total_bytes(&parts);
+                    return Ok(parts);
+                }
                 None if state.ended => return Err(MeshErrorKind::Closed),
                 None => state.receivers.insert(envelope, sender),
             };
@@ -114,6 +124,10 @@ impl Link {
             let _ = receiver.send(parts);
             return Ok(());
         }
+        state.inbox_bytes += total_bytes(&parts);
+        if state.inbox_bytes > self.inbox_bytes_max {
+            return Err(MeshErrorKind::Overrun);
+        }
         let has_room = state.inbox.len() < QUEUED_MESSAGES_MAX;
         match state.inbox.entry(envelope) {
             Entry::Vacant(entry) if has_room => entry.insert(parts),
@@ -125,9 +139,10 @@ impl Link {
 
 /// The I/O tasks' side.
 impl Link {
-    pub(super) fn new(peer: usize) -> Self {
+    pub(super) fn new(peer: usize, inbox_bytes_max: u64) -> Self {
         Self {
             peer,
+            inbox_bytes_max,
             activity: Arc::default(),
             state: Mutex::default(),
             wake_writer: Notify::new(),

@@ -33,7 +33,7 @@ impl Member {
             rank,
             size,
             options,
-            loopback: Arc::new(Link::new(rank)),
+            loopback: Arc::new(Link::new(rank, u64::MAX)),
             state: Mutex::default(),
             changed: Notify::new(),
         }
@@ -50,7 +50,7 @@ impl Member {
             return Ok(self.loopback.clone());
         }
         let link = links.entry(peer).or_insert_with(|| {
-            let link = Arc::new(Link::new(peer));
+            let link = Arc::new(Link::new(peer, self.options.unrequested_bytes_max));
             unstarted.push(link.clone());
             self.changed.notify_one();
             link

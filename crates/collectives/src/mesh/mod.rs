@@ -30,18 +30,24 @@ use trimtab_net::{Endpoint, InMemory, Secret};
 
 use crate::{Communicator, tree};
 
-/// Settings that all the members of a mesh must share.
+/// A member's settings. All the members of a mesh must have the same timeouts.
 #[derive(Clone, Copy, Debug)]
 pub struct MeshOptions {
     /// A peer that is waited for, and sends no byte for this long though pinged, is [`MeshErrorKind::Silent`].
     pub heartbeat_timeout: Duration,
     /// How long to wait for a peer whose process answers but has not joined the mesh yet.
     pub join_timeout: Duration,
+    /// A peer that sends more than this before it is asked for is an [`MeshErrorKind::Overrun`].
+    pub unrequested_bytes_max: u64,
 }
 
 impl Default for MeshOptions {
     fn default() -> Self {
-        Self { heartbeat_timeout: Duration::from_secs(6), join_timeout: Duration::from_secs(30) }
+        Self {
+            heartbeat_timeout: Duration::from_secs(6),
+            join_timeout: Duration::from_secs(30),
+            unrequested_bytes_max: 128 << 20,
+        }
     }
 }
 
@@ -70,6 +76,9 @@ pub enum MeshErrorKind {
     /// The peer sent a damaged message, or one that it should not have sent.
     #[error("sent a damaged or unexpected message")]
     Protocol,
+    /// The peer ran so far ahead that its messages would not have fitted in this member's memory.
+    #[error("sent more than could be held until it was needed")]
+    Overrun,
 }
 
 /// This process's place in a mesh. Its links close when it and all its communicators have been dropped.
@@ -109,7 +118,8 @@ impl Mesh {
         let addresses: Vec<String> = (0..size).map(|rank| rank.to_string()).collect();
         // Members share threads here, so one that computes can keep another from answering.
         let day = Duration::from_secs(24 * 3600);
-        let options = MeshOptions { heartbeat_timeout: day, join_timeout: day };
+        let options =
+            MeshOptions { heartbeat_timeout: day, join_timeout: day, unrequested_bytes_max: u64::MAX };
         let mut meshes = Vec::with_capacity(size);
         for (rank, address) in addresses.iter().enumerate() {
             let acceptor = endpoint.listen(address).await.expect("the addresses of a new network are free");
