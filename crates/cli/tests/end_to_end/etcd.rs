@@ -59,6 +59,13 @@ fn rsync(from: &Path, to: &Path) {
     assert!(rsync.status().unwrap().success());
 }
 
+/// Writes a backup over the files in place, with today's dates.
+fn overwrite(from: &Path, to: &Path) {
+    assert!(
+        std::process::Command::new("cp").arg("-R").arg(from.join(".")).arg(to).status().unwrap().success()
+    );
+}
+
 fn members(workspace: &Workspace) -> [Process; 3] {
     ["e0", "e1", "e2"].map(|id| workspace.process("pool", id))
 }
@@ -114,6 +121,15 @@ fn members_that_all_crash_just_after_a_write_come_back_by_themselves() {
     assert_eq!(users(&workspace), ["a", "b", "c"]);
 }
 
+/// Watches for several election timeouts, in which the two would choose a leader if both could vote.
+fn assert_no_leader(workspace: &Workspace, laggard: &Process, forgetter: &Process) {
+    wait_until("the laggard's etcd to start", || std::net::TcpStream::connect(&laggard.address).is_ok());
+    for _ in 0..25 {
+        assert!(member_list(workspace, laggard).is_none() && member_list(workspace, forgetter).is_none());
+        std::thread::sleep(std::time::Duration::from_millis(200));
+    }
+}
+
 /// The classic way to lose a write: it reaches two members, one of them forgets, and the third is asked.
 #[test]
 fn an_old_or_empty_disk_cannot_outvote_a_confirmed_write() {
@@ -121,7 +137,7 @@ fn an_old_or_empty_disk_cannot_outvote_a_confirmed_write() {
     workspace.run(&format!("{UP} --no-restart"));
     let mut expected = Vec::new();
     let mut by_hand: Vec<Background> = Vec::new();
-    for disk in ["empty", "old", "old-data", "old-log"] {
+    for disk in ["empty", "old", "old-data", "old-log", "old-data-dated-now"] {
         let before = voters(&workspace);
         let [keeper, forgetter, laggard] = members(&workspace);
         // A member that has only just joined needs later writes before its disk says that it may vote.
@@ -142,20 +158,74 @@ fn an_old_or_empty_disk_cannot_outvote_a_confirmed_write() {
             "empty" => fs::remove_dir_all(&forgetter.dir).unwrap(),
             "old" => copy(&backup, &forgetter.dir),
             "old-data" => rsync(&backup.join("data"), &forgetter.dir.join("data")),
+            "old-data-dated-now" => overwrite(&backup.join("data"), &forgetter.dir.join("data")),
             _ => rsync(&backup.join(log), &forgetter.dir.join(log)),
         }
 
         by_hand.extend([&forgetter, &laggard].map(|member| member.start_by_hand(&workspace)));
-        // Several election timeouts, in which the two would choose a leader if both could vote.
-        for _ in 0..25 {
-            assert!(
-                member_list(&workspace, &laggard).is_none() && member_list(&workspace, &forgetter).is_none()
-            );
-            std::thread::sleep(std::time::Duration::from_millis(200));
-        }
+        assert_no_leader(&workspace, &laggard, &forgetter);
         by_hand.push(keeper.start_by_hand(&workspace));
         assert_ne!(voters(&workspace)[1], before[1], "the {disk} disk kept its id");
         assert_eq!(users(&workspace), expected);
+    }
+}
+
+/// No file's dates give this away: the old files arrive while the member runs, or just after it and its wrapper died.
+#[test]
+fn a_log_that_was_overwritten_in_place_cannot_outvote_a_confirmed_write() {
+    let workspace = Workspace::new();
+    workspace.run(&format!("{UP} --no-restart"));
+    let (mut expected, mut by_hand) = (Vec::new(), Vec::new());
+    for (case, part, is_running) in
+        [("a", "data/member/wal", true), ("b", "data", true), ("c", "data", false)]
+    {
+        let before = voters(&workspace);
+        let [keeper, forgetter, laggard] = members(&workspace);
+        // A backup from a member's last few entries is not recognised.
+        let write = |user: &str| {
+            workspace.run(&format!("user add {user} --dir pool"));
+            workspace.run(&format!("user revoke {user} --dir pool"));
+        };
+        write(&format!("before-{case}"));
+        voters(&workspace);
+        signal(forgetter.pid, Signal::STOP);
+        copy(&forgetter.dir, &workspace.path("backup"));
+        signal(forgetter.pid, Signal::CONT);
+        laggard.kill();
+        workspace.run(&format!("user add {case} --dir pool"));
+        expected.push(case);
+        (0..3).for_each(|turn| write(&format!("after-{case}-{turn}")));
+        await_notes(&forgetter);
+
+        let put_back = || overwrite(&workspace.path("backup").join(part), &forgetter.dir.join(part));
+        keeper.kill();
+        if is_running {
+            // Its wrapper goes on. etcd itself could crash over the change, which would give it away.
+            signal(forgetter.pid, Signal::STOP);
+            put_back();
+        }
+        workspace.survivors("pool/etcd/e1").into_iter().for_each(|pid| signal(pid, Signal::KILL));
+        wait_until("the wrappers to end", || workspace.survivors("pool/etcd").is_empty());
+        if !is_running {
+            put_back();
+        }
+
+        by_hand.extend([&forgetter, &laggard].map(|member| member.start_by_hand(&workspace)));
+        assert_no_leader(&workspace, &laggard, &forgetter);
+        by_hand.push(keeper.start_by_hand(&workspace));
+        let after = voters(&workspace);
+        assert_ne!(after[1], before[1], "the disk of case {case} kept its id");
+        assert_eq!([after[0], after[2]], [before[0], before[2]], "a sound disk was given up");
+        assert_eq!(users(&workspace), expected);
+    }
+}
+
+/// Waits until a member has noted a Raft index that it read after this call began.
+fn await_notes(member: &Process) {
+    let note = || fs::read(member.dir.join("raft-index")).ok();
+    for _ in 0..2 {
+        let last = note();
+        wait_until("the Raft index to be noted", || note() != last);
     }
 }
 
@@ -202,6 +272,59 @@ fn recovery_restores_the_newest_disk_and_with_none_the_hosts_rebuild_the_store()
     let _all = wipe(&members(&workspace));
     voters(&workspace);
     assert_eq!(digests(&workspace.run("steps small --dir pool")), expected);
+}
+
+/// As in the first part of the test above, but the servers write until the end. The survivor may then lack their last
+/// writes, and the hosts have to make up for them.
+#[test]
+fn two_disks_that_are_lost_under_live_servers_and_a_live_member_lose_nothing() {
+    let workspace = Workspace::new();
+    workspace.run(&format!("{UP} --no-restart"));
+    let shown = workspace.run("submit job.toml --dir pool --hosts 2");
+    workspace.run("user add first --dir pool");
+    let lost = &members(&workspace)[..2];
+    lost.iter().for_each(Process::kill);
+    lost.iter().for_each(|member| erase(&workspace, member));
+    let _two = Vec::from_iter(lost.iter().map(|member| member.start_by_hand(&workspace)));
+    workspace.run("recover-etcd --dir pool/etcd/e1");
+
+    let status = &workspace.run("status small --dir pool")[0];
+    assert_eq!((&status["state"], &status["saved_step"]), (&"done".into(), &shown.len().into()));
+    assert_eq!(workspace.run("steps small --dir pool"), shown);
+    assert!(workspace.run("user list --dir pool").iter().any(|user| user["user"] == "first"));
+}
+
+/// The survivor is down for the last steps, so it surely lacks commits that the two lost disks had confirmed.
+#[test]
+fn steps_that_only_two_lost_disks_had_committed_are_restored_under_live_servers() {
+    let workspace = Workspace::new();
+    let expected = workspace.solo_digests("--set steps=300");
+    workspace.run(&format!("{UP} --no-restart"));
+    let (_command, mut stream) = workspace.start("submit job.toml --dir pool --hosts 2 --set steps=300");
+    stream.nth(19).unwrap();
+    voters(&workspace);
+    let [first, second, survivor] = members(&workspace);
+    survivor.kill();
+    workspace.run("user add late --dir pool");
+    stream.nth(39).unwrap();
+    let shown = workspace.run("steps small --dir pool");
+
+    let lost = [first, second];
+    lost.iter().for_each(Process::kill);
+    lost.iter().for_each(|member| erase(&workspace, member));
+    wait_until("the wrappers to end", || workspace.survivors("pool/etcd").is_empty());
+    let _all = [&lost[0], &lost[1], &survivor].map(|member| member.start_by_hand(&workspace));
+    workspace.run("recover-etcd --dir pool/etcd/e1");
+
+    let status = workspace.run("status small --dir pool");
+    assert!(status[0]["saved_step"].as_u64().unwrap() >= shown.len() as u64, "{status:?}");
+    let steps = workspace.run("steps small --dir pool --follow");
+    assert_eq!(digests(&steps), expected);
+    // A step that had been computed again would have another `saved_at`.
+    assert_eq!(steps[..shown.len()], shown);
+    assert!(workspace.run("user list --dir pool").iter().any(|user| user["user"] == "late"));
+    let log = |server| fs::read_to_string(workspace.path(&format!("pool/logs/{server}.log"))).unwrap();
+    assert!((log("s0") + &log("s1")).contains("was lost or has gone back"));
 }
 
 /// Only one member then stands by, but the other two are a voter and a learner, which make no majority.

@@ -1,6 +1,6 @@
 //! A member's folder, and whether it is the one that the member last ran on.
 //!
-//! etcd's data directory is opaque here: it is only ever created, moved or deleted as a whole, and no file in it is opened.
+//! etcd's data directory is opaque here: it is only ever created, copied, moved or deleted as a whole.
 //!
 //! A *seal* is a file of ours that names the inode and change time of a second file, the stamp. No copy can have
 //! those, so a restored backup breaks the seal. A running member keeps making new seals, so that a tool such as rsync,
@@ -8,11 +8,12 @@
 //! boot or a new device to bring one back, so we note those as well.
 //!
 //! The seals also say when the member last ran. A file in the data directory was put there by someone else if it
-//! changed well after that, or if it changed without being written, as when a copy is given its original's date.
+//! changed well after that, or after we saw etcd end, or if it changed without being written, as when a copy is given
+//! its original's date. What passes all of this is left to [`super::raft_index`].
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -25,6 +26,9 @@ const SEAL_DELAY_MAX: Duration = Duration::from_secs(5);
 /// A write sets both of a file's times to within a few ticks of the kernel's clock.
 const WRITE_TIMES_GAP_MAX: Duration = Duration::from_millis(20);
 const BOOT: &str = "boot";
+/// Its time is that at which etcd was seen to have ended. It is missing if we were killed too.
+const ENDED: &str = "ended";
+const RAFT_INDEX: &str = "raft-index";
 /// `trimtab recover-etcd` creates this file, and the member deletes it once it votes.
 pub const RECOVERY_REQUEST: &str = "recover";
 
@@ -81,8 +85,12 @@ impl Disk {
     }
 
     pub fn age(&self) -> Age {
+        let ended = fs::metadata(self.dir.join(ENDED)).ok().map(|it| Times::of(&it).changed);
         let is_foreign = |file: &Times, oldest_seal, newest_seal| {
-            file.changed > newest_seal + SEAL_DELAY_MAX || file.is_backdated(oldest_seal, WRITE_TIMES_GAP_MAX)
+            // Seals are renewed before each start, so an older mark is that of an earlier run.
+            let ended = ended.filter(|&ended| ended > newest_seal);
+            file.changed > ended.unwrap_or(newest_seal + SEAL_DELAY_MAX)
+                || file.is_backdated(oldest_seal, WRITE_TIMES_GAP_MAX)
         };
         if self.is_empty() || !SEALS.into_iter().any(|pair| self.is_intact(pair)) || self.has_file(is_foreign)
         {
@@ -99,9 +107,28 @@ impl Disk {
         fs::write(self.dir.join(BOOT), self.boot()?)
     }
 
+    /// Records that etcd has ended, so that any later change to its files is somebody else's.
+    pub fn note_end(&self) -> io::Result<()> {
+        fs::write(self.dir.join(ENDED), "ended\n")
+    }
+
+    /// Records that the data directory has the Raft log up to `index`. It needs no sync: an older note is true as well.
+    pub fn note_raft_index(&self, index: u64) -> io::Result<()> {
+        // One write of a fixed length, so that a crash leaves the old note or the new one.
+        let file =
+            File::options().create(true).write(true).truncate(false).open(self.dir.join(RAFT_INDEX))?;
+        file.write_all_at(format!("{index:020}\n").as_bytes(), 0)
+    }
+
+    /// The last index noted, if any has been since the data directory was made.
+    pub fn raft_index(&self) -> Option<u64> {
+        self.read(RAFT_INDEX)?.trim_end().parse().ok()
+    }
+
     /// Gives the member a new, sealed data directory: the `restored` one, or else an empty one. The old one is kept
     /// until the member votes again.
     pub fn replace(&self, restored: Option<&Path>) -> io::Result<()> {
+        unless_missing(fs::remove_file(self.dir.join(RAFT_INDEX)))?;
         self.unseal()?;
         if !self.is_empty() {
             self.discard_previous();

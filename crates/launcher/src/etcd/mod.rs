@@ -3,7 +3,7 @@
 //! Raft is safe only while a member remembers every write that it acknowledged. etcd cannot tell that its
 //! disk was wiped or restored from a backup, so this wrapper decides before every start:
 //!
-//! 1. If the `disk` is surely the one that we last ran on, we go on with it.
+//! 1. If the `disk` is surely the one that we last ran on, and its `raft_index` has not gone back, we go on with it.
 //! 2. If the others have a majority without us, our disk is not needed. We remove our membership, join as a
 //!    learner with an empty disk, and are promoted once we have caught up.
 //! 3. If the only doubt is that the machine has restarted, we go on with the disk: this is a power cut.
@@ -12,11 +12,13 @@
 //!    new cluster. If any disk has data, the majority is lost, and the members wait for `trimtab recover-etcd`.
 //!    The newest disk's `snapshot` then becomes the new cluster. The other members follow rule 2.
 //!
-//! Only etcd's flags, its membership API and `etcdctl` are used. Its files are never opened.
+//! Only etcd's flags, its gRPC API and `etcdctl` are used. Its files are moved and copied, but never interpreted.
 
+mod alone;
 mod disk;
 mod member;
 mod process;
+mod raft_index;
 mod snapshot;
 mod standby;
 
@@ -88,10 +90,14 @@ pub async fn run(config: Config) -> Outcome {
                     check_can_run(&config)?;
                     tracing::warn!("etcd failed ({ending}); giving up this disk");
                 }
-                ending => return Err(ended(ending)),
+                ending => {
+                    wrapper.disk.note_end()?;
+                    return Err(ended(ending));
+                }
             },
             reason = wrapper.watch(is_alone, &mut has_voted) => tracing::warn!("{}; giving up this disk", reason?),
             never = wrapper.renew_seals() => never,
+            never = raft_index::follow(&wrapper.me, &wrapper.disk) => never,
         }
         wrapper.disk.unseal()?;
         etcd.stop(&config).await?;
@@ -116,6 +122,11 @@ impl Wrapper<'_> {
         }
         if age == Age::Unknown {
             return self.stand_by().await;
+        }
+        if let Some(why) = raft_index::doubt(self.config, &self.disk).await? {
+            tracing::warn!("{why}; giving up this disk");
+            self.disk.unseal()?;
+            return Ok(None);
         }
         tracing::info!("going on with the disk that we last ran on");
         self.disk.note_boot()?;
@@ -256,7 +267,7 @@ impl Wrapper<'_> {
                 if !std::mem::replace(has_voted, true) {
                     tracing::info!("caught up, and voting");
                 }
-                snapshot::discard(self.config);
+                alone::discard_scratch(self.config);
                 self.disk.clean_up()?;
                 (majority_seen, has_warned) = (Instant::now(), false);
                 sleep(VOTER_POLL).await;

@@ -47,7 +47,7 @@ pub struct EtcdMember {
 }
 
 impl EtcdMember {
-    /// `url` is the member's client URL: `https://` with `tls`, and `http://` without.
+    /// `url` is the member's client URL: `https://` with `tls`, and `http://` or `unix://` without.
     pub fn new(url: &str, tls: Option<&EtcdTls>) -> Result<Self, EtcdSetupError> {
         let unusable = |why: String| EtcdSetupError { url: url.to_owned(), why };
         let read =
@@ -89,6 +89,13 @@ impl EtcdMember {
         Ok(answer.members)
     }
 
+    /// The index of the newest Raft entry that this member knows to be committed.
+    pub async fn raft_index(&self) -> Result<u64, MetaStoreError> {
+        let answer: wire::StatusResponse =
+            self.call("/etcdserverpb.Maintenance/Status", wire::Empty {}, PROBE_TIMEOUT).await?;
+        Ok(answer.raft_index)
+    }
+
     /// Adds a member with no vote. Returns its id, and all the members.
     pub async fn add_learner(&self, peer_url: &str) -> Result<(u64, Vec<MemberInfo>), MetaStoreError> {
         let request = wire::MemberAdd { peer_urls: vec![peer_url.to_owned()], is_learner: true };
@@ -116,7 +123,7 @@ impl EtcdMember {
     }
 
     /// Adds an entry to the Raft log that changes no key.
-    pub(super) async fn write_nothing(&self) -> Result<(), MetaStoreError> {
+    pub async fn write_nothing(&self) -> Result<(), MetaStoreError> {
         let nothing = wire::Range { key: b"probe".to_vec(), range_end: Vec::new() };
         self.call("/etcdserverpb.KV/DeleteRange", nothing, CALL_TIMEOUT).await.map(|wire::Empty {}| ())
     }

@@ -106,6 +106,12 @@ pub struct TxnResponse {
     pub succeeded: bool,
 }
 
+#[derive(Clone, Message)]
+pub struct StatusResponse {
+    #[prost(uint64, tag = "5")]
+    pub raft_index: u64,
+}
+
 /// What an etcd cluster knows about one of its members.
 #[derive(Clone, Message)]
 pub struct MemberInfo {
