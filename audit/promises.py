@@ -318,7 +318,8 @@ def enough_copies(history):
 def pause_and_cancel_hold(history):
     """A `resume` that got no answer may yet arrive, so a pause within a request's 60 s of one proves nothing.
 
-    The owner may cancel a paused job. That changes its state, but still not its step.
+    The owner may cancel a paused job. That changes its state, but still not its step. A `cancel` that got no answer
+    may have taken effect, and one that was refused must not have.
     """
     resumes = [call for call in history.calls if call["path"].endswith("/resume")]
     for order in history.calls:
@@ -331,13 +332,11 @@ def pause_and_cancel_hold(history):
                     (call["sent"] for call in resumes if call["sent"] > order["at"]), default=math.inf
                 )
             held = order["statuses"][0]
+            cancels = [
+                call for call in history.calls if call["path"] == f"jobs/{job}/cancel" and "job" in call
+            ]
             cancelled = min(
-                (
-                    call["sent"]
-                    for call in history.calls
-                    if call["path"] == f"jobs/{job}/cancel" and "job" in call
-                ),
-                default=math.inf,
+                (call["sent"] for call in cancels if call["code"] in (200, *NO_ANSWER)), default=math.inf
             )
             later = [
                 (call["at"], status)

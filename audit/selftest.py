@@ -58,6 +58,25 @@ def withhold(lines, **fields):
     queue["unconfirmed"].append({**job, "state": "unconfirmed", "reason": "hosts are away", **fields})
 
 
+def obey_a_refused_cancel(lines):
+    """Adds a job that is paused, and then shown as cancelled although its `cancel` was refused."""
+    order = last(lines, "call", path="jobs/triple/cancel", code=200)
+    calls = [("/pause", 200, ["paused"]), ("/cancel", 409, []), ("", 200, ["cancelled"])]
+    for at, (path, code, states) in enumerate(calls, int(order["at"]) + 3600):
+        statuses = [{**order["statuses"][0], "id": "extra", "state": state} for state in states]
+        lines.append(
+            {
+                **order,
+                "job": "extra",
+                "path": f"jobs/extra{path}",
+                "code": code,
+                "sent": at,
+                "at": at + 0.5,
+                "statuses": statuses,
+            }
+        )
+
+
 LIES = [
     ("enough_copies", lambda lines: lose_a_copy(lines, "shard")),
     ("enough_copies", lambda lines: lose_a_copy(lines, "records")),
@@ -103,6 +122,7 @@ LIES = [
         "requests_repeat_safely",
         lambda lines: last(lines, "call", method="POST", path="jobs").update(code=500),
     ),
+    ("pause_and_cancel_hold", obey_a_refused_cancel),
     ("strangers_are_refused", lambda lines: last(lines, "call", user="stranger").update(code=200)),
     ("users_are_remembered", lambda lines: last(lines, "call", user="bo").update(code=401)),
     (
