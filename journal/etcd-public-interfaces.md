@@ -64,6 +64,26 @@ wrapper cannot be told from a restore we distrust the disk, which costs one memb
 not while a file is backdated by over 5 s, since that would approve a restore under a running member. The seal of version 0.1 has no useful time, so the first start after an upgrade skips both signs.
 [Operations](../docs/operations.md#etcd) lists what remains undetected. If such a member outvotes a confirmed write, the hosts notice that the store has gone back.
 
+## Old files with new dates
+
+The times miss a plain `cp` under the running member, or within 5 s of its end. We reproduced both: the member elected a leader together with one that lacked a confirmed write.
+
+| Option | Verdict |
+|---|---|
+| Watch the folder with inotify | It does not say who wrote, and telling etcd's writes from others' would need knowledge of its files. fanotify does say, but only to root. Not built. |
+| After any restart, wait for every member and restore the newest disk | With one machine down, restarting a second member would stop the pool until the first came back. Not built. |
+| Write a marker key, and look for it in a private start | It misses an old log beside current keys, and it is the log that votes. Not built. |
+| Compare `Status` just after the real start | etcd answers no client until it has a leader, so the member would have voted by then. Not built. |
+| **Note the commit index from `Status`, and compare it in a private start of a copy** | Built ([`raft_index.rs`](../crates/launcher/src/etcd/raft_index.rs)). It does not depend on the tool or on the clock. |
+| **Mark the moment at which the wrapper saw etcd end** | Built. It replaces the 5 s of slack by none, unless the wrapper was killed too. |
+
+The index is noted only after a further write through the same member, because etcd does not sync its commit index by itself. Without that write a sound disk would
+come back lower after a crash. The private start needs a copy, since `--force-new-cluster` rewrites the membership. It took about 2 s on a machine with a load of 140.
+
+**What remains.** The note is up to half a second old, and the private start adds about four entries of its own, so a backup from the member's last second or two reaches the
+index. Only a note that is made before each write is confirmed could close that, and etcd offers no hook between its sync and its acknowledgement. Every commit would have to wait for
+the wrappers as well, which is a second replication protocol beside Raft. The hosts' register already restores such a write.
+
 ## Fault tests
 
 No limit, timetable or seed changed.

@@ -43,6 +43,8 @@ Both showed on a machine with a load of about 90. No assertion changed.
 - `recovery_restores_the_newest_disk...` asserts that the surviving disk lacks nothing. In three runs by hand, the leader recorded the job's end twice before the test's last
   write and once 0.6 s after it. Such a late write may reach only the two members whose disks are then wiped. In the failed run the store lacked its fifth and last revision, and the leader
   restored it, as [documented](../docs/operations.md#recovering-a-lost-majority). The servers are now paused from the last read of the survivor until the two are wiped.
+  That made the test weaker, so two others lose the disks under live servers: `two_disks_that_are_lost_under_live_servers_and_a_live_member_lose_nothing` is the old timetable, and
+  `steps_that_only_two_lost_disks_had_committed_are_restored_under_live_servers` makes sure that the survivor is behind. Both allow the repair, and no step that is lost, changed or shown lower.
 
 ## Unequal groups and drops
 
@@ -73,4 +75,4 @@ promise: files that are put back inside `data/`, and a backup from the member's 
 | Distrust the disk if any file under `data/` changed more than about 2 s after the newest seal. | Both kinds, unless the restore follows the member's end within those 2 s. It needs no knowledge of etcd's files. |
 
 We built the third, together with a check for backdated files that needs no delay. `an_old_or_empty_disk_cannot_outvote_a_confirmed_write` now also restores `data/` alone and the log alone,
-and the test of ids has a backup from after the last seal. [A few narrow cases](../docs/operations.md#etcd) remain undetected.
+and the test of ids has a backup from after the last seal. Plain `cp` still passed, so we later built [the second as well](etcd-public-interfaces.md#old-files-with-new-dates).

@@ -137,7 +137,7 @@ fn an_old_or_empty_disk_cannot_outvote_a_confirmed_write() {
     workspace.run(&format!("{UP} --no-restart"));
     let mut expected = Vec::new();
     let mut by_hand: Vec<Background> = Vec::new();
-    for disk in ["empty", "old", "old-data", "old-log", "old-data-dated-now"] {
+    for disk in ["empty", "old", "old-data", "old-log", "old-plain-cp"] {
         let before = voters(&workspace);
         let [keeper, forgetter, laggard] = members(&workspace);
         // A member that has only just joined needs later writes before its disk says that it may vote.
@@ -158,7 +158,7 @@ fn an_old_or_empty_disk_cannot_outvote_a_confirmed_write() {
             "empty" => fs::remove_dir_all(&forgetter.dir).unwrap(),
             "old" => copy(&backup, &forgetter.dir),
             "old-data" => rsync(&backup.join("data"), &forgetter.dir.join("data")),
-            "old-data-dated-now" => overwrite(&backup.join("data"), &forgetter.dir.join("data")),
+            "old-plain-cp" => overwrite(&backup.join("data"), &forgetter.dir.join("data")),
             _ => rsync(&backup.join(log), &forgetter.dir.join(log)),
         }
 
@@ -286,6 +286,7 @@ fn two_disks_that_are_lost_under_live_servers_and_a_live_member_lose_nothing() {
     lost.iter().for_each(Process::kill);
     lost.iter().for_each(|member| erase(&workspace, member));
     let _two = Vec::from_iter(lost.iter().map(|member| member.start_by_hand(&workspace)));
+    wait_until("the member to make its folder", || lost[1].dir.exists());
     workspace.run("recover-etcd --dir pool/etcd/e1");
 
     let status = &workspace.run("status small --dir pool")[0];
@@ -314,6 +315,7 @@ fn steps_that_only_two_lost_disks_had_committed_are_restored_under_live_servers(
     lost.iter().for_each(|member| erase(&workspace, member));
     wait_until("the wrappers to end", || workspace.survivors("pool/etcd").is_empty());
     let _all = [&lost[0], &lost[1], &survivor].map(|member| member.start_by_hand(&workspace));
+    wait_until("the member to make its folder", || lost[1].dir.exists());
     workspace.run("recover-etcd --dir pool/etcd/e1");
 
     let status = workspace.run("status small --dir pool");
