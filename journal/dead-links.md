@@ -56,6 +56,15 @@ came back at a rank that did not need the link. In the simulator (`crates/chaos/
 | Three hosts return unable to reach two others; the next 90 s | 14.0 and 25.0 s | none |
 | Six links die at once; the next 120 s | 14.1, 16.9, 8.6, 8.8 and 11.3 s | 10.5 s |
 
+Three more runs were made after the training step had been rewritten ([records](../bench/records/dead-links.jsonl)). The 32 cores were shared with compilers, at a load of 110 to 180,
+so the median step took 0.6 to 1.4 s.
+
+| Longest wait for a saved step | Run 1 | Run 2 | Run 3 | Limit |
+|---|---|---|---|---|
+| Eight hosts return, unable to reach two others | 1.1 s | 1.6 s | 1.8 s | 5 s |
+| One link dies in mid-job | 10.0 s | 12.7 s | 11.8 s | 15 s, once |
+| The second longest after that link died | 1.5 s | 2.0 s | 1.9 s | 5 s |
+
 ## What the first version missed
 
 - **A link that died while idle.** Hosts give a peer that they have not talked to lately 6 s, and 6 s more for every 64 hosts, so a job
