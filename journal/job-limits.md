@@ -42,6 +42,35 @@ under a running job, whose old credit then ran them full. Now a job also asks ag
 Counting the records of all `steps` refused jobs that are given a million steps so that they never end. Counting 10,000 steps still refused the audit's job on 128 hosts,
 whose disks have 400 MB. So only drops that the capacity forces count for the whole job, and the rest of the history for 1,000 steps.
 
+### A disk that something else has filled
+
+The audit filled one host's disk under a job whose drops had outgrown its estimate, and the job failed although eleven other hosts had room. We had assumed that a disk filled by others
+is *full*, so that the write fails and the host is left out. This one had a little space left. The job was over its estimate and over three quarters of its own files plus that space, which is exactly how a
+greedy job looks from one disk.
+
+| Option | Verdict |
+|---|---|
+| Leave out any host on which the limit is passed | A greedy job would take three quarters of every disk in the pool in turn, and never fail. |
+| Widen the test for a full disk | Any threshold leaves a range just above it with the same mistake. |
+| **Compare with the other disks of the copyset** | Built. They hold the same files and their listings are already at hand. If one has four times the space that this disk could give the job, this host is left out. |
+
+The factor of four is a judgement. The job is still blamed if its whole copyset is short of space, as when its hosts share one file system. `disk_is_filled_by_something_else` in the audit failed before
+this change and passes with it.
+
+### The estimate after the loss of a host
+
+On five hosts, b1 needed 21 GiB on one disk after losing a host, against an estimate of 17. The estimate was three steps of `save.copies` even shares. We did not keep that run's listings, but the simulator
+shows three things that it left out.
+
+- If the hosts do not divide into copysets, those that are left over join another. One host of five holds three shares and not two, before anything fails. For b1 that is 3 × 3 × 2.3 = 21 GiB.
+- Repair gives all that a lost host held to one other, to keep copysets few. That doubles the saved and kept steps on that disk.
+- Hosts remove only what they wrote in their own generation. The last generation's steps wait for the repairer, while the next one writes up to three. We found this only because the test
+  failed our first correction, by 1.7 times.
+
+The estimate now covers all three at once, and `the_disk_estimate_covers_the_loss_of_any_host` compares it with the fullest disk. It is two to three and a half times the old one, and about
+48 GiB for b1 on five hosts, so that run would now be refused on its disks of 24 GB. Having the leader remove the last generation's steps at each commit would lower it, and is not built. Spreading the repairs would need less space, but more pairs of
+hosts could then lose data together. Hosts that are spread unevenly over racks are still not covered, since the smaller rack holds a copy of everything.
+
 ## Spreading the drop log
 
 Every host now appends its own records to a log of its rank, on its own copyset, and the step's entry holds each part's position and hash. Positions are offsets into the whole log, so

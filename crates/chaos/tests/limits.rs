@@ -1,9 +1,13 @@
-//! A job whose estimate is wrong must fail alone.
+//! A job whose estimate is wrong must fail alone, and a fault must not make an estimate wrong.
 
-use trimtab_chaos::nemesis::Testbed;
-use trimtab_chaos::sim::{Scenario, Simulator};
+use std::cell::Cell;
+
+use rayon::prelude::*;
+use trimtab_chaos::nemesis::{Blow, Layout, Testbed};
+use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 use trimtab_checkpoint::sabotage::{Bug, plant};
 use trimtab_coordinator::JobState;
+use trimtab_train::footprint;
 
 const DISK_BYTES: u64 = 2 << 20;
 
@@ -31,4 +35,52 @@ fn a_job_that_outgrows_its_disks_fails_and_leaves_room_for_another() {
             }
         });
     }
+}
+
+/// The most that shards ever take on one disk, and what admission expects them to, if host `lost` goes for good.
+fn shard_bytes_after_a_loss(
+    simulator: &Simulator,
+    hosts: usize,
+    copies: usize,
+    lost: usize,
+    phase_ms: u64,
+) -> [u64; 2] {
+    let mut scenario = Scenario { hosts_wanted: hosts, ..Scenario::clean(0) };
+    scenario.layout = Layout { host_count: hosts, racks: hosts, copies, ..scenario.layout };
+    scenario.weather.phase_ms_max = phase_ms;
+    let settings = ["save.keep_every=0", "model.experts=60", "tokens_per_step=512", "eval.every=0"];
+    let (peak, mut estimate) = (Cell::new(0), 0);
+    simulator.run_script(0, &scenario, &settings, |cluster| {
+        let save_until = |cluster: &mut Scripted<'_>, step| {
+            cluster.poll_until("more steps are saved", 10, |it| {
+                for host in 0..hosts {
+                    let shards = it.files(host).into_iter().filter(|(name, _)| name.ends_with(".shard"));
+                    peak.set(peak.get().max(shards.map(|(_, bytes)| bytes.len() as u64).sum()));
+                }
+                it.committed_step() >= Some(step)
+            });
+        };
+        save_until(cluster, 6);
+        let job = cluster.job("job").unwrap().submission.job;
+        estimate = footprint(&job, hosts).disk_bytes - job.spec.history_disk_bytes(hosts);
+        cluster.strike(&[lost], Blow::Kill);
+        save_until(cluster, 12);
+    });
+    [peak.get(), estimate]
+}
+
+#[test]
+fn the_disk_estimate_covers_the_loss_of_any_host() {
+    let simulator = Simulator::new().unwrap();
+    let sizes = [(4, 2), (5, 2), (6, 2), (7, 3)];
+    let cases =
+        sizes.into_iter().flat_map(|(hosts, copies)| (0..hosts).map(move |lost| (hosts, copies, lost)));
+    let cases = Vec::from_iter(cases.flat_map(|case| [(case, 100), (case, 3000)]));
+    let shares = cases.into_par_iter().map(|((hosts, copies, lost), phase_ms)| {
+        let [peak, estimate] = shard_bytes_after_a_loss(&simulator, hosts, copies, lost, phase_ms);
+        println!("{hosts} hosts, {copies} copies, host {lost} lost, phases of {phase_ms} ms: {peak} of {estimate} bytes");
+        peak as f64 / estimate as f64
+    });
+    let fullest = shares.reduce(|| 0.0, f64::max);
+    assert!((0.8..=1.0).contains(&fullest), "the fullest disk had {fullest} of the estimate");
 }

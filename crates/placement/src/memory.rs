@@ -33,8 +33,8 @@ const SAVE_BUFFER_BYTES: u64 = 256 << 20;
 const STATISTICS_BYTES_PER_EXPERT: u64 = 1024;
 /// A drop record, in a list that may have room for twice as many.
 const DROP_RECORD_BYTES: u64 = 2 * size_of::<trimtab_balance::DropRecord>() as u64;
-/// The saved step, and the two that may be on their way.
-const STEPS_HELD: u64 = 3;
+/// The saved steps that stay on the disks beside those of `save.keep_every`, while the next is written.
+const SAVED_STEPS_HELD: u64 = 2;
 
 /// A job's size. Memory and disk are for the fullest of equal hosts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,7 +43,8 @@ pub struct Footprint {
     pub parameters: u64,
     /// The least memory with which a host of one thread can take part. With more it may run faster.
     pub memory_bytes: u64,
-    /// A host's disk, with the copies that it keeps for others, the steps kept for export and the history.
+    /// A host's disk, with the copies that it keeps for others, the steps kept for export and the history. It is
+    /// enough to lose any one host.
     pub disk_bytes: u64,
 }
 
@@ -53,14 +54,10 @@ pub fn footprint(job: &Job, hosts: usize) -> Footprint {
     let memory = MemoryModel::new(job, &model);
     let share = Share { hosts, group_size: hosts, microbatches: memory.layout.microbatches, threads: 1 };
     let leanest = *memory.plans(share).last().expect("there is always a plan");
-    let kept_steps = spec.steps.checked_div(spec.save.keep_every).unwrap_or(0);
-    let copies = spec.save.copies.min(hosts) as u64;
     Footprint {
         parameters: model.dense_parameters() + model.expert_parameters(),
         memory_bytes: memory.bytes(share, leanest),
-        disk_bytes: (copies * memory.state_bytes(hosts))
-            .saturating_mul(STEPS_HELD + kept_steps)
-            .saturating_add(spec.history_disk_bytes(hosts)),
+        disk_bytes: memory.state_disk_bytes(hosts).saturating_add(spec.history_disk_bytes(hosts)),
     }
 }
 
@@ -191,6 +188,22 @@ impl MemoryModel {
     fn state_bytes(&self, hosts: usize) -> u64 {
         let experts = (self.model.moe_layers() * self.model.experts.div_ceil(hosts)) as u64;
         experts * 4 * self.model.expert.state_values as u64 + self.dense_state_bytes.div_ceil(hosts as u64)
+    }
+
+    /// The most that shards take on one disk, if the hosts are spread evenly over their failure domains.
+    fn state_disk_bytes(&self, hosts: usize) -> u64 {
+        let (save, survivors) = (&self.spec.save, (hosts - 1).max(self.spec.min_hosts()).min(hosts));
+        // Hosts keep each other's shards in copysets, and those that are left over join one of them.
+        let step_bytes = |hosts: usize, taken_over: usize| {
+            (save.copies + hosts % save.copies + taken_over).min(hosts) as u64 * self.state_bytes(hosts)
+        };
+        // Repair gives one host all that a lost one held, so that copysets stay few.
+        let (repaired, next) = (step_bytes(hosts, save.copies), step_bytes(survivors, 0));
+        let saved_steps = SAVED_STEPS_HELD + self.spec.steps.checked_div(save.keep_every).unwrap_or(0);
+        // The lost generation's files, its unfinished step among them, stay until the repairer's next pass. By then the
+        // survivors may have written all that they would hold anyway.
+        let unrepaired = step_bytes(hosts, 0) + (SAVED_STEPS_HELD + 1) * next;
+        repaired.max(next).saturating_mul(saved_steps).saturating_add(unrepaired)
     }
 
     fn experts_held(&self, share: Share) -> u64 {

@@ -33,7 +33,7 @@ pub struct Cluster {
     world: World,
     layout: Layout,
     links: Links,
-    store: Arc<Mutex<Store>>,
+    pub(super) store: Arc<Mutex<Store>>,
     drives: Vec<Arc<Mutex<Drive>>>,
     processes: Vec<Option<Process>>,
     workload: Arc<Workload>,

@@ -78,6 +78,25 @@ impl Scripted<'_> {
         self.workload.fork_attempts.load(Relaxed)
     }
 
+    /// Keeps clients from trying the fork again until `meanwhile` has returned.
+    pub fn without_retries(&mut self, meanwhile: impl FnOnce(&mut Self)) {
+        let order = self.errand.fork.lock().take();
+        meanwhile(self);
+        *self.errand.fork.lock() = order;
+    }
+
+    /// Waits until a server sends a swap of `key`, and holds that back, as if the server had frozen just before sending
+    /// it. The result lets it through.
+    pub fn hold_next_swap(&mut self, key: &str) -> impl FnOnce() + use<> {
+        let store = self.cluster.store.clone();
+        store.lock().key_to_hold = Some(key.to_owned());
+        self.poll_until("the swap is sent", 1, |_| store.lock().held_swap.is_some());
+        let (key, expected, new) = store.lock().held_swap.take().expect("it was just seen");
+        move || {
+            store.lock().swap(key, expected, new);
+        }
+    }
+
     /// Waits until `verify` finds nothing wrong with a job.
     pub fn verify(&mut self, id: &str) {
         *self.workload.unverified.lock() = Some(id.parse().expect("a valid id"));
@@ -96,7 +115,8 @@ impl Scripted<'_> {
         self.poll_until(what, 100, condition);
     }
 
-    fn poll_until(&mut self, what: &str, every_ms: u64, condition: impl Fn(&Self) -> bool) {
+    /// The same, looking every `every_ms`.
+    pub fn poll_until(&mut self, what: &str, every_ms: u64, condition: impl Fn(&Self) -> bool) {
         let deadline_s = self.now_s() + 600.0;
         while !condition(self) {
             assert!(self.now_s() < deadline_s, "waited in vain until {what}");

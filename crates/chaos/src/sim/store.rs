@@ -25,8 +25,31 @@ pub struct Store {
     pub down: bool,
     /// One call in this many goes wrong; none if zero.
     pub mishap_odds: usize,
+    /// The next swap of this key gets no answer, and has no effect until it is let through.
+    pub key_to_hold: Option<String>,
+    /// That swap: its key, the value expected, and the new one.
+    pub held_swap: Option<(String, Option<Entry>, Option<Entry>)>,
     /// Each change of a job's record since the simulator last looked: the key, before, and after.
     pub moves: Vec<(String, Position, Position)>,
+}
+
+impl Store {
+    /// Sets `key` to `new` if it holds `expected`.
+    pub fn swap(&mut self, key: String, expected: Option<Entry>, new: Option<Entry>) -> bool {
+        if self.table.get(&key).map(|value| &value[..]) != expected.as_deref() {
+            return false;
+        }
+        let position = |value: &Option<Entry>| value.as_deref().and_then(Position::of);
+        if let Some(after) = position(&new) {
+            tracing::debug!(target: "store", "{key} is now at {after:?}");
+            self.moves.push((key.clone(), position(&expected).unwrap_or_default(), after));
+        }
+        match new {
+            Some(new) => self.table.insert(key, new.into()),
+            None => self.table.remove(&key),
+        };
+        true
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -98,21 +121,11 @@ impl MetaStore for SimMetaStore {
         new: Option<&[u8]>,
     ) -> Result<bool, MetaStoreError> {
         let (key, expected, new) = (key.to_owned(), expected.map(<[u8]>::to_vec), new.map(<[u8]>::to_vec));
-        self.call(move |store| {
-            if store.table.get(&key).map(|value| &value[..]) != expected.as_deref() {
-                return false;
-            }
-            let position = |value: &Option<Entry>| value.as_deref().and_then(Position::of);
-            if let Some(after) = position(&new) {
-                tracing::debug!(target: "store", "{key} is now at {after:?}");
-                store.moves.push((key.clone(), position(&expected).unwrap_or_default(), after));
-            }
-            match new {
-                Some(new) => store.table.insert(key, new.into()),
-                None => store.table.remove(&key),
-            };
-            true
-        })
-        .await
+        if self.store.lock().key_to_hold.take_if(|held| *held == key).is_some() {
+            self.store.lock().held_swap = Some((key, expected, new));
+            tokio::time::sleep(Duration::from_millis(TIMEOUT_MS)).await;
+            return Err(MetaStoreError("timed out".into()));
+        }
+        self.call(move |store| store.swap(key, expected, new)).await
     }
 }
