@@ -33,8 +33,23 @@ Reading the rules for a lost metadata store showed two problems before any test 
 - A record that is rebuilt from a submission starts at step 0. If the manifest's hosts were away, the fork would have started from random weights.
   The submission now holds the step that the job arrived with. Restored jobs get the same protection.
 
-One race remains. A leader that freezes between its last check of the lease and writing the record can write it after its successor has swept the files away.
-The request is then not confirmed, the job stalls and says what is missing, and the parent is unharmed.
+## A leader that freezes in a fork
+
+A swap that creates a record expects no value, so nothing fenced it. A leader that froze just before that swap could make it after its successor had swept the files away, and the fork
+then stalled for good. The simulator's random faults had not met this in 600 seeds, since its client retries before the sweep. It can now hold back one swap and the client's retries.
+
+| Option | Verdict |
+|---|---|
+| Link the missing files again when the request is repeated | A running parent has dropped that step by then. |
+| Make every swap conditional on the lease too | The store's interface would need transactions over two keys, for one caller. |
+| **The sweep first writes a marker under the job's key** | Built. The late swap fails. If it came first, the sweep's swap fails, and the next term finds the record with its files. |
+
+The opposite race was worse. A leader that froze in the sweep removed, on waking, the files of a later attempt that had been confirmed, because attempts use the same names. It now
+checks its own lease each time that the removal is polled. Giving each attempt its own names would be exact, but the only free part of a name is the generation, and leftovers with a higher
+one than the job's would look like a later generation to recovery.
+
+Two narrow cases remain. The marker is lost if the store is lost while the leader is still frozen; that fork stalls, and is never confirmed. And a removal that has passed the check but is held up for a whole change
+of leader, in the network or by a freeze at that instruction, still takes effect; the fork then reports what it lost. The parent is unharmed in both.
 
 ## The position in the data
 

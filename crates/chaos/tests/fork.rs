@@ -3,9 +3,10 @@
 use std::sync::LazyLock;
 
 use rayon::prelude::*;
-use trimtab_chaos::nemesis::{Disruption, Files, Node, Testbed};
+use trimtab_chaos::nemesis::{Disruption, Files, Layout, Node, Testbed};
 use trimtab_chaos::rng::Rng;
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
+use trimtab_checkpoint::sabotage::{Bug, plant};
 
 const SEEDS: u64 = 24;
 const FORKS_PER_SEED: usize = 3;
@@ -76,6 +77,71 @@ fn forks_interrupted(seed: u64) -> usize {
         assert_follows_the_parent(cluster, "unchanged", forked_at + 3);
     });
     attempts.into_iter().filter(|&attempts| attempts > 1).count()
+}
+
+fn files_of(cluster: &Scripted<'_>, id: &str) -> usize {
+    let names = cluster.layout().hosts().flat_map(|host| cluster.files(host).into_keys());
+    names.filter(|name| name.starts_with(&format!("{id}."))).count()
+}
+
+/// Runs `script` on a calm cluster whose job has saved step 9. Says whether that ended without a panic.
+fn passes(seed: u64, bug: Option<Bug>, script: impl Fn(&mut Scripted<'_>)) -> bool {
+    let mut scenario = Scenario { hosts_wanted: 2, ..Scenario::clean(0) };
+    scenario.layout = Layout { host_count: 5, server_count: 2, racks: 5, copies: 2, ..scenario.layout };
+    (scenario.weather.phase_ms_max, scenario.weather.network_ms_max) = (1000, 4);
+    plant(bug);
+    let run = || {
+        SIMULATOR.run_script(seed, &scenario, &SETTINGS, |cluster| {
+            cluster.wait_until("step 9 is saved", |it| it.job("job").is_some_and(|job| job.saved_step >= 9));
+            script(cluster);
+        });
+    };
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(run)).is_ok()
+}
+
+#[test]
+fn a_leader_that_froze_before_writing_a_forks_record_cannot_write_it_once_the_files_are_swept() {
+    let script = |cluster: &mut Scripted<'_>| {
+        // The parent moves on, so a later attempt cannot put the same files back.
+        cluster.fork(("job", None), "late", &[], |cluster| {
+            cluster.without_retries(|cluster| {
+                let (frozen, write_the_record) = (cluster.leader(), cluster.hold_next_swap("jobs/late"));
+                cluster.disrupt(&[frozen], Disruption::Freeze);
+                assert!(files_of(cluster, "late") > 0);
+                cluster.wait_until("the next leader sweeps", |it| files_of(it, "late") == 0);
+                write_the_record();
+                cluster.revive(frozen);
+            });
+        });
+        cluster.wait_until("the fork is listed", |cluster| cluster.job("late").is_some());
+        let listed_at = cluster.job("late").unwrap().saved_step;
+        assert_follows_the_parent(cluster, "late", listed_at + 3);
+    };
+    assert!((0..3).all(|seed| passes(seed, None, script)));
+    assert!(!passes(0, Some(Bug::SweepsUnfenced), script));
+}
+
+#[test]
+fn a_leader_that_froze_in_a_sweep_does_not_remove_the_files_of_the_next_attempt() {
+    let script = |cluster: &mut Scripted<'_>| {
+        let mut sweeper = 0;
+        cluster.fork(("job", Some(5)), "short", &["steps=8"], |cluster| {
+            cluster.without_retries(|cluster| {
+                let (first, _lost) = (cluster.leader(), cluster.hold_next_swap("jobs/short"));
+                cluster.disrupt(&[first], Disruption::Kill);
+                cluster.poll_until("the sweep is about to remove", 1, |it| it.record("jobs/short").is_some());
+                sweeper = cluster.leader();
+                cluster.disrupt(&[sweeper], Disruption::Freeze);
+                cluster.revive(first);
+            });
+        });
+        cluster.revive(sweeper);
+        cluster.wait(1000);
+        cluster.verify("short");
+        assert_follows_the_parent(cluster, "short", 8);
+    };
+    assert!((0..3).all(|seed| passes(seed, None, script)));
+    assert!((0..3).any(|seed| !passes(seed, Some(Bug::SweepsWithALapsedLease), script)));
 }
 
 #[test]

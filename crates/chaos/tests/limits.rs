@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use rayon::prelude::*;
-use trimtab_chaos::nemesis::{Blow, Layout, Testbed};
+use trimtab_chaos::nemesis::{Disruption, Layout, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 use trimtab_checkpoint::sabotage::{Bug, plant};
 use trimtab_coordinator::JobState;
@@ -63,7 +63,7 @@ fn shard_bytes_after_a_loss(
         save_until(cluster, 6);
         let job = cluster.job("job").unwrap().submission.job;
         estimate = footprint(&job, hosts).disk_bytes - job.spec.history_disk_bytes(hosts);
-        cluster.strike(&[lost], Blow::Kill);
+        cluster.disrupt(&[lost], Disruption::Kill);
         save_until(cluster, 12);
     });
     [peak.get(), estimate]

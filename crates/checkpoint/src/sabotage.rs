@@ -25,6 +25,10 @@ pub enum Bug {
     SkippedStepsCountAsSaved,
     /// A leader that was frozen answers at once, if the store still has its lease.
     TrustsAnOldLease,
+    /// The files of an interrupted fork are swept away while their writer may still write its record.
+    SweepsUnfenced,
+    /// A leader that was frozen goes on with a sweep.
+    SweepsWithALapsedLease,
 }
 
 #[cfg(feature = "sabotage")]

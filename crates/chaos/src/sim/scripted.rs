@@ -80,9 +80,9 @@ impl Scripted<'_> {
 
     /// Keeps clients from trying the fork again until `meanwhile` has returned.
     pub fn without_retries(&mut self, meanwhile: impl FnOnce(&mut Self)) {
-        let order = self.errand.fork.lock().take();
+        let order = self.workload.fork.lock().take();
         meanwhile(self);
-        *self.errand.fork.lock() = order;
+        *self.workload.fork.lock() = order;
     }
 
     /// Waits until a server sends a swap of `key`, and holds that back, as if the server had frozen just before sending

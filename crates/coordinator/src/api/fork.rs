@@ -93,7 +93,8 @@ impl Fork {
     }
 }
 
-/// A deposed leader may have written a fork's record after its files were swept away. That fork is never confirmed.
+/// If the store has lost the sweep's fence, a deposed leader may have written a fork's record after its files were swept
+/// away. That fork is never confirmed.
 async fn check_present(leader: &Leader, id: &JobId, forked_at: u64) -> Result<(), LeaderError> {
     if leader.job(id)?.saved_step > forked_at {
         return Ok(());

@@ -19,6 +19,8 @@ use trimtab_recovery::record::JobRecord;
 
 const KEY_PREFIX: &str = "jobs/";
 const READS_AT_ONCE: usize = 16;
+/// Begins a value that stands for no record. See [`fence`].
+const FENCE: &str = "fenced by term ";
 
 fn key(id: &JobId) -> String {
     format!("{KEY_PREFIX}{id}")
@@ -43,6 +45,7 @@ pub(crate) async fn load(store: &TermStore) -> Result<BTreeMap<JobId, JobEntry>,
                 jobs.insert(id, JobEntry { record, live });
                 store.expect(&key, Some(stored));
             }
+            None if stored.starts_with(FENCE.as_bytes()) => store.expect(&key, Some(stored)),
             None => {
                 // The record is then rebuilt from the submission and the manifests on the disks, like any
                 // lost record.
@@ -94,6 +97,17 @@ pub(crate) async fn update(
         Ok(true)
     });
     swap.await.unwrap_or(Err(Deposed))
+}
+
+/// Keeps every earlier term from creating a record for `id`, which has none. Ends this term if one has done so.
+///
+/// A swap that creates a record expects no value, so nothing else that a later term writes could make it fail.
+pub(crate) async fn fence(term: &Term, id: &JobId) -> Result<(), Deposed> {
+    let (mut stored, fence) = (term.store.lock(&key(id)).await, format!("{FENCE}{}", term.id).into_bytes());
+    if stored.last_seen() == Some(&fence) || term.state.lock().jobs.contains_key(id) {
+        return Ok(());
+    }
+    tokio::spawn(async move { stored.swap(fence).await }).await.unwrap_or(Err(Deposed))
 }
 
 /// Rereads the records that have stopped changing, and ends the term if the store has lost their last write.

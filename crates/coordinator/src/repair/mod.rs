@@ -136,7 +136,7 @@ impl Repairer {
         let inventory = term.inventory(None).await;
         self.catch_up(&inventory).await?;
         if let Some(sweep) = sweep {
-            sweep.finish(&inventory).await;
+            sweep.finish(&inventory).await?;
         }
         upkeep::refresh(&self.term, &inventory).await?;
 

@@ -1,14 +1,20 @@
 //! Removing the files of an import that was cut short.
 //!
-//! Invariant: files with no record and no submission are removed only if the register says that an import wrote them,
-//! so that the archive has them too. Any others may be the last of a job whose store and submissions were lost.
+//! Invariants:
+//! - Files with no record and no submission are removed only if the register says that an import or a fork wrote them.
+//!   Any others may be the last of a job whose store and submissions were lost.
+//! - The leader that wrote them is fenced first, since it may be only frozen, and about to write the job's record.
+//! - No removal is sent while the lease has lapsed, since the next leader may have written the same files again.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, future::poll_fn, pin::pin, sync::Arc, task::Poll};
 
 use tokio::sync::{RwLock, RwLockWriteGuard};
 use trimtab_checkpoint::files::{FileId, Kind};
+use trimtab_checkpoint::sabotage::{Bug, planted};
 
 use crate::election;
+use crate::election::store::Deposed;
+use crate::jobs::records;
 use crate::term::{State, Term};
 use trimtab_recovery::inventory::Inventory;
 
@@ -29,12 +35,12 @@ impl<'a> Sweep<'a> {
     }
 
     /// `inventory` must have been taken since the sweep began.
-    pub async fn finish(self, inventory: &Inventory) {
+    pub async fn finish(self, inventory: &Inventory) -> Result<(), Deposed> {
         let leftovers: Vec<&FileId> = {
             let State { register, jobs, hosts, .. } = &mut *self.term.state.lock();
             // An import may have succeeded, and the store may have lost its record.
             if !register.is_settled() {
-                return;
+                return Ok(());
             }
             register.imports.retain(|id| {
                 let has_ended =
@@ -43,9 +49,17 @@ impl<'a> Sweep<'a> {
             });
             register.imports.iter().flat_map(|id| inventory.files(id)).collect()
         };
-        // The next leader may be importing the same files.
-        if election::is_held(&*self.term.config.store, self.term.id).await == Ok(true) {
-            inventory.remove(leftovers).await;
+        if election::is_held(&*self.term.config.store, self.term.id).await != Ok(true) {
+            return Ok(());
         }
+        for id in BTreeSet::from_iter(leftovers.iter().map(|file| &file.job)) {
+            if !planted(Bug::SweepsUnfenced) {
+                records::fence(self.term, id).await?;
+            }
+        }
+        let mut removal = pin!(inventory.remove(leftovers));
+        let has_lapsed = || self.term.has_lapsed() && !planted(Bug::SweepsWithALapsedLease);
+        poll_fn(|context| if has_lapsed() { Poll::Ready(()) } else { removal.as_mut().poll(context) }).await;
+        Ok(())
     }
 }
