@@ -41,6 +41,10 @@ def loss(model, inputs, targets):
     z_loss = sum(block.router.z_loss for block in model.blocks)
     return F.cross_entropy(logits.float().mT, targets, reduction="none") + 0.01 * z_loss
 """
+ONE_LENGTH_ONLY = """
+def loss(model, inputs, targets):
+    return F.cross_entropy(model(inputs.view(len(inputs), 128)).mT, targets, reduction="none")
+"""
 # Its state has a Python number, a list and a tensor that is not float32. It leaves the embedding frozen.
 OWN_OPTIMIZER = """
 import torch
@@ -164,6 +168,11 @@ def test_experts_use_dropout_in_training_and_not_in_evaluation(data, tmp_path):
     with_dropout = first_steps(handwritten(tmp_path / "with", dropout=0.5) | frozen, data)
     assert with_dropout[1]["loss"] != without[1]["loss"]
     assert with_dropout[1]["heldout_loss"] == without[1]["heldout_loss"] is not None
+
+
+@pytest.mark.parametrize("addition", ["", ONE_LENGTH_ONLY], ids=["any", "one"])
+def test_a_model_of_long_sequences_need_not_accept_short_ones(addition, data, tmp_path):
+    assert len(first_steps(handwritten(tmp_path / "code", addition) | {"model.seq_len": 128}, data)) == 4
 
 
 def test_a_size_of_the_built_in_model_is_refused_beside_code(data, tmp_path):

@@ -48,7 +48,8 @@ pub struct TorchJob {
 impl TorchJob {
     /// Builds the model in `sandbox`, and runs one sequence forward and backward.
     pub fn probe(&self, sandbox: &Sandbox) -> Result<Report, EngineError> {
-        let build = Build { compile: false, measures_costs: true, ..self.build() };
+        let build =
+            Build { compile: false, measures_costs: true, trial_seq_len: self.model.seq_len, ..self.build() };
         let weights = WeightsMemory::new(ALIGNMENT_VALUES).map_err(cannot_start)?;
         Parent::start(sandbox, &self.torch, &build, &weights)
             .map(|(_, report)| report)
@@ -60,12 +61,18 @@ impl TorchJob {
             vocab: self.vocab,
             seed: self.seed,
             seq_len: self.model.seq_len,
+            trial_seq_len: self.trial_seq_len(),
             compile: self.torch.compile,
             has_aux_loss: self.has_aux_loss,
             measures_costs: false,
             args: &self.model.args,
             optimizer: &self.optimizer,
         }
+    }
+
+    pub(crate) fn trial_seq_len(&self) -> usize {
+        let found = self.torch.probe.as_ref().map(|probe| probe.costs.trial_seq_len);
+        found.unwrap_or(usize::MAX).clamp(1, self.model.seq_len)
     }
 
     fn probed(&self) -> &Probe {

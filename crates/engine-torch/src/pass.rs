@@ -51,7 +51,7 @@ impl TorchPass {
             experts_tk: vec![0; tokens * model.top_k],
             gates_tk: vec![0.0; tokens * model.top_k],
             rows_td: Vec::new(),
-            sequence_losses: vec![0.0; tokens / engine.job.model.seq_len],
+            sequence_losses: vec![0.0; tokens.div_ceil(engine.job.model.seq_len)],
             engine,
         }
     }

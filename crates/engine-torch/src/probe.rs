@@ -55,7 +55,7 @@ pub struct TensorShape {
     pub shape: Vec<usize>,
 }
 
-/// What a token costs outside the routed experts. It never changes the result.
+/// What the model costs outside the routed experts. It never changes the result.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Costs {
@@ -63,6 +63,8 @@ pub struct Costs {
     pub dense_macs_per_token: u64,
     /// What autograd keeps for the backward pass.
     pub activation_bytes_per_token: u64,
+    /// A short length of sequence that the model accepts. Hosts check and test the model with it, to start sooner.
+    pub trial_seq_len: usize,
 }
 
 impl TensorShape {
@@ -96,7 +98,7 @@ impl Probe {
                 ));
             }
         }
-        let Costs { dense_macs_per_token, activation_bytes_per_token } = self.costs;
+        let Costs { dense_macs_per_token, activation_bytes_per_token, .. } = self.costs;
         if self.chunks.iter().map(|[parameters, _]| parameters).sum::<usize>() != dense
             || dense_macs_per_token.max(activation_bytes_per_token) > COST_MAX
         {

@@ -20,6 +20,7 @@ pub struct Build<'a> {
     pub vocab: usize,
     pub seed: u64,
     pub seq_len: usize,
+    pub trial_seq_len: usize,
     pub compile: bool,
     pub has_aux_loss: bool,
     pub measures_costs: bool,

@@ -11,7 +11,7 @@ use crate::TorchEngine;
 const UNIT: u64 = 1;
 
 impl TorchEngine {
-    /// Hashes the initial weights, a token chunk's pass, an expert chunk of each layer and two updates.
+    /// Hashes the initial weights, a short pass, an expert chunk of each layer and two updates.
     pub fn self_test(&self) -> Result<blake3::Hash, EngineError> {
         let (job, model, mut hasher) = (&self.0.job, self.description(), blake3::Hasher::new());
         let initial_state = |chunk| {
@@ -26,7 +26,10 @@ impl TorchEngine {
         hasher.update(cast_slice(&dense));
         let stages = [self.load_stage(0, dense)?];
 
-        let (tokens, random) = (job.chunk_sequences * job.model.seq_len, Random::new(job.seed, "self-test"));
+        // Another shape than a token chunk's would have to be compiled too.
+        let tokens =
+            if job.torch.compile { job.chunk_sequences * job.model.seq_len } else { job.trial_seq_len() };
+        let random = Random::new(job.seed, "self-test");
         let text: Vec<u32> =
             (0..=tokens as u64).map(|at| (random.bits(at) % job.vocab as u64) as u32).collect();
         let options = PassOptions { unit: UNIT, training: true, recompute: false };

@@ -32,7 +32,9 @@ def main() -> None:
         _make_reproducible()
         job = tomllib.loads(parent.receive()["job"])
         seed(job["seed"])
-        model = Model(os.environ["TRIMTAB_CODE"], job["vocab"], job["args"], job["seed"], job["seq_len"])
+        model = Model(
+            os.environ["TRIMTAB_CODE"], job["vocab"], job["args"], job["seed"], job["trial_seq_len"]
+        )
         worker = Worker(model, job)
         parent.send(describe(worker))
     # The collector would otherwise write to every object, and so copy its page in every worker.

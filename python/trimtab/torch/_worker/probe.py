@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import json
 from typing import Any
 
@@ -12,9 +13,12 @@ from .._experts import UnsupportedModel
 from .worker import Worker
 
 
-def _rehearse(worker: Worker) -> int:
+_TRIAL_SEQ_LEN = 64
+
+
+def _rehearse(worker: Worker, seq_len: int) -> int:
     """Runs one sequence forward and backward without a host. Returns about how many bytes autograd kept."""
-    model, shape = worker.model, (1, worker.job["seq_len"])
+    model, shape = worker.model, (1, seq_len)
     weights = {weight.untyped_storage().data_ptr() for weight in worker.dense.weights}
     kept: dict[int, int] = {}
 
@@ -42,13 +46,20 @@ def describe(worker: Worker) -> dict[str, Any]:
     model, job, layers = worker.model, worker.job, len(worker.experts)
     if len({chunk.optimizer_values for chunk in worker.expert_chunks}) > 1:
         raise UnsupportedModel("the optimizer's state must have the same size for the experts of all layers")
-    costs = {"dense_macs_per_token": 0, "activation_bytes_per_token": 0}
+    costs = {"dense_macs_per_token": 0, "activation_bytes_per_token": 0, "trial_seq_len": job["seq_len"]}
     if job["measures_costs"]:
         embedded = sum(it.weight.numel() for it in model.module.modules() if isinstance(it, nn.Embedding))
         used = sum(weight.numel() for _, weight in model.module.named_parameters(remove_duplicate=False))
         costs["dense_macs_per_token"] = max(used - embedded, 0) + layers * job["seq_len"] * model.hidden
         # A pass also keeps each layer's output, in case that layer is recomputed.
-        costs["activation_bytes_per_token"] = _rehearse(worker) // job["seq_len"] + 4 * layers * model.hidden
+        costs["activation_bytes_per_token"] = (
+            _rehearse(worker, job["seq_len"]) // job["seq_len"] + 4 * layers * model.hidden
+        )
+        if job["seq_len"] > _TRIAL_SEQ_LEN:
+            # A model need only accept the job's own length.
+            with contextlib.suppress(Exception):
+                _rehearse(worker, _TRIAL_SEQ_LEN)
+                costs["trial_seq_len"] = _TRIAL_SEQ_LEN
 
     def shapes(module: nn.Module) -> list[dict[str, Any]]:
         return [{"name": name, "shape": list(weight.shape)} for name, weight in module.named_parameters()]

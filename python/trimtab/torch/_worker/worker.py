@@ -111,7 +111,8 @@ class Worker:
         self._buffer.write(torch.cat([it[max(start - at, 0) : max(end - at, 0)] for it, at in tensors]))
 
     def _begin(self, id: int, unit: int, tokens: int, weights: int, training: bool) -> Any:
-        shape = (tokens // self.job["seq_len"], self.job["seq_len"])
+        seq_len = min(tokens, self.job["seq_len"])
+        shape = (tokens // seq_len, seq_len)
         inputs_BS, targets_BS = (it.view(torch.int32).long() for it in self._buffer.arrays(shape, shape))
         targets_BS[targets_BS < 0] = IGNORED_TARGET
         this = self.start_pass(unit, inputs_BS, targets_BS, training)
