@@ -4,6 +4,7 @@
 #   ./test.sh                all of it
 #   ./test.sh lint rust      some of: faults, audit, python, rust, launchers, lint
 #
+# It needs Rust, and Python 3.11 or later.
 # System packages come from apt, through sudo unless you are root. Python packages go into a virtual
 # environment outside the checkout, which is kept for next time; TRIMTAB_VENV says where.
 #
@@ -19,11 +20,12 @@ declare -A needs=(
     [faults]="etcd:etcd-server etcdctl:etcd-client ip:iproute2 unshare:util-linux openssl:openssl python3:python3"
     [audit]="etcd:etcd-server etcdctl:etcd-client ip:iproute2 unshare:util-linux openssl:openssl python3:python3 update-ca-certificates:ca-certificates"
     [python]="python3:python3 chromium:chromium promtool:prometheus radosgw:radosgw ceph-mon:ceph-mon
-        ceph-osd:ceph-osd etcd:etcd-server etcdctl:etcd-client bwrap:bubblewrap ip:iproute2 unshare:util-linux"
+        ceph-osd:ceph-osd etcd:etcd-server etcdctl:etcd-client bwrap:bubblewrap ip:iproute2 unshare:util-linux
+        g++:g++ python3-config:python3-dev"
     [rust]="etcd:etcd-server etcdctl:etcd-client rsync:rsync curl:curl openssl:openssl ip:iproute2
         python3:python3 bwrap:bubblewrap unshare:util-linux"
     [launchers]="python3:python3 slurmctld:slurmctld slurmd:slurmd srun:slurm-client munged:munge"
-    [lint]=""
+    [lint]="python3:python3"
 )
 venv=${TRIMTAB_VENV:-${XDG_CACHE_HOME:-$HOME/.cache}/trimtab/venv}
 export PATH=$venv/bin:$PATH:/usr/sbin
@@ -91,6 +93,7 @@ need() {
 }
 
 make_venv() {
+    python3 -c 'import sys; sys.exit(sys.version_info < (3, 11))' || { echo "please put Python 3.11 or later on PATH" >&2; exit 1; }
     "$venv/bin/python" -m pip --version >/dev/null 2>&1 && return
     python3 -c 'import ensurepip' 2>/dev/null || need python3-venv:python3-venv
     python3 -m venv "$venv"
@@ -125,7 +128,8 @@ stop_all() {
     kill -KILL -- "${running[@]/#/-}" 2>/dev/null || true
 }
 
-parts=() wanted=()
+command -v cargo >/dev/null || { echo "please install Rust first; see https://rustup.rs" >&2; exit 1; }
+parts=() wanted=(cc:build-essential)
 for part in "$@"; do
     [[ -v needs[$part] ]] || { echo "usage: ./test.sh [PART]...   where the parts are: ${all_parts[*]}" >&2; exit 2; }
 done

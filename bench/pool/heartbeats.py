@@ -22,7 +22,7 @@ SETTLE_S = 10
 
 
 def start_hosts(cluster, count):
-    """Copies of the cluster's one host. The launcher would give so many a longer silence."""
+    """Copies of the cluster's one host. The launcher would give so many a longer heartbeat timeout."""
     first = cluster.processes("host")[0]
     hosts = {}
     for name in (f"g{index}" for index in range(count)):
