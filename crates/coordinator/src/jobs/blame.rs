@@ -87,7 +87,11 @@ pub(crate) fn judge(
     }
     let may_be_the_job = matches!(
         fault,
-        Fault::Refused(_) | Fault::Panicked | Fault::Diverged { .. } | Fault::Disputed { .. }
+        Fault::Refused(_)
+            | Fault::Model(_)
+            | Fault::Panicked
+            | Fault::Diverged { .. }
+            | Fault::Disputed { .. }
     );
     suspicion.refusals += u32::from(may_be_the_job);
     let is_fatal = is_confirmed || suspicion.refusals >= REFUSALS_MAX;

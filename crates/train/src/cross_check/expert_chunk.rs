@@ -129,20 +129,20 @@ fn checksum(outputs: [&[f32]; 2], of_gradient: u64) -> u32 {
     checksum.finish()
 }
 
-/// The checksum of a recorded expert chunk on this host, or `None` if it cannot be played.
+/// The checksum of a recorded expert chunk on this host, or `None` if the recording is damaged.
 pub(super) fn replay(
     engine: &dyn Engine,
     weights: &dyn Weights,
     format: RowFormat,
     tamper: Tamper,
     input: &[u8],
-) -> Option<u32> {
-    let Recording { unit, inputs, backward } = postcard::from_bytes(input).ok()?;
+) -> Result<Option<u32>, EngineError> {
+    let Ok(Recording { unit, inputs, backward }) = postcard::from_bytes(input) else { return Ok(None) };
     let (call, inputs_rd) = (Call { engine, weights, unit, tamper }, format.decode_all(&inputs));
     let Some((d_outputs, gates)) = backward else {
         let mut outputs_rd = vec![0.0; inputs_rd.len()];
-        return call.forward(&inputs_rd, &mut outputs_rd).ok().map(|()| checksum([&outputs_rd, &[]], 0));
+        return call.forward(&inputs_rd, &mut outputs_rd).map(|()| Some(checksum([&outputs_rd, &[]], 0)));
     };
     let (d_rows_rd, gates_r) = (&mut format.decode_all(&d_outputs), &mut from_bytes(&gates));
-    call.checked_backward(&inputs_rd, d_rows_rd, gates_r, &mut UnitGradient::discarded()).ok()
+    call.checked_backward(&inputs_rd, d_rows_rd, gates_r, &mut UnitGradient::discarded()).map(Some)
 }

@@ -309,12 +309,12 @@ impl Ring<'_> {
         let compute = move || match expert {
             Some(expert) => expert
                 .weights
-                .with_weights(|weights| Ok(expert_chunk::replay(&*engine, weights, format, tamper, &input))),
-            None => Ok(token_chunk::replay(&*engine, &stages, tamper, &input)),
+                .with_weights(|weights| Ok(expert_chunk::replay(&*engine, weights, format, tamper, &input)?)),
+            None => Ok(token_chunk::replay(&*engine, &stages, tamper, &input)?),
         };
         let result =
             context.pool.run(task(priority), compute).await.map_err(|error| error.on(context.rank))?;
-        // The first host did compute it, so a failure here is a result that differs.
+        // The first host did compute it, so a recording that cannot be played is a result that differs.
         Ok(result.unwrap_or_default())
     }
 }

@@ -184,14 +184,16 @@ impl Pass for CheckedPass {
     }
 }
 
-/// The checksum of a recorded pass on this host, or `None` if it cannot be played.
+/// The checksum of a recorded pass on this host, or `None` if the recording is damaged.
 pub(super) fn replay(
     engine: &dyn Engine,
     stages: &[Arc<dyn Weights>],
     tamper: Tamper,
     input: &[u8],
-) -> Option<u32> {
-    let Recording { inputs_t, targets_t, unit, recompute, calls } = postcard::from_bytes(input).ok()?;
+) -> Result<Option<u32>, EngineError> {
+    let Ok(Recording { inputs_t, targets_t, unit, recompute, calls }) = postcard::from_bytes(input) else {
+        return Ok(None);
+    };
     let mut pass = CheckedPass {
         pass: engine.begin_pass(inputs_t, targets_t, PassOptions { unit, training: true, recompute }),
         tamper: Some(tamper),
@@ -220,7 +222,7 @@ pub(super) fn replay(
                 pass.backward(&stages[..=layer], layer, moe, &mut UnitGradient::discarded())
             }
         };
-        outcome.ok()?;
+        outcome?;
     }
-    pass.checksum.map(ResultChecksum::finish)
+    Ok(pass.checksum.map(ResultChecksum::finish))
 }
