@@ -14,7 +14,11 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process_group, waitid};
 
-const OUTPUT_BYTES_MAX: usize = 4096;
+const OUTPUT_BYTES_MAX: usize = 256 << 10;
+const SHOWN_BYTES_MAX: usize = 4096;
+/// After a crash Python lists the stacks of all threads, and this begins that of the one which crashed.
+const CRASHED_THREAD: &str = "Current thread 0x";
+const CRASH_LINES_MAX: usize = 12;
 /// A flood of output must not cost the host a core.
 const PAUSE_BETWEEN_READS: Duration = Duration::from_millis(1);
 /// Without a sandbox, a descendant may outlive the process and keep its output open.
@@ -36,7 +40,7 @@ pub enum Cause {
 pub struct Ending {
     /// Why.
     pub cause: Cause,
-    /// The end of what it wrote to stdout and stderr.
+    /// The end of what it wrote to stdout and stderr, or the stack of the thread that crashed.
     pub output: String,
 }
 
@@ -133,7 +137,13 @@ impl Drop for Process {
 
 impl State {
     fn output_text(&mut self) -> String {
-        String::from_utf8_lossy(self.output.make_contiguous()).into_owned()
+        let bytes = &*self.output.make_contiguous();
+        let text = String::from_utf8_lossy(bytes);
+        if let Some(start) = text.rfind(CRASHED_THREAD) {
+            let stack = text[start..].lines().take_while(|line| !line.is_empty()).take(CRASH_LINES_MAX);
+            return Vec::from_iter(stack).join("\n").chars().take(SHOWN_BYTES_MAX).collect();
+        }
+        String::from_utf8_lossy(&bytes[bytes.len().saturating_sub(SHOWN_BYTES_MAX)..]).into_owned()
     }
 }
 

@@ -184,10 +184,14 @@ fn hoarding_ends_with_the_limit_that_was_passed() {
 
 #[test]
 fn a_crash_is_reported_with_the_end_of_a_flood_of_output() {
-    let ending = run(true, "import ctypes\nprint('x' * 10_000_000)\nctypes.string_at(0)");
-    let message = ending.to_string();
-    assert!(message.contains("SIGSEGV") && message.contains("model.py\", line 3"), "{message}");
-    assert!(message.len() < 5000);
+    let flood = "import ctypes, threading, time
+for _ in range(50): threading.Thread(target=time.sleep, args=[999], daemon=True).start()
+print('x' * 10_000_000)";
+    let crash = run(true, &format!("{flood}\nthreading.Thread(target=lambda: ctypes.string_at(0)).start()"))
+        .to_string();
+    assert!(crash.contains("SIGSEGV") && crash.contains("model.py\", line 4"), "{crash}");
+    let exit = run(true, &format!("{flood}\nexit('the end')")).to_string();
+    assert!(exit.ends_with("xx\nthe end") && exit.len().max(crash.len()) < 5000);
 }
 
 const DAEMON: &str = "
