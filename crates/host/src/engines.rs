@@ -100,6 +100,12 @@ impl Engines {
     }
 }
 
+impl Drop for Engines {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
 impl OwnModel {
     pub fn engine(&self) -> Arc<dyn Engine> {
         self.0.engine.clone()

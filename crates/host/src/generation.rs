@@ -143,7 +143,7 @@ async fn train_and_save(
     futures::try_join!(saving, training).map(drop)
 }
 
-async fn load(files: &FileClient, sources: &[Source]) -> Result<BTreeMap<u32, Bytes>, Fault> {
+pub(super) async fn load(files: &FileClient, sources: &[Source]) -> Result<BTreeMap<u32, Bytes>, Fault> {
     let mut reads = Vec::new();
     for Source { file, chunks, holders } in sources {
         reads.extend(chunks.iter().map(|chunk| async move {

@@ -13,6 +13,7 @@ mod generation;
 mod manifest_writer;
 mod memory_limit;
 mod python;
+mod recompute;
 mod retention;
 mod saver;
 
@@ -25,7 +26,7 @@ use bytes::Bytes;
 use futures::future::select_all;
 use parking_lot::Mutex;
 use tokio::{
-    sync::mpsc,
+    sync::{mpsc, watch},
     task::JoinSet,
     time::{sleep, timeout},
 };
@@ -68,6 +69,9 @@ struct Host {
     config: HostConfig,
     files: FileClient,
     engines: engines::Engines,
+    is_training: watch::Sender<bool>,
+    /// Held while it computes a step for `trimtab verify`.
+    recomputing: tokio::sync::Mutex<()>,
     mesh_listener: MeshListener,
     /// Refers to the compute thread of an earlier generation, for as long as that thread hangs.
     hung: Mutex<Weak<Watchdog>>,
@@ -89,6 +93,8 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
         config,
         files,
         engines: Default::default(),
+        is_training: Default::default(),
+        recomputing: Default::default(),
         mesh_listener: MeshListener::default(),
         hung: Mutex::default(),
     });
@@ -120,7 +126,7 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
     }
 }
 
-async fn accept(host: &Host, blob_store: &BlobStore, mut acceptor: Acceptor) {
+async fn accept(host: &Arc<Host>, blob_store: &BlobStore, mut acceptor: Acceptor) {
     let mut services = JoinSet::new();
     loop {
         let call = acceptor.next().await;
@@ -132,6 +138,10 @@ async fn accept(host: &Host, blob_store: &BlobStore, mut acceptor: Acceptor) {
             }
             (Purpose::Files, connection) => {
                 services.spawn(files::serve(connection, blob_store.clone(), host.files.clone()));
+            }
+            (Purpose::Recompute, connection) => {
+                let serving = recompute::serve(host.clone(), connection);
+                services.spawn(async { drop(serving.await) });
             }
             (Purpose::Control, _) => {}
             (purpose, connection) => host.mesh_listener.deliver(purpose, connection),
@@ -199,5 +209,6 @@ async fn obey(
                 }
             }
         }
+        host.is_training.send_replace(current.is_some());
     }
 }

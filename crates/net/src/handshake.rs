@@ -51,6 +51,8 @@ pub enum Purpose {
     },
     /// A test of the path between two hosts, or the leader's request for such tests.
     Probe,
+    /// The leader's request that a host compute a saved step again.
+    Recompute,
 }
 
 struct Greeting([u8; GREETING_BYTES]);

@@ -12,6 +12,7 @@ mod messages;
 mod platform;
 pub mod probe;
 mod python;
+pub mod recompute;
 pub mod watchdog;
 
 pub use messages::*;

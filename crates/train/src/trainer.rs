@@ -105,10 +105,21 @@ impl Trainer {
         compute: Compute,
         saved: Option<Checkpoint>,
     ) -> Result<Self, TrainError> {
+        Self::alone_with(job.engine(), job, data, compute, saved).await
+    }
+
+    /// Like [`Self::alone`], with an engine that the caller has made.
+    pub async fn alone_with(
+        engine: Arc<dyn Engine>,
+        job: Arc<Job>,
+        data: Arc<Dataset>,
+        compute: Compute,
+        saved: Option<Checkpoint>,
+    ) -> Result<Self, TrainError> {
         // It does not know its memory, so it takes the leanest plan.
         let host = crate::HostShape { rack: 0, machine: 0, threads: compute.threads as u32, memory_bytes: 0 };
         let placement = Arc::new(Placement::fresh(&job, vec![host]));
-        Self::start(job, data, Communicator::solo(), placement, compute, saved).await
+        Self::start_with(engine, job, data, Communicator::solo(), placement, compute, saved).await
     }
 
     /// Call it before the first step.

@@ -1,26 +1,27 @@
 //! Checking a job from the disks up, trusting nothing that was remembered.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use futures::{StreamExt, future::OptionFuture, stream};
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::FileId;
-use trimtab_checkpoint::saved::{Manifest, drop_log::StepDrops, history, state_digest};
+use trimtab_checkpoint::saved::{Manifest, Shard, drop_log::StepDrops, history};
 use trimtab_job::Job;
-use trimtab_protocol::MemoryMeter;
+use trimtab_protocol::recompute::{Request, ask, steps_alone};
+use trimtab_protocol::{MemoryMeter, Source};
 use trimtab_train as train;
-use trimtab_train::{Checkpoint, Chunks, Compute, NUMERICS_VERSION, StepRecord, TrainError, Trainer};
+use trimtab_train::{Checkpoint, Chunks, NUMERICS_VERSION, StepRecord};
 
 use crate::api::drops;
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::reading::{SavedStep, garbled};
 use crate::jobs::restore::read_manifest;
+use crate::jobs::schedule::offers;
 use trimtab_recovery::register::quarantine::SuspectSteps;
 
 const CHECKS_AT_ONCE: usize = 16;
 const PROBLEMS_MAX: usize = 100;
+const HOSTS_ASKED_MAX: usize = 3;
 
 /// What `verify` found. The job is sound if there are no problems.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -162,11 +163,17 @@ fn tokens_add_up(job: &Job, record: &StepRecord, drops: &[[u32; 3]]) -> bool {
         && (0..).zip(&record.layers).all(layer_balances)
 }
 
-/// The digest of the saved step computed afresh in this process, or why that cannot be done.
+/// The digest of the saved step computed afresh, or why that cannot be done.
 async fn recompute(saved: &SavedStep) -> Result<blake3::Hash, String> {
     let (job, config, manifest) = (saved.job().clone(), &saved.leader.term.config, saved.manifest());
+    if is_inherited(saved) {
+        return Err("it was computed by the job that this one is a fork of".into());
+    }
+    if manifest.numerics != NUMERICS_VERSION {
+        return Err("it was computed by another version of the arithmetic".into());
+    }
     if job.runs_code() {
-        return Err("that would run the job's own code, which a server never does".into());
+        return recompute_on_a_host(saved).await;
     }
     let too_large = |needed_bytes: u64| {
         format!(
@@ -179,12 +186,6 @@ async fn recompute(saved: &SavedStep) -> Result<blake3::Hash, String> {
     if needed_bytes > config.memory_bytes {
         return Err(too_large(needed_bytes));
     }
-    if is_inherited(saved) {
-        return Err("it was computed by the job that this one is a fork of".into());
-    }
-    if manifest.numerics != NUMERICS_VERSION {
-        return Err("it was computed by another version of the arithmetic".into());
-    }
     let _alone = saved.leader.recomputing.lock().await;
     let mut before = None;
     if let Some(previous) = &manifest.previous {
@@ -195,7 +196,7 @@ async fn recompute(saved: &SavedStep) -> Result<blake3::Hash, String> {
         }
         before = Some(Checkpoint::unguarded(previous.step, chunks));
     }
-    let work = |compute| steps_alone(job, compute, before, manifest.step);
+    let work = |compute| steps_alone(job.engine(), job, compute, before, manifest.step);
     let over_limit = OptionFuture::from(config.platform.memory_meter.map(MemoryMeter::exceeded));
     tokio::select! {
         biased;
@@ -206,18 +207,38 @@ async fn recompute(saved: &SavedStep) -> Result<blake3::Hash, String> {
     }
 }
 
-/// The digest of step `last`, computed from the saved step `before` it.
-async fn steps_alone(
-    job: Arc<Job>,
-    compute: Compute,
-    before: Option<Checkpoint>,
-    last: u64,
-) -> Result<blake3::Hash, TrainError> {
-    let data = job.open_data()?;
-    let mut trainer = Trainer::alone(job, data, compute, before).await?;
-    while trainer.last_step() + 1 < last {
-        trainer.step().await?;
+/// Servers never run a job's own code, so an idle host does.
+async fn recompute_on_a_host(saved: &SavedStep) -> Result<blake3::Hash, String> {
+    let (term, job, manifest) = (&saved.leader.term, saved.job().clone(), saved.manifest());
+    let reference =
+        term.with_job(&saved.manifest_id().job, |entry| entry.record.submission.reference.clone());
+    let reference = reference.ok_or("the job has no reference for a host's self-test")?;
+    let previous =
+        OptionFuture::from(manifest.previous.as_ref().map(|id| read_manifest(&saved.inventory, id)));
+    let (saved_step, shards) = previous.await.transpose()?.map_or((0, Vec::new()), |it| (it.step, it.shards));
+    let source = |Shard { file, chunks }| Source { holders: saved.inventory.sources(&file), file, chunks };
+    let sources = shards.into_iter().map(source).collect();
+
+    let needed_bytes = train::footprint(&job, 1).memory_bytes;
+    let idle: Vec<_> = {
+        let state = term.state.lock();
+        let offers = offers(&state, tokio::time::Instant::now());
+        (offers.iter().filter_map(|offer| state.hosts[&offer.id].session.as_ref()))
+            .filter(|session| session.generation.is_none() && session.info.memory_bytes >= needed_bytes)
+            .filter(|session| session.info.python.refusal(&job).is_none())
+            .map(|session| (session.info.peer.clone(), session.gone.clone()))
+            .take(HOSTS_ASKED_MAX)
+            .collect()
+    };
+    let request = Request { job, reference, saved_step, sources, last_step: manifest.step };
+    let mut why =
+        format!("that takes an idle host that can run its code, with {} MB of memory", needed_bytes >> 20);
+    for (peer, gone) in idle {
+        match gone.run_until_cancelled(ask(&term.config.endpoint, &peer.address, &request)).await {
+            Some(Ok(Ok(digest))) => return Ok(digest),
+            Some(Ok(Err(refusal))) => why = format!("host {} could not: {refusal}", peer.id),
+            Some(Err(_)) | None => why = format!("host {} was lost meanwhile", peer.id),
+        }
     }
-    let output = trainer.step().await?;
-    Ok(state_digest(output.step, output.chunks.iter().map(|(index, _, hash)| (*index, *hash))))
+    Err(why)
 }
