@@ -119,8 +119,16 @@ impl TorchEngine {
 
     /// Whether it failed because something outside the job, such as an operator, killed one of its processes.
     pub fn was_killed(&self) -> bool {
-        let ended = self.0.workers.get().and_then(|it| it.as_ref().map_or_else(Some, |it| it.failure.get()));
-        ended.is_some_and(|ended| ended.was_killed)
+        self.ended().is_some_and(|ended| ended.was_killed)
+    }
+
+    /// The error that its calls return, once one has failed.
+    pub fn error(&self) -> Option<EngineError> {
+        self.ended().map(|ended| ended.error.clone())
+    }
+
+    fn ended(&self) -> Option<&Ended> {
+        self.0.workers.get().and_then(|it| it.as_ref().map_or_else(Some, |it| it.failure.get()))
     }
 
     /// Kills its processes, if the model has been built. Calls that are waiting for them then return.

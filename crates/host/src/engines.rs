@@ -131,6 +131,11 @@ impl OwnModel {
 
     /// Tells a killed worker from an error of the code, and makes what the code said safe to store and to show.
     pub fn explain(&self, fault: Fault) -> Fault {
+        let fault = match (fault, self.0.engine.error()) {
+            // Each update is made twice, so a worker that dies between the two looks like damaged memory.
+            (Fault::Corrupt(..), Some(error)) => Fault::Model(error.0),
+            (fault, _) => fault,
+        };
         match fault {
             Fault::Model(text) if self.0.engine.was_killed() => Fault::WorkerKilled(tidy(&text)),
             Fault::Model(text) => Fault::Model(tidy(&text)),
