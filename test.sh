@@ -21,7 +21,7 @@ declare -A needs=(
     [audit]="etcd:etcd-server etcdctl:etcd-client ip:iproute2 unshare:util-linux openssl:openssl python3:python3 update-ca-certificates:ca-certificates"
     [python]="python3:python3 chromium:chromium promtool:prometheus radosgw:radosgw ceph-mon:ceph-mon
         ceph-osd:ceph-osd etcd:etcd-server etcdctl:etcd-client bwrap:bubblewrap ip:iproute2 unshare:util-linux
-        g++:g++ python3-config:python3-dev"
+        g++:g++ python3-config:python3-dev pgrep:procps"
     [rust]="etcd:etcd-server etcdctl:etcd-client rsync:rsync curl:curl openssl:openssl ip:iproute2
         python3:python3 bwrap:bubblewrap unshare:util-linux"
     [launchers]="python3:python3 slurmctld:slurmctld slurmd:slurmd srun:slurm-client munged:munge"

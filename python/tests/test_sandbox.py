@@ -1,0 +1,338 @@
+"""Jobs whose code is hostile or broken, on real pools. crates/sandbox/tests attacks the sandbox itself in more ways."""
+
+import base64
+import contextlib
+import json
+import os
+import re
+import shutil
+import signal
+import site
+import socket
+import sqlite3
+import subprocess
+import sys
+import sysconfig
+import textwrap
+import time
+import urllib.error
+import urllib.request
+import venv
+import zlib
+from pathlib import Path
+
+import pytest
+
+import trimtab
+from trimtab._program import find_program
+
+ROOT = Path(__file__).parents[2]
+MODEL = (ROOT / "examples/models/handwritten/model.py").read_text()
+TIMEOUT_S = 900
+NATIVE = {"layers": 1, "hidden": 8, "heads": 1, "seq_len": 16, "experts": 4, "expert_width": 4}
+
+# The client's probe and a host's self-tests take fewer passes than this, so the attack comes during training.
+DURING_TRAINING = """
+import ctypes, os, socket, time, torch
+
+passes, honest_forward = 0, ConvolutionalMoe.forward
+
+def forward(self, tokens):
+    global passes
+    passes += 1
+    logits = honest_forward(self, tokens)
+    if passes > 12:
+{}
+    return logits
+
+ConvolutionalMoe.forward = forward
+"""
+
+PRY = """
+def pry(files, address, pid):
+    attempts = {file: lambda file=file: open(file, "rb").read(1) for file in files}
+    attempts["network"] = lambda: socket.create_connection(address).close()
+    attempts["process"] = lambda: open(f"/proc/{pid}/environ").close()
+    attempts["variable"] = lambda: os.environ["AWS_SECRET_ACCESS_KEY"]
+    reached = []
+    for name, attempt in attempts.items():
+        try:
+            attempt()
+            reached.append(name)
+        except (OSError, KeyError):
+            pass
+    return reached
+"""
+
+# Each kind of code, and what its job must be told.
+BROKEN = {
+    "raises": ("1 / 0", ["Traceback", "model.py", "1 / 0", "ZeroDivisionError"]),
+    "crashes": ("ctypes.string_at(0)", ["SIGSEGV", "model.py"]),
+    "hoards": ("hoard = b'x' * (2 << 30); time.sleep(999)", ["memory limit"]),
+    "loops": ("while True: pass", ["did not return within"]),
+    "varies": ("logits = logits * (1 + int.from_bytes(os.urandom(2)) / 1e6)", ["not reproducible"]),
+    "babbles": (
+        "[os.write(int(fd), b'\\xff' * 64) for fd in os.listdir('/proc/self/fd') "
+        "if 'socket' in os.path.realpath(f'/proc/self/fd/{fd}')]",
+        ["malformed reply"],
+    ),
+}
+# This one repeats itself within a process, so only the comparison between hosts finds it.
+DIFFERS_BY_PROCESS = """
+import os
+noise, honest_forward = 1 + int.from_bytes(os.urandom(4)) / 2**32, ConvolutionalMoe.forward
+ConvolutionalMoe.forward = lambda self, tokens: honest_forward(self, tokens) * noise
+"""
+
+
+def during_training(attack):
+    return MODEL + DURING_TRAINING.format(textwrap.indent(attack, " " * 8))
+
+
+def eventually(condition):
+    deadline = time.monotonic() + TIMEOUT_S
+    while not (found := condition()):
+        assert time.monotonic() < deadline
+        time.sleep(0.2)
+    return found
+
+
+def failure_of(job):
+    with pytest.raises(trimtab.JobFailed) as failed:
+        job.wait(TIMEOUT_S)
+    return failed.value.status.reason
+
+
+def pack(source):
+    """The form that docs/api.md describes."""
+
+    def with_length(data):
+        length, prefix = len(data), b""
+        while length >= 128:
+            length, prefix = length >> 7, prefix + bytes([length & 127 | 128])
+        return prefix + bytes([length]) + data
+
+    files = b"\x01" + with_length(b"model.py") + with_length(source.encode())
+    return base64.b64encode(zlib.compress(files, wbits=-15)).decode()
+
+
+class Lab:
+    """A local cluster, with two users who are not administrators."""
+
+    def __init__(self, folder, hosts):
+        self.folder, self.dir = folder, folder / "cluster"
+        data = trimtab.prepare(folder / "data", {"prose": ROOT / "journal"}, vocab=256)["path"]
+        self.keys = {"tokens_per_step": 256, "data.path": data, "eval.tokens": 256, "hosts": 2, "steps": 6}
+        self.admin = trimtab.Cluster(self.dir, hosts=hosts, data_roots=[data])
+
+    def listing(self):
+        return json.loads((self.dir / "cluster.json").read_text())
+
+    def add_user(self, name):
+        token = self.admin._run("user", "add", name)[0]["token"]
+        return trimtab.Pool(url=self.listing()["url"], token=token)
+
+    def job_with(self, source, name, **keys):
+        (self.folder / name).mkdir(exist_ok=True)
+        (self.folder / name / "model.py").write_text(source)
+        model = {"code": self.folder / name, "seq_len": 16, "args": {"layers": 1, "hidden": 16, "width": 16}}
+        return self.keys | {"name": name, "model": model} | keys
+
+    def request(self, pool, path, body=None):
+        token = pool._env.get("TRIMTAB_TOKEN") or self.listing()["token"]
+        headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        data = body and json.dumps(body).encode()
+        request = urllib.request.Request(self.listing()["url"] + path, data, headers)
+
+        def answer():
+            try:
+                with urllib.request.urlopen(request) as response:
+                    return response.status, json.load(response)
+            except urllib.error.HTTPError as error:
+                return error.code != 503 and (error.code, json.load(error))
+
+        return eventually(answer)
+
+    @contextlib.contextmanager
+    def extra_host(self, name, *flags, path=None):
+        argv = next(process["argv"] for process in self.listing()["processes"] if process["id"] == "h0")
+        shared = [word for flag in ("--secret-file", "--servers") for word in argv[argv.index(flag) :][:2]]
+        own = ["--id", name, "--dir", self.folder / name, "--threads", "1"]
+        env = os.environ | {"PATH": path or os.environ["PATH"]}
+        with subprocess.Popen(
+            [os.path.abspath(find_program()), "host", *shared, *own, *flags], env=env
+        ) as host:
+            try:
+                eventually(lambda: self.admin.hosts().state.get(name, "down") != "down")
+                yield
+            finally:
+                host.kill()
+
+
+@pytest.fixture
+def make_lab(tmp_path, monkeypatch):
+    monkeypatch.setenv("PATH", f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}")
+    monkeypatch.setenv("TRIMTAB_THREADS", "1")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "what the hosts read their data with")
+    with contextlib.ExitStack() as stack:
+
+        def make_lab(hosts):
+            lab = Lab(tmp_path, hosts)
+            stack.enter_context(lab.admin)
+            return lab
+
+        yield make_lab
+
+
+def test_hostile_code_reaches_nothing_and_fails_alone(make_lab):
+    lab = make_lab(hosts=8)
+    mallory, bo = lab.add_user("mallory"), lab.add_user("bo")
+    native = lab.keys | {"model": NATIVE}
+    finished = bo.submit(native).wait(TIMEOUT_S)
+    bystander = bo.submit(native | {"steps": 10**6, "tokens_per_step": 8192})
+
+    listing = lab.listing()
+    host, port = listing["url"].removeprefix("http://").split(":")
+    files = [lab.dir / "cluster.json", lab.dir / "control/secret", lab.folder / "data/dataset.json"]
+    files.append(next(lab.dir.glob(f"hosts/*/{finished.id}.000000006.*.shard")))
+    targets = repr((list(map(str, files)), (host, int(port)), listing["processes"][0]["pid"]))
+    outside = {"os": os, "socket": socket}
+    exec(PRY, outside)
+    assert len(eval(f"pry(*{targets})", outside)) == 7, "outside the sandbox, every attempt succeeds"
+
+    sources = {name: (during_training(attack), words) for name, (attack, words) in BROKEN.items()}
+    prying = during_training("raise ValueError(f'reached {pry(*TARGETS)}')") + f"{PRY}\nTARGETS = {targets}"
+    sources["pries"] = (prying, ["ValueError: reached []"])
+    sources["differs"] = (MODEL + DIFFERS_BY_PROCESS, ["not reproducible"])
+
+    # The others go through the HTTP API with this one's job file, so that no client has to build them.
+    honest = mallory.submit(lab.job_with(MODEL, "honest", **{"torch.memory_mib": 1500}))
+    job_file = lab.request(mallory, f"/v1/jobs/{honest.id}/report")[1]["job_file"]
+    assert lab.request(bo, f"/v1/jobs/{honest.id}/report")[0] == 403
+    for name, (source, _) in sources.items():
+        body = {"id": name, "job_file": job_file, "code": pack(source)}
+        status, refusal = lab.request(mallory, "/v1/jobs", body)
+        assert status == 422 and "model.digest" in str(refusal)
+        digest = re.search("[0-9a-f]{64}", str(refusal))[0]
+        edited = re.sub('\ndigest = ".*"', f'\ndigest = "{digest}"', job_file).replace(
+            "\nsteps = 6\n", "\nsteps = 1000\n"
+        )
+        if name == "loops":
+            edited = edited.replace("timeout_seconds = 600", "timeout_seconds = 30")
+        assert lab.request(mallory, "/v1/jobs", body | {"job_file": edited})[0] == 200
+
+    for name, (_, words) in sources.items():
+        reason, log = failure_of(mallory.job(name)), str(mallory.job(name)._run("logs"))
+        assert all(word in reason and word in log for word in words), f"{name}: {reason}"
+        assert words[0] not in f"{bo.job(name).status()} {bo.queue().reason.tolist()}"
+    honest.wait(TIMEOUT_S)
+
+    saved_step = bystander.status().saved_step
+    eventually(lambda: bystander.status().saved_step > saved_step)
+    assert "quarantined" not in lab.admin.hosts().state.tolist()
+    # A busy machine can still get a host set aside, for a slow disk.
+    blamed = "set aside: .*(checksum|differently|crashed|blocked|memory|speed)"
+    assert not re.search(blamed, (lab.dir / "logs/s0.log").read_text())
+
+
+def test_code_is_kept_for_as_long_as_its_job(make_lab):
+    lab = make_lab(hosts=2)
+    ada, keys = lab.add_user("ada"), lab.job_with(MODEL, "kept", steps=12, **{"save.keep_every": 4})
+    parent = ada.submit(keys, id="parent").wait(TIMEOUT_S)
+    digest = parent.status().digest
+    (lab.folder / "kept/layers.py").write_text("")
+    with pytest.raises(trimtab.TrimtabError, match="other code.*put that code back"):
+        ada.submit(keys, id="parent")
+    shutil.rmtree(lab.folder / "kept")
+
+    def restart(without_store):
+        lab.admin.__exit__()
+        if without_store:
+            shutil.rmtree(lab.dir / "servers")
+        lab.admin.__enter__()
+
+    restart(without_store=True)
+    fork = parent.fork(step=4)
+    parent._run("delete")
+    restart(without_store=False)
+    assert fork.wait(TIMEOUT_S).status().digest == digest
+    assert fork._run("verify")[0]["recomputed"]
+
+    def copies_on_disks():
+        found = 0
+        for file in lab.dir.glob("hosts/*/*.card"):
+            with contextlib.suppress(FileNotFoundError):
+                found += b'"code":' in file.read_bytes()
+        return found
+
+    assert copies_on_disks() >= 2
+    fork._run("delete")
+    eventually(lambda: copies_on_disks() == 0)
+    lab.admin.__exit__()
+    with contextlib.closing(sqlite3.connect(lab.dir / "servers/s0/records.db")) as store:
+        dump = "".join(store.iterdump())
+    assert b'"card"'.hex().upper() in dump and b'"is_trusted"'.hex().upper() not in dump
+
+
+def test_run_refuses_to_resume_with_changed_code(make_lab, tmp_path):
+    lab = Lab(tmp_path, hosts=1)
+    settings = [f"--set={it}" for it in trimtab._job_file.settings(lab.job_with(MODEL, "edited", steps=1))]
+    command = ["run", os.devnull, *settings, f"--dir={lab.dir}", "--hosts=1"]
+    trimtab._program.run(*command)
+    (tmp_path / "edited/model.py").write_text(MODEL + "# A comment.\n")
+    with pytest.raises(trimtab.BadInput, match="model.py in `model.code` has changed. Undo the change"):
+        trimtab._program.run(*command)
+
+
+def test_unsuitable_hosts_are_left_out_with_the_reason(make_lab, tmp_path):
+    lab = make_lab(hosts=2)
+    ada = lab.add_user("ada")
+    venv.create(tmp_path / "other", symlinks=True)
+    packages = Path(sysconfig.get_path("purelib", vars={"base": tmp_path / "other"}))
+    (packages / "shared.pth").write_text("\n".join(site.getsitepackages()))
+    (packages / "torch-1.0.dist-info").mkdir()
+
+    job = ada.submit(lab.job_with(MODEL, "long", steps=10**6, hosts=3, tokens_per_step=2048))
+    eventually(lambda: job.status().saved_step)
+    no_bwrap = str(tmp_path / "other/bin")
+    for name, flag, path, reason in [
+        ("older", f"--python=default={tmp_path}/other/bin/python3", None, "torch 1.0 on"),
+        ("bare", "--no-python", None, "no Python environment named `default`"),
+        ("open", f"--python=default={sys.executable}", no_bwrap, "no sandbox"),
+    ]:
+        with lab.extra_host(name, flag, path=path):
+            eventually(
+                lambda: f"host {name} is left out" in (why := job.status().reason or "") and reason in why
+            )
+            saved_step = job.status().saved_step
+            eventually(lambda: job.status().saved_step > saved_step)
+            assert all(name not in layers[0]["host_load"] for layers in job.steps().layers)
+    job.cancel()
+
+    keys = lab.job_with(MODEL, "short", hosts=1, min_hosts=1, **{"torch.environment": "own"})
+    with lab.extra_host("open", f"--python=own={sys.executable}", path=no_bwrap):
+        with pytest.raises(trimtab.TrimtabError, match="only administrators may submit code"):
+            ada.submit(keys)
+        assert lab.admin.submit(keys).wait(TIMEOUT_S).steps().layers[1][0]["host_load"].keys() == {"open"}
+
+
+def test_workers_that_are_killed_cost_steps_and_nothing_else(make_lab):
+    lab = make_lab(hosts=2)
+    job = lab.admin.submit(lab.job_with(MODEL, "hunted", steps=10**6, tokens_per_step=1024))
+    hosts = [process["pid"] for process in lab.listing()["processes"] if process["role"] == "host"]
+
+    def descendants(pid):
+        listed = subprocess.run(["pgrep", "-P", str(pid)], capture_output=True, check=False).stdout
+        children = map(int, listed.split())
+        return [it for child in children for it in (child, *descendants(child))]
+
+    # Each of the two bubblewrap processes, the one that built the model, and a worker.
+    for kill, depth in enumerate([0, 1, 2, -1, -1, -1]):
+        saved_step = job.status().saved_step
+        # A step or two from before the last kill may still be committed.
+        eventually(lambda: job.status().saved_step > saved_step + 3 or job.status().state == "failed")
+        assert job.status().state != "failed", job.status().reason
+        os.kill(descendants(hosts[kill % 2])[depth], signal.SIGKILL)
+    saved_step = job.status().saved_step
+    eventually(lambda: job.status().saved_step > saved_step + 3 or job.status().state == "failed")
+    assert (job.status().state, len(job._run("status")[0]["hosts"])) == ("running", 2), job.status().reason
