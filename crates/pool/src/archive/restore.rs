@@ -52,9 +52,13 @@ impl Archive {
         }
         importer.copy_in(newest.files().collect()).await?;
         let (name, manifest) = importer.add_manifest(&name, newest).await?;
-        let Submission { user, job, submitted_at, .. } = index.submission;
-        let submission =
-            Submission { desired_state: DesiredState::Pause, ..Submission::new(&user, job, submitted_at) };
+        let submission = Submission {
+            desired_state: DesiredState::Pause,
+            version: 1,
+            stop_marker: None,
+            initial_step: None,
+            ..index.submission
+        };
         Ok(leader.import(submission, &name, &manifest).await?)
     }
 }
