@@ -12,7 +12,8 @@ trimtab=${CARGO_TARGET_DIR:-target}/release/trimtab
 
 # Only once: a job belongs to its data, so it could not resume after the checkout had changed.
 if ! "$trimtab" data verify data/quickstart >/dev/null 2>&1; then
-    "$trimtab" data prepare data/quickstart --vocab 512 --source code=crates --source prose=journal >&2
+    "$trimtab" data prepare data/quickstart --vocab 512 --source code=crates --source prose=journal 2>&1 |
+        grep -v '^skipp' >&2    # the tests' binary files
 fi
 "$trimtab" run examples/quickstart.toml "$@"
 

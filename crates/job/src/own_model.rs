@@ -56,11 +56,9 @@ impl JobSpec {
         let found = self.torch_job(vocab).probe(sandbox);
         let Report { layers, hidden, experts, top_k, probe } =
             found.map_err(|error| JobError::key("model.code", format!("cannot be trained: {error}")))?;
-        // The estimate of what saving costs reads this width.
-        let expert_width = (probe.expert_parameters() / 3 / hidden.max(1)).clamp(1, 1 << 17);
         // One head and the sigmoid gate pass the built-in model's checks at every width.
         let (heads, gate) = (1, Gate::Sigmoid);
-        self.model = ModelConfig { layers, hidden, experts, top_k, expert_width, heads, gate, ..own };
+        self.model = ModelConfig { layers, hidden, experts, top_k, heads, gate, ..own };
         self.torch.get_or_insert_default().probe = Some(probe);
         self.validate()
     }

@@ -37,7 +37,7 @@ pub struct JobSpec {
     pub model: ModelConfig,
     /// How the model in `model.code` is run.
     pub torch: Option<TorchConfig>,
-    /// AdamW and its schedule.
+    /// The optimizer and its schedule.
     #[serde(default)]
     pub optimizer: OptimizerConfig,
     /// The controller and the experts' capacity.

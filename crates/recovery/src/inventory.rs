@@ -9,18 +9,18 @@ use futures::future::join_all;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::files::{File, FileClient, FileError, FileId, Kind, Peer};
-use trimtab_checkpoint::saved::{Site, repair_targets};
+use trimtab_checkpoint::saved::repair_targets;
 use trimtab_checkpoint::{HostId, JobId};
 
 const TIMEOUT: Duration = Duration::from_secs(8);
 /// The timeout for a host that is already in backoff, which must not delay every recovery.
-const TIMEOUT_IN_DOUBT: Duration = Duration::from_secs(2);
+const TIMEOUT_IN_BACKOFF: Duration = Duration::from_secs(2);
 
 pub struct HostInventory {
     pub peer: Peer,
     pub domain: String,
     pub draining: bool,
-    pub doubted: bool,
+    pub in_backoff: bool,
     /// The free space that it reported.
     pub free_bytes: u64,
     /// The size of the files that it listed.
@@ -57,7 +57,7 @@ impl Inventory {
         let mut inventory = self;
         let asked = std::mem::take(&mut inventory.hosts);
         let answers = join_all(asked.iter().map(|host| {
-            let limit = if host.doubted { TIMEOUT_IN_DOUBT } else { TIMEOUT };
+            let limit = if host.in_backoff { TIMEOUT_IN_BACKOFF } else { TIMEOUT };
             host.gone.run_until_cancelled(timeout(limit, inventory.client.listing(&host.peer, job)))
         }))
         .await;
@@ -127,7 +127,7 @@ impl Inventory {
     /// The hosts from which `file` can be read, most reliable first.
     pub fn sources(&self, file: &FileId) -> Vec<Peer> {
         let Holders { mut intact, damaged } = self.holders(file);
-        intact.sort_by_key(|&host| self.hosts[host].doubted);
+        intact.sort_by_key(|&host| self.hosts[host].in_backoff);
         intact.iter().chain(&damaged).map(|&host| self.hosts[host].peer.clone()).collect()
     }
 
@@ -148,7 +148,7 @@ impl Inventory {
         if intact.is_empty() && content.is_none() {
             return holders;
         }
-        let sites: Vec<Site<'_>> = self.hosts.iter().map(|host| Site { domain: &host.domain }).collect();
+        let sites: Vec<&str> = self.hosts.iter().map(|host| host.domain.as_str()).collect();
         let mut tried = Vec::new();
         let mut targets: Vec<usize> =
             damaged.into_iter().filter(|&host| !self.hosts[host].draining).collect();
@@ -161,7 +161,7 @@ impl Inventory {
             }
             let open = |host: usize| !self.hosts[host].draining && !tried.contains(&host);
             targets =
-                repair_targets(&sites, &holders, |host| open(host) && !self.hosts[host].doubted, copies);
+                repair_targets(&sites, &holders, |host| open(host) && !self.hosts[host].in_backoff, copies);
             if targets.is_empty() && holders.len() < copies {
                 targets = repair_targets(&sites, &holders, open, copies);
             }
@@ -222,7 +222,7 @@ impl Inventory {
             peer: Peer { id: name.to_string().parse().unwrap(), address: "".into() },
             domain: name.to_string(),
             draining: false,
-            doubted: false,
+            in_backoff: false,
             free_bytes: 0,
             listed_bytes: 0,
             gone: CancellationToken::new(),

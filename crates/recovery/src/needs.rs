@@ -32,19 +32,19 @@ pub struct Needs<'a> {
 }
 
 impl<'a> Needs<'a> {
-    /// `state_is_fleeting` says that the job is saving steps in quick succession.
+    /// `saves_often` says that the job is saving steps in quick succession.
     pub fn new(
         record: &'a JobRecord,
         submission: &'a FileId,
         manifests: &'a Manifests,
-        state_is_fleeting: bool,
+        saves_often: bool,
     ) -> Self {
         let lasting = |file| Wanted { file, shard: None, is_short_lived: false };
         let mut wanted = vec![lasting(submission)];
         let newest = manifests.first().and_then(|(_, manifest)| manifest.as_deref());
         wanted.extend(newest.into_iter().flat_map(Manifest::history_files).map(lasting));
         for (id, manifest) in manifests {
-            let is_short_lived = state_is_fleeting
+            let is_short_lived = saves_often
                 && !record.submission.job.spec.save.keeps(id.step)
                 && newest.is_some_and(|newest| newest.kept.binary_search(id).is_err());
             wanted.push(Wanted { file: id, shard: None, is_short_lived });

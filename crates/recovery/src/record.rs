@@ -194,16 +194,7 @@ pub mod tests {
             &data,
         )
         .unwrap();
-        Submission {
-            user: "ada".into(),
-            job: job.into(),
-            submitted_at: 0.0,
-            desired_state: DesiredState::Run,
-            version: 1,
-            stop_marker: None,
-            initial_step: None,
-            reference: None,
-        }
+        Submission::new("ada", job.into(), 0.0)
     }
 
     /// An empty file of the job `j`.

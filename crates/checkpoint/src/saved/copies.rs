@@ -1,4 +1,4 @@
-//! Decides which hosts store the copies of a file.
+//! Decides which hosts store the copies of a file. A *site* is a host that could take one, given by its failure domain.
 //!
 //! Invariants:
 //! - The copies of a file are on different hosts, and in as many failure domains as possible.
@@ -9,18 +9,11 @@
 
 use std::collections::BTreeSet;
 
-/// A host that could take a copy.
-#[derive(Clone, Copy, Debug)]
-pub struct Site<'a> {
-    /// Its machine or rack.
-    pub domain: &'a str,
-}
-
 /// For each of the first `members` sites, the sites that hold its files, itself first.
 ///
 /// The other sites take a copy only where no member could add a domain, or a host. A set is shorter
 /// than `copies` only if there are too few sites.
-pub fn copysets(sites: &[Site<'_>], members: usize, copies: usize) -> Vec<Vec<usize>> {
+pub fn copysets(sites: &[&str], members: usize, copies: usize) -> Vec<Vec<usize>> {
     let mut sets: Vec<Vec<usize>> = vec![Vec::new(); members];
     let mut load = vec![0_usize; sites.len()];
     let (mut stride, mut block_end) = (1, 0);
@@ -38,7 +31,7 @@ pub fn copysets(sites: &[Site<'_>], members: usize, copies: usize) -> Vec<Vec<us
             // say so.
             let far_away = (founder + set.len() * stride) % sites.len();
             let preference = |&site: &usize| {
-                let repeats_domain = set.iter().any(|&taken| sites[taken].domain == sites[site].domain);
+                let repeats_domain = set.iter().any(|&taken| sites[taken] == sites[site]);
                 (repeats_domain, site >= members, load[site], (site + sites.len() - far_away) % sites.len())
             };
             let Some(best) = (0..sites.len()).filter(|site| !set.contains(site)).min_by_key(preference)
@@ -62,7 +55,7 @@ pub fn copysets(sites: &[Site<'_>], members: usize, copies: usize) -> Vec<Vec<us
 /// `writable` says which sites can take it. Sites are tried in order from the first holder, so that files
 /// which shared their hosts before a loss share them after it.
 pub fn repair_targets(
-    sites: &[Site<'_>],
+    sites: &[&str],
     holders: &[usize],
     writable: impl Fn(usize) -> bool,
     copies: usize,
@@ -70,10 +63,10 @@ pub fn repair_targets(
     let start = holders.first().copied().unwrap_or(0);
     let candidates =
         || (start..sites.len()).chain(0..start).filter(|site| writable(*site) && !holders.contains(site));
-    let mut domains: BTreeSet<&str> = holders.iter().map(|&site| sites[site].domain).collect();
+    let mut domains: BTreeSet<&str> = holders.iter().map(|&site| sites[site]).collect();
     let missing_domains = copies.saturating_sub(domains.len());
     let mut targets: Vec<usize> =
-        candidates().filter(|&site| domains.insert(sites[site].domain)).take(missing_domains).collect();
+        candidates().filter(|&site| domains.insert(sites[site])).take(missing_domains).collect();
     let missing_hosts = copies.saturating_sub(holders.len() + targets.len());
     let more: Vec<usize> = candidates().filter(|site| !targets.contains(site)).take(missing_hosts).collect();
     targets.extend(more);
@@ -86,8 +79,8 @@ mod tests {
 
     use super::*;
 
-    fn sites(domains: &[String]) -> Vec<Site<'_>> {
-        domains.iter().map(|domain| Site { domain }).collect()
+    fn sites(domains: &[String]) -> Vec<&str> {
+        domains.iter().map(String::as_str).collect()
     }
 
     fn assert_safe(domains: &[String], set: &[usize], copies: usize) {

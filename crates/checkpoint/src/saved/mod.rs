@@ -11,7 +11,7 @@ pub mod history;
 mod manifest;
 mod shards;
 
-pub use copies::{Site, copysets, repair_targets};
+pub use copies::{copysets, repair_targets};
 pub use evidence::{adoptable, proven_step};
 pub use history::Segment;
 pub use manifest::{Chunk, Contribution, Manifest, ManifestError, Shard, state_digest};

@@ -225,7 +225,7 @@ pub(crate) fn host(id: &HostId, host: &HostEntry, quarantined_for: Option<String
     let session = host.session.as_ref();
     let job =
         session.and_then(|session| session.generation.as_ref()).map(|(generation, _)| generation.job.clone());
-    let doubt = host.backoff.doubt(now).map(|(until, why)| match &host.backoff.dead_links[..] {
+    let backoff = host.backoff.active(now).map(|(until, why)| match &host.backoff.dead_links[..] {
         [] => format!("{why}; for {} s more", (until - now).as_secs()),
         peers => {
             let named: Vec<&str> = peers.iter().take(NAMED_PEERS_MAX).map(HostId::as_str).collect();
@@ -243,13 +243,13 @@ pub(crate) fn host(id: &HostId, host: &HostEntry, quarantined_for: Option<String
         _ if quarantined_for.is_some() => HostState::Quarantined,
         _ if job.is_some() => HostState::Busy,
         Some(session) if session.info.threads == 0 => HostState::Storage,
-        _ if doubt.is_some() => HostState::SetAside,
+        _ if backoff.is_some() => HostState::SetAside,
         _ => HostState::Idle,
     };
     HostView {
         id: id.clone(),
         state,
-        reason: quarantined_for.or(doubt.filter(|_| state == HostState::SetAside)),
+        reason: quarantined_for.or(backoff.filter(|_| state == HostState::SetAside)),
         info: session.map(|session| session.info.clone()),
         job,
         free_bytes: host.free_bytes,

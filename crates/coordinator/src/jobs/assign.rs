@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::Peer;
-use trimtab_checkpoint::saved::{Chunk, Shard, Site, copysets, drop_log, history};
+use trimtab_checkpoint::saved::{Chunk, Shard, copysets, drop_log, history};
 use trimtab_protocol::{Assignment, DropLogEnd, GenerationId, Head, HostInfo, LastRank, Source};
 use trimtab_train::{HostShape, OwnerHint, Placement};
 
@@ -24,7 +24,7 @@ pub(crate) fn assignments(
     let size = trainers.len();
     let job = &record.submission.job;
     let members: Arc<[Peer]> = hosts[..size].iter().map(|host| host.peer.clone()).collect();
-    let sites: Vec<Site<'_>> = hosts.iter().map(|host| Site { domain: &host.domain }).collect();
+    let sites: Vec<&str> = hosts.iter().map(|host| host.domain.as_str()).collect();
     let shards = manifest.as_ref().map_or(&[][..], |manifest| &manifest.shards);
     let hints = owner_hints(&generation.job, trainers, shards, inventory);
     let hint = |chunk| hints.get(&chunk).cloned().unwrap_or_default();

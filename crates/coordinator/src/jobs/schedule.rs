@@ -92,7 +92,7 @@ fn move_toward(live: &mut Live, hosts: Vec<HostId>, min_hosts: usize) -> bool {
     changed
 }
 
-/// The trusted hosts, and as few doubted ones as keep a job from stalling for want of hosts.
+/// The trusted hosts, and as few of those in backoff as keep a job from stalling for want of hosts.
 pub(crate) fn offers(state: &State, now: Instant) -> Vec<Offer> {
     let mut ranked: Vec<(Option<Instant>, Offer)> = Vec::new();
     for (id, host) in state.hosts.iter().filter(|(id, _)| !state.register.quarantine.holds(id)) {
@@ -101,15 +101,15 @@ pub(crate) fn offers(state: &State, now: Instant) -> Vec<Offer> {
         {
             let (domain, memory_bytes) = (session.info.domain.clone(), session.info.memory_bytes);
             let offer = Offer { id: id.clone(), domain, memory_bytes, free_bytes: host.free_bytes };
-            ranked.push((host.backoff.doubt(now).map(|(until, _)| until), offer));
+            ranked.push((host.backoff.active(now).map(|(until, _)| until), offer));
         }
     }
     let wanting = state.jobs.values().map(|entry| &entry.record).filter(|record| record.wants_hosts());
     let needs =
         wanting.map(|record| record.submission.job.min_hosts().max(record.submission.job.spec.save.copies));
     let needed = needs.filter(|&need| need <= ranked.len()).max().unwrap_or(0);
-    ranked.sort_by_key(|(doubted_until, _)| *doubted_until);
-    ranked.truncate(ranked.partition_point(|(doubted_until, _)| doubted_until.is_none()).max(needed));
+    ranked.sort_by_key(|(backoff_until, _)| *backoff_until);
+    ranked.truncate(ranked.partition_point(|(backoff_until, _)| backoff_until.is_none()).max(needed));
     let mut offers: Vec<Offer> = ranked.into_iter().map(|(_, offer)| offer).collect();
     offers.sort_by(|left, right| left.id.cmp(&right.id));
     offers

@@ -2,8 +2,8 @@
 //!
 //! Such a host is left out for a while, twice as long each time, until it has saved steps without trouble
 //! again. The share of a job's time that a flapping host, a bad link or a full disk can waste therefore falls
-//! toward zero, and a single crash costs its host nothing. Backoff only affects speed: a host in backoff (a
-//! *doubted* host) still serves its files, and trains if a job cannot run without it.
+//! toward zero, and a single crash costs its host nothing. Backoff only affects speed: a host in backoff
+//! still serves its files, and trains if a job cannot run without it.
 
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ pub(crate) struct Backoff {
     offences: u32,
     trusted_from: Option<Instant>,
     why: String,
-    /// Hosts that it cannot reach. It is doubted for as long as there are any. See `jobs/links`.
+    /// Hosts that it cannot reach. It is in backoff for as long as there are any. See `jobs/links`.
     pub dead_links: Vec<HostId>,
 }
 
@@ -54,8 +54,8 @@ impl Backoff {
         }
     }
 
-    /// Until when it is doubted and why, if it is. Nobody knows when a dead link will work, so that counts as longest.
-    pub fn doubt(&self, now: Instant) -> Option<(Instant, &str)> {
+    /// Until when the host is in backoff and why, if it is. Nobody knows when a dead link will work, so that counts as longest.
+    pub fn active(&self, now: Instant) -> Option<(Instant, &str)> {
         if !self.dead_links.is_empty() {
             return Some((now + PENALTY_MAX, "it cannot reach some other hosts"));
         }
@@ -81,7 +81,7 @@ mod tests {
         let wait_after_a_crash = |backoff: &mut Backoff, now| {
             backoff.lost();
             backoff.arrived(now);
-            backoff.doubt(now).map_or(0, |(until, _)| (until - now).as_secs())
+            backoff.active(now).map_or(0, |(until, _)| (until - now).as_secs())
         };
         let waits: Vec<u64> = (0..4).map(|_| wait_after_a_crash(&mut backoff, now)).collect();
         assert_eq!(waits, [0, 2, 4, 8]);

@@ -114,7 +114,7 @@ impl Term {
                 peer: session.info.peer.clone(),
                 domain: session.info.domain.clone(),
                 draining: host.draining,
-                doubted: host.backoff.doubt(now).is_some(),
+                in_backoff: host.backoff.active(now).is_some(),
                 free_bytes: 0,
                 listed_bytes: 0,
                 gone: session.gone.clone(),

@@ -6,7 +6,7 @@
 //! Invariants:
 //! - A job that can go on is never stopped for a host that has not been seen to reach all its other hosts.
 //! - A host with a dead link is left out until a probe shows that the link works, or until the other end is gone or is
-//!   left out itself. Like any host in doubt, it still serves files, and trains if a job cannot run without it.
+//!   left out itself. Like any host in backoff, it still serves files, and trains if a job cannot run without it.
 //! - A wrong result costs time and nothing else. Results end with the term, and the next leader probes for itself.
 
 mod cover;
