@@ -28,3 +28,14 @@ steps 3 to 10.
 
 **Decision.** Margins through the group, unscaled. Halving them was worse. The code is in a file of its own,
 `crates/balance/src/group_limit.rs`, and ranks one token at a time. The vectorised selector of jobs without groups is untouched.
+
+**In a real job.** A two-layer DeepSeek-V3 with 32 experts and top-4, for 200 steps of 4,096 bytes of text, with one seed:
+
+| Groups | Controller | Dropped | Hottest expert, median | Held-out loss |
+|---|---|---|---|---|
+| None | `steer` | 0.0002% | 1.06 | 2.339 |
+| 4 of 8 | `steer` | under 0.0001% | 1.06 | 2.316 |
+| 1 of 4 | `steer` | under 0.0001% | 1.07 | 2.375 |
+| 4 of 8 | `sign`, which is DeepSeek's own rule | 6.2% | 1.46 | 2.334 |
+
+`trimtab.torch.steer` still masks, because its GPU kernels have no margins for groups.
