@@ -38,6 +38,21 @@ class History:
             for begin, end in zip(self.lines["outage"], self.lines["outage-over"], strict=True)
         ]
 
+    def without_copies(self, job):
+        """When both hosts of `job` were away: it was on just the pair that fails while no leader can copy its files."""
+        stretches = []
+        for fails, away, back in zip(
+            *(self.lines[f"pair-{it}"] for it in ("fails", "away", "back")), strict=True
+        ):
+            shown = [
+                (call["at"], it["hosts"]) for call, it in self.statuses if it["id"] == job and it["hosts"]
+            ]
+            before = [hosts for at, hosts in shown if at <= fails["at"]]
+            during = [hosts for at, hosts in shown if fails["at"] < at < away["at"]]
+            if fails["hosts"] in map(sorted, before[-1:] + during):
+                stretches.append((away["at"], back["at"]))
+        return stretches
+
     def censuses(self):
         """Lists of disks that were read together: a census ends where a machine comes up again."""
         rounds = defaultdict(itertools.count)

@@ -56,9 +56,9 @@ def timetable(controls, hosts, log):
     # fmt: off
     if WORKLOAD == "short":
         yield 10; census(); each(controls, "snapshot:etcd")
-        yield 14; each(hosts[1:2], "kill"); each(controls, "freeze:leader")
-        yield 20; isolate(hosts[2])
-        yield 52; heal(); each(hosts[1:2], "start"); each(controls, "thaw:server")
+        yield 14; log.note("pair-fails", hosts=["h1", "h2"]); each(hosts[1:2], "kill"); each(controls, "freeze:leader")
+        yield 20; log.note("pair-away"); isolate(hosts[2])
+        yield 52; heal(); each(hosts[1:2], "start"); each(controls, "thaw:server"); log.note("pair-back")
         yield 62; census(); each(controls[:1], "wipe:etcd", "start:etcd")
         yield 68; log.note("outage"); each(hosts + controls, "kill"); each(hosts, "census"); each(controls, "roll_back:etcd")
         yield 71; each(hosts + controls, "start"); each(controls[:1], "recover:etcd"); log.note("outage-over")

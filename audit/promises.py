@@ -231,7 +231,7 @@ def stalls(history, job):
         if status["id"] == job and status["state"] in ("queued", "paused")
     ]
     end = history.lines["load-ended"][0]["at"] if job in LONG_JOBS else max(moments)
-    outages = history.outages()
+    outages = history.outages() + history.without_copies(job)
     moments = sorted(
         moment
         for moment in [*moments, *itertools.chain(*outages), end]

@@ -4,6 +4,7 @@ Every promise has at least one lie.
 """
 
 import argparse
+import copy
 import pickle
 import sys
 
@@ -34,6 +35,10 @@ def lose_a_copy(lines, kind):
 
 
 def overload_a_host(lines):
+    """On a busy machine the job may have saved less than one window, so its last step is repeated until it has."""
+    newest = History(lines).records("wide")[-1]
+    for step in range(newest["step"] + 1, promises.WINDOW + 1):
+        lines.append({**last(lines, "step", job="wide"), "record": {**copy.deepcopy(newest), "step": step}})
     for step in History(lines).records("wide")[:100]:
         loads = step["layers"][0]["host_load"]
         loads[min(loads)] *= 3

@@ -46,6 +46,17 @@ Both showed on a machine with a load of about 90. No assertion changed.
   That made the test weaker, so two others lose the disks under live servers: `two_disks_that_are_lost_under_live_servers_and_a_live_member_lose_nothing` is the old timetable, and
   `steps_that_only_two_lost_disks_had_committed_are_restored_under_live_servers` makes sure that the survivor is behind. Both allow the repair, and no step that is lost, changed or shown lower.
 
+## A job whose two hosts were both away
+
+On a machine with a load of 110, the audit's workload `short` broke `recovers`: a job saved nothing for 41.6 s. The timetable kills `h1` and freezes the leader at second 14, and cuts off `h2` from second 20 to 52.
+The first short job gets just those two hosts at about second 10. On an idle machine it is done by second 14, and under load it is not. Both its copies are then away before a new leader
+has finished its first inventory, and waiting for them is what we promise.
+
+So the check was wrong for that one job. The timetable is unchanged. It now notes those moments, and seconds 20 to 52 are left out for a job that was shown on exactly those two hosts when the first failed. Such a job
+must still go on within 30 s of their return, and every other job is judged as before.
+
+In the same run one job saved only 98 steps, so the self-test's lie about a window of 100 had no window to spoil. The lie now repeats the last step until there is one.
+
 ## Unequal groups and drops
 
 The deal was fixed in `7a909a0`, with a new test of unequal groups over many steps, and [the planner now allows for drops](placement.md#what-failed) in single steps. The rest of this section describes the code before these fixes.
