@@ -67,8 +67,11 @@ shows three things that it left out.
 - Hosts remove only what they wrote in their own generation. The last generation's steps wait for the repairer, while the next one writes up to three. We found this only because the test
   failed our first correction, by 1.7 times.
 
-The estimate now covers all three at once, and `the_disk_estimate_covers_the_loss_of_any_host` compares it with the fullest disk. It is two to three and a half times the old one, and about
-48 GiB for b1 on five hosts, so that run would now be refused on its disks of 24 GB. Having the leader remove the last generation's steps at each commit would lower it, and is not built. Spreading the repairs would need less space, but more pairs of
+Admission now asks for free space that holds the fullest host's files, as well as a quarter to spare on the usual host. A second figure has all three, and is about 48 GiB for b1 on five hosts.
+`the_disk_estimate_covers_the_loss_of_any_host` compares both with the fullest disk, which reached 81 to 95% of the second. At first we refused jobs by the second figure. That turned away
+the fault tests' own jobs, which had always run, because it doubles every step that a long job would ever keep. So `--dry-run` prints it and hosts allow it, but it refuses nothing.
+
+Having the leader remove the last generation's steps at each commit would lower it, and is not built. Spreading the repairs would need less space, but more pairs of
 hosts could then lose data together. Hosts that are spread unevenly over racks are still not covered, since the smaller rack holds a copy of everything.
 
 ## Spreading the drop log

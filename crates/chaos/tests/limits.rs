@@ -62,7 +62,12 @@ fn shard_bytes_after_a_loss(
         };
         save_until(cluster, 6);
         let job = cluster.job("job").unwrap().submission.job;
-        estimate = footprint(&job, hosts).disk_bytes - job.spec.history_disk_bytes(hosts);
+        let (footprint, history_bytes) = (footprint(&job, hosts), job.spec.history_disk_bytes(hosts));
+        assert!(
+            peak.get() <= footprint.disk_bytes - history_bytes,
+            "{peak:?} before any fault: {footprint:?}"
+        );
+        estimate = footprint.disk_after_loss_bytes - history_bytes;
         cluster.disrupt(&[lost], Disruption::Kill);
         save_until(cluster, 12);
     });

@@ -1,6 +1,6 @@
 //! Stopping a job before its files fill a disk that other jobs need.
 //!
-//! On each host a job may hold what was estimated for it, or three quarters of the space that its own files and the
+//! On each host a job may hold what it may need after the loss of a host, or three quarters of the space that its own files and the
 //! free space add up to, whichever is more. So a wrong estimate costs nothing while there is room, and a job that
 //! keeps growing fails while a quarter of that room is still free.
 //!
@@ -28,7 +28,8 @@ pub(super) struct DiskLimit<'a> {
 
 impl<'a> DiskLimit<'a> {
     pub fn new(assignment: &'a Assignment) -> Self {
-        let estimate_bytes = trimtab_train::footprint(&assignment.job, assignment.members.len()).disk_bytes;
+        let estimate_bytes =
+            trimtab_train::footprint(&assignment.job, assignment.members.len()).disk_after_loss_bytes;
         let estimate_bytes = if planted(Bug::DiskNotEstimated) { 0 } else { estimate_bytes };
         Self { assignment, estimate_bytes, credit_bytes: 0 }
     }

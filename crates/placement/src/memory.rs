@@ -43,9 +43,11 @@ pub struct Footprint {
     pub parameters: u64,
     /// The least memory with which a host of one thread can take part. With more it may run faster.
     pub memory_bytes: u64,
-    /// A host's disk, with the copies that it keeps for others, the steps kept for export and the history. It is
-    /// enough to lose any one host.
+    /// The free space that a host needs for its files, the copies that it keeps for others, the steps kept for export and
+    /// the history. It leaves a quarter over on the usual host, and is enough for the fullest.
     pub disk_bytes: u64,
+    /// The most that the job's files take on one disk after the loss of any one host.
+    pub disk_after_loss_bytes: u64,
 }
 
 /// Estimates the size of `job` on `hosts` hosts.
@@ -54,10 +56,13 @@ pub fn footprint(job: &Job, hosts: usize) -> Footprint {
     let memory = MemoryModel::new(job, &model);
     let share = Share { hosts, group_size: hosts, microbatches: memory.layout.microbatches, threads: 1 };
     let leanest = *memory.plans(share).last().expect("there is always a plan");
+    let [usual, fullest, disk_after_loss_bytes] =
+        memory.state_disk_bytes(hosts).map(|bytes| bytes.saturating_add(spec.history_disk_bytes(hosts)));
     Footprint {
         parameters: model.dense_parameters() + model.expert_parameters(),
         memory_bytes: memory.bytes(share, leanest),
-        disk_bytes: memory.state_disk_bytes(hosts).saturating_add(spec.history_disk_bytes(hosts)),
+        disk_bytes: usual.saturating_add(usual / 3).max(fullest),
+        disk_after_loss_bytes,
     }
 }
 
@@ -190,12 +195,14 @@ impl MemoryModel {
         experts * 4 * self.model.expert.state_values as u64 + self.dense_state_bytes.div_ceil(hosts as u64)
     }
 
-    /// The most that shards take on one disk, if the hosts are spread evenly over their failure domains.
-    fn state_disk_bytes(&self, hosts: usize) -> u64 {
+    /// What shards take on the usual disk, on the fullest, and on the fullest after the loss of a host. The hosts are taken
+    /// to be spread evenly over their failure domains.
+    fn state_disk_bytes(&self, hosts: usize) -> [u64; 3] {
         let (save, survivors) = (&self.spec.save, (hosts - 1).max(self.spec.min_hosts()).min(hosts));
         // Hosts keep each other's shards in copysets, and those that are left over join one of them.
         let step_bytes = |hosts: usize, taken_over: usize| {
-            (save.copies + hosts % save.copies + taken_over).min(hosts) as u64 * self.state_bytes(hosts)
+            let shares = (save.copies + hosts % save.copies + taken_over) as u64;
+            (shares * self.state_bytes(hosts)).min(self.state_bytes(1))
         };
         // Repair gives one host all that a lost one held, so that copysets stay few.
         let (repaired, next) = (step_bytes(hosts, save.copies), step_bytes(survivors, 0));
@@ -203,7 +210,10 @@ impl MemoryModel {
         // The lost generation's files, its unfinished step among them, stay until the repairer's next pass. By then the
         // survivors may have written all that they would hold anyway.
         let unrepaired = step_bytes(hosts, 0) + (SAVED_STEPS_HELD + 1) * next;
-        repaired.max(next).saturating_mul(saved_steps).saturating_add(unrepaired)
+        let [usual, fullest] =
+            [save.copies.min(hosts) as u64 * self.state_bytes(hosts), step_bytes(hosts, 0)]
+                .map(|bytes| bytes.saturating_mul(saved_steps.saturating_add(1)));
+        [usual, fullest, repaired.max(next).saturating_mul(saved_steps).saturating_add(unrepaired)]
     }
 
     fn experts_held(&self, share: Share) -> u64 {

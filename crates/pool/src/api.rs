@@ -218,8 +218,11 @@ pub struct HostNeeds {
     pub hosts: usize,
     /// Memory on each.
     pub memory_bytes: u64,
-    /// Disk on each, copies included.
+    /// Free disk space on each, copies included.
     pub disk_bytes: u64,
+    /// The most that the loss of another host can raise that to.
+    #[serde(default)]
+    pub disk_after_loss_bytes: u64,
 }
 
 /// Which step records to fetch.

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trimtab_checkpoint::files::disk_share;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_coordinator::{Claim, Grant, Offer, Policy};
 use trimtab_job::Job;
@@ -131,8 +130,7 @@ fn index(claim: &Claim, size: &Size, indices: &BTreeMap<&HostId, usize>) -> sche
 }
 
 fn host(offer: &Offer) -> schedule::Host {
-    let room =
-        Room { memory_bytes: offer.memory_bytes, disk_bytes: offer.free_bytes.map_or(u64::MAX, disk_share) };
+    let room = Room { memory_bytes: offer.memory_bytes, disk_bytes: offer.free_bytes.unwrap_or(u64::MAX) };
     schedule::Host { failure_domain: offer.domain.clone(), room }
 }
 

@@ -3,7 +3,6 @@
 use std::path::Path;
 
 use bytesize::ByteSize;
-use trimtab_checkpoint::files::disk_share;
 use trimtab_coordinator::host_shapes;
 use trimtab_coordinator::{HostView, Leader};
 use trimtab_data::Dataset;
@@ -135,7 +134,12 @@ pub(super) async fn on_disk<T: Send + 'static>(
 pub fn estimate(job: &Job, hosts: &[HostShape]) -> Estimate {
     let needs = |hosts| {
         let footprint = footprint(job, hosts);
-        HostNeeds { hosts, memory_bytes: footprint.memory_bytes, disk_bytes: footprint.disk_bytes }
+        HostNeeds {
+            hosts,
+            memory_bytes: footprint.memory_bytes,
+            disk_bytes: footprint.disk_bytes,
+            disk_after_loss_bytes: footprint.disk_after_loss_bytes.max(footprint.disk_bytes),
+        }
     };
     let wanted = needs(crate::policy::hosts_wanted(job));
     let parameters = footprint(job, 1).parameters;
@@ -167,7 +171,7 @@ fn plan(job: &Job, hosts: &[HostShape]) -> ParallelPlan {
 /// A job is refused if the hosts are too small for it, but not if there are too few, because more may join.
 fn check_room(needs: HostNeeds, hosts: &[HostView]) -> Result<(), ApiError> {
     let memory = hosts.iter().filter_map(|host| Some(host.info.as_ref()?.memory_bytes)).max();
-    let disk = hosts.iter().filter_map(|host| host.free_bytes).max().map(disk_share);
+    let disk = hosts.iter().filter_map(|host| host.free_bytes).max();
     let limits = [
         ("memory", needs.memory_bytes, memory, "lower `parallelism.microbatch_tokens`"),
         ("disk", needs.disk_bytes, disk, "raise `save.keep_every` or `balance.capacity_factor`"),

@@ -124,11 +124,12 @@ pub(super) async fn show_queued(
 }
 
 pub fn describe_estimate(estimate: &Estimate) -> String {
-    let needs = |HostNeeds { hosts, memory_bytes, disk_bytes }| {
+    let needs = |HostNeeds { hosts, memory_bytes, disk_bytes, disk_after_loss_bytes }| {
         format!(
-            "on {hosts} hosts, each needs {} of memory and {} of disk",
+            "on {hosts} hosts, each needs {} of memory and {} of disk (up to {} after losing a host)",
             HumanBytes(memory_bytes),
-            HumanBytes(disk_bytes)
+            HumanBytes(disk_bytes),
+            HumanBytes(disk_after_loss_bytes)
         )
     };
     let mut lines = vec![format!("{} parameters", HumanCount(estimate.parameters)), needs(estimate.wanted)];
