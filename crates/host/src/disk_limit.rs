@@ -12,7 +12,7 @@ use trimtab_checkpoint::files::{FileClient, disk_share};
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_protocol::{Assignment, Fault};
 
-use crate::saver::file_fault;
+use crate::faults::file_fault;
 
 /// All of a job's hosts may write to one file system, and so may other jobs.
 const CREDIT_SHARES_PER_HOST: u64 = 4;

@@ -14,13 +14,15 @@ use tokio::{
     time::Instant,
 };
 use tokio_util::task::AbortOnDropHandle;
-use trimtab_checkpoint::files::{FileClient, FileError, Peer};
-use trimtab_collectives::{Communicator, Mesh, MeshError, MeshErrorKind};
+use trimtab_checkpoint::files::{FileClient, FileError};
+use trimtab_collectives::{Communicator, Mesh};
 use trimtab_engine::Engine;
 
+use super::faults::{crash_fault, train_fault};
+use super::leader_link::LeaderLink;
 use super::{Host, memory_limit, saver::Saver};
-use trimtab_protocol::{Assignment, CommitAck, Crashed, Fault, GenerationId, Report, Source};
-use trimtab_train::{Checkpoint, Checks, Compute, StepOutput, TrainError, Trainer};
+use trimtab_protocol::{Assignment, Crashed, Fault, Report, Source};
+use trimtab_train::{Checkpoint, Checks, Compute, StepOutput, Trainer};
 
 const TRAIN_CHANNEL: u8 = 0;
 const SAVE_CHANNEL: u8 = 1;
@@ -28,33 +30,19 @@ const SAVE_CHANNEL: u8 = 1;
 const UNSAVED_STEPS_MAX: usize = 2;
 const READS_AT_ONCE: usize = 4;
 
-/// The way to the job's coordinator.
-pub(super) struct Line {
-    pub generation: GenerationId,
-    pub reports: mpsc::Sender<(GenerationId, Report)>,
-    pub commit_acks: mpsc::Receiver<CommitAck>,
-}
-
-impl Line {
-    pub async fn report(&self, report: Report) {
-        // If the leader is gone, this generation is about to be dropped.
-        let _ = self.reports.send((self.generation.clone(), report)).await;
-    }
-}
-
 /// A step on its way to the saver, or why it diverged. The permit is returned once it is saved.
 type Computed = (Result<StepOutput, Fault>, OwnedSemaphorePermit);
 
 /// Does this host's part, and then waits to be dropped.
-pub(super) async fn run(host: Arc<Host>, assignment: Assignment, line: Line) {
-    let (generation, reports) = (line.generation.clone(), line.reports.clone());
+pub(super) async fn run(host: Arc<Host>, assignment: Assignment, leader: LeaderLink) {
+    let (generation, reports) = (leader.generation.clone(), leader.reports.clone());
     // Peers would notice a panic by the mesh closing, but a job on one host has none.
-    if AbortOnDropHandle::new(tokio::spawn(take_part(host, assignment, line))).await.is_err() {
+    if AbortOnDropHandle::new(tokio::spawn(take_part(host, assignment, leader))).await.is_err() {
         let _ = reports.send((generation, Report::Failed(Fault::Panicked))).await;
     }
 }
 
-async fn take_part(host: Arc<Host>, assignment: Assignment, mut line: Line) {
+async fn take_part(host: Arc<Host>, assignment: Assignment, mut leader: LeaderLink) {
     let assignment = Arc::new(assignment);
     let Assignment { mesh_id, rank, members, .. } = &*assignment;
     let addresses = members.iter().map(|member| member.address.to_string()).collect();
@@ -68,11 +56,11 @@ async fn take_part(host: Arc<Host>, assignment: Assignment, mut line: Line) {
     );
     mesh.open_links();
     host.engines.make_way_for(&assignment.job);
-    let work = test_and_train(&host, &assignment, &mesh, &mut line);
+    let work = test_and_train(&host, &assignment, &mesh, &mut leader);
     if let Err(fault) = memory_limit::enforce(&host, &assignment, work).await {
         tracing::info!(job = %assignment.generation.job, generation = assignment.generation.number, "giving up the generation: {fault}");
         let is_over_limit = matches!(fault, Fault::OverLimit(_));
-        line.report(Report::Failed(fault)).await;
+        leader.report(Report::Failed(fault)).await;
         if is_over_limit {
             // The mesh must not take in any more of what peers send.
             return;
@@ -87,19 +75,19 @@ async fn test_and_train(
     host: &Arc<Host>,
     assignment: &Arc<Assignment>,
     mesh: &Mesh,
-    line: &mut Line,
+    leader: &mut LeaderLink,
 ) -> Result<(), Fault> {
     let Some(model) = host.engines.own_model(&host.config, &assignment.job).await? else {
-        return train_and_save(host, assignment.job.engine(), assignment, mesh, line).await;
+        return train_and_save(host, assignment.job.engine(), assignment, mesh, leader).await;
     };
     let work = async {
         let Some(reference) = &assignment.reference else {
-            line.report(Report::SelfTested(model.self_test().await?)).await;
+            leader.report(Report::SelfTested(model.self_test().await?)).await;
             // The model stays warm for as long as the slowest host takes.
             return std::future::pending().await;
         };
         model.reproduce(reference).await?;
-        train_and_save(host, model.engine(), assignment, mesh, line).await
+        train_and_save(host, model.engine(), assignment, mesh, leader).await
     };
     work.await.map_err(|fault| model.explain(fault))
 }
@@ -109,13 +97,13 @@ async fn train_and_save(
     engine: Arc<dyn Engine>,
     assignment: &Arc<Assignment>,
     mesh: &Mesh,
-    line: &mut Line,
+    leader: &mut LeaderLink,
 ) -> Result<(), Fault> {
     tracing::debug!(target: "phase", step = assignment.saved_step, phase = "recover");
     // Another thread would most likely hang too, and each keeps its memory.
     let hung = host.hung.lock().clone();
     if hung.strong_count() > 0 {
-        return Err(blame(host, Crashed::Hung(hung)));
+        return Err(crash_fault(host, Crashed::Hung(hung)));
     }
     let chunks = load(&host.files, &assignment.sources).await?;
 
@@ -128,11 +116,11 @@ async fn train_and_save(
     };
     let training = |compute| train(engine, assigned, communicator, compute, checks, chunks, computed);
     let training = host.config.platform.train(host.config.info.threads, training);
-    let training = async { training.await.map_err(|crash| blame(host, crash))? };
+    let training = async { training.await.map_err(|crash| crash_fault(host, crash))? };
     let saving = async {
         let mut saver = Saver::start(host, assignment, mesh.communicator(SAVE_CHANNEL)).await;
         while let Some((output, permit)) = to_save.recv().await {
-            let commit_ack = saver.save(output?, line).await?;
+            let commit_ack = saver.save(output?, leader).await?;
             drop(permit);
             if let Some(commit_ack) = commit_ack {
                 saver.collect(&commit_ack).await;
@@ -212,43 +200,4 @@ async fn train(
         let _ = computed.send(held).await;
     }
     Ok(())
-}
-
-pub(crate) fn blame(host: &Host, crash: Crashed) -> Fault {
-    let why = crash.to_string();
-    match crash {
-        Crashed::Panicked => Fault::Panicked,
-        Crashed::Hung(thread) => {
-            *host.hung.lock() = thread;
-            Fault::Disk(host.config.info.peer.id.clone(), why)
-        }
-    }
-}
-
-pub(super) fn train_fault(members: &[Peer], error: TrainError) -> Fault {
-    match error {
-        TrainError::Mesh(error) => link_fault(members, &error),
-        TrainError::Data(_) | TrainError::Job(_) => Fault::Data(error.to_string()),
-        TrainError::Diverged { step, .. } => Fault::Diverged { step, why: error.to_string() },
-        TrainError::Corrupt { rank, what } => Fault::Corrupt(members[rank].id.clone(), what),
-        TrainError::WrongResult { culprit, what } => Fault::WrongResult(members[culprit].id.clone(), what),
-        TrainError::Disputed { step, ranks, what } => {
-            Fault::Disputed { step, hosts: ranks.map(|rank| members[rank].id.clone()), what }
-        }
-        TrainError::Refused(why) => Fault::Refused(why),
-        TrainError::Engine(error) => Fault::Model(error.0),
-        other => Fault::Refused(other.to_string()),
-    }
-}
-
-pub(super) fn link_fault(members: &[Peer], error: &MeshError) -> Fault {
-    let peer = members[error.peer].id.clone();
-    match error.kind {
-        MeshErrorKind::Silent | MeshErrorKind::Unreachable => Fault::Cut(peer),
-        MeshErrorKind::Closed | MeshErrorKind::Protocol => Fault::Closed(peer),
-        MeshErrorKind::Overrun => Fault::OverLimit(format!(
-            "the job passed its memory limit: messages from host {peer} took half of another host's memory before they \
-             were needed; lower `parallelism.microbatch_tokens`, or use more `hosts` and `min_hosts`"
-        )),
-    }
 }

@@ -9,7 +9,9 @@
 mod disk_limit;
 mod drop_log;
 mod engines;
+mod faults;
 mod generation;
+mod leader_link;
 mod manifest_writer;
 mod memory_limit;
 mod python;
@@ -106,14 +108,17 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
                 info: host.config.info.clone(),
                 last_rank: last_rank.clone(),
             };
-            let calls =
-                host.config.servers.iter().map(|server| Box::pin(call_until_welcome(&host, server, &hello)));
+            let calls = host
+                .config
+                .servers
+                .iter()
+                .map(|server| Box::pin(connect_until_accepted(&host, server, &hello)));
             let ((sender, receiver), ..) = select_all(calls).await;
             let (reports, outbox) = mpsc::channel(OUTBOX_MESSAGES);
             tokio::select! {
                 biased;
                 () = send_with_beats(sender, outbox, host.config.info.heartbeat_timeout) => {}
-                () = obey(&host, receiver, reports, &mut last_rank) => {}
+                () = follow_orders(&host, receiver, reports, &mut last_rank) => {}
             }
             tracing::info!(host = %host.config.info.peer.id, "lost the leading server; looking for one");
         }
@@ -151,7 +156,7 @@ async fn accept(host: &Arc<Host>, blob_store: &BlobStore, mut acceptor: Acceptor
 
 /// Dials `server` until it accepts this host. All servers are dialled at once, so a frozen one causes no
 /// delay.
-async fn call_until_welcome(host: &Host, server: &str, hello: &Hello) -> (Sender, Receiver) {
+async fn connect_until_accepted(host: &Host, server: &str, hello: &Hello) -> (Sender, Receiver) {
     let heartbeat_timeout = hello.info.heartbeat_timeout;
     let call = async || {
         let (mut sender, mut receiver) = host.config.endpoint.dial(server, Purpose::Control).await?.split();
@@ -182,7 +187,7 @@ async fn call_until_welcome(host: &Host, server: &str, hello: &Hello) -> (Sender
 }
 
 /// Carries out the leader's orders until the connection ends or times out.
-async fn obey(
+async fn follow_orders(
     host: &Arc<Host>,
     mut receiver: Receiver,
     reports: mpsc::Sender<(GenerationId, Report)>,
@@ -197,9 +202,12 @@ async fn obey(
                 *last_rank = Some(assignment.last_rank());
                 // At most one commit is outstanding at a time.
                 let (commit_acks, inbox) = mpsc::channel(1);
-                let line =
-                    generation::Line { generation: id.clone(), reports: reports.clone(), commit_acks: inbox };
-                let work = tokio::spawn(generation::run(host.clone(), *assignment, line));
+                let leader = leader_link::LeaderLink {
+                    generation: id.clone(),
+                    reports: reports.clone(),
+                    commit_acks: inbox,
+                };
+                let work = tokio::spawn(generation::run(host.clone(), *assignment, leader));
                 current = Some(Current { id, commit_acks, _work: AbortOnDropHandle::new(work) });
             }
             Some(Order::Stop(id)) => drop(current.take_if(|current| current.id == id)),

@@ -13,7 +13,8 @@ use trimtab_train::Checkpoint;
 
 use crate::Host;
 use crate::engines::Engines;
-use crate::generation::{load, train_fault};
+use crate::faults::train_fault;
+use crate::generation::load;
 
 /// Serves a connection that was made for [`trimtab_net::Purpose::Recompute`].
 pub(crate) async fn serve(host: Arc<Host>, connection: Connection) -> Result<(), ConnectionError> {

@@ -26,7 +26,8 @@ use super::{
     Host,
     disk_limit::DiskLimit,
     drop_log::{Appended, DropLog},
-    generation::{Line, blame, link_fault, train_fault},
+    faults::{crash_fault, file_fault, link_fault, train_fault},
+    leader_link::LeaderLink,
     manifest_writer::ManifestWriter,
     retention::Retention,
 };
@@ -95,7 +96,11 @@ impl<'a> Saver<'a> {
     }
 
     /// Takes in the next step. If it is one that is saved, returns its commit ack once it is committed.
-    pub async fn save(&mut self, output: StepOutput, line: &mut Line) -> Result<Option<CommitAck>, Fault> {
+    pub async fn save(
+        &mut self,
+        output: StepOutput,
+        leader: &mut LeaderLink,
+    ) -> Result<Option<CommitAck>, Fault> {
         let members = &self.assignment.members;
         let link_fault = |error| link_fault(members, &error);
         let StepOutput { step, chunks, summary, report } = output;
@@ -114,7 +119,7 @@ impl<'a> Saver<'a> {
         if let Some(acknowledgements) = self.communicator.gather(acknowledgement).await.map_err(link_fault)? {
             let (shards, drop_logs) = self.check_step(step, summary, &acknowledgements).await?;
             if is_saved {
-                commit_ack = encode(&self.commit(step, shards, drop_logs, line).await?);
+                commit_ack = encode(&self.commit(step, shards, drop_logs, leader).await?);
             }
         }
         if !is_saved {
@@ -222,7 +227,7 @@ impl<'a> Saver<'a> {
         step: u64,
         shards: Vec<Shard>,
         drop_logs: Vec<Appended>,
-        line: &mut Line,
+        leader: &mut LeaderLink,
     ) -> Result<CommitAck, Fault> {
         let mut entry = self.manifest_writer.as_mut().expect("only rank 0 gathers").write(shards, drop_logs);
         let bytes = [&entry.records, &entry.drops, &entry.manifest].map(|file| file.id().bytes);
@@ -240,10 +245,10 @@ impl<'a> Saver<'a> {
         tracing::debug!(target: "phase", step, phase = "commit");
         let records_json =
             entry.records_json.split_off(entry.records_json.len().saturating_sub(RECORDS_SENT_MAX));
-        line.report(Report::Prepared { manifest: entry.manifest.id().clone(), records_json }).await;
+        leader.report(Report::Prepared { manifest: entry.manifest.id().clone(), records_json }).await;
         // This wait is bounded: the coordinator either answers, ends the generation, or misses its
         // heartbeats.
-        line.commit_acks.recv().await.ok_or_else(|| Fault::Refused("the generation has ended".into()))
+        leader.commit_acks.recv().await.ok_or_else(|| Fault::Refused("the generation has ended".into()))
     }
 
     async fn write_shards(&self, step: u64, chunks: Vec<HashedChunk>) -> Result<Vec<Shard>, Fault> {
@@ -275,7 +280,7 @@ impl<'a> Saver<'a> {
         &self,
         work: impl Future<Output = T> + Send + 'static,
     ) -> Result<T, Fault> {
-        self.host.config.platform.compute(work).await.map_err(|crash| blame(self.host, crash))
+        self.host.config.platform.compute(work).await.map_err(|crash| crash_fault(self.host, crash))
     }
 
     fn corrupt(&self, what: String) -> Fault {
@@ -307,14 +312,6 @@ impl<'a> Saver<'a> {
     fn next_saved_after(&self, step: u64) -> u64 {
         let spec = &self.assignment.job.spec;
         spec.save.next_after(step, spec.steps)
-    }
-}
-
-pub(super) fn file_fault(error: FileError) -> Fault {
-    match error {
-        FileError::Unreachable(host, _) => Fault::Cut(host),
-        FileError::Refused(host, error @ BlobStoreError::Disk(_)) => Fault::Disk(host, error.to_string()),
-        other => Fault::Refused(other.to_string()),
     }
 }
 
