@@ -1,0 +1,55 @@
+//! Turns the errors of a host's parts into the [`Fault`] that it reports to the leader.
+
+use trimtab_checkpoint::files::{BlobStoreError, FileError, Peer};
+use trimtab_collectives::{MeshError, MeshErrorKind};
+use trimtab_protocol::{Crashed, Fault};
+use trimtab_train::TrainError;
+
+use crate::Host;
+
+pub(super) fn crash_fault(host: &Host, crash: Crashed) -> Fault {
+    let why = crash.to_string();
+    match crash {
+        Crashed::Panicked => Fault::Panicked,
+        Crashed::Hung(thread) => {
+            *host.hung.lock() = thread;
+            Fault::Disk(host.config.info.peer.id.clone(), why)
+        }
+    }
+}
+
+pub(super) fn train_fault(members: &[Peer], error: TrainError) -> Fault {
+    match error {
+        TrainError::Mesh(error) => link_fault(members, &error),
+        TrainError::Data(_) | TrainError::Job(_) => Fault::Data(error.to_string()),
+        TrainError::Diverged { step, .. } => Fault::Diverged { step, why: error.to_string() },
+        TrainError::Corrupt { rank, what } => Fault::Corrupt(members[rank].id.clone(), what),
+        TrainError::WrongResult { culprit, what } => Fault::WrongResult(members[culprit].id.clone(), what),
+        TrainError::Disputed { step, ranks, what } => {
+            Fault::Disputed { step, hosts: ranks.map(|rank| members[rank].id.clone()), what }
+        }
+        TrainError::Refused(why) => Fault::Refused(why),
+        TrainError::Engine(error) => Fault::Model(error.0),
+        other => Fault::Refused(other.to_string()),
+    }
+}
+
+pub(super) fn link_fault(members: &[Peer], error: &MeshError) -> Fault {
+    let peer = members[error.peer].id.clone();
+    match error.kind {
+        MeshErrorKind::Silent | MeshErrorKind::Unreachable => Fault::Cut(peer),
+        MeshErrorKind::Closed | MeshErrorKind::Protocol => Fault::Closed(peer),
+        MeshErrorKind::Overrun => Fault::OverLimit(format!(
+            "the job passed its memory limit: messages from host {peer} took half of another host's memory before they \
+             were needed; lower `parallelism.microbatch_tokens`, or use more `hosts` and `min_hosts`"
+        )),
+    }
+}
+
+pub(super) fn file_fault(error: FileError) -> Fault {
+    match error {
+        FileError::Unreachable(host, _) => Fault::Cut(host),
+        FileError::Refused(host, error @ BlobStoreError::Disk(_)) => Fault::Disk(host, error.to_string()),
+        other => Fault::Refused(other.to_string()),
+    }
+}
