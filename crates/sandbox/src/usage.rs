@@ -72,7 +72,9 @@ impl Meter {
         let total = |bytes: fn(&Measured) -> u64| other_bytes + processes.iter().map(bytes).sum::<u64>();
         // The second measure counts the pages that forked processes share only once, but is slow to take.
         if total(|process| process.resident_bytes) > limits.memory_bytes {
-            let used_bytes = total(Measured::proportional_bytes);
+            // If processes end during one reading, their shares pass to those that it has yet to read, and count twice.
+            let readings = (0..2).map(|_| total(Measured::proportional_bytes));
+            let used_bytes = readings.take_while(|&bytes| bytes > limits.memory_bytes).nth(1).unwrap_or(0);
             if used_bytes > limits.memory_bytes {
                 let (used, limit) = (ByteSize(used_bytes), ByteSize(limits.memory_bytes));
                 return Err(format!("passed its memory limit: it used {used}, and may use {limit}"));
