@@ -74,14 +74,14 @@ That adds up to about 3%. The first two rows run only when a host has no other t
 
 The suite's run of `bench/bit_flips.py` once ended with a wrong digest, after a flip in "weights in use". We knew of one gap that could explain it: a bit that flips while
 the engine lays weights out for its kernels, before that layout has a checksum. That was the wrong guess. We made the script flip only this form, and note whether the
-saved block's other values lay around the place that it had hit. In 161 flips on the suite's model, all 6 wrong digests came from places that held a single row of the
-embedding, and none from the 103 places that held a whole block. Such a row is the first layer's input: the script had flipped an activation, which has the same bytes as the weight.
+saved block's other values lay around the place that it had hit. In 167 flips on a model like the suite's, all 6 wrong digests came from places that held a single row of the
+embedding, and none from the 125 places that held a whole block. Such a row is the first layer's input: the script had flipped an activation, which has the same bytes as the weight.
 With a vocabulary of 64, each row lies in memory hundreds of times.
 
 | Option | Verdict |
 |---|---|
 | Check the looked-up rows against the table | It would cover one activation of many. The row is also added to in place, which leaves a moment without a copy to compare. Not built. |
-| **Have the script flip the embedding only in its table** | Built. It takes the embedding from an export, and accepts a place only if the table's first rows lie where they should. |
+| **Have the script flip the embedding only in its table** | Built. It takes the embedding from an export, and accepts a place only if the table's first rows lie where they should. Of 173 flips of this form, 72 then hit the table, and none changed a digest. |
 
 We closed the real gap as well. The weights in use are now compared with a second layout of the same working copies, which replaces their first checksum.
 It is made while a thread is idle, so the start of a step is shorter by one checksum, and the step longer by one layout.
