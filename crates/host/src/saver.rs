@@ -35,9 +35,6 @@ use trimtab_protocol::{Assignment, CommitAck, Fault, Report};
 use trimtab_train as train;
 use trimtab_train::{Chunks, HostReport, StepOutput, StepSummary};
 
-/// Buffers of ever-changing sizes, such as history segments, accumulate in an allocator that caches freed
-/// memory. The cache is released only this often, because the next step has to fault its own buffers back in.
-const RELEASE_MEMORY_EVERY_STEPS: u64 = 256;
 /// Enough to keep the disks and the link busy while the next shard is packed. This times a shard's size is all the
 /// extra memory that saving takes, here and on each partner.
 const SHARDS_IN_FLIGHT: usize = 4;
@@ -104,8 +101,9 @@ impl<'a> Saver<'a> {
         let members = &self.assignment.members;
         let link_fault = |error| link_fault(members, &error);
         let StepOutput { step, chunks, summary, report } = output;
-        if step.is_multiple_of(RELEASE_MEMORY_EVERY_STEPS) {
-            (self.host.config.platform.release_memory)();
+        let platform = &self.host.config.platform;
+        if let Some(meter) = &platform.memory_meter {
+            (platform.tune_allocator)(step, meter);
         }
         let is_saved = step == self.next_saved_after(self.saved_step);
         let (report, drops) = self.log_drops(report).await?;

@@ -25,8 +25,8 @@ pub struct Platform {
     pub unix_time_s: fn() -> f64,
     /// What the step measures its time and this host's speed with. They never reach a result.
     pub clocks: Clocks,
-    /// Makes the allocator return its cached memory to the operating system.
-    pub release_memory: fn(),
+    /// Called after each step, with its number, so that the allocator can keep or give back free memory.
+    pub tune_allocator: fn(u64, &MemoryMeter),
     /// How a fault test makes this host's hardware faulty.
     pub tamper: Tamper,
     /// Without one, no limit on memory is enforced.
@@ -83,7 +83,7 @@ impl Platform {
         compute_nice: 0,
         unix_time_s: || SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64(),
         clocks: Clocks::REAL,
-        release_memory: || (),
+        tune_allocator: |_, _| (),
         tamper: NO_TAMPERING,
         memory_meter: None,
     };

@@ -24,7 +24,7 @@ const PLATFORM: Platform = Platform {
     compute_nice: 0,
     unix_time_s: || running().map_or(0.0, |life| life.world.now_s()),
     clocks: trimtab_train::Clocks::STOPPED,
-    release_memory: || (),
+    tune_allocator: |_, _| (),
     tamper: super::hardware::tamper,
     memory_meter: None,
 };

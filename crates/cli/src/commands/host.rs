@@ -122,8 +122,12 @@ async fn serve(args: Args) -> Outcome {
     let memory_meter = Some(allocator::enforce(args.memory_bytes())?);
     let capacity_bytes = args.disk_mib.map(|mib| mib.saturating_mul(1 << 20));
     let disk = Arc::new(LocalDisk::new(args.daemon.dir).with_capacity(capacity_bytes));
-    let platform =
-        Platform { compute_nice: args.nice, release_memory: memory::release, memory_meter, ..Platform::REAL };
+    let platform = Platform {
+        compute_nice: args.nice,
+        tune_allocator: memory::after_step,
+        memory_meter,
+        ..Platform::REAL
+    };
     host::serve(HostConfig { info, servers: args.servers, endpoint, disk, platform, python }, acceptor).await;
     Ok(())
 }

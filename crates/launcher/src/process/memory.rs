@@ -3,30 +3,46 @@
 use std::fs;
 use std::path::Path;
 
+use trimtab_protocol::MemoryMeter;
+
 /// `mi_option_purge_delay`, which the bindings do not name. Cargo.toml pins the version that numbers it so.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
-const PURGE_DELAY_MS: std::ffi::c_long = 3000;
+/// How long freed memory is kept. The longer time saves page faults, and wastes some memory through fragmentation.
+const PURGE_DELAY_SHORT_MS: std::ffi::c_long = 3000;
+const PURGE_DELAY_LONG_MS: std::ffi::c_long = 60_000;
+/// A job that has more than this in use gets the shorter time.
+const SMALL_JOB_BYTES: u64 = 512 << 20;
+/// A host that has less than this does without huge pages, and one with less than twice this gets the shorter time.
+const SCARCE_BYTES: u64 = 512 << 20;
+/// Fragmentation grows slowly, so all free memory is given back only this often.
+const RELEASE_EVERY_STEPS: u64 = 256;
 
 /// Makes the allocator keep freed memory for a few seconds. Every step frees and reallocates tens of
-/// megabytes of send buffers, and on a virtual machine faulting them back in costs more than sending them. A
-/// longer delay would waste memory through fragmentation.
-#[allow(unsafe_code)]
+/// megabytes of send buffers, and on a virtual machine faulting them back in costs more than sending them.
 pub fn keep_between_steps() {
-    // SAFETY: this stores one integer in the allocator's table of options, whose bounds it checks. It is
-    // not thread safe, and is called before the process starts any thread.
-    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, PURGE_DELAY_MS) }
+    set_purge_delay(PURGE_DELAY_SHORT_MS);
 }
 
-/// Gives back what [`keep_between_steps`] has kept.
+/// Adapts the allocator to the job that has just computed `step`.
 #[allow(unsafe_code)]
-pub fn release() {
-    // SAFETY: this takes no pointer, touches only memory that is free, and may be called from any thread.
-    unsafe { libmimalloc_sys::mi_collect(true) }
+pub fn after_step(step: u64, meter: &MemoryMeter) {
+    let has_room = (meter.live_bytes)() < SMALL_JOB_BYTES && meter.limit_bytes >= 2 * SCARCE_BYTES;
+    set_purge_delay(if has_room { PURGE_DELAY_LONG_MS } else { PURGE_DELAY_SHORT_MS });
+    if step.is_multiple_of(RELEASE_EVERY_STEPS) {
+        // SAFETY: this takes no pointer, touches only memory that is free, and may be called from any thread.
+        unsafe { libmimalloc_sys::mi_collect(true) }
+    }
+}
+
+#[allow(unsafe_code)]
+fn set_purge_delay(delay_ms: std::ffi::c_long) {
+    // SAFETY: this stores one aligned integer in the allocator's table of options, whose bounds it checks. A thread
+    // that reads it meanwhile gets the old delay or the new one.
+    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, delay_ms) }
 }
 
 /// Huge pages add about 40 MiB to a host, which a thousand hosts on one machine cannot spare.
 pub fn avoid_huge_pages_if_scarce(memory_bytes: u64) {
-    const SCARCE_BYTES: u64 = 512 << 20;
     if memory_bytes < SCARCE_BYTES {
         // A kernel that refuses has no huge pages to give.
         let _ = rustix::thread::disable_transparent_huge_pages(true);
