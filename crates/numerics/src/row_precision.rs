@@ -11,10 +11,6 @@ const RUN: usize = 2 * LANES;
 const SCALE_BYTES: usize = 2;
 const RUN_BYTES: usize = SCALE_BYTES + RUN;
 const STEPS: f32 = 127.0;
-/// In [`RowPrecision::Int6`] a run's last eight values are spread over the two lowest bits of the others' bytes.
-const INT6_RUN_BYTES: usize = SCALE_BYTES + RUN / 4 * 3;
-const INT6_STEPS: f32 = 31.0;
-const LOW_BITS: u64 = 0x0303_0303_0303_0303;
 /// The bfloat16 bits of 2^-100, the least scale, whose inverse is still finite; and those of a NaN.
 const SCALE_BITS: (u32, u32) = ((127 - 100) << 7, 0x7fc0);
 /// Adding it rounds to an integer, and leaves that in the low bits.
@@ -27,8 +23,6 @@ pub enum RowPrecision {
     /// A byte a value, and a scale for every 32.
     #[default]
     Int8,
-    /// Six bits a value, with the same scales. It is for networks that limit the step.
-    Int6,
     /// Rounded to nearest, ties to even.
     Bf16,
     /// Not rounded.
@@ -40,7 +34,6 @@ impl RowPrecision {
     pub fn bytes(self, values: usize) -> usize {
         match self {
             Self::Int8 => values + values.div_ceil(RUN) * SCALE_BYTES,
-            Self::Int6 => values.div_ceil(RUN) * INT6_RUN_BYTES,
             Self::Bf16 => values * Precision::Bf16.value_bytes(),
             Self::F32 => values * Precision::F32.value_bytes(),
         }
@@ -51,7 +44,6 @@ impl RowPrecision {
     pub fn encode(self, values: &[f32], bytes: &mut [u8]) {
         match self {
             Self::Int8 => dispatch!(Path::chosen(), encode_int8(values, bytes)),
-            Self::Int6 => dispatch!(Path::chosen(), encode_int6(values, bytes)),
             Self::Bf16 => Precision::Bf16.encode(values, bytes),
             Self::F32 => Precision::F32.encode(values, bytes),
         }
@@ -62,7 +54,6 @@ impl RowPrecision {
     pub fn decode(self, bytes: &[u8], values: &mut [f32]) {
         match self {
             Self::Int8 => dispatch!(Path::chosen(), decode_int8(bytes, None, values)),
-            Self::Int6 => dispatch!(Path::chosen(), decode_int6(bytes, None, values)),
             Self::Bf16 => Precision::Bf16.decode(bytes, values),
             Self::F32 => Precision::F32.decode(bytes, values),
         }
@@ -74,7 +65,6 @@ impl RowPrecision {
         assert_eq!(bytes.len(), self.bytes(sums.len()));
         match self {
             Self::Int8 => dispatch!(Path::chosen(), decode_int8(bytes, Some(factor), sums)),
-            Self::Int6 => dispatch!(Path::chosen(), decode_int6(bytes, Some(factor), sums)),
             Self::Bf16 => add_values(bytes, factor, sums, crate::precision::from_bf16),
             Self::F32 => add_values(bytes, factor, sums, f32::from_le_bytes),
         }
@@ -99,11 +89,11 @@ fn encode_int8<V: Vector>(values: &[f32], bytes: &mut [u8]) {
     assert_eq!(bytes.len(), RowPrecision::Int8.bytes(values.len()));
     let ((runs, rest), (encoded, encoded_rest)) = (values.as_chunks::<RUN>(), bytes.as_chunks_mut());
     for (run, encoded) in runs.iter().zip(encoded) {
-        encode_run::<V>(run, STEPS, encoded);
+        encode_run::<V>(run, encoded);
     }
     if !rest.is_empty() {
         let mut padded = [0; RUN_BYTES];
-        encode_run::<V>(rest, STEPS, &mut padded);
+        encode_run::<V>(rest, &mut padded);
         encoded_rest.copy_from_slice(&padded[..encoded_rest.len()]);
     }
 }
@@ -114,63 +104,32 @@ fn decode_int8<V: Vector>(bytes: &[u8], factor: Option<f32>, values: &mut [f32])
     assert_eq!(bytes.len(), RowPrecision::Int8.bytes(values.len()));
     let ((runs, rest), (encoded, encoded_rest)) = (values.as_chunks_mut::<RUN>(), bytes.as_chunks());
     for (run, encoded) in runs.iter_mut().zip(encoded) {
-        decode_run::<V>(encoded, STEPS, factor, run);
+        decode_run::<V>(encoded, factor, run);
     }
     if !rest.is_empty() {
         let mut padded = [0; RUN_BYTES];
         padded[..encoded_rest.len()].copy_from_slice(encoded_rest);
-        decode_run::<V>(&padded, STEPS, factor, rest);
-    }
-}
-
-#[inline(always)]
-fn encode_int6<V: Vector>(values: &[f32], bytes: &mut [u8]) {
-    assert_eq!(bytes.len(), RowPrecision::Int6.bytes(values.len()));
-    for (run, packed) in values.chunks(RUN).zip(bytes.as_chunks_mut::<INT6_RUN_BYTES>().0) {
-        let mut wide = [0; RUN_BYTES];
-        encode_run::<V>(run, INT6_STEPS, &mut wide);
-        packed[..SCALE_BYTES].copy_from_slice(&wide[..SCALE_BYTES]);
-        let word = |index: usize| u64::from_le_bytes(wide[SCALE_BYTES..].as_chunks().0[index]);
-        for (index, packed) in packed[SCALE_BYTES..].as_chunks_mut().0.iter_mut().enumerate() {
-            *packed = (word(index) << 2 & !LOW_BITS | word(3) >> (2 * index) & LOW_BITS).to_le_bytes();
-        }
-    }
-}
-
-/// Each value ends up in the high bits of a byte, which gives it its sign and multiplies it by four.
-#[inline(always)]
-fn decode_int6<V: Vector>(bytes: &[u8], factor: Option<f32>, values: &mut [f32]) {
-    assert_eq!(bytes.len(), RowPrecision::Int6.bytes(values.len()));
-    for (run, packed) in values.chunks_mut(RUN).zip(bytes.as_chunks::<INT6_RUN_BYTES>().0) {
-        let (mut wide, mut last) = ([0; RUN_BYTES], 0);
-        wide[..SCALE_BYTES].copy_from_slice(&packed[..SCALE_BYTES]);
-        let words = wide[SCALE_BYTES..].as_chunks_mut().0;
-        for (index, &packed) in packed[SCALE_BYTES..].as_chunks().0.iter().enumerate() {
-            words[index] = (u64::from_le_bytes(packed) & !LOW_BITS).to_le_bytes();
-            last |= (u64::from_le_bytes(packed) & LOW_BITS) << (2 * index + 2);
-        }
-        words[3] = last.to_le_bytes();
-        decode_run::<V>(&wide, 4.0 * INT6_STEPS, factor, run);
+        decode_run::<V>(&padded, factor, rest);
     }
 }
 
 /// The scale is the largest magnitude, rounded up to bfloat16. Comparing bits keeps a NaN.
 #[inline(always)]
-fn encode_run<V: Vector>(values: &[f32], steps: f32, bytes: &mut [u8; RUN_BYTES]) {
+fn encode_run<V: Vector>(values: &[f32], bytes: &mut [u8; RUN_BYTES]) {
     let ((scale, bytes), halves) =
         (bytes.split_at_mut(SCALE_BYTES), [V::read(values, 0), V::read(values, LANES)]);
     let largest = V::splat(0.0).max_magnitude(halves[0]).max_magnitude(halves[1]).largest_bits();
     let scale_bits = largest.div_ceil(1 << 16).clamp(SCALE_BITS.0, SCALE_BITS.1);
     scale.copy_from_slice(&(scale_bits as u16).to_le_bytes());
-    let per_unit = V::splat(steps / f32::from_bits(scale_bits << 16));
+    let per_unit = V::splat(STEPS / f32::from_bits(scale_bits << 16));
     for (half, bytes) in halves.into_iter().zip(bytes.as_chunks_mut().0) {
         (half * per_unit + V::splat(SHIFTER)).store_low_bytes(bytes);
     }
 }
 
 #[inline(always)]
-fn decode_run<V: Vector>(bytes: &[u8; RUN_BYTES], steps: f32, factor: Option<f32>, values: &mut [f32]) {
-    let step = crate::precision::from_bf16([bytes[0], bytes[1]]) * (1.0 / steps);
+fn decode_run<V: Vector>(bytes: &[u8; RUN_BYTES], factor: Option<f32>, values: &mut [f32]) {
+    let step = crate::precision::from_bf16([bytes[0], bytes[1]]) * (1.0 / STEPS);
     for (values, bytes) in values.chunks_mut(LANES).zip(bytes[SCALE_BYTES..].as_chunks().0) {
         let decoded = match factor {
             Some(factor) => V::load_bytes(bytes).mul_add(V::splat(step * factor), V::read(values, 0)),
@@ -184,26 +143,23 @@ fn decode_run<V: Vector>(bytes: &[u8; RUN_BYTES], steps: f32, factor: Option<f32
 mod tests {
     use super::*;
 
-    fn round_trip(precision: RowPrecision, values: &[f32]) -> Vec<f32> {
-        let (mut bytes, mut decoded) = (vec![0; precision.bytes(values.len())], values.to_vec());
-        precision.encode(values, &mut bytes);
+    fn round_trip(values: &[f32]) -> Vec<f32> {
+        let (mut bytes, mut decoded) = (vec![0; RowPrecision::Int8.bytes(values.len())], values.to_vec());
+        RowPrecision::Int8.encode(values, &mut bytes);
         decoded.fill(7.0);
-        precision.decode(&bytes, &mut decoded);
+        RowPrecision::Int8.decode(&bytes, &mut decoded);
         decoded
     }
 
     #[test]
-    fn an_integer_is_within_half_a_step_of_its_own_run_at_any_length_and_size() {
-        let precisions = [(RowPrecision::Int8, 251.0), (RowPrecision::Int6, 61.0)];
-        for (length, (precision, half_steps)) in
-            [1, 31, 32, 33, 64, 95].into_iter().flat_map(|length| precisions.map(|it| (length, it)))
-        {
+    fn int8_is_within_half_a_step_of_its_own_run_at_any_length_and_size() {
+        for length in [1, 31, 32, 33, 64, 95] {
             for size in [0.0, 1e-25, 1.0, 3e25] {
                 let value = |at: usize| (at * 37 % 23) as f32 - 12.3;
                 let values: Vec<f32> =
                     (0..length).map(|at| value(at) * size * (1 + at / RUN * 99) as f32).collect();
-                for (run, decoded) in values.chunks(RUN).zip(round_trip(precision, &values).chunks(RUN)) {
-                    let bound = run.iter().fold(0.0, |largest, value| value.abs().max(largest)) / half_steps;
+                for (run, decoded) in values.chunks(RUN).zip(round_trip(&values).chunks(RUN)) {
+                    let bound = run.iter().fold(0.0, |largest, value| value.abs().max(largest)) / 251.0;
                     assert!(
                         run.iter().zip(decoded).all(|(a, b)| (a - b).abs() <= bound),
                         "{run:?} {decoded:?}"
@@ -214,14 +170,12 @@ mod tests {
     }
 
     #[test]
-    fn an_integer_hides_no_value_that_is_not_finite() {
+    fn int8_hides_no_value_that_is_not_finite() {
         for bad in [f32::NAN, f32::from_bits(u32::MAX), f32::INFINITY, f32::NEG_INFINITY] {
-            for (precision, at) in
-                [RowPrecision::Int8, RowPrecision::Int6].into_iter().flat_map(|it| [(it, 3), (it, 35)])
-            {
+            for at in [3, 35] {
                 let mut values = [0.5; 40];
                 values[at] = bad;
-                assert!(!round_trip(precision, &values)[at].is_finite());
+                assert!(!round_trip(&values)[at].is_finite());
             }
         }
     }

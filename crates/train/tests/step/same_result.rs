@@ -38,13 +38,12 @@ fn on_every_vector_path_of_this_processor() {
 
 #[tokio::test]
 async fn on_any_number_of_hosts() {
-    let jobs: [&[&str]; 7] = [
+    let jobs: [&[&str]; 6] = [
         &[],
         &["parallelism.microbatch_tokens=1800", "numerics.factors='bf16'"],
         &["parallelism.microbatch_tokens=450", "balance.slices=7", "exchange.precision='bf16'"],
         &["exchange.precision='f32'", "model.top_k=1", "balance.capacity_factor=inf"],
         &["model.experts=37", "model.top_k=8", "model.shared_experts=0", "steps=2"],
-        &["exchange.precision='int6'", "steps=2"],
         // Fewer token chunks than hosts.
         &["tokens_per_step=60"],
     ];
