@@ -13,9 +13,9 @@ use trimtab_placement::{Schedule, Speeds};
 
 use crate::accounting::Accounts;
 use crate::context::Context;
-use crate::cross_check::{CheckedPass, Sampling};
 use crate::exec::{Peers, Phase, Task, URGENT};
 use crate::replicas::LoadedModel;
+use crate::sampling::{CheckedPass, Sampling};
 
 /// Fills in a sequence's inputs and targets, and returns its data source.
 pub(crate) type Reader<'a> = &'a (dyn Fn(usize, &mut [u32], &mut [u32]) -> Result<usize, DataError> + Sync);

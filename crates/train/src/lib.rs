@@ -10,7 +10,7 @@
 //! | `dispatch/` | tokens on their way to the experts and back |
 //! | `replicas/` | weights on their way from their owners, and gradients on their way back |
 //! | `state/` | the owners' weights and optimizer state |
-//! | `cross_check/` | a sample of the units, computed again on other hosts |
+//! | `sampling/` | a sample of the units, which `cross_check.rs` computes again on other hosts |
 //! | `exec/` | compute threads, messages and timing |
 //!
 //! `trimtab_placement` decides which host does what, and `trimtab_wire` has the forms in which values travel.
@@ -30,6 +30,7 @@ mod record;
 mod replicas;
 mod report;
 mod routing;
+mod sampling;
 mod state;
 mod step;
 // These tests damage private state and messages, so they are compiled as part of the crate.
@@ -39,11 +40,11 @@ mod tests;
 mod totals;
 mod trainer;
 
-pub use cross_check::Checks;
 pub use error::TrainError;
 pub use exec::{Clocks, Compute, TIMELINE_TARGET, TaskRunner};
 pub use record::{Breakdown, LayerRecord, SourceRecord, StepRecord};
 pub use report::{HostReport, StepSummary, check_step, read_drop_log};
+pub use sampling::Checks;
 pub use state::{Checkpoint, NamedTensor, Recut, export_runs, exported_bytes, named_tensors};
 pub use step::StepOutput;
 pub use trainer::Trainer;

@@ -13,11 +13,11 @@ use trimtab_placement::TokenHolder;
 
 use crate::TrainError;
 use crate::batch::{Batch, Direction, Microbatch, TokenChunk};
-use crate::cross_check::CheckedPass;
 use crate::dispatch::{Dispatcher, Experts, Returned};
 use crate::error::TaskError;
 use crate::replicas::Stages;
 use crate::routing::route;
+use crate::sampling::CheckedPass;
 
 /// Runs this host's parts. `passed` is told of each bucket to whose gradient they will add nothing more.
 pub(crate) async fn run(

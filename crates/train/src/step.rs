@@ -17,12 +17,13 @@ use trimtab_placement::{Bucket, LoadModel, Schedule};
 
 use crate::accounting::Accounts;
 use crate::batch::{Batch, Microbatch, Reader};
-use crate::cross_check::{self, Sampler, Sampling};
+use crate::cross_check;
 use crate::exec::Peers;
 use crate::record::{LayerRecord, StepRecord};
 use crate::replicas::LoadedModel;
 use crate::report::{HostReport, StepSummary};
 use crate::routing::{lead_routing, waits_for_other_groups};
+use crate::sampling::{Sampler, Sampling};
 use crate::state::{Gradients, Snapshot};
 use crate::totals::Totals;
 use crate::{TrainError, Trainer, microbatch};

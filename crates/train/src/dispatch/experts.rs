@@ -25,11 +25,11 @@ use trimtab_wire::{CopyShape, WorkingCopy, add_packed_gradient, pack_gradient};
 use super::{GATE_BYTES, Header};
 use crate::TrainError;
 use crate::batch::{Batch, Direction, Microbatch};
-use crate::cross_check::{ExpertChunk, Sampling};
 use crate::error::{TaskError, garbled};
 use crate::exec::{Kind, Phase};
 use crate::replicas::LoadedExpert;
 use crate::routing::Shadow;
+use crate::sampling::{ExpertChunk, Sampling};
 
 const ROWS_AHEAD: usize = 16;
 

@@ -12,22 +12,12 @@ use std::sync::Arc;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
-use super::{Clocks, Phase, Timer};
+use super::{Clocks, Task, Timer};
 
 /// The priority of short tasks that another host, or a routing round, is waiting for.
 pub(crate) const URGENT: u64 = 0;
 /// How much less the kernel favours a compute thread than the thread that passes its messages.
 const COMPUTE_NICE: i32 = 5;
-
-/// What a task is, for ordering and for the trace.
-#[derive(Clone, Copy)]
-pub(crate) struct Task {
-    pub phase: Phase,
-    pub priority: u64,
-    pub name: &'static str,
-    /// The microbatch, or else the bucket of weights.
-    pub index: usize,
-}
 
 /// Runs one task on a compute thread. A host passes each through its watchdog, to notice one that hangs.
 pub type TaskRunner = Arc<dyn Fn(Box<dyn FnOnce() + Send>) + Send + Sync>;

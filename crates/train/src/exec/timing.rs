@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use super::Task;
 use crate::record::Breakdown;
 
 /// The `tracing` target of the trace's events.
@@ -29,6 +28,16 @@ pub(crate) enum Phase {
     Checking,
     Saving,
     Evaluation,
+}
+
+/// What a task is, for ordering and for the trace.
+#[derive(Clone, Copy)]
+pub(crate) struct Task {
+    pub phase: Phase,
+    pub priority: u64,
+    pub name: &'static str,
+    /// The microbatch, or else the bucket of weights.
+    pub index: usize,
 }
 
 /// The clocks that a trainer reads.

@@ -8,7 +8,7 @@ use crate::TrainError;
 
 /// What each host has made of one unit so far.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Results {
+pub(crate) struct Results {
     /// Damage to the input on its way must not be taken for an error of the first host.
     input_checksum: u32,
     first: (usize, u32),

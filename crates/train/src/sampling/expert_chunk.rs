@@ -130,7 +130,7 @@ fn checksum(outputs: [&[f32]; 2], of_gradient: u64) -> u32 {
 }
 
 /// The checksum of a recorded expert chunk on this host, or `None` if the recording is damaged.
-pub(super) fn replay(
+pub(crate) fn replay(
     engine: &dyn Engine,
     weights: &dyn Weights,
     format: RowFormat,

@@ -7,12 +7,6 @@
 //! - No host joins the step's all-reduce before it has settled every sample that was sent to it.
 //! - A host verifies the weights that it used before its result counts against it, so a flipped bit in them is
 //!   reported as damaged memory and not as wrong arithmetic.
-//! - Which units are sampled never changes a step's result.
-
-mod expert_chunk;
-mod sampler;
-mod token_chunk;
-mod verdict;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -20,131 +14,21 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use bytes::Bytes;
 use futures::future::try_join4;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize};
-use tokio::sync::{mpsc, watch};
-use trimtab_checkpoint::sabotage::{NO_TAMPERING, Tamper};
-use trimtab_placement::UNSETTLED_BYTES_MAX;
+use tokio::sync::mpsc;
 use trimtab_wire::{CopyShape, WorkingCopy};
 
-pub(crate) use expert_chunk::ExpertChunk;
-pub(crate) use sampler::Sampler;
-pub(crate) use token_chunk::CheckedPass;
-
-use self::sampler::UnitKind;
-use self::verdict::Results;
 use crate::TrainError;
 use crate::batch::Batch;
 use crate::error::{TaskError, garbled};
 use crate::exec::{Kind, Phase, Task, URGENT, decode, encode};
 use crate::replicas::LoadedExpert;
+use crate::sampling::{Results, Sample, Sampler, TakenSamples, Unit, expert_chunk, token_chunk};
 
 /// One thread can keep up with the samples of this many.
 const THREADS_PER_REVIEW: usize = 32;
 /// The first index of a message says which host it is for: the one that checks, or the one that decides.
 const TO_SECOND: usize = 0;
 const TO_THIRD: usize = 1;
-
-/// How a trainer checks its hosts.
-#[derive(Clone, Copy, Debug)]
-pub struct Checks {
-    /// Chooses the sampled units. It should be the same on all hosts, and differ between attempts at a step.
-    pub seed: u128,
-    /// A step in which every unit is computed again on another host, because an earlier attempt at it
-    /// diverged or was disputed.
-    pub confirm_step: Option<u64>,
-    /// See [`Tamper`].
-    pub tamper: Tamper,
-}
-
-impl Default for Checks {
-    fn default() -> Self {
-        Self { seed: 0, confirm_step: None, tamper: NO_TAMPERING }
-    }
-}
-
-/// Which unit a sample is of.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) enum Unit {
-    TokenChunk { first_token: u32 },
-    ExpertChunk { layer: usize, expert: u32 },
-}
-
-/// A unit that this host has computed, with all that is needed to compute it again.
-pub(crate) struct Sample {
-    unit: Unit,
-    input: Bytes,
-    /// The weights of an expert chunk. Every host has those of a token chunk.
-    expert: Option<Arc<LoadedExpert>>,
-    results: Results,
-}
-
-/// What the compute threads need to take samples in one pass.
-pub(crate) struct Sampling {
-    /// `None` in an evaluation, which is not checked.
-    sampler: Option<Sampler>,
-    tamper: Tamper,
-    rank: usize,
-    /// `None` ends the pass's samples.
-    taken: mpsc::UnboundedSender<Option<Sample>>,
-    unsettled_bytes: watch::Sender<usize>,
-}
-
-/// The other end of [`Sampling`]. What waits in it is bounded by [`Sampling::wait_for_room`].
-pub(crate) struct TakenSamples(mpsc::UnboundedReceiver<Option<Sample>>);
-
-impl Sampling {
-    pub fn new(sampler: Option<Sampler>, tamper: Tamper, rank: usize) -> (Arc<Self>, TakenSamples) {
-        let tamper = if sampler.is_some() { tamper } else { NO_TAMPERING };
-        let (taken, receiver) = mpsc::unbounded_channel();
-        let sampling = Self { sampler, tamper, rank, taken, unsettled_bytes: watch::Sender::new(0) };
-        (Arc::new(sampling), TakenSamples(receiver))
-    }
-
-    fn picks_next(&self, kind: UnitKind) -> bool {
-        self.sampler.as_ref().is_some_and(|sampler| sampler.picks_next(kind))
-    }
-
-    /// `result` is the checksum of what this host computed from `input`, and used in the step.
-    fn submit(&self, unit: Unit, input: Bytes, expert: Option<Arc<LoadedExpert>>, result: u32) {
-        let sample = Sample { unit, results: Results::new(&input, self.rank, result), input, expert };
-        self.unsettled_bytes.send_modify(|bytes| *bytes += sample.bytes());
-        // The receiver is gone only if the pass has failed.
-        let _ = self.taken.send(Some(sample));
-    }
-
-    /// Call it before each microbatch.
-    pub async fn wait_for_room(&self) {
-        drop(self.unsettled_bytes.subscribe().wait_for(|&bytes| bytes <= UNSETTLED_BYTES_MAX).await);
-    }
-
-    /// Call it when this host has computed all of its units.
-    pub fn finish(&self) {
-        let _ = self.taken.send(None);
-    }
-}
-
-impl Sample {
-    /// What it counts toward the limit. One large sample alone must not stop all microbatches while one thread checks it.
-    fn bytes(&self) -> usize {
-        match &self.expert {
-            Some(expert) => self.input.len() + size_of::<i16>() * expert.copy.parameters(),
-            None => self.input.len().min(UNSETTLED_BYTES_MAX / 2 + 1),
-        }
-    }
-}
-
-impl Unit {
-    fn describe(self, step: u64) -> String {
-        match self {
-            Self::TokenChunk { first_token } => {
-                format!("the token chunk at token {first_token} of step {step}")
-            }
-            Self::ExpertChunk { layer, expert } => {
-                format!("a chunk of expert {expert} in layer {layer} of step {step}")
-            }
-        }
-    }
-}
 
 /// The ranks before and after `rank` in the ring.
 pub(crate) fn neighbours(rank: usize, hosts: usize) -> [usize; 2] {
@@ -323,37 +207,4 @@ const WHEN_IDLE: u64 = u64::MAX;
 
 fn task(priority: u64) -> Task {
     Task { phase: Phase::Checking, priority, name: "cross-check", index: 0 }
-}
-
-/// A checksum of all that a unit computes.
-#[derive(Default)]
-struct ResultChecksum(crc32fast::Hasher);
-
-impl ResultChecksum {
-    fn add_values(&mut self, values: &[f32]) {
-        let mut block = [0; 1024];
-        for values in values.chunks(block.len()) {
-            block
-                .iter_mut()
-                .zip(values)
-                .for_each(|(bits, &value)| *bits = trimtab_engine::comparable_bits(value));
-            self.0.update(bytemuck::cast_slice(&block[..values.len()]));
-        }
-    }
-
-    fn add_word(&mut self, word: u64) {
-        self.0.update(&word.to_le_bytes());
-    }
-
-    fn finish(self) -> u32 {
-        self.0.finalize()
-    }
-}
-
-fn to_bytes<Value: bytemuck::Pod>(values: &[Value]) -> Bytes {
-    Bytes::copy_from_slice(bytemuck::cast_slice(values))
-}
-
-fn from_bytes<Value: bytemuck::Pod>(bytes: &[u8]) -> Vec<Value> {
-    bytemuck::pod_collect_to_vec(bytes)
 }

@@ -185,7 +185,7 @@ impl Pass for CheckedPass {
 }
 
 /// The checksum of a recorded pass on this host, or `None` if the recording is damaged.
-pub(super) fn replay(
+pub(crate) fn replay(
     engine: &dyn Engine,
     stages: &[Arc<dyn Weights>],
     tamper: Tamper,

@@ -1,0 +1,159 @@
+//! Taking a sample of the units that this host computes, with all that another host needs to compute them again.
+//!
+//! Invariant: which units are sampled never changes a step's result.
+
+pub(crate) mod expert_chunk;
+mod sampler;
+pub(crate) mod token_chunk;
+mod verdict;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, watch};
+use trimtab_checkpoint::sabotage::{NO_TAMPERING, Tamper};
+use trimtab_placement::UNSETTLED_BYTES_MAX;
+
+pub(crate) use expert_chunk::ExpertChunk;
+pub(crate) use sampler::Sampler;
+pub(crate) use token_chunk::CheckedPass;
+pub(crate) use verdict::Results;
+
+use self::sampler::UnitKind;
+use crate::replicas::LoadedExpert;
+
+/// How a trainer checks its hosts.
+#[derive(Clone, Copy, Debug)]
+pub struct Checks {
+    /// Chooses the sampled units. It should be the same on all hosts, and differ between attempts at a step.
+    pub seed: u128,
+    /// A step in which every unit is computed again on another host, because an earlier attempt at it
+    /// diverged or was disputed.
+    pub confirm_step: Option<u64>,
+    /// See [`Tamper`].
+    pub tamper: Tamper,
+}
+
+impl Default for Checks {
+    fn default() -> Self {
+        Self { seed: 0, confirm_step: None, tamper: NO_TAMPERING }
+    }
+}
+
+/// Which unit a sample is of.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Unit {
+    TokenChunk { first_token: u32 },
+    ExpertChunk { layer: usize, expert: u32 },
+}
+
+/// A unit that this host has computed, with all that is needed to compute it again.
+pub(crate) struct Sample {
+    pub unit: Unit,
+    pub input: Bytes,
+    /// The weights of an expert chunk. Every host has those of a token chunk.
+    pub expert: Option<Arc<LoadedExpert>>,
+    pub results: Results,
+}
+
+/// What the compute threads need to take samples in one pass.
+pub(crate) struct Sampling {
+    /// `None` in an evaluation, which is not checked.
+    pub sampler: Option<Sampler>,
+    pub tamper: Tamper,
+    rank: usize,
+    /// `None` ends the pass's samples.
+    taken: mpsc::UnboundedSender<Option<Sample>>,
+    pub unsettled_bytes: watch::Sender<usize>,
+}
+
+/// The other end of [`Sampling`]. What waits in it is bounded by [`Sampling::wait_for_room`].
+pub(crate) struct TakenSamples(pub mpsc::UnboundedReceiver<Option<Sample>>);
+
+impl Sampling {
+    pub fn new(sampler: Option<Sampler>, tamper: Tamper, rank: usize) -> (Arc<Self>, TakenSamples) {
+        let tamper = if sampler.is_some() { tamper } else { NO_TAMPERING };
+        let (taken, receiver) = mpsc::unbounded_channel();
+        let sampling = Self { sampler, tamper, rank, taken, unsettled_bytes: watch::Sender::new(0) };
+        (Arc::new(sampling), TakenSamples(receiver))
+    }
+
+    fn picks_next(&self, kind: UnitKind) -> bool {
+        self.sampler.as_ref().is_some_and(|sampler| sampler.picks_next(kind))
+    }
+
+    /// `result` is the checksum of what this host computed from `input`, and used in the step.
+    fn submit(&self, unit: Unit, input: Bytes, expert: Option<Arc<LoadedExpert>>, result: u32) {
+        let sample = Sample { unit, results: Results::new(&input, self.rank, result), input, expert };
+        self.unsettled_bytes.send_modify(|bytes| *bytes += sample.bytes());
+        // The receiver is gone only if the pass has failed.
+        let _ = self.taken.send(Some(sample));
+    }
+
+    /// Call it before each microbatch.
+    pub async fn wait_for_room(&self) {
+        drop(self.unsettled_bytes.subscribe().wait_for(|&bytes| bytes <= UNSETTLED_BYTES_MAX).await);
+    }
+
+    /// Call it when this host has computed all of its units.
+    pub fn finish(&self) {
+        let _ = self.taken.send(None);
+    }
+}
+
+impl Sample {
+    /// What it counts toward the limit. One large sample alone must not stop all microbatches while one thread checks it.
+    pub fn bytes(&self) -> usize {
+        match &self.expert {
+            Some(expert) => self.input.len() + size_of::<i16>() * expert.copy.parameters(),
+            None => self.input.len().min(UNSETTLED_BYTES_MAX / 2 + 1),
+        }
+    }
+}
+
+impl Unit {
+    pub fn describe(self, step: u64) -> String {
+        match self {
+            Self::TokenChunk { first_token } => {
+                format!("the token chunk at token {first_token} of step {step}")
+            }
+            Self::ExpertChunk { layer, expert } => {
+                format!("a chunk of expert {expert} in layer {layer} of step {step}")
+            }
+        }
+    }
+}
+
+/// A checksum of all that a unit computes.
+#[derive(Default)]
+struct ResultChecksum(crc32fast::Hasher);
+
+impl ResultChecksum {
+    fn add_values(&mut self, values: &[f32]) {
+        let mut block = [0; 1024];
+        for values in values.chunks(block.len()) {
+            block
+                .iter_mut()
+                .zip(values)
+                .for_each(|(bits, &value)| *bits = trimtab_engine::comparable_bits(value));
+            self.0.update(bytemuck::cast_slice(&block[..values.len()]));
+        }
+    }
+
+    fn add_word(&mut self, word: u64) {
+        self.0.update(&word.to_le_bytes());
+    }
+
+    fn finish(self) -> u32 {
+        self.0.finalize()
+    }
+}
+
+fn to_bytes<Value: bytemuck::Pod>(values: &[Value]) -> Bytes {
+    Bytes::copy_from_slice(bytemuck::cast_slice(values))
+}
+
+fn from_bytes<Value: bytemuck::Pod>(bytes: &[u8]) -> Vec<Value> {
+    bytemuck::pod_collect_to_vec(bytes)
+}
