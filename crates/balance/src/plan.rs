@@ -34,8 +34,6 @@ pub struct Plan {
     segments: Vec<Segment>,
     /// Queue `q` has `segments[queue_starts[q]..queue_starts[q + 1]]`.
     queue_starts: Vec<usize>,
-    /// Indices of segments, sorted by host, then queue.
-    by_host: Vec<usize>,
     loads: Vec<u64>,
 }
 
@@ -68,21 +66,12 @@ impl Plan {
         let queue_starts = (0..=kept.len())
             .map(|q| segments.partition_point(|segment| (segment.queue as usize) < q))
             .collect();
-        let mut by_host: Vec<usize> = (0..segments.len()).collect();
-        by_host.sort_by_key(|&index| segments[index].host);
-        Self { segments, queue_starts, by_host, loads }
+        Self { segments, queue_starts, loads }
     }
 
     /// A queue's segments, in order.
     pub fn of_queue(&self, queue: u32) -> &[Segment] {
         &self.segments[self.queue_starts[queue as usize]..self.queue_starts[queue as usize + 1]]
-    }
-
-    /// A host's segments, in the order of their queues.
-    pub fn of_host(&self, host: u32) -> impl Iterator<Item = &Segment> {
-        let first = self.by_host.partition_point(|&index| self.segments[index].host < host);
-        let from_first = self.by_host[first..].iter().map(|&index| &self.segments[index]);
-        from_first.take_while(move |segment| segment.host == host)
     }
 
     /// The rows that each host computes.

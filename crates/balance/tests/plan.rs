@@ -52,19 +52,18 @@ proptest! {
     #[test]
     fn segments_tile_every_queue_in_whole_chunks(case in cases(0..200u32), spill: bool) {
         let plan = case.plan(spill);
+        let mut loads = vec![0; plan.loads().len()];
         for (expert, &kept) in (0..).zip(&case.kept) {
             let (mut next, mut hosts) = (0, BTreeSet::new());
             for segment in plan.of_queue(expert) {
                 prop_assert!(segment.places.start == next && next % case.chunk_rows == 0);
                 prop_assert!(!segment.places.is_empty() && hosts.insert(segment.host));
                 next = segment.places.end;
-                prop_assert!(plan.of_host(segment.host).any(|listed| listed == segment));
+                loads[segment.host as usize] += segment.places.end - segment.places.start;
             }
             prop_assert_eq!(next, kept);
         }
-        for (host, &load) in (0..).zip(plan.loads()) {
-            prop_assert_eq!(plan.of_host(host).map(|p| p.places.end - p.places.start).sum::<u64>(), load);
-        }
+        prop_assert_eq!(&loads[..], plan.loads());
         prop_assert!(spill || case.borrowed(&plan).is_empty());
     }
 
