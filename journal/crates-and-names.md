@@ -57,6 +57,9 @@ groups, batch partitions, token chunks and expert chunks. A last script then rep
 | portion | segment | rivals | baselines |
 | loan | shadow expert | home | holder |
 
+The fault tests came last. Their witness is now the recorder, an errand a workload, a blow a disruption, and an ambush a trigger. The register's
+"currency" is now `staleness`, and a doubted host is in backoff.
+
 The job keys `balance.slices`, `balance.steer.nudge` and `numerics.factors` keep their names, because saved jobs contain them. So does the
 `.ledgers` file extension. The audit's recorded results keep the old names of two checks. The
 [glossary](../docs/glossary.md) has the terms that remain.
@@ -84,4 +87,4 @@ limit are now the first two paragraphs of `register/mod.rs`.
 
 **This did not make the coordinator smaller.** Separating a decision from its I/O adds a snapshot type and the code that fills it,
 and every new file has its own imports. We also looked for options to remove from the host, the server and the launcher, and found none:
-each flag is used by a benchmark, by the launcher itself or by a documented deployment.
+each flag is used by a benchmark, by the launcher itself or by a documented deployment. [A later entry](how-much-code.md) counts the lines.
