@@ -63,7 +63,7 @@ The new build has the new step too, so this does not separate the two. It was ta
 | tide with 512 experts, 6 steps of 524,288 tokens | 57.7 | 56.4 | 1.02 |
 | tide-8, 24 steps | 140 | 136 | 1.03 |
 
-In the last run the integer kernel took 11% more time than in `ea8e7e9`. I have not found out why.
+In the last run the integer kernel took 11% more time than in `ea8e7e9`. I have not found out why. [Unrolling](#a-second-pass-timed-on-a-zen-3) later won back a little.
 
 ## Accuracy
 
@@ -102,8 +102,49 @@ So the default remains twice as exact as bfloat16, which [lost nothing in traini
   much activation memory again and a wider `Engine` trait.
 - **Prefetching the gradient sums during the product** could save up to 2%, but the kernel would need pointers into them.
 
+## A second pass, timed on a Zen 3
+
+The integer kernel is 60 to 75% of the passes, and nine tenths of its samples lie in its innermost loop, which is bound by the vector units. So little was left in the arithmetic,
+and the gains came from elsewhere. None changes a bit.
+
+**Choosing experts.** With 512 experts, routing took 285 ms of a step on the Zen 3, against 1,230 ms for the dense layers and experts. The compiler had turned "keep the larger" into
+masked stores, which Zen 3 runs from microcode, and on AVX2 it kept the best places of 64 tokens on the stack. Selection now uses explicit vectors, holds 16 tokens' places in
+registers, works through 64 experts at a time, and counts margins in batches, so that its branch is predictable. AVX2 transposes by quarters.
+
+| ns a token on the Zen 5, by `routing_speed`, best of 30 | Before | After |
+|---|---|---|
+| 32 experts, top-2, AVX-512 | 45 | 30 |
+| 512 experts, top-2, AVX-512 | 621–765 | 316–371 |
+| 32 experts, top-2, AVX2 | 78 | 40 |
+| 512 experts, top-2, AVX2 | 885–2,408 | 440–592 |
+
+The machine was too busy to time 4,000 experts or top-8 on AVX2, whose runs outlast a time slice. The whole benchmark's CPU time fell by a factor of 1.7 on both paths.
+On the Zen 3, tide-8's routing fell from 23 to 13 ms a step. 512 experts were not timed there again. I first tuned for the Zen 5's profile, which put half of the time in the margins
+and hid the masked stores. Only a run on the slower processor showed them.
+
+**Unrolling the kernel by four** removed up to ten scalar instructions from a loop of 54. With both builds on one core of the Zen 5, tide-128's passes took 2.9% less on AVX2 and 0.6% less on
+AVX-512, and reef's 0.7% and 0.3% less. The Zen 3 showed no difference beyond its noise. Transposing by quarters took a quarter off loading an expert on AVX2, although
+[an earlier attempt](integer-products.md) had lost on the Zen 3.
+
+**Idle threads and memory.** Tokens/s on 8 cores of the Zen 3, as means of three runs, with four variants side by side.
+
+| | reef, one host | Its peak, GB | tide-8 | tide-8 with 512 experts | Its peak, MB |
+|---|---|---|---|---|---|
+| 2 microbatches in flight for reef | 1,761 | 5.3 | 177,000 | 102,000 | 512 |
+| 3 in flight | 1,825 | 5.6 | | | |
+| 4 in flight | 1,996 | 5.9 | | | |
+| Huge pages, 3 in flight | 1,937 | 6.2 | 180,000 | 105,900 | 572 |
+| Keeping freed memory for 60 s, 3 in flight | 1,980 | 6.0 | | | |
+| Both | 1,860 | 6.5 | 178,000 | 106,900 | 647 |
+
+reef's third to fifth rows ran at other moments than the rest, and single runs spread by 10%, so its column decides little. The traces were clearer: with two microbatches in flight, one or
+two of eight threads were usually idle, and with four almost none. They also showed [a cross-check stopping the pipeline](silent-data-corruption.md).
+A host may now spend as much on extra activations as its own share of the state takes, instead of a fixed 256 MB. That gives reef on one host four in flight. I did not raise the number for
+all hosts, because a third microbatch would add about 7% to the peak of reef on four hosts, whose memory must not grow by 10% with the batch.
+Huge pages gain 4% with 512 experts for 12% more memory, and nothing measurable on tide-8, so they stay off.
+
 ## What is left
 
-- With 512 experts, choosing among the scores (`crates/balance/src/select.rs`) is 7% of a real step, and computing them about 4%.
+- On tide-8, hosts of one core wait for a fifth of a step, which is more than anything left in the kernels.
 - Huge pages made the passes 1 to 7% faster, and cut a whole run's user time by 6%. On this virtual machine they also raised the
   system time of three steps of reef from 8 to 15 s, so they [stay off](speed.md). A long run on a quiet machine may decide otherwise.

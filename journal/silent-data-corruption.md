@@ -59,7 +59,7 @@ can find only the parts that are `f32`. The other 159 changed nothing. Before th
 
 **A host that spoils one unit in ten,** on tide-8 (the ignored test in `end_to_end/integrity.rs`). In nine of ten trials it was quarantined before any step was saved, and in the other after one.
 
-**Cost,** as shares of the compute threads' processor time in two traced runs of 30 steps of tide-8. Its effect on goodput was not measured.
+**Cost,** as shares of the compute threads' processor time in two traced runs of 30 steps of tide-8.
 
 | Part | Share |
 |---|---|
@@ -68,7 +68,23 @@ can find only the parts that are `f32`. The other 159 changed nothing. Before th
 | The whole update, of which the second computation is at most half | 1.2% and 1.4% |
 | All CRCs of the process, from `perf`; partly counted above | 0.4% |
 
-That adds up to about 3%. The first two rows run only when a host has no other task, so they use time that it would otherwise spend waiting.
+That adds up to about 3%. The first two rows run only when a host has no other task, so we expected them to use time that it would otherwise spend waiting.
+
+**Goodput** suffers more than that. We compared `dc63de9` with a build that takes no samples, lays out no weights twice, updates once and computes no CRC of
+state or working copies. The two ran side by side on a Zen 3, and gave the same digests.
+
+| | Pairs | Goodput lost ± standard error | Range |
+|---|---|---|---|
+| tide-8 | 9 | 6.0% ± 1.9 | 1.1 to 19.5%, median 4.8% |
+| reef on one host of 8 threads | 3 | 3.7% ± 2.2 | −0.5 to 6.5% |
+
+Of tide-8's mean step of 1,505 ms, checking took 22 ms, and the exchange and the optimizer took 10 ms more than without checks. That is 2.1%. Waiting grew by 24 ms,
+presumably because the slowest host has no idle time to check in. The dense layers and experts took 35 ms more, which may be the checksums of sampled units, colder caches, or
+only slower cores. Sampling one unit in 128 would save about 1%, but a bad host would last twice as long, so we left it.
+
+**A large sample used to stop the pipeline.** reef's recording of a token chunk is 32 MB, and a host began no microbatch while 8 MB of samples were unsettled. A trace showed one
+thread checking for 2.2 s of a 21 s step while seven waited. Now one token chunk alone does not reach that limit, a host with several threads checks it at once, and the
+samples of expert chunks can pass it. A sample from a step's last microbatches still ends the step with that wait. Removing it would take sending the recording call by call.
 
 ## A flip that changed a saved step
 

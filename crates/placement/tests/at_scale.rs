@@ -52,6 +52,13 @@ fn experts_are_spread_wider_when_their_replicas_do_not_fit() {
 }
 
 #[test]
+fn a_host_with_much_state_has_more_token_chunks_in_flight_than_threads() {
+    let job = job(REEF, 1 << 15);
+    let plan = Parallelism::choose(&job, &HostShape::uniform(1, 1, 8)).memory;
+    assert!(plan.microbatches_in_flight * job.batch_layout().chunks_in(0) > 8, "{plan:?}");
+}
+
+#[test]
 fn memory_does_not_grow_with_the_batch() {
     let memory = |tokens| Parallelism::choose(&job(REEF, tokens), &HostShape::uniform(4, 4, 4)).memory_bytes;
     // Only the drop records do.
