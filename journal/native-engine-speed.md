@@ -124,7 +124,7 @@ and hid the masked stores. Only a run on the slower processor showed them.
 
 **Unrolling the kernel by four** removed up to ten scalar instructions from a loop of 54. With both builds on one core of the Zen 5, tide-128's passes took 2.9% less on AVX2 and 0.6% less on
 AVX-512, and reef's 0.7% and 0.3% less. The Zen 3 showed no difference beyond its noise. Transposing by quarters took a quarter off loading an expert on AVX2, although
-[an earlier attempt](integer-products.md) had lost on the Zen 3.
+[an earlier attempt](integer-products.md) had lost on the Zen 3. Padding rows of 128 values, against conflicts in the cache, changed the passes by less than 1% either way.
 
 **Idle threads and memory.** Tokens/s on 8 cores of the Zen 3, as means of three runs, with four variants side by side.
 
