@@ -86,6 +86,7 @@ fn errors_name_the_key_and_the_remedy() {
         (LEAST, "model=3", "`model` is a section: write its keys under [model]"),
         (LEAST, "priority=high", "expected a whole number"),
         (LEAST, "exchange.precision=fp16", "expected one of `int8`, `bf16`, `f32`"),
+        ("steps = 1\ndata.path = 'x'\nmodel.code = 'x'", "torch.device=cuda", "`torch.device` is cuda"),
         (LEAST, "steps.x=1", "`steps` is not a section"),
         (LEAST, "steps", "write KEY=VALUE"),
         (LEAST, "data.mixture=[{from_step=2, weights={a=1}}]", "must be 1 in the first phase"),
