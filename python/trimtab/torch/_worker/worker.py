@@ -76,7 +76,8 @@ class Worker:
 
         def work(this: Pass) -> None:
             with torch.set_grad_enabled(is_training), around or contextlib.nullcontext():
-                terms = self._loss(inputs_BS, targets_BS)
+                # An evaluation is too rare to repay compiling the model a second time.
+                terms = (self._loss if is_training else self.model.loss)(inputs_BS, targets_BS)
             this.losses = terms.detach().reshape(len(inputs_BS), -1).double().sum(1)
             if is_training:
                 terms.sum().backward()  # type: ignore[no-untyped-call]
