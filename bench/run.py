@@ -31,6 +31,7 @@ PEERS = {
     "pytorch-forced": "torch_ep.py --compile --force-balance",
     "pytorch-eager-forced": "torch_ep.py --force-balance",
 }
+OLMOE_PEERS = {"olmoe-ddp": "olmoe_ddp.py", "pytorch-forced-onednn": "torch_ep.py --compile --force-balance --onednn"}
 DEFAULT_STEPS = {"tide": 160, "reef": 4}
 DATA = {"tide": ("reference", 1024), "reef": ("reference-32k", 32_768)}  # The folder under data/, and its vocabulary.
 CHECKED_STEPS = 2
@@ -79,7 +80,7 @@ class Digests:
 def peers(options):
     """Each peer's name, and its script with flags. reef's hosts may have fewer tokens than the peers' own default."""
     sizes = options.microbatch_tokens or {"tide": None, "reef": [1024]}[options.job]
-    scripts = PEERS | ({"olmoe-ddp": "olmoe_ddp.py"} if "olmoe" in options.against else {})
+    scripts = PEERS | (OLMOE_PEERS if "olmoe" in options.against else {})
     if not sizes:
         return scripts
     return {f"{name}-{size}": f"{script} --micro {size}" for name, script in scripts.items() for size in sizes}

@@ -69,6 +69,9 @@ A job of this engine therefore has larger chunks than a small native job.
 
 - An expert's backward pass repeats its forward pass, since any worker of any host may get it. For stock experts we apply the gate before the last
   projection, which saves a third of the repeated products.
+- On AMD's processors PyTorch's MKL runs its generic kernels. With `torch.kernels = "native"`, workers there give `mm` to oneDNN, which is also part of PyTorch. On one core
+  of a busy Zen 5, reef's products ran at 104 to 187 GFLOP/s in place of 41 to 71. With oneDNN held to AVX2 it was 58 to 91, against 43 to 79. oneDNN generates code for each
+  new shape, which cost about 15 ms for each new number of an expert's rows, so stock experts pad their rows to a multiple of 16.
 - A restarted host spent 16 CPU seconds before it could train: 5.5 on imports, 2.7 on building and tracing the model, and 7.6 on two self-tests.
   The trace and the self-tests now use a sequence of 64 tokens, if the probe has found that the model accepts one.
 

@@ -1,4 +1,7 @@
 """Dropless expert-parallel MoE training in plain PyTorch over gloo. Start it with torchrun."""
+import runpy
+from pathlib import Path
+
 import torch
 import torch.distributed as dist
 from torch import nn
@@ -74,7 +77,11 @@ def main():
     p = common.parser(__doc__, micro=8192)
     p.add_argument("--compile", action="store_true")
     p.add_argument("--force-balance", action="store_true", help="round-robin routing: a best case, not training")
+    p.add_argument("--onednn", action="store_true", help="the choice of matrix kernels that trimtab's workers make")
     args = p.parse_args()
+    if args.onednn:
+        products = runpy.run_path(Path(__file__).parents[2] / "python/trimtab/torch/_worker/products.py")
+        products["prefer_onednn_on_amd"]()
     common.setup_process()
     dist.init_process_group("gloo")
     model = common.LM(lambda layer: MoE(layer, args.experts, args.compile, args.force_balance))

@@ -62,6 +62,7 @@ impl TorchJob {
             seed: self.seed,
             seq_len: self.model.seq_len,
             trial_seq_len: self.trial_seq_len(),
+            kernels: self.torch.kernels,
             compile: self.torch.compile,
             has_aux_loss: self.has_aux_loss,
             measures_costs: false,

@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use trimtab_engine_native::OptimizerConfig;
 
-use crate::Probe;
+use crate::{Kernels, Probe};
 
 /// Small enough to stay in the cache between the worker's write and the host's read.
 pub const WINDOW_VALUES: usize = 1 << 18;
@@ -21,6 +21,7 @@ pub struct Build<'a> {
     pub seed: u64,
     pub seq_len: usize,
     pub trial_seq_len: usize,
+    pub kernels: Kernels,
     pub compile: bool,
     pub has_aux_loss: bool,
     pub measures_costs: bool,

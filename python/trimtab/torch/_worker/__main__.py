@@ -21,6 +21,7 @@ from .._model import Model
 from .channel import Channel, SharedMemory
 from .passes import seed
 from .probe import describe
+from .products import prefer_onednn_on_amd
 from .worker import Worker
 
 _SOCKET_DESCRIPTOR, _WEIGHTS_DESCRIPTOR = 3, 4
@@ -31,6 +32,8 @@ def main() -> None:
     with parent.reporting_errors():
         _make_reproducible()
         job = tomllib.loads(parent.receive()["job"])
+        if job["kernels"] == "native":
+            prefer_onednn_on_amd()
         seed(job["seed"])
         model = Model(
             os.environ["TRIMTAB_CODE"], job["vocab"], job["args"], job["seed"], job["trial_seq_len"]

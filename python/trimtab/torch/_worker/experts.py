@@ -12,11 +12,14 @@ from torch import Tensor, nn
 
 from .._experts import UnsupportedModel
 from .._stock import StockExpert
+from .products import padded
 
 
 @torch.no_grad()
 def forward(expert: nn.Module, inputs_RD: Tensor) -> Tensor:
-    outputs_RD: Tensor = expert(inputs_RD)
+    # A user's own expert may not be finite at zero, so it gets no padding.
+    is_stock = isinstance(expert, StockExpert)
+    outputs_RD: Tensor = expert(padded(inputs_RD))[: len(inputs_RD)] if is_stock else expert(inputs_RD)
     if outputs_RD.shape != inputs_RD.shape:
         raise UnsupportedModel(
             f"an expert returned {list(outputs_RD.shape)} for {list(inputs_RD.shape)}; it must keep the shape"
@@ -28,6 +31,9 @@ def backward(
     expert: nn.Module, inputs_RD: Tensor, gates_R: Tensor, d_outputs_RD: Tensor
 ) -> tuple[Tensor, Tensor, dict[Tensor, Tensor]]:
     """The gradients of `gate * expert(input)`: of the inputs, of the gates, and of each trained weight."""
+    rows = len(inputs_RD)
+    if isinstance(expert, StockExpert):
+        inputs_RD, gates_R, d_outputs_RD = padded(inputs_RD), padded(gates_R), padded(d_outputs_RD)
     inputs_RD.requires_grad_()
     trained: list[Tensor] = [weight for weight in expert.parameters() if weight.requires_grad]
     gradients: dict[Tensor, Tensor] = {}
@@ -50,4 +56,4 @@ def backward(
     d_inputs_RD, *rest = torch.autograd.grad(
         gated, [inputs_RD, *trained], d_gated * gates_R[:, None], materialize_grads=True
     )
-    return d_inputs_RD, d_gates_R, gradients | dict(zip(trained, rest))
+    return d_inputs_RD[:rows], d_gates_R[:rows], gradients | dict(zip(trained, rest))

@@ -1,0 +1,55 @@
+"""Gives float32 matrix products to oneDNN on AMD's processors, for which PyTorch's MKL has only slow kernels.
+
+Both libraries are part of PyTorch. Which of them takes a product depends on its shape and the processor's maker alone.
+"""
+
+from __future__ import annotations
+
+import math
+import warnings
+from pathlib import Path
+
+import torch
+import torch.nn.functional as F
+from torch import Tensor
+
+# Below this many multiply-adds, oneDNN's preparation costs more than it saves.
+_MACS_MIN = 1 << 20
+# oneDNN generates code for every new shape, which takes milliseconds, so it gets only sizes that are multiples of this.
+_SIZE_STEP = 16
+# The overrides last as long as this object.
+_overrides = torch.library.Library("aten", "IMPL")  # type: ignore[no-untyped-call]
+
+_prefers_onednn = False
+
+
+def prefer_onednn_on_amd() -> None:
+    global _prefers_onednn
+    has_both = torch.backends.mkl.is_available() and torch.backends.mkldnn.is_available()  # type: ignore[no-untyped-call]
+    if has_both and "AuthenticAMD" in Path("/proc/cpuinfo").read_text():
+        _prefers_onednn = True
+        with warnings.catch_warnings(action="ignore"):
+            _overrides.impl("mm", _multiply, "CPU")  # type: ignore[no-untyped-call]
+            _overrides.impl("mm.out", _multiply_into, "CPU")  # type: ignore[no-untyped-call]
+
+
+def padded(rows: Tensor) -> Tensor:
+    """With rows of zeros added, if its products are then faster."""
+    missing = -len(rows) % _SIZE_STEP if _prefers_onednn else 0
+    return F.pad(rows, (0, 0) * (rows.ndim - 1) + (0, missing)) if missing else rows
+
+
+def _multiply(left: Tensor, right: Tensor) -> Tensor:
+    is_plain = left.dtype == right.dtype == torch.float32 and left.ndim == right.ndim == 2
+    sizes = *left.shape, right.shape[-1]
+    if not is_plain or math.prod(sizes) < _MACS_MIN or any(size % _SIZE_STEP for size in sizes):
+        return torch.addmm(left.new_zeros(()), left, right, beta=0)
+    # A tensor that is a slice or a broadcast would get oneDNN's reference kernel.
+    weight = right.T if right.T.is_contiguous() else right.contiguous().T
+    product: Tensor = torch.ops.mkldnn._linear_pointwise(left, weight, None, "none", [], "")
+    return product
+
+
+def _multiply_into(left: Tensor, right: Tensor, *, out: Tensor) -> Tensor:
+    product = _multiply(left, right)
+    return out.resize_(product.shape).copy_(product)
