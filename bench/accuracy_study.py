@@ -42,7 +42,6 @@ def mixtures(steps_each):
 
 SMALL = "tokens_per_step=16384 steps=400"
 FINE = "model.experts=64 model.top_k=8"
-WIDE = "tokens_per_step=131072 model.experts=512 model.expert_width=64"
 LATE = "tokens_per_step=32768 model.experts=64 model.expert_width=64 balance.count_lag=2"
 SIX_LONG = f"tokens_per_step=24576 model.seq_len=4096 eval.tokens=24576 {FINE}"
 # Changes to tide.toml.
@@ -51,13 +50,8 @@ JOBS = {
     "mixtures": f"{SMALL} {mixtures(80)}",
     "larger": f"tokens_per_step=32768 steps=920 optimizer.lr=0.002 {FINE} model.expert_width=64 "
     f"model.hidden=256 model.heads=4 model.layers=4 {mixtures(184)}",
-    "tide-8": "",
-    "tide-8-late": "balance.count_lag=2",
-    "512-experts": WIDE,
-    "512-experts-late": f"{WIDE} balance.count_lag=2",
     "late": LATE,
     "late-no-current-counts": f"{LATE} balance.slices=1",
-    "top-1": "tokens_per_step=32768 model.experts=64 model.expert_width=64 model.top_k=1",
     "six-long-sequences": f"{SIX_LONG} model.expert_width=32",
     "six-long-sequences-reef": f"{SIX_LONG} steps=40 save.every=10 optimizer.lr=6e-4 model.expert_width=128 "
     "model.hidden=512 model.heads=8 model.layers=8",
@@ -90,6 +84,7 @@ def train(options, data, job, rule, seed):
         "job": job,
         "rule": rule,
         "seed": seed,
+        "commit": options.commit,
         "heldout_loss": round(steps[-1]["heldout_loss"], 4),
         "heldout_by_source": {name: round(loss, 4) for name, loss in steps[-1]["heldout_by_source"].items()},
         "over_capacity": mean(max(0, load - CAPACITY_FACTOR) for load in loads),
@@ -134,6 +129,7 @@ def main():
     add("--cores", type=int, default=os.cpu_count())
     add("--threads", type=int, default=1, help="of each run")
     add("--program", type=Path, help="a trimtab that is already built")
+    add("--commit", default=workspace.commit(), help="what it was built from, for the records")
     add("--data", type=Path, help="a folder that holds the prepared sets `reference` and `reference-32k`")
     add("--scratch", type=Path, help="where runs save their steps")
     add("--records", type=Path, default=RECORDS)

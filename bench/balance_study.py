@@ -16,6 +16,7 @@ import subprocess
 import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor, as_completed
+from itertools import cycle
 from pathlib import Path
 
 import workspace
@@ -32,6 +33,7 @@ def arguments():
     add("--missing", action="store_true", help="keep the runs already recorded")
     add("--cores", type=int, default=os.cpu_count(), help="runs at a time")
     add("--program", type=Path, help="a trimtab that is already built")
+    add("--commit", default=workspace.commit(), help="what it was built from, for the records")
     add("--data", type=Path, help="a folder that holds the prepared sets `reference` and `bytes`")
     add("--scratch", type=Path, help="where runs save their steps; one with 512 experts writes 25 GB in all")
     options = parser.parse_args()
@@ -46,12 +48,13 @@ def prepared(options, program, name):
     return workspace.reference_data(program, name, vocab={"reference": workspace.VOCAB, "bytes": 256}[name])
 
 
-def train(run, program, data, scratch):
+def train(run, program, data, scratch, core):
     settings = [word for setting in [*run.overrides(), f'data.path="{data}"'] for word in ("--set", setting)]
     with tempfile.TemporaryDirectory(dir=scratch) as folder:
         command = [program, "run", workspace.BENCH / "tide.toml", "--json", "--dir", f"{folder}/run"]
         command += ["--hosts", str(run.hosts), "--threads", "1", *settings]
-        done = subprocess.run(command, capture_output=True, text=True, check=False)
+        pinned = ["taskset", "--cpu-list", str(core)] if run.one_core else []
+        done = subprocess.run(pinned + command, capture_output=True, text=True, check=False)
     if done.returncode != 0:
         raise RuntimeError(done.stderr[-2000:])
     return records.condense([json.loads(line) for line in done.stdout.splitlines()], run.shift)
@@ -67,14 +70,17 @@ def main():
         program = options.program or workspace.trimtab()
         data = {name: prepared(options, program, name) for name in sorted({run.data for run in runs})}
         with ThreadPoolExecutor(options.cores) as pool:
-            started = {pool.submit(train, run, program, data[run.data], options.scratch): run for run in runs}
+            started = {
+                pool.submit(train, run, program, data[run.data], options.scratch, core): run
+                for run, core in zip(runs, cycle(os.sched_getaffinity(0)))
+            }
             for count, future in enumerate(as_completed(started), 1):
                 run = started[future]
                 if error := future.exception():
                     failures += 1
                     print(f"{run.key()} failed: {error}", file=sys.stderr)
                     continue
-                results = records.add(run.key(), future.result())
+                results = records.add(run.key(), future.result() | {"commit": options.commit})
                 print(f"{count}/{len(runs)} {run.key()}: {report.headline(future.result())}", file=sys.stderr)
     report.write(results)
     return 1 if failures else 0

@@ -30,6 +30,12 @@ def trimtab():
     return ROOT / "target" / "release" / "trimtab"
 
 
+def commit():
+    """The checkout's commit, for the records of a program that is built from it."""
+    command = ["git", "describe", "--always", "--dirty", "--exclude=*"]
+    return subprocess.run(command, cwd=ROOT, capture_output=True, text=True, check=False).stdout.strip() or "unknown"
+
+
 def trimtab_without_saving():
     """A build whose hosts neither write nor copy a step's state. It is good for timing alone."""
     folder = WORK / "no-save"

@@ -45,14 +45,15 @@ Percent dropped at capacity factor 1.25. Columns give experts and tokens a step.
 - **Dither.** No bias splits equal scores, and sharing them over time reaches only slices × top-k experts. Noise of
   0.3 times the bias's last error is large only while the bias is wrong anyway. On the real program, with 32 experts
   and a text of one repeated letter, drops fell from 1.85% to none. Its cost in held-out loss is below seed noise: over
-  three seeds of 300 steps, 2.855 without, 2.858 with, and 2.852 with three times as much.
+  three seeds of 300 steps, 2.855 without, 2.858 with, and 2.852 with three times as much. With 256 experts and 16,384 tokens a step, that text
+  still dropped 1.6%. Runs of one letter that are longer than a sequence dropped 0.3% with 32 experts and 16% with 256. No records of these runs were kept.
 - **Save the mean of the slices' level biases.** The last slice's bias fits that slice's luck. Routing a whole batch with
   the saved bias, as evaluation does, missed the mean load by 12.8% with the last slice's bias and by 2.9% now.
 - **8 slices for large shares, else 16.** A slice costs a round of messages in every layer. The reference job drops
   nothing with 8, and under a lag the rounds stay within a group. 32 would be a little better still for small jobs.
 - **32 bins, a power of two apart.** Twice as many gained a tenth, for twice the message.
 - **Margins, not counts, by default.** The `counts` nudge remains, because its message is one number an expert.
-  See the results for what it costs.
+  [The results](../docs/balance/results.md) show what it costs.
 
 ## Groups and the loss
 

@@ -52,7 +52,7 @@ The last row's drops harm it too, and its balance loss was not tuned again for s
 
 ## What was decided
 
-This was later reversed: [softmax gates](softmax-gates.md) are now the default. The decision at the time follows.
+This was later reversed: [softmax gates](softmax-gates.md) are now the default, and that page has the comparison over 16 seeds. The decision at the time follows.
 
 The model stays. Sigmoid gates are what lets an export load as a stock `Glm4MoeForCausalLM`, and trimtab had at least 2.45 times the goodput.
 

@@ -50,6 +50,38 @@ A likely reason, which was not tested: a bias that is added to a probability mos
 the band's edges. With a low floor the rarest source lost 0.7%. The band also put ten times as many assignments over capacity. Averaging the saved bias gained
 0.03%, for a second bias in the saved state.
 
+## Trying to get ahead of DeepSpeed-MoE
+
+Over eight seeds the default tied with DeepSpeed-MoE, so eight more were run on both. Over all 16, at `4e27161`, it is 0.20% ± 0.26 above DeepSpeed
+(`accuracy.jsonl` and `loss-against-deepspeed.jsonl`). Our own dropless auxiliary loss is about 0.9% above DeepSpeed's, so we looked for what DeepSpeed does better.
+Its loss counts only first choices, and our guess was that an expert which `steer` fills with second choices gets small gates and learns little.
+
+| Throwaway changes at `4e27161` | Seeds | Held-out loss against the default, % |
+|---|---|---|
+| Dropless, with DeepSpeed's loss on first choices (weight 0.01) in place of `steer` | 4 | +0.86 ± 0.33 |
+| `steer` together with that loss at weight 0.003 | 4 | +0.11 ± 0.28 |
+| The same at 0.01 | 4 | +0.59 ± 0.23 |
+| `steer` with a loss that moves the scores in the direction of the bias | 1 | +0.85 |
+| The router's learning rate times 0.3 | 1 | +1.71 |
+| Times 2 | 4 | +0.20 ± 0.31 |
+| Times 3 | 4 | −0.13 ± 0.22 |
+| Gates times 0.5 | 4 | +0.01 ± 0.36 |
+| No gradient clipping | 4 | 0.00 |
+| Everything in f32, with no integer products or rounded activations | 8 | +0.20 ± 0.08 |
+
+The guess was wrong, and nothing gained, so the defaults stay. Neither the form of DeepSpeed's loss nor our arithmetic explains its result. Four seeds would show a gain of
+about 0.6%, and not a smaller one. Two differences were not tested: DeepSpeed drops second choices first and then divides the remaining gates by their sum, and its router starts uniform.
+
+## Host load on the pipelined step
+
+The first rerun of the study gave 1.11 to 1.15 times the mean over 100 steps on 8 hosts, where the earlier step had 1.002. The machine was overloaded, and work follows measured speed.
+The study now also runs each job with all of its hosts on one core, where their measured speeds stay within a few percent. Eight hosts then have 1.000.
+
+Seven equal hosts have 1.053, which misses the aim of 1.05; the earlier step had 1.012. The loads of a short run fit this explanation: a group of three hosts takes 14 of the 32 microbatches,
+which is 2% over its share, and its hosts hold 11, 11 and 10 experts, which adds 3%. Spill does not correct that, because it levels each microbatch only to within one expert chunk.
+For the same reason, `parallelism.expert_parallel_size = 13` on 13 hosts gave 1.23 over the eight steps that we ran. Both are within the promise of 1.3.
+Carrying each host's excess over to the next microbatch's plan should close the gap, and has not been built.
+
 ## What the export needed
 
 transformers' `Ernie4_5_MoeForCausalLM` has a softmax router with a selection bias. It differs from Glm4Moe in more than the gates:

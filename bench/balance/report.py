@@ -4,7 +4,7 @@ from collections import defaultdict
 from statistics import mean
 
 from .records import FOLDER
-from .runs import PARTS
+from .runs import PARTS, WITH_DEFAULT_GATES
 
 SHIFT_STEPS = 20
 BALANCE_COLUMNS = {
@@ -25,15 +25,17 @@ HOST_COLUMNS = {
     "Last digest": lambda run, result: f"`{result['digest'][:8]}`",
 }
 HEADINGS = {
-    "steer": "Steer: lags, vocabularies and the two nudges",
-    "failures": "The rivals with 512 experts",
-    "gentler": "Lower gains do not rescue the rivals from late counts",
-    "hosts": "Host load",
+    "steer": "Steer: lags and vocabularies",
+    "update-rules": "Steer: its two update rules",
+    "failures": "The baselines with 512 experts",
+    "gentler": "Lower gains do not rescue the baselines from late counts",
+    "equal-hosts": "Host load, when the hosts share one core and so are equally fast",
+    "hosts": "Host load, when the hosts compete with other programs for their cores",
     "loss": "Held-out loss: 64 experts, 32,768 tokens a step, 1,000 steps",
     "tide-loss": "Held-out loss: tide-8",
-    "more-seeds-loss": "Held-out loss: tide-8, against the best rival of the first three seeds",
+    "more-seeds-loss": "Held-out loss: tide-8, against the best baseline of the first three seeds",
     "ranges": "Steer with its defaults on other jobs (64 experts and 32,768 tokens a step unless said)",
-    "tuning": "Tuning the rivals: 64 experts, 32,768 tokens a step, 300 steps",
+    "tuning": "Tuning the baselines: 64 experts, 32,768 tokens a step, 300 steps",
 }
 
 
@@ -52,6 +54,7 @@ def write(results):
             rows.insert(1, ["---"] * len(rows[0]))
             sections += [
                 f"## {HEADINGS[part]}",
+                provenance(part, done),
                 "\n".join(f"| {' | '.join(map(str, row))} |" for row in rows),
             ]
         if done and part == "failures":
@@ -62,8 +65,14 @@ def write(results):
     (FOLDER / "results.md").write_text("\n\n".join(sections) + "\n")
 
 
+def provenance(part, done):
+    gates = "Softmax" if part in WITH_DEFAULT_GATES else "Sigmoid"
+    commits = sorted({f"`{result['commit']}`" for _, result in done})
+    return f"{gates} gates, recorded at {' and '.join(commits)}."
+
+
 def figure_rows(done, part):
-    columns = HOST_COLUMNS if part == "hosts" else BALANCE_COLUMNS
+    columns = HOST_COLUMNS if part.endswith("hosts") else BALANCE_COLUMNS
     return [
         ["Run", *columns],
         *([run.label, *(cell(run, result) for cell in columns.values())] for run, result in done),

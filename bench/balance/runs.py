@@ -14,6 +14,8 @@ class Run:
     shift: int = 111
     data: str = "reference"
     hosts: int = 1
+    # Work follows each host's measured speed. Hosts that share one core are equally fast even on a busy machine.
+    one_core: bool = False
 
     def but(self, label="", settings=(), **fields):
         return replace(
@@ -31,14 +33,14 @@ class Run:
 
     def key(self):
         settings = " ".join(f"{key}={toml(value)}" for key, value in sorted(self.settings.items()))
-        return f"{self.data} shift={self.shift} hosts={self.hosts} {settings}".strip()
+        hosts = f"{self.hosts}{'-on-one-core' if self.one_core else ''}"
+        return f"{self.data} shift={self.shift} hosts={hosts} {settings}".strip()
 
     def overrides(self):
         before = "code=0.6,docs=0.15,dictionary=0.15,german=0.05,japanese=0.03,russian=0.02"
         after = "code=0.1,docs=0.1,dictionary=0.2,german=0.1,japanese=0.35,russian=0.15"
         mixture = f"[{{from_step=1,weights={{{before}}}}},{{from_step={self.shift},weights={{{after}}}}}]"
-        # The recorded runs have sigmoid gates. accuracy_study.py measures the default.
-        fixed = [f"data.mixture={mixture}", "model.gate=sigmoid", "eval.every=100000", "eval.tokens=524288"]
+        fixed = [f"data.mixture={mixture}", "eval.every=100000", "eval.tokens=524288"]
         return fixed + [f"{key}={toml(value)}" for key, value in self.settings.items()]
 
 
@@ -53,7 +55,7 @@ def sized(label, experts, tokens, **fields):
     )
 
 
-def rival(name, **gains):
+def baseline(name, **gains):
     settings = {"balance.controller": name} | {
         f"balance.{name}.{gain}": value for gain, value in gains.items()
     }
@@ -69,31 +71,31 @@ LONG = SMALL.but(settings={"steps": 1000}, shift=667)
 STEER = ("steer", {})
 COUNTS = ("steer on counts", {"balance.steer.nudge": "counts"})
 DENSE = ("dense", {"model.experts": 2})
-# Each rival with the gains that did best in the part "tuning". The first set are the defaults.
+# Each baseline with the gains that did best in the part "tuning". The first set are the defaults.
 FEWEST_DROPS = [
-    rival("quantile", gain=1.0),
-    rival("pid", ki=0.012),
-    rival("sign", rate=0.01),
-    rival("aux", weight=0.1),
+    baseline("quantile", gain=1.0),
+    baseline("pid", ki=0.012),
+    baseline("sign", rate=0.01),
+    baseline("aux", weight=0.1),
 ]
 LOWEST_LOSS = [
-    rival("quantile", cutoff="midway", gain=0.5),
-    rival("pid", ki=0.025),
-    rival("sign", rate=0.01),
-    rival("aux", weight=0.03),
+    baseline("quantile", cutoff="midway", gain=0.5),
+    baseline("pid", ki=0.025),
+    baseline("sign", rate=0.01),
+    baseline("aux", weight=0.03),
 ]
 GAINS_TRIED = [
-    *(rival("sign", rate=rate) for rate in (0.001, 0.003, 0.01, 0.03)),
+    *(baseline("sign", rate=rate) for rate in (0.001, 0.003, 0.01, 0.03)),
     *(
-        rival("pid", ki=ki, kp=kp)
+        baseline("pid", ki=ki, kp=kp)
         for ki, kp in ((0.003, 0.0), (0.006, 0.0), (0.006, 0.006), (0.012, 0.0), (0.025, 0.0))
     ),
     *(
-        rival("quantile", cutoff=cutoff, gain=gain)
+        baseline("quantile", cutoff=cutoff, gain=gain)
         for cutoff in ("runner_up", "midway")
         for gain in (0.5, 1.0)
     ),
-    *(rival("aux", weight=weight) for weight in (0.001, 0.01, 0.03, 0.1)),
+    *(baseline("aux", weight=weight) for weight in (0.001, 0.01, 0.03, 0.1)),
 ]
 
 
@@ -101,59 +103,24 @@ def on_hosts(hosts, label="", settings=()):
     return TIDE.but(f"{hosts} hosts", hosts=hosts).but(label, settings)
 
 
-PARTS = {
+ON_HOSTS = [
+    on_hosts(8),
+    *(on_hosts(hosts, "no capacity", NO_CAP) for hosts in (7, 8, 13)),
+    on_hosts(8, "no capacity, no spill", NO_CAP | {"balance.spill": False}),
+    on_hosts(13, "no capacity, no controller", NO_CAP | baseline("none")[1]),
+    on_hosts(13, "no capacity, bytes", NO_CAP).but(data="bytes"),
+    on_hosts(8, "no capacity, no spill, bytes", NO_CAP | {"balance.spill": False}).but(data="bytes"),
+]
+WITH_DEFAULT_GATES = {
     "steer": [
         *(job.late(lag) for job in (TIDE, WIDE) for lag in (0, 1, 2, 4, [0, 2, 1])),
         *(job.but("bytes", data="bytes").late(lag) for job in (TIDE, WIDE) for lag in (0, 2)),
-        *(job.but(*COUNTS).late(lag) for job in (TIDE, WIDE) for lag in (0, 2)),
     ],
-    "failures": [
-        *(WIDE.but(*controller).late(2) for controller in [STEER, *FEWEST_DROPS[:3]]),
-        *(WIDE.but(*controller) for controller in [STEER, *FEWEST_DROPS]),
-    ],
-    "gentler": [
-        WIDE.but(*gains).late(2)
-        for gains in (
-            rival("quantile", gain=0.5),
-            rival("pid", ki=0.003),
-            rival("pid", ki=0.006),
-            rival("sign", rate=0.003),
-        )
-    ],
-    "hosts": [
-        on_hosts(8),
-        *(on_hosts(hosts, "no cap", NO_CAP) for hosts in (7, 8, 13)),
-        on_hosts(8, "no cap, no spill", NO_CAP | {"balance.spill": False}),
-        on_hosts(13, "no cap, no controller", NO_CAP | rival("none")[1]),
-    ],
-    "loss": [
-        run.seeded(seed)
-        for seed in SEEDS
-        for run in [
-            LONG.but(*STEER),
-            LONG.but(*STEER).late(2),
-            *(LONG.but(*controller).but("no cap", NO_CAP) for controller in LOWEST_LOSS),
-            LONG.but(*DENSE),
-        ]
-    ],
-    "tide-loss": [
-        run.seeded(seed)
-        for seed in SEEDS
-        for run in [
-            TIDE.but(*STEER),
-            *(TIDE.but(*controller).but("no cap", NO_CAP) for controller in LOWEST_LOSS),
-            TIDE.but(*DENSE),
-        ]
-    ],
-    "more-seeds-loss": [
-        run.seeded(seed)
-        for seed in range(1, 12)
-        for run in [TIDE.but(*STEER), TIDE.but(*LOWEST_LOSS[2]).but("no cap", NO_CAP)]
-    ],
+    "equal-hosts": [run.but(one_core=True) for run in ON_HOSTS],
+    "hosts": ON_HOSTS,
     "ranges": [
         SMALL.but("64 experts, 32,768 tokens"),
-        SMALL.but(*COUNTS),
-        SMALL.but(*rival("none")),
+        SMALL.but(*baseline("none")),
         *(SMALL.but(f"top-{k}", {"model.top_k": k}) for k in (1, 8)),
         *(SMALL.but(f"lr {lr}", {"optimizer.lr": lr}) for lr in (1e-3, 1e-2)),
         SMALL.but("bytes", data="bytes"),
@@ -165,9 +132,54 @@ PARTS = {
             settings={"model.expert_width": 8}
         ),
     ],
+}
+# The baselines' gains were tuned for sigmoid scores, so every comparison with them has sigmoid gates.
+WITH_SIGMOID_GATES = {
+    "update-rules": [WIDE.but(*rule).late(lag) for lag in (0, 2) for rule in (STEER, COUNTS)],
+    "failures": [
+        *(WIDE.but(*controller).late(2) for controller in [STEER, *FEWEST_DROPS[:3]]),
+        *(WIDE.but(*controller) for controller in [STEER, *FEWEST_DROPS]),
+    ],
+    "gentler": [
+        WIDE.but(*gains).late(2)
+        for gains in (
+            baseline("quantile", gain=0.5),
+            baseline("pid", ki=0.003),
+            baseline("pid", ki=0.006),
+            baseline("sign", rate=0.003),
+        )
+    ],
+    "loss": [
+        run.seeded(seed)
+        for seed in SEEDS
+        for run in [
+            LONG.but(*STEER),
+            LONG.but(*STEER).late(2),
+            *(LONG.but(*controller).but("no capacity", NO_CAP) for controller in LOWEST_LOSS),
+            LONG.but(*DENSE),
+        ]
+    ],
+    "tide-loss": [
+        run.seeded(seed)
+        for seed in SEEDS
+        for run in [
+            TIDE.but(*STEER),
+            *(TIDE.but(*controller).but("no capacity", NO_CAP) for controller in LOWEST_LOSS),
+            TIDE.but(*DENSE),
+        ]
+    ],
+    "more-seeds-loss": [
+        run.seeded(seed)
+        for seed in range(1, 12)
+        for run in [TIDE.but(*STEER), TIDE.but(*LOWEST_LOSS[2]).but("no capacity", NO_CAP)]
+    ],
     "tuning": [
         TUNING.but(*gains).but(*cap)
         for gains in [STEER, *GAINS_TRIED]
-        for cap in (("", {}), ("no cap", NO_CAP))
+        for cap in (("", {}), ("no capacity", NO_CAP))
     ],
+}
+PARTS = WITH_DEFAULT_GATES | {
+    part: [run.but(settings={"model.gate": "sigmoid"}) for run in runs]
+    for part, runs in WITH_SIGMOID_GATES.items()
 }
