@@ -72,9 +72,9 @@ def describe_faults(history):
         )
 
 
-def judge(history):
+def judge(history, promises=PROMISES):
     kept = True
-    for promise in PROMISES:
+    for promise in promises:
         instances = list(promise(history))
         breaches = [what for held, what in instances if not held]
         verdict = "BROKEN" if breaches else "held" if instances else "UNCHECKED"

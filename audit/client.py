@@ -98,10 +98,12 @@ class Client:
             self.log.note("step", job=job, record=step)
         return [step["step"], mark]
 
-    def command(self, *arguments):
-        """Starts the program as the administrator, with its output on a pipe."""
+    def command(self, *arguments, user="admin"):
+        """Starts the program, with its output on a pipe."""
         return subprocess.Popen(
-            [self.pool / "trimtab", *arguments, "--json"], env=environment(self.pool), stdout=subprocess.PIPE
+            [self.pool / "trimtab", *arguments, "--json"],
+            env={**environment(self.pool), "TRIMTAB_TOKEN": self.tokens[user]},
+            stdout=subprocess.PIPE,
         )
 
 

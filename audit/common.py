@@ -14,13 +14,18 @@ from pathlib import Path
 WORKLOAD = os.environ.get("AUDIT_WORKLOAD", "second")
 JOB_FILES = {path.stem: path for path in sorted((Path(__file__).parent / "jobs" / WORKLOAD).glob("*.toml"))}
 SPECS = {name: tomllib.loads(path.read_text()) for name, path in JOB_FILES.items()}
-LONG_JOBS = ["wide", "lossy", "triple"]
-HOST_COUNT, RACKS = {"short": (8, None), "third": (24, None), "fourth": (14, 7), "large": (141, 9)}.get(
-    WORKLOAD, (12, None)
-)
-TARGETED = WORKLOAD in ("third", "fourth", "large")
-FORKS = WORKLOAD == "fourth"
-THREADS = [2, 3, 1] if WORKLOAD == "fourth" else [1]
+LONG_JOBS = [] if WORKLOAD == "tide" else ["wide", "lossy", "triple"]
+HOST_COUNT, RACKS = {
+    "short": (8, None),
+    "third": (24, None),
+    "fourth": (14, 7),
+    "fifth": (15, 5),
+    "large": (141, 9),
+    "tide": (128, 8),
+}.get(WORKLOAD, (12, None))
+TARGETED = WORKLOAD in ("third", "fourth", "fifth", "large")
+FORKS = WORKLOAD in ("fourth", "fifth")
+THREADS = {"fourth": [2, 3, 1], "fifth": [1, 2, 1, 4]}.get(WORKLOAD, [1])
 
 
 def shape(job):

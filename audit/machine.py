@@ -20,6 +20,16 @@ from common import THREADS, Log
 from disks import inventory
 
 
+def descendants(pid):
+    """Parents come before their children."""
+    found = []
+    for listing in Path(f"/proc/{pid}/task").glob("*/children"):
+        with suppress(OSError):
+            for child in map(int, listing.read_text().split()):
+                found += [child, *descendants(child)]
+    return found
+
+
 class Machine:
     def __init__(self, pool, address, disk, record, enter=()):
         """`enter` is a command that runs its arguments on this machine."""
@@ -128,6 +138,17 @@ class Machine:
         self.signal(role, signal.SIGKILL)
         while self.pid(role):
             time.sleep(0.01)
+
+    def kill_worker(self, role, index=-1):
+        """Kills the last of the processes that run a job's own model, and notes whether there was one."""
+        workers = descendants(self.pid(role))
+        self.log.note("worker-killed", machine=self.address, among=len(workers))
+        if workers:
+            with suppress(ProcessLookupError):
+                os.kill(workers[index], signal.SIGKILL)
+
+    def kill_sandbox(self, role):
+        self.kill_worker(role, 0)
 
     def freeze(self, role):
         self.signal(role, signal.SIGSTOP)

@@ -33,7 +33,13 @@ SOURCES = {
         "codecs=/usr/lib/python3.11/encodings",
         "collation=/usr/share/perl/5.36.0/Unicode",
     ],
-}[WORKLOAD if WORKLOAD in ("first", "short", "fourth") else "second"]
+    "fifth": [
+        "kernel=/usr/include/linux/netfilter",
+        "suffixes=/usr/share/publicsuffix/public_suffix_list.dat",
+        "countries=/usr/share/xml/iso-codes",
+        "catalogs=/usr/share/tcltk",
+    ],
+}[WORKLOAD if WORKLOAD in ("first", "short", "fourth", "fifth") else "second"]
 
 
 def install(folder, program, servers, hosts, members, racks):
@@ -53,9 +59,11 @@ def install(folder, program, servers, hosts, members, racks):
     )
 
 
-def prepare(folder, program, controls, hosts):
+def prepare(folder, program, controls, hosts, data=None):
     """Each of `controls` runs a server and an etcd member. Each of `hosts` runs a host."""
     install(folder, program, controls, hosts, controls, RACKS)
+    if data:
+        return (folder / "data").symlink_to(data)
     sources = [f"--source={source}" for source in SOURCES]
     subprocess.run(
         [
@@ -78,4 +86,5 @@ if __name__ == "__main__":
     parser.add_argument("--program", required=True)
     parser.add_argument("--controls", nargs=3, required=True, metavar="ADDRESS")
     parser.add_argument("--hosts", nargs="+", required=True, metavar="ADDRESS")
+    parser.add_argument("--data", type=Path, help="prepared data to use instead, which `tide` needs")
     prepare(**vars(parser.parse_args()))

@@ -19,7 +19,9 @@ WATCH_SECONDS = 11
 
 
 def setting(job, section, key, default):
-    return SPECS[shape(job)].get(section, {}).get(key, default)
+    """A PyTorch model of the audit names its arguments as the built-in model names its keys."""
+    table = SPECS[shape(job)].get(section, {})
+    return table.get("args", table).get(key, default)
 
 
 def never_goes_back(history):
@@ -190,7 +192,7 @@ def drops_match_log(history):
 def mixtures_are_quotas(history):
     """Each source is within two sequences of its share, in every step."""
     phases, slack = SPECS["wide"]["data"]["mixture"], 2 * SPECS["wide"]["model"]["seq_len"]
-    for record in history.records("wide"):
+    for record in (record for job in history.jobs if shape(job) == "wide" for record in history.records(job)):
         weights = [phase["weights"] for phase in phases if phase["from_step"] <= record["step"]][-1]
         due = {
             source: record["tokens"] * weight / sum(weights.values()) for source, weight in weights.items()
@@ -217,7 +219,7 @@ def busiest_hosts(records, layer):
 
 def hosts_level(history):
     for job in history.jobs:
-        for layer in range(setting(job, "model", "layers", 2)):
+        for layer in range(setting(job, "model", "layers", 2) - setting(job, "model", "dense_layers", 0)):
             for step, ratio in busiest_hosts(history.records(job), layer):
                 yield ratio <= BUSIEST_HOST, f"{job} layer {layer} up to step {step}: {ratio:.3f}x"
 

@@ -34,7 +34,20 @@ class Load(Client):
     def as_owner(self, job, method, path, body=None):
         return self.insist(OWNERS[shape(job)], method, path, body, job=job)
 
+    def submit_with_code(self, job):
+        """Only the program can pack a model's code. Its answers are noted as the API's are."""
+        user = OWNERS[shape(job)]
+        flags = [f"--id={job}", f"--set=data.path={self.pool}/data", "--no-wait"]
+        for _ in range(2):
+            sent, process = time.time(), self.command("submit", JOB_FILES[shape(job)], *flags, user=user)
+            answer = json.loads(process.stdout.read() or "null")
+            request = {"user": user, "method": "POST", "path": "jobs", "sent": sent, "job": job}
+            self.log.note("call", **request, code=400 if process.wait() else 200, **self.summary(answer))
+        self.jobs.append(job)
+
     def submit(self, job):
+        if "code" in SPECS[shape(job)]["model"]:
+            return self.submit_with_code(job)
         text = JOB_FILES[shape(job)].read_text().replace('"data"', f'"{self.pool}/data"')
         for _ in range(2):
             self.as_owner(job, "POST", "jobs", {"id": job, "job_file": text})

@@ -11,7 +11,7 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from scenarios import commands, forks, hosts, limits, shares, size, store
+from scenarios import commands, forks, hosts, limits, own_models, shares, size, store
 from scenarios.cluster import Cluster
 
 
@@ -45,7 +45,8 @@ if __name__ == "__main__":
     kept = []
     for scenarios, parallel in (
         (
-            forks.SCENARIOS
+            own_models.SCENARIOS
+            + forks.SCENARIOS
             + limits.SCENARIOS
             + store.SCENARIOS
             + hosts.SCENARIOS

@@ -148,6 +148,44 @@ def fourth(controls, hosts, log):
     # fmt: on
 
 
+def fifth(controls, hosts, log):
+    """Packets are lost, links stay partly dead, and a PyTorch job loses workers and hosts."""
+    injector, pool = Injector(controls, hosts, log), controls + hosts
+    each, fault = injector.each, injector.fault
+
+    def hosts_in(job):
+        """Other live hosts follow those of the job."""
+        live = sorted(injector.live_hosts(), key=lambda host: host["job"] != job)
+        return [injector.named[host["id"]] for host in live]
+
+    def lose_packets(machines, share):
+        at_once(lambda machine: machine.lose_packets(share), machines)
+
+    # One line for each moment of the timetable.
+    # fmt: off
+    yield 40; each(hosts, "freeze", "census", "thaw")
+    yield 46; dark, peers = injector.host_and_peers(); power_off([dark]); fault("a host loses power", [dark], peers)
+    yield 58; each(hosts_in("lossy")[:1], "kill_worker"); fault("a PyTorch worker is killed")
+    yield 70; power_on([dark]); each(hosts_in("lossy")[:3], "kill_sandbox"); fault("every sandbox of the job is killed")
+    yield 92; lose_packets(pool, 0.02); fault("every machine loses 2% of its packets")
+    yield 104; wiped = hosts_in("lossy")[0]; each([wiped], "wipe"); each([injector.leader()], "kill:server"); fault("then a PyTorch host is erased, the leader dies")
+    yield 130; each([wiped, *controls], "start")
+    yield 138; lose_packets(pool, 0); flaky = hosts_in("wide")[0]; lose_packets([flaky], 0.25); fault("one host loses a quarter of its packets")
+    yield 174; lose_packets([flaky], 0); rack = [host for host in hosts if host.rack == flaky.rack]; others = [machine for machine in pool if machine not in rack]
+    for host in rack: cut_both_ways(host, others)
+    fault("a rack is cut off")
+    yield 194; injector.heal(); far = [host for host in hosts_in("wide") if host not in rack]; cut([(rack[0], far[0]), (far[1], rack[0]), (far[0], rack[1])]); cut_both_ways(rack[2], far[2:4]); fault("it returns, with five links that stay dead")
+    yield 222; frozen, other, *_ = hosts_in("lossy"); each([frozen], "freeze"); each([other], "kill_worker"); each([injector.leader()], "freeze:server"); fault("a PyTorch host and the leader freeze, a worker dies")
+    yield 255; each([frozen], "thaw"); each(controls, "thaw:server")
+    yield 266; each(hosts, "freeze", "census", "thaw")
+    yield 272; injector.black_out("the whole pool loses power", pool)
+    yield 277; injector.restore(pool)
+    yield 305; dark = hosts_in("lossy")[0]; power_off([dark]); dark.replace_disk(); fault("a PyTorch host is destroyed")
+    yield 325; power_on([dark])
+    yield 345
+    # fmt: on
+
+
 def large(controls, hosts, log):
     injector, pool = Injector(controls, hosts, log), controls + hosts
     each, fault = injector.each, injector.fault
@@ -169,4 +207,4 @@ def large(controls, hosts, log):
     # fmt: on
 
 
-TIMETABLES = {"third": third, "fourth": fourth, "large": large}
+TIMETABLES = {"third": third, "fourth": fourth, "fifth": fifth, "large": large}

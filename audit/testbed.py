@@ -84,6 +84,13 @@ class LocalMachine(Machine):
         self.cuts.clear()
         self.route(self.everyone)
 
+    def lose_packets(self, share):
+        """Drops that share of the packets that arrive, at random. A share of 0 ends it."""
+        iptables = f"ip netns exec {self.address} iptables -w"
+        shell(f"{iptables} -F INPUT")
+        if share:
+            shell(f"{iptables} -A INPUT -i eth0 -m statistic --mode random --probability {share} -j DROP")
+
     def route(self, peers):
         """There is no ARP, so nothing tells a sender that a machine is off. Packets over a cut link go to an address that nobody has."""
         self.configure(
