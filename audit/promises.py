@@ -7,6 +7,7 @@ is told from one that passed. Limits come from the documents, and are not to be 
 import itertools
 import math
 from collections import Counter, defaultdict
+from fractions import Fraction
 
 from client import NO_ANSWER
 from common import TARGETED, FORKS, LONG_JOBS, SPECS, fingerprint, result, shape
@@ -150,11 +151,11 @@ def excess(job, record, layer):
 
     With one capacity, both are its demand beyond that. With allowances, an expert that drops has taken at least one of them in full.
     """
-    share = record["tokens"] * setting(job, "model", "top_k", 2) / len(layer["demand"])
+    share = Fraction(record["tokens"] * setting(job, "model", "top_k", 2), len(layer["demand"]))
     factor = setting(job, "balance", "capacity_factor", 1.25)
     if factor == math.inf:
         return [(0, 0)] * len(layer["demand"])
-    capacity = math.ceil(factor * share)
+    capacity = math.ceil(Fraction(str(factor)) * share)
     return [
         (max(0, demand - capacity), max(0, demand - capacity // partitions(job)))
         for demand in layer["demand"]

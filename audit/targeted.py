@@ -4,6 +4,8 @@ Victims are chosen by the part that `trimtab hosts` gives them at that moment. E
 must be found `silent`, and those that must be `spared`. As in local.py, what may take every copy away is an outage.
 """
 
+import time
+
 from client import Client
 from power import at_once, power_off, power_on
 from testbed import cut, cut_both_ways, shell
@@ -154,7 +156,10 @@ def fifth(controls, hosts, log):
     each, fault = injector.each, injector.fault
 
     def hosts_in(job):
-        """Other live hosts follow those of the job."""
+        """Waits up to 10 s for a paused job to be resumed. Other live hosts follow those of the job."""
+        deadline = time.time() + 10
+        while time.time() < deadline and job not in (host["job"] for host in injector.live_hosts()):
+            time.sleep(0.3)
         live = sorted(injector.live_hosts(), key=lambda host: host["job"] != job)
         return [injector.named[host["id"]] for host in live]
 

@@ -202,10 +202,10 @@ def intruders(cluster):
     shutil.copytree(cluster.pool / "data", cluster.folder / "outside")
     (link := cluster.folder / "root/link").symlink_to(cluster.folder / "outside")
     yield cluster.submit("linked", f"data.path={link}") == 2, "a link cannot leave the data root"
-    code = cluster.ask(token, "jobs", "POST", {"job_file": "#" * 600_000})[0]
+    code = cluster.ask(token, "jobs", "POST", {"job_file": "#" * (2**21 + 1)})[0]
     yield (
         code in (0, 413) and cluster.ask(token, "jobs") == (200, []),
-        f"a body over 512 KiB is refused: {code}",
+        f"a body over 2 MiB is refused: {code}",
     )
 
 

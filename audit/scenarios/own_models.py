@@ -21,15 +21,13 @@ STOCK = (REPOSITORY / "examples/models/stock/model.py").read_text()
 ARGUMENTS = "layers = 2, hidden = 16, experts = 7, top_k = 2"
 MIXTRAL = """family = "Mixtral", hidden_size = 24, num_hidden_layers = 2, num_attention_heads = 3, num_key_value_heads = 1, \
 num_local_experts = 9, num_experts_per_tok = 3, intermediate_size = 20"""
-# The attack runs only on a host, where batches have several sequences. The client's one pass has a single sequence.
+# The attack begins once the loss has fallen, so it passes the client's check and the self-test, and is met again at every retry.
 ATTACK = """
 import os, sys, time
-calls, honest_loss = 0, loss
+honest_loss = loss
 def loss(model, inputs, targets):
-    global calls
-    calls += len(inputs) > 1
     losses = honest_loss(model, inputs, targets)
-    if calls > 12:
+    if losses.mean() < 5:
 {}
     return losses
 """
