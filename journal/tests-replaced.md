@@ -57,6 +57,9 @@ must still go on within 30 s of their return, and every other job is judged as b
 
 In the same run one job saved only 98 steps, so the self-test's lie about a window of 100 had no window to spoil. The lie now repeats the last step until there is one.
 
+`a_large_drop_log_is_spread_over_the_hosts…` measured the disks as soon as the job was done, and once found 518 kB on a host when no other had over 395 kB. Partners hold the same files, so the rest was
+merged files that were yet to be removed. It now waits for the same bound.
+
 ## Unequal groups and drops
 
 The deal was fixed in `7a909a0`, with a new test of unequal groups over many steps, and [the planner now allows for drops](placement.md#what-failed) in single steps. The rest of this section describes the code before these fixes.

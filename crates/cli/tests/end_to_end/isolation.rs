@@ -163,9 +163,12 @@ fn a_large_drop_log_is_spread_over_the_hosts_and_reads_like_that_of_one() {
         let logs = files.filter(|file| file.path().extension().is_some_and(|kind| kind == "ledgers"));
         logs.map(|file| file.metadata().map_or(0, |it| it.len())).sum()
     };
-    let hosts = workspace.listing("pool").processes.into_iter().filter(|process| process.role == "host");
-    let bytes: Vec<u64> = hosts.map(log_bytes).collect();
-    assert!(bytes.iter().all(|&held| 4 * held < bytes.iter().sum()), "{bytes:?}");
+    // Files that the last step merged may still await their removal.
+    wait_until("every host to hold under a quarter of the log", || {
+        let hosts = workspace.listing("pool").processes.into_iter().filter(|process| process.role == "host");
+        let bytes: Vec<u64> = hosts.map(log_bytes).collect();
+        bytes.iter().all(|&held| 4 * held < bytes.iter().sum())
+    });
 
     workspace.solo_digests(keys);
     let drops = |dir| workspace.try_run(&format!("drops small --json --dir {dir}")).stdout;
