@@ -5,7 +5,7 @@
 //! toward zero, and a single crash costs its host nothing. Backoff only affects speed: a host in backoff
 //! still serves its files, and trains if a job cannot run without it.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use tokio::time::Instant;
 use trimtab_checkpoint::HostId;
@@ -14,6 +14,8 @@ const FLAP_PENALTY: Duration = Duration::from_secs(1);
 const PENALTY_MAX: Duration = Duration::from_secs(600);
 /// A host that is saving steps this long after its last trouble starts with a clean record.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(20);
+/// How long a failed link counts against both of its ends.
+const LINK_REMEMBERED_FOR: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Backoff {
@@ -23,6 +25,8 @@ pub(crate) struct Backoff {
     why: String,
     /// Hosts that it cannot reach. It is in backoff for as long as there are any. See `jobs/links`.
     pub dead_links: Vec<HostId>,
+    /// When its link with each of these hosts last failed, whichever end was blamed.
+    failed_links: BTreeMap<HostId, Instant>,
 }
 
 impl Backoff {
@@ -45,6 +49,16 @@ impl Backoff {
     pub fn set_aside(&mut self, now: Instant, penalty: Duration, why: String) {
         (self.trusted_from, self.why) = (Some(now + doubled(penalty, self.offences)), why);
         self.offences += 1;
+    }
+
+    /// Notes that its link with `peer` has cost a job time.
+    pub fn link_failed(&mut self, now: Instant, peer: HostId) {
+        self.failed_links.insert(peer, now);
+    }
+
+    /// The hosts with which its links have failed lately.
+    pub fn failed_links(&self, now: Instant) -> impl Iterator<Item = &HostId> {
+        self.failed_links.iter().filter(move |(_, at)| now < **at + LINK_REMEMBERED_FOR).map(|(peer, _)| peer)
     }
 
     /// Notes that a step which the host took part in was saved.

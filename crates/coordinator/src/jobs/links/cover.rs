@@ -23,6 +23,11 @@ impl DeadLinks {
         self.0.is_empty()
     }
 
+    /// The hosts that `host` cannot talk to.
+    pub fn peers(&self, host: usize) -> impl Iterator<Item = usize> {
+        self.0.get(&host).into_iter().flatten().copied()
+    }
+
     /// Greedily takes whichever host has the most dead links left. Of two with as many, the one with the higher
     /// `suspicion` goes. A host whose `suspicion` is `None` stays, so each link needs an end for which it is not.
     pub fn cover<Rank: Ord>(&self, suspicion: impl Fn(usize) -> Option<Rank>) -> Cover {
