@@ -76,6 +76,20 @@ so the median step took 0.6 to 1.4 s.
   was still copying a kept step to it. Repair had waited 0.7 s first, a pause meant for hosts that have just crashed. After an arrival it now waits
   0.1 s. The window is shorter, and no repair can close it.
 
+## A host that loses packets
+
+The audit dropped 20% of the packets that were sent to one host of five, and in about one run of five the job stalled for over 30 s. Such a host passes most probes and fails one link at a time. Each
+link looked like a lone one, so its healthy end was left out each time, and the lossy host stayed. Both ends now remember a failed link for ten minutes, and of two ends the one whose links
+with more hosts have failed goes first.
+
+| Loss | Runs of 100 s | Longest wait in each | Runs in which the host was left out |
+|---|---|---|---|
+| 20% | 6 | 13.7 to 23.8 s | None; no second link failed |
+| 24 to 28% | 6 | 16.6 to 24.5 s, and **38.0 s** once | Three |
+
+The machine had a load of about 100. **This does not fully keep the 30 s.** The first failure may still be blamed on the healthy end, and a host whose links are slow but never fail stays in the job, which then takes
+about 10 s for a step. Finding it would need a measure of each link's speed or retransmissions, which we do not have.
+
 ## Limits
 
 - A probe is a handshake. A link that passes small packets and drops large ones is found only in use, and then its two ends take turns at being left out, as before.
