@@ -15,12 +15,12 @@ use trimtab_protocol::{Assignment, Fault, GenerationId, Order, Report};
 use crate::election::store::Deposed;
 use crate::jobs::assign::assignments;
 use crate::jobs::blame::Verdict;
-use crate::jobs::ranks::in_rank_order;
 use crate::jobs::restore::{Restored, restore};
 use crate::jobs::schedule::offers;
 use crate::jobs::{links, records, recoveries};
 use crate::term::host::HostEntry;
 use crate::term::{State, Term};
+use trimtab_recovery::ranks::in_rank_order;
 use trimtab_recovery::record::JobRecord;
 
 const UNLISTED_PENALTY: Duration = Duration::from_secs(5);

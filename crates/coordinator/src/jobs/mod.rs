@@ -1,7 +1,7 @@
 //! Running jobs: granting hosts, forming generations, committing steps, and recovering from faults.
 //!
 //! [`run`] starts one `driver` task for each job that `schedule` has granted hosts. The driver calls `restore` to
-//! find the saved step, starts a `generation` with the help of `ranks` and `assign`, commits its steps through
+//! find the saved step, starts a `generation` with the help of `assign`, commits its steps through
 //! `records`, and asks `blame` whom to leave out when the generation fails, or `links` if a link was the cause.
 //! For a job with its own code, `own_code` is asked before `blame`, and `uploads` stores that code.
 //! `recoveries` notes what that cost, and `handover` passes the grants on to the next leader.
@@ -13,7 +13,6 @@ mod generation;
 pub(crate) mod handover;
 mod links;
 pub(crate) mod own_code;
-mod ranks;
 pub(crate) mod records;
 mod recoveries;
 pub(crate) mod restore;

@@ -8,12 +8,12 @@ use std::{cmp::Reverse, collections::BTreeSet, convert::Infallible, time::Durati
 use tokio::time::{Instant, sleep};
 use trimtab_checkpoint::{HostId, JobId};
 
-use crate::jobs::links::cover::{Cover, DeadLinks};
 use crate::jobs::links::round::{ProbeRound, Timeout};
 use crate::jobs::links::{is_implausible, leave_out};
 use crate::term::backoff::Backoff;
 use crate::term::job::{Interruption, Live};
 use crate::term::{State, Term};
+use trimtab_recovery::dead_links::{Cover, DeadLinks};
 
 const PENALTY: Duration = Duration::from_secs(20);
 /// A link can pass every probe and still fail in use. Finding that out again costs every host of the job a whole

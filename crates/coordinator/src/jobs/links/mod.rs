@@ -9,7 +9,6 @@
 //!   left out itself. Like any host in backoff, it still serves files, and trains if a job cannot run without it.
 //! - A wrong result costs time and nothing else. Results end with the term, and the next leader probes for itself.
 
-mod cover;
 mod investigation;
 mod round;
 
@@ -20,12 +19,10 @@ use tokio::time::sleep;
 use trimtab_checkpoint::files::Peer;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol::Assignment;
+use trimtab_recovery::dead_links::{Cover, DeadLinks};
 
 pub(super) use self::investigation::{Investigation, probe_when_overdue};
-use self::{
-    cover::{Cover, DeadLinks},
-    round::{ProbeRound, Timeout},
-};
+use self::round::{ProbeRound, Timeout};
 use crate::election::store::Deposed;
 use crate::jobs::schedule::reschedule;
 use crate::term::{State, Term};

@@ -10,8 +10,8 @@ use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::HostId;
 use trimtab_protocol::probe;
 
-use super::cover::DeadLinks;
 use crate::term::Term;
+use trimtab_recovery::dead_links::DeadLinks;
 
 /// How long a probe may take, in heartbeat timeouts, which operators raise on crowded machines.
 #[derive(Clone, Copy, PartialEq)]

@@ -13,7 +13,7 @@ use trimtab_protocol::LastRank;
 /// Returns `hosts` in order of rank, given the rank that each had last. If two claim one rank, the one that
 /// had it later in this job keeps it. A rank in another job counts too, so that a job which takes over that
 /// job's hosts can reuse their connections.
-pub(crate) fn in_rank_order<'a>(
+pub fn in_rank_order<'a>(
     job: &JobId,
     hosts: &[HostId],
     last_rank_of: impl Fn(&HostId) -> Option<&'a LastRank>,

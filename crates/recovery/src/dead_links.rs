@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// Pairs of hosts that cannot talk, in one direction or in both. Hosts are named by their index in some list.
 #[derive(Clone, Debug, Default)]
-pub(super) struct DeadLinks(BTreeMap<usize, BTreeSet<usize>>);
+pub struct DeadLinks(BTreeMap<usize, BTreeSet<usize>>);
 
 /// The hosts to leave out, each with the hosts that stay and that it cannot reach.
-pub(super) type Cover = BTreeMap<usize, Vec<usize>>;
+pub type Cover = BTreeMap<usize, Vec<usize>>;
 
 impl Extend<(usize, usize)> for DeadLinks {
     fn extend<Links: IntoIterator<Item = (usize, usize)>>(&mut self, links: Links) {
