@@ -79,4 +79,6 @@ A job of this engine therefore has larger chunks than a small native job.
 among the native engine's peers. The stock model under DDP, which we added only for completeness, was faster. Giving the compiled peer our choice of
 oneDNN made no visible difference on Zen 3.
 
+A compute thread still waits for 6 to 9% of a step, and experts take a third of it. We would next try larger expert chunks, and more microbatches in flight.
+
 We have no clean timing of `torch.compile` for this model. In one run on a busy machine, the first step was saved after 192 s.
