@@ -12,6 +12,7 @@ import time
 from pathlib import Path
 
 from machine import descendants
+from promises import BUSIEST_HOST, busiest_hosts
 
 from .cluster import HOSTS
 
@@ -158,6 +159,16 @@ def torch_fork_outlives_parent_and_store(cluster):
     yield (cluster.folder / "model/code/model.py").read_text() == STOCK, "the export has the code"
 
 
+def torch_tiny_batch_is_level(cluster):
+    """Three experts on two hosts, with so few rows each that there is little to spill."""
+    job_file = write_job(cluster, "job", arguments="layers = 2, hidden = 16, experts = 3, top_k = 1")
+    submit(cluster, new_user(cluster, "ada"), job_file, "--set=steps=100", "--set=tokens_per_step=240")
+    ended(cluster, "job")
+    steps = cluster("steps", "job")[1]
+    busiest = max(ratio for layer in (0, 1) for _, ratio in busiest_hosts(steps, layer))
+    yield busiest <= BUSIEST_HOST, f"the busiest host has {busiest:.3f}x the mean"
+
+
 def hostile_code_is_confined(cluster):
     """The code reports through its traceback what it could reach. Outside the sandbox, the same attempts all succeed."""
     listener = socket.create_server(("127.0.0.1", 0))
@@ -255,6 +266,7 @@ def hostile_code_gives_nan(cluster):
 SCENARIOS = [
     torch_workers_die_and_hang,
     torch_fork_outlives_parent_and_store,
+    torch_tiny_batch_is_level,
     hostile_code_is_confined,
     hostile_code_hoards_memory,
     hostile_code_fills_tmp,
