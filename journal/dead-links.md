@@ -79,8 +79,8 @@ so the median step took 0.6 to 1.4 s.
 ## A host that loses packets
 
 The audit dropped 20% of the packets that were sent to one host of five, and in about one run of five the job stalled for over 30 s. Such a host passes most probes and fails one link at a time. Each
-link looked like a lone one, so its healthy end was left out each time, and the lossy host stayed. Both ends now remember a failed link for ten minutes, and of two ends the one whose links
-with more hosts have failed goes first.
+link looked like a lone one, so its healthy end was left out each time, and the lossy host stayed. Both ends now remember a failed link, and the end whose link
+with another host has failed goes first.
 
 | Loss | Runs of 100 s | Longest wait in each | Runs in which the host was left out |
 |---|---|---|---|
@@ -89,6 +89,24 @@ with more hosts have failed goes first.
 
 The machine had a load of about 100. **This does not fully keep the 30 s.** The first failure may still be blamed on the healthy end, and a host whose links are slow but never fail stays in the job, which then takes
 about 10 s for a step. Finding it would need a measure of each link's speed or retransmissions, which we do not have.
+
+**Keeping it out.** Blaming the right end was not enough, since the host passes the next probe, returned after 20 s, and was forgiven after 20 s of slow steps. So
+[`culprits.rs`](../crates/coordinator/src/jobs/links/culprits.rs) now calls a host a *suspect* if its link with another peer has failed before, and no 15 minutes have passed without a failure.
+That is longer than the longest backoff. A suspect stays out for 60 s, doubling up to 10 minutes, and saved steps do not reset this. Restores read from it last, and its peers' records are cleared of it.
+My first version gave each remembered link its own age. A unit test showed that a suspect then lost its record during its longest backoffs, so the whole record now ages from the last failure.
+
+Ten runs of `audit/lossy_host.py` were made before that last correction, which a run of 100 s cannot reach. The load was 40 to 130.
+
+| Loss | Longest wait in each run | Links that failed in each run |
+|---|---|---|
+| 20% | 11.6, 21.6, 15.1 and 17.0 s | 0, 0, 2 and 1 |
+| 22% | 10.8 and 10.6 s | 1 and 0 |
+| 25% | **39.8**, 25.9 and 17.5 s | 2, 0 and 2 |
+| 30% | 29.0 s | 2 |
+
+No run had a third failed link. In the run that missed, the second failure did leave the lossy host out. But that generation had lasted 44 s and saved two steps before a link was silent for long
+enough to fail. No rule about blame can shorten such a wait, and neither would leaving out both ends of the first link, since they would return. Ending a generation whose step is merely slow
+would, but it would also end steps that are slow for good reasons, so it was not built.
 
 ## Limits
 

@@ -5,7 +5,7 @@
 //! toward zero, and a single crash costs its host nothing. Backoff only affects speed: a host in backoff
 //! still serves its files, and trains if a job cannot run without it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use tokio::time::Instant;
 use trimtab_checkpoint::HostId;
@@ -14,8 +14,8 @@ const FLAP_PENALTY: Duration = Duration::from_secs(1);
 const PENALTY_MAX: Duration = Duration::from_secs(600);
 /// A host that is saving steps this long after its last trouble starts with a clean record.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(20);
-/// How long a failed link counts against both of its ends.
-const LINK_REMEMBERED_FOR: Duration = Duration::from_secs(600);
+/// Longer than any penalty, so that a host which returns with the same fault is recognised at its first failed link.
+const LINKS_REMEMBERED_FOR: Duration = Duration::from_secs(900);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Backoff {
@@ -25,8 +25,9 @@ pub(crate) struct Backoff {
     why: String,
     /// Hosts that it cannot reach. It is in backoff for as long as there are any. See `jobs/links`.
     pub dead_links: Vec<HostId>,
-    /// When its link with each of these hosts last failed, whichever end was blamed.
-    failed_links: BTreeMap<HostId, Instant>,
+    /// The last two peers with which its link failed, newest first. A probe that passes does not clear them.
+    failed_peers: Vec<HostId>,
+    link_failed_at: Option<Instant>,
 }
 
 impl Backoff {
@@ -51,20 +52,36 @@ impl Backoff {
         self.offences += 1;
     }
 
-    /// Notes that its link with `peer` has cost a job time.
-    pub fn link_failed(&mut self, now: Instant, peer: HostId) {
-        self.failed_links.insert(peer, now);
+    /// Notes that the host's link with `peer` failed, and that the host may be the end at fault.
+    pub fn link_failed(&mut self, now: Instant, peer: &HostId) {
+        let other = self.failed_peers(now).find(|other| *other != peer);
+        self.failed_peers = [peer].into_iter().chain(other).cloned().collect();
+        self.link_failed_at = Some(now);
     }
 
-    /// The hosts with which its links have failed lately.
-    pub fn failed_links(&self, now: Instant) -> impl Iterator<Item = &HostId> {
-        self.failed_links.iter().filter(move |(_, at)| now < **at + LINK_REMEMBERED_FOR).map(|(peer, _)| peer)
+    /// Notes that the failures of its link with `peer` were the peer's fault.
+    pub fn forget_link(&mut self, peer: &HostId) {
+        self.failed_peers.retain(|other| other != peer);
+    }
+
+    /// The last two peers with which its link failed, unless none of its links has failed lately.
+    pub fn failed_peers(&self, now: Instant) -> impl Iterator<Item = &HostId> {
+        let is_recent = self.link_failed_at.is_some_and(|at| now < at + LINKS_REMEMBERED_FOR);
+        self.failed_peers.iter().filter(move |_| is_recent)
+    }
+
+    pub fn has_failed_with_two_peers(&self, now: Instant) -> bool {
+        self.failed_peers(now).count() > 1
     }
 
     /// Notes that a step which the host took part in was saved.
     pub fn served(&mut self, now: Instant) {
         if self.trusted_from.is_none_or(|from| now >= from + FORGIVEN_AFTER) {
-            (self.losses, self.offences) = (0, 0);
+            self.losses = 0;
+            // A host that loses packets saves some steps between its failures, so those do not clear it.
+            if !self.has_failed_with_two_peers(now) {
+                self.offences = 0;
+            }
         }
     }
 
@@ -86,24 +103,5 @@ fn doubled(penalty: Duration, times: u32) -> Duration {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn one_crash_is_free_and_flapping_is_not() {
-        let (mut backoff, now) = (Backoff::default(), Instant::now());
-        let wait_after_a_crash = |backoff: &mut Backoff, now| {
-            backoff.lost();
-            backoff.arrived(now);
-            backoff.active(now).map_or(0, |(until, _)| (until - now).as_secs())
-        };
-        let waits: Vec<u64> = (0..4).map(|_| wait_after_a_crash(&mut backoff, now)).collect();
-        assert_eq!(waits, [0, 2, 4, 8]);
-
-        backoff.served(now + Duration::from_secs(10));
-        assert_eq!(wait_after_a_crash(&mut backoff, now), 16);
-        let later = now + Duration::from_secs(60);
-        backoff.served(later);
-        assert_eq!(wait_after_a_crash(&mut backoff, later), 0);
-    }
-}
+#[path = "../../tests/unit/backoff.rs"]
+mod tests;

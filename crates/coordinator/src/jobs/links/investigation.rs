@@ -1,24 +1,16 @@
 //! Finding all the dead links among a job's hosts at once, when it has met one or has stopped saving steps.
-//!
-//! A host that is left out here has cost a job time, so it also serves a penalty that doubles with each offence. A link
-//! that keeps dying and healing then costs less and less.
 
-use std::{cmp::Reverse, collections::BTreeSet, convert::Infallible, time::Duration};
+use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
 use tokio::time::{Instant, sleep};
 use trimtab_checkpoint::{HostId, JobId};
-
-use crate::jobs::links::round::{ProbeRound, Timeout};
-use crate::jobs::links::{is_implausible, leave_out};
-use crate::term::backoff::Backoff;
-use crate::term::job::{Interruption, Live};
-use crate::term::{State, Term};
 use trimtab_recovery::dead_links::{Cover, DeadLinks};
 
-const PENALTY: Duration = Duration::from_secs(20);
-/// A link can pass every probe and still fail in use. Finding that out again costs every host of the job a whole
-/// timeout, and doing without one host costs only its share. So the larger the job, the longer the wait.
-const PENALTY_PER_HOST_IF_REPORTED: Duration = Duration::from_secs(2);
+use crate::jobs::links::round::{ProbeRound, Timeout};
+use crate::jobs::links::{culprits, is_implausible, leave_out};
+use crate::term::job::{Interruption, Live};
+use crate::term::{State, Term};
+
 /// A step is overdue after twice its usual time and this much more, by when a silent host has been dropped.
 const OVERDUE_SLACK: Duration = Duration::from_secs(5);
 /// Stands in for the usual time of a job that has saved no two steps under this leader.
@@ -103,73 +95,10 @@ fn usual_step_time(live: &Live) -> Duration {
 }
 
 fn culprits(term: &Term, round: &ProbeRound, dead: &DeadLinks) -> Cover {
-    let (state, now) = (term.state.lock(), Instant::now());
-    dead.cover(|host| {
-        let entry = state.hosts.get(round.id(host));
-        let peers = dead.peers(host).map(|peer| round.id(peer));
-        Some(entry.map_or((0, Reverse(0)), |entry| suspicion(&entry.backoff, peers, now)))
-    })
-}
-
-/// Ranks hosts that have equally many dead links, which are with `peers`. A host that loses packets passes most probes
-/// and fails one link at a time, so the end whose links with more hosts have failed lately goes first. The two ends of a
-/// lone link take turns, in case the fault is one that probes cannot see.
-fn suspicion<'a>(
-    backoff: &'a Backoff,
-    peers: impl Iterator<Item = &'a HostId>,
-    now: Instant,
-) -> (usize, Reverse<u32>) {
-    (BTreeSet::from_iter(peers.chain(backoff.failed_links(now))).len(), Reverse(backoff.offences()))
+    culprits::choose(&term.state.lock().hosts, &round.ids(), dead, Instant::now())
 }
 
 fn penalize(state: &mut State, round: &ProbeRound, cover: &Cover, reported: &[(usize, usize)]) {
-    let if_reported = PENALTY_PER_HOST_IF_REPORTED.saturating_mul(round.host_count() as u32).max(PENALTY);
-    for (&host, peers) in cover {
-        for (end, other) in peers.iter().flat_map(|&peer| [(host, peer), (peer, host)]) {
-            if let Some(entry) = state.hosts.get_mut(round.id(end)) {
-                entry.backoff.link_failed(Instant::now(), round.id(other).clone());
-            }
-        }
-        let was_reported = reported.iter().any(|&(reporter, peer)| host == reporter || host == peer);
-        if let Some(entry) = state.hosts.get_mut(round.id(host)) {
-            let why = format!("its link with {} failed", round.id(peers[0]));
-            entry.backoff.set_aside(Instant::now(), if was_reported { if_reported } else { PENALTY }, why);
-        }
-    }
+    culprits::penalize(&mut state.hosts, &round.ids(), cover, reported, Instant::now());
     leave_out(state, round, cover);
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Which host is left out as each of these links fails, `gap` after the last.
-    fn blamed(links: &[(usize, usize)], gap: Duration) -> Vec<usize> {
-        let ids: Vec<HostId> = (0..5).map(|host| format!("h{host}").parse().unwrap()).collect();
-        let (mut backoffs, mut now) = (vec![Backoff::default(); ids.len()], Instant::now());
-        let fail = |&(one, other): &(usize, usize)| {
-            now += gap;
-            let mut dead = DeadLinks::default();
-            dead.extend([(one, other)]);
-            let rank = |host: usize| suspicion(&backoffs[host], dead.peers(host).map(|peer| &ids[peer]), now);
-            let culprit = dead.cover(|host| Some(rank(host))).into_keys().next().unwrap();
-            backoffs[culprit].set_aside(now, PENALTY, String::new());
-            backoffs[one].link_failed(now, ids[other].clone());
-            backoffs[other].link_failed(now, ids[one].clone());
-            culprit
-        };
-        links.iter().map(fail).collect()
-    }
-
-    #[test]
-    fn a_host_whose_links_fail_one_at_a_time_is_blamed_from_the_second_on() {
-        let links = [(1, 2), (1, 3), (1, 4), (1, 2)];
-        assert_eq!(blamed(&links, Duration::from_secs(15)), [2, 1, 1, 1]);
-        assert_eq!(blamed(&links[..3], Duration::from_secs(3600)), [2, 3, 4]);
-    }
-
-    #[test]
-    fn the_ends_of_a_lone_link_take_turns() {
-        assert_eq!(blamed(&[(1, 2); 4], Duration::from_secs(15)), [2, 1, 2, 1]);
-    }
 }

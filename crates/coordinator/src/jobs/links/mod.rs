@@ -9,13 +9,14 @@
 //!   left out itself. Like any host in backoff, it still serves files, and trains if a job cannot run without it.
 //! - A wrong result costs time and nothing else. Results end with the term, and the next leader probes for itself.
 
+mod culprits;
 mod investigation;
 mod round;
 
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use trimtab_checkpoint::files::Peer;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol::Assignment;
@@ -94,15 +95,20 @@ fn leave_out(state: &mut State, round: &ProbeRound, cover: &Cover) {
 }
 
 /// A host that is left out still serves its files, and a reader that tries it over a dead link waits out a timeout.
+/// So may any reader of a host that has failed with several peers, even if it passes probes.
 pub(super) fn read_over_dead_links_last(state: &State, mut assignments: Vec<Assignment>) -> Vec<Assignment> {
+    let now = Instant::now();
     for Assignment { members, rank, sources, .. } in &mut assignments {
-        let is_cut_off = |holder: &Peer| {
-            state
-                .hosts
-                .get(&holder.id)
-                .is_some_and(|host| host.backoff.dead_links.contains(&members[*rank].id))
+        let risk = |holder: &Peer| {
+            state.hosts.get(&holder.id).map(|host| &host.backoff).map_or((false, false), |backoff| {
+                let is_suspect = backoff.active(now).is_some() && backoff.has_failed_with_two_peers(now);
+                (
+                    backoff.dead_links.contains(&members[*rank].id),
+                    is_suspect && holder.id != members[*rank].id,
+                )
+            })
         };
-        sources.iter_mut().for_each(|source| source.holders.sort_by_key(is_cut_off));
+        sources.iter_mut().for_each(|source| source.holders.sort_by_key(risk));
     }
     assignments
 }

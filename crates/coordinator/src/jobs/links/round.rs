@@ -9,9 +9,9 @@ use futures::future::join_all;
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::HostId;
 use trimtab_protocol::probe;
+use trimtab_recovery::dead_links::DeadLinks;
 
 use crate::term::Term;
-use trimtab_recovery::dead_links::DeadLinks;
 
 /// How long a probe may take, in heartbeat timeouts, which operators raise on crowded machines.
 #[derive(Clone, Copy, PartialEq)]
@@ -56,6 +56,10 @@ impl ProbeRound {
 
     pub fn is_subject(&self, index: usize) -> bool {
         index < self.subject_count
+    }
+
+    pub fn ids(&self) -> Vec<&HostId> {
+        self.hosts.iter().map(|host| &host.id).collect()
     }
 
     pub fn id(&self, index: usize) -> &HostId {
