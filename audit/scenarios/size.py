@@ -71,11 +71,11 @@ def bystanders_fail_alone(cluster):
     yield from unharmed(cluster, *ENDLESS)
 
 
-def four_hosts_freeze_together(cluster):
+def four_hosts_freeze_together(cluster, *more):
     """With copies enough to lose them all."""
     live = grow(cluster)
     group = live[::4]
-    settings = [*ENDLESS, "tokens_per_step=32768", "parallelism.partition_tokens=8192"]
+    settings = [*ENDLESS, "tokens_per_step=32768", "parallelism.partition_tokens=8192", *more]
     cluster.submit(
         "job", *settings, "hosts=16", "parallelism.expert_parallel_size=4", f"save.copies={len(group) + 1}"
     )
@@ -89,6 +89,11 @@ def four_hosts_freeze_together(cluster):
     cluster.signal(signal.SIGCONT, *group)
     yield until_hosts(cluster, live, 60), "they are taken back"
     yield from unharmed(cluster, *settings)
+
+
+def one_host_of_each_group_freezes(cluster):
+    """The planner gives this batch the four groups that it asks for only if it is steered."""
+    return four_hosts_freeze_together(cluster, "balance.controller=steer")
 
 
 def bytes_between(cluster):
@@ -222,7 +227,7 @@ def heavy_drops_in_unequal_groups(cluster):
 
 
 def drops_come_and_go(cluster, *more):
-    """In four partitions and several groups, each change of mixture brings drops after steps without any. Two hosts are killed on the way."""
+    """In four partitions, each change of mixture brings drops after steps without any. Two hosts are killed on the way."""
     sources = ["unicode", "mime", "certificates", "keyboards"]
     mixture = ", ".join(
         f"{{from_step = {1 + 15 * phase}, weights = {{{sources[phase % 4]} = 1}}}}" for phase in range(8)
@@ -282,6 +287,15 @@ def drops_come_and_go_between_saves(cluster):
     return drops_come_and_go(cluster, "save.every=4", "optimizer.kind=muon")
 
 
+def drops_come_and_go_in_groups(cluster, *more):
+    """Without steering, it takes this many microbatches for the planner to form two groups."""
+    return drops_come_and_go(cluster, "parallelism.microbatch_tokens=2048", *more)
+
+
+def drops_come_and_go_in_groups_between_saves(cluster):
+    return drops_come_and_go_in_groups(cluster, "save.every=4", "optimizer.kind=muon")
+
+
 def crowded_machine(cluster):
     """Three hundred hosts share one machine. The first host is killed."""
 
@@ -309,10 +323,13 @@ SCENARIOS = [
     up_restarts_only_for_new_flags,
     bystanders_fail_alone,
     four_hosts_freeze_together,
+    one_host_of_each_group_freezes,
     rows_stay_in_groups,
     every_group_size,
     heavy_drops_in_unequal_groups,
     drops_come_and_go,
     drops_come_and_go_between_saves,
+    drops_come_and_go_in_groups,
+    drops_come_and_go_in_groups_between_saves,
 ]
 ALONE = [crowded_machine]
