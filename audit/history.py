@@ -49,7 +49,9 @@ class History:
             ]
             before = [hosts for at, hosts in shown if at <= fails["at"]]
             during = [hosts for at, hosts in shown if fails["at"] < at < away["at"]]
-            if fails["hosts"] in map(sorted, before[-1:] + during):
+            saved = [it for it in self.records(job) if fails["at"] < it["saved_at"] < away["at"]]
+            has_moved = any(set(it["layers"][0]["host_load"]) - set(fails["hosts"]) for it in saved)
+            if fails["hosts"] in map(sorted, before[-1:] + during) and not has_moved:
                 stretches.append((away["at"], back["at"]))
         return stretches
 
