@@ -30,6 +30,8 @@ const EXPERT_CHUNK_ROWS_MIN: usize = 4;
 /// Small jobs get smaller expert chunks, so that spill can level their hosts.
 const EXPERT_CHUNKS_PER_STEP_WANTED: usize = 512;
 const EXPERT_CHUNKS_PER_MICROBATCH_WANTED: usize = 16;
+/// Every job runs on two hosts at least, and spill needs this many to level those.
+const EXPERT_CHUNKS_PER_MICROBATCH_MIN: usize = 8;
 
 /// Every call into PyTorch has a fixed cost, so a small job of that engine gets fewer and larger chunks.
 const TORCH_CHUNKS_WANTED: usize = 8;
@@ -92,6 +94,9 @@ impl JobSpec {
         let assignments = tokens * top_k;
         let expert_chunk_rows = (assignments / EXPERT_CHUNKS_PER_STEP_WANTED)
             .min(assignments / microbatches / EXPERT_CHUNKS_PER_MICROBATCH_WANTED);
+        let expert_chunk_rows_min = expert_chunk_rows_min
+            .min(assignments / microbatches / EXPERT_CHUNKS_PER_MICROBATCH_MIN)
+            .max(EXPERT_CHUNK_ROWS_MIN);
         BatchLayout {
             sequences,
             seq_len,
