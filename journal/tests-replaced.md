@@ -3,6 +3,7 @@
 A fault test may be replaced only by one as strict. This entry compares the tests at `74487b1` with those at `ea8e7e9`. We listed the test functions that
 had disappeared, and read the changes to the checkers, the scenarios, the audit's jobs and the tests below. No test was run for it. In the nemesis and the audit's
 scenarios, which were mostly renamed, we read only the changed lines that have a number or an assertion.
+A [second review](#the-second-review) covers the changes from `c4d6911` to `22ecc8a`. The tables below have been brought up to date with it.
 
 ## Weaker than before
 
@@ -10,7 +11,7 @@ scenarios, which were mostly renamed, we read only the changed lines that have a
 |---|---|---|
 | `in_any_districts_across_restarts_on_other_hosts`: in each step the busiest host has at most 1.25 times the mean load. | `in_any_groups_across_restarts_on_other_hosts` compared with the mean *before drops*. | It was weaker, and hid [a defect](#unequal-groups-and-drops). **Closed:** the old bound is back, for the groups that the planner chooses. |
 | `a_member_keeps_its_seat_only_if_its_disk_is_beyond_doubt`, fourth case: etcd's log alone is put back. | The whole folder is put back, from a backup that is 2 s old. | It was weaker. **Closed:** the old case is back unchanged, with three new ones. [See below](#old-etcd-disks-that-vote). |
-| `a_replica_that_has_drifted_gets_the_step_refused` changed a dense weight on one host. | `a_controller_that_has_drifted_gets_the_step_refused` changes a bias. Other new tests damage an owner's state, a restored chunk and a working copy. | It was weaker for replicas. **Closed:** `a_flip_in_any_loaded_weights_gets_the_step_refused` flips a weight in each stage and expert that one host loads, and fails if `Replicas::check` does nothing. |
+| `a_replica_that_has_drifted_gets_the_step_refused` changed a dense weight on one host. | `a_controller_that_has_drifted_gets_the_step_refused` changes a bias. Other new tests damage an owner's state, a restored chunk and a working copy. | It was weaker for replicas. **Closed:** `a_flip_in_any_loaded_weights_gets_the_step_refused` flips a weight in each stage and expert that one host computes with, and a second test flips one during every load. Both fail if the comparison of weights does nothing. |
 | `a_lane_that_runs_ahead_is_held_back_and_blocks_no_other` | `messages_that_nobody_has_asked_for_block_no_others_and_are_bounded` | As strict about blocking. It was weaker about memory, since a link bounded only the number of its messages. **Closed:** `only_the_bytes_that_wait_for_a_receiver_count_towards_their_bound` checks a bound in bytes, to the byte. It is half of the host's memory. A peer that passes it ends the generation instead of being held back, because the step receives in any order and holding one message back could block a later one for good. |
 | The audit's `pause_and_cancel_hold`: a paused job keeps its state. | It allowed `cancelled` once a cancel had been sent. | It was weaker, since the cancel might have been refused. **Closed:** only a cancel that succeeded or got no answer counts, and the self-test plants a refused one. |
 | `when_a_slow_host_is_given_less`: a host at half speed sheds tokens and expert work. | The host has 0.3 of the speed. The assertions are the same. | The check of the bits is as strict. The policy changed on purpose, so a host at half speed now sheds mainly tokens, which `when_a_host_at_half_speed_sheds_tokens` asserts. **Closed.** |
@@ -25,7 +26,7 @@ scenarios, which were mostly renamed, we read only the changed lines that have a
 | `hosts_take_the_places_of_one_global_queue` | It went with the scan that it tested. | Covered by that recount. |
 | `drops_below_capacity_are_caught` | The same lie must now also break `DropsMatchLedger`. | Stricter. |
 | Both checkers: `dropped` equals the demand beyond capacity. | It is still exact if the batch shares one capacity, as in all the old jobs. Allowances get bounds on both sides. | Stricter, since the reason is checked too. |
-| The simulator's jobs with `exchange.waves`, `zones` and `district_hosts`, and the audit's | They use `parallelism.*`. Seeds draw the same faults, and the load checker is unchanged. | As strict. The placement may now choose larger groups than a job asks for, so a scenario may have fewer groups than it had. |
+| The simulator's jobs with `exchange.waves`, `zones` and `district_hosts`, and the audit's | They use `parallelism.*`. Seeds draw the same faults, and the load checker is unchanged. | As strict in their checks. The placement may now choose larger groups than a job asks for, and [several jobs now have only one](#jobs-that-lost-their-groups). |
 | Seed 24,747 | The test is unchanged. It failed, and [repair was made to start sooner](dead-links.md). | A proper fix. The seed depends on timing, and a test without a seed covers its original defect. |
 | `a_pool_with_sentries_finds_what_falls_silent`, the tests of `pulse.rs` and `sentries.rs`, and the audit's checks of sentries | [The same seeds and faults, with direct heartbeats](removing-the-sentries.md). | As strict. Only `sentries_are_few` and its unit tests have no successor, and they described the mechanism. |
 | `trimtab-chaos faults` and `trial` | [`audit/nemesis.py` and `audit/trials.py`](one-fault-rig.md) | They use the same nemesis and checker. We did not compare the ported trials line by line. |
@@ -53,7 +54,7 @@ The first short job gets just those two hosts at about second 10. On an idle mac
 has finished its first inventory, and waiting for them is what we promise.
 
 So the check was wrong for that one job. The timetable is unchanged. It now notes those moments, and seconds 20 to 52 are left out for a job that was shown on exactly those two hosts when the first failed. Such a job
-must still go on within 30 s of their return, and every other job is judged as before.
+is not excused if it saves a step on other hosts between seconds 14 and 20. It must still go on within 30 s of their return, and every other job is judged as before.
 
 In the same run one job saved only 98 steps, so the self-test's lie about a window of 100 had no window to spoil. The lie now repeats the last step until there is one.
 
@@ -90,3 +91,45 @@ promise: files that are put back inside `data/`, and a backup from the member's 
 
 We built the third, together with a check for backdated files that needs no delay. `an_old_or_empty_disk_cannot_outvote_a_confirmed_write` now also restores `data/` alone and the log alone,
 and the test of ids has a backup from after the last seal. Plain `cp` still passed, so we later built [the second as well](etcd-public-interfaces.md#old-files-with-new-dates).
+
+## The second review
+
+A reviewer who wrote none of the changes read those to the audit, the simulator, the crates' fault tests and `bench/bit_flips.py`. To see past renames and formatting, we compared the audit's
+syntax trees and the simulator's tokens. No existing seed or timetable had changed, and the only limit that changed is the size of a request. We did not review the tests that are wholly new, such as those of the
+sandbox and the PyTorch engine. A verdict comes from reading unless it names a run.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| `bench/bit_flips.py` no longer flips rows that were looked up in the embedding. | Yes. It was meant to flip weights, and hit activations with the same bytes. [Integrity](../docs/integrity.md) had already listed those as not covered. | As strict about weights, since the table is still flipped and only an address outside it is skipped. It is narrower than before, and its failure was a real wrong digest: **a bit that flips in an activation can still change a saved step.** |
+| `flipped_weight.rs` flips a weight at its first use, and no longer at its first checksum. A load that nothing uses must leave the digest unchanged. | Yes. It depended on a first checksum, which the step no longer takes. | The two tests together are stricter, because the second demands a refusal for every load, used or not. With the comparison disabled, both failed at the first load. |
+| The step's fixture plans groups as if nothing were dropped. `in_any_groups_across_restarts_on_other_hosts` runs both plans, and has the old bound of 1.25 for the real one. | The bound before drops was too weak. | Stricter. The fixture keeps the small groups that the tests had. With the planner's allowance removed, the test failed at 1.99 times the mean. |
+| `recovers` excuses a job whose two hosts are both away. | Yes. No job can go on while every copy is away. | **It was weaker than it had to be,** since it also excused a job that had already moved. In a made-up record, such a job stalled for 36 s and passed. **Closed** in `3910ebd`: that record now fails. So do a stall on another pair, and one of 31 s after the return. |
+| The self-test's lie for `hosts_level` repeats the last step until there are 100. | Yes. With fewer steps it planted nothing. | As strict, and the checker is unchanged. On a real record cut to 98 steps, the lie was caught. On such a record the audit itself judges no window of that job, as before. |
+| The test of the drop log's spread waits for its bound. | Yes. It raced with the removal of merged files. | The bound is the same, and a log that stays uneven still fails. Neither version bounds the peak. |
+| Two tests lose two etcd disks under live servers, and wait for a member's folder before the recovery command. | They are additions. | They restore the old timetable and add a survivor that is surely behind. The wait removes no fault. `assert_no_leader` is stricter, since it now watches only once the lagging member listens. |
+| A link bounds the bytes that nobody has asked for. | It is an addition. | Stricter. With the bound disabled, the test failed. No test follows an overrun as far as the job's failure. |
+| A refused `cancel` no longer excuses a paused job. | Yes, it was too weak. | Stricter, and it has its own lie in the self-test. |
+| `security.rs` and the audit's `intruders` send just over 2 MiB, instead of 600 kB, to get a 413. | It became wrong when the documented limit rose from 512 KiB to 2 MiB, so that a request can carry a job's code. | As strict. Both bodies are closer to the new limit than the old one was to the old limit. |
+| The audit computes capacity with exact fractions. | Yes. A float could round it up by one. | As strict. The comparison is still exact. |
+| `segments_tile_every_queue_in_whole_chunks` adds up the hosts' loads itself. | It read an index that was removed. | As strict. |
+
+### Jobs that lost their groups
+
+The planner's allowance for drops (`b6024f9`) changed no test, but it gives one group to an unsteered job with few microbatches, even if the job asks for more. So some fault tests went on passing
+without exercising several groups. We called `Parallelism::choose` with and without the allowance, for equal hosts of one thread on separate machines. The pool's real hosts may give other numbers for jobs that ask for no size.
+
+| Job or scenario | Groups before | Now | State |
+|---|---|---|---|
+| `four_hosts_freeze_together` | 4 | 1 | **Closed:** `one_host_of_each_group_freezes` has 4, and 3 after the fault. |
+| `drops_come_and_go` and `drops_come_and_go_between_saves` | 2 | 1 | **Closed:** `drops_come_and_go_in_groups` and `drops_come_and_go_in_groups_between_saves` have 2. |
+| `third/lossy` | 2 | 1 | **Open.** `parallelism.microbatch_tokens = 400` would restore them. |
+| `third/short` | 4 | 1 | **Open.** `balance.controller = "steer"` would restore them. |
+| `fourth/lossy` | 3 | 1 | **Open.** `parallelism.microbatch_tokens = 768` would restore them. |
+| `fourth/wide`, once it has lost a host | 2 | 1 | **Open.** It keeps its 3 groups on all six hosts. A capacity factor of 1.1 would restore the rest. |
+| `short/wide`, `second/lossy` and `large/lossy`, on all their hosts | 2 | 1 | **Open.** They ask for no size. `short/wide` still has 2 groups on two hosts. |
+| The simulator's `fork.rs`, in seeds that draw the last variant | 2 or 3 | 1 | **Open.** Its capacity factor is 0.6. |
+
+The three new scenarios held in their first run, and the old ones remain. No scenario asserts its number of groups, except `rows_stay_in_groups`, so a later change to the planner could do this again.
+The comments in `third/lossy.toml` and `third/short.toml` still describe the groups that they ask for. `fifth/wide`, which is new, asks for two groups and gets one on its five hosts.
+
+All six of the simulator's variants keep their groups in the sweeps. So do the `wide` jobs of `first`, `second`, `third`, `large` and `tide`, and `heavy_drops_in_unequal_groups`.
