@@ -73,10 +73,4 @@ took 5.8 s, against 6.2 to 6.7 s with two and 6.3 s with four. Those are single 
 - We expected shares that follow measured speed to remove the idle time. They are set once a step, from earlier steps, and
   did not reduce it.
 
-## What to try next
-
-The shares are fixed before a step begins, so a host that slows down during the step delays its group, and the slowest group
-delays all. Groups could instead take the next microbatch from a common queue, which cannot change the bits. That needs several
-microbatches for each group, and a limit that keeps the load promise. On one-core machines the kernel's 0.39 s would
-remain, and only fewer bytes reduce it. Sending a token's outputs back as one sum for each host would do that, but the sum
-would have to be in integers, so that it does not depend on the placement.
+[The idle time that remains](idle-time.md) has an entry of its own, with what to try next.
