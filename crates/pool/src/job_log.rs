@@ -5,6 +5,8 @@
 //! - Nothing that trains or commits waits for the log, and no decision reads it. Lines may be lost with a server or
 //!   with the store.
 //! - A job's lines have rising numbers, so a follower sees each once.
+//! - The coordinator logs while it holds its own lock, so nothing may call it while `PENDING` is locked. Only the four
+//!   short functions that are named after it lock that.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt::{Debug, Write};
@@ -90,6 +92,21 @@ fn add_pending(job: JobId, lines: impl IntoIterator<Item = LogLine>) {
     }
 }
 
+fn pending_jobs() -> Vec<JobId> {
+    PENDING.lock().keys().cloned().collect()
+}
+
+fn pending_lines(job: &JobId) -> VecDeque<LogLine> {
+    PENDING.lock().get(job).cloned().unwrap_or_default()
+}
+
+fn forget_pending(job: &JobId, written: &VecDeque<LogLine>) {
+    PENDING.lock().retain(|id, waiting| {
+        waiting.retain(|line| id != job || !written.contains(line));
+        !waiting.is_empty()
+    });
+}
+
 /// What the store holds for one job.
 #[derive(Default, Serialize, Deserialize)]
 struct Log {
@@ -147,7 +164,7 @@ impl JobLogs {
     /// Writes what is new about a job, and returns its whole log. Removes the log of a job that is deleted.
     pub async fn update(&self, leader: &Leader, id: &JobId) -> Result<Vec<LogLine>, MetaStoreError> {
         let _writing = self.writing.lock().await;
-        let (pending, view) = (PENDING.lock().get(id).cloned().unwrap_or_default(), leader.job(id));
+        let (pending, view) = (pending_lines(id), leader.job(id));
         let key = format!("{KEY_PREFIX}{id}");
         let old = self.store.get(&key).await?;
         let log = match view {
@@ -159,10 +176,7 @@ impl JobLogs {
         if new != old && !self.store.swap(&key, old.as_deref(), new.as_deref()).await? {
             return Err(MetaStoreError("another server wrote to the job's log meanwhile".into()));
         }
-        PENDING.lock().retain(|job, waiting| {
-            waiting.retain(|line| job != id || !pending.contains(line));
-            !waiting.is_empty()
-        });
+        forget_pending(id, &pending);
         Ok(log.map(|log| log.lines.into()).unwrap_or_default())
     }
 
@@ -177,7 +191,7 @@ impl JobLogs {
                 continue;
             };
             let mut due: BTreeMap<JobId, Option<String>> =
-                PENDING.lock().keys().map(|id| (id.clone(), None)).collect();
+                pending_jobs().into_iter().map(|id| (id, None)).collect();
             for view in leader.jobs().into_iter().filter(|view| view.is_current) {
                 let state = (!view.state.has_ended()).then(|| state_key(&view));
                 if written.get(&view.id) != state.as_ref() || due.contains_key(&view.id) {
