@@ -49,8 +49,8 @@ The picture differs where eight hosts share a machine. Tokens then stay on it, a
 With only two layers, half of the weights are needed before any expert can run, and half of the gradients are complete only at the end. The next things to try are to start an expert
 as soon as its own weights have arrived, instead of waiting for its whole layer, and to send each expert's gradient as soon as its last chunk is done.
 
-**One stall is unexplained.** We had replaced the server and all hosts of a running pool with empty ones, while 109 new machines joined. For four minutes, `submit` then got no answer.
-It worked at once after another restart, twice. The logs were overwritten, and we could not reproduce it with ten hosts on one machine.
+The first three of these runs were lost, because `submit` got no answer until the server was restarted. We overwrote its log before reading it. The audit later found
+[a deadlock of the leader](job-logs-and-trackers.md#a-deadlock-of-the-leader) with that symptom, which was very likely the cause.
 
 ## Wrong guesses
 

@@ -27,3 +27,12 @@ protocols. Logging from a host would show steps that are later rolled back. The 
 
 MLflow is tested against its real server. W&B's server is not freely available, so its real client runs offline and the test reads the file that it would upload.
 Resuming a W&B run needs that server, and has not been tested.
+
+## A deadlock of the leader
+
+The audit on 128 machines saw the leading server stop for good as one job ended and the next began, and read both threads' stacks. The coordinator logs while it holds its own lock,
+and logging takes the lock of the pending lines. The writer of the log took those two in the other order, because a guard that is a temporary in a tuple lives until the end of the statement.
+A standby took over in 4 s, but a pool with one server would have hung. Nothing saved was at risk.
+
+Only four short functions now take the lock of the pending lines, and none calls anything else under it. Three runs that read a job's log while pausing and resuming it hung within 11 rounds
+before the fix, and did over 830 each after it. `readers_of_a_log_never_stop_the_leader` does the same. The simulator could not have found this, since it runs on one thread and has no API server.

@@ -7,6 +7,7 @@ mod fork;
 mod integrity;
 mod isolation;
 mod launchers;
+mod logs;
 mod lost_data;
 mod machines;
 mod old_version;

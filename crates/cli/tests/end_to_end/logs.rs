@@ -1,0 +1,29 @@
+//! A job's log is read while the leader writes to it.
+
+use std::process::Stdio;
+
+use crate::support::{Background, Workspace};
+
+/// The leader logs each start of a generation under its own lock, and a reader of the log needs that lock too.
+#[test]
+fn readers_of_a_log_never_stop_the_leader() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --data-root .");
+    workspace.run("submit job.toml --dir pool --id j --no-wait --set steps=100000");
+    let pool = workspace.listing("pool");
+    let curl = |request: &str| {
+        let line = format!("-s -m 120 --noproxy * --oauth2-bearer {} {request}", pool.token);
+        let mut command = workspace.command("curl", &line);
+        command.stdout(Stdio::null());
+        command
+    };
+    // curl repeats a request for each number of the range, and does not send the fragment.
+    let read = format!("{}/v1/jobs/j/logs#[1-10000000]", pool.url);
+    let mut readers = [(); 4].map(|()| Background(curl(&read).spawn().unwrap()));
+    for action in ["pause", "resume"].repeat(100) {
+        let status = curl(&format!("-X POST {}/v1/jobs/j/{action}", pool.url)).status().unwrap();
+        assert!(status.success(), "the leader did not answer a {action}: {status}");
+    }
+    assert!(readers.iter_mut().all(|reader| reader.0.try_wait().unwrap().is_none()));
+    assert!(workspace.run("logs j --dir pool").len() > 10);
+}
