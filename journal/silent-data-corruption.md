@@ -56,6 +56,7 @@ bench/bit_flips.py bench/tide.toml --flips 50 --set steps=5 --set tokens_per_ste
 
 Each of 259 runs with one flipped bit ended `done`, with the clean digest at every step. A checksum caught 100 flips: 35 in owned state, 64 in working copies and 1 in the engine's layout, of which the script
 can find only the parts that are `f32`. The other 159 changed nothing. Before these checks, the fourth flip changed the digest.
+We repeated this at `0697e83`, with the release build and seeds 14 and 15: of 242 flips, 100 were caught and none changed a digest.
 
 **A host that spoils one unit in ten,** on tide-8 (the ignored test in `end_to_end/integrity.rs`). In nine of ten trials it was quarantined before any step was saved, and in the other after one.
 
