@@ -82,12 +82,10 @@ def saves_within_10_s_of_one_host(history):
 def goodput_under_kills(history):
     clean = history.records(CLEAN)
     without = goodput(history, clean[0]["saved_at"], clean[-1]["saved_at"])
-    begin, end = history.lines["kills-begin"][0]["at"], history.lines["kills-end"][0]["at"]
-    under = goodput(history, begin, end)
-    yield (
-        under / without >= LEAST_GOODPUT,
-        f"{under:,.0f} of {without:,.0f} tokens/s, or {under / without:.1%}",
-    )
+    for begin, end in zip(history.lines["kills-begin"], history.lines["kills-end"], strict=True):
+        under = goodput(history, begin["at"], end["at"])
+        share = under / without
+        yield share >= LEAST_GOODPUT, f"{under:,.0f} of {without:,.0f} tokens/s, or {share:.1%}"
 
 
 PROMISES = [
@@ -114,7 +112,9 @@ PROMISES = [
 
 
 def describe(history):
-    print(f"{len(history.calls)} requests. Goodput under kills:", next(goodput_under_kills(history))[1])
+    print(f"{len(history.calls)} requests")
+    for _, what in goodput_under_kills(history):
+        print("goodput under kills:", what)
     for job in filter(history.records, history.jobs):
         records = history.records(job)
         layers = [layer for record in records for layer in record["layers"]]
@@ -122,7 +122,7 @@ def describe(history):
         seconds = [after["saved_at"] - before["saved_at"] for before, after in itertools.pairwise(records)]
         print(
             f"{job}: {len(records)} steps on {len({frozenset(layer['host_load']) for layer in layers})} sets of hosts,",
-            f"{statistics.median(seconds or [0]):.2f} s a step at the median,",
+            f"{statistics.median(seconds or [0]):.2f} s a step at the median and {max(seconds, default=0):.1f} s at most,",
             f"{1 - sum(map(useful_tokens, records)) / sum(record['tokens'] for record in records):.4%} dropped,",
             f"{swinging_experts('wide', records)} experts swing, busiest host {max(ratios, default=0):.3f}x,",
             f"last digest {records[-1]['digest'][:12]}",
