@@ -133,3 +133,9 @@ The three new scenarios held in their first run, and the old ones remain. No sce
 The comments in `third/lossy.toml` and `third/short.toml` still describe the groups that they ask for. `fifth/wide`, which is new, asks for two groups and gets one on its five hosts.
 
 All six of the simulator's variants keep their groups in the sweeps. So do the `wide` jobs of `first`, `second`, `third`, `large` and `tide`, and `heavy_drops_in_unequal_groups`.
+
+## The audit's own corrections
+
+These were read by somebody who had not made them. The checker's capacity in fractions is the documented formula, and stays an exact comparison. `intruders` sends one byte more than the documented limit.
+`fourth/lossy` and `fifth/wide` have smaller microbatches, which gives them back the several groups that they were written to test, with the same faults, seeds and limits.
+The other jobs that are listed above as having lost their groups still run in one.
