@@ -33,6 +33,8 @@ SERVERS, MEMBERS = 2, 3
 CHORES_SECONDS = 0.005
 # A signal takes effect a moment after it is sent, and a system call in progress still ends.
 SETTLE_SECONDS = 0.03
+# How long a member whose disk was replaced may take to vote again.
+REJOIN_SECONDS = 30
 PHASE = re.compile(rb'phase="(\w+)"')
 
 
@@ -110,6 +112,16 @@ class Pool:
                 process.wait()
         if disruption == "Freeze" or set(nodes) & set(self.members):
             time.sleep(SETTLE_SECONDS)
+
+    def await_voters(self):
+        """Waits for the members whose disks were replaced. The round fails if they take too long."""
+        deadline = time.monotonic() + REJOIN_SECONDS
+        while late := [member.address for member in self.forgetful if not member.has_voted]:
+            if time.monotonic() > deadline:
+                self.crashes.append(f"the etcd members {late} did not vote within {REJOIN_SECONDS} s")
+                return
+            self.do_chores()
+            time.sleep(CHORES_SECONDS)
 
     def revive(self, node):
         node = self.nodes[node]

@@ -139,3 +139,14 @@ All six of the simulator's variants keep their groups in the sweeps. So do the `
 These were read by somebody who had not made them. The checker's capacity in fractions is the documented formula, and stays an exact comparison. `intruders` sends one byte more than the documented limit.
 `fourth/lossy` and `fifth/wide` have smaller microbatches, which gives them back the several groups that they were written to test, with the same faults, seeds and limits.
 The other jobs that are listed above as having lost their groups still run in one.
+
+## Killing one etcd member while the others catch up
+
+A round of `audit/nemesis.py` failed with no progress for 30 s after `StoreMemberKilled`. Five seconds earlier it had rolled back all three disks, and two seconds earlier the store had been
+started anew from one of them. The nemesis then killed that member while another was still a learner, so no majority was left. It had meant to kill "a member whose loss leaves a quorum".
+A member must not vote before it has caught up, so the system was right to wait, and the test was wrong to expect steps.
+
+Before that one fault, the rig now waits until every member whose disk was replaced votes. If that takes over 30 s, the round fails, which is a new check. The seeds, the faults and the limits are the same.
+
+The first version waited before every fault of a single member. An independent review found that too wide, because a second *disk* lost during the catching up is a case that the pool must recover from.
+It also asked for a fault that kills a member during the catching up, and expects steps only once it is back. That is not built yet.

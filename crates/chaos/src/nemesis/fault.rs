@@ -222,6 +222,8 @@ impl<T: Testbed> Nemesis<'_, T> {
                 Some(self.cut(vec![pair]))
             }
             Fault::StoreMemberKilled => {
+                // The others are a majority only once they have caught up.
+                self.testbed.await_voters();
                 self.spare_member().map(|member| self.disrupt(&[member], Disruption::Kill))
             }
             Fault::StoreMemberWiped | Fault::StoreMemberOld => {

@@ -165,6 +165,10 @@ impl Testbed for RemoteTestbed {
         ask(json!({ "do": "replaced_disks", "nodes": members }));
     }
 
+    fn await_voters(&mut self) {
+        ask(json!({ "do": "await_voters" }));
+    }
+
     fn set_full(&mut self, host: Node, full: bool) {
         ask(json!({ "do": "set_full", "host": host, "full": full }));
     }
