@@ -150,3 +150,6 @@ Before that one fault, the rig now waits until every member whose disk was repla
 
 The first version waited before every fault of a single member. An independent review found that too wide, because a second *disk* lost during the catching up is a case that the pool must recover from.
 It also asked for a fault that kills a member during the catching up, and expects steps only once it is back. That is not built yet.
+
+A second review found that the wait also removes one valid case, which a round used to meet by chance: killing the learner itself while the other two vote. That is still open.
+Its worry about overlapping faults does not apply, since only the simulator overlaps them, and it does not wait.
