@@ -113,10 +113,10 @@ class Pool:
         if disruption == "Freeze" or set(nodes) & set(self.members):
             time.sleep(SETTLE_SECONDS)
 
-    def await_voters(self):
-        """Waits for the members whose disks were replaced. The round fails if they take too long."""
-        deadline = time.monotonic() + REJOIN_SECONDS
-        while late := [member.address for member in self.forgetful if not member.has_voted]:
+    def await_voters(self, victim):
+        """Waits for the other members whose disks were replaced. The round fails if they take too long."""
+        deadline, others = time.monotonic() + REJOIN_SECONDS, self.forgetful - {self.nodes[victim]}
+        while late := [member.address for member in others if not member.has_voted]:
             if time.monotonic() > deadline:
                 self.crashes.append(f"the etcd members {late} did not vote within {REJOIN_SECONDS} s")
                 return

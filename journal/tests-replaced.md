@@ -146,10 +146,10 @@ A round of `audit/nemesis.py` failed with no progress for 30 s after `StoreMembe
 started anew from one of them. The nemesis then killed that member while another was still a learner, so no majority was left. It had meant to kill "a member whose loss leaves a quorum".
 A member must not vote before it has caught up, so the system was right to wait, and the test was wrong to expect steps.
 
-Before that one fault, the rig now waits until every member whose disk was replaced votes. If that takes over 30 s, the round fails, which is a new check. The seeds, the faults and the limits are the same.
+Before that one fault, the rig now waits until every other member whose disk was replaced votes. If that takes over 30 s, the round fails, which is a new check. The seeds, the faults and the limits are the same.
 
 The first version waited before every fault of a single member. An independent review found that too wide, because a second *disk* lost during the catching up is a case that the pool must recover from.
 It also asked for a fault that kills a member during the catching up, and expects steps only once it is back. That is not built yet.
 
-A second review found that the wait also removes one valid case, which a round used to meet by chance: killing the learner itself while the other two vote. That is still open.
+A second review found that the wait also removed one valid case, which a round used to meet by chance: killing the learner itself while the other two vote. The wait now leaves out the member that is to be killed.
 Its worry about overlapping faults does not apply, since only the simulator overlaps them, and it does not wait.

@@ -222,9 +222,10 @@ impl<T: Testbed> Nemesis<'_, T> {
                 Some(self.cut(vec![pair]))
             }
             Fault::StoreMemberKilled => {
+                let member = self.spare_member()?;
                 // The others are a majority only once they have caught up.
-                self.testbed.await_voters();
-                self.spare_member().map(|member| self.disrupt(&[member], Disruption::Kill))
+                self.testbed.await_voters(member);
+                Some(self.disrupt(&[member], Disruption::Kill))
             }
             Fault::StoreMemberWiped | Fault::StoreMemberOld => {
                 let member = self.spare_member()?;

@@ -201,8 +201,8 @@ pub trait Testbed {
     fn replace_files(&mut self, node: Node, files: Files);
     /// Says that these stopped members of the store have been given other disks, which an operator may have to act on.
     fn note_replaced_members(&mut self, _members: &[Node]) {}
-    /// Waits until the members of the store whose disks were replaced vote again.
-    fn await_voters(&mut self) {}
+    /// Waits until the members of the store whose disks were replaced vote again, apart from `victim`.
+    fn await_voters(&mut self, _victim: Node) {}
     /// Fills a host's disk, or makes room again.
     fn set_full(&mut self, host: Node, full: bool);
 

@@ -165,8 +165,8 @@ impl Testbed for RemoteTestbed {
         ask(json!({ "do": "replaced_disks", "nodes": members }));
     }
 
-    fn await_voters(&mut self) {
-        ask(json!({ "do": "await_voters" }));
+    fn await_voters(&mut self, victim: Node) {
+        ask(json!({ "do": "await_voters", "victim": victim }));
     }
 
     fn set_full(&mut self, host: Node, full: bool) {
