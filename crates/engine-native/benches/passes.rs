@@ -151,14 +151,16 @@ fn token_chunk(engine: &dyn Engine, held: &Held, vocab: usize, options: PassOpti
     let place = |chunk: usize| chunk % (CHUNK_TOKENS / EXPERT_CHUNK_ROWS) * chunk_len;
     for layer in 0..layers {
         timer.time("layers forward", || pass.forward(stages, layer).unwrap());
-        let mut chosen = (0..).map(|at| (at * 37 % experts) as u32);
+        let experts_tk = Vec::from_iter((0..CHUNK_TOKENS * top_k).map(|at| (at * 37 % experts) as u32));
+        let (mut scores_te, mut scores_tk) = (vec![0.0; ROUTED_TOGETHER * experts], Vec::new());
         timer.time("routing and gates", || {
-            for tokens in trimtab_numerics::tiles(CHUNK_TOKENS, ROUTED_TOGETHER) {
-                pass.route(stages, tokens, &mut |_, experts_tk| {
-                    experts_tk.fill_with(|| chosen.next().unwrap())
-                })
-                .unwrap();
+            for (tokens, chosen) in
+                (0..).step_by(ROUTED_TOGETHER).zip(experts_tk.chunks(ROUTED_TOGETHER * top_k))
+            {
+                pass.score(stages, &Vec::from_iter(tokens..tokens + ROUTED_TOGETHER as u32), &mut scores_te);
+                scores_tk.extend(trimtab_engine::chosen_scores(&scores_te, chosen, top_k));
             }
+            pass.set_choices(&experts_tk, &scores_tk).unwrap();
             pass.gates().unwrap()
         });
         sent.push(pass.expert_inputs()[..chunk_len].to_vec());

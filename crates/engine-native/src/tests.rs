@@ -153,18 +153,19 @@ impl Rig {
         let (mut sent, mut aux_loss) = (Vec::new(), 0.0);
         for layer in 0..layers {
             pass.forward(&stages[..=layer], layer).unwrap();
+            let mut scores_te = vec![0.0; tokens * experts];
             for run in trimtab_numerics::tiles(tokens, self.routed_together) {
-                let mut choose = |scores_te: &[f32], experts_tk: &mut [u32]| {
-                    for (at, expert) in (run.start * top_k..).zip(experts_tk) {
-                        *expert = ((at + at / top_k + layer) % experts) as u32;
-                    }
-                    for scores in scores_te.chunks(experts) {
-                        let weighted: f32 = scores.iter().zip(&aux_e).map(|(score, c)| score * c).sum();
-                        aux_loss += f64::from(weighted / scores.iter().sum::<f32>());
-                    }
-                };
-                pass.route(&stages[..=layer], run.clone(), &mut choose).unwrap();
+                let of_run = &mut scores_te[run.start * experts..run.end * experts];
+                pass.score(&stages[..=layer], &Vec::from_iter(run.map(|token| token as u32)), of_run);
             }
+            for scores in scores_te.chunks(experts) {
+                let weighted: f32 = scores.iter().zip(&aux_e).map(|(score, c)| score * c).sum();
+                aux_loss += f64::from(weighted / scores.iter().sum::<f32>());
+            }
+            let experts_tk =
+                Vec::from_iter((0..tokens * top_k).map(|at| ((at + at / top_k + layer) % experts) as u32));
+            let scores_tk = Vec::from_iter(trimtab_engine::chosen_scores(&scores_te, &experts_tk, top_k));
+            pass.set_choices(&experts_tk, &scores_tk).unwrap();
             // A token's first choice is kept, and the others are dropped.
             let gates_t: Vec<f32> = pass.gates().unwrap().into_iter().step_by(top_k).collect();
             let (inputs_td, mut outputs_td) = (pass.expert_inputs().to_vec(), vec![0.0; tokens * hidden]);

@@ -2,7 +2,6 @@
 //!
 //! Invariant: the host knows at which [`Stop`] the worker must arrive next, and accepts no other.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -25,9 +24,7 @@ pub struct TorchPass {
     worker: Option<(usize, Arc<dyn Weights>)>,
     runs: Runs,
     layer: usize,
-    routed_tokens: usize,
     scores_te: Vec<f32>,
-    experts_tk: Vec<u32>,
     gates_tk: Vec<f32>,
     /// In turn a layer's inputs and its output, and then the gradient of its output.
     rows_td: Vec<f32>,
@@ -46,9 +43,7 @@ impl TorchPass {
             worker: None,
             runs: Runs::new(model.stages[0].parameters()),
             layer: 0,
-            routed_tokens: 0,
             scores_te: vec![0.0; tokens * model.experts],
-            experts_tk: vec![0; tokens * model.top_k],
             gates_tk: vec![0.0; tokens * model.top_k],
             rows_td: Vec::new(),
             sequence_losses: vec![0.0; tokens.div_ceil(engine.job.model.seq_len)],
@@ -79,12 +74,10 @@ impl TorchPass {
         gradient: Option<&mut UnitGradient>,
     ) -> Result<(), EngineError> {
         let (workers, index) = (self.engine.workers()?, self.worker.as_ref().expect("the pass has begun").0);
-        let computed =
-            if matches!(expected, Stop::Rows(_)) { cast_slice(&self.experts_tk) } else { &self.rows_td[..] };
         let mut lease = workers.lease(Wanted::At(index))?;
         lease.call(Call {
             request: Request::Resume { id: self.id },
-            inputs: answer.unwrap_or(&[computed]),
+            inputs: answer.unwrap_or(&[&self.rows_td]),
             expected,
             gradient: gradient.map(|gradient| (gradient, &mut self.runs)),
         })?;
@@ -109,7 +102,7 @@ impl Pass for TorchPass {
             0 => self.begin(&stages[0])?,
             _ => self.resume(None, Stop::Scores(layer), None)?,
         }
-        (self.layer, self.routed_tokens) = (layer, 0);
+        self.layer = layer;
         // The model names the experts' inputs only after it has been told the choices.
         self.rows_td.clear();
         // A score that is not a number is left to the step, which reports that training has diverged.
@@ -121,22 +114,15 @@ impl Pass for TorchPass {
         Ok(())
     }
 
-    fn route(
-        &mut self,
-        _: &[Arc<dyn Weights>],
-        tokens: Range<usize>,
-        choose: &mut dyn FnMut(&[f32], &mut [u32]),
-    ) -> Result<(), EngineError> {
-        let (experts, top_k) = (self.engine.description.experts, self.engine.description.top_k);
-        choose(
-            &self.scores_te[tokens.start * experts..tokens.end * experts],
-            &mut self.experts_tk[tokens.start * top_k..tokens.end * top_k],
-        );
-        self.routed_tokens += tokens.len();
-        if !tokens.is_empty() && self.routed_tokens == self.inputs_t.len() {
-            self.resume(None, Stop::Rows(self.layer), None)?;
+    fn score(&mut self, _: &[Arc<dyn Weights>], tokens: &[u32], scores_te: &mut [f32]) {
+        let experts = self.engine.description.experts;
+        for (&token, scores_e) in tokens.iter().zip(scores_te.chunks_exact_mut(experts)) {
+            scores_e.copy_from_slice(&self.scores_te[token as usize * experts..][..experts]);
         }
-        Ok(())
+    }
+
+    fn set_choices(&mut self, experts_tk: &[u32], _: &[f32]) -> Result<(), EngineError> {
+        self.resume(Some(&[cast_slice(experts_tk)]), Stop::Rows(self.layer), None)
     }
 
     fn expert_inputs(&self) -> &[f32] {

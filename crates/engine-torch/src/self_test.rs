@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use bytemuck::cast_slice;
-use trimtab_engine::{ChunkId, Engine, EngineError, MoeGradient, PassOptions, UnitGradient, Weights};
+use trimtab_engine::{
+    ChunkId, Engine, EngineError, MoeGradient, PassOptions, UnitGradient, Weights, chosen_scores,
+};
 use trimtab_numerics::Random;
 
 use crate::TorchEngine;
@@ -37,10 +39,14 @@ impl TorchEngine {
         let rows = job.expert_chunk_rows.min(tokens);
         for layer in 0..model.moe_layers() {
             pass.forward(&stages, layer)?;
-            pass.route(&stages, 0..tokens, &mut |scores_te, experts_tk| {
-                hasher.update(cast_slice(scores_te));
-                (0..).zip(experts_tk).for_each(|(at, expert)| *expert = at % model.experts as u32);
-            })?;
+            let mut scores_te = vec![0.0; tokens * model.experts];
+            pass.score(&stages, &Vec::from_iter(0..tokens as u32), &mut scores_te);
+            hasher.update(cast_slice(&scores_te));
+            let experts_tk = Vec::from_iter((0..tokens * model.top_k).map(|at| (at % model.experts) as u32));
+            pass.set_choices(
+                &experts_tk,
+                &Vec::from_iter(chosen_scores(&scores_te, &experts_tk, model.top_k)),
+            )?;
             let (chunk, mut rows_td) = (ChunkId::Expert { layer, expert: 0 }, pass.expert_inputs().to_vec());
             let mut state = initial_state(chunk)?;
             let weights = state[..model.expert.parameters].to_vec();

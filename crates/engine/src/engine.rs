@@ -6,7 +6,6 @@
 //! - Calls block, and come from any of the host's compute threads at once.
 
 use std::any::Any;
-use std::ops::Range;
 use std::sync::Arc;
 
 use crate::{ChunkId, ModelDescription, UnitGradient};
@@ -116,26 +115,25 @@ pub struct MoeGradient<'a> {
 
 /// The activations of one token chunk. Gradients are those of the sum of its tokens' losses.
 ///
-/// For each MoE layer in turn the step calls [`forward`](Self::forward), then [`route`](Self::route) until every token
-/// is routed, then reads the inputs and gates, and calls [`add_moe_output`](Self::add_moe_output). After the last it calls
-/// [`loss_and_backward`](Self::loss_and_backward). Then, from the last MoE layer to the first, it reads
-/// [`d_moe_output`](Self::d_moe_output) and calls [`backward`](Self::backward).
+/// For each MoE layer in turn the step calls [`forward`](Self::forward), then [`score`](Self::score) until it has chosen
+/// every token's experts, and then [`set_choices`](Self::set_choices). It reads the inputs and gates, and calls
+/// [`add_moe_output`](Self::add_moe_output). After the last layer it calls [`loss_and_backward`](Self::loss_and_backward).
+/// Then, from the last MoE layer to the first, it reads [`d_moe_output`](Self::d_moe_output) and calls
+/// [`backward`](Self::backward).
 ///
 /// `stages` always holds the weights of the stage at hand and of all earlier ones.
 pub trait Pass: Send {
     /// Runs stage `layer`, up to the input of that MoE layer's router.
     fn forward(&mut self, stages: &[Arc<dyn Weights>], layer: usize) -> Result<(), EngineError>;
 
-    /// Scores a run of the chunk's tokens, and calls `choose(scores_te, experts_tk)` once to have their experts filled
-    /// in. Scores lie between 0 and 1. How the tokens are cut into runs must not change them.
-    fn route(
-        &mut self,
-        stages: &[Arc<dyn Weights>],
-        tokens: Range<usize>,
-        choose: &mut dyn FnMut(&[f32], &mut [u32]),
-    ) -> Result<(), EngineError>;
+    /// Writes the router's scores, between 0 and 1, for some of the chunk's `tokens`. A token may be scored more than
+    /// once, and its scores must not depend on the others in the call.
+    fn score(&mut self, stages: &[Arc<dyn Weights>], tokens: &[u32], scores_te: &mut [f32]);
 
-    /// `[t, d]`: the rows that go to the experts of the current layer. It may be empty until every token is routed.
+    /// Takes every token's experts in the current layer, and the scores that it gave them.
+    fn set_choices(&mut self, experts_tk: &[u32], scores_tk: &[f32]) -> Result<(), EngineError>;
+
+    /// `[t, d]`: the rows that go to the experts of the current layer. It may be empty until the choices are set.
     fn expert_inputs(&self) -> &[f32];
 
     /// `[t, k]`: the weight of each choice in the current layer's output.
@@ -165,4 +163,11 @@ pub trait Pass: Send {
         moe: MoeGradient,
         gradient: &mut UnitGradient,
     ) -> Result<(), EngineError>;
+}
+
+/// `[t, k]`: the scores of the chosen experts, which [`Pass::set_choices`] takes.
+pub fn chosen_scores(scores_te: &[f32], experts_tk: &[u32], top_k: usize) -> impl Iterator<Item = f32> {
+    let experts = scores_te.len() * top_k / experts_tk.len().max(1);
+    let by_token = scores_te.chunks_exact(experts.max(1)).zip(experts_tk.chunks_exact(top_k));
+    by_token.flat_map(|(scores_e, experts_k)| experts_k.iter().map(|&expert| scores_e[expert as usize]))
 }

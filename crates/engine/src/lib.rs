@@ -18,6 +18,7 @@ mod worker_time;
 pub use description::{ChunkId, ChunkSize, ModelDescription, Stage};
 pub use engine::{
     EVALUATION_UNIT, Engine, EngineError, IGNORED_TARGET, MoeGradient, Pass, PassOptions, Weights,
+    chosen_scores,
 };
 pub use gradient::{ChunkGradient, GradientSums, SCALE_BLOCK, UnitGradient, comparable_bits};
 pub use worker_time::{note_worker_time, worker_time};

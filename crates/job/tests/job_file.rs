@@ -133,9 +133,9 @@ proptest! {
         prop_assert_eq!(&JobSpec::parse(&spec.to_toml(), &[]).unwrap(), &spec);
         let units = spec.batch_layout();
         prop_assert_eq!(units.tokens(), spec.tokens_per_step);
+        let rounds = (0..units.rounds).map(|round| units.round_positions(round).len());
+        prop_assert_eq!(rounds.sum::<usize>(), units.seq_len);
         for sequence in (0..units.sequences).take(100) {
-            let rounds = (0..units.rounds).map(|round| units.round_positions(sequence, round).len());
-            prop_assert_eq!(rounds.sum::<usize>(), units.seq_len);
             prop_assert!(units.balance_group_of(sequence) < units.balance_groups);
         }
         let sequences = (0..units.microbatches).map(|microbatch| units.sequences_in(microbatch));

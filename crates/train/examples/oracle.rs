@@ -16,7 +16,7 @@ use safetensors::tensor::{Dtype, TensorView};
 use trimtab_balance::{Controller, Shape, top_k};
 use trimtab_collectives::Communicator;
 use trimtab_data::{Dataset, write_synthetic};
-use trimtab_engine::{Engine, Pass, PassOptions};
+use trimtab_engine::{Engine, Pass, PassOptions, chosen_scores};
 use trimtab_engine_native::{Layout, ModelLayout, NativeEngine, hugging_face};
 use trimtab_job::{Job, JobSpec};
 use trimtab_train::{
@@ -149,11 +149,12 @@ fn logits(job: &Job, tensors: &[NamedTensor], batch: &[Vec<u32>]) -> Result<Name
     let mut pass = engine.begin_native_pass(tokens.clone(), tokens.clone(), options);
     for layer in 0..config.moe_layers() {
         pass.forward(&stages, layer)?;
-        let (bias, mut chosen_tk) = (named[&*hugging_face::bias_tensor(config, layer).0], Vec::new());
-        pass.route(&stages, 0..tokens.len(), &mut |scores_te, experts_tk| {
-            top_k(scores_te, bias, config.top_k, experts_tk);
-            chosen_tk.extend_from_slice(experts_tk);
-        })?;
+        let bias = named[&*hugging_face::bias_tensor(config, layer).0];
+        let (mut scores_te, mut chosen_tk) =
+            (vec![0.0; tokens.len() * config.experts], vec![0; tokens.len() * config.top_k]);
+        pass.score(&stages, &Vec::from_iter(0..tokens.len() as u32), &mut scores_te);
+        top_k(&scores_te, bias, config.top_k, &mut chosen_tk);
+        pass.set_choices(&chosen_tk, &Vec::from_iter(chosen_scores(&scores_te, &chosen_tk, config.top_k)))?;
         let (mut output_td, mut output_d) =
             (vec![0.0; tokens.len() * config.hidden], vec![0.0; config.hidden]);
         for (assignment, (&expert, gate)) in chosen_tk.iter().zip(pass.gates()?).enumerate() {

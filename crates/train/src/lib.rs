@@ -54,4 +54,4 @@ pub use trimtab_placement::{
 };
 
 /// Goes up whenever the same job would give other bits. State saved under another version is not resumed.
-pub const NUMERICS_VERSION: u32 = 4;
+pub const NUMERICS_VERSION: u32 = 5;

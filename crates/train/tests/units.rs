@@ -21,7 +21,7 @@ fn the_units_of_a_job_change_only_with_the_numerics_version() {
     }
     assert_eq!(
         (NUMERICS_VERSION, &hasher.finalize().to_hex()[..16]),
-        (4, "4f0f11f8fa3a403f"),
+        (5, "7e470cb1ad1f0ea5"),
         "if any job now gets other bits, raise NUMERICS_VERSION, or its saved steps would be resumed with them"
     );
 }

@@ -1,16 +1,20 @@
-//! An unfinished job that commit ea8e7e9 saved. `tests/saved_by_ea8e7e9/README.md` says how it was made.
+//! Unfinished jobs that earlier commits saved. Each `tests/saved_by_*/README.md` says how its job was made.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde_json::json;
 
 use crate::fork::suggested_fork;
 use crate::support::{Workspace, wait_until};
 
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved_by_ea8e7e9");
+const COMMITS: [&str; 2] = ["ea8e7e9", "e16754d"];
 /// The saved files name this folder, and their hashes cover the name.
 const DATA: &str = "/tmp/trimtab-ea8e7e9-data";
+
+fn fixture(commit: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/saved_by_{commit}"))
+}
 
 fn copy_folder(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
@@ -25,13 +29,13 @@ fn copy_folder(from: &Path, to: &Path) {
 }
 
 /// Returns the workspace, whose `run` folder has the job, and the job's saved step.
-fn with_the_old_job() -> (Workspace, u64) {
+fn with_the_old_job(commit: &str) -> (Workspace, u64) {
     let staged = tempfile::tempdir_in("/tmp").unwrap();
-    copy_folder(&Path::new(FIXTURE).join("data"), &staged.path().join("data"));
+    copy_folder(&fixture(COMMITS[0]).join("data"), &staged.path().join("data"));
     // This fails if another test has put the same data there.
     let _ = fs::rename(staged.path().join("data"), DATA);
     let workspace = Workspace::new();
-    copy_folder(Path::new(FIXTURE), &workspace.path("old"));
+    copy_folder(&fixture(commit), &workspace.path("old"));
     fs::rename(workspace.path("old/run"), workspace.path("run")).unwrap();
     let then: serde_json::Value =
         serde_json::from_slice(&fs::read(workspace.path("old/status.json")).unwrap()).unwrap();
@@ -49,7 +53,11 @@ fn assert_exports_the_old_weights(workspace: &Workspace, job: &str, step: u64) {
 
 #[test]
 fn it_is_listed_verified_and_exported_but_never_resumed() {
-    let (workspace, step) = with_the_old_job();
+    COMMITS.into_iter().for_each(read_without_resuming);
+}
+
+fn read_without_resuming(commit: &str) {
+    let (workspace, step) = with_the_old_job(commit);
     assert_eq!(workspace.run("steps old --dir run").len() as u64, step);
     let verified = &workspace.run("verify old --dir run")[0];
     assert_eq!((&verified["problems"], &verified["recomputed"]), (&json!([]), &json!(false)));
@@ -67,7 +75,11 @@ fn it_is_listed_verified_and_exported_but_never_resumed() {
 
 #[test]
 fn a_fork_carries_it_over_to_this_version() {
-    let (workspace, step) = with_the_old_job();
+    COMMITS.into_iter().for_each(fork_to_this_version);
+}
+
+fn fork_to_this_version(commit: &str) {
+    let (workspace, step) = with_the_old_job(commit);
     let last = step + 4;
     let command = suggested_fork(&workspace, &format!("run old/job.toml --dir run --set steps={last}"));
     let records = workspace.run(&format!("{command} --set save.keep_every=1"));

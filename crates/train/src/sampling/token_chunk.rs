@@ -3,7 +3,6 @@
 //! Invariant: the first host and those that check it go through the same [`CheckedPass`], so they take their checksums
 //! of the same values: the experts' inputs, scores, gates, the loss, and every gradient.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -28,7 +27,8 @@ struct Recording {
 #[derive(Serialize, Deserialize)]
 enum Call {
     Forward { layer: usize },
-    Route { tokens: Range<usize>, experts_tk: Vec<u32> },
+    Score { tokens: Vec<u32> },
+    SetChoices { experts_tk: Vec<u32>, scores_tk: Bytes },
     Gates,
     AddMoeOutput { output_td: Bytes },
     LossAndBackward,
@@ -106,23 +106,19 @@ impl Pass for CheckedPass {
         Ok(())
     }
 
-    fn route(
-        &mut self,
-        stages: &[Arc<dyn Weights>],
-        tokens: Range<usize>,
-        choose: &mut dyn FnMut(&[f32], &mut [u32]),
-    ) -> Result<(), EngineError> {
-        let Some(checksum) = &mut self.checksum else { return self.pass.route(stages, tokens, choose) };
-        let (mut chosen, had_inputs) = (Vec::new(), !self.pass.expert_inputs().is_empty());
-        self.pass.route(stages, tokens.clone(), &mut |scores_te, experts_tk| {
-            checksum.add_values(scores_te);
-            choose(scores_te, experts_tk);
-            chosen = experts_tk.to_vec();
-        })?;
-        if !had_inputs {
+    fn score(&mut self, stages: &[Arc<dyn Weights>], tokens: &[u32], scores_te: &mut [f32]) {
+        self.record(|| Call::Score { tokens: tokens.to_vec() });
+        self.pass.score(stages, tokens, scores_te);
+        self.checksum.iter_mut().for_each(|checksum| checksum.add_values(scores_te));
+    }
+
+    fn set_choices(&mut self, experts_tk: &[u32], scores_tk: &[f32]) -> Result<(), EngineError> {
+        self.record(|| Call::SetChoices { experts_tk: experts_tk.to_vec(), scores_tk: to_bytes(scores_tk) });
+        let had_inputs = !self.pass.expert_inputs().is_empty();
+        self.pass.set_choices(experts_tk, scores_tk)?;
+        if let Some(checksum) = self.checksum.as_mut().filter(|_| !had_inputs) {
             checksum.add_values(self.pass.expert_inputs());
         }
-        self.record(|| Call::Route { tokens, experts_tk: chosen });
         Ok(())
     }
 
@@ -207,10 +203,13 @@ pub(crate) fn replay(
                 layer_at_hand = layer;
                 pass.forward(&stages[..=layer], layer)
             }
-            Call::Route { tokens, experts_tk } => {
-                pass.route(&stages[..=layer_at_hand], tokens, &mut |_, chosen| {
-                    chosen.copy_from_slice(&experts_tk)
-                })
+            Call::Score { tokens } => {
+                let mut scores_te = vec![0.0; tokens.len() * engine.description().experts];
+                pass.score(&stages[..=layer_at_hand], &tokens, &mut scores_te);
+                Ok(())
+            }
+            Call::SetChoices { experts_tk, scores_tk } => {
+                pass.set_choices(&experts_tk, &from_bytes(&scores_tk))
             }
             Call::Gates => pass.gates().map(drop),
             Call::AddMoeOutput { output_td } => pass.add_moe_output(&from_bytes(&output_td)),

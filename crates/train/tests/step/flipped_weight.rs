@@ -1,7 +1,6 @@
 //! A weight that changes while a host loads it, or later, gets the step refused, even if no sampled unit reads it.
 
 use std::any::Any;
-use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use trimtab_engine::{
@@ -103,11 +102,10 @@ impl Pass for FlippingPass {
     fn forward(&mut self, stages: &[Arc<dyn Weights>], layer: usize) -> Outcome {
         self.0.forward(&all_in_use(stages), layer)
     }
-    fn route(
-        &mut self, stages: &[Arc<dyn Weights>], tokens: Range<usize>, choose: &mut dyn FnMut(&[f32], &mut [u32]),
-    ) -> Outcome {
-        self.0.route(&all_in_use(stages), tokens, choose)
+    fn score(&mut self, stages: &[Arc<dyn Weights>], tokens: &[u32], scores_te: &mut [f32]) {
+        self.0.score(&all_in_use(stages), tokens, scores_te)
     }
+    fn set_choices(&mut self, experts_tk: &[u32], scores_tk: &[f32]) -> Outcome { self.0.set_choices(experts_tk, scores_tk) }
     fn losses(&mut self, stages: &[Arc<dyn Weights>]) -> Outcome<Vec<f64>> { self.0.losses(&all_in_use(stages)) }
     fn loss_and_backward(&mut self, stages: &[Arc<dyn Weights>], gradient: &mut UnitGradient) -> Outcome<f64> {
         self.0.loss_and_backward(&all_in_use(stages), gradient)

@@ -8,7 +8,7 @@ use super::*;
 
 /// The state after the last step of [`JOB`], in one partition and in four. If this must change, raise
 /// [`NUMERICS_VERSION`] with it.
-const GOLDEN: (u32, [&str; 2]) = (4, ["a586df609d499767", "bee501f0de99006b"]);
+const GOLDEN: (u32, [&str; 2]) = (5, ["b015879832f7ddd2", "b6ca72e8029567f4"]);
 
 #[tokio::test]
 async fn golden_digest() {
