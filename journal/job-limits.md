@@ -67,6 +67,9 @@ shows three things that it left out.
 - Hosts remove only what they wrote in their own generation. The last generation's steps wait for the repairer, while the next one writes up to three. We found this only because the test
   failed our first correction, by 1.7 times.
 
+A fourth came to light when a change of routing shifted that test's timing: a disk held four steps of the new generation, 1.12 times the estimate. A pinned step outlives its turn, and
+the repairer pins the job during each pass. The estimate now has that step too.
+
 Admission now asks for free space that holds the fullest host's files, as well as a quarter to spare on the usual host. A second figure has all three, and is about 48 GiB for b1 on five hosts.
 `the_disk_estimate_covers_the_loss_of_any_host` compares both with the fullest disk, which reached 81 to 95% of the second. At first we refused jobs by the second figure. That turned away
 the fault tests' own jobs, which had always run, because it doubles every step that a long job would ever keep. So `--dry-run` prints it and hosts allow it, but it refuses nothing.
