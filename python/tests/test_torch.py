@@ -78,7 +78,10 @@ def skewed(seed, sequences=32, positions=64):
 
 
 def routers(model):
-    return [module for module in model.modules() if type(module).__name__.endswith("Router")]
+    named = model.named_modules()
+    return [
+        it for name, it in named if type(it).__name__.endswith("Router") and not name.endswith("steering")
+    ]
 
 
 def biases(model):

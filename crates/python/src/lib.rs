@@ -4,7 +4,7 @@
 #![cfg(feature = "extension")]
 
 mod batches;
-mod step;
+mod controller;
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -12,7 +12,7 @@ use pyo3::prelude::*;
 #[pymodule]
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<batches::Batches>()?;
-    module.add_class::<step::Step>()
+    module.add_class::<controller::Controller>()
 }
 
 fn value_error(error: impl std::fmt::Display) -> PyErr {

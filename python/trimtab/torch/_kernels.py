@@ -15,8 +15,9 @@ import triton
 import triton.language as tl
 from torch import Tensor
 
-from ._ranks import Ranks
-from ._steps import StepSettings
+from ._groups import within_groups
+from ._rounds import Rounds
+from ._steps import HOST_LENGTH, KERNELS_STATE, Saved, Settings
 
 # The rows of a round's state, named as in `Steering`. The last three repeat one number for each expert.
 BIAS, LEVEL, SETTLED, AIMED, DEMAND, MOVED, DITHER, DRIFT, ROUTED, ROWS = map(tl.constexpr, range(10))
@@ -26,7 +27,8 @@ BIAS_MAX = tl.constexpr(1.0)
 WANTED_MIN, WANTED_MAX = tl.constexpr(0.002), tl.constexpr(3.0)
 BURST_VARIANCE, SURPRISE_THAT_HALVES = tl.constexpr(0.05), tl.constexpr(12.0)
 DITHER_MIN, DITHER_MAX, DITHER_DECAY = tl.constexpr(1e-5), tl.constexpr(0.03), tl.constexpr(0.7)
-DITHER_PER_ERROR, DRIFT_AT_START = 0.3, 0.01
+DITHER_PER_ERROR, DRIFT_AT_START = 0.3, tl.constexpr(0.01)
+_REPORT_UNITS = 1 << 28
 
 _SCORES_PER_PROGRAM = 2048
 
@@ -34,55 +36,78 @@ _SCORES_PER_PROGRAM = 2048
 class DeviceStep:
     """A `_steps.Step`. Its saved state is one float32: how far off the bias was in the step's first round."""
 
-    def __init__(
-        self, settings: StepSettings, state: Tensor, bias_E: Tensor, ranks: Ranks, dither: float
-    ) -> None:
-        self.device, self._settings, self._ranks, self._round = bias_E.device, settings, ranks, 0
-        self._experts, self._dither = len(bias_E), dither * DITHER_PER_ERROR
-        self._width = width = triton.next_power_of_2(self._experts)
+    def __init__(self, settings: Settings, saved: Saved, dither: float) -> None:
+        self._settings, self._saved, self._dither = settings, saved, dither * DITHER_PER_ERROR
+        self._round = self._passes = 0
+        self._width = width = triton.next_power_of_2(settings.experts)
+        rounds, device = settings.rounds_per_pass * settings.micro_batches, saved.bias_E.device
         # A round reads its own slot and writes the next one.
-        slots = settings.rounds + 1
-        self._states = torch.empty(slots, ROWS.value, width, dtype=torch.float32, device=self.device)
-        self._pooled = self._states.new_zeros(slots, width, BINS.value)
-        self._counts = self._states.new_zeros(settings.rounds, width, BINS.value + 1, dtype=torch.int32)
-        if len(state) == 4:
-            drift = state.to(self.device).view(torch.float32)
-        else:
-            drift = self._states.new_full((1,), DRIFT_AT_START)
+        self._states = torch.empty(rounds + 1, ROWS.value, width, dtype=torch.float32, device=device)
+        self._pooled = self._states.new_zeros(rounds + 1, width, BINS.value)
+        self._counts = self._states.new_zeros(rounds, width, BINS.value + 1, dtype=torch.int32)
+        self._tokens = self._states.new_zeros((), dtype=torch.int64)
+        self._drift = saved.controller[KERNELS_STATE].view(torch.float32)
         with torch.cuda.device_of(self._states):
-            _begin[(1,)](self._states, bias_E.contiguous(), drift, self._dither, self._experts, width)
+            _begin[(1,)](self._states, saved.bias_E, self._drift, self._dither, settings.experts, width)
 
-    def bias(self) -> Tensor:
-        return self._states[self._round, BIAS.value, : self._experts]
+    def route(self, scores_BSE: Tensor, real_BS: Tensor | None, rounds: Rounds) -> Tensor:
+        settings, (sequences, positions, _) = self._settings, scores_BSE.shape
+        chosen_BSK = scores_BSE.new_empty(sequences, positions, settings.top_k, dtype=torch.int64)
+        real_BS = scores_BSE.new_ones(sequences, positions, dtype=torch.bool) if real_BS is None else real_BS
+        real_BS, in_pass = real_BS.contiguous().view(torch.uint8), rounds.tokens_3R[2].sum()
+        expected_tokens = self._tokens + in_pass * (settings.micro_batches - self._passes)
+        with torch.cuda.device_of(self._states):
+            for run in rounds.runs:
+                self._route_round(scores_BSE[:, run], real_BS[:, run], chosen_BSK[:, run], expected_tokens)
+        self._tokens += in_pass
+        self._passes += 1
+        return chosen_BSK
 
-    def route(self, scores_BSE: Tensor, chosen_BSK: Tensor, first_token: int) -> None:
-        settings, (sequences, positions, experts) = self._settings, scores_BSE.shape
+    def _route_round(self, scores: Tensor, real: Tensor, chosen: Tensor, expected_tokens: Tensor) -> None:
+        settings, (sequences, positions, experts) = self._settings, scores.shape
         tokens, tile = sequences * positions, max(1, _SCORES_PER_PROGRAM // self._width)
-        key = hash((settings.seed, settings.step, settings.layer, first_token)) % 2**31
-        share = settings.tokens * settings.top_k / experts
-        with torch.cuda.device_of(self._states):
-            if tokens:
-                _choose[(triton.cdiv(tokens, tile),)](
-                    *(scores_BSE, chosen_BSK, scores_BSE.stride(0), chosen_BSK.stride(0), positions, tokens),
-                    *(self._states, self._counts, self._round, key),
-                    *(experts, settings.top_k, self._width, tile),
-                )
-            self._ranks.sum(self._counts[self._round], self.device)
-            _update[(1,)](
-                *(self._states, self._pooled, self._counts, self._round, share, self._dither),
-                *(experts, settings.top_k, self._width),
-                num_warps=min(16, max(4, self._width // 8)),
+        rank = settings.balance_ranks.rank_and_size()[0]
+        key = hash((settings.seed, settings.layer, rank, self._round)) % 2**31
+        if settings.groups:
+            scores = within_groups(scores, self._states[self._round, BIAS.value, :experts], settings.groups)
+        if tokens:
+            _choose[(triton.cdiv(tokens, tile),)](
+                *(scores, real, chosen, scores.stride(0), real.stride(0), positions, tokens),
+                *(self._states, self._counts, self._round, key, self._saved.steps),
+                *(experts, settings.top_k, self._width, tile),
             )
+        settings.balance_ranks.sum(self._counts[self._round], scores.device)
+        _update[(1,)](
+            *(self._states, self._pooled, self._counts, self._round, expected_tokens, self._dither),
+            *(experts, settings.top_k, self._width),
+            num_warps=min(16, max(4, self._width // 8)),
+        )
         self._round += 1
 
-    def finish(self) -> tuple[Tensor, Tensor, Tensor]:
-        end, demand = self._states[self._round], self._counts[:, : self._experts, BINS.value].sum(0)
-        return end[DRIFT.value, :1].clone().view(torch.uint8), end[SETTLED.value, : self._experts], demand
+    def finish(self) -> Tensor:
+        settings, saved = self._settings, self._saved
+        end = self._states[self._round, :, : settings.experts]
+        bias_E, drift = end[SETTLED.value], end[DRIFT.value, :1]
+        if settings.balance_ranks.rank_and_size()[1] < settings.ranks.rank_and_size()[1]:
+            bias_E, drift = self._mean_over_groups(torch.cat([bias_E, drift])).split(settings.experts)
+        saved.bias_E.copy_(bias_E)
+        self._drift.copy_(drift)
+        saved.controller[HOST_LENGTH].zero_()
+        saved.steps.add_(1)
+        return self._counts[:, : settings.experts, BINS.value].sum(0)
+
+    def _mean_over_groups(self, values: Tensor) -> Tensor:
+        """Weighted by the balance groups' tokens, and summed as integers."""
+        weight = self._tokens.clamp(min=1) * (self._settings.balance_ranks.rank_and_size()[0] == 0)
+        sums = torch.cat([(values * _REPORT_UNITS).long(), weight.new_full((1,), _REPORT_UNITS)]) * weight
+        self._settings.ranks.sum(sums, sums.device)
+        return sums[:-1].double() / sums[-1]
 
 
 @triton.jit
-def _begin(state, bias, drift, dither, E: tl.constexpr, WIDTH: tl.constexpr):
-    expert = tl.arange(0, WIDTH)
+def _begin(state, bias, saved_drift, dither, E: tl.constexpr, WIDTH: tl.constexpr):
+    expert, drift = tl.arange(0, WIDTH), tl.load(saved_drift)
+    drift = tl.where(drift > 0, drift, DRIFT_AT_START)
     state, zero = state + expert, tl.zeros((WIDTH,), tl.float32)
     saved = tl.load(bias + expert, expert < E, 0.0).to(tl.float32)
     for row in tl.static_range(3):  # BIAS, LEVEL and SETTLED
@@ -91,25 +116,28 @@ def _begin(state, bias, drift, dither, E: tl.constexpr, WIDTH: tl.constexpr):
     tl.store(state + DEMAND * WIDTH, zero)
     tl.store(state + MOVED * WIDTH, zero)
     tl.store(state + ROUTED * WIDTH, zero)
-    tl.store(state + DITHER * WIDTH, zero + _dither_scale(dither, dither * tl.load(drift)))
-    tl.store(state + DRIFT * WIDTH, zero + tl.load(drift))
+    tl.store(state + DITHER * WIDTH, zero + _dither_scale(dither, dither * drift))
+    tl.store(state + DRIFT * WIDTH, zero + drift)
 
 
-@triton.jit(do_not_specialize=["scores_stride", "chosen_stride", "positions", "tokens", "round", "key"])
+@triton.jit(do_not_specialize=["scores_stride", "tokens_stride", "positions", "tokens", "round", "key"])
 def _choose(
-    scores, chosen, scores_stride, chosen_stride, positions, tokens, states, counts, round, key,
+    scores, mask, chosen, scores_stride, tokens_stride, positions, tokens, states, counts, round, key, step,
     E: tl.constexpr, K: tl.constexpr, WIDTH: tl.constexpr, TILE: tl.constexpr,
 ):  # fmt: skip
     """Top-k for a tile of tokens. Adds to each expert's counts by margin, and to its demand after them."""
     token, expert = tl.program_id(0) * TILE + tl.arange(0, TILE), tl.arange(0, WIDTH)
     sequence, position = (token // positions).to(tl.int64), (token % positions).to(tl.int64)
-    real = (token < tokens)[:, None] & (expert < E)[None, :]
+    present = (token < tokens)[:, None] & (expert < E)[None, :]
+    place = sequence * tokens_stride + position
+    real = present & (tl.load(mask + place, token < tokens, 0) != 0)[:, None]
     state = states + round * ROWS * WIDTH + expert
     counts += (round * WIDTH + expert) * (BINS + 1)
 
-    biased = tl.load(scores + (sequence * scores_stride + position * E)[:, None] + expert[None, :], real, 0.0)
+    rows = scores + sequence * scores_stride + position * E
+    biased = tl.load(rows[:, None] + expert[None, :], present, 0.0)
     biased += tl.load(state + BIAS * WIDTH)[None, :]
-    uniform = tl.rand(key, token[:, None] * WIDTH + expert[None, :], n_rounds=7)
+    uniform = tl.rand((tl.load(step) << 31) + key, token[:, None] * WIDTH + expert[None, :], n_rounds=7)
     biased -= tl.log2(uniform + 1e-9) * tl.load(state + DITHER * WIDTH)[None, :]
     # The floor also replaces NaN, so that a token's choices are distinct experts whatever its scores are.
     biased = tl.where((expert < E)[None, :], tl.where(biased > -1e30, biased, -1e30), -float("inf"))
@@ -117,7 +145,7 @@ def _choose(
     rest = biased
     for choice in tl.static_range(K):
         last_choice, best = tl.max(rest, 1, return_indices=True)
-        tl.store(chosen + sequence * chosen_stride + position * K + choice, best, token < tokens)
+        tl.store(chosen + place * K + choice, best, token < tokens)
         rest = tl.where(expert[None, :] == best[:, None], -float("inf"), rest)
     demand = tl.sum((real & (rest == -float("inf"))).to(tl.int32), 0)
     tl.atomic_add(counts + BINS, demand, demand > 0, sem="relaxed")
@@ -129,7 +157,7 @@ def _choose(
 
 @triton.jit(do_not_specialize=["round"])
 def _update(
-    states, pooled, counts, round, step_share, dither, E: tl.constexpr, K: tl.constexpr, WIDTH: tl.constexpr
+    states, pooled, counts, round, step_tokens, dither, E: tl.constexpr, K: tl.constexpr, WIDTH: tl.constexpr
 ):
     """From a round's counts and state, the next round's state. A round without tokens changes nothing."""
     expert, bin = tl.arange(0, WIDTH), tl.arange(0, BINS)[None, :]
@@ -142,6 +170,7 @@ def _update(
     # The load from now on that would end the step level.
     load = tl.sum(tl.where(bin < BINS_A_SIDE, found, 0.0), 1)
     share, demand = tl.sum(load) / E, tl.load(old + DEMAND * WIDTH) + load
+    step_share = tl.load(step_tokens).to(tl.float32) * K / E
     share_left = step_share - tl.sum(demand) / E
     wanted = tl.clamp((step_share - demand) / tl.maximum(share_left, 1e-9), WANTED_MIN, WANTED_MAX)
     wanted = tl.where(share_left > 0, wanted, 1.0)

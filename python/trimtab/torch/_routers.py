@@ -1,66 +1,166 @@
-"""What differs between transformers' routers: how logits become scores, and chosen scores become gates.
+"""Finds the routers of a transformers model by their structure, and answers their top-k.
 
-Every router here returns `(logits, gates, chosen)`. With the stock choices, `gates` gives the stock gates.
+A router is a module that calls `topk`, beside a module that holds experts. Its own code runs, and only its top-k
+over the experts is answered by a `Router`. The gates are therefore the model's own, even in a subclass.
 
-Shapes: T tokens, E experts, K choices, G groups of experts.
+Shapes: B sequences, S positions, T = B * S tokens, E experts, K choices.
 """
 
 from __future__ import annotations
 
 import dataclasses
+import inspect
+import operator
+from collections.abc import Iterator
 from typing import Any
 
 import torch
+import torch.nn.functional as F
 from torch import Tensor, nn
+from torch.overrides import TorchFunctionMode
 
-# Scores lie in 0..1 and biases in -1..1, so an expert whose score is this much lower is never chosen.
-_EXCLUDED = 4.0
+from ._padding import Padding
+from ._router import Router
+
+_BIAS_NAMES = ("e_score_correction_bias", "expert_bias", "balancing_biases")
+_SQUASHING = {torch.softmax, torch.sigmoid, Tensor.softmax, Tensor.sigmoid, F.softmax, F.sigmoid}
 
 
 @dataclasses.dataclass(frozen=True)
-class Family:
-    """One kind of router.
+class StockRouter:
+    """A router where it was found.
 
     Attributes:
-        softmax: Whether scores are a softmax over the experts. Otherwise they are sigmoids.
-        bias: The path from the router to its own selection bias, if the stock class has one.
+        bias: The path from `block` to the model's own selection bias, if it has one.
     """
 
-    softmax: bool
-    bias: str | None = None
-
-    def scores(self, logits_TE: Tensor) -> Tensor:
-        return logits_TE.softmax(-1, dtype=torch.float32) if self.softmax else logits_TE.float().sigmoid()
-
-    def gates(self, router: Any, scores_TK: Tensor) -> Tensor:
-        if getattr(router, "norm_topk_prob", True):
-            scores_TK = scores_TK / scores_TK.sum(-1, keepdim=True).clamp(getattr(router, "norm_min", 1e-20))
-        return scores_TK if self.softmax else scores_TK * router.routed_scaling_factor
+    path: str
+    block: nn.Module
+    module: nn.Module
+    experts: int
+    top_k: int
+    groups: int
+    top_groups: int
+    bias: str | None
 
 
-FAMILIES = {
-    "Glm4MoeTopkRouter": Family(softmax=False, bias="e_score_correction_bias"),
-    "DeepseekV3TopkRouter": Family(softmax=False, bias="e_score_correction_bias"),
-    "Ernie4_5_MoeTopKRouter": Family(softmax=True, bias="moe_statics.e_score_correction_bias"),
-    "Qwen3MoeTopKRouter": Family(softmax=True),
-    "OlmoeTopKRouter": Family(softmax=True),
-    "MixtralTopKRouter": Family(softmax=True),
-    "GraniteMoeTopKRouter": Family(softmax=True),
-}
+def find_routers(model: nn.Module) -> Iterator[StockRouter]:
+    paths, seen = {module: path for path, module in model.named_modules()}, set()
+    for block in paths:
+        children = dict(block.named_children())
+        if (experts := children.pop("experts", None)) is None:
+            continue
+        for name, module in children.items():
+            if module not in seen and _calls_top_k(module) and not hasattr(module, "experts"):
+                seen.add(module)
+                yield _describe(paths[module], block, name, experts)
 
 
-def family_of(module: nn.Module) -> Family | None:
-    """None if the module is not a router that can be steered."""
-    return next((FAMILIES[c.__name__] for c in type(module).__mro__ if c.__name__ in FAMILIES), None)
+def _calls_top_k(module: nn.Module) -> bool:
+    methods = (it for kind in type(module).__mro__ for it in vars(kind).values() if inspect.isfunction(it))
+    return any("topk" in inspect.unwrap(method).__code__.co_names for method in methods)
 
 
-def limits_groups(router: Any) -> bool:
-    return bool(getattr(router, "topk_group", 1) < getattr(router, "num_group", 1))
+def _describe(path: str, block: nn.Module, name: str, experts: nn.Module) -> StockRouter:
+    module = getattr(block, name)
+
+    def number(*names: str) -> int | None:
+        owners = (module, block, experts, getattr(module, "config", None))
+        found = (getattr(owner, name, None) for owner in owners for name in names)
+        return next((it for it in found if isinstance(it, int)), None)
+
+    # A bias may be a buffer or a frozen weight, in the router or beside it.
+    tensors = dict(block.named_buffers()) | dict(block.named_parameters())
+    near = (it for it in tensors if it.startswith(f"{name}.") or "." not in it)
+    bias = next((it for it in near if it.rpartition(".")[2] in _BIAS_NAMES), None)
+    count = tensors[bias].numel() if bias else number("num_experts", "n_routed_experts", "num_local_experts")
+    if isinstance(experts, nn.ModuleList):
+        count = count or len(experts)
+    if count is None:
+        raise ValueError(f"{path} has no `num_experts`, so steer() cannot tell how many experts it ranks")
+    groups, top_groups = number("num_group", "n_group") or 1, number("topk_group") or 1
+    if (method := getattr(module, "topk_method", None)) == "greedy":
+        groups = 1
+    elif method == "group_limited_greedy" and top_groups < groups:
+        raise ValueError(f"{path} ranks its groups by their best expert, and steer() only by their best two")
+    top_k = number("top_k", "top_k_experts", "num_experts_per_tok") or 1
+    return StockRouter(path, block, module, count, top_k, groups, top_groups, bias)
 
 
-def within_groups(router: Any, scores_TE: Tensor, bias_E: Tensor) -> Tensor:
-    """DeepSeek's limit: a token may use only the groups of experts whose best two score highest."""
-    group_size = len(bias_E) // router.num_group
-    merit_TG = (scores_TE + bias_E).view(-1, router.num_group, group_size).topk(2).values.sum(-1)
-    penalty_TG = torch.full_like(merit_TG, _EXCLUDED).scatter(1, merit_TG.topk(router.topk_group).indices, 0)
-    return scores_TE - penalty_TG[:, :, None].expand(-1, -1, group_size).flatten(1)
+class SteeredForward:
+    """Takes the place of a router's `forward`. Its class stays as it is, so the model still copies and pickles."""
+
+    def __init__(self, stock: StockRouter, steering: Router, padding: Padding) -> None:
+        self.stock, self.steering, self.padding = stock, steering, padding
+        # Set if another library, such as accelerate, has replaced `forward` already.
+        self._wrapped = vars(stock.module).get("forward")
+        self.positions = 1
+        stock.block.register_forward_pre_hook(self._note_positions, with_kwargs=True)
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def _note_positions(self, _block: nn.Module, args: Any, kwargs: Any) -> None:
+        """Most routers get their tokens flattened, so the length of a sequence is read from their block."""
+        self.positions = (args[0] if args else next(iter(kwargs.values()))).shape[-2]
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def __call__(self, *args: Any, **kwargs: Any) -> Any:
+        module = self.stock.module
+        forward = self._wrapped or type(module).forward.__get__(module)
+        if self.stock.bias and not self.steering.training:
+            return forward(*args, **kwargs)
+        with _AnswerTopK(self) as mode:
+            output = forward(*args, **kwargs)
+        if mode.answers != 1:
+            raise ValueError(
+                f"{self.stock.path} called `topk` over its {self.stock.experts} experts {mode.answers} times, and "
+                "steer() answers one call; let the router call a trimtab.torch.Router itself"
+            )
+        return output
+
+    def choose(self, ranked: Tensor, top_k: int, is_squashed: bool) -> Tensor:
+        scores_BSE = ranked.detach().float().reshape(-1, self.positions, self.stock.experts)
+        bias = operator.attrgetter(self.stock.bias)(self.stock.block) if self.stock.bias else None
+        if bias is not None:
+            scores_BSE = scores_BSE - bias.detach().view(-1)
+        elif not is_squashed:
+            # A bias of at most 1 could not even out logits.
+            scores_BSE = scores_BSE.softmax(-1)
+        self.steering.top_k = top_k
+        chosen_BSK: Tensor = self.steering(scores_BSE, self.padding.real_tokens(*scores_BSE.shape[:2]), bias)
+        return chosen_BSK.view(*ranked.shape[:-1], top_k)
+
+
+class _AnswerTopK(TorchFunctionMode):
+    """Watches one call of a router.
+
+    A router that limits groups first ranks the same scores within their groups, and masks them before its
+    last top-k. The scores are taken from the first call, because the bias must take part in choosing groups.
+    """
+
+    def __init__(self, steered: SteeredForward) -> None:
+        super().__init__()
+        self._steered, self._stock = steered, steered.stock
+        self._unmasked_TE: Tensor | None = None
+        self._is_squashed = False
+        self.answers = 0
+
+    def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        kwargs, experts, groups = kwargs or {}, self._stock.experts, self._stock.groups
+        if function in _SQUASHING and args and args[0].shape[-1] >= experts:
+            self._is_squashed = True
+        elif function in (torch.topk, Tensor.topk):
+            given = dict(zip(("input", "k", "dim", "largest"), args)) | kwargs
+            ranked = given["input"]
+            if given.get("dim", -1) in (-1, ranked.ndim - 1) and given.get("largest", True):
+                if ranked.shape[1:] == (groups, experts // groups) and self._ranks_within_groups():
+                    self._unmasked_TE = ranked.flatten(1)
+                elif ranked.shape[-1] == experts:
+                    self.answers += 1
+                    ranked = ranked if self._unmasked_TE is None else self._unmasked_TE
+                    chosen = self._steered.choose(ranked, given["k"], self._is_squashed)
+                    return torch.return_types.topk((ranked.gather(-1, chosen), chosen))
+        return function(*args, **kwargs)
+
+    def _ranks_within_groups(self) -> bool:
+        """With one group, that call looks like a top-k over sequences of one position."""
+        return self._unmasked_TE is None and hasattr(self._stock.module, "topk_group")

@@ -15,64 +15,101 @@ from torch import Tensor
 
 from .. import _native
 from ._ranks import Ranks
+from ._rounds import Rounds
+
+# `Saved.controller` begins with the kernels' state, one float32, and then the length of the host's, one int32.
+KERNELS_STATE, HOST_LENGTH, HEADER_BYTES = slice(0, 4), slice(4, 8), 8
 
 
 @dataclasses.dataclass(frozen=True)
-class StepSettings:
+class Settings:
+    """What stays the same from step to step.
+
+    Attributes:
+        balance: A job file's `[balance]`.
+        groups: The groups of experts, and how many of them a token may use, if that is not all.
+        ranks: Those that share the bias.
+        balance_ranks: Those of them that share this rank's rounds.
+    """
+
     balance: str
+    experts: int
     top_k: int
+    groups: tuple[int, int] | None
     seed: int
     layer: int
-    step: int
-    tokens: int
-    rounds: int
+    micro_batches: int
+    rounds_per_pass: int
+    ranks: Ranks
+    balance_ranks: Ranks
+
+    def controller(self) -> _native.Controller:
+        """Raises `ValueError` if the settings cannot be used."""
+        return _native.Controller(self.balance, self.experts, self.top_k, self.groups, self.seed, self.layer)
+
+
+@dataclasses.dataclass(frozen=True)
+class Saved:
+    """A router's buffers, which a step updates in place. Zeros are a router that has not trained."""
+
+    bias_E: Tensor
+    steps: Tensor
+    controller: Tensor
 
 
 class Step(Protocol):
-    """Made from `StepSettings`, the saved state as bytes in a tensor, the bias, and the ranks."""
+    """Made from `Settings` and `Saved`."""
 
-    device: torch.device
-    """Where scores must be."""
+    def route(self, scores_BSE: Tensor, real_BS: Tensor | None, rounds: Rounds) -> Tensor:
+        """Chooses experts for this rank's part of a forward pass, and corrects the bias after each round."""
 
-    def bias(self) -> Tensor:
-        """The bias that routes the current round."""
-
-    def route(self, scores_BSE: Tensor, chosen_BSK: Tensor, first_token: int) -> None:
-        """Fills `chosen_BSK` for this rank's part of a round, and corrects the bias by all ranks' counts."""
-
-    def finish(self) -> tuple[Tensor, Tensor, Tensor]:
-        """The state and the bias to save, and each expert's demand."""
+    def finish(self) -> Tensor:
+        """Updates what is saved, and returns each expert's demand in the balance group."""
 
 
 class HostStep:
     """Runs any controller. On an accelerator it costs a copy of the scores, and a wait for it."""
 
-    device = torch.device("cpu")
+    def __init__(self, settings: Settings, saved: Saved) -> None:
+        self._settings, self._saved = settings, saved
+        self._passes = self._tokens = 0
+        self._controller = settings.controller()
+        state = saved.controller.cpu()
+        length = int(state[HOST_LENGTH].view(torch.int32))
+        own = state[HEADER_BYTES:][:length].numpy().tobytes()
+        self._controller.begin_step(int(saved.steps) + 1, own, saved.bias_E.tolist())
 
-    def __init__(self, settings: StepSettings, state: Tensor, bias_E: Tensor, ranks: Ranks) -> None:
-        self._ranks, self._model_device = ranks, bias_E.device
-        self._step = _native.Step(
-            balance=settings.balance,
-            # Four bytes are the state of a DeviceStep. The bias alone is enough to go on from.
-            state=bytes(state.tolist()) if len(state) > 4 else b"",
-            bias=bias_E.tolist(),
-            top_k=settings.top_k,
-            seed=settings.seed,
-            layer=settings.layer,
-            step=settings.step,
-            tokens=settings.tokens,
-        )
+    def route(self, scores_BSE: Tensor, real_BS: Tensor | None, rounds: Rounds) -> Tensor:
+        settings, device = self._settings, scores_BSE.device
+        scores_BSE, (sequences, positions, _) = scores_BSE.cpu(), scores_BSE.shape
+        real_BS = torch.ones(sequences, positions, dtype=torch.bool) if real_BS is None else real_BS.cpu()
+        chosen_BSK = torch.empty(sequences, positions, settings.top_k, dtype=torch.int64, device="cpu")
+        chosen_BSK[~real_BS] = torch.from_numpy(self._controller.top_k(scores_BSE[~real_BS].numpy()))
 
-    def bias(self) -> Tensor:
-        return torch.from_numpy(self._step.bias())
+        before, _, totals = rounds.tokens_3R.tolist()
+        self._controller.expect_tokens(self._tokens + sum(totals) * (settings.micro_batches - self._passes))
+        for run, first, total in zip(rounds.runs, before, totals):
+            real = real_BS[:, run]
+            chosen, statistics = self._controller.choose(
+                scores_BSE[:, run][real].numpy(), self._tokens + first
+            )
+            chosen_BSK[:, run][real] = torch.from_numpy(chosen)
+            settings.balance_ranks.sum(torch.from_numpy(statistics), device)
+            self._controller.correct_bias(statistics)
+            self._tokens += total
+        self._passes += 1
+        return chosen_BSK.to(device)
 
-    def route(self, scores_BSE: Tensor, chosen_BSK: Tensor, first_token: int) -> None:
-        chosen, statistics = self._step.choose(scores_BSE.flatten(0, 1).contiguous().numpy(), first_token)
-        chosen_BSK.copy_(torch.from_numpy(chosen).view(chosen_BSK.shape))
-        self._ranks.sum(torch.from_numpy(statistics), self._model_device)
-        self._step.correct_bias(statistics)
-
-    def finish(self) -> tuple[Tensor, Tensor, Tensor]:
-        totals = torch.from_numpy(self._step.totals(reports=self._ranks.rank_and_size()[0] == 0))
-        state, bias = self._step.finish(self._ranks.sum(totals, self._model_device).numpy())
-        return torch.tensor(list(state), dtype=torch.uint8), torch.tensor(bias), totals[: len(bias)]
+    def finish(self) -> Tensor:
+        settings, saved = self._settings, self._saved
+        reports = settings.balance_ranks.rank_and_size()[0] == 0
+        totals = settings.ranks.sum(torch.from_numpy(self._controller.totals(reports)), saved.bias_E.device)
+        demand_E = torch.from_numpy(self._controller.demand())
+        own, bias_E = self._controller.finish_step(totals.numpy())
+        state = torch.zeros_like(saved.controller, device="cpu")
+        state[HOST_LENGTH].view(torch.int32).fill_(len(own))
+        state[HEADER_BYTES:][: len(own)] = torch.from_numpy(own)
+        saved.controller.copy_(state)
+        saved.bias_E.copy_(torch.from_numpy(bias_E))
+        saved.steps.add_(1)
+        return demand_E

@@ -1,0 +1,154 @@
+//! One layer's controller on one rank, for the length of a step.
+//!
+//! A step begins from the saved state and hands back the next, so that Python keeps plain bytes, which
+//! copy, pickle and save as any other part of a model does. Python does the sums over ranks.
+
+use numpy::{PyArray1, PyArray2, PyArrayMethods, PyReadonlyArray1, PyReadonlyArray2, PyUntypedArrayMethods};
+use pyo3::prelude::*;
+use trimtab_balance::{self as balance, BalanceConfig, CountLag, GroupLimit, Shape, Steering};
+
+use crate::value_error;
+
+type Words<'py> = Bound<'py, PyArray1<i64>>;
+type Choices<'py> = Bound<'py, PyArray2<i64>>;
+type StateAndBias<'py> = (Bound<'py, PyArray1<u8>>, Bound<'py, PyArray1<f32>>);
+
+#[pyclass(module = "trimtab._native")]
+pub struct Controller {
+    config: BalanceConfig,
+    shape: Shape,
+    controller: balance::Controller,
+    steering: Steering,
+    step: u64,
+    /// Each expert's assignments so far, over the balance group.
+    demand: Vec<i64>,
+    /// This rank's statistics of the step.
+    step_stats: Vec<i64>,
+}
+
+#[pymethods]
+impl Controller {
+    #[new]
+    fn new(
+        balance: &str,
+        experts: usize,
+        top_k: usize,
+        groups: Option<(usize, usize)>,
+        seed: u64,
+        layer: usize,
+    ) -> PyResult<Self> {
+        let config: BalanceConfig = toml::from_str(balance).map_err(value_error)?;
+        config.validate().map_err(value_error)?;
+        if !(1..=experts).contains(&top_k) {
+            return Err(value_error(format!("top_k is {top_k}; it must be from 1 to the {experts} experts")));
+        }
+        let group_limit = groups.map(|(groups, top_groups)| GroupLimit { groups, top_groups });
+        if group_limit.is_some_and(|limit| !limit.suits(experts, top_k)) {
+            return Err(value_error("groups must have 2 or more experts each, and top_groups top_k in all"));
+        }
+        let shape = Shape { experts, top_k, group_limit, seed, layer };
+        let controller = balance::Controller::new(&config, shape);
+        let (steering, step_stats) = (controller.steering(1, 0), vec![0; controller.step_words()]);
+        Ok(Self { config, shape, controller, steering, step: 1, demand: vec![0; experts], step_stats })
+    }
+
+    /// The longest that the state gets: with as many counts on their way as can be, and the largest step numbers.
+    fn state_bytes_max(&self) -> usize {
+        let lag = self.config.count_lag.longest();
+        let config = BalanceConfig { count_lag: CountLag::Fixed(lag), ..self.config.clone() };
+        let mut controller = balance::Controller::new(&config, self.shape);
+        let (demand, step_stats) = (vec![0; self.shape.experts], vec![0; controller.step_words()]);
+        for step in 0..=u64::from(lag) {
+            controller.finish_step((1 << 63) + step, &demand, &step_stats);
+        }
+        controller.to_bytes().len()
+    }
+
+    /// Call it once, before any routing. `state` is empty if only the bias was saved.
+    fn begin_step(&mut self, step: u64, state: &[u8], bias: Vec<f32>) -> PyResult<()> {
+        if !state.is_empty() {
+            self.controller =
+                balance::Controller::from_bytes(&self.config, self.shape, state).map_err(value_error)?;
+        }
+        if bias.len() != self.shape.experts {
+            return Err(value_error(format!("the bias must have {} values", self.shape.experts)));
+        }
+        self.controller.set_bias(&bias);
+        (self.steering, self.step) = (self.controller.steering(step, 0), step);
+        Ok(())
+    }
+
+    /// Says how many tokens the balance group will have routed by the end of the step, as far as is known.
+    fn expect_tokens(&mut self, tokens: usize) {
+        self.steering.expect_tokens(tokens);
+    }
+
+    /// Chooses by biased score alone, and counts nothing.
+    fn top_k<'py>(&self, py: Python<'py>, scores: PyReadonlyArray2<'py, f32>) -> PyResult<Choices<'py>> {
+        let mut chosen = vec![0; scores.shape()[0] * self.shape.top_k];
+        self.steering.choose_for_evaluation(scores.as_slice()?, &mut chosen);
+        self.choices(py, &chosen)
+    }
+
+    /// Routes this rank's rows of a routing round. Returns their experts, and statistics to sum over the group.
+    fn choose<'py>(
+        &mut self,
+        py: Python<'py>,
+        scores: PyReadonlyArray2<'py, f32>,
+        first_token: u64,
+    ) -> PyResult<(Choices<'py>, Words<'py>)> {
+        let mut chosen = vec![0; scores.shape()[0] * self.shape.top_k];
+        let mut stats = vec![0; self.shape.experts + self.controller.round_words()];
+        let (demand, round_stats) = stats.split_at_mut(self.shape.experts);
+        let (scores, steering, step_stats) = (scores.as_slice()?, &self.steering, &mut self.step_stats);
+        py.detach(|| steering.choose(scores, first_token, &mut chosen, round_stats, step_stats));
+        chosen.iter().for_each(|expert| demand[*expert as usize] += 1);
+        Ok((self.choices(py, &chosen)?, PyArray1::from_vec(py, stats)))
+    }
+
+    /// Ends a routing round, given its statistics summed over the balance group.
+    fn correct_bias(&mut self, stats: PyReadonlyArray1<'_, i64>) -> PyResult<()> {
+        let (demand, round_stats) = stats.as_slice()?.split_at(self.shape.experts);
+        self.demand.iter_mut().zip(demand).for_each(|(sum, count)| *sum += count);
+        self.steering.correct_bias(round_stats);
+        Ok(())
+    }
+
+    /// Each expert's assignments so far, over the balance group.
+    fn demand<'py>(&self, py: Python<'py>) -> Words<'py> {
+        PyArray1::from_slice(py, &self.demand)
+    }
+
+    /// What this rank adds to the step's sum over all ranks. Exactly one rank of each balance group `reports`.
+    fn totals<'py>(&self, py: Python<'py>, reports: bool) -> Words<'py> {
+        let (mut demand, mut step_stats) = (vec![0; self.shape.experts], self.step_stats.clone());
+        if reports {
+            demand.copy_from_slice(&self.demand);
+            self.steering.report(&mut step_stats);
+        }
+        PyArray1::from_vec(py, [demand, step_stats].concat())
+    }
+
+    /// Ends the step, given `totals` summed over all ranks. Returns the next state and bias.
+    fn finish_step<'py>(
+        &mut self,
+        py: Python<'py>,
+        totals: PyReadonlyArray1<'py, i64>,
+    ) -> PyResult<StateAndBias<'py>> {
+        let (demand, step_stats) = totals.as_slice()?.split_at(self.shape.experts);
+        let demand: Vec<u64> = demand.iter().map(|count| *count as u64).collect();
+        // A step of nothing but padding has measured nothing.
+        if demand.iter().any(|count| *count > 0) {
+            self.controller.finish_step(self.step, &demand, step_stats);
+        }
+        let state = PyArray1::from_vec(py, self.controller.to_bytes());
+        Ok((state, PyArray1::from_slice(py, self.controller.bias())))
+    }
+}
+
+impl Controller {
+    fn choices<'py>(&self, py: Python<'py>, chosen: &[u32]) -> PyResult<Choices<'py>> {
+        let top_k = self.shape.top_k;
+        PyArray1::from_iter(py, chosen.iter().copied().map(i64::from)).reshape([chosen.len() / top_k, top_k])
+    }
+}

@@ -1,0 +1,111 @@
+"""`trimtab.torch.Router` by itself, on made-up scores."""
+
+import pytest
+import torch
+import torch.distributed as dist
+import torch.multiprocessing
+from torch.utils.checkpoint import checkpoint
+
+from trimtab.torch import Router
+from trimtab.torch._replay import PASSES_IN_FLIGHT_MAX
+
+EXPERTS, TOP_K = 32, 2
+
+
+def scores(seed, sequences=8, positions=256):
+    """Each sequence favours experts of its own, as in a wide model at the start of training."""
+    generator = torch.Generator().manual_seed(seed)
+    favour = torch.randn(sequences, 1, EXPERTS, generator=generator)
+    return (2 * favour + torch.randn(sequences, positions, EXPERTS, generator=generator)).sigmoid()
+
+
+def share_over(router, factor=1.25):
+    return router.over_capacity(factor) / int(router.demand.sum())
+
+
+@pytest.mark.parametrize("micro_batches", [1, 4])
+def test_the_first_step_is_even_although_a_sequences_tokens_choose_alike(micro_batches):
+    router = Router(EXPERTS, TOP_K, micro_batches=micro_batches)
+    for part in scores(0, 16, 512).chunk(micro_batches):
+        router(part)
+    assert router.steps == 1 and share_over(router) < 0.001
+
+
+def test_passes_with_very_different_padding_make_an_even_step():
+    router, lengths = Router(EXPERTS, TOP_K, micro_batches=3), [40, 256, 200]
+    for seed, length in enumerate(lengths):
+        router(scores(seed), (torch.arange(256) < length).expand(8, -1))
+    assert router.demand.sum() == TOP_K * 8 * sum(lengths) and share_over(router) < 0.002
+
+
+def test_a_batch_of_padding_or_of_nothing_leaves_the_bias_alone():
+    router = Router(EXPERTS, TOP_K)
+    router(scores(0))
+    before = router.bias.clone()
+    chosen = router(scores(1), torch.zeros(8, 256))
+    assert torch.equal(chosen, router.eval()(scores(1)))
+    assert router.train()(scores(2, 0)).shape == (0, 256, TOP_K)
+    assert torch.equal(router.bias, before)
+
+
+def test_a_bias_of_the_models_own_is_updated_in_place():
+    own, lent, bias = Router(EXPERTS, TOP_K), Router(EXPERTS, TOP_K, bias=False), torch.zeros(EXPERTS)
+    for seed in range(2):
+        assert torch.equal(own(scores(seed)[0]), lent(scores(seed)[0], bias=bias))
+    assert torch.equal(bias, own.bias) and "bias" not in lent.state_dict()
+
+
+def test_a_router_built_on_the_meta_device_trains_after_a_reset():
+    with torch.device("meta"):
+        router = Router(EXPERTS, TOP_K)
+    router.to_empty(device="cpu").reset_parameters()
+    assert torch.equal(router(scores(0)), Router(EXPERTS, TOP_K)(scores(0)))
+
+
+def test_a_recomputed_pass_that_was_forgotten_is_an_error():
+    router, weight = Router(EXPERTS, TOP_K), torch.ones((), requires_grad=True)
+
+    def gates(scores):
+        return (weight * scores).gather(-1, router(scores)).square().sum()
+
+    losses = [checkpoint(gates, scores(it, 2), use_reentrant=False) for it in range(PASSES_IN_FLIGHT_MAX + 1)]
+    losses[1].backward()
+    with pytest.raises(RuntimeError, match="not among the router's last"):
+        losses[0].backward()
+
+
+def route_on_rank(rank, folder):
+    dist.init_process_group("gloo", init_method=f"file://{folder}/rendezvous", rank=rank, world_size=2)
+    together, apart = Router(EXPERTS, TOP_K), Router(EXPERTS, TOP_K, balance_group="rank")
+    for step in range(2):
+        # Only one rank has padding, and their sequences differ in length.
+        own = scores(2 * step + rank, 8, 512 - 100 * rank)
+        mask = (torch.arange(512) < 300).expand(8, -1) if rank == 0 else None
+        together(own, mask), apart(own, mask)
+    assert together.demand.sum() == TOP_K * 8 * (300 + 412) and share_over(together) < 0.001
+    assert apart.demand.sum() == TOP_K * 8 * [300, 412][rank] and share_over(apart) < 0.001
+    torch.save([together.state_dict(), apart.state_dict()], folder / f"{rank}.pt")
+    dist.destroy_process_group()
+
+
+def test_ranks_hold_one_state_whether_they_are_evened_together_or_apart(tmp_path, monkeypatch):
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    torch.multiprocessing.spawn(route_on_rank, args=(tmp_path,), nprocs=2)
+    torch.testing.assert_close(*(torch.load(tmp_path / f"{rank}.pt") for rank in range(2)), rtol=0, atol=0)
+
+
+@pytest.mark.parametrize(
+    ("mistake", "message"),
+    [
+        (lambda: Router(4, 5), "top_k is 5"),
+        (lambda: Router(8, 2, groups=3, top_groups=1), "groups must"),
+        (lambda: Router(8, 2, balance_group="node"), "process group or"),
+        (lambda: Router(8, 2, balance={"controller": "aux"}), "term in the loss"),
+        (lambda: Router(8, 2)(scores(0)), "not .sequences, positions, 8"),
+        (lambda: Router(EXPERTS, 2)(scores(0), torch.ones(256, 8)), "the mask is"),
+        (lambda: Router(EXPERTS, 2, bias=False)(scores(0)), "give a bias"),
+    ],
+)
+def test_mistakes_are_refused(mistake, message):
+    with pytest.raises(ValueError, match=message):
+        mistake()

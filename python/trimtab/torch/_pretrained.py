@@ -1,0 +1,98 @@
+"""Reads the routers' state from the checkpoint that a transformers model was loaded from.
+
+`from_pretrained` skips tensors that the stock class has no place for, and among them is the bias of most classes.
+A checkpoint may name modules otherwise than the class does, so tensors are matched by their layers' numbers.
+"""
+
+from __future__ import annotations
+
+import difflib
+import json
+import re
+import warnings
+from collections.abc import Sequence
+from pathlib import Path
+
+import torch
+from torch import Tensor, nn
+
+from ._routers import StockRouter
+
+_WEIGHTS, _INDEX = "model.safetensors", "model.safetensors.index.json"
+
+
+def restore(model: nn.Module, routers: Sequence[StockRouter], checkpoint: str | Path | None) -> None:
+    """Loads each router's `steering` from `checkpoint`, or else from where the model came from, if it is there."""
+    source = checkpoint or next(filter(None, (getattr(it, "name_or_path", "") for it in model.modules())), "")
+    files = _files_by_tensor(str(source), getattr(getattr(model, "config", None), "_commit_hash", None))
+    saved_paths = sorted({name.rpartition(".steering.")[0] for name in files if ".steering." in name})
+    if checkpoint and not saved_paths:
+        raise ValueError(f"{checkpoint} has no safetensors file with a steered router's bias")
+    if not saved_paths:
+        return
+    states = []
+    for router in routers:
+        saved = _counterpart(router.path, saved_paths)
+        state = _read(files, f"{saved}.")
+        # A model that was only configured from the folder, or has been trained since, names it too.
+        if saved is None or not (checkpoint or _has_weights_of(router.module, state)):
+            message = f"{source} has steered routers, but {router.path} is not one of them"
+            if checkpoint:
+                raise ValueError(message)
+            warnings.warn(
+                f"{message}, so no bias was loaded; give steer() a `checkpoint` to insist", stacklevel=3
+            )
+            return
+        states.append(
+            {name.removeprefix("steering."): it for name, it in state.items() if "steering." in name}
+        )
+    for router, state in zip(routers, states):
+        steering = router.module.get_submodule("steering")
+        # Another controller's state is of no use, and the bias is enough to go on from.
+        shapes = {name: it.shape for name, it in steering.named_buffers()}
+        steering.load_state_dict({name: it for name, it in state.items() if it.shape == shapes.get(name)})
+
+
+def _files_by_tensor(source: str, revision: str | None) -> dict[str, Path]:
+    if not source:
+        return {}
+    from safetensors import safe_open
+
+    if not (folder := Path(source)).is_dir():
+        from huggingface_hub import snapshot_download
+
+        try:
+            folder = Path(snapshot_download(source, revision=revision, local_files_only=True))
+        except (OSError, ValueError):
+            return {}
+    if (folder / _WEIGHTS).exists():
+        with safe_open(folder / _WEIGHTS, "pt") as file:
+            return dict.fromkeys(file.keys(), folder / _WEIGHTS)
+    if (folder / _INDEX).exists():
+        return {
+            name: folder / it for name, it in json.loads((folder / _INDEX).read_text())["weight_map"].items()
+        }
+    return {}
+
+
+def _counterpart(path: str, saved_paths: list[str]) -> str | None:
+    def numbers(path: str) -> list[str]:
+        return re.findall(r"\b\d+\b", path)
+
+    same_layer = [it for it in saved_paths if numbers(it) == numbers(path)]
+    return next(iter(difflib.get_close_matches(path, same_layer, n=1, cutoff=0)), None)
+
+
+def _read(files: dict[str, Path], prefix: str) -> dict[str, Tensor]:
+    from safetensors import safe_open
+
+    tensors = {}
+    for name in filter(lambda name: name.startswith(prefix), files):
+        with safe_open(files[name], "pt") as file:
+            tensors[name.removeprefix(prefix)] = file.get_tensor(name)
+    return tensors
+
+
+def _has_weights_of(module: nn.Module, state: dict[str, Tensor]) -> bool:
+    weights = [it.detach() for it in module.parameters() if it.ndim == 2 and not it.is_meta]
+    return not weights or any(torch.equal(it, saved.to(it)) for it in weights for saved in state.values())

@@ -1,0 +1,218 @@
+"""The steering router by itself: scores go in, and experts' indices come out.
+
+- Ranks share only integer sums, so all of them hold the same bias, to the bit.
+- A token's route never depends on the scores of later tokens of its own sequence.
+- Padding, evaluation and recomputed passes are not counted, and leave the bias alone.
+- All that lasts from step to step is in buffers of fixed shape, which are updated in place.
+- On a CUDA device the default controller runs in `_kernels`, and the host never waits for the device.
+
+Shapes: B sequences, S positions, T = B * S tokens, E experts, K choices.
+"""
+
+from __future__ import annotations
+
+import dataclasses
+import importlib.util
+import tomllib
+from collections.abc import Callable, Mapping
+from typing import Any, Literal, Self
+
+import torch
+import torch.distributed as dist
+from torch import Tensor, nn
+from torch.utils._python_dispatch import _disable_current_modes
+
+from .. import _job_file
+from ._groups import within_groups
+from ._ranks import Ranks
+from ._replay import RecentRoutes, is_recomputing
+from ._rounds import cut_into_rounds
+from ._steps import HEADER_BYTES, HostStep, Saved, Settings, Step
+
+_KERNEL_DEVICE_TYPES = {"cuda"} if importlib.util.find_spec("triton") else set()
+_SLICES = 16
+# A pass's sequences are new to the bias, which needs this many rounds to fit them.
+_ROUNDS_PER_PASS_MIN = 8
+
+
+class Router(nn.Module):
+    """Chooses each token's experts by score plus a bias, and corrects the bias so that the load is even.
+
+    In training it routes a batch in several rounds, and corrects the bias after each. The bias only selects:
+    compute the gates from the raw scores, and add no balance term to the loss. Save it between steps.
+
+    Args:
+        experts: How many the layer has.
+        top_k: How many each token chooses.
+        groups: With `top_groups`, DeepSeek-V3's group-limited routing.
+        bias: Whether it keeps the bias. If the model has a place for one, say False and pass that to each call.
+        group: The ranks that share the bias; by default all, if torch.distributed is initialised.
+            They must all run the same forward passes in training mode.
+        balance_group: Those of them whose tokens are evened together; by default all of `group`, and with
+            "rank" each by itself. They must not hold different parts of one sequence.
+        micro_batches: Forward passes in a step, under gradient accumulation. Load is evened over
+            all of them together.
+        slices: Routing rounds in a step. Each costs one small all-reduce in the balance group.
+        seed: With `layer`, keys the noise that shares out equal scores. The same on all ranks.
+        balance: Keys of a job file's `[balance]`, such as `{"controller": "sign"}`.
+
+    Attributes:
+        demand: Assignments that each expert drew in the last step, over the balance group.
+    """
+
+    bias: Tensor | None
+    step_count: Tensor
+    controller: Tensor
+
+    def __init__(
+        self,
+        experts: int,
+        top_k: int,
+        *,
+        groups: int = 1,
+        top_groups: int = 1,
+        bias: bool = True,
+        group: dist.ProcessGroup | None = None,
+        balance_group: dist.ProcessGroup | Literal["rank"] | None = None,
+        micro_batches: int = 1,
+        slices: int | None = None,
+        seed: int = 0,
+        layer: int = 0,
+        balance: Mapping[str, Any] | None = None,
+    ) -> None:
+        super().__init__()
+        if micro_batches < 1 or (slices is not None and slices < 1):
+            raise ValueError("micro_batches and slices must be at least 1")
+        keys = "\n".join(_job_file.settings(balance or {}))
+        parsed = tomllib.loads(keys)
+        if parsed.get("controller") == "aux":
+            raise ValueError("`aux` is a term in the loss, which the router does not touch; choose another")
+        rounds = (
+            -(-slices // micro_batches) if slices else max(_SLICES // micro_batches, _ROUNDS_PER_PASS_MIN)
+        )
+        self.top_k = top_k
+        self._settings = Settings(
+            balance=keys,
+            experts=experts,
+            top_k=top_k,
+            groups=(groups, top_groups) if top_groups < groups else None,
+            seed=seed,
+            layer=layer,
+            micro_batches=micro_batches,
+            rounds_per_pass=rounds if parsed.get("controller", "steer") == "steer" else 1,
+            ranks=Ranks(),
+            balance_ranks=Ranks(),
+        )
+        self.set_groups(group, balance_group)
+        self._kernel_dither = _dither_of_kernels(parsed)
+        state_bytes = HEADER_BYTES + self._settings.controller().state_bytes_max()
+        self.register_buffer("bias", torch.empty(experts, dtype=torch.float32) if bias else None)
+        self.register_buffer("step_count", torch.empty((), dtype=torch.int64))
+        self.register_buffer("controller", torch.empty(state_bytes, dtype=torch.uint8))
+        self.reset_parameters()
+
+    def reset_parameters(self) -> None:
+        """Forgets all training. Call it after `to_empty`."""
+        for buffer in self.buffers():
+            buffer.zero_()
+        self.demand = torch.zeros(self._settings.experts, dtype=torch.int64, device="cpu")
+        self._step: Step | None = None
+        self._passes_in_step = 0
+        self._recent = RecentRoutes()
+
+    def set_groups(
+        self,
+        group: dist.ProcessGroup | None,
+        balance_group: dist.ProcessGroup | Literal["rank"] | None = None,
+    ) -> None:
+        """Sets the arguments of these names, for trainers that make their process groups after the model."""
+        if isinstance(balance_group, str) and balance_group != "rank":
+            raise ValueError(f'balance_group must be a process group or "rank", and not "{balance_group}"')
+        together = Ranks(is_alone=True) if isinstance(balance_group, str) else Ranks(balance_group or group)
+        self._settings = dataclasses.replace(self._settings, ranks=Ranks(group), balance_ranks=together)
+
+    @property
+    def steps(self) -> int:
+        """Steps finished so far."""
+        return int(self.step_count)
+
+    def over_capacity(self, factor: float = 1.25) -> int:
+        """How many of the last step's assignments were beyond a capacity factor."""
+        return int((self.demand - (factor * self.demand.double().mean()).ceil()).clamp(min=0).sum())
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def forward(self, scores: Tensor, mask: Tensor | None = None, bias: Tensor | None = None) -> Tensor:
+        """Returns each token's experts, as `[sequences, positions, top_k]`.
+
+        Args:
+            scores: `[sequences, positions, experts]`, best between 0 and 1. `[positions, experts]` is one sequence.
+            mask: True or 1 for real tokens, and False or 0 for padding, in the shape of the tokens.
+            bias: The model's own bias, if the router keeps none. It is updated in place.
+        """
+        bias_E = self.bias if bias is None else bias
+        if bias_E is None or (bias is not None and self.bias is not None):
+            raise ValueError("give a bias to each call if and only if the Router was made with bias=False")
+        if scores.ndim not in (2, 3) or scores.shape[-1] != self._settings.experts:
+            raise ValueError(f"scores are {list(scores.shape)}, not [sequences, positions, {bias_E.numel()}]")
+        if mask is not None and mask.shape != scores.shape[:-1]:
+            raise ValueError(f"the mask is {list(mask.shape)}, but the tokens are {list(scores.shape[:-1])}")
+        # Selective checkpointing replays operations by their order, and those here are not repeated.
+        with _disable_current_modes():
+            scores_BSE = (scores if scores.ndim == 3 else scores[None]).detach().float().contiguous()
+            real_BS = None if mask is None else mask.reshape(scores_BSE.shape[:2]).to(scores.device) != 0
+            chosen = self._choose(scores_BSE, real_BS, bias_E.detach().view(-1))
+            return chosen.view(*scores.shape[:-1], self.top_k)
+
+    def _choose(self, scores_BSE: Tensor, real_BS: Tensor | None, bias_E: Tensor) -> Tensor:
+        if not self.training:
+            return (
+                (within_groups(scores_BSE, bias_E, self._settings.groups) + bias_E).topk(self.top_k).indices
+            )
+        if is_recomputing():
+            return self._recent.find(scores_BSE.flatten(0, 1))
+        settings = self._settings
+        step = self._step = self._step or self._begin_step(bias_E)
+        rounds = cut_into_rounds(scores_BSE, real_BS, settings.rounds_per_pass, settings.balance_ranks)
+        chosen_BSK = step.route(scores_BSE, real_BS, rounds)
+        self._recent.add(scores_BSE.flatten(0, 1), chosen_BSK.flatten(0, 1))
+        self._passes_in_step += 1
+        if self._passes_in_step == settings.micro_batches:
+            self.demand, self._step = step.finish(), None
+        return chosen_BSK
+
+    def _begin_step(self, bias_E: Tensor) -> Step:
+        self._passes_in_step = 0
+        settings = dataclasses.replace(self._settings, top_k=self.top_k)
+        saved = Saved(bias_E, self.step_count, self.controller)
+        on_device = bias_E.device.type in _KERNEL_DEVICE_TYPES and self.top_k < len(bias_E)
+        if on_device and self._kernel_dither is not None:
+            from ._kernels import DeviceStep
+
+            return DeviceStep(settings, saved, self._kernel_dither)
+        return HostStep(settings, saved)
+
+    def _apply(self, fn: Callable[[Tensor], Tensor], recurse: bool = True) -> Self:
+        # `model.bfloat16()` would round away the differences between biases that choose experts.
+        exact = self.bias
+        super()._apply(fn, recurse)  # type: ignore[no-untyped-call]
+        if exact is not None and self.bias is not None and self.bias.dtype != exact.dtype:
+            self.bias = exact.to(self.bias.device)
+        return self
+
+    def _load_from_state_dict(self, state_dict: Any, prefix: str, *rest: Any) -> None:
+        # A stock checkpoint has at most the bias, and an older one has the rest in another form. The bias is
+        # enough to go on from.
+        state_dict.pop(f"{prefix}_extra_state", None)
+        for name, buffer in self.named_buffers():
+            if prefix + name not in state_dict:
+                state_dict[prefix + name] = buffer.clone()
+        self._step = None
+        super()._load_from_state_dict(state_dict, prefix, *rest)
+
+
+def _dither_of_kernels(balance: Mapping[str, Any]) -> float | None:
+    """`steer.dither`, or None if the settings ask for a controller that the kernels do not implement."""
+    steer_keys = balance.get("steer", {})
+    is_default = balance.get("controller", "steer") == "steer" and balance.get("count_lag", 0) == 0
+    is_default &= all(key == "dither" or value == "margins" for key, value in steer_keys.items())
+    return float(steer_keys.get("dither", 1)) if is_default else None

@@ -1,0 +1,84 @@
+"""`steer(model)`: a `Router` in each mixture-of-experts layer of a transformers model.
+
+- Each is the child `steering` of the stock router, whose class, weights and gates stay as they are.
+- The bias is the model's own, such as `e_score_correction_bias`, if it has one, and otherwise `steering.bias`.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any, Literal
+
+import torch.distributed as dist
+from torch import nn
+
+from ._mixing import MixingCheck
+from ._padding import Padding
+from ._pretrained import restore
+from ._ranks import Ranks
+from ._router import Router
+from ._routers import SteeredForward, find_routers
+
+
+def steer(
+    model: nn.Module,
+    *,
+    group: dist.ProcessGroup | None = None,
+    balance_group: dist.ProcessGroup | Literal["rank"] | None = None,
+    micro_batches: int = 1,
+    slices: int | None = None,
+    seed: int = 0,
+    balance: Mapping[str, Any] | None = None,
+    checkpoint: str | Path | None = None,
+) -> list[Router]:
+    """Puts the steering router into `model`, and returns one `Router` for each of its routers.
+
+    Call it before wrapping the model in DDP or FSDP. Tokens under the model's `attention_mask` are not counted.
+    The other arguments are those of `Router`.
+
+    Args:
+        checkpoint: A folder from `save_pretrained` or `trimtab export`, to take the routers' state from.
+            By default it is the one that `from_pretrained` loaded the model from.
+    """
+    found = list(find_routers(model))
+    if not found:
+        raise ValueError(
+            "the model has no router to steer: no module that calls `topk` beside one named `experts`"
+        )
+    if any(hasattr(stock.module, "steering") for stock in found):
+        raise ValueError("the model is steered already; call steer() once")
+    routers = [
+        Router(
+            stock.experts,
+            stock.top_k,
+            groups=stock.groups,
+            top_groups=stock.top_groups,
+            bias=stock.bias is None,
+            group=group,
+            balance_group=balance_group,
+            micro_batches=micro_batches,
+            slices=slices,
+            seed=seed,
+            layer=layer,
+            balance=balance,
+        )
+        for layer, stock in enumerate(found)
+    ]
+    padding = Padding(model)
+    for stock, router in zip(found, routers):
+        device = next(stock.module.parameters(), next(stock.block.parameters())).device
+        stock.module.add_module("steering", router.to(device).train(stock.module.training))
+        stock.module.forward = SteeredForward(stock, router, padding)
+        stock.module.register_load_state_dict_pre_hook(_reset_for_stock_weights)  # type: ignore[no-untyped-call]
+    if embedding := next((m for m in model.modules() if isinstance(m, nn.Embedding)), None):
+        embedding.register_forward_pre_hook(MixingCheck(Ranks(group), micro_batches))
+    restore(model, found, checkpoint)
+    return routers
+
+
+def _reset_for_stock_weights(stock: Any, state_dict: Mapping[str, Any], prefix: str, *_: Any) -> None:
+    """A stock checkpoint's router has no added bias. A checkpoint of other modules alone leaves the bias be."""
+    has_weights = any(prefix + name in state_dict for name, _ in stock.named_parameters())
+    if has_weights and not any(name.startswith(f"{prefix}steering.") for name in state_dict):
+        stock.steering.reset_parameters()
