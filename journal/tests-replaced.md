@@ -153,3 +153,8 @@ It also asked for a fault that kills a member during the catching up, and expect
 
 A second review found that the wait also removed one valid case, which a round used to meet by chance: killing the learner itself while the other two vote. The wait now leaves out the member that is to be killed.
 Its worry about overlapping faults does not apply, since only the simulator overlaps them, and it does not wait.
+
+## The simulator's capacity in integers
+
+The history checker in `trimtab-chaos` worked the capacity out in floats, as the system did, so both made 881 of a factor of 1.1, 12,800 tokens, top-2 and 32 experts. The documented formula gives 880.
+The checker now uses integers, by another route than the system's. It is still an exact comparison, and no seed, fault or limit has changed.

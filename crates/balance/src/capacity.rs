@@ -10,9 +10,24 @@ use crate::{BalanceConfig, ControllerKind};
 /// The share of assignments dropped above which users are warned.
 pub const DROP_SHARE_WARNED: f64 = 0.01;
 
-/// The most assignments that one expert takes in a step. An infinite factor gives `u64::MAX`.
+/// The most assignments that one expert takes in a step: `ceil(factor * tokens * top_k / experts)`, exactly, for the
+/// decimal that the job file gives. An infinite factor gives `u64::MAX`.
+///
+/// As a float, 1.1 is a little more than 1.1, and would round a capacity of exactly 880 up to 881.
 pub fn capacity(factor: f64, tokens: u64, top_k: usize, experts: usize) -> u64 {
-    (factor * tokens as f64 * top_k as f64 / experts as f64).ceil() as u64
+    let Some((digits, exponent)) = shortest_decimal(factor) else { return u64::MAX };
+    let power = |exponent: i32| 10_u128.saturating_pow(exponent.max(0) as u32);
+    let assignments = u128::from(tokens) * top_k as u128;
+    let scaled = assignments.saturating_mul(digits).saturating_mul(power(exponent));
+    scaled.div_ceil((experts as u128).saturating_mul(power(-exponent))).try_into().unwrap_or(u64::MAX)
+}
+
+/// The fewest digits that read back as `value`, and their power of ten. `None` unless it is finite and not negative.
+fn shortest_decimal(value: f64) -> Option<(u128, i32)> {
+    let text = format!("{value:e}");
+    let (mantissa, exponent) = text.split_once('e')?;
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    Some((format!("{whole}{fraction}").parse().ok()?, exponent.parse::<i32>().ok()? - fraction.len() as i32))
 }
 
 /// The part of `capacity` that belongs to a run of the batch's `tokens`. The parts of runs that tile the batch add up

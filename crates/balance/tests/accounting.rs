@@ -57,6 +57,16 @@ proptest! {
 fn capacity_rounds_up_and_may_be_unlimited() {
     assert_eq!(capacity(1.25, 262_144, 2, 32), 20_480);
     assert_eq!(capacity(1.0, 100, 1, 7), 15);
+    assert_eq!(capacity(1.1, 12_800, 2, 32), 880);
+    for (hundredths, tokens) in
+        (1..400).flat_map(|hundredths| [100, 12_800, 1 << 30].map(|it| (hundredths, it)))
+    {
+        assert_eq!(
+            capacity(hundredths as f64 / 100.0, tokens, 2, 32),
+            (hundredths * tokens * 2).div_ceil(3200)
+        );
+    }
+    assert_eq!([1e-300, 1e300].map(|factor| capacity(factor, 100, 1, 7)), [1, u64::MAX]);
     assert_eq!(capacity(f64::INFINITY, 100, 1, 7), u64::MAX);
 }
 

@@ -1,6 +1,6 @@
 //! What a command prints. Results go to stdout, a flushed line at a time; all else goes to stderr.
 //!
-//! Nothing here panics on a closed pipe, as `println!` does.
+//! Nothing here panics on a closed pipe, as `println!` does, or lets a pool's text send codes to the terminal.
 
 use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
@@ -10,6 +10,7 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::prelude::*;
 
 use trimtab_launcher::failure::{Outcome, StdoutClosed};
+use trimtab_pool::printable;
 
 /// The command's way to stdout and stderr.
 #[derive(Clone, Copy)]
@@ -35,14 +36,14 @@ impl Output {
 
     /// Prints a remark on stderr.
     pub fn note(self, text: impl Display) {
-        let _ = writeln!(io::stderr(), "{text}");
+        let _ = writeln!(io::stderr(), "{}", printable(&text.to_string()));
     }
 }
 
 fn line(text: impl Display) -> Outcome {
     // One write, so that a reader never sees half a line from a process that was killed.
     let mut stdout = io::stdout().lock();
-    match stdout.write_all(format!("{text}\n").as_bytes()).and_then(|()| stdout.flush()) {
+    match stdout.write_all(printable(&format!("{text}\n")).as_bytes()).and_then(|()| stdout.flush()) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(StdoutClosed.into()),
         other => Ok(other?),
     }

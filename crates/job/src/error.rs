@@ -19,6 +19,9 @@ pub enum JobError {
     /// The text is not TOML.
     #[error("the job file is not valid TOML: {0}")]
     Syntax(String),
+    /// The job would be lost or changed by being stored.
+    #[error("the job cannot be stored: {0}")]
+    Unstorable(String),
     /// A `--set` argument cannot be applied.
     #[error("--set {argument}: {problem}")]
     Override {

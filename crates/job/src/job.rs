@@ -1,4 +1,6 @@
 //! A job file bound to its data: all that a result depends on.
+//!
+//! Invariant: [`Job::bind`] makes every job that a pool confirms, and it makes none that serde could not give back.
 
 use std::sync::Arc;
 
@@ -37,6 +39,7 @@ impl Job {
         spec.own_model()?;
         spec.data.check_sources(data)?;
         spec.init = spec.init.as_ref().map(|init| init.bind(&spec, data)).transpose()?;
+        spec.check_storable()?;
         Ok(Self { spec, vocab: data.vocab(), data_digest: data.digest(), upload: None })
     }
 

@@ -22,6 +22,7 @@ const RETIRED_KEYS: [(&str, &str); 3] = [
 impl JobSpec {
     /// Parses a job file, applies `KEY=VALUE` overrides in order, and checks the result.
     pub fn parse(text: &str, overrides: &[String]) -> Result<Self, JobError> {
+        check_length(text)?;
         let (spec, retired) = Self::parse_any_version(text, overrides, default_gate)?;
         if let Some(ForkPoint { job, step }) = &spec.fork {
             let problem = format!("cannot be set in a job file; use `trimtab fork {job} --step {step}`");
@@ -36,13 +37,34 @@ impl JobSpec {
         }
     }
 
-    /// Parses what [`JobSpec::to_toml`] wrote, in this version or an earlier one.
+    /// Parses what [`JobSpec::to_toml`] wrote, in this version or an earlier one. Its length is not limited, because
+    /// a job that was once confirmed must stay readable.
     pub fn parse_saved(text: &str) -> Result<Self, JobError> {
         // Only versions that had no other gate left it out.
         let (mut spec, [waves, zones, district_hosts]) =
             Self::parse_any_version(text, &[], |_| Gate::Sigmoid)?;
         spec.exchange = ExchangeConfig { waves, zones, district_hosts, ..spec.exchange };
         Ok(spec)
+    }
+
+    /// Fails unless the text that stores and hosts are given is short enough, and reads back as this very spec.
+    ///
+    /// That text is not the one that was submitted. It has every override and default, and TOML's own spacing.
+    pub(crate) fn check_storable(&self) -> Result<(), JobError> {
+        let text = toml::to_string(self).map_err(|error| JobError::Unstorable(error.to_string()))?;
+        if text.len() > FILE_BYTES_MAX {
+            return Err(JobError::Unstorable(format!(
+                "with every key written out it has {} bytes, and the limit is {FILE_BYTES_MAX}; shorten its lists",
+                text.len()
+            )));
+        }
+        match Self::parse_saved(&text) {
+            Ok(stored) if stored == *self => Ok(()),
+            Ok(_) => Err(JobError::Unstorable("it reads back as another job; leave out any `nan`".into())),
+            Err(error) => {
+                Err(JobError::Unstorable(format!("it cannot be read back ({:.300})", error.to_string())))
+            }
+        }
     }
 
     /// Also returns the values of [`RETIRED_KEYS`].
@@ -75,6 +97,7 @@ impl JobSpec {
     pub fn read(path: &Path, overrides: &[String]) -> Result<Self, JobError> {
         let text = File::open(path).and_then(|file| io::read_to_string(file.take(FILE_BYTES_MAX as u64 + 1)));
         let text = text.map_err(|error| JobError::Unreadable { path: path.to_owned(), error })?;
+        check_length(&text)?;
         let inherited = inherited_keys(path, &parse_table(&text, overrides)?)?;
         let mut spec = Self::parse(&text, &[overrides, &inherited].concat())?;
         spec.paths_mut().for_each(|(_, named)| look_beside(path, named));
@@ -83,10 +106,14 @@ impl JobSpec {
     }
 }
 
-fn parse_table(text: &str, overrides: &[String]) -> Result<Table, JobError> {
+fn check_length(text: &str) -> Result<(), JobError> {
     if text.len() > FILE_BYTES_MAX {
         return Err(JobError::Syntax(format!("it is longer than {FILE_BYTES_MAX} bytes")));
     }
+    Ok(())
+}
+
+fn parse_table(text: &str, overrides: &[String]) -> Result<Table, JobError> {
     let mut table: Table = text.parse().map_err(|error| JobError::Syntax(format!("{error}")))?;
     for argument in overrides {
         apply_override(&mut table, argument)

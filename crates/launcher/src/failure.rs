@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use trimtab_pool::ClientError;
+use trimtab_pool::{ClientError, printable};
 
 /// What a command returns.
 pub type Outcome<T = ()> = Result<T, Failure>;
@@ -42,7 +42,7 @@ impl Failure {
         };
         // A closed pipe, as after `| head`, needs no message.
         if !error.is::<StdoutClosed>() {
-            let _ = writeln!(io::stderr(), "error: {error:#}");
+            let _ = writeln!(io::stderr(), "error: {}", printable(&format!("{error:#}")));
         }
         ExitCode::from(status)
     }

@@ -11,8 +11,10 @@ use super::{Dropped, Observation, Seen, Step};
 
 /// What one expert may take from each partition. If there are no allowances, the batch is one partition.
 fn allowances(step: &Step, experts: usize, expected: &Expected) -> Vec<u64> {
-    let capacity =
-        (expected.capacity_factor * (step.tokens * expected.top_k) as f64 / experts as f64).ceil() as u64;
+    // In integers, because a float's 1.1 is a little more than 1.1. Test jobs give at most nine decimals.
+    let billionths = (expected.capacity_factor * 1e9).round() as u128;
+    let capacity = billionths.saturating_mul((step.tokens * expected.top_k).into());
+    let capacity = u64::try_from(capacity.div_ceil(experts as u128 * 1_000_000_000)).unwrap_or(u64::MAX);
     let Some(layout) = expected.allowances else { return vec![capacity] };
     let up_to = |end: usize| {
         let tokens: usize = (0..end).map(|partition| layout.partition_tokens(partition)).sum();

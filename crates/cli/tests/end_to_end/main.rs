@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod cluster;
+mod confirmed_jobs;
 mod etcd;
 mod fork;
 mod integrity;
@@ -11,6 +12,7 @@ mod logs;
 mod lost_data;
 mod machines;
 mod old_version;
+mod other_users;
 mod pool;
 mod run;
 mod save_every;

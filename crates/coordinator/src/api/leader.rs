@@ -76,7 +76,13 @@ impl Leader {
     }
 
     /// Succeeds only if no other server had taken over before this call.
+    ///
+    /// If a job has just saved its first step or has stopped, this first waits until the register says so. What a client
+    /// is told is then on most hosts, and the pool can name it if it is ever lost.
     pub async fn confirm(&self) -> Result<(), LeaderError> {
+        if self.term.state.lock().register.has_news() && !self.term.has_lapsed() {
+            register_sync::publish(&self.term).await?;
+        }
         let held = election::is_held(&*self.term.config.store, self.term.id).await;
         if held == Ok(true) && !self.term.has_lapsed() && !self.term.over.is_cancelled() {
             Ok(())
@@ -97,12 +103,22 @@ impl Leader {
 
     /// Every job that is not deleted, by id, current or not.
     pub fn jobs(&self) -> Vec<JobView> {
+        self.jobs_where(|_| true)
+    }
+
+    /// Those of [`Leader::jobs`] that have this name.
+    pub fn jobs_named(&self, name: &str) -> Vec<JobView> {
+        self.jobs_where(|record| record.submission.job.spec.name == name)
+    }
+
+    fn jobs_where(&self, is_wanted: impl Fn(&JobRecord) -> bool) -> Vec<JobView> {
         let state = self.term.state.lock();
         let trainers = view::trainers(&state);
         state
             .jobs
             .iter()
-            .filter_map(|(id, entry)| view::job(id, entry, &trainers, &state.register.head.jobs))
+            .filter(|(_, entry)| is_wanted(&entry.record))
+            .filter_map(|(id, entry)| view::job(id, entry, &trainers, &state.register))
             .collect()
     }
 
@@ -112,7 +128,7 @@ impl Leader {
         state
             .jobs
             .get(id)
-            .and_then(|entry| view::job(id, entry, &view::trainers(&state), &state.register.head.jobs))
+            .and_then(|entry| view::job(id, entry, &view::trainers(&state), &state.register))
             .ok_or_else(|| no_such_job(id))
     }
 

@@ -12,7 +12,7 @@ use crate::term::State;
 use crate::term::host::HostEntry;
 use crate::term::job::{Copies, JobEntry};
 use trimtab_recovery::record::{DesiredState, Recovery, Submission};
-use trimtab_recovery::register::job_list::JobList;
+use trimtab_recovery::register::Register;
 
 const NOT_KNOWN_CURRENT: &str = "the hosts that could confirm its saved step are away, and it may have saved more; bring them \
                          back, or forget those that are gone for good";
@@ -158,7 +158,7 @@ pub(crate) fn job(
     id: &JobId,
     entry: &JobEntry,
     trainers: &BTreeSet<&HostId>,
-    listed: &JobList,
+    register: &Register,
 ) -> Option<JobView> {
     let JobEntry { record, live, .. } = entry;
     let lost = || live.blocked.clone().or_else(|| live.copies.as_ref()?.lost.clone());
@@ -174,9 +174,9 @@ pub(crate) fn job(
         DesiredState::Run => state_of_a_runnable_job(entry, trainers),
     };
     let set_back =
-        listed.lost_step(id, record).filter(|_| live.is_current && live.proven_step <= record.saved_step());
+        register.lost_step(id, record).filter(|_| live.is_current && live.proven_step <= record.saved_step());
     let set_back = set_back.map(|step| {
-        format!("data was lost: it had saved step {step}, of which no host has a copy, so those steps are computed again")
+        format!("data was lost: it had saved step {step} at least, of which no host has a copy, so those steps are computed again")
     });
     let reason =
         [set_back, reason].into_iter().flatten().reduce(|first, second| format!("{first}; {second}"));

@@ -92,7 +92,9 @@ pub(crate) async fn update(
         }
         let mut state = term.state.lock();
         let fresh = Live { is_current: state.register.is_settled(), ..Live::default() };
-        let live = state.jobs.remove(&id).map_or(fresh, |entry| entry.live);
+        let old = state.jobs.remove(&id);
+        state.register.note_change(old.as_ref().map(|entry| &entry.record), &record);
+        let live = old.map_or(fresh, |entry| entry.live);
         state.jobs.insert(id, JobEntry { record, live: Live { written_at: Some(Instant::now()), ..live } });
         Ok(true)
     });

@@ -128,18 +128,20 @@ async fn write(term: &Term, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
     while term.has_lapsed() {
         sleep(POLL).await;
     }
-    let (mut next, voters, has_quorum, is_spread) = {
+    let (mut next, voters, has_quorum, is_spread, news) = {
         let state = term.state.lock();
-        let Register { head, has_quorum, is_spread, is_rewound, .. } = &state.register;
+        let Register { head, has_quorum, is_spread, is_rewound, news, .. } = &state.register;
         (
             Stored { revision: state.draft_revision(term.id), is_rewound: *is_rewound },
             head.present.clone(),
             *has_quorum,
             *is_spread,
+            *news,
         )
     };
     let is_stored = stored.last_seen() == Some(&next.encode());
     if !has_quorum || is_stored && is_spread {
+        term.state.lock().register.news_spread = news;
         let _ = safe.send(());
         return Ok(());
     }
@@ -173,7 +175,10 @@ async fn write(term: &Term, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
         }
     };
     let _ = timeout(SPREAD_TIMEOUT, most).await;
-    term.state.lock().register.is_spread = true;
+    {
+        let register = &mut term.state.lock().register;
+        (register.is_spread, register.news_spread) = (true, news);
+    }
     drop(stored);
     let _ = safe.send(());
     puts.count().await;

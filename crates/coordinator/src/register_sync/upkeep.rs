@@ -20,6 +20,11 @@ pub(crate) async fn examine(term: &Term, inventory: &Inventory) {
     read(term, inventory, |file| file.step >= number).await;
 }
 
+/// Reads every revision that has not been read yet, however old it is.
+pub(crate) async fn examine_all(term: &Term, inventory: &Inventory) {
+    read(term, inventory, |_| true).await;
+}
+
 /// After each lapse of the lease, ends the term unless half of the hosts confirm that no other term has
 /// begun.
 pub(crate) async fn clear_lapses(term: &Term) -> Result<Infallible, Deposed> {
@@ -62,7 +67,7 @@ async fn read(term: &Term, inventory: &Inventory, wanted: impl Fn(&FileId) -> bo
 /// Publishes what has changed, gives the newest revision to the hosts that lack it, and clears away older ones.
 pub(crate) async fn refresh(term: &Arc<Term>, inventory: &Inventory) -> Result<(), Deposed> {
     // Even an old revision may come from a history that the store has lost, and contain a revoked token.
-    read(term, inventory, |_| true).await;
+    examine_all(term, inventory).await;
     let before = {
         let state = &mut *term.state.lock();
         let (register, jobs) = (&mut state.register, &state.jobs);

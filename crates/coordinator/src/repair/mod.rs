@@ -94,6 +94,10 @@ impl Repairer {
             let state = term.state.lock();
             inventory.jobs.keys().filter(|id| !state.jobs.contains_key(id)).collect()
         };
+        if unknown.iter().any(|id| inventory.submissions_after(id, None).next().is_some()) {
+            // Before the job can be shown, since any revision may say how far it had come.
+            upkeep::examine_all(term, inventory).await;
+        }
         for id in unknown {
             adopt_submission(term, id, inventory).await?;
         }

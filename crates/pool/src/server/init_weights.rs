@@ -7,13 +7,18 @@
 //! - Checking a job writes nothing. Only a submission that has passed every check exports the step.
 //! - The folder can be read by the pool's system account alone, its name cannot be guessed, and only its
 //!   job's owner may name it in `init.path`.
+//! - Whoever can write to the data may have made, or may swap, any folder on the way. So the files are private too.
 //! - The folder is removed with the last job that names it.
 
 use std::ffi::OsStr;
+use std::fs::Permissions;
+use std::io;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::TryStreamExt;
+use rustix::fs::OFlags;
 use serde_json::Value;
 use tokio::io::AsyncWriteExt;
 use trimtab_checkpoint::JobId;
@@ -30,7 +35,8 @@ use crate::api::User;
 
 /// The parent of all such folders, inside a data set's folder.
 const PRIVATE_FOLDER: &str = ".trimtab-init";
-const OWNER_ONLY_MODE: u32 = 0o700;
+const PRIVATE_FOLDER_MODE: u32 = 0o700;
+const PRIVATE_FILE_MODE: u32 = 0o600;
 
 /// The step that `init.job` and `init.step` name.
 pub(super) struct InitSource {
@@ -88,6 +94,8 @@ impl InitSource {
         job: &Job,
         folder: &Path,
     ) -> Result<InitConfig, ApiError> {
+        let parent = folder.parent().expect("the folder lies in a data set");
+        make_private(parent).await.map_err(|error| about_init_job(unwritable(parent, &error)))?;
         let exists = async || tokio::fs::try_exists(folder).await.unwrap_or(false);
         if !exists().await {
             let written = write_folder(self.open_for(leader, job).await?.into(), folder).await;
@@ -142,24 +150,35 @@ async fn token_numbers(job: Arc<Job>) -> Result<Value, ApiError> {
     Ok(tokenizer["model"]["vocab"].clone())
 }
 
-async fn write_folder(saved: Arc<SavedStep>, folder: &Path) -> Result<(), ApiError> {
-    let parent = folder.parent().expect("the folder lies in a data set");
-    let unwritable = |error: &dyn std::error::Error| {
-        ApiError::invalid(format!(
-            "{} cannot be written ({error}); export the step yourself, and set init.path",
-            parent.display()
-        ))
-    };
-    let mut private = tokio::fs::DirBuilder::new();
-    private.recursive(true).mode(OWNER_ONLY_MODE).create(parent).await.map_err(|error| unwritable(&error))?;
-    // A user who can write to the data may have made the parent first. Only its owner can change its mode.
-    let owner_only = std::os::unix::fs::PermissionsExt::from_mode(OWNER_ONLY_MODE);
-    tokio::fs::set_permissions(parent, owner_only).await.map_err(|error| unwritable(&error))?;
+fn unwritable(folder: &Path, error: &dyn std::error::Error) -> ApiError {
+    ApiError::invalid(format!(
+        "{} cannot be written ({error}); export the step yourself, and set init.path",
+        folder.display()
+    ))
+}
 
+/// Creates `folder`, or makes sure that it is the server's own and no link. Root could change the mode of anyone's folder,
+/// and its owner could change it back.
+async fn make_private(folder: &Path) -> io::Result<()> {
+    tokio::fs::DirBuilder::new().recursive(true).mode(PRIVATE_FOLDER_MODE).create(folder).await?;
+    let no_link = (OFlags::NOFOLLOW | OFlags::DIRECTORY).bits() as i32;
+    let opened = tokio::fs::File::options().read(true).custom_flags(no_link).open(folder).await?;
+    if opened.metadata().await?.uid() != rustix::process::geteuid().as_raw() {
+        return Err(io::Error::other("it belongs to another account, which could read the weights"));
+    }
+    opened.set_permissions(Permissions::from_mode(PRIVATE_FOLDER_MODE)).await
+}
+
+async fn write_folder(saved: Arc<SavedStep>, folder: &Path) -> Result<(), ApiError> {
+    let unwritable = |error: &dyn std::error::Error| unwritable(folder.parent().unwrap_or(folder), error);
     let staged = StagedFolder::create(folder).map_err(|error| unwritable(&error))?;
     for file in ExportFile::ALL {
         let (_, mut contents) = contents(&saved, file).await?;
-        let mut out = tokio::fs::File::create(staged.path().join(file.name()))
+        let mut out = tokio::fs::File::options()
+            .write(true)
+            .create_new(true)
+            .mode(PRIVATE_FILE_MODE)
+            .open(staged.path().join(file.name()))
             .await
             .map_err(|error| unwritable(&error))?;
         while let Some(bytes) = contents.try_next().await? {

@@ -28,7 +28,7 @@ impl From<&JobView> for JobStatus {
             name: job.spec.name.clone(),
             user: view.submission.user.clone(),
             state: view.state,
-            reason: view.reason.clone(),
+            reason: view.reason.as_deref().map(|reason| crate::printable(reason).into_owned()),
             saved_step: view.saved_step,
             digest: view.digest.clone(),
             steps: job.spec.steps,

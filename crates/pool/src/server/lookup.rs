@@ -29,15 +29,19 @@ impl FromRequestParts<Server> for OwnJob {
     }
 }
 
-/// The job with this id, or else the only one with this name; the caller's own come before others'.
+/// The job with this id, or else the only one with this name. The caller's own jobs come before all others, so nothing
+/// that another user submits can change which job a word means to its owner.
 pub(super) fn find(leader: &Leader, caller: &User, job: &str) -> Result<JobView, ApiError> {
-    if let Some(view) = job.parse().ok().and_then(|id| leader.job(&id).ok()) {
+    let is_own = |view: &JobView| view.submission.user == caller.user;
+    let mut with_id = job.parse().ok().and_then(|id| leader.job(&id).ok());
+    if let Some(view) = with_id.take_if(|view| is_own(view)) {
         return Ok(view);
     }
-    let mut named: Vec<JobView> =
-        leader.jobs().into_iter().filter(|view| view.submission.job.spec.name == job).collect();
-    if named.iter().any(|view| view.submission.user == caller.user) {
-        named.retain(|view| view.submission.user == caller.user);
+    let mut named = leader.jobs_named(job);
+    if named.iter().any(is_own) {
+        named.retain(is_own);
+    } else if let Some(view) = with_id {
+        return Ok(view);
     }
     if named.len() > 1 {
         let ids: Vec<&str> = named.iter().take(NAMESAKES_LISTED_MAX).map(|view| view.id.as_str()).collect();

@@ -3,7 +3,9 @@
 //! A job's record is in the store, and its files are on a few hosts. If all of those are lost, this list on the other
 //! hosts is the only trace of the job. It is used for messages alone, never for a decision.
 //!
-//! Invariant: a job counts as lost for exactly as long as the pool has no record of it that reaches its listed step.
+//! Invariants:
+//! - A job counts as lost for exactly as long as the pool has no record of it that reaches its listed step.
+//! - No client learns that a job has saved a step, or where it has stopped, before a revision lists that.
 
 use std::collections::BTreeMap;
 
@@ -46,20 +48,34 @@ impl JobList {
         self.present.is_empty() && self.lost.is_empty()
     }
 
-    /// The list that follows this one. It does not change while only running jobs save steps.
-    pub fn next(&self, records: &BTreeMap<&JobId, &JobRecord>, runs: &BTreeMap<JobId, Run>) -> Self {
+    /// The list that follows this one. It does not change while running jobs save further steps.
+    pub fn next(
+        &self,
+        records: &BTreeMap<&JobId, &JobRecord>,
+        runs: &BTreeMap<JobId, Run>,
+        heard: &Self,
+    ) -> Self {
         let mut newest: Vec<_> = records.iter().filter(|(_, record)| !is_deleted(record)).collect();
         newest
             .sort_by(|one, other| other.1.submission.submitted_at.total_cmp(&one.1.submission.submitted_at));
         let list = |(&id, record): (&&JobId, &&JobRecord)| {
-            let saved_step = runs.get(id).map_or(record.saved_step(), |run| run.saved_step);
+            let saved_step =
+                runs.get(id).map_or(record.saved_step(), |run| run.saved_step.max(step_to_list(record)));
             (id.clone(), ListedJob { name: record.submission.job.spec.name.clone(), saved_step })
         };
-        let lost = self.lost(|id| records.get(id).copied()).map(|(id, job)| (id.clone(), job.clone()));
+        // An old revision may list a job that has been deleted since, so it counts only for a job that has a record.
+        let set_back = heard.lost(|id| records.get(id).copied()).filter(|(id, _)| records.contains_key(id));
+        let mut lost = BTreeMap::new();
+        keep_latest(&mut lost, self.lost(|id| records.get(id).copied()).chain(set_back));
         Self {
             present: newest.into_iter().take(LISTED_MAX).map(list).collect(),
-            lost: lost.take(LISTED_MAX).collect(),
+            lost: lost.into_iter().take(LISTED_MAX).collect(),
         }
+    }
+
+    /// Takes in the steps that `other` lists, wherever they are later.
+    pub fn merge(&mut self, other: &Self) {
+        keep_latest(&mut self.present, other.present.iter().chain(&other.lost));
     }
 
     /// The listed jobs that have no record, or one that is behind the list.
@@ -75,6 +91,23 @@ impl JobList {
     pub fn lost_step(&self, id: &JobId, record: &JobRecord) -> Option<u64> {
         let job = self.lost.get(id).or(self.present.get(id))?;
         is_behind(Some(record), job).then_some(job.saved_step)
+    }
+}
+
+/// The step that must be listed before a client is shown `record`. A revision for every step would cost too much, so of
+/// a running job it says only that some step is saved.
+pub fn step_to_list(record: &JobRecord) -> u64 {
+    if record.wants_hosts() { record.saved_step().min(1) } else { record.saved_step() }
+}
+
+fn keep_latest<'a>(
+    kept: &mut BTreeMap<JobId, ListedJob>,
+    jobs: impl Iterator<Item = (&'a JobId, &'a ListedJob)>,
+) {
+    for (id, job) in jobs {
+        if kept.get(id).is_none_or(|known| known.saved_step < job.saved_step) {
+            kept.insert(id.clone(), job.clone());
+        }
     }
 }
 

@@ -30,7 +30,7 @@ use trimtab_checkpoint::{HostId, JobId};
 
 use crate::record::JobRecord;
 use crate::register::accounts::Accounts;
-use crate::register::job_list::Run;
+use crate::register::job_list::{JobList, Run, step_to_list};
 use crate::register::quarantine::Quarantine;
 use crate::register::revision::Revision;
 
@@ -61,6 +61,13 @@ pub struct Register {
     pub is_spread: bool,
     /// The known hosts that this term has found without any revision, and which have thus lost their disks.
     emptied: BTreeSet<HostId>,
+    /// The latest step of each job in the revisions that did not come from the store. One of those can have a lower
+    /// number than the head and still know more, if the numbers began again when the store was lost.
+    heard: JobList,
+    /// Counts the changes of records that clients must not see before a revision lists them.
+    pub news: u64,
+    /// How many of those are on the hosts' disks.
+    pub news_spread: u64,
     /// The revision files that have been read already.
     pub read: BTreeSet<FileId>,
 }
@@ -90,6 +97,21 @@ impl Register {
         !self.has_quorum || self.head.hosts().any(|host| host == id)
     }
 
+    /// Call this whenever a job's record changes.
+    pub fn note_change(&mut self, old: Option<&JobRecord>, new: &JobRecord) {
+        self.news += u64::from(step_to_list(new) > old.map_or(0, step_to_list));
+    }
+
+    /// Whether a revision must be published before a client is answered.
+    pub fn has_news(&self) -> bool {
+        self.news > self.news_spread
+    }
+
+    /// The step that this job is known to have saved, if its `record` no longer reaches it.
+    pub fn lost_step(&self, id: &JobId, record: &JobRecord) -> Option<u64> {
+        self.head.jobs.lost_step(id, record).max(self.heard.lost_step(id, record))
+    }
+
     /// Makes `revision` the head.
     pub fn adopt(&mut self, revision: Revision) {
         assert!(revision.number >= self.head.number, "revision numbers only rise");
@@ -102,6 +124,7 @@ impl Register {
     /// Takes in a revision from a disk or from this process's memory.
     pub fn learn_from(&mut self, revision: Revision) -> Finding {
         self.merge(&revision);
+        self.heard.merge(&revision.jobs);
         if planted(Bug::TrustsAnOldStore) || revision.number < self.head.number || revision == self.head {
             return Finding::Consistent;
         }
@@ -141,7 +164,7 @@ impl Register {
             jobs: if self.is_rewound {
                 self.head.jobs.clone()
             } else {
-                self.head.jobs.next(records, &self.runs)
+                self.head.jobs.next(records, &self.runs, &self.heard)
             },
             accounts: self.accounts.clone(),
             quarantine: self.quarantine.clone(),

@@ -1,9 +1,12 @@
 //! Columns for people.
 
 use comfy_table::{Table, presets};
+use trimtab_pool::printable;
 
 /// Lines up `rows` under `heading`, with no borders, so that `grep` and `awk` still work.
 pub fn columns<const N: usize>(heading: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+    // A line break in one user's cell could pass for another user's row.
+    let rows = rows.into_iter().map(|row| row.map(|cell| printable(&cell).replace(['\n', '\t'], " ")));
     let mut table = Table::new();
     table.load_style(presets::NOTHING).set_header(heading).add_rows(rows);
     for column in table.column_iter_mut() {
