@@ -175,7 +175,15 @@ def test_bad_input_names_the_key_or_file(cluster, spec, trained, root, tmp_path)
     config = json.loads((root / "trained" / "config.json").read_text())
     for name, edit in [("yarn", {"rope_scaling": {"type": "yarn"}}), ("grouped", {"num_key_value_heads": 1})]:
         (shutil.copytree(root / "trained", root / name) / "config.json").write_text(json.dumps(config | edit))
+    tensors = safetensors.torch.load_file(root / "trained" / "model.safetensors")
+    tensors["model.layers.7.input_layernorm.weight"] = tensors["model.norm.weight"].clone()
+    safetensors.torch.save_file(
+        tensors, shutil.copytree(root / "trained", root / "more") / "model.safetensors"
+    )
     for keys, complaint in [
+        ({"init.path": root / "more"}, "has model.layers.7.input_layernorm.weight .* does not use"),
+        ({"init.path": root / "trained", "model.rope_theta": 5e5}, "computes something else.*rope_theta"),
+        ({"init.path": root / "trained", "model.top_k": 3}, "computes something else.*top_k"),
         ({"init.path": root / "yarn"}, "config.json has rope_scaling = .*needs null"),
         ({"init.path": root / "grouped"}, "has no tensor model.layers.0.self_attn.k_proj.weight"),
         ({"model.vocab": 299}, "`model.vocab` is 299"),

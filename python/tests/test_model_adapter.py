@@ -1,5 +1,6 @@
 """The adapter between a user's model and the runtime. test_own_models.py runs such models as jobs."""
 
+import itertools
 import textwrap
 
 import pytest
@@ -7,7 +8,8 @@ import torch
 from families import FAMILIES
 from safetensors.torch import load_file
 
-from trimtab.torch import UnsupportedModel
+from trimtab.torch import UnsupportedModel, _deferred
+from trimtab.torch._checkpoint import describe_checkpoint
 from trimtab.torch._model import Model
 
 VOCAB = 64
@@ -27,7 +29,7 @@ def written(tmp_path, code):
 @pytest.mark.parametrize("name", FAMILIES)
 def test_tensor_names_are_those_of_the_models_own_checkpoints(name, tmp_path):
     model = prepared(name)
-    plain, checkpoint = model.code.model(VOCAB, **FAMILIES[name][1]), model.checkpoint()
+    plain, checkpoint = model.code.model(VOCAB, **FAMILIES[name][1]), describe_checkpoint(model)
     if name == "handwritten":
         saved = plain.state_dict()
     else:
@@ -46,34 +48,67 @@ def test_tensor_names_are_those_of_the_models_own_checkpoints(name, tmp_path):
 
 
 def test_experts_too_large_for_any_machine_are_never_allocated():
-    model = prepared("Olmoe", num_experts=4096, intermediate_size=2**28)
-    assert sum(it.numel() for it in model.make_expert(0).parameters()) == 3 * 32 * 2**28
+    model = prepared("Olmoe", num_experts=2**14, intermediate_size=2**16)
+    gate_up, down = (model.initial(it) for it in model.layers[1].weights(9999))
+    assert down.shape == (32, 2**16) and gate_up.std() == pytest.approx(0.1, rel=0.01)
 
 
+def initial(model, layer, expert):
+    return torch.cat([model.initial(it).flatten() for it in model.layers[layer].weights(expert)])
+
+
+@pytest.mark.parametrize("eager_values", [0, _deferred.EAGER_VALUES_MAX])
 @pytest.mark.parametrize("name", ["GptOss", "handwritten"])
-def test_initial_weights_depend_on_the_seed_and_the_place_alone(name):
-    def expert(model, *place):
-        return torch.cat([it.flatten() for it in model.make_expert(*place).parameters()])
-
+def test_initial_weights_depend_on_the_seed_and_the_place_alone(name, eager_values, monkeypatch):
+    monkeypatch.setattr(_deferred, "EAGER_VALUES_MAX", eager_values)
     first, again, other = prepared(name), prepared(name), prepared(name, seed=2)
-    others = [expert(again, 0, 3), expert(again, 1, 2), expert(other, 1, 3)]
-    assert torch.equal(expert(first, 1, 3), expert(again, 1, 3))
-    assert not any(torch.equal(expert(first, 1, 3), it) for it in others)
-    for weight in first.module.parameters():
-        weight.data.zero_()
-    torch.testing.assert_close(first.initial_weights(), dict(again.module.named_parameters()), rtol=0, atol=0)
+    others = [initial(again, 0, 3), initial(again, 1, 2), initial(other, 1, 3)]
+    assert torch.equal(initial(first, 1, 3), initial(again, 1, 3))
+    assert not any(torch.equal(initial(first, 1, 3), it) for it in others)
+    torch.testing.assert_close(first.dense, again.dense, rtol=0, atol=0)
     assert not torch.equal(next(again.module.parameters()), next(other.module.parameters()))
 
 
-def test_what_the_users_code_does_to_a_stock_model_is_kept(tmp_path):
-    code = """
-    def model(vocab, family, **args):
-        model = transformers.OlmoeForCausalLM(transformers.OlmoeConfig(vocab_size=vocab, **args))
-        nn.init.constant_(model.lm_head.weight, 0.5)
-        return model
-    """
-    model = Model(written(tmp_path, code), VOCAB, FAMILIES["Olmoe"][1], 1)
-    assert (model.initial_weights()["lm_head.weight"] == 0.5).all()
+STACKED_WRITES = """
+@torch.no_grad()
+def model(vocab, family, **args):
+    model = transformers.OlmoeForCausalLM(transformers.OlmoeConfig(vocab_size=vocab, **args))
+    first, second = (layer.mlp.experts for layer in model.model.layers)
+    first.gate_up_proj[:] = torch.arange(96 * 32.0).view(96, 32)
+    first.gate_up_proj[1::2, :48] *= 2
+    first.gate_up_proj.data[3].mT[0] = -1
+    second.gate_up_proj.data = first.gate_up_proj.roll(1, 0) + 1
+    first.down_proj.copy_(first.gate_up_proj[:, 48:].mT * torch.arange(8.0)[:, None, None])
+    first.gate_up_proj.view(-1)[5:4000].zero_()
+    second.down_proj = copy.deepcopy(first.down_proj).requires_grad_(False)
+    second.down_proj.div_(second.down_proj.max())
+    return model.float()
+"""
+LISTED_WRITES = """
+def model(vocab, **_):
+    net, dense = Net(vocab), nn.Linear(8, 8)
+    nn.init.eye_(dense.weight), nn.init.ones_(dense.bias)
+    net.moe = Experts(lambda: copy.deepcopy(dense), 4, 2)
+    dense.weight.data += 1
+    net.moe[1].load_state_dict(dense.state_dict())
+    nn.init.constant_(net.moe[2].weight, 0.5)
+    net.moe[3].weight.data = net.moe[2].weight.data * 3
+    return net
+"""
+
+
+@pytest.mark.parametrize("kind", ["stacked", "listed"])
+def test_experts_without_memory_get_all_that_model_wrote_to_them(kind, tmp_path, monkeypatch):
+    code = STACKED_WRITES if kind == "stacked" else TEMPLATE.format(init="", forward=PLAIN) + LISTED_WRITES
+    eager = Model(written(tmp_path, "import copy\n" + code), VOCAB, FAMILIES["Olmoe"][1], 1)
+    monkeypatch.setattr(_deferred, "EAGER_VALUES_MAX", 0)
+    deferred = Model(tmp_path, VOCAB, FAMILIES["Olmoe"][1], 1)
+    assert len(deferred.recipes) == 4 and not eager.recipes
+    for layer, expert in itertools.product(range(len(eager.layers)), range(eager.experts)):
+        assert torch.equal(initial(deferred, layer, expert), initial(eager, layer, expert))
+    assert [it.requires_grad for it in deferred.named.values()] == [
+        it.requires_grad for it in eager.named.values()
+    ]
 
 
 TEMPLATE = """
@@ -108,7 +143,6 @@ TWO_LAYERS = f"self.route(self.more, {PLAIN})"
         ("", "self.route(self.moe, x, change=lambda it: 3 - it)", "did not get the choices"),
         ("", "self.route(self.moe, x[:, ::2])", "one for each of the 16 tokens"),
         ("self.more = Experts(lambda: nn.Linear(8, 8), 4, 1)", TWO_LAYERS, "more differs from moe"),
-        ("self.moe = Experts(lambda: nn.BatchNorm1d(8), 4, 2)", PLAIN, "moe.0.running_mean is a buffer"),
         ("self.moe = Experts(lambda: self.router, 4, 2)", PLAIN, "build each expert anew"),
         ("self.moe = Experts(nn.Identity, 4, 3, groups=2)", PLAIN, "top_k is 3"),
         ("self.bfloat16()", PLAIN, "embed.weight is torch.bfloat16"),
@@ -122,5 +156,6 @@ def test_what_cannot_work_is_refused(tmp_path, init, forward, message):
 
 def test_experts_run_under_the_autocast_of_their_layer(tmp_path):
     code = TEMPLATE.format(init="", forward=f"torch.autocast('cpu')(lambda: {PLAIN})()")
-    expert, rows = Model(written(tmp_path, code), VOCAB, {}, 1).make_expert(0, 0), torch.randn(5, 8)
-    assert expert(rows).dtype == torch.float32 and torch.equal(expert(rows), expert(rows).bfloat16().float())
+    with Model(written(tmp_path, code), VOCAB, {}, 1).layers[0].running(0) as expert:
+        outputs = expert(torch.randn(5, 8))
+    assert outputs.dtype == torch.float32 and torch.equal(outputs, outputs.bfloat16().float())

@@ -108,6 +108,13 @@ def test_gradients_are_those_of_the_untouched_model(name, root, pool):
     assert errors[worst] < 1e-5, worst
 
 
+def test_a_model_too_large_to_check_whole_trains_and_status_says_so(root, pool):
+    sizes = {"model.args.num_experts": 64, "model.args.intermediate_size": 4096, "tokens_per_step": 64}
+    keys = job_of(root, "Olmoe", sizes | {"steps": 1, "eval.tokens": 32, "torch.memory_mib": 1536})
+    (note,) = pool._run("status", pool.submit(keys).wait().id)[0]["model_notes"]
+    assert "mlp.experts" in note and "were not checked against plain PyTorch" in note
+
+
 @pytest.mark.parametrize("name", ["Mixtral", "DeepseekV3", "GptOss", "handwritten"])
 def test_an_export_keeps_the_bias_and_has_the_jobs_heldout_loss(name, root, pool):
     keys, folder = job_of(root, name, EXACT), root / f"{name}-trained"

@@ -121,7 +121,7 @@ impl Held {
         let chunk = ChunkId::Expert { layer: 0, expert: 0 };
         let (parameters, mut state) = (initial(chunk), vec![0.1; description.expert.state_values]);
         for _ in 0..description.moe_layers() * EXPERTS_HELD {
-            let weights = timer.time("load_expert", || engine.load_expert(0, &parameters).unwrap());
+            let weights = timer.time("load_expert", || engine.load_expert(0, 0, &parameters).unwrap());
             timer.time("checksum", || weights.checksum());
             timer.time("update of experts", || {
                 engine.update(chunk, 1, &parameters, &mut state).unwrap();

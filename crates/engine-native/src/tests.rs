@@ -133,7 +133,7 @@ impl Rig {
     }
 
     fn expert(&self) -> Arc<dyn Weights> {
-        self.engine.load_expert(0, &self.vectors[self.vectors.len() - 1]).unwrap()
+        self.engine.load_expert(0, 0, &self.vectors[self.vectors.len() - 1]).unwrap()
     }
 
     fn step(&self) -> Outcome {

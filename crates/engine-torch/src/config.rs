@@ -90,7 +90,12 @@ impl TorchConfig {
 
     /// This section with the keys that cannot change the result set to fixed values.
     pub fn result_keys(&self) -> Self {
-        let probe = self.probe.clone().map(|probe| Probe { costs: Default::default(), ..probe });
+        let blank = |probe: Probe| Probe {
+            costs: Default::default(),
+            notes: probe.notes.map(|_| Vec::new()),
+            ..probe
+        };
+        let probe = self.probe.clone().map(blank);
         Self { environment: String::new(), timeout_seconds: 0, memory_mib: None, probe, ..self.clone() }
     }
 }

@@ -46,10 +46,16 @@ pub struct TorchJob {
 }
 
 impl TorchJob {
-    /// Builds the model in `sandbox`, and runs one sequence forward and backward.
+    /// Builds the model in `sandbox`, and checks that the hosts would train it as plain PyTorch does.
     pub fn probe(&self, sandbox: &Sandbox) -> Result<Report, EngineError> {
-        let build =
-            Build { compile: false, measures_costs: true, trial_seq_len: self.model.seq_len, ..self.build() };
+        let build = Build {
+            compile: false,
+            is_trial: true,
+            memory_bytes: sandbox.limits().memory_bytes,
+            predates_check: false,
+            trial_seq_len: self.model.seq_len,
+            ..self.build()
+        };
         let weights = WeightsMemory::new(ALIGNMENT_VALUES).map_err(cannot_start)?;
         Parent::start(sandbox, &self.torch, &build, &weights)
             .map(|(_, report)| report)
@@ -65,7 +71,10 @@ impl TorchJob {
             kernels: self.torch.kernels,
             compile: self.torch.compile,
             has_aux_loss: self.has_aux_loss,
-            measures_costs: false,
+            is_trial: false,
+            memory_bytes: 0,
+            chunk_sequences: self.chunk_sequences,
+            predates_check: self.torch.probe.as_ref().is_some_and(|probe| probe.notes.is_none()),
             args: &self.model.args,
             optimizer: &self.optimizer,
         }
@@ -139,9 +148,9 @@ impl TorchEngine {
         }
     }
 
-    fn load(&self, layer: usize, parameters: &[f32]) -> Result<Arc<dyn Weights>, EngineError> {
+    fn load(&self, layer: usize, expert: usize, parameters: &[f32]) -> Result<Arc<dyn Weights>, EngineError> {
         let full = || EngineError("the model's weights do not fit this host's memory; use more hosts".into());
-        Ok(Arc::new(self.0.weights.load(layer, parameters).ok_or_else(full)?))
+        Ok(Arc::new(self.0.weights.load(layer, expert, parameters).ok_or_else(full)?))
     }
 
     /// Where a chunk's state has the mean squares, which are the host's own.
@@ -160,16 +169,8 @@ impl Shared {
         let (job, model) = (&self.job, &self.description);
         let (parent, found) = Parent::start(&self.sandbox, &job.torch, &job.build(), &self.weights)?;
         let ModelConfig { layers, hidden, experts, top_k, .. } = job.model;
-        // The estimates and the text of the model's configuration may differ between machines.
-        let Probe { costs, checkpoint, .. } = found.probe.clone();
-        if found
-            != (Report {
-                layers,
-                hidden,
-                experts,
-                top_k,
-                probe: Probe { costs, checkpoint, ..job.probed().clone() },
-            })
+        if (found.layers, found.hidden, found.experts, found.top_k) != (layers, hidden, experts, top_k)
+            || !found.probe.has_layout_of(job.probed())
         {
             return Err(EngineError(
                 "model.py builds another model on this host than it did where the job was submitted; give both the same \
@@ -221,12 +222,33 @@ impl Engine for TorchEngine {
         Ok(())
     }
 
-    fn load_stage(&self, stage: usize, parameters: Vec<f32>) -> Result<Arc<dyn Weights>, EngineError> {
-        self.load(stage, &parameters)
+    fn initial_bias(&self, layer: usize) -> Result<Option<Vec<f32>>, EngineError> {
+        let (mut bias_e, mut lease) =
+            (vec![0.0; self.0.description.experts], self.0.workers()?.lease(Wanted::Any)?);
+        lease.call(Call {
+            request: Request::InitialBias { layer },
+            inputs: &[],
+            expected: Stop::Done,
+            gradient: None,
+        })?;
+        lease.read(&mut [&mut bias_e]);
+        if !bias_e.iter().all(|it| it.is_finite()) {
+            return Err(EngineError(format!("the selection bias of layer {layer} is not finite")));
+        }
+        Ok(bias_e.iter().any(|&it| it != 0.0).then_some(bias_e))
     }
 
-    fn load_expert(&self, layer: usize, parameters: &[f32]) -> Result<Arc<dyn Weights>, EngineError> {
-        self.load(layer, parameters)
+    fn load_stage(&self, stage: usize, parameters: Vec<f32>) -> Result<Arc<dyn Weights>, EngineError> {
+        self.load(stage, 0, &parameters)
+    }
+
+    fn load_expert(
+        &self,
+        layer: usize,
+        expert: usize,
+        parameters: &[f32],
+    ) -> Result<Arc<dyn Weights>, EngineError> {
+        self.load(layer, expert, parameters)
     }
 
     fn begin_pass(&self, inputs_t: Vec<u32>, targets_t: Vec<u32>, options: PassOptions) -> Box<dyn Pass> {
@@ -240,10 +262,10 @@ impl Engine for TorchEngine {
         inputs_rd: &[f32],
         outputs_rd: &mut [f32],
     ) -> Result<(), EngineError> {
-        let (&SharedWeights { layer, offset, .. }, mut lease) =
+        let (&SharedWeights { layer, expert, offset, .. }, mut lease) =
             (SharedWeights::of(weights), self.0.workers()?.lease(Wanted::Any)?);
         let rows = inputs_rd.len() / self.0.description.hidden;
-        let request = Request::ExpertForward { layer, weights: offset, unit, rows };
+        let request = Request::ExpertForward { layer, expert, weights: offset, unit, rows };
         lease.call(Call { request, inputs: &[inputs_rd], expected: Stop::Done, gradient: None })?;
         lease.read(&mut [outputs_rd]);
         Ok(())
@@ -258,10 +280,10 @@ impl Engine for TorchEngine {
         gates_r: &mut [f32],
         gradient: &mut UnitGradient,
     ) -> Result<(), EngineError> {
-        let (&SharedWeights { layer, offset, len, .. }, mut lease) =
+        let (&SharedWeights { layer, expert, offset, len, .. }, mut lease) =
             (SharedWeights::of(weights), self.0.workers()?.lease(Wanted::Any)?);
         lease.call(Call {
-            request: Request::ExpertBackward { layer, weights: offset, unit, rows: gates_r.len() },
+            request: Request::ExpertBackward { layer, expert, weights: offset, unit, rows: gates_r.len() },
             inputs: &[d_rows_rd, gates_r, inputs_rd],
             expected: Stop::Done,
             gradient: Some((gradient, &mut Runs::new(len))),
@@ -295,7 +317,9 @@ impl Engine for TorchEngine {
             *mean_square = if mean_square.is_normal() { *mean_square } else { 0.0 };
         }
         let ((layer, index), mut lease) = (place_of(chunk), self.0.workers()?.lease(Wanted::Any)?);
-        let request = Request::Update { layer, index, step, rate: self.learning_rate(step) };
+        let (job, rate) = (&self.0.job, self.learning_rate(step));
+        let rate_share = OptimizerConfig { lr: 1.0, ..job.optimizer.clone() }.learning_rate(step, job.steps);
+        let request = Request::Update { layer, index, step, rate, rate_share };
         lease.call(Call { request, inputs: &[state, gradient], expected: Stop::Done, gradient: None })?;
         lease.read(&mut [state]);
         Ok(())

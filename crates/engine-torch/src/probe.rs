@@ -16,6 +16,8 @@ const CHUNK_PARAMETERS_MAX: usize = 1 << 26;
 const OPTIMIZER_VALUES_MAX: usize = 1 << 28;
 /// Every host holds all dense weights.
 const DENSE_PARAMETERS_MAX: usize = 1 << 31;
+const NOTES_MAX: usize = 8;
+const NOTE_BYTES_MAX: usize = 1000;
 const COST_MAX: u64 = 1 << 36;
 const F32_BYTES: u64 = size_of::<f32>() as u64;
 /// The backward pass of a product is two more of the same size.
@@ -43,6 +45,10 @@ pub struct Probe {
     pub checkpoint: String,
     /// Estimates for planning.
     pub costs: Costs,
+    /// What `status` tells the job's owner, such as what was too large to check against plain PyTorch. A job from before
+    /// that check has `None`. Its forks still save no buffers, and give every optimizer group the job's rate.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub notes: Option<Vec<String>>,
 }
 
 /// One parameter of a module.
@@ -78,7 +84,21 @@ fn values_in(tensors: &[TensorShape]) -> usize {
     tensors.iter().map(TensorShape::values).fold(0, usize::saturating_add)
 }
 
+fn are_short_lines(notes: &[String]) -> bool {
+    notes.len() <= NOTES_MAX
+        && notes.iter().all(|it| it.len() <= NOTE_BYTES_MAX && !it.contains(char::is_control))
+}
+
 impl Probe {
+    /// Whether the two have the same flat vectors. Names, estimates and texts may differ between versions and machines.
+    pub(crate) fn has_layout_of(&self, other: &Self) -> bool {
+        let sizes = |it: &Self| {
+            let expert: Vec<_> = it.expert.iter().map(|tensor| tensor.shape.clone()).collect();
+            (it.vocab, it.groups, it.top_groups, expert, it.expert_optimizer_values)
+        };
+        sizes(self) == sizes(other) && (&self.dense, &self.chunks) == (&other.dense, &other.chunks)
+    }
+
     pub(crate) fn validate(&self) -> Result<(), ConfigError> {
         let refuse = |remedy: String| Err(ConfigError { key: "model.code", remedy });
         let (dense, expert) = (values_in(&self.dense), values_in(&self.expert));
@@ -100,6 +120,7 @@ impl Probe {
         }
         let Costs { dense_macs_per_token, activation_bytes_per_token, .. } = self.costs;
         if self.chunks.iter().map(|[parameters, _]| parameters).sum::<usize>() != dense
+            || self.notes.as_deref().is_some_and(|notes| !are_short_lines(notes))
             || dense_macs_per_token.max(activation_bytes_per_token) > COST_MAX
         {
             let remedy = "does not describe a model: leave it out, since `trimtab submit` fills it in".into();

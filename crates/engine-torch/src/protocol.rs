@@ -24,7 +24,13 @@ pub struct Build<'a> {
     pub kernels: Kernels,
     pub compile: bool,
     pub has_aux_loss: bool,
-    pub measures_costs: bool,
+    /// Whether this is the client's build, which measures the model and checks it against plain PyTorch.
+    pub is_trial: bool,
+    /// The memory that the check may use.
+    pub memory_bytes: u64,
+    pub chunk_sequences: usize,
+    /// See [`Probe::notes`].
+    pub predates_check: bool,
     pub args: &'a toml::Table,
     pub optimizer: &'a OptimizerConfig,
 }
@@ -51,6 +57,8 @@ pub struct Report {
 pub enum Request {
     /// Returns the weights.
     InitialWeights { layer: Option<usize>, index: usize },
+    /// Returns the selection bias that the model was built with.
+    InitialBias { layer: usize },
     /// Takes the inputs and the targets, and runs a new pass to its first [`Stop`].
     Begin { id: u64, unit: u64, tokens: usize, weights: usize, training: bool },
     /// Takes the answer to a pass's [`Stop`], and runs it to the next.
@@ -58,11 +66,11 @@ pub enum Request {
     /// Frees passes that will not be finished.
     Abandon { ids: Vec<u64> },
     /// Takes the inputs, and returns the outputs.
-    ExpertForward { layer: usize, weights: usize, unit: u64, rows: usize },
+    ExpertForward { layer: usize, expert: usize, weights: usize, unit: u64, rows: usize },
     /// Takes the outputs' gradient, the gates and the inputs. Returns the gradients of the inputs and of the gates.
-    ExpertBackward { layer: usize, weights: usize, unit: u64, rows: usize },
-    /// Takes the state and the gradient, and returns the state.
-    Update { layer: Option<usize>, index: usize, step: u64, rate: f64 },
+    ExpertBackward { layer: usize, expert: usize, weights: usize, unit: u64, rows: usize },
+    /// Takes the state and the gradient, and returns the state. `rate_share` is the rate over the schedule's peak.
+    Update { layer: Option<usize>, index: usize, step: u64, rate: f64, rate_share: f64 },
     /// The answer to [`Stop::WindowFull`].
     WindowEmptied,
 }

@@ -50,7 +50,7 @@ impl TorchEngine {
             let (chunk, mut rows_td) = (ChunkId::Expert { layer, expert: 0 }, pass.expert_inputs().to_vec());
             let mut state = initial_state(chunk)?;
             let weights = state[..model.expert.parameters].to_vec();
-            let expert: Arc<dyn Weights> = self.load_expert(layer, &weights)?;
+            let expert: Arc<dyn Weights> = self.load_expert(layer, 0, &weights)?;
             let (inputs_rd, rows_rd) =
                 (&pass.expert_inputs()[..rows * model.hidden], &mut rows_td[..rows * model.hidden]);
             self.expert_forward(&*expert, UNIT, inputs_rd, rows_rd)?;

@@ -32,11 +32,21 @@ pub trait Engine: Send + Sync {
     /// Draws a chunk's weights from the job's seed.
     fn initial_weights(&self, chunk: ChunkId, weights: &mut [f32]) -> Result<(), EngineError>;
 
+    /// The selection bias with which an MoE layer begins, if the model has one of its own.
+    fn initial_bias(&self, _layer: usize) -> Result<Option<Vec<f32>>, EngineError> {
+        Ok(None)
+    }
+
     /// Arranges a stage's flat vector for computing.
     fn load_stage(&self, stage: usize, parameters: Vec<f32>) -> Result<Arc<dyn Weights>, EngineError>;
 
     /// Arranges a routed expert's flat vector for computing.
-    fn load_expert(&self, layer: usize, parameters: &[f32]) -> Result<Arc<dyn Weights>, EngineError>;
+    fn load_expert(
+        &self,
+        layer: usize,
+        expert: usize,
+        parameters: &[f32],
+    ) -> Result<Arc<dyn Weights>, EngineError>;
 
     /// Begins the dense computation of a token chunk: whole sequences, with the next token of each position.
     fn begin_pass(&self, inputs_t: Vec<u32>, targets_t: Vec<u32>, options: PassOptions) -> Box<dyn Pass>;

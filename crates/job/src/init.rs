@@ -15,6 +15,9 @@ use trimtab_weights::{ModelFolder, TensorPart};
 
 use crate::{Job, JobError, JobSpec};
 
+const HEAD: &str = "lm_head.weight";
+const EMBEDDING: &str = "model.embed_tokens.weight";
+
 /// Where a job's initial weights and biases come from: either `path`, or `job` with `step`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,6 +30,9 @@ pub struct InitConfig {
     pub step: Option<u64>,
     /// The digest that the weights must have. Binding fills it in.
     pub digest: Option<String>,
+    /// Set until binding if `path` is the pool's export of `job`. Its `config.json` may then differ, as no user can edit it.
+    #[serde(skip)]
+    pub is_export_of_job: bool,
 }
 
 impl InitConfig {
@@ -122,16 +128,50 @@ impl InitConfig {
             return Err(Self::other_tokenizer());
         }
         let mut tensors = spec.tensors(data.vocab())?;
-        if let Some(model) = spec.own_model()? {
+        let own_model = spec.own_model()?;
+        if !self.is_export_of_job {
+            match &own_model {
+                Some(model) => model.check_config_of(&folder)?,
+                None => self.check_native_config(&spec.model)?,
+            }
+        }
+        if let Some(model) = &own_model {
             let added: BTreeSet<_> =
                 model.parts().filter(|(_, it)| it.is_added).map(|(_, it)| it.name).collect();
             tensors.retain(|(name, _)| folder.has(name) || !added.contains(name));
         }
-        let digest = folder.digest(tensors)?;
+        let digest = folder.digest(tensors.clone())?;
+        match &own_model {
+            Some(model) => model.check_tensors_of(&folder)?,
+            None => {
+                let mut used: BTreeSet<_> = tensors.into_iter().map(|(name, _)| name).collect();
+                // Some programs save a tied matrix under both its names.
+                if folder.has(HEAD) && folder.checksum(HEAD)? == folder.checksum(EMBEDDING)? {
+                    used.insert(HEAD.into());
+                }
+                folder.check_has_only(&used)?;
+            }
+        }
         self.check_digest(&digest)?;
         let path = fs::canonicalize(self.folder()?).ok().filter(|path| path.to_str().is_some());
         let path = path.ok_or_else(|| JobError::key("init.path", "must be a folder with a UTF-8 path"))?;
-        Ok(Self { path: Some(path), digest: Some(digest), ..self.clone() })
+        Ok(Self { path: Some(path), digest: Some(digest), is_export_of_job: false, ..self.clone() })
+    }
+
+    /// Compares the keys that change what the weights compute, and no tensor's shape.
+    fn check_native_config(&self, ours: &ModelConfig) -> Result<(), JobError> {
+        let (theirs, _) = ModelFolder::read_config(self.folder()?)?;
+        let keys = [
+            ("top_k", theirs.top_k as f64, ours.top_k as f64),
+            ("rope_theta", theirs.rope_theta, ours.rope_theta),
+        ];
+        keys.into_iter().find(|(_, their, our)| their != our).map_or(Ok(()), |(key, their, our)| {
+            let problem = format!(
+                "holds a model that computes something else: its {key} is {their}, and the job's is {our}; set \
+                 model.{key} = {their}, or edit the folder's config.json if you mean to change it"
+            );
+            Err(JobError::key("init.path", problem))
+        })
     }
 
     fn folder(&self) -> Result<&PathBuf, JobError> {

@@ -42,6 +42,9 @@ pub struct JobStatus {
     /// The training loss of the newest saved step. Only the queue has it, for jobs that the caller may read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub loss: Option<f64>,
+    /// What its owner should know about a model of their own, such as what was too large to check against plain PyTorch.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub model_notes: Vec<String>,
 }
 
 /// Where a fork branched off. The job may since have been deleted.

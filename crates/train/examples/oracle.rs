@@ -165,7 +165,7 @@ fn logits(job: &Job, tensors: &[NamedTensor], batch: &[Vec<u32>]) -> Result<Name
             let row =
                 assignment / config.top_k * config.hidden..(assignment / config.top_k + 1) * config.hidden;
             engine.expert_forward(
-                &*engine.load_expert(layer, &weights)?,
+                &*engine.load_expert(layer, 0, &weights)?,
                 0,
                 &pass.expert_inputs()[row.clone()],
                 &mut output_d,

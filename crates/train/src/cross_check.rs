@@ -178,7 +178,7 @@ impl Ring<'_> {
         let (engine, from) = (context.engine.clone(), self.previous);
         let load = move || {
             let copy = WorkingCopy::after(None, shape, &sent).ok_or(TaskError::Garbled { from })?;
-            LoadedExpert::new(engine, layer, Arc::new(copy), false).map(Arc::new)
+            LoadedExpert::new(engine, (layer, expert), Arc::new(copy), false).map(Arc::new)
         };
         context.pool.run(task(WHEN_IDLE), load).await.map(Some).map_err(|error| error.on(context.rank))
     }

@@ -65,6 +65,56 @@ impl ModelFolder {
         self.tensors.contains_key(name)
     }
 
+    /// Fails if the folder has a tensor that is not in `used`, since the job would then train another model. Those
+    /// that its own class would ignore too are allowed.
+    pub fn check_has_only(&self, used: &BTreeSet<String>) -> Result<(), FolderError> {
+        let config = self.config()?;
+        let count = |key: &str| config[key].as_u64().unwrap_or(0);
+        let (layers, predicting) = (count("num_hidden_layers"), count("num_nextn_predict_layers"));
+        let predicts_further_tokens = |name: &str| {
+            let layer =
+                name.strip_prefix("model.layers.").and_then(|it| it.split('.').next()?.parse::<u64>().ok());
+            layer.is_some_and(|layer| layer >= layers && layer - layers < predicting)
+                || name.trim_start_matches("model.").starts_with("mtp")
+                    && predicting + count("mtp_num_hidden_layers") > 0
+        };
+        let mut unused = self.tensors.iter().filter(|(name, (_, info))| {
+            // Of what `steer` saves, a job takes only the bias.
+            let is_steering = name.contains(".steering.") && !name.ends_with(".steering.bias");
+            let is_ignored = is_steering || name.ends_with("rotary_emb.inv_freq") || info.shape.contains(&0);
+            !(used.contains(*name) || is_ignored || predicts_further_tokens(name))
+        });
+        let Some((name, _)) = unused.next() else { return Ok(()) };
+        Err(self.error(format!(
+            "has {name} and {} other tensors that the job's model does not use, so it holds another model; give the \
+             job that model's sizes, or save the folder without them",
+            unused.count()
+        )))
+    }
+
+    /// Its `config.json`, or null if it has none.
+    pub(crate) fn config(&self) -> Result<Value, FolderError> {
+        let path = self.path.join(ExportFile::Config.name());
+        if path.exists() { read_json(&path) } else { Ok(Value::Null) }
+    }
+
+    /// The CRC-32 of the bytes of a tensor that the folder has.
+    pub fn checksum(&self, name: &str) -> Result<u32, FolderError> {
+        let (shard, TensorInfo { data_offsets: (start, end), .. }) = &self.tensors[name];
+        let Shard { path, file, data_offset } = &self.shards[*shard];
+        let (mut hasher, mut buffer) = (crc32fast::Hasher::new(), vec![0; READ_VALUES]);
+        for at in (*start..*end).step_by(READ_VALUES) {
+            let bytes = &mut buffer[..READ_VALUES.min(end - at)];
+            file.read_exact_at(bytes, data_offset + at as u64).map_err(unreadable(path))?;
+            hasher.update(bytes);
+        }
+        Ok(hasher.finalize())
+    }
+
+    pub(crate) fn error(&self, problem: String) -> FolderError {
+        FolderError::new(&self.path, problem)
+    }
+
     /// Whether the folder has a tokenizer that numbers tokens differently from `tokenizer_json`.
     pub fn has_other_tokenizer(&self, tokenizer_json: &[u8]) -> Result<bool, FolderError> {
         let path = self.path.join(ExportFile::Tokenizer.name());

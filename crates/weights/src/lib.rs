@@ -6,6 +6,7 @@ mod digest;
 mod export;
 mod import;
 mod own_model;
+mod same_config;
 
 use std::path::{Path, PathBuf};
 

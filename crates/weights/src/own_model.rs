@@ -1,15 +1,16 @@
 //! The tensors of a user's own PyTorch model, and where their values lie in the job's flat vectors.
 //!
-//! `Model.checkpoint` in `python/trimtab/torch/_model.py` writes this description when the job is submitted, so import
+//! `python/trimtab/torch/_checkpoint.py` writes this description when the job is submitted, so import
 //! and export run none of the user's code. It is not trusted: once parsed, it covers every weight exactly once.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
-use crate::TensorList;
+use crate::same_config::first_difference;
+use crate::{FolderError, ModelFolder, TensorList};
 
 /// In the name of an expert's tensor, stands for its number. Without it, a layer's experts are stacked in one tensor.
 const EXPERT_NUMBER: &str = "{expert}";
@@ -64,6 +65,18 @@ pub struct OwnModel {
     config: Map<String, Value>,
     dense: Vec<Tensor>,
     layers: Vec<Layer>,
+    /// What the class assumes for the keys that a `config.json` leaves out.
+    #[serde(default)]
+    config_defaults: Map<String, Value>,
+    /// Other names of its keys.
+    #[serde(default)]
+    config_aliases: Map<String, Value>,
+    /// Further names of dense tensors, each with the name under which the tensor is saved.
+    #[serde(default)]
+    tied: BTreeMap<String, String>,
+    /// The buffers that a job does not save, because `model()` always builds them, with the CRC-32 of their bytes.
+    #[serde(default)]
+    constants: BTreeMap<String, u32>,
     #[serde(skip)]
     experts: usize,
 }
@@ -108,7 +121,8 @@ impl OwnModel {
             && name_bytes.saturating_mul(sizes.experts) <= NAME_BYTES_MAX
             && fills(&model.dense, sizes.dense_parameters)
             && model.layers.iter().all(|layer| {
-                fills(&layer.expert, sizes.expert_parameters) && layer.bias.shape == [sizes.experts]
+                fills(&layer.expert, sizes.expert_parameters)
+                    && fills(std::slice::from_ref(&layer.bias), sizes.experts)
             });
         let mut names = BTreeSet::from(["__metadata__".to_owned()]);
         (fits && model.tensors().into_iter().all(|(name, _)| names.insert(name))).then_some(model)
@@ -117,6 +131,53 @@ impl OwnModel {
     /// The keys of an export's `config.json`.
     pub fn config(&self) -> Value {
         self.config.clone().into()
+    }
+
+    /// Fails if `folder` has a tensor that this model would ignore, and that makes a difference.
+    pub fn check_tensors_of(&self, folder: &ModelFolder) -> Result<(), FolderError> {
+        let mut known: BTreeSet<String> = self.tensors().into_iter().map(|(name, _)| name).collect();
+        for (name, saved_as) in self.tied.iter().filter(|(name, _)| folder.has(name)) {
+            if folder.has(saved_as) && folder.checksum(name)? != folder.checksum(saved_as)? {
+                let problem = format!(
+                    "has other values in {name} than in {saved_as}, and the job's model ties the two; untie them there"
+                );
+                return Err(folder.error(problem));
+            }
+            known.insert(name.clone());
+        }
+        for (name, &checksum) in self.constants.iter().filter(|(name, _)| folder.has(name)) {
+            if folder.checksum(name)? != checksum {
+                return Err(folder.error(format!(
+                    "has other values in the buffer {name} than model() builds. A job loads only finite float32 buffers \
+                     outside the experts, so let model() build these values"
+                )));
+            }
+            known.insert(name.clone());
+        }
+        folder.check_has_only(&known)
+    }
+
+    /// Fails if `folder` has a `config.json` that computes something else.
+    pub fn check_config_of(&self, folder: &ModelFolder) -> Result<(), FolderError> {
+        let Value::Object(theirs) = folder.config()? else { return Ok(()) };
+        let differing = if self.config.contains_key("model_type") && theirs.contains_key("model_type") {
+            first_difference(&theirs, &self.config, &self.config_defaults, &self.config_aliases)
+        } else {
+            // All that is known of a hand-written model is what `model()` was called with.
+            let args = |config: &Map<String, Value>| config.get("trimtab")?["args"].as_object().cloned();
+            let Some((mut theirs, mut ours)) = args(&theirs).zip(args(&self.config)) else { return Ok(()) };
+            for key in Vec::from_iter(theirs.keys().chain(ours.keys()).cloned()) {
+                theirs.entry(&key).or_insert("its default".into());
+                ours.entry(key).or_insert("its default".into());
+            }
+            first_difference(&theirs, &ours, &Map::new(), &Map::new())
+        };
+        differing.map_or(Ok(()), |(key, their, our)| {
+            Err(folder.error(format!(
+                "has {key} = {their} in its config.json, and the job's model has {our}, so it would compute something \
+                 else with these weights; give your model that value, or edit config.json if you mean to change it"
+            )))
+        })
     }
 
     /// The parts of one vector, in order.

@@ -1,7 +1,8 @@
 """The layer that hands a model's routed experts to the runtime.
 
-- Built by the runtime, the layer holds no weights. Each expert is built only on the hosts that need it.
-- Built anywhere else, it holds all its experts and is an ordinary module, which routes as evaluation does.
+- The layer is an ordinary module that holds all its experts, in a job too. So `model()` can initialise, load or
+  freeze them like any other part.
+- Until a runtime is attached, it computes them itself and routes as evaluation does.
 - The bias only selects experts. The gates are whatever the model passes in.
 
 Shapes: T tokens, D hidden size, E experts, K choices, G groups of experts.
@@ -10,13 +11,13 @@ Shapes: T tokens, D hidden size, E experts, K choices, G groups of experts.
 from __future__ import annotations
 
 import contextvars
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Protocol
 
 import torch
 from torch import Tensor, nn
 
-building_for_runtime = contextvars.ContextVar("building_for_runtime", default=False)
+is_making_experts = contextvars.ContextVar("is_making_experts", default=False)
 
 
 class UnsupportedModel(Exception):
@@ -45,7 +46,8 @@ class Experts(nn.Module):
     Every forward pass must call `choose` and then the layer, once each, for all of its tokens.
 
     Args:
-        make: Returns one initialised expert, which maps `[rows, hidden]` to the same shape, row by row.
+        make: Returns one initialised expert, which maps `[rows, hidden]` to the same shape, row by row. It is
+            called once for each, and `layer[number]` is the result.
         count: Experts in the layer.
         top_k: Experts that each token chooses.
         groups: With `top_groups`, DeepSeek-V3's group-limited routing. The experts form this many equal groups.
@@ -68,14 +70,26 @@ class Experts(nn.Module):
             )
         if not 1 <= top_k <= (within_reach := count // groups * top_groups):
             raise UnsupportedModel(f"top_k is {top_k}, and must be between 1 and {within_reach}")
-        self.make, self.count, self.top_k = make, count, top_k
+        self.count, self.top_k = count, top_k
         self.groups, self.top_groups = (groups, top_groups) if top_groups < groups else (1, 1)
         self.layer = -1
         self.runtime: Runtime | None = None
         self.register_buffer("selection_bias", torch.zeros(count))
-        if not building_for_runtime.get():
+        token = is_making_experts.set(True)
+        try:
             for number in range(count):
                 self.add_module(str(number), make())
+        finally:
+            is_making_experts.reset(token)
+
+    def __getitem__(self, number: int) -> nn.Module:
+        return self.get_submodule(str(range(self.count)[number]))
+
+    def __iter__(self) -> Iterator[nn.Module]:
+        return (self[number] for number in range(self.count))
+
+    def __len__(self) -> int:
+        return self.count
 
     def choose(self, scores: Tensor) -> Tensor:
         """Takes `[..., count]` scores between 0 and 1, and returns each token's experts, `[..., top_k]`."""
@@ -83,7 +97,8 @@ class Experts(nn.Module):
         if self.runtime is not None:
             chosen_TK = self.runtime.choose(self.layer, scores_TE)
         else:
-            chosen_TK = self._within_groups(scores_TE + self.selection_bias).topk(self.top_k).indices
+            biased_TE = within_groups(scores_TE + self.selection_bias, self.groups, self.top_groups)
+            chosen_TK = biased_TE.topk(self.top_k).indices
         return chosen_TK.view(*scores.shape[:-1], self.top_k)
 
     def forward(self, rows: Tensor, chosen: Tensor, gates: Tensor) -> Tensor:
@@ -99,21 +114,24 @@ class Experts(nn.Module):
     def extra_repr(self) -> str:
         return f"count={self.count}, top_k={self.top_k}"
 
-    def _within_groups(self, biased_TE: Tensor) -> Tensor:
-        if self.groups == 1:
-            return biased_TE
-        by_group = biased_TE.view(len(biased_TE), self.groups, -1)
-        best = by_group.topk(2).values.sum(-1).topk(self.top_groups).indices
-        is_out_TG = torch.ones_like(by_group[..., 0], dtype=torch.bool).scatter(1, best, False)
-        return by_group.masked_fill(is_out_TG[..., None], -torch.inf).flatten(1)
-
     def _combine_here(self, rows_TD: Tensor, chosen_TK: Tensor, gates_TK: Tensor) -> Tensor:
-        if not self._modules:
-            raise UnsupportedModel("an Experts layer was called while the model was being built")
         output_TD = torch.zeros_like(rows_TD)
-        for number, expert in enumerate(self.children()):
+        for number, expert in enumerate(self):
             tokens, choices = torch.where(chosen_TK == number)
             if len(tokens):
                 gated = expert(rows_TD[tokens]) * gates_TK[tokens, choices, None]
                 output_TD.index_add_(0, tokens, gated.to(output_TD.dtype))
+            elif torch.is_grad_enabled():
+                # An idle expert gets a gradient of zero, as in a job. An optimizer would skip one that had none.
+                output_TD = output_TD + sum(it.reshape(-1)[:0].sum() for it in expert.parameters())
         return output_TD
+
+
+def within_groups(biased_TE: Tensor, groups: int, top_groups: int) -> Tensor:
+    """Minus infinity for the experts outside each token's best groups."""
+    if groups == 1:
+        return biased_TE
+    by_group = biased_TE.view(len(biased_TE), groups, -1)
+    best = by_group.topk(2).values.sum(-1).topk(top_groups).indices
+    is_out_TG = torch.ones_like(by_group[..., 0], dtype=torch.bool).scatter(1, best, False)
+    return by_group.masked_fill(is_out_TG[..., None], -torch.inf).flatten(1)

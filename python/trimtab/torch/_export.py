@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import json
 from collections.abc import Iterable
 from pathlib import Path
@@ -9,6 +10,9 @@ from pathlib import Path
 import torch
 from torch import Tensor, nn
 
+from ._checkpoint import describe_checkpoint
+from ._experts import within_groups
+from ._layers import Layer, StackedLayer
 from ._model import Model
 
 
@@ -23,23 +27,37 @@ def from_pretrained(folder: str | Path) -> nn.Module:
     job = json.loads((folder / "config.json").read_text()).get("trimtab")
     if job is None:
         raise ValueError(f"{folder} is not from a job with model.code; load it with transformers")
-    model = Model(folder / "code", job["vocab"], job["args"], job["seed"], job["seq_len"])
-    checkpoint = model.checkpoint()
+    # Earlier versions exported no buffers, and did not write this key.
+    saves_buffers = job.get("saves_buffers", False)
+    model = Model(
+        folder / "code", job["vocab"], job["args"], job["seed"], job["seq_len"], saves_buffers=saves_buffers
+    )
+    checkpoint = describe_checkpoint(model)
+    for weight in model.recipes:
+        weight.data = torch.empty(weight.shape)
     with safe_open(folder / "model.safetensors", "pt") as file:
-        _fill(model.module.parameters(), (file.get_tensor(it["name"]) for it in checkpoint["dense"]))
+        _fill(model.dense.values(), (file.get_tensor(it["name"]) for it in checkpoint["dense"]))
         for layer, described in zip(model.layers, checkpoint["layers"]):
-            _fill([layer.selection_bias], [file.get_tensor(described["bias"]["name"])])
+            bias = file.get_tensor(described["bias"]["name"])
+            if isinstance(layer, StackedLayer) and layer.bias is None:
+                layer.choose_with(functools.partial(_choose, layer, bias))
+            elif layer.bias is not None:
+                _fill([layer.bias], [bias])
             names = [it["name"] for it in described["expert"]]
             for number in range(layer.count):
-                layer.add_module(str(number), expert := layer.make())
                 tensors = [
                     file.get_tensor(name.replace("{expert}", str(number)))
                     if "{expert}" in name
                     else file.get_slice(name)[number]
                     for name in names
                 ]
-                _fill(expert.parameters(), tensors)
+                _fill((it.part_of(it.source.detach()) for it in layer.weights(number)), tensors)
     return model.module.eval()
+
+
+def _choose(layer: Layer, bias_E: Tensor, scores_TE: Tensor) -> Tensor:
+    biased_TE = scores_TE + bias_E.to(scores_TE.device)
+    return within_groups(biased_TE, layer.groups, layer.top_groups).topk(layer.top_k).indices
 
 
 def _fill(weights: Iterable[Tensor], tensors: Iterable[Tensor]) -> None:

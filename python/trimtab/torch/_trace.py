@@ -1,58 +1,129 @@
-"""One forward pass that finds the order of a model's layers, and refuses a model that the runtime would train wrongly.
+"""One forward pass that finds a model's MoE layers, and refuses a model that the runtime would train wrongly.
 
-The experts answer with zeros, so none of them is built. The pass leaves the model as it found it, or fails.
+The experts answer with zeros, so none of them needs its weights. The pass leaves the model as it found it, or fails.
 
 Shapes: T tokens, D hidden size, E experts, K choices.
 """
 
 from __future__ import annotations
 
-from collections.abc import Callable
+import contextlib
+import functools
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
 
 import torch
 from torch import Tensor, nn
 
 from ._experts import Experts, UnsupportedModel
+from ._layers import Layer, ListedLayer, StackedLayer, own_bias, routed_arguments, stacks_experts
+from ._top_k import Observer
 
 _ONCE = "every forward pass must call `choose` and then the layer itself, once for each Experts layer"
+_SHARED = "layers cannot share their experts, so give each its own"
+
+
+class Attributes:
+    """The attributes of some modules as they were at one moment. Their values are not copied."""
+
+    def __init__(self, modules: Iterable[nn.Module]) -> None:
+        self._saved = [(vars(module), vars(module).copy()) for module in modules]
+
+    def restore(self) -> None:
+        for current, saved in self._saved:
+            current.clear()
+            current.update(saved)
 
 
 class Trace:
     """Stands in for the runtime.
 
     Attributes:
-        called: The paths of the `Experts` layers, in the order of their calls.
+        layers: In the order of their calls.
         hidden: The width of their rows.
-        autocast: For each of them, the type that autocast was set to around its call, if it was on.
+        used: The parameters on which the loss depends.
     """
 
-    def __init__(self, module: nn.Module, tokens: int, run: Callable[[], object]) -> None:
-        self.called: list[str] = []
+    def __init__(self, model: nn.Module, tokens: int, loss: Callable[[], Tensor]) -> None:
+        self.layers: list[Layer] = []
         self.hidden = 0
-        self.autocast: list[torch.dtype | None] = []
-        self._layers = [(path, it) for path, it in module.named_modules() if isinstance(it, Experts)]
-        self._tokens = tokens
+        self._model, self._tokens, self._observer = model, tokens, Observer()
+        self._listed = [(path, it) for path, it in model.named_modules() if isinstance(it, Experts)]
         self._waiting: tuple[int, Tensor] | None = None
-        for number, (_, layer) in enumerate(self._layers):
-            layer.layer, layer.runtime = number, self
-        buffers = {name: it.clone() for name, it in module.named_buffers()}
-        versions = {name: it._version for name, it in module.named_parameters()}
-        with torch.compiler.set_stance("force_eager"), torch.no_grad():
-            run()
-        if skipped := [path for path, _ in self._layers if path not in self.called]:
+        # Layers are made afterwards, from the model as it was.
+        self._called: dict[str, Callable[[], Layer]] = {}
+        self._routers: set[tuple[str, int]] = set()
+        with self._standing_in(), self._observer.watching(model):
+            buffers = {name: it.clone() for name, it in model.named_buffers()}
+            versions = {name: it._version for name, it in model.named_parameters()}
+            with torch.compiler.set_stance("force_eager"), torch.enable_grad():
+                self.used = _leaves_of(loss())
+            changed = [name for name, it in model.named_parameters() if it._version != versions.get(name)]
+            changed += [name for name, it in model.named_buffers() if not _same(it, buffers.get(name))]
+        if skipped := [path for path, _ in self._listed if path not in self._called]:
             raise UnsupportedModel(f"{skipped[0]} was skipped; {_ONCE}")
-        changed = [name for name, it in module.named_parameters() if it._version != versions.get(name)]
-        changed += [name for name, it in module.named_buffers() if not _same(it, buffers.get(name))]
         if changed:
             raise UnsupportedModel(
                 f"{changed[0]} changes in the forward pass. Each host sees other tokens, so the result would "
                 "depend on the hosts; keep no running statistics, such as BatchNorm's"
             )
+        if not self._called:
+            raise UnsupportedModel(_why_no_experts(model))
+        self.layers = [make() for make in self._called.values()]
+
+    @contextlib.contextmanager
+    def _standing_in(self) -> Iterator[None]:
+        with contextlib.ExitStack() as undo:
+            undo.callback(Attributes(self._model.modules()).restore)
+            for number, (_, layer) in enumerate(self._listed):
+                layer.layer, layer.runtime = number, self
+            for path, module in self._model.named_modules():
+                if stacks_experts(module):
+                    experts = next(len(it) for it in module.parameters(recurse=False) if it.ndim == 3)
+                    bias_E = None
+                    if found := own_bias(self._model, path, experts):
+                        # A bias that is not zero shows whether the router adds it to its scores.
+                        bias, bias_E = found[1].detach(), torch.linspace(0.01, 0.02, experts)
+                        undo.callback(bias.copy_, bias.clone())
+                        bias.copy_(bias_E.view_as(bias))
+                    module.forward = functools.partial(self._stacked, path, experts, bias_E, module.forward)
+            yield
+
+    def _stacked(
+        self, path: str, experts: int, bias_E: Tensor | None, forward: Any, /, *args: Any, **kwargs: Any
+    ) -> Any:
+        if (routed := routed_arguments(args, kwargs)) is None:
+            return forward(*args, **kwargs)
+        rows, chosen, gates = routed
+        rows_TD = rows.reshape(-1, rows.shape[-1])
+        if path in self._called:
+            raise UnsupportedModel(f"{path} is called twice in one forward pass; {_SHARED}")
+        if len(rows_TD) != self._tokens or chosen.numel() % self._tokens:
+            raise UnsupportedModel(
+                f"{path} got {len(rows_TD)} rows, and needs one for each of {self._tokens} tokens"
+            )
+        chosen_TK = chosen.reshape(self._tokens, -1).long()
+        if (top_k := self._observer.find(chosen_TK, experts, bias_E)) is None:
+            raise UnsupportedModel(
+                f"the choices that {path} gets are not one top-k over its {experts} experts, so a bias cannot steer "
+                "them; pass it the indices of one `topk` or `argmax`, or write the layer with trimtab.torch.Experts"
+            )
+        if (top_k.router, top_k.call) in self._routers:
+            raise UnsupportedModel(
+                f"{top_k.router} chooses for {path} and for an earlier layer; give each layer a router module of its "
+                "own, and tie their weights if you like"
+            )
+        self._routers.add((top_k.router, top_k.call))
+        call = torch.utils._pytree.tree_map_only(Tensor, Tensor.detach, (args, kwargs))
+        self._called[path] = functools.partial(StackedLayer, self._model, path, _autocast(), top_k, call)
+        return self._zeros(path, rows_TD, chosen_TK, gates.reshape(self._tokens, -1)).view(rows.shape)
 
     def choose(self, layer: int, scores_TE: Tensor) -> Tensor:
-        path, experts = self._layers[layer]
-        if self._waiting or path in self.called:
-            raise UnsupportedModel(f"{path}.choose was called out of turn; {_ONCE}")
+        path, experts = self._listed[layer]
+        if self._waiting or path in self._called:
+            raise UnsupportedModel(
+                f"{path}.choose was called out of turn; {_SHARED if not self._waiting else _ONCE}"
+            )
         if scores_TE.shape != (self._tokens, experts.count):
             raise UnsupportedModel(
                 f"{path} got scores of shape {list(scores_TE.shape)}, and needs one for each of the "
@@ -65,21 +136,52 @@ class Trace:
         return chosen_TK
 
     def combine(self, layer: int, rows_TD: Tensor, chosen_TK: Tensor, gates_TK: Tensor) -> Tensor:
-        path, _ = self._layers[layer]
+        path, experts = self._listed[layer]
         if not self._waiting or self._waiting[0] != layer or not torch.equal(self._waiting[1], chosen_TK):
             raise UnsupportedModel(f"{path} did not get the choices that its `choose` returned; {_ONCE}")
+        self._called[path] = functools.partial(ListedLayer, path, experts, _autocast())
+        self._waiting = None
+        return self._zeros(path, rows_TD, chosen_TK, gates_TK)
+
+    def _zeros(self, path: str, rows_TD: Tensor, chosen_TK: Tensor, gates_TK: Tensor) -> Tensor:
         self.hidden = self.hidden or rows_TD.shape[1]
         if rows_TD.shape != (self._tokens, self.hidden) or gates_TK.shape != chosen_TK.shape:
             raise UnsupportedModel(
                 f"{path} got rows of shape {list(rows_TD.shape)} and gates of shape {list(gates_TK.shape)}, "
                 f"and every layer needs {[self._tokens, self.hidden]} and {list(chosen_TK.shape)}"
             )
-        device = rows_TD.device.type
-        self.autocast.append(torch.get_autocast_dtype(device) if torch.is_autocast_enabled(device) else None)
-        self.called.append(path)
-        self._waiting = None
-        return torch.zeros_like(rows_TD)
+        return 0 * rows_TD * gates_TK[:, :1].to(rows_TD.dtype)
+
+
+def _autocast() -> torch.dtype | None:
+    return torch.get_autocast_dtype("cpu") if torch.is_autocast_enabled("cpu") else None
 
 
 def _same(now: Tensor, before: Tensor | None) -> bool:
     return before is not None and torch.equal(now.nan_to_num(), before.nan_to_num())
+
+
+def _leaves_of(loss: Tensor) -> set[Tensor]:
+    """Walks the graph, because a process that has run a backward pass cannot be forked."""
+    leaves, seen = set(), set()
+    nodes: list[Any] = [loss.grad_fn]
+    while nodes:
+        if (node := nodes.pop()) is not None and node not in seen:
+            seen.add(node)
+            nodes += [it for it, _ in node.next_functions]
+            if hasattr(node, "variable"):
+                leaves.add(node.variable)
+    return leaves
+
+
+def _why_no_experts(model: nn.Module) -> str:
+    remedy = "write the layer with trimtab.torch.Experts"
+    for path, module in model.named_modules():
+        if "expert" in f"{path} {type(module).__name__}".lower() and any(True for _ in module.parameters()):
+            if stacks_experts(module):
+                return f"{path} is not called with each token's row, choices and gates, but in another way; {remedy}"
+            return f"the weights of {path} are not stacked with one part for each expert; {remedy}"
+    return (
+        "the model has no routed experts: no module stacks experts' weights and is called with each token's row, "
+        f"choices and gates, as in transformers; {remedy}"
+    )

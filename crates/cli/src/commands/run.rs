@@ -50,7 +50,7 @@ struct Recorded {
 }
 
 pub async fn run(args: Args, output: Output) -> Outcome {
-    let job = load(&args.job)?;
+    let job = load(&args.job, &args.cluster)?;
     if args.dry_run {
         let cores = std::thread::available_parallelism()?.get();
         let hosts = job.spec.hosts.unwrap_or(DEFAULT_HOSTS);
@@ -114,8 +114,8 @@ pub(super) async fn with_cluster(
     outcome.and(cluster.stop(&lock))
 }
 
-fn load(file: &JobFile) -> Outcome<Job> {
-    let (mut spec, code) = file.read()?;
+fn load(file: &JobFile, cluster: &LocalSettings) -> Outcome<Job> {
+    let (mut spec, code) = file.read(&cluster.python)?;
     let upload = code.map(|code| Upload { code, is_trusted: true });
     let (key, fewest) = match spec.min_hosts {
         Some(min_hosts) if min_hosts > spec.save.copies => ("min_hosts", min_hosts),

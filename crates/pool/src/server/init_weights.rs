@@ -105,7 +105,12 @@ impl InitSource {
             }
         }
         let digest = self.expected_digest.clone();
-        Ok(InitConfig { path: Some(folder.to_owned()), digest, ..InitConfig::default() })
+        Ok(InitConfig {
+            path: Some(folder.to_owned()),
+            digest,
+            is_export_of_job: true,
+            ..InitConfig::default()
+        })
     }
 }
 

@@ -38,6 +38,7 @@ impl From<&JobView> for JobStatus {
             submitted_at: view.submission.submitted_at,
             parent: job.spec.fork.clone().map(|fork| Parent { id: fork.job, step: fork.step }),
             loss: None,
+            model_notes: job.spec.probe().and_then(|probe| probe.notes.clone()).unwrap_or_default(),
         }
     }
 }
@@ -46,6 +47,7 @@ impl From<&JobView> for JobStatus {
 fn status_for(caller: &User, view: &JobView) -> JobStatus {
     let is_private = view.submission.job.runs_code() && caller.must_own(&view.submission.user).is_err();
     let mut status = JobStatus::from(view);
+    status.model_notes.retain(|_| !is_private);
     if let Some(reason) = status.reason.as_mut().filter(|_| is_private) {
         *reason = "only its owner and administrators can see why".into();
     }

@@ -275,7 +275,7 @@ async fn segments(
                     let copy = parts.first().and_then(|weights| WorkingCopy::after(None, shape, weights));
                     LoadedExpert::new(
                         engine,
-                        layer,
+                        (layer, number),
                         Arc::new(copy.ok_or(TaskError::Garbled { from: lender })?),
                         false,
                     )

@@ -100,7 +100,7 @@ pub(crate) struct LoadedExpert {
 impl LoadedExpert {
     pub fn new(
         engine: Arc<dyn Engine>,
-        layer: usize,
+        (layer, expert): (usize, u32),
         copy: Arc<WorkingCopy>,
         keep: bool,
     ) -> Result<Self, TaskError> {
@@ -114,7 +114,7 @@ impl LoadedExpert {
             PARAMETERS.with_borrow_mut(|parameters| {
                 parameters.resize(source.parameters(), 0.0);
                 source.read_weights(parameters)?;
-                Ok(engine.load_expert(layer, parameters)?)
+                Ok(engine.load_expert(layer, expert as usize, parameters)?)
             })
         };
         Ok(Self { copy, sums: Arc::new(sums), weights: Arc::new(Guarded::new(keep, arrange)?) })

@@ -168,14 +168,14 @@ impl Replicas {
             }
             Bucket::Experts(layer) => {
                 let keep = context.placement.parallelism.memory.keep_experts_loaded;
-                let load = move |source: Source| {
-                    LoadedExpert::new(engine.clone(), layer, source.into_copy()?, keep).map(Arc::new)
+                let load = move |(expert, source): (u32, Source)| {
+                    LoadedExpert::new(engine.clone(), (layer, expert), source.into_copy()?, keep)
+                        .map(Arc::new)
                 };
+                let first = context.chunks.of_bucket(bucket).start;
+                let sources: Vec<_> = held.iter().map(|chunk| chunk - first).zip(sources).collect();
                 let experts = context.pool.try_map(task, sources, load).await.map_err(here)?;
-                let (first, copies) = (
-                    context.chunks.of_bucket(bucket).start,
-                    experts.iter().map(|it| it.copy.clone()).collect(),
-                );
+                let copies = experts.iter().map(|it| it.copy.clone()).collect();
                 (
                     copies,
                     model.experts[layer]

@@ -119,6 +119,11 @@ async fn initialize(
             let (bias, part) = import.bias(layer)?;
             controller.set_bias(&bias);
             add(part);
+        } else if job.spec.torch.is_some() {
+            let engine = context.engine.clone();
+            let bias = context.pool.run(TASK, move || engine.initial_bias(layer)).await;
+            bias.map_err(|error| TaskError::from(error).on(context.rank))?
+                .inspect(|it| controller.set_bias(it));
         }
         controllers.push((layer, controller.to_bytes()));
     }

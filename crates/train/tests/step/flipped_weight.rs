@@ -69,8 +69,8 @@ impl Engine for FlippingEngine {
     fn load_stage(&self, stage: usize, parameters: Vec<f32>) -> Outcome<Arc<dyn Weights>> {
         self.load(parameters, |parameters| self.inner.load_stage(stage, parameters.to_vec()))
     }
-    fn load_expert(&self, layer: usize, parameters: &[f32]) -> Outcome<Arc<dyn Weights>> {
-        self.load(parameters.to_vec(), |parameters| self.inner.load_expert(layer, parameters))
+    fn load_expert(&self, layer: usize, expert: usize, parameters: &[f32]) -> Outcome<Arc<dyn Weights>> {
+        self.load(parameters.to_vec(), |parameters| self.inner.load_expert(layer, expert, parameters))
     }
     fn begin_pass(&self, inputs_t: Vec<u32>, targets_t: Vec<u32>, options: PassOptions) -> Box<dyn Pass> {
         Box::new(FlippingPass(self.inner.begin_pass(inputs_t, targets_t, options)))

@@ -17,12 +17,10 @@ import tomllib
 import torch
 import torch._dynamo
 
-from .._model import Model
 from .channel import Channel, SharedMemory
-from .passes import seed
 from .probe import describe
 from .products import prefer_onednn_on_amd
-from .worker import Worker
+from .worker import Worker, build
 
 _SOCKET_DESCRIPTOR, _WEIGHTS_DESCRIPTOR = 3, 4
 
@@ -34,11 +32,7 @@ def main() -> None:
         job = tomllib.loads(parent.receive()["job"])
         if job["kernels"] == "native":
             prefer_onednn_on_amd()
-        seed(job["seed"])
-        model = Model(
-            os.environ["TRIMTAB_CODE"], job["vocab"], job["args"], job["seed"], job["trial_seq_len"]
-        )
-        worker = Worker(model, job)
+        worker = Worker(build(job), job)
         parent.send(describe(worker))
     # The collector would otherwise write to every object, and so copy its page in every worker.
     gc.freeze()

@@ -7,19 +7,23 @@ Shapes: R rows, D hidden size, W the expert's inner width.
 
 from __future__ import annotations
 
+from collections.abc import Callable
+
 import torch
-from torch import Tensor, nn
+from torch import Tensor
 
 from .._experts import UnsupportedModel
-from .._stock import StockExpert
+from .._layers import Layer, Mlp, Weight
 from .products import padded
 
 
 @torch.no_grad()
-def forward(expert: nn.Module, inputs_RD: Tensor) -> Tensor:
-    # A user's own expert may not be finite at zero, so it gets no padding.
-    is_stock = isinstance(expert, StockExpert)
-    outputs_RD: Tensor = expert(padded(inputs_RD))[: len(inputs_RD)] if is_stock else expert(inputs_RD)
+def forward(layer: Layer, number: int, inputs_RD: Tensor) -> Tensor:
+    with layer.running(number) as expert:
+        # A user's own expert may not be finite at zero, so it gets no padding.
+        outputs_RD = (
+            expert(padded(inputs_RD))[: len(inputs_RD)] if isinstance(expert, Mlp) else expert(inputs_RD)
+        )
     if outputs_RD.shape != inputs_RD.shape:
         raise UnsupportedModel(
             f"an expert returned {list(outputs_RD.shape)} for {list(inputs_RD.shape)}; it must keep the shape"
@@ -28,32 +32,51 @@ def forward(expert: nn.Module, inputs_RD: Tensor) -> Tensor:
 
 
 def backward(
-    expert: nn.Module, inputs_RD: Tensor, gates_R: Tensor, d_outputs_RD: Tensor
+    layer: Layer, number: int, inputs_RD: Tensor, gates_R: Tensor, d_outputs_RD: Tensor
 ) -> tuple[Tensor, Tensor, dict[Tensor, Tensor]]:
-    """The gradients of `gate * expert(input)`: of the inputs, of the gates, and of each trained weight."""
-    rows = len(inputs_RD)
-    if isinstance(expert, StockExpert):
-        inputs_RD, gates_R, d_outputs_RD = padded(inputs_RD), padded(gates_R), padded(d_outputs_RD)
-    inputs_RD.requires_grad_()
-    trained: list[Tensor] = [weight for weight in expert.parameters() if weight.requires_grad]
+    """The gradients of `gate * expert(input)`: of the inputs, of the gates, and of each trained weight's `value`."""
+    rows, weights = len(inputs_RD), [it for it in layer.weights(number) if it.value.requires_grad]
+    trained: list[Tensor] = [it.value for it in weights]
     gradients: dict[Tensor, Tensor] = {}
-    if isinstance(expert, StockExpert):
-        # Its last projection is linear, so the gate can be applied before it. That saves repeating the projection.
-        one = expert.one
-        gated = one._apply_gate(expert._project(inputs_RD, "gate_up_proj"))
-        with torch.no_grad():
-            d_gated = d_outputs_RD @ (one.down_proj.T if one.is_transposed else one.down_proj)
-            d_gates_R, weighted_RW = (gated * d_gated).sum(1), gated * gates_R[:, None]
-            left, right = (weighted_RW, d_outputs_RD) if one.is_transposed else (d_outputs_RD, weighted_RW)
-            gradients[one.down_proj] = left.T @ right
-            if (bias_D := getattr(one, "down_proj_bias", None)) is not None:
-                gradients[bias_D] = gates_R @ d_outputs_RD
-                d_gates_R += d_outputs_RD @ bias_D
-        trained = [weight for weight in trained if weight not in gradients]
-    else:
-        gated, d_gated = expert(inputs_RD), d_outputs_RD
-        d_gates_R = (gated.detach() * d_gated).sum(1)
-    d_inputs_RD, *rest = torch.autograd.grad(
-        gated, [inputs_RD, *trained], d_gated * gates_R[:, None], materialize_grads=True
+    with layer.running(number) as expert:
+        if isinstance(expert, Mlp):
+            inputs_RD, gates_R, d_outputs_RD = padded(inputs_RD), padded(gates_R), padded(d_outputs_RD)
+            # Its last projection is linear, so the gate can be applied before it. That saves repeating the projection.
+            gated = expert.activations(inputs_RD.requires_grad_())
+            with torch.no_grad():
+                d_gated = d_outputs_RD @ (expert.down.T if expert.is_transposed else expert.down)
+                d_gates_R, weighted_RW = (gated * d_gated).sum(1), gated * gates_R[:, None]
+                left, right = (
+                    (weighted_RW, d_outputs_RD) if expert.is_transposed else (d_outputs_RD, weighted_RW)
+                )
+                if expert.down.requires_grad:
+                    gradients[expert.down] = left.T @ right
+                if expert.down_bias is not None:
+                    gradients[expert.down_bias] = gates_R @ d_outputs_RD
+                    d_gates_R += d_outputs_RD @ expert.down_bias
+            trained = [weight for weight in trained if weight not in gradients]
+        else:
+            # It may change its input in place, which autograd does not allow for a leaf.
+            gated, d_gated = expert(inputs_RD.requires_grad_().clone()), d_outputs_RD
+            d_gates_R = (gated.detach() * d_gated).sum(1)
+        d_inputs_RD, *rest = torch.autograd.grad(
+            gated, [inputs_RD, *trained], d_gated * gates_R[:, None], materialize_grads=True
+        )
+    gradients |= dict(zip(trained, rest))
+    return (
+        d_inputs_RD[:rows],
+        d_gates_R[:rows],
+        {it.value: _hooked(it, gradients[it.value]) for it in weights},
     )
-    return d_inputs_RD[:rows], d_gates_R[:rows], gradients | dict(zip(trained, rest))
+
+
+def _hooked(weight: Weight, gradient: Tensor) -> Tensor:
+    """Applies the hooks of a stacked parameter, which autograd has not seen. They are how one expert is frozen."""
+    hooks: dict[int, Callable[[Tensor], Tensor | None]] = weight.source._backward_hooks or {}
+    if weight.row is None or not hooks:
+        return gradient
+    stacked = torch.zeros(weight.source.shape)
+    stacked[weight.row] = gradient
+    for hook in hooks.values():
+        stacked = stacked if (changed := hook(stacked)) is None else changed
+    return stacked[weight.row]

@@ -1,14 +1,16 @@
 """Cuts a model's parameters into checkpoint chunks, and updates one chunk at a time.
 
-- An optimizer is built anew for every update, so all that it remembers is in the chunk's saved state.
-- That state is the leaves of `optimizer.state`, in a layout that one trial step finds.
+- An optimizer is made anew for every update, so all that it remembers is in the chunk's saved state.
+- That state is the leaves of `optimizer.state`, and the settings that a step changes, such as a count of steps in a
+  group. One trial step finds their layout. An update that would not fit it fails.
 """
 
 from __future__ import annotations
 
 import dataclasses
+import functools
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from typing import Any
 
 import torch
@@ -18,83 +20,174 @@ from torch.utils import _pytree as pytree
 
 from .._experts import UnsupportedModel
 from .._model import Model
+from .own_optimizer import LISTS_OF_A_GROUP, OwnOptimizer, Rate, StandIn, with_inner
 
 # Smaller chunks would spend their time in Python, and more would make the job file long.
 _CHUNK_PARAMETERS_MIN = 1 << 16
 _DENSE_CHUNKS_WANTED = 256
-_TRIAL_RATE = 1e-3
+_TRIAL_RATE = Rate(1e-3, 1.0)
+_NOT_SETTINGS = {*LISTS_OF_A_GROUP, "lr", "state", "param_groups", "defaults"}
 
 
-@dataclasses.dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True, eq=False)
 class Part:
-    """A parameter, or a run of its values if its optimizer treats each value by itself."""
+    """A parameter or one expert's `row` of it, or a run of its values if its optimizer treats each by itself.
 
-    name: str
+    Attributes:
+        may_be_unused: Whether a gradient of all zeros means that the loss did not depend on it. An optimizer then
+            skips it, as it would in plain PyTorch.
+    """
+
+    source: Tensor
+    row: int | None
     shape: tuple[int, ...]
     is_trained: bool
     is_decayed: bool
     takes_muon: bool
+    may_be_unused: bool
 
 
-MakeOptimizers = Callable[[list[tuple[Part, nn.Parameter]]], list[Optimizer]]
+MakeOptimizers = Callable[[list[tuple[Part, nn.Parameter]], Rate], list[Optimizer]]
+
+
+@dataclasses.dataclass(frozen=True)
+class _Layout:
+    """The saved values: each optimizer's state of each trained part, and then the `settings` that change."""
+
+    tree: pytree.TreeSpec
+    leaves: list[_Leaf]
+    settings: list[tuple[int, str]]
 
 
 class Chunk:
-    """Consecutive parts of a flat vector.
+    """Consecutive parts of a flat vector. `like` is a chunk whose optimizer's state has the same layout.
 
     Attributes:
         parameters: The number of its weights.
         optimizer_values: How many 32-bit words its optimizer's state takes.
     """
 
-    def __init__(self, parts: list[Part], make: MakeOptimizers) -> None:
-        self._parts, self._make = parts, make
+    def __init__(self, parts: list[Part], make: MakeOptimizers, like: Chunk | None = None) -> None:
+        self.parts, self._make = parts, make
         self._sizes = [math.prod(part.shape) for part in parts]
         self.parameters = sum(self._sizes)
-        trained, optimizers = self._build(
-            torch.ones(self.parameters), torch.ones(self.parameters), _TRIAL_RATE
-        )
-        for optimizer in optimizers:
-            optimizer.step()
-        leaves, self._tree = pytree.tree_flatten(_states(trained, optimizers))
-        self._leaves = [_Leaf.of(leaf) for leaf in leaves]
-        self.optimizer_values = sum(leaf.words for leaf in self._leaves)
+        self._layout: _Layout = like._layout if like else self._find_layout()
+        self.optimizer_values = sum(leaf.words for leaf in self._layout.leaves)
 
-    def update(self, weights: Tensor, saved: Tensor, gradient: Tensor, rate: float, is_first: bool) -> None:
+    def update(self, weights: Tensor, saved: Tensor, gradient: Tensor, rate: Rate, is_first: bool) -> None:
         """Changes `weights` and `saved`, the optimizer's state, in place."""
-        trained, optimizers = self._build(weights, gradient, rate)
-        places = torch.split(saved, [leaf.words for leaf in self._leaves]) if self._leaves else ()
+        layout, (trained, optimizers) = self._layout, self._build(weights, gradient, rate)
+        holders, tables = list(with_inner(optimizers)), _tables_of_settings(optimizers)
+        as_made, sizes = _settings(tables), [leaf.words for leaf in layout.leaves]
+        places = torch.split(saved[: self.optimizer_values], sizes) if sizes else ()
+        states, settings = pytree.tree_unflatten(
+            [leaf.read(place) for leaf, place in zip(layout.leaves, places)], layout.tree
+        )
         if not is_first:
-            values = [leaf.read(place) for leaf, place in zip(self._leaves, places)]
-            for optimizer, states in zip(optimizers, pytree.tree_unflatten(values, self._tree)):
-                optimizer.state.update((weight, state) for weight, state in zip(trained, states) if state)
-        for optimizer in optimizers:
-            optimizer.step()
-        values, tree = pytree.tree_flatten(_states(trained, optimizers))
-        if tree != self._tree or [_Leaf.of(value) for value in values] != self._leaves:
-            raise UnsupportedModel("the optimizer's state must keep the keys and shapes of its first step")
-        for leaf, place, value in zip(self._leaves, places, values):
+            for holder, of_holder in zip(holders, states):
+                for (part, weight), state in zip(trained, of_holder):
+                    # A part that has been skipped so far has only zeros.
+                    if state and (not part.may_be_unused or _has_values(state)):
+                        holder.state[weight] = state
+            for (table, key), value in zip(layout.settings, settings):
+                tables[table][key] = value
+        for part, weight in trained:
+            if part.may_be_unused and not weight.grad.any():  # type: ignore[union-attr]
+                weight.grad = None
+        _step(optimizers, trained)
+        for holder, of_holder in zip(holders, states):
+            for index, (_, weight) in enumerate(trained):
+                if weight.grad is not None:
+                    of_holder[index] = _state_of(holder, weight)
+        if lost := sorted(_changed(as_made, _settings(tables)) - set(layout.settings)):
+            raise UnsupportedModel(
+                f"the optimizer changes its `{lost[0][1]}` only after its first step, so that is not saved; "
+                "keep it in `optimizer.state`"
+            )
+        settings = [tables[table].get(key, old) for (table, key), old in zip(layout.settings, settings)]
+        values, tree = pytree.tree_flatten((states, settings))
+        if tree != layout.tree or [_Leaf.of(value) for value in values] != layout.leaves:
+            raise UnsupportedModel(
+                "the optimizer's state must keep the keys, types and shapes of its first step"
+            )
+        for leaf, place, value in zip(layout.leaves, places, values):
             leaf.write(place, value)
 
+    def _find_layout(self) -> _Layout:
+        # Values that differ, because an optimizer may divide by their spread.
+        weights = torch.linspace(1, 2, self.parameters)
+        trained, optimizers = self._build(weights, weights.clone(), _TRIAL_RATE)
+        as_made = _settings(tables := _tables_of_settings(optimizers))
+        _step(optimizers, trained)
+        settings = sorted(_changed(as_made, _settings(tables)))
+        for table, key in settings:
+            if not isinstance(tables[table][key], Tensor | int | float | None):
+                raise UnsupportedModel(
+                    f"the optimizer keeps values from step to step in its `{key}`; keep them in `optimizer.state`"
+                )
+        states = [[_state_of(holder, weight) for _, weight in trained] for holder in with_inner(optimizers)]
+        values, tree = pytree.tree_flatten((states, [tables[table][key] for table, key in settings]))
+        return _Layout(tree, [_Leaf.of(value) for value in values], settings)
+
     def _build(
-        self, weights: Tensor, gradient: Tensor, rate: float
-    ) -> tuple[list[nn.Parameter], list[Optimizer]]:
+        self, weights: Tensor, gradient: Tensor, rate: Rate
+    ) -> tuple[list[tuple[Part, nn.Parameter]], list[Optimizer]]:
         trained = []
         for part, values, d_values in zip(
-            self._parts, torch.split(weights, self._sizes), torch.split(gradient, self._sizes)
+            self.parts, torch.split(weights, self._sizes), torch.split(gradient, self._sizes)
         ):
             if part.is_trained:
                 weight = nn.Parameter(values.view(part.shape))
+                vars(weight).update(vars(part.source))
                 weight.grad = d_values.view(part.shape)
                 trained.append((part, weight))
-        optimizers = self._make(trained) if trained else []
-        for group in (group for optimizer in optimizers for group in optimizer.param_groups):
-            group["lr"] = rate * group.get("lr_scale", 1.0)
-        return [weight for _, weight in trained], optimizers
+        return trained, self._make(trained, rate) if trained else []
 
 
-def _states(weights: list[nn.Parameter], optimizers: list[Optimizer]) -> list[list[dict[str, Any]]]:
-    return [[dict(sorted(it.state.get(weight, {}).items())) for weight in weights] for it in optimizers]
+def _step(optimizers: list[Optimizer], trained: list[tuple[Part, nn.Parameter]]) -> None:
+    before = [(weight.detach(), weight.grad) for _, weight in trained]
+    for optimizer in optimizers:
+        optimizer.step()
+    for (_, weight), (values, gradient) in zip(trained, before):
+        # An optimizer may assign to `data` or clear the gradient.
+        if weight.data_ptr() != values.data_ptr():
+            values.copy_(weight.detach())
+        weight.grad = gradient
+
+
+def _state_of(optimizer: Optimizer, weight: Tensor) -> dict[str, Any]:
+    return dict(sorted(optimizer.state.get(weight, {}).items()))
+
+
+def _has_values(state: dict[str, Any]) -> bool:
+    return any(it.any() if isinstance(it, Tensor) else it for it in pytree.tree_leaves(state))
+
+
+def _tables_of_settings(optimizers: list[Optimizer]) -> list[dict[str, Any]]:
+    """Where an optimizer may remember something outside its `state`: its attributes, and its groups."""
+    return [table for it in with_inner(optimizers) for table in (vars(it), *it.param_groups)]
+
+
+def _settings(tables: list[dict[str, Any]]) -> dict[tuple[int, str], object]:
+    """Something for each setting that shows whether it has changed."""
+
+    def mark(value: object) -> object:
+        if isinstance(value, Tensor) and not isinstance(value, nn.Parameter):
+            return id(value), value._version
+        return value if isinstance(value, int | float | str | None) else id(value)
+
+    return {
+        (number, key): [mark(it) for it in pytree.tree_leaves(value)]
+        for number, table in enumerate(tables)
+        for key, value in table.items()
+        if key not in _NOT_SETTINGS and not key.startswith(("_optimizer_", "_warned_"))
+    }
+
+
+def _changed(
+    before: dict[tuple[int, str], object], after: dict[tuple[int, str], object]
+) -> set[tuple[int, str]]:
+    return {key for key, value in after.items() if before.get(key) != value}
 
 
 @dataclasses.dataclass(frozen=True)
@@ -138,30 +231,59 @@ class _Leaf:
             place.view(torch.uint8)[: self.bytes] = value.detach().reshape(-1).view(torch.uint8)
 
 
-def cut(model: Model, experts: list[nn.Module], job: dict[str, Any]) -> tuple[list[Chunk], list[Chunk]]:
-    """The chunks of the dense vector, and the one chunk of an expert of each layer."""
-    keys, own = job["optimizer"], getattr(model.code, "optimizer", None)
-    embeddings = {it.weight for it in model.module.modules() if isinstance(it, nn.Embedding)}
+class Chunks:
+    """A model's checkpoint chunks.
 
-    def parts(named: Iterable[tuple[str, nn.Parameter]], is_dense: bool) -> Iterable[Part]:
-        for name, weight in named:
-            is_hidden_matrix = weight.ndim == 2 and not (
+    Attributes:
+        dense: Those of the dense vector.
+        experts: For each layer, that of each expert.
+        expert_optimizer_values: The most that an expert's optimizer's state takes. A frozen one takes none.
+        own: The optimizer of `model.py`, if it has one.
+        notes: What the job's owner should know about it.
+    """
+
+    def __init__(self, model: Model, job: dict[str, Any]) -> None:
+        keys, is_old = job["optimizer"], job["predates_check"]
+        own = self.own = (
+            OwnOptimizer(model, keeps_rates=not is_old) if hasattr(model.code, "optimizer") else None
+        )
+        embeddings = {it.weight for it in model.module.modules() if isinstance(it, nn.Embedding)}
+
+        def part(name: str, source: Tensor, row: int | None = None, is_dense: bool = False) -> Part:
+            # The user's optimizer is told of a stacked tensor, with one expert in it.
+            shape = tuple(source.shape) if row is None else (1,) * bool(own) + tuple(source.shape[1:])
+            is_hidden_matrix = len(shape) == 2 and not (
                 is_dense
-                and (weight in embeddings or len(weight) == job["vocab"] or _is_router(name, weight, model))
+                and (source in embeddings or len(source) == job["vocab"] or _is_router(name, source, model))
             )
             takes_muon = keys["kind"] == "muon" and is_hidden_matrix
-            is_decayed = keys["decay_norms"] or weight.ndim > 1
-            yield Part(name, tuple(weight.shape), weight.requires_grad, is_decayed, takes_muon)
+            is_decayed = keys["decay_norms"] or len(shape) > 1
+            return Part(
+                source, row, shape, source.requires_grad, is_decayed, takes_muon, source in model.unused
+            )
 
-    def make(trained: list[tuple[Part, nn.Parameter]]) -> list[Optimizer]:
-        if own is None:
-            return _job_optimizers(keys, trained)
-        made = own([(part.name, weight) for part, weight in trained])
-        return list(made) if isinstance(made, list | tuple) else [made]
+        def narrow(trained: list[tuple[Part, nn.Parameter]], rate: Rate) -> list[Optimizer]:
+            assert own
+            return own.narrowed([StandIn(part.source, part.row, weight) for part, weight in trained], rate)
 
-    runs = _runs(list(parts(model.module.named_parameters(), is_dense=True)), may_split=own is None)
-    of_experts = [list(parts(expert.named_parameters("experts"), is_dense=False)) for expert in experts]
-    return [Chunk(run, make) for run in runs], [Chunk(run, make) for run in of_experts]
+        make = narrow if own else functools.partial(_job_optimizers, keys)
+        dense = [part(name, it, is_dense=True) for name, it in model.dense.items()]
+        self.dense = [Chunk(run, make) for run in _runs(dense, may_split=own is None)]
+        self.experts: list[list[Chunk]] = [[] for _ in model.layers]
+        alike: dict[object, Chunk] = {}
+        for layer, chunks in zip(model.layers, self.experts):
+            for number in range(layer.count):
+                parts = [part(it.name, it.source, it.row) for it in layer.weights(number)]
+                kind = tuple((it.shape, it.is_trained, own and own.settings_of(it.source)) for it in parts)
+                chunks.append(Chunk(parts, make, alike.get(kind)))
+                alike.setdefault(kind, chunks[-1])
+        self.expert_optimizer_values = max(it.optimizer_values for it in alike.values())
+        self.notes = []
+        if own and not own.follows_job_rate(keys["lr"]):
+            self.notes.append(
+                "optimizer.lr is not used: the groups of model.py's optimizer have rates of their own, which follow "
+                "the shape of the job's schedule"
+            )
 
 
 def _is_router(name: str, weight: Tensor, model: Model) -> bool:
@@ -187,7 +309,9 @@ def _runs(parts: list[Part], may_split: bool) -> list[list[Part]]:
     return runs
 
 
-def _job_optimizers(keys: dict[str, Any], trained: list[tuple[Part, nn.Parameter]]) -> list[Optimizer]:
+def _job_optimizers(
+    keys: dict[str, Any], trained: list[tuple[Part, nn.Parameter]], rate: Rate
+) -> list[Optimizer]:
     """What the job's `[optimizer]` section asks for."""
     decay, optimizers = keys["weight_decay"], list[Optimizer]()
     if matrices := [weight for part, weight in trained if part.takes_muon]:
@@ -202,4 +326,6 @@ def _job_optimizers(keys: dict[str, Any], trained: list[tuple[Part, nn.Parameter
     ]
     if groups:
         optimizers.append(torch.optim.AdamW(groups, betas=tuple(keys["betas"]), eps=keys["eps"], fused=True))
+    for group in (group for optimizer in optimizers for group in optimizer.param_groups):
+        group["lr"] = rate.value
     return optimizers

@@ -12,25 +12,17 @@ Shapes: T tokens, D hidden size, E experts, K choices.
 
 from __future__ import annotations
 
-import hashlib
 import queue
-import random
 import threading
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
-import numpy
 import torch
-from torch import Tensor, nn
+from torch import Tensor
+
+from .._seeds import seed
 
 _here = threading.local()
-
-
-def seed(*key: object) -> None:
-    number = int.from_bytes(hashlib.sha256(repr(key).encode()).digest()[:8], "little")
-    torch.default_generator.manual_seed(number)
-    random.seed(number)
-    numpy.random.seed(number % 2**32)
 
 
 class Stop(NamedTuple):
@@ -39,18 +31,6 @@ class Stop(NamedTuple):
     kind: str
     layer: int | None
     tensors: tuple[Tensor, ...]
-
-
-class Attributes:
-    """The attributes of a model's modules as they were at one moment. Their values are not copied."""
-
-    def __init__(self, modules: list[nn.Module]) -> None:
-        self._saved = [(vars(module), vars(module).copy()) for module in modules]
-
-    def restore(self) -> None:
-        for current, saved in self._saved:
-            current.clear()
-            current.update(saved)
 
 
 class _Abandoned(BaseException):

@@ -4,12 +4,14 @@ from __future__ import annotations
 
 import contextlib
 import json
+from collections.abc import Iterable
 from typing import Any
 
 import torch
 from torch import Tensor, nn
 
-from .._experts import UnsupportedModel
+from .._checkpoint import describe_checkpoint
+from .check import check
 from .worker import Worker
 
 
@@ -19,37 +21,40 @@ _TRIAL_SEQ_LEN = 64
 def _rehearse(worker: Worker, seq_len: int) -> int:
     """Runs one sequence forward and backward without a host. Returns about how many bytes autograd kept."""
     model, shape = worker.model, (1, seq_len)
-    weights = {weight.untyped_storage().data_ptr() for weight in worker.dense.weights}
+    weights = {weight.untyped_storage().data_ptr() for weight in model.dense.values()}
     kept: dict[int, int] = {}
 
     def note(tensor: Tensor) -> Tensor:
-        if (storage := tensor.untyped_storage()).data_ptr() not in weights:
+        is_plain = type(tensor) in (Tensor, nn.Parameter) and not tensor.is_sparse
+        if is_plain and (storage := tensor.untyped_storage()).data_ptr() not in weights:
             kept[storage.data_ptr()] = storage.nbytes()
         return tensor.detach()
 
     inputs, targets = (torch.zeros(shape, dtype=torch.int64) for _ in range(2))
     hooks = torch.autograd.graph.saved_tensors_hooks(note, lambda tensor: tensor)
     this = worker.start_pass(1, inputs, targets, True, around=hooks)
-    kind, layer, tensors = this.resume()
+    kind, layer, tensors = worker.advance(this)
     while layer is not None:
         if kind == "scores":
             answer = [tensors[0].topk(model.top_k).indices]
         else:
             zeros = torch.zeros(tensors[0].shape), torch.zeros(len(tensors[0]), model.top_k)
             answer = [zeros[0]] if kind == "rows" else [*zeros, torch.zeros(model.experts)]
-        kind, layer, tensors = this.resume(*answer)
+        kind, layer, tensors = worker.advance(this, *answer)
     return sum(kept.values())
 
 
 def describe(worker: Worker) -> dict[str, Any]:
     """`Report` of crates/engine-torch/src/protocol.rs."""
-    model, job, layers = worker.model, worker.job, len(worker.experts)
-    if len({chunk.optimizer_values for chunk in worker.expert_chunks}) > 1:
-        raise UnsupportedModel("the optimizer's state must have the same size for the experts of all layers")
+    model, job, layers = worker.model, worker.job, len(worker.model.layers)
     costs = {"dense_macs_per_token": 0, "activation_bytes_per_token": 0, "trial_seq_len": job["seq_len"]}
-    if job["measures_costs"]:
+    notes = None
+    if job["is_trial"]:
         embedded = sum(it.weight.numel() for it in model.module.modules() if isinstance(it, nn.Embedding))
-        used = sum(weight.numel() for _, weight in model.module.named_parameters(remove_duplicate=False))
+        dense = set(model.dense.values())
+        used = sum(
+            it.numel() for _, it in model.module.named_parameters(remove_duplicate=False) if it in dense
+        )
         costs["dense_macs_per_token"] = max(used - embedded, 0) + layers * job["seq_len"] * model.hidden
         # A pass also keeps each layer's output, in case that layer is recomputed.
         costs["activation_bytes_per_token"] = (
@@ -60,20 +65,26 @@ def describe(worker: Worker) -> dict[str, Any]:
             with contextlib.suppress(Exception):
                 _rehearse(worker, _TRIAL_SEQ_LEN)
                 costs["trial_seq_len"] = _TRIAL_SEQ_LEN
+        notes = worker.chunks.notes + check(worker, costs["trial_seq_len"])
 
-    def shapes(module: nn.Module) -> list[dict[str, Any]]:
-        return [{"name": name, "shape": list(weight.shape)} for name, weight in module.named_parameters()]
+    def shapes(named: Iterable[tuple[str, Tensor]]) -> list[dict[str, Any]]:
+        return [{"name": name, "shape": list(weight.shape)} for name, weight in named]
 
+    first = model.layers[0]
+    expert = (
+        (it.name.removeprefix(f"{first.path}.").removeprefix("0."), it.value) for it in first.weights(0)
+    )
     probe = {
         "vocab": job["vocab"],
         "groups": model.groups,
         "top_groups": model.top_groups,
-        "dense": shapes(model.module),
-        "expert": shapes(worker.experts[0].module),
-        "chunks": [[chunk.parameters, chunk.optimizer_values] for chunk in worker.dense_chunks],
-        "expert_optimizer_values": worker.expert_chunks[0].optimizer_values,
-        "checkpoint": json.dumps(model.checkpoint(), separators=(",", ":")),
+        "dense": shapes(model.dense.items()),
+        "expert": shapes(expert),
+        "chunks": [[chunk.parameters, chunk.optimizer_values] for chunk in worker.chunks.dense],
+        "expert_optimizer_values": worker.chunks.expert_optimizer_values,
+        "checkpoint": json.dumps(describe_checkpoint(model), separators=(",", ":")),
         "costs": costs,
+        "notes": notes,
     }
     sizes = {"layers": layers, "hidden": model.hidden, "experts": model.experts, "top_k": model.top_k}
     return {"ok": sizes | {"probe": probe}}

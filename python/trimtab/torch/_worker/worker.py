@@ -11,121 +11,165 @@ from __future__ import annotations
 
 import contextlib
 import dataclasses
-import functools
 import itertools
+import os
+from collections.abc import Callable, Iterable
 from typing import Any, NoReturn
 
 import torch
-from torch import Tensor, nn
+from torch import Tensor
 
 from .._experts import UnsupportedModel
+from .._layers import ListedLayer
 from .._model import IGNORED_TARGET, Model
+from .._seeds import seed
+from .._trace import Attributes
 from . import experts
 from .channel import Channel, GradientWindow, SharedMemory
-from .optimizers import cut
-from .passes import Attributes, HostRuntime, Pass, seed
+from .optimizers import Chunks
+from .own_optimizer import Rate
+from .passes import HostRuntime, Pass, Stop
 
 # As in crates/engine/src/engine.rs.
 _EVALUATION_UNIT = 0
 
 
-class FlatModule:
-    """A module whose parameters lie end to end in a flat vector."""
+def build(job: dict[str, Any]) -> Model:
+    seed(job["seed"])
+    arguments = job["vocab"], job["args"], job["seed"], job["trial_seq_len"]
+    return Model(os.environ["TRIMTAB_CODE"], *arguments, saves_buffers=not job["predates_check"])
 
-    def __init__(self, module: nn.Module) -> None:
-        self.module, self.weights = module, list(module.parameters())
-        self.offsets = [0, *itertools.accumulate(weight.numel() for weight in self.weights)]
-        self._start: int | None = None
 
-    def use(self, memory: SharedMemory, start: int, is_training: bool) -> None:
-        if start != self._start:
-            for weight, offset in zip(self.weights, self.offsets):
-                weight.data = memory.tensor(start + offset, weight.shape)
-        if is_training != self.module.training:
-            self.module.train(is_training)
-        self._start = start
+class _Flat:
+    """Tensors that lie end to end in a flat vector."""
+
+    def __init__(self, tensors: Iterable[Tensor]) -> None:
+        self.tensors = list(tensors)
+        self.offsets = [0, *itertools.accumulate(it.numel() for it in self.tensors)]
+
+    def place(self, memory: SharedMemory, start: int) -> None:
+        for tensor, offset in zip(self.tensors, self.offsets):
+            tensor.data = memory.tensor(start + offset, tensor.shape)
 
 
 @dataclasses.dataclass
-class _Suspended:
+class Suspended:
+    """A pass, and what must be put back before it goes on."""
+
     this: Pass
-    weights: int
     is_training: bool
     attributes: Attributes
+    weights: int = 0
 
 
 class Worker:
-    """It is built before the fork, and each process then calls `serve` on its own copy."""
+    """It is built before the fork, and each process then calls `serve` on its own copy.
+
+    Attributes:
+        take_gradient: Is given each dense parameter and its gradient, as a backward pass yields them.
+    """
 
     def __init__(self, model: Model, job: dict[str, Any]) -> None:
         self.model, self.job = model, job
-        model.attach(HostRuntime(model.top_k, job["has_aux_loss"]))
-        self.dense = FlatModule(model.module)
-        self.experts = [FlatModule(model.make_expert(layer, 0)) for layer in range(len(model.layers))]
-        self.dense_chunks, self.expert_chunks = cut(model, [it.module for it in self.experts], job)
-        self._initial = [weight.detach().reshape(-1) for weight in self.dense.weights]
+        self.chunks = Chunks(model, job)
+        model.hand_over(HostRuntime(model.top_k, job["has_aux_loss"]))
+        self.take_gradient: Callable[[Tensor, Tensor], None] = lambda weight, gradient: None
+        self._dense, self._dense_start = _Flat(model.dense.values()), -1
+        for weight in self._dense.tensors:
+            if weight.requires_grad:
+                weight.register_post_accumulate_grad_hook(self._hand_over_gradient)  # type: ignore[no-untyped-call]
+        self._initial = [weight.detach().reshape(-1) for weight in self._dense.tensors]
         self._loss = torch.compile(model.loss) if job["compile"] else model.loss
-        self._modules = list(model.module.modules())
+        # A pass does not enter the experts, and they are many.
+        listed = (
+            expert for layer in model.layers if isinstance(layer, ListedLayer) for expert in layer.module
+        )
+        of_experts = {module for expert in listed for module in expert.modules()}
+        self._modules = [it for it in model.module.modules() if it not in of_experts]
         self._attributes_as_built = Attributes(self._modules)
-        self._passes: dict[int, _Suspended] = {}
+        self._experts_are_training = True
+        self._passes: dict[int, Suspended] = {}
 
     def start_pass(
-        self, unit: int, inputs_BS: Tensor, targets_BS: Tensor, is_training: bool, around: Any = None
-    ) -> Pass:
-        """`around` is a context manager for the forward pass."""
+        self,
+        unit: int,
+        inputs_BS: Tensor,
+        targets_BS: Tensor,
+        is_training: bool,
+        around: Any = None,
+        loss_scale: float = 1.0,
+    ) -> Suspended:
+        """`around` is a context manager for the pass's thread."""
 
         def work(this: Pass) -> None:
             with torch.set_grad_enabled(is_training), around or contextlib.nullcontext():
                 # An evaluation is too rare to repay compiling the model a second time.
-                terms = (self._loss if is_training else self.model.loss)(inputs_BS, targets_BS)
-            this.losses = terms.detach().reshape(len(inputs_BS), -1).double().sum(1)
-            if is_training:
-                terms.sum().backward()  # type: ignore[no-untyped-call]
+                losses_BS = (self._loss if is_training else self.model.loss)(inputs_BS, targets_BS)
+                this.losses = losses_BS.detach().double().sum(1)
+                if is_training:
+                    (loss_scale * losses_BS.sum()).backward()  # type: ignore[no-untyped-call]
 
-        return Pass(unit, work)
+        return Suspended(Pass(unit, work), is_training, self._attributes_as_built)
+
+    def advance(self, suspended: Suspended, *answer: Tensor) -> Stop:
+        """Runs a pass to its next stop."""
+        suspended.attributes.restore()
+        if suspended.is_training != self.model.module.training:
+            self._set_mode(suspended.is_training)
+        stop = suspended.this.resume(*answer)
+        suspended.attributes = Attributes(self._modules)
+        return stop
+
+    def prepare_experts(self, is_training: bool) -> None:
+        if not is_training == self._experts_are_training == self.model.module.training:
+            self._set_mode(is_training)
+
+    def _set_mode(self, is_training: bool) -> None:
+        # Through the whole model, whose `train` may keep some parts in evaluation mode.
+        self.model.module.train(is_training)
+        self._experts_are_training = is_training
+
+    def _hand_over_gradient(self, weight: Tensor) -> None:
+        gradient, weight.grad = weight.grad, None
+        if gradient is not None:
+            self.take_gradient(weight, gradient)
 
     def serve(self, channel: Channel, buffer: SharedMemory, weights: SharedMemory) -> NoReturn:
         self._buffer, self._weights, self._window = buffer, weights, GradientWindow(channel, buffer)
-        for weight, offset in zip(self.dense.weights, self.dense.offsets):
-            if weight.requires_grad:
-                hook = functools.partial(self._hand_over_gradient, offset)
-                weight.register_post_accumulate_grad_hook(hook)  # type: ignore[no-untyped-call]
+        offsets = dict(zip(self._dense.tensors, self._dense.offsets))
+        self.take_gradient = lambda weight, gradient: self._window.add(offsets[weight], gradient)
         while True:
             ((name, arguments),) = channel.receive().items()
             self._window.reply(getattr(self, f"_{name}")(**arguments) or "done")
 
-    def _hand_over_gradient(self, offset: int, weight: Tensor) -> None:
-        gradient, weight.grad = weight.grad, None
-        if gradient is not None:
-            self._window.add(offset, gradient)
-
     def _initial_weights(self, layer: int | None, index: int) -> None:
         if layer is not None:
-            seed(self.job["seed"], layer, index)
-            self._buffer.write(
-                nn.utils.parameters_to_vector(self.model.make_expert(layer, index).parameters())
-            )
+            weights = self.model.layers[layer].weights(index)
+            self._buffer.write(torch.cat([self.model.initial(it).flatten() for it in weights]))
             return
-        start = sum(chunk.parameters for chunk in self.dense_chunks[:index])
-        end = start + self.dense_chunks[index].parameters
-        tensors = zip(self._initial, self.dense.offsets)
+        start = sum(chunk.parameters for chunk in self.chunks.dense[:index])
+        end = start + self.chunks.dense[index].parameters
+        tensors = zip(self._initial, self._dense.offsets)
         self._buffer.write(torch.cat([it[max(start - at, 0) : max(end - at, 0)] for it, at in tensors]))
+
+    def _initial_bias(self, layer: int) -> None:
+        self._buffer.write(self.model.initial_biases_E[layer])
 
     def _begin(self, id: int, unit: int, tokens: int, weights: int, training: bool) -> Any:
         seq_len = min(tokens, self.job["seq_len"])
         shape = (tokens // seq_len, seq_len)
         inputs_BS, targets_BS = (it.view(torch.int32).long() for it in self._buffer.arrays(shape, shape))
         targets_BS[targets_BS < 0] = IGNORED_TARGET
-        this = self.start_pass(unit, inputs_BS, targets_BS, training)
-        self._passes[id] = _Suspended(this, weights, training, self._attributes_as_built)
+        self._passes[id] = self.start_pass(unit, inputs_BS, targets_BS, training)
+        self._passes[id].weights = weights
         return self._resume(id)
 
     def _resume(self, id: int) -> Any:
         suspended, this = self._passes[id], self._passes[id].this
-        suspended.attributes.restore()
-        self.dense.use(self._weights, suspended.weights, suspended.is_training)
-        kind, layer, tensors = this.resume(*self._answer_to(this))
-        suspended.attributes = Attributes(self._modules)
+        if suspended.weights != self._dense_start:
+            self._dense.place(self._weights, suspended.weights)
+            self._dense_start = suspended.weights
+        kind, layer, tensors = self.advance(suspended, *self._answer_to(this))
         if layer is None:
             del self._passes[id]
         elif tensors[0].shape[1] != (self.model.experts if kind == "scores" else self.model.hidden):
@@ -147,28 +191,36 @@ class Worker:
         for id in ids:
             self._passes.pop(id).this.abandon()
 
-    def _expert(self, layer: int, weights: int, unit: int) -> FlatModule:
-        self.experts[layer].use(self._weights, weights, unit != _EVALUATION_UNIT)
+    def _load_expert(self, layer: int, expert: int, weights: int, unit: int) -> _Flat:
+        flat = _Flat(it.value for it in self.model.layers[layer].weights(expert))
+        flat.place(self._weights, weights)
+        self.prepare_experts(unit != _EVALUATION_UNIT)
         seed(unit)
-        return self.experts[layer]
+        return flat
 
-    def _expert_forward(self, layer: int, weights: int, unit: int, rows: int) -> None:
+    def _expert_forward(self, layer: int, expert: int, weights: int, unit: int, rows: int) -> None:
+        self._load_expert(layer, expert, weights, unit)
         (rows_RD,) = self._buffer.arrays((rows, self.model.hidden))
-        rows_RD.copy_(experts.forward(self._expert(layer, weights, unit).module, rows_RD))
+        rows_RD.copy_(experts.forward(self.model.layers[layer], expert, rows_RD))
 
-    def _expert_backward(self, layer: int, weights: int, unit: int, rows: int) -> None:
-        expert, shape = self._expert(layer, weights, unit), (rows, self.model.hidden)
+    def _expert_backward(self, layer: int, expert: int, weights: int, unit: int, rows: int) -> None:
+        flat, shape = self._load_expert(layer, expert, weights, unit), (rows, self.model.hidden)
         d_rows_RD, gates_R, inputs_RD = self._buffer.arrays(shape, (rows,), shape)
-        d_inputs_RD, d_gates_R, gradients = experts.backward(expert.module, inputs_RD, gates_R, d_rows_RD)
-        for weight, offset in zip(expert.weights, expert.offsets):
+        d_inputs_RD, d_gates_R, gradients = experts.backward(
+            self.model.layers[layer], expert, inputs_RD, gates_R, d_rows_RD
+        )
+        for weight, offset in zip(flat.tensors, flat.offsets):
             if weight.requires_grad:
                 self._window.add(offset, gradients[weight])
         d_rows_RD.copy_(d_inputs_RD)
         gates_R.copy_(d_gates_R)
 
-    def _update(self, layer: int | None, index: int, step: int, rate: float) -> None:
-        chunk = self.dense_chunks[index] if layer is None else self.expert_chunks[layer]
-        sizes = chunk.parameters, chunk.optimizer_values
-        state, gradient = self._buffer.arrays([sum(sizes)], [chunk.parameters])
+    def _update(self, layer: int | None, index: int, step: int, rate: float, rate_share: float) -> None:
+        if layer is None:
+            chunk, optimizer_values = self.chunks.dense[index], self.chunks.dense[index].optimizer_values
+        else:
+            chunk, optimizer_values = self.chunks.experts[layer][index], self.chunks.expert_optimizer_values
+        state, gradient = self._buffer.arrays([chunk.parameters + optimizer_values], [chunk.parameters])
         seed(self.job["seed"], layer, index, step)
-        chunk.update(state[: chunk.parameters], state[chunk.parameters :], gradient, rate, is_first=step == 1)
+        weights, saved = state[: chunk.parameters], state[chunk.parameters :]
+        chunk.update(weights, saved, gradient, Rate(rate, rate_share), is_first=step == 1)

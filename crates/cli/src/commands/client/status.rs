@@ -55,6 +55,7 @@ fn lines(Status { job, report }: &Status) -> Vec<(&'static str, String)> {
     lines.extend(
         job.parent.iter().map(|parent| ("fork of", format!("{}, at step {}", parent.id, parent.step))),
     );
+    lines.extend(job.model_notes.iter().map(|note| ("model", note.clone())));
     if !job.state.has_ended() {
         lines.push(("hosts", format!("{} of {} wanted", job.hosts.len(), job.hosts_wanted)));
     }

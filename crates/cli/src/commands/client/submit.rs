@@ -10,7 +10,7 @@ use trimtab_sandbox::{Code, Contents, Environment, Isolation, Limits, Sandbox};
 use super::follow::until_done;
 use super::{Pool, note_if_stopped};
 use crate::output::Output;
-use trimtab_launcher::cluster::Session;
+use trimtab_launcher::cluster::{NamedPython, Session};
 use trimtab_launcher::failure::{BadInput, Failure, Outcome};
 use trimtab_launcher::process::memory;
 
@@ -29,21 +29,22 @@ pub struct JobFile {
 }
 
 impl JobFile {
-    /// Also returns the code that `model.code` names.
-    pub fn read(&self) -> Outcome<(JobSpec, Option<Code>)> {
+    /// Also returns the code that `model.code` names. Its model is built with the one of `pythons` that the job names,
+    /// or else with `python3`.
+    pub fn read(&self, pythons: &[NamedPython]) -> Outcome<(JobSpec, Option<Code>)> {
         let hosts = self.hosts.map(|hosts| format!("hosts={hosts}"));
         let sets: Vec<String> = self.sets.iter().cloned().chain(hosts).collect();
         let mut spec = JobSpec::read(&self.path, &sets).bad_input()?;
         let code = spec.pack_code().bad_input()?;
         if let Some(code) = &code {
-            probe_own_model(&mut spec, code)?;
+            probe_own_model(&mut spec, code, pythons)?;
         }
         Ok((spec, code))
     }
 }
 
 /// Builds the model in `model.code` here, so that no server has to run it, and mistakes show at once.
-fn probe_own_model(spec: &mut JobSpec, code: &Code) -> Outcome {
+fn probe_own_model(spec: &mut JobSpec, code: &Code, pythons: &[NamedPython]) -> Outcome {
     let contents = Contents { code: code.clone(), support: trimtab_engine_torch::support_files() };
     let vocab = match spec.model.vocab {
         Some(vocab) => vocab,
@@ -53,8 +54,11 @@ fn probe_own_model(spec: &mut JobSpec, code: &Code) -> Outcome {
             ))
         })?,
     };
-    let environment = Environment::inspect("python3").bad_input()?;
-    let memory_bytes = spec.torch.clone().unwrap_or_default().memory_limit_bytes(memory::job_limit_bytes());
+    let torch = spec.torch.clone().unwrap_or_default();
+    let python =
+        pythons.iter().find(|it| it.name == torch.environment).map_or("python3".as_ref(), |it| &*it.path);
+    let environment = Environment::inspect(python).bad_input()?;
+    let memory_bytes = torch.memory_limit_bytes(memory::job_limit_bytes());
     let limits = Limits { memory_bytes, cores: 1, cuda: false };
     let sandbox =
         Sandbox::new(environment.clone(), Isolation::best(&environment), contents, limits).bad_input()?;
@@ -79,7 +83,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, output: Output) -> Outcome {
-    let (mut spec, code) = args.job.read()?;
+    let (mut spec, code) = args.job.read(&[])?;
     for (key, path) in spec.paths_mut() {
         // A folder that is not on this machine is left for the server to find under its data roots.
         if path.exists() {

@@ -1,0 +1,138 @@
+"""How a model's flat weights map to the tensors of a model folder. crates/weights/src/own_model.rs reads this.
+
+A model of transformers gets the names that its `save_pretrained` writes, if each of those tensors is a run of the flat
+weights. Any other model gets the names of its `state_dict`.
+"""
+
+from __future__ import annotations
+
+import dataclasses
+import json
+import re
+import sys
+import zlib
+from collections.abc import Callable
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from ._layers import Layer, StackedLayer
+from ._model import Model
+
+_Described = dict[str, Any]
+
+
+class _Rearranged(Exception):
+    """`save_pretrained` changes the order of a tensor's values."""
+
+
+def describe_checkpoint(model: Model) -> dict[str, Any]:
+    module: Any = getattr(model.module, "_orig_mod", model.module)
+    transformers = sys.modules.get("transformers")
+    if transformers is None or not isinstance(module, transformers.PreTrainedModel):
+        return _tensors(model, lambda tensors: tensors) | {"config": _config(model, {})}
+    from transformers.core_model_loading import revert_weight_conversion
+
+    try:
+        tensors = _tensors(model, lambda tensors: revert_weight_conversion(module, tensors))
+    except _Rearranged:
+        tensors = _tensors(model, lambda tensors: tensors)
+    config = json.loads(module.config.to_json_string()) | {"architectures": [type(module).__name__]}
+    return tensors | {
+        "config": _config(model, config | {"dtype": "float32"}),
+        "config_defaults": _defaults(module.config),
+        "config_aliases": module.config.attribute_map,
+    }
+
+
+def _config(model: Model, config: dict[str, Any]) -> dict[str, Any]:
+    job = {"vocab": model.vocab, "args": model.args, "seed": model.seed, "seq_len": model.seq_len}
+    adds_bias = any(layer.bias is None for layer in model.layers)
+    return config | {"trimtab": job | {"adds_bias": adds_bias, "saves_buffers": True}}
+
+
+def _defaults(config: Any) -> dict[str, Any]:
+    """What the class assumes for a key that a `config.json` leaves out, unless it derives that from other keys."""
+    fields = dataclasses.fields(config) if dataclasses.is_dataclass(config) else ()
+    defaults = {it.name: it.default for it in fields if isinstance(it.default, bool | int | float | str)}
+    theta = getattr(config, "default_theta", None)
+    return (
+        defaults
+        | {"rope_type": "default"}
+        | ({"rope_theta": theta} if isinstance(theta, int | float) else {})
+    )
+
+
+def _tensors(model: Model, convert: Callable[[dict[str, Tensor]], dict[str, Tensor]]) -> dict[str, Any]:
+    shapes = {_plain(name): torch.empty(it.shape, device="meta") for name, it in model.state.items()}
+    # Experts are converted on their own below, and would only take time here.
+    stacked = {_plain(name) for it in model.layers if isinstance(it, StackedLayer) for name in it.named}
+    converted = convert({name: it for name, it in shapes.items() if name not in stacked})
+    renamed = {id(tensor): name for name, tensor in converted.items()}
+
+    def pieces(name: str, like: Tensor, experts: int = 0) -> list[_Described]:
+        name = _plain(name)
+        if name not in shapes or id(shapes[name]) in renamed:
+            return [{"name": renamed.get(id(shapes.get(name)), name), "shape": list(like.shape)}]
+        found = convert({name: shapes[name]})
+        # Small stand-ins show where a stacked tensor's values go.
+        sizes = [experts, *(min(it, 12) for it in like.shape[1:])] if experts else like.shape
+        places = torch.arange(torch.Size(sizes).numel()).view(sizes)
+        moved = sorted(convert({name: places}).items(), key=lambda it: int(it[1].min()))
+        if not torch.equal(torch.cat([it.flatten() for _, it in moved]), places.flatten()):
+            raise _Rearranged
+        described = [{"name": key, "shape": list(found[key].shape)} for key, _ in moved]
+        return _of_one_expert(described, experts) if experts else described
+
+    def one(name: str, like: Tensor) -> _Described:
+        if len(found := pieces(name, like)) != 1:
+            raise _Rearranged
+        return found[0]
+
+    def layer(it: Layer) -> dict[str, Any]:
+        if isinstance(it, StackedLayer):
+            expert = [piece for name, weight in it.named.items() for piece in pieces(name, weight, it.count)]
+        else:
+            names = (f"{it.path}.{{expert}}{w.name.removeprefix(f'{it.path}.0')}" for w in it.weights(0))
+            expert = [one(name, weight.value) for name, weight in zip(names, it.weights(0))]
+        bias = one(it.bias_name, torch.empty(it.count) if it.bias is None else it.bias)
+        return {"expert": expert, "bias": bias | {"is_added": it.bias is None}}
+
+    first_names = {it: name for name, it in model.dense.items()}
+    elsewhere = {weight for it in model.layers for weight in (*it.named.values(), it.bias)}
+    tied, constants = {}, {}
+    for name, tensor in model.state.items():
+        if tensor in first_names and name != first_names[tensor]:
+            tied[one(name, tensor)["name"]] = one(first_names[tensor], tensor)["name"]
+        elif tensor not in first_names and tensor not in elsewhere:
+            raw = tensor.detach().to_dense().contiguous().flatten().view(torch.uint8).numpy()
+            constants[one(name, tensor)["name"]] = zlib.crc32(raw.data)
+    return {
+        "dense": [piece for name, it in model.dense.items() for piece in pieces(name, it)],
+        "layers": [layer(it) for it in model.layers],
+        "tied": tied,
+        "constants": constants,
+    }
+
+
+def _plain(name: str) -> str:
+    """Without what `torch.compile` adds."""
+    return name.replace("_orig_mod.", "")
+
+
+def _of_one_expert(pieces: list[_Described], experts: int) -> list[_Described]:
+    """Takes the pieces of a stacked tensor in order. A name without `{expert}` stays stacked."""
+    if len(pieces) == 1 and pieces[0]["shape"][:1] == [experts]:
+        return [pieces[0] | {"shape": pieces[0]["shape"][1:]}]
+    each = len(pieces) // experts
+    if not each or len(pieces) % experts:
+        raise _Rearranged
+    patterns = []
+    for first, second in zip(pieces[:each], pieces[each:]):
+        parts = zip(*(re.split(r"(\d+)", it["name"]) for it in (first, second)))
+        patterns.append(first | {"name": "".join(a if a == b else "{expert}" for a, b in parts)})
+    named = [it | {"name": it["name"].replace("{expert}", str(n))} for n in range(experts) for it in patterns]
+    if named != pieces:
+        raise _Rearranged
+    return patterns

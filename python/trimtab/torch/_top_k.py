@@ -1,0 +1,195 @@
+"""Finds the call with which a router chooses its experts, and answers that call from outside.
+
+The router's own code runs, so the gates and the number of choices are the model's own, even in a subclass. Nothing
+here knows a class: the call is the one whose indices reach the experts.
+
+Shapes: T tokens, E experts, K choices, G groups of experts.
+"""
+
+from __future__ import annotations
+
+import collections
+import contextlib
+import dataclasses
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import torch
+import torch.nn.functional as F
+from torch import Tensor, nn
+from torch.overrides import TorchFunctionMode
+
+from ._experts import within_groups
+
+_TOP_K = (torch.topk, Tensor.topk)
+_MAX = (torch.max, Tensor.max)
+_ARGMAX = (torch.argmax, Tensor.argmax)
+_SELECTIONS = _TOP_K + _MAX + _ARGMAX
+_SQUASHES = (torch.softmax, Tensor.softmax, F.softmax, torch.sigmoid, Tensor.sigmoid, F.sigmoid)
+# A router makes only a few such calls between its scores and its experts.
+_CALLS_KEPT = 16
+
+
+@dataclasses.dataclass(frozen=True)
+class TopK:
+    """How one router chooses. Its calls of `topk`, `max` and `argmax` are numbered within its forward pass.
+
+    Attributes:
+        router: The path of the module whose forward pass makes the choice.
+        call: The number of the call that makes it.
+        scores_call: The number of the call that is given the scores. A router that limits groups masks them later,
+            and the bias must take part in choosing the groups.
+        ranks_logits: Whether those are not a softmax or a sigmoid. Their softmax is then steered.
+        adds_own_bias: Whether the router adds its own selection bias to such scores.
+    """
+
+    router: str
+    call: int
+    scores_call: int
+    k: int
+    groups: int
+    top_groups: int
+    ranks_logits: bool
+    adds_own_bias: bool
+
+
+@dataclasses.dataclass(frozen=True)
+class _Call:
+    module: str
+    number: int
+    ranked: Tensor
+    indices: Tensor | None
+
+
+class Observer(TorchFunctionMode):
+    """Watches a forward pass."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._calls: collections.deque[_Call] = collections.deque(maxlen=_CALLS_KEPT)
+        self._squashed: collections.deque[Tensor] = collections.deque(maxlen=_CALLS_KEPT)
+        self._count = 0
+        # The modules that are running, each with the count at which it began.
+        self._running: list[tuple[str, int]] = []
+
+    @contextlib.contextmanager
+    def watching(self, model: nn.Module) -> Iterator[None]:
+        with contextlib.ExitStack() as hooks, self:
+            for path, module in model.named_modules():
+                if not isinstance(module, torch.jit.ScriptModule):
+                    hooks.enter_context(module.register_forward_pre_hook(self._enter(path)))
+                    hooks.enter_context(module.register_forward_hook(self._leave, prepend=True))
+            yield
+
+    def _enter(self, path: str) -> Callable[..., None]:
+        return lambda *_: self._running.append((path, self._count))
+
+    def _leave(self, *_: Any) -> None:
+        self._running.pop()
+
+    def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        result = function(*args, **(kwargs or {}))
+        if function in _SQUASHES:
+            self._squashed.append(result.detach().clone())
+        elif function in _SELECTIONS and self._running:
+            indices = result if function in _ARGMAX else result[1] if isinstance(result, tuple) else None
+            path, began = self._running[-1]
+            ranked = (args[0] if args else kwargs["input"]).detach().float().clone()
+            self._calls.append(
+                _Call(path, self._count - began, ranked, None if indices is None else indices.clone())
+            )
+            self._count += 1
+        return result
+
+    def find(self, chosen_TK: Tensor, experts: int, bias_E: Tensor | None) -> TopK | None:
+        """The latest call that returned `chosen_TK`. `bias_E` is what the router's own selection bias holds."""
+        tokens, k = chosen_TK.shape
+        calls = list(self._calls)
+        while calls:
+            call = calls.pop()
+            if call.ranked.shape[-1:] == (experts,) and call.ranked.numel() == tokens * experts:
+                if call.indices is not None and torch.equal(call.indices.flatten(), chosen_TK.flatten()):
+                    break
+        else:
+            return None
+        scored, groups, top_groups = call, 1, 1
+        if len(calls) >= 2 and calls[-2].module == call.module and (best := calls[-1].indices) is not None:
+            first, count = calls[-2], calls[-1].ranked.numel() // tokens
+            if first.ranked.numel() == tokens * experts and count and not experts % count and experts > count:
+                limit = count, min(best.numel() // tokens, count)
+                allowed_TE = within_groups(first.ranked.reshape(tokens, experts), *limit)
+                if torch.equal(
+                    allowed_TE.gather(1, chosen_TK).sort().values, allowed_TE.topk(k).values.flip(1)
+                ):
+                    scored, (groups, top_groups) = first, limit if limit[1] < count else (1, 1)
+        ranked_TE = scored.ranked.reshape(tokens, experts)
+        adds_own_bias = bias_E is not None and self._is_squashed(ranked_TE, bias_E, k)
+        ranks_logits = not adds_own_bias and not self._is_squashed(ranked_TE, ranked_TE.new_zeros(()), k)
+        return TopK(
+            call.module, call.number, scored.number, k, groups, top_groups, ranks_logits, adds_own_bias
+        )
+
+    def _is_squashed(self, ranked_TE: Tensor, bias_E: Tensor, k: int) -> bool:
+        """Whether the values are a softmax or a sigmoid plus the bias, but for those that are masked."""
+        is_masked_TE = (ranked_TE == 0) | (ranked_TE == -torch.inf)
+        for scores in self._squashed:
+            if scores.numel() == ranked_TE.numel():
+                is_same_TE = (scores.reshape(ranked_TE.shape).float() + bias_E - ranked_TE).abs() < 1e-6
+                if (is_same_TE | is_masked_TE).all() and (is_same_TE.sum(1) >= k).all():
+                    return True
+        return False
+
+
+class _Answer(TorchFunctionMode):
+    def __init__(self, top_k: TopK, experts: int, choose: Callable[[Tensor], Tensor]) -> None:
+        super().__init__()
+        self.top_k, self.experts, self.choose = top_k, experts, choose
+        self.count = 0
+        self.scores: Any = None
+
+    def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        kwargs = kwargs or {}
+        if function not in _SELECTIONS:
+            return function(*args, **kwargs)
+        ranked, number = args[0] if args else kwargs["input"], self.count
+        self.count += 1
+        if number == self.top_k.scores_call:
+            self.scores = ranked
+        if number != self.top_k.call:
+            return function(*args, **kwargs)
+        scores_TE = self.scores.reshape(-1, self.experts).float()
+        scores_TE = scores_TE.softmax(-1) if self.top_k.ranks_logits else scores_TE.clamp(min=0)
+        chosen = self.choose(scores_TE).view(*ranked.shape[:-1], -1)
+        values = ranked.gather(-1, chosen)
+        if function in _TOP_K:
+            if (k := args[1] if len(args) > 1 else kwargs["k"]) != self.top_k.k:
+                raise ValueError(
+                    f"{self.top_k.router} asked for a top-k of {k}, and before of {self.top_k.k}"
+                )
+            return torch.return_types.topk((values, chosen))
+        if not (args[2] if len(args) > 2 else kwargs.get("keepdim", False)):
+            values, chosen = values.squeeze(-1), chosen.squeeze(-1)
+        return chosen if function in _ARGMAX else torch.return_types.max((values, chosen))
+
+
+def answer(router: nn.Module, top_k: TopK, experts: int, choose: Callable[[Tensor], Tensor]) -> None:
+    """Makes `choose`, which maps scores `[T, E]` to experts `[T, K]`, choose for `router`."""
+
+    def forward(stock: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
+        with _Answer(top_k, experts, choose):
+            return stock(*args, **kwargs)
+
+    wrap_forward(router, forward)
+
+
+def wrap_forward(module: nn.Module, wrapper: Callable[..., Any]) -> None:
+    """`wrapper` gets the module's `forward` and its arguments. The module keeps its hooks and its attributes.
+
+    The class is replaced, as in `torch.nn.utils.parametrize`, because `torch.compile` follows that.
+    """
+    stock, patched = type(module), vars(module).pop("forward", None)
+
+    def forward(self: nn.Module, *args: Any, **kwargs: Any) -> Any:
+        return wrapper(patched or super(wrapped, self).forward, *args, **kwargs)  # type: ignore[arg-type]
+
+    module.__class__ = wrapped = type(stock.__name__, (stock,), {"forward": forward})

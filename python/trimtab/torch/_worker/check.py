@@ -1,0 +1,395 @@
+"""Trains the user's untouched model and the form that the hosts run side by side, and refuses the job if they differ.
+
+The untouched model takes a small batch whole, in a plain loop. The other form takes it as a job would: in two token
+chunks that take turns in one worker, with each expert run by itself, and each checkpoint chunk updated by itself.
+
+Rounding must never cause a refusal, so no difference is allowed to grow:
+
+- Both forms read the same weights, which only the untouched model's optimizer changes.
+- The adapted form is given the untouched model's choices, which must be among its own best.
+- Its optimizer is given the untouched model's gradients.
+- A ReLU can flip by rounding, so a step that differs is tried again on other tokens.
+
+Shapes: B sequences, S positions, T tokens, D hidden size, E experts, K choices.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import itertools
+import math
+from collections.abc import Iterator
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from .._experts import UnsupportedModel, within_groups
+from .._layers import StackedLayer
+from .._model import Model
+from .._seeds import seed, seeded
+from . import experts
+from .optimizers import Chunk
+from .own_optimizer import OwnOptimizer, Rate
+from .reference import GLOBAL, UNIT, Outcome, Reference, WithoutRandomness
+from .worker import Worker, build
+
+_STEPS = 3
+_ATTEMPTS = 3
+# More would take minutes.
+_VALUES_MAX = 1 << 28
+# For each trained value: the weight, two gradients, and about two values of state in each optimizer.
+_BYTES_PER_VALUE = 32
+_BYTES_OF_PYTORCH = 1 << 30
+# A job differentiates a chunk's summed loss. This makes the check's few tokens weigh as much as a real chunk.
+_LOSS_SCALE = 64.0
+# Relative to a tensor's norm: in float32, and if anything is computed in 16 bits.
+_TOLERANCES = {"forward": (1e-4, 3e-2), "gradient": (1e-3, 0.15), "update": (1e-3, 1e-3)}
+_SCHEDULE = "For a schedule, use trimtab.torch.current_step()"
+
+
+class _Differs(Exception):
+    """Names the first tensor that differs."""
+
+
+def check(worker: Worker, seq_len: int) -> list[str]:
+    """Returns what the job's owner should know, such as what was too large to check. The worker is of no further use."""
+    model, job = worker.model, worker.job
+    dense = sum(it.numel() for it in model.dense.values())
+    one_expert = sum(it.value.numel() for it in model.layers[0].weights(0))
+    spare_bytes = job["memory_bytes"] - _BYTES_OF_PYTORCH - 4 * (3 * dense + len(model.layers) * one_expert)
+    if spare_bytes < 0:
+        return [
+            "the model was not checked against plain PyTorch, because its dense part does not fit three times into "
+            "the memory of the machine that submitted it; run it with smaller model.args to check it"
+        ]
+    with torch.compiler.set_stance("force_eager"):
+        comparison = _Comparison(worker, build(job), seq_len)
+        left_out = comparison.fit(min(_VALUES_MAX, spare_bytes // _BYTES_PER_VALUE))
+        changing = comparison.run()
+    notes = [
+        f"{name:.200} changes from one forward pass to the next. Each of a job's processes has its own, so the "
+        f"result must not depend on it. {_SCHEDULE}"
+        for name in changing[:1]
+    ]
+    if left_out:
+        notes.append(
+            f"the gradients and updates of {len(left_out)} of the model's {len(model.named)} tensors, from "
+            f"{left_out[0]:.200} on, were not checked against plain PyTorch, because they are too large; run the "
+            "model with smaller model.args to check all of it"
+        )
+    return notes
+
+
+class _Comparison:
+    def __init__(self, worker: Worker, plain: Model, seq_len: int) -> None:
+        self.worker, self.model, self.plain, self.seq_len = worker, worker.model, plain, seq_len
+        self.seen: set[str] = set()
+        self.reference = Reference(plain, self.seen)
+        # The untouched model's tensor for each of the other's.
+        names = self.model.named | self.model.dense
+        if names.keys() != (theirs := plain.named | plain.dense).keys():
+            raise UnsupportedModel(
+                "model() returns another model each time; let it depend on its arguments alone"
+            )
+        self.twins: dict[Tensor, Tensor] = {it: theirs[name] for name, it in names.items()}
+        self.names = {it: name for name, it in theirs.items()}
+        self.biases_E: list[Tensor] = []
+        self.gradients: dict[Tensor, Tensor] = {}
+        self.states: dict[Chunk, Tensor] = {}
+        self.batches = itertools.count()
+        self.sequences = [min(2, worker.job["chunk_sequences"]), 1]
+
+    def fit(self, values: int) -> list[str]:
+        """Makes both forms read the same weights. Freezes the tensors beyond `values`, and returns their names."""
+        for tensor, twin in self.twins.items():
+            if (
+                twin not in self.plain.recipes
+                and not torch.equal(tensor, twin)
+                and tensor not in self._biases()
+            ):
+                raise UnsupportedModel(
+                    f"model() gives {self.names[twin]} other values each time; let it depend on its arguments and "
+                    "on the global random generators alone"
+                )
+        self.optimizer = self.worker.chunks.own and OwnOptimizer(self.plain, keeps_rates=True)
+        left_out, first_values = [], dict[object, Tensor]()
+        of_experts = {it: layer for layer in self.plain.layers for it in layer.named.values()}
+        for weight in sorted(self.plain.named.values(), key=lambda it: it in of_experts):
+            recipe, is_included = self.plain.recipes.get(weight), weight.numel() <= values
+            if recipe and is_included:
+                weight.data = recipe.replay()
+            elif recipe and isinstance(layer := of_experts[weight], StackedLayer):
+                # Every expert has the first one's values. Only transformers' loop over them leaves that view as it is.
+                weight.data = recipe[0].replay().expand(weight.shape)
+                with contextlib.suppress(AttributeError):
+                    layer.module.config._experts_implementation_internal = "eager"  # type: ignore[union-attr]
+            elif recipe:
+                if (key := (of_experts[weight], weight.shape)) not in first_values:
+                    first_values[key] = recipe.replay()
+                weight.data = first_values[key]
+            values -= weight.numel() * is_included
+            if not is_included and weight.requires_grad:
+                left_out.append(self.names[weight.requires_grad_(False)])
+        for tensor in self.model.dense.values():
+            tensor.data = self.twins[tensor].detach()
+        for number, layer in enumerate(self.plain.layers):
+            # A bias that is not zero shows that it selects, and does nothing else.
+            with seeded(number):
+                bias_E = self.plain.initial_biases_E[number] + (layer.bias is not None) * 0.01 * torch.randn(
+                    layer.count
+                )
+            self.biases_E.append(bias_E)
+            if layer.bias is not None:
+                layer.bias.detach().copy_(bias_E.view_as(layer.bias))
+        return left_out
+
+    def _biases(self) -> set[Tensor | None]:
+        return {layer.bias for layer in self.model.layers}
+
+    def run(self) -> list[str]:
+        """Returns the global variables that change with each pass, and made no difference."""
+        self.worker.take_gradient = lambda weight, gradient: self._add_gradient(weight, None, gradient)
+        for step in range(1, _STEPS + 1):
+            self._compare_passes(f"step {step}", is_training=True)
+            with _refusing(f"step {step}"):
+                self._update(step)
+        self._compare_passes("an evaluation", is_training=False)
+        return self._what_passes_change()
+
+    def _batch(self) -> tuple[Tensor, Tensor]:
+        with seeded(self.model.seed, "check", next(self.batches)):
+            tokens = torch.randint(self.model.vocab, (sum(self.sequences), self.seq_len + 1))
+        return tokens[:, :-1].contiguous(), tokens[:, 1:].contiguous()
+
+    def _compare_passes(self, when: str, is_training: bool) -> None:
+        for _ in range(_ATTEMPTS):
+            try:
+                return self._compare_once(is_training, is_whole=True)
+            except _Differs as difference:
+                first = difference
+        hint = "".join(
+            f"; {name} changes with each pass. {_SCHEDULE}" for name in self._what_passes_change()[:1]
+        )
+        with _refusing(when, hint):
+            self._compare_once(is_training, is_whole=False)
+            raise _Differs(
+                f"{first}. It agrees if the batch is cut into chunks, so something in the model or its loss mixes "
+                "sequences, or is not linear in the gradient. A host sees only some sequences. For a balance loss, "
+                'give the job `balance.controller = "aux"`'
+            )
+
+    def _compare_once(self, is_training: bool, is_whole: bool) -> None:
+        inputs_BS, targets_BS = self._batch()
+        chunks = list(zip(torch.split(inputs_BS, self.sequences), torch.split(targets_BS, self.sequences)))
+        self.plain.module.zero_grad()
+        self.gradients.clear()
+        parts = [(inputs_BS, targets_BS)] if is_whole else chunks
+        expected = _joined([self.reference.run(*it, is_training, targets_BS.numel()) for it in parts])
+        scale = 1.0 if self.seen else _LOSS_SCALE
+        self._run_adapted(chunks, expected, is_training, scale)
+        trained = [it for it in self.plain.named.values() if it.requires_grad and is_training]
+        wanted = {it: torch.zeros(()) if it.grad is None else it.grad.to_dense() for it in trained}
+        # A gradient that is zero in theory is all rounding.
+        squares = sum(it.norm().item() ** 2 for it in wanted.values())
+        floor = 0.01 * math.sqrt(squares / max(1, sum(it.numel() for it in trained)))
+        for weight in reversed(trained):
+            found = self.gradients.pop(weight, torch.zeros(())).div_(scale * targets_BS.numel())
+            name = f"the gradient of {self.names[weight]}"
+            self._compare(name, "gradient", found, wanted[weight], floor * math.sqrt(weight.numel()))
+
+    def _run_adapted(
+        self, chunks: list[tuple[Tensor, Tensor]], expected: Outcome, is_training: bool, scale: float
+    ) -> None:
+        passes = [
+            self.worker.start_pass(UNIT, *it, is_training, WithoutRandomness(self.seen), scale)
+            for it in chunks
+        ]
+        sizes = [inputs_BS.numel() for inputs_BS, _ in chunks]
+        answers: list[Any] = [()] * len(passes)
+        routed: dict[int, list[tuple[Tensor, Tensor, Tensor]]] = {}
+        due = [(kind, layer) for layer in range(len(self.model.layers)) for kind in ("scores", "rows")]
+        due += [
+            ("output_gradient", layer) for layer in reversed(range(len(self.model.layers))) if is_training
+        ]
+        try:
+            for position, (kind, layer) in enumerate([*due, ("done", -1)]):
+                stops = [self.worker.advance(it, *answer) for it, answer in zip(passes, answers)]
+                if position == 2 * len(self.model.layers):
+                    losses_B = torch.cat([it.this.losses for it in passes])
+                    self._compare("the loss", "forward", losses_B, expected.losses_BS.double().sum(1))
+                if any((it.kind, -1 if it.layer is None else it.layer) != (kind, layer) for it in stops):
+                    raise UnsupportedModel(
+                        "every pass must use each MoE layer once, in the same order, and its loss must depend on them all"
+                    )
+                if kind == "done":
+                    return
+                path, chosen = self.model.layers[layer].path, torch.split(expected.chosen_TK[layer], sizes)
+                if kind == "scores":
+                    self._compare_choices(layer, torch.cat([it.tensors[0] for it in stops]), expected)
+                    answers = [(it,) for it in chosen]
+                elif kind == "rows":
+                    routed[layer] = [
+                        (it.tensors[0].detach().clone(), it.tensors[1].detach().clone(), its)
+                        for it, its in zip(stops, chosen)
+                    ]
+                    rows_TD = torch.cat([it[0] for it in routed[layer]])
+                    self._compare(f"the input of {path}", "forward", rows_TD, expected.rows_TD[layer])
+                    answers = [(self._experts_forward(layer, is_training, *it),) for it in routed[layer]]
+                    outputs_TD = torch.cat([it for (it,) in answers])
+                    self._compare(f"the output of {path}", "forward", outputs_TD, expected.outputs_TD[layer])
+                else:
+                    pairs = zip(routed[layer], stops)
+                    answers = [self._experts_backward(layer, *it, stop.tensors[0]) for it, stop in pairs]
+        finally:
+            for it in passes:
+                it.this.abandon()
+
+    def _compare_choices(self, layer: int, scores_TE: Tensor, expected: Outcome) -> None:
+        chosen_TK, slack = expected.chosen_TK[layer], _TOLERANCES["forward"][bool(self.seen)]
+        biased_TE = scores_TE + self.biases_E[layer]
+        best_TK = (
+            within_groups(biased_TE, self.model.groups, self.model.top_groups).topk(self.model.top_k).values
+        )
+        is_wrong_T = (
+            (biased_TE.gather(1, chosen_TK).sort(descending=True).values - best_TK).abs() > slack
+        ).any(1)
+        # Where two groups tie, a token's choices differ by more than rounding.
+        if is_wrong_T.float().mean() > (0.25 if self.seen else 0.02) * (self.model.groups > 1):
+            raise _Differs(
+                f"the choices for {self.model.layers[layer].path} differ for {int(is_wrong_T.sum())} tokens"
+            )
+
+    def _each_expert(
+        self, layer: int, is_training: bool, chosen_TK: Tensor
+    ) -> Iterator[tuple[int, Tensor, Tensor]]:
+        self.worker.prepare_experts(is_training)
+        forbidden = {
+            it.untyped_storage().data_ptr(): name for name, it in self.model.dense.items() if it.numel()
+        }
+        for expert in sorted(set(chosen_TK.flatten().tolist())):
+            for weight in self.model.layers[layer].weights(expert):
+                weight.value.data = weight.part_of(self.twins[weight.source].detach())
+            seed(UNIT)
+            with WithoutRandomness(self.seen, forbidden):
+                yield expert, *torch.where(chosen_TK == expert)  # type: ignore[misc]
+
+    def _experts_forward(
+        self, layer: int, is_training: bool, rows_TD: Tensor, gates_TK: Tensor, chosen_TK: Tensor
+    ) -> Tensor:
+        outputs_TD = torch.zeros_like(rows_TD)
+        for expert, tokens, choices in self._each_expert(layer, is_training, chosen_TK):
+            outputs_RD = experts.forward(self.model.layers[layer], expert, rows_TD[tokens])
+            outputs_TD.index_add_(0, tokens, outputs_RD * gates_TK[tokens, choices, None])
+        return outputs_TD
+
+    def _experts_backward(
+        self, layer: int, rows_TD: Tensor, gates_TK: Tensor, chosen_TK: Tensor, d_outputs_TD: Tensor
+    ) -> tuple[Tensor, ...]:
+        d_rows_TD, d_gates_TK = torch.zeros_like(rows_TD), torch.zeros_like(gates_TK)
+        for expert, tokens, choices in self._each_expert(layer, True, chosen_TK):
+            d_rows_RD, d_gates_TK[tokens, choices], gradients = experts.backward(
+                self.model.layers[layer],
+                expert,
+                rows_TD[tokens],
+                gates_TK[tokens, choices],
+                d_outputs_TD[tokens],
+            )
+            d_rows_TD.index_add_(0, tokens, d_rows_RD)
+            for weight in self.model.layers[layer].weights(expert):
+                if weight.value in gradients:
+                    self._add_gradient(weight.source, weight.row, gradients[weight.value])
+        return d_rows_TD, d_gates_TK, torch.zeros(self.model.experts)
+
+    def _add_gradient(self, weight: Tensor, row: int | None, gradient: Tensor) -> None:
+        if (twin := self.twins[weight]).requires_grad:
+            if twin not in self.gradients:
+                self.gradients[twin] = torch.zeros(twin.shape)
+            (self.gradients[twin] if row is None else self.gradients[twin][row]).add_(gradient.detach())
+
+    @torch.no_grad()
+    def _update(self, step: int) -> None:
+        trained = [it for it in self.plain.named.values() if it.grad is not None]
+        if not self.optimizer:
+            # The job's own optimizer needs no check. Any move will do to wake the weights that begin at zero.
+            for weight in trained:
+                weight.add_(weight.grad.to_dense().sign(), alpha=-1e-4)  # type: ignore[union-attr]
+            return
+        rate, found = Rate(self.worker.job["optimizer"]["lr"] / step, 1 / step), []
+        for chunk in itertools.chain(self.worker.chunks.dense, *self.worker.chunks.experts):
+            twins = [(self.twins[it.source], slice(None) if it.row is None else it.row) for it in chunk.parts]
+            if not any(twin.requires_grad for twin, _ in twins):
+                continue
+            twins = [(twin, row if twin.ndim else ...) for twin, row in twins]  # type: ignore[misc]
+            weights = torch.cat([twin[row].flatten() for twin, row in twins])
+            gradient = torch.cat(
+                [
+                    (twin[row] * 0 if twin.grad is None else twin.grad.to_dense()[row]).flatten()
+                    for twin, row in twins
+                ]
+            )
+            before = weights.clone()
+            state = self.states.setdefault(chunk, torch.zeros(chunk.optimizer_values))
+            with WithoutRandomness(self.seen):
+                chunk.update(weights, state, gradient, rate, is_first=step == 1)
+            sizes = [math.prod(it.shape) for it in chunk.parts]
+            moves = [it.norm().item() for it in torch.split(weights - before, sizes)]
+            found += [it for it in zip(twins, torch.split(weights, sizes), moves) if it[0][0].requires_grad]
+        with torch.enable_grad(), WithoutRandomness(self.seen):
+            self.optimizer.step_whole(rate)
+        for (twin, row), values, moved in found:
+            error = (values - twin[row].flatten()).norm().item()
+            if not error <= _TOLERANCES["update"][0] * moved + 1e-6 * values.norm().item():
+                raise _Differs(
+                    f"the update of {self.names[twin]} is off by {error:.1e}, and is {moved:.1e} in all. The optimizer "
+                    "runs for one expert or a few tensors at a time, so it must treat each of them by itself, and keep "
+                    "what it remembers in `optimizer.state`. To clip the gradient's norm, set optimizer.clip_norm"
+                )
+        for tensor in self.model.dense.values():
+            tensor.data = self.twins[tensor].detach()
+
+    def _what_passes_change(self) -> list[str]:
+        """The same batch twice must leave the same behind, or the model counts something that may matter later.
+
+        A job would reset such an attribute, so that is refused. Global variables are returned.
+        """
+        batch, states = self._batch(), []
+        for _ in range(2):
+            self.plain.module.zero_grad()
+            self.reference.run(batch[0][:1], batch[1][:1], True, 1)
+            states.append(self.reference.remembered())
+        changing = [name for name, it in states[1].items() if states[0].get(name) != it]
+        if name := next((it for it in changing if not it.startswith(GLOBAL)), None):
+            raise UnsupportedModel(
+                f"{name} changes from one forward pass to the next, but every pass of a job begins with the model as "
+                f"it was built, and each host runs other passes. {_SCHEDULE}"
+            )
+        return changing
+
+    def _compare(self, name: str, kind: str, found: Tensor, wanted: Tensor, floor: float = 0.0) -> None:
+        error, size = (found - wanted).norm().item(), wanted.norm().item()
+        if not math.isfinite(size):
+            raise UnsupportedModel(f"{name} is not finite, in plain PyTorch too")
+        if not error <= _TOLERANCES[kind][bool(self.seen)] * max(size, floor):
+            raise _Differs(f"{name} is off by {error / max(size, floor, 1e-30):.2%}")
+
+
+def _joined(outcomes: list[Outcome]) -> Outcome:
+    def join(field: str) -> dict[int, Tensor]:
+        return {
+            layer: torch.cat([getattr(it, field)[layer] for it in outcomes]) for layer in outcomes[0].rows_TD
+        }
+
+    losses_BS = torch.cat([it.losses_BS for it in outcomes])
+    return Outcome(join("rows_TD"), join("chosen_TK"), join("outputs_TD"), losses_BS)
+
+
+@contextlib.contextmanager
+def _refusing(when: str, hint: str = "") -> Iterator[None]:
+    try:
+        yield
+    except _Differs as difference:
+        raise UnsupportedModel(
+            f"a job would not compute what this model does in plain PyTorch. In {when} of a trial, {difference}{hint}. "
+            "docs/own-models.md lists the usual causes"
+        ) from None

@@ -1,0 +1,165 @@
+"""The user's untouched model, run by a plain loop for `check`.
+
+Only hooks that watch are added to it. Both forms of the model run without randomness, because they would draw their
+random numbers in another order.
+
+Shapes: B sequences, S positions, T = B * S tokens, D hidden size, K choices.
+"""
+
+from __future__ import annotations
+
+import dataclasses
+import functools
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.utils import _pytree as pytree
+from torch.utils._python_dispatch import TorchDispatchMode
+
+from .._experts import UnsupportedModel
+from .._layers import routed_arguments
+from .._model import Model
+from .._seeds import seed, seeded
+
+UNIT = 1
+GLOBAL = "the global variable "
+
+_aten = torch.ops.aten
+_HALF_TYPES = (torch.bfloat16, torch.float16)
+
+
+def _argument(function: Any, args: Any, kwargs: Any, name: str, default: Any) -> Any:
+    names = [it.name for it in function._schema.arguments]
+    return (dict(zip(names, args)) | kwargs).get(name, default)
+
+
+class WithoutRandomness(TorchDispatchMode):
+    """Gives every random value its mean, so that no value depends on its place. Dropout then keeps everything.
+
+    Attributes:
+        seen: Gains "half" once an operation computes in 16 bits.
+        forbidden: The names of the tensors that no operation may read, by the addresses of their storages.
+    """
+
+    def __init__(self, seen: set[str], forbidden: dict[int, str] | None = None) -> None:
+        super().__init__()  # type: ignore[no-untyped-call]
+        self.seen, self.forbidden = seen, forbidden
+
+    def __torch_dispatch__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        kwargs = kwargs or {}
+        for tensor in pytree.tree_leaves(args) if self.forbidden else ():
+            if type(tensor) in (Tensor, nn.Parameter) and not tensor.is_sparse and self.forbidden:
+                if name := self.forbidden.get(tensor.untyped_storage().data_ptr()):
+                    raise UnsupportedModel(
+                        f"an expert uses {name}, which lies outside the experts. An expert runs apart from the dense "
+                        "layers, so it may use only its own weights; apply that part before or after the layer"
+                    )
+        if torch.Tag.nondeterministic_seeded not in function.tags:
+            result = function(*args, **kwargs)
+            if isinstance(result, Tensor) and result.dtype in _HALF_TYPES:
+                self.seen.add("half")
+            return result
+        kind, given = function.overloadpacket, functools.partial(_argument, function, args, kwargs)
+        if kind is _aten.native_dropout:
+            return args[0].clone(), torch.ones_like(args[0], dtype=torch.bool)
+        with seeded(UNIT):
+            result = function(*args, **kwargs)
+        if kind in (_aten.bernoulli, _aten.bernoulli_):
+            mean = given("p", args[0] if kind is _aten.bernoulli else 0.5)
+        elif kind in (_aten.normal, _aten.normal_, _aten.randn, _aten.randn_like):
+            mean = given("mean", 0.0)
+        elif kind in (_aten.uniform_, _aten.rand, _aten.rand_like):
+            mean = (given("from", 0.0) + given("to", 1.0)) / 2
+        elif kind is _aten.exponential_:
+            mean = 1 / given("lambd", 1.0)
+        elif kind in (_aten.randint, _aten.randint_like):
+            mean = (given("low", 0) + given("high", 1) - 1) // 2
+        else:
+            return result
+        return result.copy_(torch.as_tensor(mean))
+
+
+@dataclasses.dataclass
+class Outcome:
+    """What one pass computed. The lists have an entry for each layer."""
+
+    rows_TD: dict[int, Tensor] = dataclasses.field(default_factory=dict)
+    chosen_TK: dict[int, Tensor] = dataclasses.field(default_factory=dict)
+    outputs_TD: dict[int, Tensor] = dataclasses.field(default_factory=dict)
+    losses_BS: Tensor = dataclasses.field(default_factory=lambda: torch.zeros(0))
+
+
+class Reference:
+    def __init__(self, model: Model, seen: set[str]) -> None:
+        self.model, self._seen, self._outcome = model, seen, Outcome()
+        for number, layer in enumerate(model.layers):
+            layer.module.register_forward_pre_hook(functools.partial(self._before, number), with_kwargs=True)
+            layer.module.register_forward_hook(functools.partial(self._after, number), prepend=True)
+
+    def run(self, inputs_BS: Tensor, targets_BS: Tensor, is_training: bool, tokens: int = 0) -> Outcome:
+        """In training, adds to the gradients those of the summed loss over `tokens`."""
+        self._outcome = outcome = Outcome()
+        self.model.module.train(is_training)
+        buffers = {name: it.clone() for name, it in self.model.module.named_buffers()}
+        seed(UNIT)
+        with torch.set_grad_enabled(is_training), WithoutRandomness(self._seen):
+            losses_BS = self.model.loss(inputs_BS, targets_BS)
+            if is_training:
+                (losses_BS.sum() / tokens).backward()  # type: ignore[no-untyped-call]
+        for name, buffer in self.model.module.named_buffers():
+            if name not in buffers or not torch.equal(buffer.nan_to_num(), buffers[name].nan_to_num()):
+                raise UnsupportedModel(
+                    f"{name} is a buffer that changes in training. Each host sees other tokens, so the result would "
+                    "depend on the hosts; keep no running statistics, such as BatchNorm's"
+                )
+        outcome.losses_BS = losses_BS.detach()
+        return outcome
+
+    def remembered(self) -> dict[str, object]:
+        """Something for each attribute of a module, and for each global of `model.py`, that shows a change."""
+        tables = {GLOBAL: vars(self.model.code)}
+        tables |= {
+            f"the attribute {path}{'.' * bool(path)}": vars(it)
+            for path, it in self.model.module.named_modules()
+        }
+        classes = {type(it) for it in self.model.module.modules()}
+        tables |= {f"the attribute {it.__name__}.": dict(vars(it)) for it in classes}
+        return {
+            prefix + name: _mark(value)
+            for prefix, table in tables.items()
+            for name, value in table.items()
+            if not name.startswith("__") and name not in _OF_EVERY_MODULE
+        }
+
+    def _before(self, number: int, _: nn.Module, args: Any, kwargs: Any) -> None:
+        rows, chosen, _gates = routed_arguments(args, kwargs) or args[:3]
+        # Activation checkpointing calls the layer again.
+        self._outcome.rows_TD.setdefault(number, rows.detach().float().reshape(-1, rows.shape[-1]).clone())
+        self._outcome.chosen_TK.setdefault(
+            number, chosen.reshape(len(self._outcome.rows_TD[number]), -1).long()
+        )
+
+    def _after(self, number: int, _: nn.Module, args: Any, output: Tensor) -> None:
+        self._outcome.outputs_TD.setdefault(
+            number, output.detach().float().reshape(-1, output.shape[-1]).clone()
+        )
+        # As a pass of the other form does when it wakes here, so that Python's own generator agrees.
+        seed(UNIT, "rows", number)
+
+
+_OF_EVERY_MODULE = set(vars(nn.Module()))
+
+
+def _mark(value: object, depth: int = 3) -> object:
+    if isinstance(value, int | float | str | None):
+        return repr(value)
+    if type(value) is Tensor and not value.is_sparse:
+        return value.shape, repr(value.detach().double().sum().item())
+    if depth and isinstance(value, dict):
+        return [_mark(it, depth - 1) for it in value.values()]
+    if depth and isinstance(value, list | tuple):
+        return [_mark(it, depth - 1) for it in value]
+    if depth and type(value).__module__ in ("model", "types") and not isinstance(value, nn.Module):
+        return _mark(getattr(value, "__dict__", None), depth - 1)
+    return None
