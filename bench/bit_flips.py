@@ -162,6 +162,10 @@ def attack(folder, rng, step_s, embeddings):
     time.sleep(rng.uniform(0, step_s))
     processes = json.loads((folder / "cluster.json").read_text())["processes"]
     host = rng.choice([process for process in processes if process["role"] == "host"])
+    children = Path(f"/proc/{host['pid']}/task/{host['pid']}/children").read_text().split()
+    if not children:
+        return None
+    host["pid"] = int(children[0])  # The weights are in the job's process.
     os.kill(host["pid"], signal.SIGSTOP)
     try:
         while Path(f"/proc/{host['pid']}/stat").read_text().rpartition(")")[2].split()[0] not in "TZ":

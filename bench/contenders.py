@@ -103,12 +103,14 @@ def useful_tokens(records):
 
 
 def peak_memory_bytes(folder):
-    """The largest resident size that any host of a running cluster has reached."""
+    """The largest resident size that any host of a running cluster has reached, with its job's process."""
     peaks = [0]
     for process in json.loads((folder / "cluster.json").read_text())["processes"]:
         if process["role"] == "host":
-            status = Path(f"/proc/{process['pid']}/status").read_text()
-            peaks.append(1024 * int(status.partition("VmHWM:")[2].split()[0]))
+            pid = process["pid"]
+            pids = [pid, *Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
+            sizes = (Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split() for pid in pids)
+            peaks.append(1024 * sum(int(words[0]) for words in sizes if words))
     return max(peaks)
 
 

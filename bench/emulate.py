@@ -74,7 +74,7 @@ def add_machine(stack, number, cores, link_mb_s):
 
 
 def launch(stack, *command, **options):
-    process = subprocess.Popen([str(word) for word in command], stderr=subprocess.DEVNULL, **options)
+    process = subprocess.Popen([str(word) for word in command], stderr=subprocess.DEVNULL, process_group=0, **options)
     stack.callback(process.wait)
     stack.callback(process.kill)
     return process
@@ -85,7 +85,7 @@ def stall_at_random(hosts, mean_gap_s, mean_stall_s, done):
     events = sorted((now() + random.expovariate(1 / mean_gap_s), index, signal.SIGSTOP) for index in range(len(hosts)))
     while not done.wait(events[0][0] - now()):
         _, index, sent = heapq.heappop(events)
-        hosts[index].send_signal(sent)
+        os.killpg(hosts[index].pid, sent)
         mean_s, following = (mean_stall_s, signal.SIGCONT) if sent == signal.SIGSTOP else (mean_gap_s, signal.SIGSTOP)
         heapq.heappush(events, (now() + random.expovariate(1 / mean_s), index, following))
 

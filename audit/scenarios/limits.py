@@ -10,6 +10,8 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+from machine import descendants
+
 from .cluster import HOSTS, one_host, paused_at
 from .hosts import ENDLESS, restart_seeing, unharmed
 
@@ -77,8 +79,11 @@ def weights_flip_in_memory(cluster, *more):
     for index, host in enumerate(HOSTS[:4]):
         saved = cluster("status", "job")[1][0]["saved_step"]
         cluster.until("job", lambda status: status["saved_step"] > saved + 6)
+        [job_process] = descendants(cluster.processes[host]["pid"])
         cluster.signal(signal.SIGSTOP, host)
-        places.append(flip(cluster.processes[host]["pid"], wanted[index::4]))
+        os.kill(job_process, signal.SIGSTOP)
+        places.append(flip(job_process, wanted[index::4]))
+        os.kill(job_process, signal.SIGCONT)
         cluster.signal(signal.SIGCONT, host)
     saved = cluster("status", "job")[1][0]["saved_step"]
     yield (

@@ -15,8 +15,11 @@ MEASUREMENTS = 10
 
 
 def resident_mib(process):
-    status = Path(f"/proc/{process['pid']}/status").read_text()
-    return int(status.split("RssAnon:")[1].split()[0]) / 1024
+    """With that of its job's process, if it has one."""
+    pid = process["pid"]
+    pids = [pid, *Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
+    sizes = (Path(f"/proc/{pid}/status").read_text().partition("RssAnon:")[2].split() for pid in pids)
+    return sum(int(words[0]) for words in sizes if words) / 1024
 
 
 def sizes(processes):

@@ -326,8 +326,8 @@ def test_workers_that_are_killed_cost_steps_and_nothing_else(make_lab):
         children = map(int, listed.split())
         return [it for child in children for it in (child, *descendants(child))]
 
-    # Each of the two bubblewrap processes, the one that built the model, and a worker.
-    for kill, depth in enumerate([0, 1, 2, -1, -1, -1]):
+    # The job's process, each of the two bubblewrap processes, the one that built the model, and a worker.
+    for kill, depth in enumerate([0, 1, 2, 3, -1, -1, -1]):
         saved_step = job.status().saved_step
         # A step or two from before the last kill may still be committed.
         eventually(lambda: job.status().saved_step > saved_step + 3 or job.status().state == "failed")

@@ -1,12 +1,11 @@
 //! The processes of a job's own model on this host.
 //!
-//! They take seconds to start, so they outlive their generation for a while. Invariants:
-//! - The host has those of one job at most, and kills them before it starts on another job.
+//! They take seconds to start, so they outlive their generation. Invariants:
+//! - They end with the job's process.
 //! - Code that no administrator submitted runs only in a sandbox, whatever the leader has ordered.
 //! - The model trains only after its self-test has given the job's reference.
 
-use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
@@ -17,21 +16,18 @@ use trimtab_job::{Job, SelfTest};
 use trimtab_protocol::{Fault, Platform};
 use trimtab_sandbox::{Contents, Limits, Sandbox};
 
-use crate::HostConfig;
+use crate::job_process::JobConfig;
 
-/// Longer than a recovery or a change of leader takes.
-const WARM_FOR: Duration = Duration::from_secs(30);
 /// The message becomes part of the job's record and of its log.
 const MESSAGE_CHARS_MAX: usize = 3000;
 
 /// Remembers the model that is still warm.
 #[derive(Default)]
 pub(crate) struct Engines {
-    warm: Mutex<Weak<Processes>>,
+    warm: Mutex<Option<Arc<Processes>>>,
 }
 
 struct Processes {
-    job: Arc<Job>,
     platform: String,
     sandbox: Arc<Sandbox>,
     engine: Arc<TorchEngine>,
@@ -43,25 +39,18 @@ struct Processes {
 pub(crate) struct OwnModel(Arc<Processes>);
 
 impl Engines {
-    /// Kills the warm processes, unless `job` can use them.
-    pub fn make_way_for(&self, job: &Job) {
-        let is_of_use = |warm: Arc<Processes>| *warm.job == *job && !warm.engine.has_failed();
-        let warm = self.warm.lock().upgrade();
-        if !warm.is_some_and(is_of_use) {
-            self.close();
+    /// Kills the warm processes if one of them has failed, which ends every call that waits for the others.
+    pub fn close_if_failed(&self) {
+        if let Some(failed) = self.warm.lock().take_if(|warm| warm.engine.has_failed()) {
+            failed.sandbox.close();
         }
     }
 
-    /// Kills the warm processes, which ends every call that waits for them. Says whether there were any.
-    pub fn close(&self) -> bool {
-        std::mem::take(&mut *self.warm.lock()).upgrade().map(|warm| warm.sandbox.close()).is_some()
-    }
-
     /// `None` for a job of the built-in model.
-    pub async fn own_model(&self, config: &HostConfig, job: &Arc<Job>) -> Result<Option<OwnModel>, Fault> {
+    pub async fn own_model(&self, config: &JobConfig, job: &Arc<Job>) -> Result<Option<OwnModel>, Fault> {
         let Some(torch) = &job.spec.torch else { return Ok(None) };
-        self.make_way_for(job);
-        if let Some(warm) = self.warm.lock().upgrade() {
+        self.close_if_failed();
+        if let Some(warm) = self.warm.lock().clone() {
             return Ok(Some(OwnModel(warm)));
         }
         let upload = job.upload.clone().filter(|upload| job.spec.check_code(Some(&upload.code)).is_ok());
@@ -89,20 +78,13 @@ impl Engines {
         let engine = job.torch_engine(sandbox.clone(), threads);
         let engine = Arc::new(engine.map_err(|error| Fault::Model(error.0))?);
         let processes = Arc::new(Processes {
-            job: job.clone(),
             platform: format!("{versions} on {}", kind_of_processor(torch.kernels)),
             digest: test_twice(config.platform, engine.clone()).boxed().shared(),
             sandbox,
             engine,
         });
-        *self.warm.lock() = Arc::downgrade(&processes);
+        *self.warm.lock() = Some(processes.clone());
         Ok(Some(OwnModel(processes)))
-    }
-}
-
-impl Drop for Engines {
-    fn drop(&mut self) {
-        self.close();
     }
 }
 
@@ -140,15 +122,6 @@ impl OwnModel {
             Fault::Model(text) if self.0.engine.was_killed() => Fault::WorkerKilled(tidy(&text)),
             Fault::Model(text) => Fault::Model(tidy(&text)),
             other => other,
-        }
-    }
-}
-
-impl Drop for OwnModel {
-    fn drop(&mut self) {
-        let processes = self.0.clone();
-        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
-            runtime.spawn(tokio::time::sleep(WARM_FOR).map(|()| drop(processes)));
         }
     }
 }

@@ -5,16 +5,10 @@ use trimtab_collectives::{MeshError, MeshErrorKind};
 use trimtab_protocol::{Crashed, Fault};
 use trimtab_train::TrainError;
 
-use crate::Host;
-
-pub(super) fn crash_fault(host: &Host, crash: Crashed) -> Fault {
-    let why = crash.to_string();
+pub(super) fn crash_fault(crash: Crashed) -> Fault {
     match crash {
         Crashed::Panicked => Fault::Panicked,
-        Crashed::Hung(thread) => {
-            *host.hung.lock() = thread;
-            Fault::Disk(host.config.info.peer.id.clone(), why)
-        }
+        Crashed::Hung => Fault::Stuck(crash.to_string()),
     }
 }
 

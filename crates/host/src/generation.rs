@@ -18,10 +18,10 @@ use trimtab_checkpoint::files::{FileClient, FileError};
 use trimtab_collectives::{Communicator, Mesh};
 use trimtab_engine::Engine;
 
-use super::faults::{crash_fault, train_fault};
+use super::faults::train_fault;
 use super::leader_link::LeaderLink;
-use super::{Host, memory_limit, saver::Saver};
-use trimtab_protocol::{Assignment, Crashed, Fault, Report, Source};
+use super::{Host, saver::Saver};
+use trimtab_protocol::{Assignment, Fault, Report, Source};
 use trimtab_train::{Checkpoint, Checks, Compute, StepOutput, Trainer};
 
 const TRAIN_CHANNEL: u8 = 0;
@@ -55,9 +55,7 @@ async fn take_part(host: Arc<Host>, assignment: Assignment, mut leader: LeaderLi
         host.config.info.mesh_options(),
     );
     mesh.open_links();
-    host.engines.make_way_for(&assignment.job);
-    let work = test_and_train(&host, &assignment, &mesh, &mut leader);
-    if let Err(fault) = memory_limit::enforce(&host, &assignment, work).await {
+    if let Err(fault) = test_and_train(&host, &assignment, &mesh, &mut leader).await {
         tracing::info!(job = %assignment.generation.job, generation = assignment.generation.number, "giving up the generation: {fault}");
         let is_over_limit = matches!(fault, Fault::OverLimit(_));
         leader.report(Report::Failed(fault)).await;
@@ -100,11 +98,6 @@ async fn train_and_save(
     leader: &mut LeaderLink,
 ) -> Result<(), Fault> {
     tracing::debug!(target: "phase", step = assignment.saved_step, phase = "recover");
-    // Another thread would most likely hang too, and each keeps its memory.
-    let hung = host.hung.lock().clone();
-    if hung.strong_count() > 0 {
-        return Err(crash_fault(host, Crashed::Hung(hung)));
-    }
     let chunks = load(&host.files, &assignment.sources).await?;
 
     let (computed, mut to_save) = mpsc::channel::<Computed>(UNSAVED_STEPS_MAX);
@@ -115,8 +108,7 @@ async fn train_and_save(
         tamper: host.config.platform.tamper,
     };
     let training = |compute| train(engine, assigned, communicator, compute, checks, chunks, computed);
-    let training = host.config.platform.train(host.config.info.threads, training);
-    let training = async { training.await.map_err(|crash| crash_fault(host, crash))? };
+    let training = async { host.train(training).await? };
     let saving = async {
         let mut saver = Saver::start(host, assignment, mesh.communicator(SAVE_CHANNEL)).await;
         while let Some((output, permit)) = to_save.recv().await {

@@ -5,47 +5,44 @@
 //!   events while it is away, and rejoin without a special recovery.
 //! - It works for at most one generation, and abandons it as soon as it loses its connection to the leader.
 //! - It serves its files whether or not there is a leader.
+//! - Nothing that a job asks for runs in this process. That is all in [`job_process`], which the host can kill.
 
 mod disk_limit;
 mod drop_log;
 mod engines;
 mod faults;
 mod generation;
+pub mod job_process;
 mod leader_link;
 mod manifest_writer;
-mod memory_limit;
 mod python;
 mod recompute;
 mod retention;
 mod saver;
 
-use std::{
-    sync::{Arc, Weak},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::select_all;
-use parking_lot::Mutex;
 use tokio::{
-    sync::{mpsc, watch},
+    sync::mpsc,
     task::JoinSet,
     time::{sleep, timeout},
 };
-use tokio_util::task::AbortOnDropHandle;
 use trimtab_checkpoint::files::{self, BlobStore, Disk, FileClient};
 use trimtab_collectives::MeshListener;
 use trimtab_net::ConnectionError::{NotTrimtab, Version, WrongSecret};
 use trimtab_net::{Acceptor, Endpoint, Purpose, Receiver, Sender};
 
-use trimtab_protocol::watchdog::Watchdog;
 use trimtab_protocol::{
-    CommitAck, GenerationId, Greeting, Hello, HostInfo, LastRank, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order,
-    Platform, Report, send_with_beats,
+    GenerationId, Greeting, Hello, HostInfo, LastRank, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Platform,
+    Report, send_with_beats,
 };
 use trimtab_train::NUMERICS_VERSION;
 
+use job_process::{Host, JobConfig, JobProgram, Starter, Supervisor};
 pub use python::PythonConfig;
+pub use recompute::recomputer;
 
 const REDIAL_FIRST: Duration = Duration::from_millis(20);
 const REDIAL_MAX: Duration = Duration::from_millis(500);
@@ -65,101 +62,87 @@ pub struct HostConfig {
     pub platform: Platform,
     /// What it runs jobs' own code with.
     pub python: PythonConfig,
-}
-
-struct Host {
-    config: HostConfig,
-    files: FileClient,
-    engines: engines::Engines,
-    is_training: watch::Sender<bool>,
-    /// Held while it computes a step for `trimtab verify`.
-    recomputing: tokio::sync::Mutex<()>,
-    mesh_listener: MeshListener,
-    /// Refers to the compute thread of an earlier generation, for as long as that thread hangs.
-    hung: Mutex<Weak<Watchdog>>,
-}
-
-/// The generation that this host is working on. Dropping it stops the work.
-struct Current {
-    id: GenerationId,
-    commit_acks: mpsc::Sender<CommitAck>,
-    _work: AbortOnDropHandle<()>,
+    /// What starts a job's process. Without it, as in the simulator, jobs run as tasks of this process.
+    pub job_program: Option<JobProgram>,
 }
 
 /// Runs a host on `acceptor`, which `config.info` advertises, until the future is dropped.
 pub async fn serve(config: HostConfig, acceptor: Acceptor) {
-    assert!(!config.servers.is_empty(), "a host needs the address of a server");
-    let blob_store = BlobStore::new(config.info.peer.id.clone(), config.disk.clone());
-    let files = FileClient::new(config.endpoint.clone(), Some(blob_store.clone()));
-    let host = Arc::new(Host {
-        config,
-        files,
-        engines: Default::default(),
-        is_training: Default::default(),
-        recomputing: Default::default(),
-        mesh_listener: MeshListener::default(),
-        hung: Mutex::default(),
-    });
+    let HostConfig { info, servers, endpoint, disk, platform, python, job_program } = config;
+    assert!(!servers.is_empty(), "a host needs the address of a server");
+    let blob_store = BlobStore::new(info.peer.id.clone(), disk.clone());
+    let config =
+        JobConfig { info: info.clone(), endpoint: endpoint.clone(), disk: Some(disk), platform, python };
+    let (starter, mesh_listener) = (Starter { config, program: job_program }, MeshListener::default());
+    let idle_time = Arc::new(recompute::IdleTime::new(starter.clone()));
+    let mut supervisor =
+        Supervisor::new(starter, blob_store.clone(), mesh_listener.clone(), idle_time.clone());
     let follow = async {
         let mut last_rank = None;
         loop {
-            let hello = Hello {
-                numerics: NUMERICS_VERSION,
-                info: host.config.info.clone(),
-                last_rank: last_rank.clone(),
+            let hello =
+                Hello { numerics: NUMERICS_VERSION, info: info.clone(), last_rank: last_rank.clone() };
+            let calls =
+                servers.iter().map(|server| Box::pin(connect_until_accepted(&endpoint, server, &hello)));
+            let ((sender, receiver), ..) = tokio::select! {
+                biased;
+                accepted = select_all(calls) => accepted,
+                never = supervisor.idle() => match never {},
             };
-            let calls = host
-                .config
-                .servers
-                .iter()
-                .map(|server| Box::pin(connect_until_accepted(&host, server, &hello)));
-            let ((sender, receiver), ..) = select_all(calls).await;
             let (reports, outbox) = mpsc::channel(OUTBOX_MESSAGES);
             tokio::select! {
                 biased;
-                () = send_with_beats(sender, outbox, host.config.info.heartbeat_timeout) => {}
-                () = follow_orders(&host, receiver, reports, &mut last_rank) => {}
+                () = send_with_beats(sender, outbox, info.heartbeat_timeout) => {}
+                () = follow_orders(&mut supervisor, receiver, reports, &mut last_rank) => {}
             }
-            tracing::info!(host = %host.config.info.peer.id, "lost the leading server; looking for one");
+            supervisor.stop();
+            tracing::info!(host = %info.peer.id, "lost the leading server; looking for one");
         }
     };
     tokio::select! {
         biased;
         () = follow => {}
-        () = accept(&host, &blob_store, acceptor) => {}
+        () = accept(acceptor, &endpoint, &blob_store, &mesh_listener, &idle_time) => {}
         () = blob_store.scrub() => {}
     }
 }
 
-async fn accept(host: &Arc<Host>, blob_store: &BlobStore, mut acceptor: Acceptor) {
+async fn accept(
+    mut acceptor: Acceptor,
+    endpoint: &Endpoint,
+    blob_store: &BlobStore,
+    mesh_listener: &MeshListener,
+    idle_time: &Arc<recompute::IdleTime>,
+) {
+    let files = FileClient::new(endpoint.clone(), Some(blob_store.clone()));
     let mut services = JoinSet::new();
     loop {
         let call = acceptor.next().await;
         while services.try_join_next().is_some() {}
         match call {
             (Purpose::Probe, connection) => {
-                let serving = trimtab_protocol::probe::serve(host.config.endpoint.clone(), connection);
+                let serving = trimtab_protocol::probe::serve(endpoint.clone(), connection);
                 services.spawn(async { drop(serving.await) });
             }
             (Purpose::Files, connection) => {
-                services.spawn(files::serve(connection, blob_store.clone(), host.files.clone()));
+                services.spawn(files::serve(connection, blob_store.clone(), files.clone()));
             }
             (Purpose::Recompute, connection) => {
-                let serving = recompute::serve(host.clone(), connection);
+                let serving = idle_time.clone().serve(connection);
                 services.spawn(async { drop(serving.await) });
             }
             (Purpose::Control, _) => {}
-            (purpose, connection) => host.mesh_listener.deliver(purpose, connection),
+            (purpose, connection) => mesh_listener.deliver(purpose, connection),
         }
     }
 }
 
 /// Dials `server` until it accepts this host. All servers are dialled at once, so a frozen one causes no
 /// delay.
-async fn connect_until_accepted(host: &Host, server: &str, hello: &Hello) -> (Sender, Receiver) {
+async fn connect_until_accepted(endpoint: &Endpoint, server: &str, hello: &Hello) -> (Sender, Receiver) {
     let heartbeat_timeout = hello.info.heartbeat_timeout;
     let call = async || {
-        let (mut sender, mut receiver) = host.config.endpoint.dial(server, Purpose::Control).await?.split();
+        let (mut sender, mut receiver) = endpoint.dial(server, Purpose::Control).await?.split();
         sender.set_timeout(Some(heartbeat_timeout));
         receiver.set_timeout(Some(heartbeat_timeout));
         sender.send(hello, Bytes::new()).await?;
@@ -186,37 +169,24 @@ async fn connect_until_accepted(host: &Host, server: &str, hello: &Hello) -> (Se
     }
 }
 
-/// Carries out the leader's orders until the connection ends or times out.
+/// Passes the leader's orders to the job's process, and its reports back, until the connection ends or times out.
 async fn follow_orders(
-    host: &Arc<Host>,
+    supervisor: &mut Supervisor,
     mut receiver: Receiver,
     reports: mpsc::Sender<(GenerationId, Report)>,
     last_rank: &mut Option<LastRank>,
 ) {
-    let mut current: Option<Current> = None;
-    while let Ok((order, _)) = receiver.receive::<Option<Order>>(MESSAGE_BYTES_MAX).await {
-        match order {
-            None => {}
-            Some(Order::Start(assignment)) => {
-                let id = assignment.generation.clone();
-                *last_rank = Some(assignment.last_rank());
-                // At most one commit is outstanding at a time.
-                let (commit_acks, inbox) = mpsc::channel(1);
-                let leader = leader_link::LeaderLink {
-                    generation: id.clone(),
-                    reports: reports.clone(),
-                    commit_acks: inbox,
-                };
-                let work = tokio::spawn(generation::run(host.clone(), *assignment, leader));
-                current = Some(Current { id, commit_acks, _work: AbortOnDropHandle::new(work) });
-            }
-            Some(Order::Stop(id)) => drop(current.take_if(|current| current.id == id)),
-            Some(Order::Committed(id, commit_ack)) => {
-                if let Some(current) = current.as_ref().filter(|current| current.id == id) {
-                    let _ = current.commit_acks.try_send(commit_ack);
+    loop {
+        tokio::select! {
+            biased;
+            received = receiver.receive::<Option<Order>>(MESSAGE_BYTES_MAX) => {
+                let Ok((order, _)) = received else { return };
+                if let Some(Order::Start(assignment)) = &order {
+                    *last_rank = Some(assignment.last_rank());
                 }
+                order.into_iter().for_each(|order| supervisor.obey(order));
             }
+            report = supervisor.next_report() => drop(reports.send(report).await),
         }
-        host.is_training.send_replace(current.is_some());
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
+use serde::{Deserialize, Serialize};
 use trimtab_protocol::{CodeRefusal, PythonInfo};
 use trimtab_sandbox::{Environment, Isolation};
 
@@ -10,7 +11,7 @@ use trimtab_sandbox::{Environment, Isolation};
 const ATTEMPTS: usize = 3;
 
 /// The default offers none, so the host trains only the built-in model.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PythonConfig {
     /// Each environment's interpreter, by the name that jobs give in `torch.environment`.
     pub environments: BTreeMap<String, PathBuf>,

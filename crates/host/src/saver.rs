@@ -278,7 +278,7 @@ impl<'a> Saver<'a> {
         &self,
         work: impl Future<Output = T> + Send + 'static,
     ) -> Result<T, Fault> {
-        self.host.config.platform.compute(work).await.map_err(|crash| crash_fault(self.host, crash))
+        self.host.config.platform.compute(work).await.map_err(crash_fault)
     }
 
     fn corrupt(&self, what: String) -> Fault {

@@ -3,7 +3,9 @@
 //! Timeouts count from the last byte transferred, so a large message on a slow link does not time out. The
 //! stream closes when both halves are dropped.
 
+use std::any::Any;
 use std::io::{self, IoSlice};
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -12,9 +14,11 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
+use tokio::net::{TcpStream, UnixStream};
 use tokio::time::{Instant, timeout_at};
 
 use super::frame::{self, Decoder, STRIDE_BYTES};
+use super::handshake::DeferredEncryption;
 use super::{ConnectionError, Stream};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -22,16 +26,46 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const READ_AHEAD_BYTES: usize = 8 << 10;
 
 /// A stream whose other end is a member of the pool.
-pub struct Connection(Box<dyn Stream>);
+pub struct Connection {
+    stream: Box<dyn Stream>,
+    deferred: Option<DeferredEncryption>,
+}
 
 impl Connection {
-    pub(super) fn new(stream: Box<dyn Stream>) -> Self {
-        Self(stream)
+    pub(super) fn new(stream: Box<dyn Stream>, deferred: Option<DeferredEncryption>) -> Self {
+        Self { stream, deferred }
+    }
+
+    /// A connection between a process and its own child, which needs no handshake.
+    pub fn local(socket: UnixStream) -> Self {
+        Self::new(Box::new(socket), None)
+    }
+
+    /// Takes an accepted mesh connection apart, so that another process can [adopt](super::Endpoint::adopt) it.
+    /// Returns its socket and whether it must be encrypted, or `None` if it is not a TCP connection.
+    pub fn into_socket(self) -> Option<(OwnedFd, bool)> {
+        let stream: Box<dyn Any> = self.stream;
+        let socket = stream.downcast::<TcpStream>().ok()?.into_std().ok()?;
+        Some((socket.into(), self.deferred.is_some()))
+    }
+
+    pub(super) fn is_ready(&self) -> bool {
+        self.deferred.is_none()
+    }
+
+    /// Like [`Self::split`], for a mesh connection. If that must be encrypted, this waits until the other end opens
+    /// it too, so the caller is responsible for a timeout.
+    pub async fn open(self) -> Result<(Sender, Receiver), ConnectionError> {
+        match self.deferred {
+            Some(deferred) => Ok(deferred.start(self.stream).await?.split()),
+            None => Ok(self.split()),
+        }
     }
 
     /// Splits the connection into its two directions, each with a timeout of 30 seconds.
     pub fn split(self) -> (Sender, Receiver) {
-        let (reader, writer) = tokio::io::split(self.0);
+        assert!(self.deferred.is_none(), "a mesh connection must be opened, or it would not be encrypted");
+        let (reader, writer) = tokio::io::split(self.stream);
         let timeout = Some(DEFAULT_TIMEOUT);
         let receiver = Receiver {
             reader: BufReader::with_capacity(READ_AHEAD_BYTES, reader),

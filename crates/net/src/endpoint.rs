@@ -5,14 +5,16 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::handshake::Credentials;
+use super::handshake::{Credentials, DeferredEncryption};
 use super::{Connection, ConnectionError, Listener, Network, Purpose, Secret, Stream};
 
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
@@ -42,6 +44,18 @@ impl Endpoint {
         timeout(HANDSHAKE_TIME_MAX, attempt)
             .await
             .map_err(|_| ConnectionError::TimedOut(HANDSHAKE_TIME_MAX))?
+    }
+
+    /// The secret and whether to encrypt, from which a child process makes an endpoint of its own.
+    pub fn credentials(&self) -> (&Secret, bool) {
+        (&self.credentials.secret, self.credentials.encrypt)
+    }
+
+    /// Continues a mesh connection that another process has accepted; see [`Connection::into_socket`].
+    pub fn adopt(&self, socket: OwnedFd, purpose: Purpose, must_encrypt: bool) -> io::Result<Connection> {
+        let credentials = self.credentials.clone();
+        let deferred = must_encrypt.then_some(DeferredEncryption { credentials, purpose, is_dialler: false });
+        Ok(Connection::new(Box::new(TcpStream::from_std(socket.into())?), deferred))
     }
 
     /// Accepts connections from members of the pool at `address` until the acceptor is dropped.

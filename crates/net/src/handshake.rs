@@ -11,8 +11,12 @@
 //! Every message has a fixed size, so a stranger cannot make us allocate. A proof covers the checker's own
 //! nonce, so it cannot be replayed, and each direction has its own key, so it cannot be reflected. Without
 //! encryption, someone who can rewrite packets in flight can still take over a connection after this.
+//!
+//! A host hands each mesh connection to its job's process, and a TLS session cannot change process. So the dialler of
+//! a mesh connection *defers* encryption: the handshake runs in the clear, and if either end asks for encryption, the
+//! final owners of the socket run all of it again, with TLS, before any frame is sent.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -22,12 +26,15 @@ use super::secret::random_bytes;
 use super::{Connection, ConnectionError, Secret, Stream};
 
 /// Raised whenever two releases could misread each other's messages.
-pub const PROTOCOL_VERSION: u32 = 7;
+pub const PROTOCOL_VERSION: u32 = 8;
 
 const MAGIC: [u8; 8] = *b"trimtab\n";
 const GREETING_BYTES: usize = 45;
 /// The size of the purpose field, which fits the longest encoding.
 const PURPOSE_BYTES: usize = 48;
+/// The bits of a greeting's flags.
+const ENCRYPT: u8 = 1;
+const DEFER_ENCRYPTION: u8 = 2;
 const DIALLER: &str = "trimtab dialler's proof";
 const LISTENER: &str = "trimtab listener's proof";
 
@@ -58,8 +65,8 @@ pub enum Purpose {
 struct Greeting([u8; GREETING_BYTES]);
 
 impl Greeting {
-    fn new(encrypt: bool) -> Self {
-        let fields = [&MAGIC[..], &PROTOCOL_VERSION.to_le_bytes(), &[u8::from(encrypt)], &random_bytes()];
+    fn new(flags: u8) -> Self {
+        let fields = [&MAGIC[..], &PROTOCOL_VERSION.to_le_bytes(), &[flags], &random_bytes()];
         Self(fields.concat().try_into().expect("the fields fill a greeting"))
     }
 
@@ -76,15 +83,35 @@ impl Greeting {
         }
     }
 
-    fn wants_encryption(&self) -> bool {
-        self.0[12] != 0
+    fn flags(&self) -> u8 {
+        self.0[12]
+    }
+}
+
+/// The second handshake of a mesh connection that must be encrypted.
+pub(super) struct DeferredEncryption {
+    pub credentials: Arc<Credentials>,
+    pub purpose: Purpose,
+    pub is_dialler: bool,
+}
+
+impl DeferredEncryption {
+    pub async fn start(self, stream: Box<dyn Stream>) -> Result<Connection, ConnectionError> {
+        let Self { credentials, purpose, is_dialler } = self;
+        if is_dialler {
+            return credentials.introduce_with(ENCRYPT, stream, purpose).await;
+        }
+        match credentials.admit_with(ENCRYPT, stream).await? {
+            (stated, connection) if stated == purpose && connection.is_ready() => Ok(connection),
+            _ => Err(ConnectionError::Corrupt),
+        }
     }
 }
 
 /// What one end needs to run the handshake. The caller is responsible for a timeout.
 pub(super) struct Credentials {
-    secret: Secret,
-    encrypt: bool,
+    pub secret: Secret,
+    pub encrypt: bool,
     encryption: OnceLock<Encryption>,
 }
 
@@ -94,15 +121,37 @@ impl Credentials {
     }
 
     pub async fn introduce(
-        &self,
+        self: &Arc<Self>,
+        stream: Box<dyn Stream>,
+        purpose: Purpose,
+    ) -> Result<Connection, ConnectionError> {
+        let defer = if matches!(purpose, Purpose::Mesh { .. }) { DEFER_ENCRYPTION } else { 0 };
+        self.introduce_with(self.flags() | defer, stream, purpose).await
+    }
+
+    pub async fn admit(
+        self: &Arc<Self>,
+        stream: Box<dyn Stream>,
+    ) -> Result<(Purpose, Connection), ConnectionError> {
+        self.admit_with(self.flags(), stream).await
+    }
+
+    fn flags(&self) -> u8 {
+        if self.encrypt { ENCRYPT } else { 0 }
+    }
+
+    async fn introduce_with(
+        self: &Arc<Self>,
+        flags: u8,
         mut stream: Box<dyn Stream>,
         purpose: Purpose,
     ) -> Result<Connection, ConnectionError> {
-        let ours = Greeting::new(self.encrypt);
+        let ours = Greeting::new(flags);
         write(&mut stream, &ours.0).await?;
         let theirs = Greeting::read(&mut stream).await?;
         theirs.check_version()?;
-        if self.encrypt || theirs.wants_encryption() {
+        let flags = flags | (theirs.flags() & ENCRYPT);
+        if flags == ENCRYPT {
             stream = self.encryption().connect(stream).await?;
         }
 
@@ -113,17 +162,22 @@ impl Credentials {
         if read_proof(&mut stream).await? != self.proof(LISTENER, &transcript) {
             return Err(ConnectionError::WrongSecret);
         }
-        Ok(Connection::new(stream))
+        Ok(Connection::new(stream, self.deferred(flags, purpose, true)))
     }
 
-    pub async fn admit(&self, mut stream: Box<dyn Stream>) -> Result<(Purpose, Connection), ConnectionError> {
+    async fn admit_with(
+        self: &Arc<Self>,
+        flags: u8,
+        mut stream: Box<dyn Stream>,
+    ) -> Result<(Purpose, Connection), ConnectionError> {
         let theirs = Greeting::read(&mut stream).await?;
-        let ours = Greeting::new(self.encrypt);
+        let ours = Greeting::new(flags);
         // The greeting is sent even to a peer of another version, so that the peer can report the mismatch
         // too.
         write(&mut stream, &ours.0).await?;
         theirs.check_version()?;
-        if self.encrypt || theirs.wants_encryption() {
+        let flags = flags | (theirs.flags() & (ENCRYPT | DEFER_ENCRYPTION));
+        if flags == ENCRYPT {
             stream = self.encryption().accept(stream).await?;
         }
 
@@ -135,8 +189,24 @@ impl Credentials {
             return Err(ConnectionError::WrongSecret);
         }
         let purpose = postcard::from_bytes(&stated)?;
+        if flags & DEFER_ENCRYPTION != 0 && !matches!(purpose, Purpose::Mesh { .. }) {
+            return Err(ConnectionError::Corrupt);
+        }
         write(&mut stream, self.proof(LISTENER, &transcript).as_bytes()).await?;
-        Ok((purpose, Connection::new(stream)))
+        Ok((purpose, Connection::new(stream, self.deferred(flags, purpose, false))))
+    }
+
+    fn deferred(
+        self: &Arc<Self>,
+        flags: u8,
+        purpose: Purpose,
+        is_dialler: bool,
+    ) -> Option<DeferredEncryption> {
+        (flags == ENCRYPT | DEFER_ENCRYPTION).then(|| DeferredEncryption {
+            credentials: self.clone(),
+            purpose,
+            is_dialler,
+        })
     }
 
     /// Returns a `blake3::Hash`, because that type compares in constant time.

@@ -1,6 +1,7 @@
 //! The interface between this crate and the operating system. No other module touches a socket, so a
 //! simulator only has to implement [`Network`] to run the rest unchanged.
 
+use std::any::Any;
 use std::io;
 use std::net::SocketAddr;
 
@@ -12,7 +13,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 const BACKLOG: u32 = 4096;
 
 /// A reliable, ordered stream of bytes in both directions.
-pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin + Any {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Stream for T {}
 

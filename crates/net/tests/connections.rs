@@ -85,7 +85,12 @@ async fn over_tcp(dialler_encrypts: bool, listener_encrypts: bool) -> (Sender, R
     let dialled = endpoint(dialler_encrypts).dial(acceptor.address(), purpose).await.unwrap();
     let (stated, accepted) = acceptor.next().await;
     assert_eq!(stated, purpose);
-    (dialled.split().0, accepted.split().1)
+    // As a host hands it to its job's process.
+    let (socket, must_encrypt) = accepted.into_socket().unwrap();
+    assert_eq!(must_encrypt, dialler_encrypts || listener_encrypts);
+    let adopted = endpoint(listener_encrypts).adopt(socket, purpose, must_encrypt).unwrap();
+    let (dialled, adopted) = tokio::try_join!(dialled.open(), adopted.open()).unwrap();
+    (dialled.0, adopted.1)
 }
 
 #[tokio::test]

@@ -217,6 +217,9 @@ pub enum Fault {
     /// The job's own code raised an exception, crashed, or passed a limit. This says nothing against the host.
     #[error("{0}")]
     Model(String),
+    /// The job's process hangs, and the host has killed it. The cause may be the job's, such as its data.
+    #[error("{0}")]
+    Stuck(String),
     /// Something outside the job killed one of its processes.
     #[error("{0}")]
     WorkerKilled(String),
@@ -229,7 +232,7 @@ pub enum Fault {
 }
 
 /// Each side sends something this often within a host's `heartbeat_timeout`, from a task that never computes.
-const BEATS_PER_TIMEOUT: u32 = 8;
+pub const BEATS_PER_TIMEOUT: u32 = 8;
 
 /// Sends `outbox` in order, and `None` as a heartbeat when it is idle. Ends when either end does.
 pub async fn send_with_beats<T: Serialize + Sync>(

@@ -1,9 +1,8 @@
 //! Compute threads and the wall clock. With the network, the disk and the metadata store, these are all that
 //! differs between a real process and a simulated one.
 
-use std::time::Duration;
 use std::{
-    sync::{Arc, Weak},
+    sync::Arc,
     time::{SystemTime, UNIX_EPOCH},
 };
 
@@ -29,38 +28,17 @@ pub struct Platform {
     pub tune_allocator: fn(u64, &MemoryMeter),
     /// How a fault test makes this host's hardware faulty.
     pub tamper: Tamper,
-    /// Without one, no limit on memory is enforced.
+    /// Only a job's own process has one.
     pub memory_meter: Option<MemoryMeter>,
 }
 
 /// Reads what this process's allocator has counted.
 #[derive(Clone, Copy, Debug)]
 pub struct MemoryMeter {
-    /// The most that the process may hold.
+    /// The most that the process may hold. The allocator ends it if it asks for more.
     pub limit_bytes: u64,
     /// What it holds now.
     pub live_bytes: fn() -> u64,
-    /// The most that it has held or asked for since the last call.
-    pub take_peak_bytes: fn() -> u64,
-    /// Restarts the process, if the allocator has ever stopped a thread whose memory may be in the way.
-    pub free_stranded_memory: fn(),
-}
-
-impl MemoryMeter {
-    /// In this time a fast network can deliver about 100 MB. Compute threads are stopped by the allocator itself.
-    const POLL: Duration = Duration::from_millis(100);
-
-    /// Returns what the process asked for, once that passes the limit. Only counts from its first poll on.
-    pub async fn exceeded(self) -> u64 {
-        (self.take_peak_bytes)();
-        loop {
-            tokio::time::sleep(Self::POLL).await;
-            let peak_bytes = (self.take_peak_bytes)();
-            if peak_bytes > self.limit_bytes {
-                return peak_bytes;
-            }
-        }
-    }
 }
 
 /// Why work on a compute thread returned no result.
@@ -69,11 +47,9 @@ pub enum Crashed {
     /// The work panicked, or no thread could be started for it.
     #[error("the computation crashed; see the process's log")]
     Panicked,
-    /// The work hangs. A thread cannot be killed, so this handle stays alive until the blocked call returns.
-    #[error(
-        "the computation is blocked, probably on the file system that has the data; mend that, or restart the process"
-    )]
-    Hung(Weak<Watchdog>),
+    /// The work hangs. Only killing its process can end it.
+    #[error("the computation is blocked, probably on the file system that has the data")]
+    Hung,
 }
 
 impl Platform {
@@ -128,7 +104,7 @@ impl Platform {
         tokio::select! {
             biased;
             value = receiver => value.map_err(|_| Crashed::Panicked),
-            () = watchdog.hung() => Err(Crashed::Hung(Arc::downgrade(&watchdog))),
+            () = watchdog.hung() => Err(Crashed::Hung),
         }
     }
 }

@@ -161,6 +161,10 @@ impl Sandbox {
         let mut watch = self.watch.lock();
         watch.is_closed = true;
         watch.processes.iter().filter_map(Weak::upgrade).for_each(|process| process.kill(None));
+        // A thread that hangs may keep the sandbox from being dropped before the job's process exits.
+        if let Place::Folder(root) = &self.place {
+            let _ = std::fs::remove_dir_all(root.path());
+        }
     }
 
     /// What its processes may use.

@@ -55,6 +55,7 @@ pub async fn host(layout: Layout, network: SimNetwork, disk: SimDisk) {
             disk: Arc::new(disk),
             platform: PLATFORM,
             python: Default::default(),
+            job_program: None,
         },
         acceptor,
     )
@@ -72,6 +73,7 @@ pub async fn server(layout: Layout, network: SimNetwork, store: SimMetaStore, cl
         expected_hosts: life.world.roll(|rng| rng.pick(&[0, layout.host_count])),
         trains: true,
         memory_bytes: MEMORY_BYTES,
+        recomputer: host::recomputer(endpoint.clone(), PLATFORM, None),
         store: Arc::new(store),
         endpoint,
         policy: Box::new(|| Box::new(trimtab_pool::FairShare::default())),

@@ -85,18 +85,43 @@ struct Inner {
     damaged: Mutex<BTreeSet<FileId>>,
     writing: Mutex<BTreeMap<String, Weak<()>>>,
     puts: AtomicU64,
+    /// Keeps the partial files of the two processes that write to one disk apart.
+    writer: &'static str,
+    /// The generation whose files the job's process may be writing.
+    job_writes: Mutex<Weak<(JobId, u64)>>,
 }
+
+/// Protects the partial files of a job's process from the scrubber, until it is dropped.
+pub struct JobWrites(#[expect(dead_code, reason = "only its lifetime matters")] Arc<(JobId, u64)>);
 
 impl BlobStore {
     /// The blob store of `host`, on `disk`.
     pub fn new(host: HostId, disk: Arc<dyn Disk>) -> Self {
+        Self::with_writer(host, disk, "")
+    }
+
+    /// The same files, as the process of the host's job writes them. Only the host lists, serves and scrubs them.
+    pub fn for_job(host: HostId, disk: Arc<dyn Disk>) -> Self {
+        Self::with_writer(host, disk, "job-")
+    }
+
+    fn with_writer(host: HostId, disk: Arc<dyn Disk>, writer: &'static str) -> Self {
         Self(Arc::new(Inner {
             host,
             disk,
             damaged: Mutex::default(),
             writing: Mutex::default(),
             puts: AtomicU64::new(0),
+            writer,
+            job_writes: Mutex::default(),
         }))
+    }
+
+    /// Tells the scrubber that the job's process is writing the files of this generation.
+    pub fn expect_job_writes(&self, job: JobId, generation: u64) -> JobWrites {
+        let claim = Arc::new((job, generation));
+        *self.0.job_writes.lock() = Arc::downgrade(&claim);
+        JobWrites(claim)
     }
 
     /// The host that this blob store belongs to.
@@ -108,7 +133,8 @@ impl BlobStore {
     pub async fn put(&self, file: &File) -> Result<(), BlobStoreError> {
         let disk = &self.0.disk;
         let name = file.id().to_string();
-        let partial = format!("{name}.{}{PARTIAL_SUFFIX}", self.0.puts.fetch_add(1, Ordering::Relaxed));
+        let number = self.0.puts.fetch_add(1, Ordering::Relaxed);
+        let partial = format!("{name}.{}{number}{PARTIAL_SUFFIX}", self.0.writer);
         let _claim = self.claim(&partial);
         let written = with_timeout(file.id().bytes, async {
             disk.write(&partial, file.bytes().clone()).await?;
@@ -230,7 +256,10 @@ impl BlobStore {
     }
 
     fn is_being_written(&self, partial: &str) -> bool {
-        self.0.writing.lock().get(partial).is_some_and(|claim| claim.strong_count() > 0)
+        let id = partial.rsplitn(3, '.').nth(2).and_then(FileId::parse);
+        let job_writes = self.0.job_writes.lock().upgrade();
+        id.zip(job_writes).is_some_and(|(id, claim)| *claim == (id.job, id.generation))
+            || self.0.writing.lock().get(partial).is_some_and(|claim| claim.strong_count() > 0)
     }
 
     /// Protects `partial` from the scrubber until the returned value is dropped.
@@ -276,6 +305,19 @@ mod tests {
         assert_eq!(damage().await, [false]);
         std::fs::remove_dir_all(&path).unwrap();
         assert!(damage().await.is_empty());
+    }
+
+    #[test]
+    fn the_scrubber_spares_the_partial_files_of_the_current_generation_alone() {
+        let blob_store = BlobStore::new("h0".parse().unwrap(), Arc::new(LocalDisk::new("unused".into())));
+        let is_spared = |generation| {
+            let file = File::new("j".parse().unwrap(), 1, generation, Kind::Shard, Bytes::new());
+            blob_store.is_being_written(&format!("{}.job-0{PARTIAL_SUFFIX}", file.id()))
+        };
+        let claim = blob_store.expect_job_writes("j".parse().unwrap(), 7);
+        assert!(is_spared(7) && !is_spared(6));
+        drop(claim);
+        assert!(!is_spared(7));
     }
 
     #[tokio::test]

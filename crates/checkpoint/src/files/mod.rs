@@ -10,7 +10,7 @@ mod file;
 mod messages;
 mod service;
 
-pub use blob_store::{BlobStore, BlobStoreError, DiskListing, Held};
+pub use blob_store::{BlobStore, BlobStoreError, DiskListing, Held, JobWrites};
 pub use client::{FileClient, FileError};
 pub use disk::{Disk, LocalDisk, disk_share};
 pub(crate) use file::FileIdV2;

@@ -12,12 +12,11 @@ use trimtab_host as host;
 use trimtab_host::{HostConfig, PythonConfig};
 use trimtab_protocol::{HostInfo, Platform};
 
-use super::block_on;
 use super::daemon::{Daemon, check_reachable, host_and_port, listen};
-use crate::timeline;
+use super::{block_on, job_process};
 use trimtab_launcher::cluster::{NamedPython, find_program};
 use trimtab_launcher::failure::{BadInput, Failure, Outcome};
-use trimtab_launcher::process::{allocator, machine_name, memory};
+use trimtab_launcher::process::{machine_name, memory};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -118,17 +117,12 @@ async fn serve(args: Args) -> Outcome {
         python: python.info(),
     };
     tracing::info!(threads = info.threads, "host {} listens on {address}", info.peer.id);
-    timeline::name_process(info.peer.id.as_str());
-    let memory_meter = Some(allocator::enforce(args.memory_bytes())?);
+    let job_program = Some(job_process::program(args.memory_bytes(), Some(args.daemon.dir.clone())));
     let capacity_bytes = args.disk_mib.map(|mib| mib.saturating_mul(1 << 20));
     let disk = Arc::new(LocalDisk::new(args.daemon.dir).with_capacity(capacity_bytes));
-    let platform = Platform {
-        compute_nice: args.nice,
-        tune_allocator: memory::after_step,
-        memory_meter,
-        ..Platform::REAL
-    };
-    host::serve(HostConfig { info, servers: args.servers, endpoint, disk, platform, python }, acceptor).await;
+    let platform = Platform { compute_nice: args.nice, ..Platform::REAL };
+    let config = HostConfig { info, servers: args.servers, endpoint, disk, platform, python, job_program };
+    host::serve(config, acceptor).await;
     Ok(())
 }
 

@@ -8,6 +8,7 @@ mod data;
 mod etcd;
 mod exec;
 mod host;
+mod job_process;
 mod recover_etcd;
 mod run;
 mod server;
@@ -39,6 +40,8 @@ pub enum Command {
     RecoverEtcd(recover_etcd::Args),
     #[command(hide = true)]
     Exec(exec::Args),
+    #[command(hide = true)]
+    JobProcess,
     /// Print a shell's completion script
     Completions(completions::Args),
 }
@@ -55,6 +58,7 @@ impl Command {
             Self::Etcd(args) => block_on(etcd::run(args)),
             Self::RecoverEtcd(args) => recover_etcd::run(args, output),
             Self::Exec(args) => exec::run(args),
+            Self::JobProcess => block_on(job_process::run()),
             Self::Completions(args) => completions::run(args, output),
         }
     }

@@ -13,12 +13,15 @@ use trimtab_pool::{ApiConfig, FairShare, ServeError, TlsFiles, Token};
 use trimtab_protocol::Platform;
 
 use super::daemon::{Daemon, await_port, check_reachable, host_and_port, listen};
+use super::job_process;
 use trimtab_launcher::cluster::{ApiTlsArgs, EtcdTlsArgs, Store};
 use trimtab_launcher::failure::{BadInput, Failure, Outcome};
-use trimtab_launcher::process::{allocator, memory};
+use trimtab_launcher::process::memory;
 
 /// A server carries no training traffic. A few threads keep a large answer from delaying a commit.
 const THREADS_MAX: usize = 4;
+/// `verify` yields to the server, and to any hosts beside it.
+const RECOMPUTE_NICE: u8 = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -93,10 +96,15 @@ async fn serve(args: Args) -> Outcome {
         trains: !args.no_training,
         // The rest is for the server's own work, and for any hosts beside it.
         memory_bytes,
+        recomputer: trimtab_host::recomputer(
+            endpoint.clone(),
+            Platform { compute_nice: RECOMPUTE_NICE, ..Platform::REAL },
+            Some(job_process::program(memory_bytes, None)),
+        ),
         store: store.clone(),
         endpoint,
         policy: Box::new(|| Box::new(FairShare::default())),
-        platform: Platform { memory_meter: Some(allocator::enforce(memory_bytes)?), ..Platform::REAL },
+        platform: Platform::REAL,
     };
     tracing::info!(
         "server {} serves {}, and hosts on {}",

@@ -36,6 +36,7 @@ fn start_faulty_host(workspace: &Workspace, tamper: Tamper) -> Runtime {
         endpoint,
         disk: Arc::new(LocalDisk::new(workspace.path(FAULTY))),
         platform: Platform { tamper, ..Platform::REAL },
+        job_program: None,
         python: Default::default(),
     };
     runtime.spawn(trimtab_host::serve(config, acceptor));

@@ -7,6 +7,7 @@ mod etcd;
 mod fork;
 mod integrity;
 mod isolation;
+mod job_process;
 mod launchers;
 mod logs;
 mod lost_data;

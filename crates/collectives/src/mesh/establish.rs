@@ -63,12 +63,12 @@ impl Caller {
         let dialled = if peer < self.rank { Some(self.call(peer, false, grace).await?) } else { None };
         let welcome = async {
             if let Some(connection) = dialled {
-                let (sender, mut receiver) = connection.split();
+                let (sender, mut receiver) = connection.open().await.ok()?;
                 receiver.set_timeout(None);
                 receiver.receive::<()>(0).await.ok()?;
                 Some((sender, receiver))
             } else {
-                let (mut sender, receiver) = incoming.await.ok()?.split();
+                let (mut sender, receiver) = incoming.await.ok()?.open().await.ok()?;
                 sender.send(&(), Bytes::new()).await.ok()?;
                 Some((sender, receiver))
             }

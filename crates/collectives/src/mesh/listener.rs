@@ -47,7 +47,12 @@ impl MeshListener {
     /// Takes a connection from an [`Acceptor`]. One for any other purpose than a mesh is closed.
     pub fn deliver(&self, purpose: Purpose, connection: Connection) {
         let Purpose::Mesh { id, from, to, knock } = purpose else { return };
-        let place = (id, to);
+        self.park(id, from, to, (!knock).then_some(connection));
+    }
+
+    /// Like [`Self::deliver`], for a call that another listener has passed on. A knock has no connection.
+    pub fn park(&self, id: u128, from: usize, to: usize, connection: Option<Connection>) {
+        let (place, knock) = ((id, to), connection.is_none());
         let mut state = self.state.lock();
         let repeated = knock && state.parked.iter().any(|call| call.place == place && call.from == from);
         if repeated || state.left.contains(&place) {
@@ -57,7 +62,6 @@ impl MeshListener {
         if state.parked.len() == PARKED_MAX {
             state.parked.pop_front();
         }
-        let connection = (!knock).then_some(connection);
         state.parked.push_back(Call { place, from, connection, parked_at: Instant::now() });
         if let Some(mesh) = state.joined.get(&place) {
             mesh.notify_one();
@@ -72,7 +76,8 @@ impl MeshListener {
         }
     }
 
-    pub(super) fn register(&self, id: u128, rank: usize) -> Registration {
+    /// Claims the calls to `rank` of mesh `id`. Once the claim is dropped, they are hung up on.
+    pub fn register(&self, id: u128, rank: usize) -> Registration {
         let (place, called) = ((id, rank), Arc::new(Notify::new()));
         self.state.lock().joined.insert(place, called.clone());
         Registration { mesh_listener: self.clone(), place, called }
@@ -80,7 +85,7 @@ impl MeshListener {
 }
 
 /// A joined mesh's claim on its calls.
-pub(super) struct Registration {
+pub struct Registration {
     mesh_listener: MeshListener,
     place: Place,
     called: Arc<Notify>,

@@ -23,7 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 pub use link::Tag;
 pub(crate) use link::{Envelope, Link};
-pub use listener::MeshListener;
+pub use listener::{MeshListener, Registration};
 pub(crate) use member::Member;
 
 use trimtab_net::{Endpoint, InMemory, Secret};

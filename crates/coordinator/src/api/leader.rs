@@ -66,8 +66,7 @@ pub struct Leader {
     pub(super) term: Arc<Term>,
     pub(super) imports: ImportLock,
     pub(super) segments: Arc<SegmentCache>,
-    /// Allows one recomputation at a time, since each may take all the memory allowed.
-    pub(super) recomputing: Arc<tokio::sync::Mutex<()>>,
+    pub(super) recomputing: Arc<super::recompute::Budget>,
 }
 
 impl Leader {
@@ -273,6 +272,7 @@ impl Leader {
         id: &JobId,
         desired_state: DesiredState,
     ) -> Result<(), LeaderError> {
+        self.term.state.lock().release(id);
         self.change(id, |record| {
             let record = record.ok_or_else(|| no_such_job(id))?;
             let refuse =

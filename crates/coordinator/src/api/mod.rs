@@ -7,6 +7,7 @@ pub(crate) mod leader;
 pub(crate) mod losses;
 mod quarantine;
 pub(crate) mod reading;
+mod recompute;
 mod segment_cache;
 mod users;
 pub(crate) mod verify;

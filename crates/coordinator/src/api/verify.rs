@@ -1,27 +1,24 @@
 //! Checking a job from the disks up, trusting nothing that was remembered.
 
 use bytes::Bytes;
-use futures::{StreamExt, future::OptionFuture, stream};
+use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::FileId;
-use trimtab_checkpoint::saved::{Manifest, Shard, drop_log::StepDrops, history};
+use trimtab_checkpoint::saved::{Manifest, drop_log::StepDrops, history};
 use trimtab_job::Job;
-use trimtab_protocol::recompute::{Request, ask, steps_alone};
-use trimtab_protocol::{MemoryMeter, Source};
 use trimtab_train as train;
-use trimtab_train::{Checkpoint, Chunks, NUMERICS_VERSION, StepRecord};
+use trimtab_train::StepRecord;
 
 use crate::api::drops;
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::reading::{SavedStep, garbled};
+use crate::api::recompute::recompute;
 use crate::jobs::restore::read_manifest;
-use crate::jobs::schedule::offers;
 use trimtab_recovery::register::quarantine::SuspectSteps;
 
 const CHECKS_AT_ONCE: usize = 16;
 const PROBLEMS_MAX: usize = 100;
-const HOSTS_ASKED_MAX: usize = 3;
 
 /// What `verify` found. The job is sound if there are no problems.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -129,7 +126,7 @@ async fn check_history(saved: &SavedStep, found: &mut Verification) -> Result<()
 }
 
 /// Whether the job is a fork that has saved no step of its own.
-fn is_inherited(saved: &SavedStep) -> bool {
+pub(super) fn is_inherited(saved: &SavedStep) -> bool {
     saved.job().spec.fork.as_ref().is_some_and(|fork| fork.step == saved.manifest().step)
 }
 
@@ -161,84 +158,4 @@ fn tokens_add_up(job: &Job, record: &StepRecord, drops: &[[u32; 3]]) -> bool {
     drops.len() as u64 == record.dropped()
         && drops.windows(2).all(|pair| pair[0] != pair[1])
         && (0..).zip(&record.layers).all(layer_balances)
-}
-
-/// The digest of the saved step computed afresh, or why that cannot be done.
-async fn recompute(saved: &SavedStep) -> Result<blake3::Hash, String> {
-    let (job, config, manifest) = (saved.job().clone(), &saved.leader.term.config, saved.manifest());
-    if is_inherited(saved) {
-        return Err("it was computed by the job that this one is a fork of".into());
-    }
-    if manifest.numerics != NUMERICS_VERSION {
-        return Err("it was computed by another version of the arithmetic".into());
-    }
-    if job.runs_code() {
-        return recompute_on_a_host(saved).await;
-    }
-    let too_large = |needed_bytes: u64| {
-        format!(
-            "it needs {} MB of memory, and the server has {}",
-            needed_bytes >> 20,
-            config.memory_bytes >> 20
-        )
-    };
-    let needed_bytes = train::footprint(&job, 1).memory_bytes;
-    if needed_bytes > config.memory_bytes {
-        return Err(too_large(needed_bytes));
-    }
-    let _alone = saved.leader.recomputing.lock().await;
-    let mut before = None;
-    if let Some(previous) = &manifest.previous {
-        let previous = read_manifest(&saved.inventory, previous).await?;
-        let mut chunks = std::collections::BTreeMap::new();
-        for index in 0..Chunks::of(&job).count() {
-            chunks.insert(index, saved.chunk_of(&previous, index).await.map_err(|error| error.to_string())?);
-        }
-        before = Some(Checkpoint::unguarded(previous.step, chunks));
-    }
-    let work = |compute| steps_alone(job.engine(), job, compute, before, manifest.step);
-    let over_limit = OptionFuture::from(config.platform.memory_meter.map(MemoryMeter::exceeded));
-    tokio::select! {
-        biased;
-        Some(needed_bytes) = over_limit => Err(too_large(needed_bytes)),
-        digest = config.platform.train(1, work) => {
-            digest.map_err(|crash| crash.to_string())?.map_err(|error| error.to_string())
-        }
-    }
-}
-
-/// Servers never run a job's own code, so an idle host does.
-async fn recompute_on_a_host(saved: &SavedStep) -> Result<blake3::Hash, String> {
-    let (term, job, manifest) = (&saved.leader.term, saved.job().clone(), saved.manifest());
-    let reference =
-        term.with_job(&saved.manifest_id().job, |entry| entry.record.submission.reference.clone());
-    let reference = reference.ok_or("the job has no reference for a host's self-test")?;
-    let previous =
-        OptionFuture::from(manifest.previous.as_ref().map(|id| read_manifest(&saved.inventory, id)));
-    let (saved_step, shards) = previous.await.transpose()?.map_or((0, Vec::new()), |it| (it.step, it.shards));
-    let source = |Shard { file, chunks }| Source { holders: saved.inventory.sources(&file), file, chunks };
-    let sources = shards.into_iter().map(source).collect();
-
-    let needed_bytes = train::footprint(&job, 1).memory_bytes;
-    let idle: Vec<_> = {
-        let state = term.state.lock();
-        let offers = offers(&state, tokio::time::Instant::now());
-        (offers.iter().filter_map(|offer| state.hosts[&offer.id].session.as_ref()))
-            .filter(|session| session.generation.is_none() && session.info.memory_bytes >= needed_bytes)
-            .filter(|session| session.info.python.refusal(&job).is_none())
-            .map(|session| (session.info.peer.clone(), session.gone.clone()))
-            .take(HOSTS_ASKED_MAX)
-            .collect()
-    };
-    let request = Request { job, reference, saved_step, sources, last_step: manifest.step };
-    let mut why =
-        format!("that takes an idle host that can run its code, with {} MB of memory", needed_bytes >> 20);
-    for (peer, gone) in idle {
-        match gone.run_until_cancelled(ask(&term.config.endpoint, &peer.address, &request)).await {
-            Some(Ok(Ok(digest))) => return Ok(digest),
-            Some(Ok(Err(refusal))) => why = format!("host {} could not: {refusal}", peer.id),
-            Some(Err(_)) | None => why = format!("host {} was lost meanwhile", peer.id),
-        }
-    }
-    Err(why)
 }

@@ -203,6 +203,9 @@ fn state_of_a_runnable_job(entry: &JobEntry, trainers: &BTreeSet<&HostId>) -> (J
     if let Some(why) = live.blocked.as_ref().or(live.trouble.as_ref().filter(|_| !live.grant.is_empty())) {
         return (JobState::Stalled, Some(why.clone()));
     }
+    if let Some(why) = live.trail.hold(Instant::now()) {
+        return (JobState::Stalled, Some(why.to_owned()));
+    }
     let left_out = live.left_out();
     let refusal = left_out.first_key_value().map(|(host, why)| format!("host {host} is left out: {why}"));
     if !live.grant.is_empty() {

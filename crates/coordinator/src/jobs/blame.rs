@@ -104,7 +104,7 @@ fn verdicts(faults: &[(HostId, Fault)], hosts: usize, offences: impl Fn(&HostId)
     let (mut verdicts, mut disks, mut malfunctions) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
     for (reporter, fault) in faults {
         match fault {
-            Fault::Data(_) => {
+            Fault::Data(_) | Fault::Stuck(_) => {
                 verdicts.push(Verdict::Avoid { host: reporter.clone(), why: fault.to_string() })
             }
             Fault::Disk(host, why) => drop(disks.insert(host, why.clone())),

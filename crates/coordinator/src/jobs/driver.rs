@@ -225,7 +225,7 @@ impl Driver {
             state.apply(&self.job, verdict);
         }
         let entry = state.job(&self.job);
-        entry.live.strikes.kills = 0;
+        (entry.live.strikes.kills, entry.live.trail) = Default::default();
         if entry.live.struck_at.take_if(|at| now - *at > STRIKES_FORGIVEN_AFTER).is_some() {
             entry.live.strikes.hosts.clear();
         }
@@ -264,7 +264,9 @@ impl Driver {
                 (_, [(_, Fault::WrongResult(culprit, what))]) => self.quarantine(culprit, what).await?,
                 _ => {
                     self.investigate_links(&faults).await;
-                    self.judge(&faults)
+                    let outcome = self.judge(&faults);
+                    let failure = self.term.state.lock().follow_faults(&self.job, &faults);
+                    failure.map_or(outcome, |why| (why, true))
                 }
             },
         };

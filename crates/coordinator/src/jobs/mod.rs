@@ -3,12 +3,14 @@
 //! [`run`] starts one `driver` task for each job that `schedule` has granted hosts. The driver calls `restore` to
 //! find the saved step, starts a `generation` with the help of `assign`, commits its steps through
 //! `records`, and asks `blame` whom to leave out when the generation fails, or `links` if a link was the cause.
+//! `following` stops a job whose fault moves with it from host to host.
 //! For a job with its own code, `own_code` is asked before `blame`, and `uploads` stores that code.
 //! `recoveries` notes what that cost, and `handover` passes the grants on to the next leader.
 
 pub(crate) mod assign;
 pub(crate) mod blame;
 mod driver;
+pub(crate) mod following;
 mod generation;
 pub(crate) mod handover;
 mod links;

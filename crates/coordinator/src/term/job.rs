@@ -10,6 +10,7 @@ use tokio::time::Instant;
 use trimtab_checkpoint::HostId;
 use trimtab_train::StepRecord;
 
+use crate::jobs::following::Trail;
 use crate::jobs::own_code::Strikes;
 use trimtab_recovery::record::{JobRecord, Recovery};
 use trimtab_recovery::register::quarantine::CachedSuspects;
@@ -45,6 +46,8 @@ pub(crate) struct Live {
     pub avoid: BTreeMap<HostId, (Instant, String)>,
     /// Hosts that cannot run its code, and why. Each is tried again when the session with this number has ended.
     pub unsuitable: BTreeMap<HostId, (u64, String)>,
+    /// Where its process has hung or ended, and whether it is held back for that.
+    pub trail: Trail,
     /// The evidence against its code.
     pub strikes: Strikes,
     /// When its code last failed.

@@ -85,6 +85,7 @@ impl Cluster {
             expected_hosts: hosts.len(),
             trains: true,
             memory_bytes: u64::MAX,
+            recomputer: trimtab_host::recomputer(self.endpoint.clone(), Platform::REAL, None),
             store,
             endpoint: self.endpoint.clone(),
             policy: Box::new(|| Box::new(EveryHost)),
@@ -128,6 +129,7 @@ impl Cluster {
             endpoint: self.endpoint.clone(),
             disk: Arc::new(LocalDisk::new(self.disk(index))),
             python: Default::default(),
+            job_program: None,
             platform: Platform::REAL,
         };
         change(&mut config);

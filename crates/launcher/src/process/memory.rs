@@ -49,8 +49,8 @@ pub fn avoid_huge_pages_if_scarce(memory_bytes: u64) {
     }
 }
 
-/// What jobs may allocate on this machine. The rest is for the allocator's own overhead, and for what a job takes
-/// between passing its limit and being stopped.
+/// What jobs may allocate on this machine. The rest is for the allocator's own overhead, and for the host, through
+/// which other hosts' copies pass.
 pub fn job_limit_bytes() -> u64 {
     limit_bytes() / 5 * 4
 }

@@ -8,6 +8,7 @@
 
 from __future__ import annotations
 
+import ctypes
 import gc
 import os
 import signal
@@ -23,6 +24,7 @@ from .products import prefer_onednn_on_amd
 from .worker import Worker, build
 
 _SOCKET_DESCRIPTOR, _WEIGHTS_DESCRIPTOR = 3, 4
+_PR_SET_PDEATHSIG = 1
 
 
 def main() -> None:
@@ -38,7 +40,9 @@ def main() -> None:
     gc.freeze()
     signal.signal(signal.SIGCHLD, _exit_like_a_failed_child)
     while descriptors := socket.recv_fds(parent.socket, 1, 2)[1]:
+        builder = os.getpid()
         if os.fork() == 0:
+            _die_with(builder)
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
             parent.socket.close()
             channel = Channel(socket.socket(fileno=descriptors[0]))
@@ -47,6 +51,13 @@ def main() -> None:
                 worker.serve(channel, buffer, SharedMemory(_WEIGHTS_DESCRIPTOR, writable=False))
         for descriptor in descriptors:
             os.close(descriptor)
+
+
+def _die_with(parent: int) -> None:
+    """Without a sandbox, nothing else would end a worker that hangs when the job's process is killed."""
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    if os.getppid() != parent:
+        os._exit(1)
 
 
 def _make_reproducible() -> None:

@@ -1,0 +1,44 @@
+//! `trimtab job-process`, for internal use: the child in which a host runs a job, and a server recomputes a step.
+
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::Context;
+use trimtab_host::job_process::{JobProgram, Settings, end_over_limit, serve_parent};
+use trimtab_launcher::failure::Outcome;
+use trimtab_launcher::process::{allocator, memory, parent_watch};
+use trimtab_protocol::Platform;
+
+use crate::timeline;
+
+/// If the machine runs out of memory, the kernel kills the job's own code first, then this process, and the host last.
+const OOM_SCORE: &str = "500";
+
+/// How this program starts a job's process.
+pub fn program(memory_limit_bytes: u64, folder: Option<PathBuf>) -> JobProgram {
+    let command = || {
+        // By this name the program can be run even after an upgrade has replaced its file.
+        let mut command = Command::new("/proc/self/exe");
+        parent_watch::tie(&mut command).arg0("trimtab").arg("job-process");
+        command
+    };
+    JobProgram { command, memory_limit_bytes, folder }
+}
+
+pub async fn run() -> Outcome {
+    // Lists of processes would otherwise call it "exe".
+    let _ = rustix::thread::set_name(c"trimtab-job");
+    let _ = std::fs::write("/proc/self/oom_score_adj", OOM_SCORE);
+    memory::keep_between_steps();
+    let prepare = |settings: &Settings| {
+        timeline::name_process(settings.info.peer.id.as_str());
+        Platform {
+            compute_nice: settings.compute_nice,
+            tune_allocator: memory::after_step,
+            memory_meter: Some(allocator::enforce(settings.memory_limit_bytes, end_over_limit)),
+            ..Platform::REAL
+        }
+    };
+    Ok(serve_parent(prepare).await.context("only a host or a server can start this command")?)
+}

@@ -1,0 +1,230 @@
+//! The host's side of a job's process: when to start it, when to keep it, and when to kill it.
+//!
+//! Invariants:
+//! - A generation starts in a process that has no thread of an earlier one, and that has served no other job.
+//! - If the process dies or falls silent during a generation, the leader is told.
+//! - Time is counted in the supervisor's own ticks, so a host that was frozen does not wake up and blame its job.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::OptionFuture;
+use tokio::time::{Interval, MissedTickBehavior, interval};
+use tokio_util::task::AbortOnDropHandle;
+use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::files::{BlobStore, JobWrites};
+use trimtab_collectives::MeshListener;
+use trimtab_job::Job;
+use trimtab_protocol::{Assignment, BEATS_PER_TIMEOUT, Fault, GenerationId, Order, Report};
+
+use super::{FromJob, JobProcess, MeshCall, Starter, ToJob};
+use crate::recompute::IdleTime;
+
+/// A generation's threads end after their current task, which takes far less than a heartbeat's timeout.
+const STOP_TICKS: u32 = BEATS_PER_TIMEOUT;
+/// A process that has yet to send its first heartbeat may still be waiting for its program to be read from disk.
+const START_TICKS: u32 = 4 * BEATS_PER_TIMEOUT;
+/// Longer than a recovery or a change of leader takes.
+const KEPT_FOR: Duration = Duration::from_secs(30);
+
+pub(crate) struct Supervisor {
+    starter: Starter,
+    blob_store: BlobStore,
+    mesh_listener: MeshListener,
+    idle_time: Arc<IdleTime>,
+    ticks: Interval,
+    resident: Option<Resident>,
+    /// The generation to start as soon as the last one has stopped.
+    next: Option<Box<Assignment>>,
+}
+
+/// The process that the host has, and the job that it belongs to.
+struct Resident {
+    job: (JobId, Arc<Job>),
+    process: JobProcess,
+    state: State,
+    /// It is taken for frozen if it sends nothing for so many more ticks.
+    patience_ticks: u32,
+}
+
+enum State {
+    Working(Working),
+    Stopping { ticks: u32 },
+    Idle { ticks: u32 },
+}
+
+struct Working {
+    generation: GenerationId,
+    hosts: usize,
+    _passing_calls: AbortOnDropHandle<()>,
+    _writes: JobWrites,
+}
+
+impl Supervisor {
+    pub fn new(
+        starter: Starter,
+        blob_store: BlobStore,
+        mesh_listener: MeshListener,
+        idle_time: Arc<IdleTime>,
+    ) -> Self {
+        let mut ticks = interval(starter.config.info.heartbeat_timeout / BEATS_PER_TIMEOUT);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Self { starter, blob_store, mesh_listener, idle_time, ticks, resident: None, next: None }
+    }
+
+    /// Carries out one of the leader's orders.
+    pub fn obey(&mut self, order: Order) {
+        match order {
+            Order::Start(assignment) => {
+                self.stop();
+                self.idle_time.set_training(true);
+                let is_same_job = |(id, job): &(JobId, Arc<Job>)| {
+                    *id == assignment.generation.job && *job == assignment.job
+                };
+                self.resident.take_if(|resident| !is_same_job(&resident.job));
+                self.next = Some(assignment);
+                self.start_next();
+            }
+            Order::Stop(id) => {
+                let next = self.next.as_ref().map(|next| &next.generation);
+                if next
+                    .or(self.working().map(|working| &working.generation))
+                    .is_none_or(|current| *current == id)
+                {
+                    self.stop();
+                }
+            }
+            // A process that takes no orders misses its heartbeats too.
+            other => drop(self.resident.as_ref().map(|resident| resident.process.send(ToJob::Order(other)))),
+        }
+    }
+
+    /// Abandons the current generation, if there is one.
+    pub fn stop(&mut self) {
+        self.next = None;
+        self.idle_time.set_training(false);
+        if let Some(resident) = &mut self.resident
+            && let State::Working(working) = &resident.state
+        {
+            resident.process.send(ToJob::Order(Order::Stop(working.generation.clone())));
+            resident.state = State::Stopping { ticks: 0 };
+        }
+    }
+
+    /// Looks after the process while there is no leader to report to.
+    pub async fn idle(&mut self) -> Infallible {
+        loop {
+            self.next_report().await;
+        }
+    }
+
+    /// Looks after the process until there is something to tell the leader. Cancel safe.
+    pub async fn next_report(&mut self) -> (GenerationId, Report) {
+        loop {
+            let has_process = self.resident.is_some();
+            let message =
+                OptionFuture::from(self.resident.as_mut().map(|resident| resident.process.receive()));
+            let report = tokio::select! {
+                biased;
+                Some(message) = message => match message {
+                    Ok(message) => self.hear(message),
+                    Err(death) => {
+                        tracing::warn!("{death}");
+                        let (job, hosts) = (self.resident.as_ref().map(|it| &it.job.1), self.working().map(|it| it.hosts));
+                        let estimate = job.zip(hosts).map(|(job, hosts)| trimtab_train::footprint(job, hosts).memory_bytes);
+                        self.kill(death.into_fault(&self.starter.config.info, estimate.unwrap_or(0)))
+                    }
+                },
+                () = self.idle_time.wants_memory() => {
+                    self.resident.take_if(|resident| !matches!(resident.state, State::Working(_)));
+                    None
+                }
+                _ = self.ticks.tick(), if has_process => self.tick(),
+            };
+            self.start_next();
+            if let Some(report) = report {
+                return report;
+            }
+        }
+    }
+
+    fn hear(&mut self, message: FromJob) -> Option<(GenerationId, Report)> {
+        let resident = self.resident.as_mut()?;
+        resident.patience_ticks = BEATS_PER_TIMEOUT;
+        match message {
+            FromJob::Heartbeat | FromJob::Recomputed(_) => None,
+            FromJob::Stopped => {
+                resident.state = State::Idle { ticks: 0 };
+                None
+            }
+            FromJob::Report(id, _) if self.working().is_none_or(|working| working.generation != id) => None,
+            // Such a process would not stop either.
+            FromJob::Report(_, Report::Failed(fault @ Fault::Stuck(_))) => self.kill(fault),
+            FromJob::Report(id, report) => Some((id, report)),
+        }
+    }
+
+    fn tick(&mut self) -> Option<(GenerationId, Report)> {
+        let resident = self.resident.as_mut()?;
+        resident.patience_ticks -= 1;
+        if resident.patience_ticks == 0 {
+            tracing::warn!(job = %resident.job.0, "killing the job's process, which sends no heartbeats");
+            return self.kill(Fault::Stuck("the job's process is frozen, or gets no processor time".into()));
+        }
+        match &mut resident.state {
+            State::Working(_) => {}
+            State::Stopping { ticks } if *ticks == STOP_TICKS => {
+                tracing::warn!(job = %resident.job.0, "killing the job's process, which does not stop");
+                self.resident = None;
+            }
+            State::Idle { ticks } if self.ticks.period() * *ticks >= KEPT_FOR => self.resident = None,
+            State::Stopping { ticks } | State::Idle { ticks } => *ticks += 1,
+        }
+        None
+    }
+
+    /// Kills the process. If that ends a generation, returns the report.
+    fn kill(&mut self, fault: Fault) -> Option<(GenerationId, Report)> {
+        match self.resident.take()?.state {
+            State::Working(working) => Some((working.generation, Report::Failed(fault))),
+            _ => None,
+        }
+    }
+
+    fn start_next(&mut self) {
+        let is_free =
+            self.resident.as_ref().is_none_or(|resident| matches!(resident.state, State::Idle { .. }));
+        let Some(assignment) = self.next.take_if(|_| is_free) else { return };
+        let (generation, mesh_id, rank) =
+            (assignment.generation.clone(), assignment.mesh_id, assignment.rank);
+        let resident = self.resident.get_or_insert_with(|| Resident {
+            job: (generation.job.clone(), assignment.job.clone()),
+            process: self.starter.start(),
+            state: State::Idle { ticks: 0 },
+            patience_ticks: START_TICKS,
+        });
+        let (mut registration, calls) =
+            (self.mesh_listener.register(mesh_id, rank), resident.process.ends.calls.clone());
+        let passing_calls = tokio::spawn(async move {
+            loop {
+                let (from, connection) = registration.next().await;
+                let _ = calls.send(MeshCall { mesh_id, from, to: rank, connection }).await;
+            }
+        });
+        resident.state = State::Working(Working {
+            hosts: assignment.members.len(),
+            _passing_calls: AbortOnDropHandle::new(passing_calls),
+            _writes: self.blob_store.expect_job_writes(generation.job.clone(), generation.number),
+            generation,
+        });
+        resident.process.send(ToJob::Order(Order::Start(assignment)));
+    }
+
+    fn working(&self) -> Option<&Working> {
+        match &self.resident.as_ref()?.state {
+            State::Working(working) => Some(working),
+            _ => None,
+        }
+    }
+}
