@@ -6,6 +6,7 @@
 //! However a command ends, it leaves nothing running unless it was asked to.
 
 mod commands;
+mod log_queue;
 mod output;
 mod timeline;
 
@@ -14,6 +15,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 use crate::commands::Command;
+use crate::log_queue::LogQueue;
 use crate::output::Output;
 use trimtab_launcher::failure::BadInput;
 
@@ -32,9 +34,14 @@ struct Cli {
 fn main() -> ExitCode {
     trimtab_launcher::process::parent_watch::accept();
     let cli = Cli::parse();
-    output::log_to_stderr();
+    // Other commands keep their log lines in order with what else they print.
+    let queue = cli.command.is_daemon().then(|| LogQueue::start(std::io::stderr()).ok()).flatten();
+    let flush = queue.as_ref().map(LogQueue::flush_on_drop);
+    output::log_to_stderr(queue);
     let forced_path = trimtab_numerics::Path::forced().bad_input();
-    match forced_path.and_then(|_| cli.command.run(Output { json: cli.json })) {
+    let outcome = forced_path.and_then(|_| cli.command.run(Output { json: cli.json }));
+    drop(flush);
+    match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(failure) => failure.report(),
     }

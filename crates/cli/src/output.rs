@@ -2,13 +2,16 @@
 //!
 //! Nothing here panics on a closed pipe, as `println!` does, or lets a pool's text send codes to the terminal.
 
+use std::backtrace::{Backtrace, BacktraceStatus};
 use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
 
 use serde::Serialize;
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::prelude::*;
 
+use crate::log_queue::LogQueue;
 use trimtab_launcher::failure::{Outcome, StdoutClosed};
 use trimtab_pool::printable;
 
@@ -49,12 +52,28 @@ fn line(text: impl Display) -> Outcome {
     }
 }
 
-/// Sends `tracing` events to stderr. `TRIMTAB_LOG` filters them, as in `debug` or `trimtab_checkpoint=trace`.
-pub fn log_to_stderr() {
+/// Sends `tracing` events to stderr, through `queue` if there is one. `TRIMTAB_LOG` filters them, as in `debug` or
+/// `trimtab_checkpoint=trace`.
+pub fn log_to_stderr(queue: Option<LogQueue>) {
+    let writer = match queue {
+        None => BoxMakeWriter::new(io::stderr),
+        Some(queue) => {
+            let panics = queue.clone();
+            std::panic::set_hook(Box::new(move |panic| {
+                let (thread, backtrace) = (std::thread::current(), Backtrace::capture());
+                let mut text = format!("thread '{}' {panic}\n", thread.name().unwrap_or_default());
+                if backtrace.status() == BacktraceStatus::Captured {
+                    text += &backtrace.to_string();
+                }
+                let _ = panics.clone().write_all(text.as_bytes());
+            }));
+            BoxMakeWriter::new(move || queue.clone())
+        }
+    };
     let filter =
         EnvFilter::try_from_env("TRIMTAB_LOG").unwrap_or_else(|_| EnvFilter::new("warn,trimtab=info"));
     let log = tracing_subscriber::fmt::layer()
-        .with_writer(io::stderr)
+        .with_writer(writer)
         .with_ansi(io::stderr().is_terminal())
         .with_target(false)
         .log_internal_errors(false);

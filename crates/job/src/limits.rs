@@ -28,7 +28,57 @@ const EXPERT_PARAMETERS_MAX: u64 = 1 << 26;
 /// Every host holds all dense weights.
 const DENSE_PARAMETERS_MAX: u64 = 1 << 31;
 
+/// The three limits of [`JobSpec::check_cost`]. Planning takes time in proportion to the microbatches.
+const NEW_JOB_MICROBATCHES_MAX: u64 = 1 << 16;
+/// Each partition's routing leader goes through all partitions before it.
+const NEW_JOB_PARTITIONS_MAX: u64 = 1 << 14;
+/// With `parallelism.expert_parallel_size`, the planner may go through all hosts and microbatches for each number of groups.
+const NEW_JOB_PLANNING_STEPS_MAX: u64 = 1 << 24;
+
 impl JobSpec {
+    /// Refuses a new job that would take minutes only to plan, or to begin a step. This is not part of
+    /// [`Self::validate`], so that the jobs which an older release accepted can still be read.
+    pub fn check_cost(&self) -> Result<(), JobError> {
+        let (layout, keys) = (self.batch_layout(), self.parallelism);
+        let (microbatches, hosts) =
+            (layout.microbatches as u64, self.hosts.unwrap_or(self.min_hosts()) as u64);
+        for (key, is_set, parts, count, most) in [
+            (
+                "parallelism.partition_tokens",
+                keys.partition_tokens.is_some(),
+                "partitions",
+                layout.partitions as u64,
+                NEW_JOB_PARTITIONS_MAX,
+            ),
+            (
+                "parallelism.microbatch_tokens",
+                keys.microbatch_tokens.is_some(),
+                "microbatches",
+                microbatches,
+                NEW_JOB_MICROBATCHES_MAX,
+            ),
+        ] {
+            if count > most {
+                let (key, remedy) = if is_set {
+                    (key, "raise it, or lower tokens_per_step")
+                } else {
+                    ("tokens_per_step", "lower it")
+                };
+                let problem =
+                    format!("cuts a step into {count} {parts}, above the limit of {most}: {remedy}");
+                return Err(JobError::key(key, problem));
+            }
+        }
+        let groups = keys.expert_parallel_size.map_or(0, |size| (hosts / size as u64).min(microbatches));
+        if groups * (hosts + microbatches) > NEW_JOB_PLANNING_STEPS_MAX {
+            let problem = format!(
+                "makes {groups} groups of {hosts} hosts, which are too many to plan: raise it, or leave it out"
+            );
+            return Err(JobError::key("parallelism.expert_parallel_size", problem));
+        }
+        Ok(())
+    }
+
     /// Checks every key, and the keys against each other. Call it after changing a field.
     pub fn validate(&self) -> Result<(), JobError> {
         self.model.validate()?;

@@ -47,6 +47,11 @@ pub enum Command {
 }
 
 impl Command {
+    /// Whether other processes wait for this one, so that it must never wait for its log.
+    pub fn is_daemon(&self) -> bool {
+        matches!(self, Self::Server(_) | Self::Host(_) | Self::JobProcess)
+    }
+
     pub fn run(self, output: Output) -> Outcome {
         match self {
             Self::Run(args) => block_on(run::run(args, output)),

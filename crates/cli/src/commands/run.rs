@@ -52,6 +52,7 @@ struct Recorded {
 pub async fn run(args: Args, output: Output) -> Outcome {
     let job = load(&args.job, &args.cluster)?;
     if args.dry_run {
+        job.spec.check_cost().bad_input()?;
         let cores = std::thread::available_parallelism()?.get();
         let hosts = job.spec.hosts.unwrap_or(DEFAULT_HOSTS);
         let shared_out = cores / hosts;

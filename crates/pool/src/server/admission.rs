@@ -31,7 +31,9 @@ pub(super) struct Admitted {
 }
 
 /// Parses a job file, binds it to its data, and refuses it if it could never run here. Writes nothing.
-pub(super) async fn admit(
+///
+/// This reads the user's files and plans the job, so it must run within the user's budget.
+pub(super) fn admit(
     server: &Server,
     leader: &Leader,
     caller: &User,
@@ -43,18 +45,13 @@ pub(super) async fn admit(
     spec.check_code(code.as_ref()).map_err(ApiError::invalid)?;
     let upload = code.map(|code| Upload { code, is_trusted: caller.role == Role::Admin });
     spec.hosts.get_or_insert(trainers(leader).len().min(DEFAULT_HOSTS_MAX).max(spec.min_hosts()));
-    let (roots, path) = (server.data_roots.clone(), spec.data.path.clone());
-    let data = on_disk(server, move || open_checked(&roots.resolve("data.path", &path)?)).await?;
+    let data = open_checked(&server.data_roots.resolve("data.path", &spec.data.path)?)?;
     let init_source = InitSource::take(leader, caller, &mut spec)?;
-    let (roots, reader) = (server.data_roots.clone(), (leader.clone(), caller.clone()));
-    let bind = move || {
-        if let Some(path) = spec.init.as_mut().and_then(|init| init.path.as_mut()) {
-            *path = roots.resolve("init.path", path)?;
-            check_may_read(&reader.0, &reader.1, &path.canonicalize().unwrap_or_default())?;
-        }
-        Ok((Job { upload, ..Job::bind(spec, &data).map_err(ApiError::invalid)? }, data))
-    };
-    let (job, data) = on_disk(server, bind).await?;
+    if let Some(path) = spec.init.as_mut().and_then(|init| init.path.as_mut()) {
+        *path = server.data_roots.resolve("init.path", path)?;
+        check_may_read(leader, caller, &path.canonicalize().unwrap_or_default())?;
+    }
+    let job = Job { upload, ..Job::bind(spec, &data).map_err(ApiError::invalid)? };
     let estimate = check_fits(leader, &job)?;
     Ok(Admitted { job, init_source, data, estimate })
 }
@@ -78,6 +75,7 @@ fn trainers(leader: &Leader) -> Vec<HostView> {
 
 /// Refuses a job that does not suit this pool's hosts.
 pub(super) fn check_fits(leader: &Leader, job: &Job) -> Result<Estimate, ApiError> {
+    job.spec.check_cost().map_err(ApiError::invalid)?;
     let hosts = trainers(leader);
     // A disconnected host may come back, but a storage-only host never holds a copy of a new step.
     let may_train = |host: &&HostView| host.info.as_ref().is_none_or(|info| info.threads > 0);
@@ -115,18 +113,6 @@ pub(super) fn open_checked(path: &Path) -> Result<Dataset, ApiError> {
         data.verify_before_training().map_err(ApiError::invalid)?;
     }
     Ok(data)
-}
-
-pub(super) async fn on_disk<T: Send + 'static>(
-    server: &Server,
-    work: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
-) -> Result<T, ApiError> {
-    let permit = server.heavy_reads.clone().acquire_owned().await.map_err(ApiError::internal)?;
-    let work = move || {
-        let _until_the_disk_answers = permit;
-        work()
-    };
-    tokio::task::spawn_blocking(work).await.map_err(ApiError::internal)?
 }
 
 /// What a job needs of each host, and how it would run on `hosts`. If it wants more, they are taken to be like the last,

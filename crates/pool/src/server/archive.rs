@@ -41,8 +41,9 @@ pub(super) async fn store(
 ) -> Result<Response, ApiError> {
     let (id, archive) = (view.id, archive_of(&server)?);
     server
-        .long_tasks
-        .run(&caller, format!("archive {id}"), ticket, async move { Ok(archive.store(&leader, &id).await?) })
+        .run_long_task(&caller, format!("archive {id}"), ticket, async move {
+            Ok(archive.store(&leader, &id).await?)
+        })
         .await
 }
 
@@ -64,5 +65,5 @@ pub(super) async fn restore(
     let id: JobId = query.id.unwrap_or(job).parse().map_err(ApiError::invalid)?;
     let what = format!("restore {archived} as {id}");
     let work = async move { Ok(JobStatus::from(&archive.restore(&leader, &archived, &id).await?)) };
-    server.long_tasks.run(&caller, what, ticket, work).await
+    server.run_long_task(&caller, what, ticket, work).await
 }

@@ -3,21 +3,20 @@
 //! The step is pinned while its weights are streamed, so a running job can go on saving, and the server holds
 //! only a few chunks in memory. If a chunk cannot be read, the response ends before its declared length.
 //!
-//! Downloads are limited for each user, so that one user cannot block another. A download ends when its token
+//! Downloads run within their user's budget, so that one user cannot block another. A download ends when its token
 //! is revoked, and the listener closes one that the client has stopped reading.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
-use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{mpsc, oneshot};
+use tokio_util::task::AbortOnDropHandle;
 use trimtab_coordinator::SavedStep;
 use trimtab_data::{DataError, Dataset};
 use trimtab_job::Job;
@@ -25,34 +24,15 @@ use trimtab_train::{Chunks, export_runs, exported_bytes};
 use trimtab_weights::{ExportFile, safetensors_header, tokenizer_config_json};
 
 use super::Server;
+use super::budget::Work;
 use super::error::{ApiError, Path, Query};
 use super::lookup::find_own;
 use super::users::authenticate;
 use crate::api::{EXPORTED_STEP_HEADER, ExportQuery, User};
 
 const CHUNKS_IN_FLIGHT: usize = 8;
-/// Each holds a few chunks in memory, and keeps a whole step on the hosts' disks.
-const DOWNLOADS_PER_USER_MAX: usize = 4;
 
 type Contents = BoxStream<'static, Result<Bytes, ApiError>>;
-
-/// The downloads under way, by user.
-#[derive(Default)]
-pub(super) struct Downloads(Mutex<BTreeMap<String, Weak<Semaphore>>>);
-
-impl Downloads {
-    fn admit(&self, caller: &User) -> Result<OwnedSemaphorePermit, ApiError> {
-        let mut users = self.0.lock();
-        users.retain(|_, running| running.strong_count() > 0);
-        let running = users.get(&caller.user).and_then(Weak::upgrade);
-        let running = running.unwrap_or_else(|| Arc::new(Semaphore::new(DOWNLOADS_PER_USER_MAX)));
-        users.insert(caller.user.clone(), Arc::downgrade(&running));
-        running.try_acquire_owned().map_err(|_| {
-            let message = format!("a user may run {DOWNLOADS_PER_USER_MAX} exports at a time; try again");
-            ApiError::new(StatusCode::TOO_MANY_REQUESTS, message)
-        })
-    }
-}
 
 /// Download one file of a saved step as a Hugging Face model
 #[utoipa::path(
@@ -82,35 +62,47 @@ pub(super) async fn export(
             ExportFile::ALL.map(ExportFile::name).join(", ")
         ))
     })?;
-    let permit = server.downloads.admit(&caller)?;
-    let saved = Arc::new(leader.open(&id, step).await?);
-    let (bytes, contents) = contents(&saved, file).await?;
-    let contents = contents.map(move |bytes| {
-        let _until_the_stream_ends = &permit;
+    let turn = server.budgets.take_turn(&caller, Work::Export)?;
+    let ((opened, has_opened), (pieces, mut next_pieces)) = (oneshot::channel(), mpsc::channel(1));
+    let reading = AbortOnDropHandle::new(tokio::spawn(turn.run(async move {
+        let saved = Arc::new(leader.open(&id, step).await?);
+        let (bytes, mut contents) = contents(&saved, file).await?;
+        let _ = opened.send((saved.manifest().step, bytes));
+        while let Some(piece) = contents.next().await
+            && pieces.send(piece).await.is_ok()
+        {}
+        Ok(())
+    })));
+    let Ok((step, bytes)) = has_opened.await else {
+        reading.await.map_err(ApiError::internal)??;
+        return Err(ApiError::internal("the export ended before it began"));
+    };
+    let contents = stream::poll_fn(move |context| next_pieces.poll_recv(context)).map(move |bytes| {
+        let _until_the_stream_ends = &reading;
         authenticate(&request_headers, &server).and(bytes)
     });
     let headers = [
         (header::CONTENT_TYPE.as_str(), "application/octet-stream".to_owned()),
         (header::CONTENT_LENGTH.as_str(), bytes.to_string()),
-        (EXPORTED_STEP_HEADER, saved.manifest().step.to_string()),
+        (EXPORTED_STEP_HEADER, step.to_string()),
     ];
     Ok((headers, Body::from_stream(contents)).into_response())
 }
 
-/// A file's size, and its bytes.
+/// A file's size, and its bytes. This reads the job's data, so it must run within the user's budget.
 pub(super) async fn contents(saved: &Arc<SavedStep>, file: ExportFile) -> Result<(u64, Contents), ApiError> {
     let job = saved.job();
     let once = |bytes: Vec<u8>| stream::once(future::ok(bytes.into()));
     let whole = match file {
         ExportFile::Config => {
             // The weights stay usable when the data is gone. The tokenizer's files then report that.
-            let end_of_text = from_data(job, |data| Ok(data.end_of_text())).await.unwrap_or_default();
+            let end_of_text = from_data(job, |data| Ok(data.end_of_text())).unwrap_or_default();
             job.config_json(end_of_text).map_err(ApiError::internal)?
         }
-        ExportFile::Tokenizer => from_data(job, Dataset::tokenizer_json).await?,
+        ExportFile::Tokenizer => from_data(job, Dataset::tokenizer_json)?,
         ExportFile::TokenizerConfig => {
             let keys = |data: &Dataset| Ok(data.special_tokens().tokenizer_config(&data.tokenizer_json()?));
-            tokenizer_config_json(from_data(job, keys).await?)
+            tokenizer_config_json(from_data(job, keys)?)
         }
         ExportFile::Code => {
             let upload =
@@ -141,14 +133,9 @@ fn weights(saved: Arc<SavedStep>) -> Result<Contents, ApiError> {
     Ok(weights.inspect_err(|error| tracing::warn!(%error, "an export broke off")).boxed())
 }
 
-pub(super) async fn from_data<T: Send + 'static>(
-    job: &Arc<Job>,
-    read: fn(&Dataset) -> Result<T, DataError>,
-) -> Result<T, ApiError> {
-    let job = job.clone();
-    let read = move || Ok(read(&*job.open_data()?)?);
-    let read: Result<_, trimtab_job::JobError> =
-        tokio::task::spawn_blocking(read).await.map_err(ApiError::internal)?;
+/// This may block for as long as the data's file system does.
+pub(super) fn from_data<T>(job: &Job, read: fn(&Dataset) -> Result<T, DataError>) -> Result<T, ApiError> {
+    let read = job.open_data().and_then(|data| Ok(read(&data)?));
     read.map_err(|error| {
         ApiError::conflict(format!("the tokenizer is kept with the job's data, and {error}"))
     })

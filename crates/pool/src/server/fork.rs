@@ -6,7 +6,8 @@ use trimtab_checkpoint::JobId;
 use trimtab_coordinator::{JobView, Leader};
 
 use super::Server;
-use super::admission::{check_fits, check_may_submit, on_disk, open_checked};
+use super::admission::{check_fits, check_may_submit, open_checked};
+use super::budget::Work;
 use super::error::{ApiError, Body, Query};
 use super::jobs::check_quota;
 use super::lookup::OwnJob;
@@ -31,7 +32,7 @@ pub(super) async fn fork(
     let Body(request) = request?;
     let what = format!("fork {} {}", parent.id, blake3::hash(format!("{request:?}").as_bytes()));
     let work = queue(server.clone(), leader, caller.clone(), parent, request);
-    server.long_tasks.run(&caller, what, ticket, work).await
+    server.run_long_task(&caller, what, ticket, work).await
 }
 
 async fn queue(
@@ -46,9 +47,10 @@ async fn queue(
     let fork = leader.begin_fork(&parent.id, step, &id).await?;
     set.insert(0, format!("name=\"{}\"", default_name(&leader, &parent, &id)));
     let (roots, parent_job, point) = (server.data_roots.clone(), fork.parent.clone(), fork.point.clone());
+    // On another thread, so that a fork whose data hangs can still be abandoned, and let go of its parent.
     let derive =
-        move || parent_job.fork(point, &set, |path| open_checked(&roots.resolve("data.path", path)?));
-    let mut job = on_disk(&server, derive).await?;
+        async move { parent_job.fork(point, &set, |path| open_checked(&roots.resolve("data.path", path)?)) };
+    let mut job = server.budgets.run(&caller, Work::Admission, derive).await?;
     if let Some(upload) = &mut job.upload {
         // Forking another user's job does not vouch for its code.
         upload.is_trusted &= caller.role == Role::Admin;

@@ -11,6 +11,7 @@ use trimtab_balance::drop_warning;
 use trimtab_coordinator::{DropPosition, JobView, Leader};
 
 use super::Server;
+use super::budget::Work;
 use super::error::{ApiError, Query, Reply};
 use super::lookup::OwnJob;
 use super::recent::summarize;
@@ -135,7 +136,7 @@ pub(super) async fn logs(
 )]
 pub(super) async fn steps(
     State(server): State<Server>,
-    OwnJob { leader, view: asked, .. }: OwnJob,
+    OwnJob { leader, caller, view: asked }: OwnJob,
     Query(query): Query<StepsQuery>,
 ) -> Reply<StepsPage> {
     let after = query.after.unwrap_or(0);
@@ -146,9 +147,11 @@ pub(super) async fn steps(
     let limit = steps_per_page(&view).min(query.limit.map_or(usize::MAX, |limit| limit as usize));
     // Clients that follow a job are served from memory, and must not queue behind readers of old history.
     let is_heavy = view.saved_step.saturating_sub(after) > RECENT_STEPS as u64;
-    let _turn = if is_heavy { server.heavy_reads.acquire().await.ok() } else { None };
-    let steps = read_steps(&leader, &view, after.saturating_add(1), limit).await?;
-    Ok(Json(StepsPage { job: (&view).into(), steps }))
+    let read = async move {
+        let steps = read_steps(&leader, &view, after.saturating_add(1), limit).await?;
+        Ok(Json(StepsPage { job: (&view).into(), steps }))
+    };
+    if is_heavy { server.budgets.run(&caller, Work::History, read).await } else { read.await }
 }
 
 /// Returns once there is a step past `after`, or the job's state has changed or never will.
@@ -172,7 +175,7 @@ async fn await_change(leader: &Leader, asked: &JobView, after: u64) {
 )]
 pub(super) async fn drops(
     State(server): State<Server>,
-    OwnJob { leader, view, .. }: OwnJob,
+    OwnJob { leader, caller, view }: OwnJob,
     Query(DropsQuery { from_step, to_step, skip }): Query<DropsQuery>,
 ) -> Reply<DropsPage> {
     let JobView { id, saved_step, .. } = leader.status(&view.id)?;
@@ -184,9 +187,9 @@ pub(super) async fn drops(
             "step {to_step} is not saved; job {id} has saved {saved_step} steps"
         )));
     }
-    let _turn = server.heavy_reads.acquire().await;
     let from = DropPosition { step: from_step, skip: skip.unwrap_or(0) };
-    let (drops, next) = leader.drops(&id, from, to_step, DROPS_PER_PAGE).await?;
+    let read = async move { Ok(leader.drops(&id, from, to_step, DROPS_PER_PAGE).await?) };
+    let (drops, next) = server.budgets.run(&caller, Work::History, read).await?;
     let next = next.map(|next| DropsQuery {
         from_step: next.step,
         to_step,
@@ -207,7 +210,6 @@ pub(super) async fn verify(
 ) -> Result<Response, ApiError> {
     let id = view.id;
     server
-        .long_tasks
-        .run(&caller, format!("verify {id}"), ticket, async move { Ok(leader.verify(&id).await?) })
+        .run_long_task(&caller, format!("verify {id}"), ticket, async move { Ok(leader.verify(&id).await?) })
         .await
 }

@@ -66,9 +66,7 @@ impl InitSource {
         }
         let source = &self.job.submission.job;
         InitConfig::check_source(job, source).map_err(ApiError::invalid)?;
-        if source.data_digest != job.data_digest
-            && token_numbers(source.clone()).await? != token_numbers(Arc::new(job.clone())).await?
-        {
+        if source.data_digest != job.data_digest && token_numbers(source)? != token_numbers(job)? {
             return Err(ApiError::invalid(InitConfig::other_tokenizer()));
         }
         let Self { job: JobView { id, saved_step, .. }, step, .. } = self;
@@ -148,9 +146,9 @@ fn about_init_job(error: ApiError) -> ApiError {
     ApiError::new(error.status, format!("`init.job`: {error}"))
 }
 
-async fn token_numbers(job: Arc<Job>) -> Result<Value, ApiError> {
+fn token_numbers(job: &Job) -> Result<Value, ApiError> {
     let tokenizer: Value =
-        serde_json::from_slice(&from_data(&job, Dataset::tokenizer_json).await.map_err(about_init_job)?)
+        serde_json::from_slice(&from_data(job, Dataset::tokenizer_json).map_err(about_init_job)?)
             .unwrap_or_default();
     Ok(tokenizer["model"]["vocab"].clone())
 }

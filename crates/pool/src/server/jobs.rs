@@ -8,7 +8,8 @@ use trimtab_coordinator::{DesiredState, JobView, Leader};
 use trimtab_job::Job;
 
 use super::Server;
-use super::admission::{Admitted, admit, on_disk};
+use super::admission::{Admitted, admit};
+use super::budget::Work;
 use super::error::{ApiError, Body, Path, Reply};
 use super::init_weights::{folder_of, remove_if_unused};
 use super::lookup::{OwnJob, find};
@@ -86,10 +87,22 @@ pub(super) async fn submit(
 ) -> Reply<JobStatus> {
     let leader = server.leader()?;
     let id: JobId = submission.id.unwrap_or_else(fresh_job_id).try_into().map_err(ApiError::invalid)?;
-    let admitted = admit(&server, &leader, &caller, submission.job_file, submission.code).await?;
+    let admission = {
+        let (server, leader, caller) = (server.clone(), leader.clone(), caller.clone());
+        async move { admit(&server, &leader, &caller, submission.job_file, submission.code) }
+    };
+    let admitted = server.budgets.run(&caller, Work::Admission, admission).await?;
+    let turn = match admitted.init_source {
+        Some(_) => Some(server.budgets.wait_for_turn(&caller, Work::Admission).await?),
+        None => None,
+    };
     check_quota(&leader, &caller, &id)?;
     // The task is detached, so a request that times out leaves either a queued job or no exported weights.
-    let queued = tokio::spawn(queue(server, leader.clone(), caller.clone(), id.clone(), admitted));
+    let queueing = queue(server, leader.clone(), caller.clone(), id.clone(), admitted);
+    let queued = match turn {
+        Some(turn) => tokio::spawn(turn.run(queueing)),
+        None => tokio::spawn(queueing),
+    };
     let view = queued.await.map_err(ApiError::internal)??;
     tracing::info!(by = caller.user, job = %id, "submitted");
     leader.check_current(&view)?;
@@ -119,9 +132,7 @@ async fn queue(
     let folder = source.folder(&server, &caller, &id, &data);
     let queued = async {
         job.spec.init = Some(source.export(&leader, &job, &folder).await?);
-        let bind =
-            move || Ok(Job { upload: job.upload, ..Job::bind(job.spec, &data).map_err(ApiError::invalid)? });
-        let job = on_disk(&server, bind).await?;
+        let job = Job { upload: job.upload, ..Job::bind(job.spec, &data).map_err(ApiError::invalid)? };
         Ok::<_, ApiError>(leader.submit(&id, &caller.user, job).await?)
     };
     let queued = queued.await;
@@ -141,11 +152,15 @@ pub(super) async fn estimate(
 ) -> Reply<Estimate> {
     submission.id.map(JobId::try_from).transpose().map_err(ApiError::invalid)?;
     let leader = server.leader()?;
-    let admitted = admit(&server, &leader, &caller, submission.job_file, submission.code).await?;
-    if let Some(source) = &admitted.init_source {
-        source.open_for(&leader, &admitted.job).await?;
-    }
-    Ok(Json(admitted.estimate))
+    let turn = server.budgets.wait_for_turn(&caller, Work::Admission).await?;
+    turn.run(async move {
+        let admitted = admit(&server, &leader, &caller, submission.job_file, submission.code)?;
+        if let Some(source) = &admitted.init_source {
+            source.open_for(&leader, &admitted.job).await?;
+        }
+        Ok(Json(admitted.estimate))
+    })
+    .await
 }
 
 /// Show one job, by id or by name
@@ -192,14 +207,28 @@ async fn change(OwnJob { leader, caller, view }: OwnJob, desired_state: DesiredS
     delete, path = "/v1/jobs/{job}", params(("job" = String, Path)),
     responses((status = NO_CONTENT, description = "Deleted")),
 )]
-pub(super) async fn delete(OwnJob { leader, caller, view }: OwnJob) -> Result<StatusCode, ApiError> {
+pub(super) async fn delete(
+    State(server): State<Server>,
+    OwnJob { leader, caller, view }: OwnJob,
+) -> Result<StatusCode, ApiError> {
     let (id, state) = (view.id.clone(), view.state);
     if !state.has_ended() {
         return Err(ApiError::conflict(format!("job {id} is {state}; run `trimtab cancel {id}` first")));
     }
     // This comes first, because a retry after the deletion would no longer find the job.
     if let Some(folder) = folder_of(&view) {
-        remove_if_unused(&leader, folder, Some(&id)).await;
+        let (turn, leader, folder, id) = (
+            server.budgets.wait_for_turn(&caller, Work::Admission).await?,
+            leader.clone(),
+            folder.to_owned(),
+            id.clone(),
+        );
+        // Detached, so that a folder on a hung mount keeps its turn.
+        let removal = tokio::spawn(turn.run(async move {
+            remove_if_unused(&leader, &folder, Some(&id)).await;
+            Ok(())
+        }));
+        removal.await.map_err(ApiError::internal)??;
     }
     leader.set_desired_state(&id, DesiredState::Delete).await?;
     tracing::info!(by = caller.user, job = %id, "deleted");

@@ -17,14 +17,16 @@ use serde_json::Value;
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::Server;
+use super::budget::{Turn, Work};
 use super::error::ApiError;
 use crate::api::{Ticket, User};
 
 const WAIT: Duration = Duration::from_secs(3);
 /// A task that nobody has polled for this long is stopped when the next request arrives.
 const ABANDONED_AFTER: Duration = Duration::from_secs(30);
-const RUNNING_PER_USER_MAX: usize = 2;
-const KEPT_MAX: usize = 1024;
+/// Beyond this many, a user's new ticket takes the place of their oldest finished one.
+const KEPT_PER_USER_MAX: usize = 64;
 const TICKET_BYTES_MAX: usize = 64;
 
 type Outcome = Shared<BoxFuture<'static, Result<Value, ApiError>>>;
@@ -39,9 +41,9 @@ struct Key {
     ticket: String,
 }
 
-impl LongTasks {
+impl Server {
     /// Starts `work` unless this caller's ticket already stands for it, and waits a little for its outcome.
-    pub(super) async fn run<T: Serialize>(
+    pub(super) async fn run_long_task<T: Serialize>(
         &self,
         caller: &User,
         what: String,
@@ -52,22 +54,26 @@ impl LongTasks {
             return Err(ApiError::invalid(format!("`ticket` may have at most {TICKET_BYTES_MAX} bytes")));
         }
         let key = Key { user: caller.user.clone(), what, ticket };
+        let work = async { serde_json::to_value(work.await?).map_err(ApiError::internal) };
         let outcome =
-            self.start(key.clone(), async { serde_json::to_value(work.await?).map_err(ApiError::internal) })?;
+            self.long_tasks.start(key.clone(), || self.budgets.take_turn(caller, Work::LongTask), work)?;
         match timeout(WAIT, outcome).await {
             Ok(Ok(value)) => Ok(Json(value).into_response()),
             Ok(Err(error)) => {
                 // The error may be temporary, so the same ticket must be able to start the task again.
-                self.0.lock().remove(&key);
+                self.long_tasks.0.lock().remove(&key);
                 Err(error)
             }
             Err(_) => Ok(StatusCode::ACCEPTED.into_response()),
         }
     }
+}
 
+impl LongTasks {
     fn start(
         &self,
         key: Key,
+        take_turn: impl FnOnce() -> Result<Turn, ApiError>,
         work: impl Future<Output = Result<Value, ApiError>> + Send + 'static,
     ) -> Result<Outcome, ApiError> {
         let mut tasks = self.0.lock();
@@ -76,15 +82,14 @@ impl LongTasks {
             *asked_at = Instant::now();
             return Ok(outcome.clone());
         }
-        let running =
-            tasks.iter().filter(|(other, (outcome, _))| other.user == key.user && outcome.peek().is_none());
-        if running.count() >= RUNNING_PER_USER_MAX || tasks.len() >= KEPT_MAX {
-            return Err(ApiError::new(
-                StatusCode::TOO_MANY_REQUESTS,
-                "too many long tasks are running; try again",
-            ));
+        let turn = take_turn()?;
+        let own = || tasks.iter().filter(|(other, _)| other.user == key.user);
+        if own().count() >= KEPT_PER_USER_MAX {
+            let oldest = own().min_by_key(|(_, (outcome, asked_at))| (outcome.peek().is_none(), *asked_at));
+            let oldest = oldest.map(|(key, _)| key.clone()).expect("the user has tasks");
+            tasks.remove(&oldest);
         }
-        let task = AbortOnDropHandle::new(tokio::spawn(work));
+        let task = AbortOnDropHandle::new(tokio::spawn(turn.run(work)));
         let outcome = async { task.await.map_err(ApiError::internal)? }.boxed().shared();
         tasks.insert(key, (outcome.clone(), Instant::now()));
         Ok(outcome)

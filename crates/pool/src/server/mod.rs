@@ -4,10 +4,11 @@
 //! - Only the leader answers requests about jobs, hosts and users. Other servers forward them.
 //! - The leader sends a response only after the metadata store has confirmed that it still held the lease
 //!   when the response was built. A deposed leader therefore never returns stale data.
-//! - Every request is idempotent, and bounded in size and time.
+//! - Every request is idempotent, and bounded in size and time. Costly ones run within their user's `budget`.
 
 mod admission;
 mod archive;
+mod budget;
 mod dashboard;
 mod data_roots;
 pub(crate) mod error;
@@ -36,11 +37,12 @@ pub use admission::estimate;
 pub use listener::TlsFiles;
 pub use routes::openapi;
 use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 use trimtab_coordinator::{Leader, Role};
 use trimtab_metastore::MetaStore;
 
+use self::budget::Budgets;
 use self::data_roots::DataRoots;
 use self::error::ApiError;
 use self::long_tasks::LongTasks;
@@ -50,8 +52,6 @@ use crate::client::transport::http_client;
 use crate::job_log::JobLogs;
 
 const BODY_BYTES_MAX: usize = 2 << 20;
-/// Building a page of history takes tens of megabytes, so only this many are built at once.
-const HEAVY_READS_MAX: usize = 8;
 
 /// How a server's API is set up.
 pub struct ApiConfig {
@@ -91,8 +91,7 @@ pub(crate) struct Server {
     archive: Option<Archive>,
     /// For forwarding to the leader.
     http: reqwest::Client,
-    heavy_reads: Arc<Semaphore>,
-    downloads: Arc<export::Downloads>,
+    budgets: Arc<Budgets>,
     long_tasks: Arc<LongTasks>,
     summaries: Arc<dashboard::Summaries>,
     recent: Arc<recent::RecentCache>,
@@ -137,8 +136,7 @@ pub async fn serve(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(),
         is_on_loopback,
         archive,
         http,
-        heavy_reads: Arc::new(Semaphore::new(HEAVY_READS_MAX)),
-        downloads: Arc::default(),
+        budgets: Arc::default(),
         long_tasks: Arc::default(),
         summaries: Arc::default(),
         recent: Arc::default(),

@@ -17,6 +17,7 @@ use utoipa::IntoParams;
 use self::summaries::{OPEN_ENDED, extend};
 use self::timeline::Timeline;
 use super::Server;
+use super::budget::Work;
 use super::error::{ApiError, Query, Reply};
 use super::lookup::OwnJob;
 
@@ -39,7 +40,7 @@ pub(super) struct TimelineQuery {
 )]
 pub(super) async fn timeline(
     State(server): State<Server>,
-    OwnJob { leader, view, .. }: OwnJob,
+    OwnJob { leader, caller, view }: OwnJob,
     Query(query): Query<TimelineQuery>,
 ) -> Reply<Timeline> {
     let (from_step, to_step) = (query.from_step.unwrap_or(1), query.to_step.unwrap_or(OPEN_ENDED));
@@ -47,10 +48,12 @@ pub(super) async fn timeline(
         return Err(ApiError::invalid("`from_step` must be a saved step, and not past `to_step`"));
     }
     let summary = server.summaries.of(&view, from_step, to_step);
-    let mut summary = summary.lock().await;
-    let _turn = server.heavy_reads.acquire().await;
-    extend(&mut summary, &leader, &view, to_step).await?;
-    let mut timeline = summary.timeline(query.layer.unwrap_or(0));
-    timeline.add_causes(&view.recoveries);
-    Ok(Json(timeline))
+    let mut summary = summary.lock_owned().await;
+    let summarize = async move {
+        extend(&mut summary, &leader, &view, to_step).await?;
+        let mut timeline = summary.timeline(query.layer.unwrap_or(0));
+        timeline.add_causes(&view.recoveries);
+        Ok(Json(timeline))
+    };
+    server.budgets.run(&caller, Work::History, summarize).await
 }
