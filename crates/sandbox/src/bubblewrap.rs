@@ -28,6 +28,9 @@ const SYSTEM: &str = "/bin /lib /lib64 /sbin /usr/bin /usr/include /usr/lib /usr
     /usr/local/lib /etc/alternatives /etc/ld.so.cache /sys/devices/system/cpu /sys/devices/system/node";
 const SYSTEM_FOR_CUDA: &str =
     "/usr/local/cuda /usr/local/nvidia /sys/bus/pci /sys/module/nvidia /sys/module/nvidia_uvm";
+/// If the machine runs out of memory, the kernel kills the job's code first. A process may lower its own score again, so
+/// this happens outside the sandbox, whose `/proc` is read-only.
+const RAISE_OOM_SCORE: &str = r#"echo 1000 >/proc/self/oom_score_adj && exec "$@""#;
 /// Linux distributions assign no user ids from here on, for more than the largest process id.
 const UNASSIGNED_USERS: u32 = 0x7000_0000;
 
@@ -76,7 +79,8 @@ pub(crate) fn command(
         descriptors.push(file.into());
         io::Result::Ok((FIRST_DESCRIPTOR as usize + descriptors.len() - 1).to_string())
     };
-    let mut command = Command::new(bwrap);
+    let mut command = Command::new("/bin/sh");
+    command.args(["-c", RAISE_OOM_SCORE, "sh"]).arg(bwrap);
     command.args([
         "--unshare-pid",
         "--unshare-net",
@@ -112,7 +116,17 @@ pub(crate) fn command(
             command.args(["--perms", "0444", "--file", &pass(bytes)?]).arg(path);
         }
     }
-    command.args(["--remount-ro", "/dev", "--remount-ro", "/", "--chdir", CODE_FOLDER, "--"]);
+    command.args([
+        "--remount-ro",
+        "/proc",
+        "--remount-ro",
+        "/dev",
+        "--remount-ro",
+        "/",
+        "--chdir",
+        CODE_FOLDER,
+        "--",
+    ]);
     Ok(command)
 }
 

@@ -12,9 +12,6 @@ import sys
 PR_SET_PDEATHSIG = 1
 
 user, parent, descriptors, tasks = map(int, sys.argv[1:5])
-with open("/proc/self/oom_score_adj", "w") as score:
-    # If the machine runs out of memory, the kernel kills the job before it kills a host.
-    score.write("1000")
 for descriptor in map(int, os.listdir("/proc/self/fd")):
     if descriptor >= descriptors:
         os.closerange(descriptor, descriptor + 1)
@@ -24,6 +21,9 @@ if user:
     os.setgid(user)
     os.setuid(user)
 if parent:
+    with open("/proc/self/oom_score_adj", "w") as score:
+        # If the machine runs out of memory, the kernel kills the job before it kills a host.
+        score.write("1000")
     # There is no bubblewrap to do this. The second check covers a parent that has died already.
     ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
     if os.getppid() != parent:

@@ -3,6 +3,7 @@
 //! Control groups would be exact, but an unprivileged host usually cannot make one. This reads `/proc` instead, so a job
 //! can be above a limit for as long as one poll takes.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
@@ -48,6 +49,8 @@ impl Limits {
 #[derive(Default)]
 pub(crate) struct Meter {
     cpu_seconds: Option<f64>,
+    /// The processor time of each process at the last poll, without its children's.
+    own_seconds: BTreeMap<u32, f64>,
     excess_cpu_seconds: f64,
 }
 
@@ -80,12 +83,26 @@ impl Meter {
                 return Err(format!("passed its memory limit: it used {used}, and may use {limit}"));
             }
         }
-        self.charge(processes.iter().map(|process| process.cpu_seconds).sum(), elapsed, limits)
+        let used = self.cpu_seconds_used(&processes, elapsed);
+        self.charge(used, elapsed, limits)
     }
 
-    fn charge(&mut self, cpu_seconds: f64, elapsed: Duration, limits: &Limits) -> Result<(), String> {
+    /// The processor time that the job has used in the time `elapsed` since the last poll.
+    fn cpu_seconds_used(&mut self, processes: &[Measured], elapsed: Duration) -> f64 {
         // A child's time moves to its parent when it ends, and one poll may see it twice or not at all.
-        let used = cpu_seconds - self.cpu_seconds.replace(cpu_seconds).unwrap_or(cpu_seconds);
+        let total = processes.iter().map(|process| process.own_seconds + process.reaped_seconds).sum();
+        let counted = total - self.cpu_seconds.replace(total).unwrap_or(total);
+        // It is lost if the parent ignores SIGCHLD. So a new process stands for all those that no poll has seen.
+        let sample = |process: &Measured| match self.own_seconds.get(&process.pid) {
+            Some(before) => process.own_seconds - before,
+            None => elapsed.as_secs_f64() * process.busy_cores(),
+        };
+        let sampled: f64 = processes.iter().map(sample).sum();
+        self.own_seconds = processes.iter().map(|process| (process.pid, process.own_seconds)).collect();
+        f64::max(counted, sampled)
+    }
+
+    fn charge(&mut self, used: f64, elapsed: Duration, limits: &Limits) -> Result<(), String> {
         let most = elapsed.as_secs_f64() * limits.busy_cores_max() as f64 * OVERUSE_COUNTED_MAX;
         let used = used.clamp(0.0, most);
         let allowed = elapsed.as_secs_f64() * limits.busy_cores_max() as f64;
@@ -100,8 +117,10 @@ impl Meter {
 struct Measured {
     /// The folder in `/proc` of one of its threads. The first thread's says nothing once that thread has ended.
     folder: String,
+    pid: u32,
     resident_bytes: u64,
-    cpu_seconds: f64,
+    own_seconds: f64,
+    reaped_seconds: f64,
 }
 
 impl Measured {
@@ -121,9 +140,30 @@ impl Measured {
         // The name comes first, and may hold anything. Then come its own times and those of the children it has reaped.
         let stat = read_lossy(&format!("/proc/{pid}/stat"))?;
         let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(4);
-        let ticks: u64 = times.filter_map(|ticks| ticks.parse::<u64>().ok()).sum();
-        let cpu_seconds = ticks as f64 / rustix::param::clock_ticks_per_second() as f64;
-        Some(Self { folder, resident_bytes, cpu_seconds })
+        let ticks: Vec<f64> = times.filter_map(|ticks| ticks.parse().ok()).collect();
+        let seconds =
+            |ticks: &[f64]| ticks.iter().sum::<f64>() / rustix::param::clock_ticks_per_second() as f64;
+        let (own, reaped) = ticks.split_at_checked(2)?;
+        Some(Self { folder, pid, resident_bytes, own_seconds: seconds(own), reaped_seconds: seconds(reaped) })
+    }
+
+    /// The cores that it keeps busy at this moment: each thread that wants one, by the share of the time that it gets one.
+    fn busy_cores(&self) -> f64 {
+        let share = |thread: fs::DirEntry| {
+            let read = |name: &str| read_lossy(&format!("{}/{name}", thread.path().display()));
+            read("stat")?.rsplit_once(") ")?.1.strip_prefix('R')?;
+            // A kernel that keeps no such times is taken to have a core for every thread.
+            let times = read("schedstat").unwrap_or_default();
+            let mut times =
+                times.split_whitespace().filter_map(|nanoseconds| nanoseconds.parse::<f64>().ok());
+            Some(times.next().zip(times.next()).map_or(1.0, |(ran, waited)| ran / (ran + waited).max(1.0)))
+        };
+        fs::read_dir(format!("/proc/{}/task", self.pid))
+            .into_iter()
+            .flatten()
+            .flatten()
+            .filter_map(share)
+            .sum()
     }
 
     fn proportional_bytes(&self) -> u64 {
@@ -183,10 +223,34 @@ mod tests {
         let limits = Limits { memory_bytes: 0, cores: 0, cuda: false };
         let seconds_until_killed = |cores: f64| {
             let mut meter = Meter::default();
-            (0..1000)
-                .find(|&now| meter.charge(cores * f64::from(now), Duration::from_secs(1), &limits).is_err())
+            (1..1000).find(|_| meter.charge(cores, Duration::from_secs(1), &limits).is_err())
         };
         assert_eq!(seconds_until_killed(2.0), None);
         assert_eq!(seconds_until_killed(3.0), Some(61));
+    }
+
+    #[test]
+    fn brief_children_that_nobody_reaps_are_counted() {
+        // They use 3 s between them. Reading the pipe waits for each without reaping it.
+        let source = "
+import os, signal, time
+signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+for _ in range(300):
+    ended, alive = os.pipe()
+    if os.fork() == 0:
+        while time.process_time() < 0.01: pass
+        os._exit(0)
+    os.close(alive), os.read(ended, 1), os.close(ended)";
+        let mut python = std::process::Command::new("python3").args(["-c", source]).spawn().unwrap();
+        let (mut meter, mut used, mut polled_at) = (Meter::default(), 0.0, std::time::Instant::now());
+        while python.try_wait().unwrap().is_none() {
+            std::thread::sleep(Duration::from_millis(100));
+            let mut children = Vec::new();
+            let parent = Measured::read(python.id(), &mut children);
+            let children = children.into_iter().filter_map(|pid| Measured::read(pid, &mut Vec::new()));
+            let elapsed = std::mem::replace(&mut polled_at, std::time::Instant::now()).elapsed();
+            used += meter.cpu_seconds_used(&Vec::from_iter(children.chain(parent)), elapsed).max(0.0);
+        }
+        assert!(used > 1.2, "only {used} s were counted");
     }
 }

@@ -89,7 +89,7 @@ fn it_reads_and_writes_no_file_of_the_machine() {
 import os
 writable = lambda folder: os.access(folder, os.W_OK) and not os.statvfs(folder).f_flag & os.ST_RDONLY
 print(sorted(line.split()[1] for line in open('/proc/mounts') if os.path.isdir(line.split()[1]) and writable(line.split()[1])))";
-    let found = run(true, writable).output.replace("'/dev/pts', ", "").replace("'/proc', ", "");
+    let found = run(true, writable).output.replace("'/dev/pts', ", "");
     assert_eq!(found.trim(), "['/dev/shm', '/tmp']");
 }
 
@@ -136,10 +136,12 @@ fn it_sees_no_other_process_and_gains_no_privilege() {
         format!("os.kill({pid}, 0)"),
         "assert len(glob.glob('/proc/[0-9]*')) > 2".into(),
         "os.memfd_create('hoard')".into(),
+        "os.write(os.open('/proc/self/oom_score_adj', os.O_WRONLY), b'900')".into(),
         "assert os.system('unshare --user true') == 0".into(),
     ] {
         assert_only_the_sandbox_stops(&attack);
     }
+    assert_eq!(run(true, "print(open('/proc/self/oom_score_adj').read())").output.trim(), "1000");
     let status = run(true, "print(open('/proc/self/status').read())").output;
     for line in ["CapPrm:\t0000000000000000", "CapEff:\t0000000000000000", "NoNewPrivs:\t1", "Seccomp:\t2"] {
         assert!(status.contains(line), "{line} in {status}");
