@@ -1,6 +1,7 @@
 //! The real program, with real processes, sockets and disks.
 
 mod bad_input;
+mod budgets;
 mod cluster;
 mod confirmed_jobs;
 mod etcd;

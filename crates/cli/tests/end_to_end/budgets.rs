@@ -1,0 +1,121 @@
+//! Whatever one user asks of the server, it goes on committing steps and answering other users.
+
+use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
+use std::process::{Command, Stdio};
+
+use serde_json::json;
+
+use crate::job_process::{ENDLESS, hang, write_data};
+use crate::security::{add_user, claim_id, status_of};
+use crate::support::{Background, Workspace, wait_until};
+
+/// Sends a request, and leaves its answer unread.
+fn post(address: &str, path: &str, token: &str, body: &str) -> TcpStream {
+    let mut stream = TcpStream::connect(address).unwrap();
+    let headers = format!("Host: pool\r\nAuthorization: Bearer {token}\r\nContent-Type: application/json");
+    write!(stream, "POST {path} HTTP/1.1\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}", body.len())
+        .unwrap();
+    stream
+}
+
+#[test]
+fn a_job_that_is_absurd_to_plan_or_to_route_is_refused_by_its_key() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    let (huge, wide) =
+        ("--set tokens_per_step=1073741824", "--set hosts=16384 --set parallelism.expert_parallel_size=1");
+    for (keys, at_fault) in [
+        (format!("{huge} {wide} --set parallelism.microbatch_tokens=1024"), "tokens_per_step"),
+        (format!("{huge} --set parallelism.partition_tokens=1024"), "parallelism.partition_tokens"),
+        (
+            "--set tokens_per_step=134217728 --set parallelism.microbatch_tokens=1024".into(),
+            "parallelism.microbatch_tokens",
+        ),
+        (format!("--set tokens_per_step=134217728 {wide}"), "parallelism.expert_parallel_size"),
+    ] {
+        for command in [
+            "submit job.toml --dir pool --dry-run",
+            "submit job.toml --dir pool --no-wait",
+            "run job.toml --dry-run",
+        ] {
+            let ended = workspace.try_run(&format!("{command} {keys}"));
+            assert!(
+                ended.status == Some(2) && ended.stderr.contains(&format!("`{at_fault}`")),
+                "{keys}: {ended:?}"
+            );
+        }
+    }
+    workspace.run("run job.toml --dry-run --set tokens_per_step=4194304 --hosts 1000 --set parallelism.expert_parallel_size=1");
+}
+
+#[test]
+fn requests_that_hang_on_one_users_data_take_nobody_elses_turn() {
+    let mut workspace = Workspace::new();
+    write_data(&workspace, "mount");
+    workspace.run("cluster up --dir pool --hosts 2");
+    let [ada, bo] = ["ada", "bo"].map(|name| add_user(&workspace, name));
+    let server = workspace.process("pool", "s0");
+    hang(&workspace.path("mount"));
+    let job_file = fs::read_to_string(workspace.path("job.toml")).unwrap();
+    let job_file = job_file.replace(r#""data""#, &format!("{:?}", workspace.path("mount")));
+    let threads = || fs::read_dir(format!("/proc/{}/task", server.pid)).unwrap().count();
+    let (before, body) = (threads(), json!({ "job_file": job_file }).to_string());
+    let _hung: Vec<_> = (0..40).map(|_| post(&server.address, "/v1/estimates", &ada, &body)).collect();
+    wait_until("the requests to hang", || threads() > before);
+
+    claim_id(&mut workspace, &bo);
+    workspace.run("submit job.toml --id bos");
+    assert_eq!(workspace.run("steps bos").len(), 12);
+    assert!(threads() < before + 20, "every request has taken a thread");
+}
+
+#[test]
+fn one_users_checks_neither_use_up_anothers_tickets_nor_make_them_wait() {
+    let mut workspace = Workspace::new();
+    write_data(&workspace, "mount");
+    workspace.run("cluster up --dir pool --hosts 2");
+    let [ada, bo] = ["ada", "bo"].map(|name| add_user(&workspace, name));
+    let address = workspace.process("pool", "s0").address;
+    claim_id(&mut workspace, &ada);
+    let tiny = "--set steps=1 --set tokens_per_step=64";
+    workspace.run(&format!("submit job.toml --id quick {tiny} --set model.layers=1"));
+    workspace.run(&format!("submit job.toml --id endless {tiny} --set data.path=mount"));
+    claim_id(&mut workspace, &bo);
+    workspace.run(&format!("submit job.toml --id bos {tiny}"));
+    let verify = |job: &str, token: &str, ticket: usize| {
+        let path = format!("/v1/jobs/{job}/verify?ticket={ticket}");
+        std::iter::repeat_with(|| status_of(&address, "POST", &path, token, "")).find(|&status| status != 202)
+    };
+
+    assert!((0..1100).all(|ticket| verify("quick", &ada, ticket) == Some(200)));
+    assert_eq!(verify("bos", &bo, 0), Some(200));
+
+    // This recomputation stands for one that takes hours.
+    hang(&workspace.path("mount"));
+    let is_running = || status_of(&address, "POST", "/v1/jobs/endless/verify?ticket=0", &ada, "") == 202;
+    assert!(is_running());
+    assert_eq!(workspace.run("verify bos")[0]["recomputed"], true);
+    assert!(is_running(), "the other user's check had to wait for this one to end");
+}
+
+#[test]
+fn a_log_that_nobody_reads_stops_neither_a_server_nor_a_host() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --no-restart");
+    let restart_unread = |id| {
+        let process = workspace.process("pool", id);
+        process.kill();
+        let mut command = Command::new(&process.argv[0]);
+        command.args(&process.argv[1..]).env("TRIMTAB_LOG", "trace").stderr(Stdio::piped());
+        Background(command.spawn().unwrap())
+    };
+    let _unread = ["s0", "h0"].map(restart_unread);
+
+    // Each step is several lines on both, and a pipe holds 64 KiB.
+    workspace.ask(&format!(
+        "submit job.toml --id long --hosts 2 --set min_hosts=2 --set tokens_per_step=64 {ENDLESS}"
+    ));
+    wait_until("the job to go on", || workspace.saved_step("long") > 1000);
+}
