@@ -7,6 +7,7 @@
 //! - It serves its files whether or not there is a leader.
 //! - Nothing that a job asks for runs in this process. That is all in [`job_process`], which the host can kill.
 
+mod data_probe;
 mod disk_limit;
 mod drop_log;
 mod engines;
@@ -76,7 +77,7 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
     let (starter, mesh_listener) = (Starter { config, program: job_program }, MeshListener::default());
     let idle_time = Arc::new(recompute::IdleTime::new(starter.clone()));
     let mut supervisor =
-        Supervisor::new(starter, blob_store.clone(), mesh_listener.clone(), idle_time.clone());
+        Supervisor::new(starter.clone(), blob_store.clone(), mesh_listener.clone(), idle_time.clone());
     let follow = async {
         let mut last_rank = None;
         loop {
@@ -102,7 +103,7 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
     tokio::select! {
         biased;
         () = follow => {}
-        () = accept(acceptor, &endpoint, &blob_store, &mesh_listener, &idle_time) => {}
+        () = accept(acceptor, &endpoint, &blob_store, &mesh_listener, &idle_time, &starter) => {}
         () = blob_store.scrub() => {}
     }
 }
@@ -113,6 +114,7 @@ async fn accept(
     blob_store: &BlobStore,
     mesh_listener: &MeshListener,
     idle_time: &Arc<recompute::IdleTime>,
+    starter: &Starter,
 ) {
     let files = FileClient::new(endpoint.clone(), Some(blob_store.clone()));
     let mut services = JoinSet::new();
@@ -129,6 +131,10 @@ async fn accept(
             }
             (Purpose::Recompute, connection) => {
                 let serving = idle_time.clone().serve(connection);
+                services.spawn(async { drop(serving.await) });
+            }
+            (Purpose::DataProbe, connection) => {
+                let serving = data_probe::serve(starter.clone(), connection);
                 services.spawn(async { drop(serving.await) });
             }
             (Purpose::Control, _) => {}

@@ -60,6 +60,8 @@ pub enum Purpose {
     Probe,
     /// The leader's request that a host compute a saved step again.
     Recompute,
+    /// The leader's request that a host try to read a job's data.
+    DataProbe,
 }
 
 struct Greeting([u8; GREETING_BYTES]);

@@ -8,6 +8,7 @@
     reason = "only this workspace uses the crate, so fields whose names say it all have no comment"
 )]
 
+pub mod data_probe;
 mod messages;
 mod platform;
 pub mod probe;

@@ -89,7 +89,9 @@ fn a_job_whose_data_hangs_stalls_alone_and_goes_on_when_that_has_healed() {
     });
     let status = workspace.ask("status hung");
     assert_eq!(status["state"], "stalled");
-    assert!(status["reason"].as_str().unwrap().contains("the same has happened on 2 hosts"), "{status}");
+    // The first reason gives way to the second once the hosts have tried the data on its own.
+    let reasons = ["the same has happened on 2 hosts", "reading the job's data does not return"];
+    assert!(reasons.iter().any(|reason| status["reason"].as_str().unwrap().contains(reason)), "{status}");
     assert!(workspace.run("hosts --dir pool").iter().all(|host| host["state"] != "set_aside"));
 
     heal(&workspace.path("mount"));

@@ -20,7 +20,7 @@ use crate::jobs::blame::{Suspicion, Verdict};
 use crate::jobs::generation::{Ending, Generation};
 use crate::jobs::links::Investigation;
 use crate::jobs::schedule::reschedule;
-use crate::jobs::{blame, links, own_code, records, recoveries};
+use crate::jobs::{blame, hung_data, links, own_code, records, recoveries};
 use crate::register_sync;
 use crate::term::Term;
 use crate::term::job::{Interruption, JobEntry};
@@ -266,6 +266,7 @@ impl Driver {
                     self.investigate_links(&faults).await;
                     let outcome = self.judge(&faults);
                     let failure = self.term.state.lock().follow_faults(&self.job, &faults);
+                    hung_data::probe_stuck_hosts(&self.term, &self.job, &faults);
                     failure.map_or(outcome, |why| (why, true))
                 }
             },

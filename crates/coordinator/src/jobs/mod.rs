@@ -3,7 +3,7 @@
 //! [`run`] starts one `driver` task for each job that `schedule` has granted hosts. The driver calls `restore` to
 //! find the saved step, starts a `generation` with the help of `assign`, commits its steps through
 //! `records`, and asks `blame` whom to leave out when the generation fails, or `links` if a link was the cause.
-//! `following` stops a job whose fault moves with it from host to host.
+//! `following` stops a job whose fault moves with it from host to host, and `hung_data` finds out when it has healed.
 //! For a job with its own code, `own_code` is asked before `blame`, and `uploads` stores that code.
 //! `recoveries` notes what that cost, and `handover` passes the grants on to the next leader.
 
@@ -13,6 +13,7 @@ mod driver;
 pub(crate) mod following;
 mod generation;
 pub(crate) mod handover;
+mod hung_data;
 mod links;
 pub(crate) mod own_code;
 pub(crate) mod records;

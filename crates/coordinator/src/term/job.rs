@@ -1,7 +1,7 @@
 //! A job as the leader knows it: its stored record, and what is kept in memory beside it.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::{Arc, Weak},
 };
 
@@ -48,6 +48,8 @@ pub(crate) struct Live {
     pub unsuitable: BTreeMap<HostId, (u64, String)>,
     /// Where its process has hung or ended, and whether it is held back for that.
     pub trail: Trail,
+    /// The hosts on which a task is trying to read its data.
+    pub data_probes: BTreeSet<HostId>,
     /// The evidence against its code.
     pub strikes: Strikes,
     /// When its code last failed.

@@ -46,6 +46,7 @@ pub(crate) struct JobConfig {
 pub(crate) enum ToJob {
     Order(Order),
     Recompute(Box<Request>),
+    ProbeData(trimtab_protocol::data_probe::Request),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,6 +56,7 @@ pub(crate) enum FromJob {
     /// The answer to a stop, once the generation's last thread has ended.
     Stopped,
     Recomputed(Answer),
+    DataProbed,
 }
 
 /// Another member's call to this host's place in a mesh.

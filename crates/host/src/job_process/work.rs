@@ -18,7 +18,7 @@ use super::{Channels, FromJob, JobConfig, MeshCall, ToJob};
 use crate::engines::Engines;
 use crate::faults::crash_fault;
 use crate::leader_link::LeaderLink;
-use crate::{generation, recompute};
+use crate::{data_probe, generation, recompute};
 
 /// The host as its job sees it. This outlives a generation, and ends with the job's process.
 pub(crate) struct Host {
@@ -94,6 +94,13 @@ pub(super) async fn serve(config: JobConfig, Channels { mut inbox, mut calls, ou
                         if let Some(current) = current.as_ref().filter(|current| current.id == id) {
                             let _ = current.commit_acks.try_send(commit_ack);
                         }
+                    }
+                    Some(ToJob::ProbeData(request)) => {
+                        let host = host.clone();
+                        answers.spawn(async move {
+                            data_probe::read(&host, request).await;
+                            FromJob::DataProbed
+                        });
                     }
                     Some(ToJob::Recompute(request)) => {
                         let host = host.clone();

@@ -1,0 +1,68 @@
+//! Keeps a job off a host on which it got stuck, for as long as reading its data there does not return.
+//!
+//! The stuck process has been killed, so nothing on the host shows whether the cause has gone. Finding that out by
+//! training would stop the whole job again. Invariant: a job has at most one probe on a host, and only while it wants hosts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+use trimtab_checkpoint::{HostId, JobId};
+use trimtab_protocol::Fault;
+use trimtab_protocol::data_probe::{Request, ask};
+
+use crate::term::Term;
+
+const WHY: &str = "reading the job's data does not return there; mend its file system";
+/// A probe that takes this long is taken to hang.
+const TICK: Duration = Duration::from_secs(4);
+/// A mount that has been replaced never answers the old read, so a probe is begun afresh after so many ticks.
+const TICKS_PER_PROBE: u32 = 4;
+
+/// Starts a probe on each host that `faults` say is stuck.
+pub(crate) fn probe_stuck_hosts(term: &Arc<Term>, job: &JobId, faults: &[(HostId, Fault)]) {
+    for (host, _) in faults.iter().filter(|(_, fault)| matches!(fault, Fault::Stuck(_))) {
+        if term.with_job(job, |entry| entry.live.data_probes.insert(host.clone())) {
+            tokio::spawn(term.over.clone().run_until_cancelled_owned(probe(
+                term.clone(),
+                job.clone(),
+                host.clone(),
+            )));
+        }
+    }
+}
+
+async fn probe(term: Arc<Term>, job: JobId, host: HostId) {
+    let mut has_hung = false;
+    'probes: while let Some((address, request)) = next_probe(&term, &job, &host) {
+        let mut answer = std::pin::pin!(ask(&term.config.endpoint, &address, &request));
+        for _ in 0..TICKS_PER_PROBE {
+            match timeout(TICK, &mut answer).await {
+                Ok(Ok(())) => break 'probes,
+                Ok(Err(_)) => {
+                    sleep(TICK).await;
+                    break;
+                }
+                Err(_) => has_hung = true,
+            }
+            if let Some(entry) = term.state.lock().jobs.get_mut(&job) {
+                entry.live.avoid.insert(host.clone(), (Instant::now() + 3 * TICK, WHY.into()));
+            }
+        }
+    }
+    if let Some(entry) = term.state.lock().jobs.get_mut(&job) {
+        entry.live.data_probes.remove(&host);
+        // If the data was never the cause, the host stays left out for as long as it was meant to.
+        if has_hung {
+            entry.live.avoid.remove(&host);
+        }
+    }
+}
+
+/// `None` once the host has gone, or the job has no more use for it.
+fn next_probe(term: &Term, job: &JobId, host: &HostId) -> Option<(Arc<str>, Request)> {
+    let state = term.state.lock();
+    let record = &state.jobs.get(job).filter(|entry| entry.record.wants_hosts())?.record;
+    let address = state.hosts.get(host)?.session.as_ref()?.info.peer.address.clone();
+    Some((address, Request { job: record.submission.job.clone(), step: record.saved_step() + 1 }))
+}
