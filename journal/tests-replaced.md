@@ -158,3 +158,15 @@ Its worry about overlapping faults does not apply, since only the simulator over
 
 The history checker in `trimtab-chaos` worked the capacity out in floats, as the system did, so both made 881 of a factor of 1.1, 12,800 tokens, top-2 and 32 experts. The documented formula gives 880.
 The checker now uses integers, by another route than the system's. It is still an exact comparison, and no seed, fault or limit has changed.
+
+## Tests that reach into a host's process
+
+A job's work [moved into a child of the host](job-process.md). Three tests looked for it in the host itself.
+
+- `weights_flip_in_memory` and `weights_flip_between_saves` in the audit, and `bench/bit_flips.py`, now stop the job's process and flip the bits there. The host's own memory holds no weights.
+  The audit still demands that every flip found its place and was noticed.
+- `test_workers_that_are_killed_cost_steps_and_nothing_else` kills a host's descendants by their depth. The job's process is now the first, so the test kills one more, and still reaches all that it did.
+- `launcher/tests/allocator.rs` tested that a compute thread which asks for too much is put to sleep, and that its memory is written off. Both mechanisms are gone. It now tests that the
+  process ends, for one huge request, for many small ones, and for one made under a lock. `a_job_that_takes_more_memory_than_estimated_fails_alone` is unchanged.
+
+`bench/emulate.py` stalls a whole process group, so that it still stalls the computation.
