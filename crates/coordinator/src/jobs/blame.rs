@@ -77,6 +77,7 @@ pub(crate) fn judge(
             is_confirmed = suspicion.unconfirmed.replace((*step, why.clone())) == suspicion.unconfirmed;
             cause.clone_from(why);
         }
+        Fault::Stuck(why) => cause = format!("on {host}, {why}"),
         // Once may be chance, since other jobs' files also pass through a host's memory.
         Fault::OverLimit(why) => {
             is_confirmed = suspicion.was_over_limit;

@@ -2,7 +2,7 @@
 //!
 //! Invariants, whatever the policy answers:
 //! - No host is granted to two jobs, and no job gets a host that was not offered or fewer hosts than it can run on.
-//! - No job gets a host that cannot run its code.
+//! - No job gets a host that is left out for it.
 //! - A job that can run on the hosts that it has gets a new one only after `links` has verified it.
 //! - While the pool gathers around a new leader, no job takes the hosts that another had under the last.
 
@@ -38,7 +38,8 @@ pub(crate) fn reschedule(term: &Term) {
     let mut changed = false;
     for (id, entry) in &mut state.jobs {
         let Grant { mut hosts, min_hosts, reason } = grants.remove(id).unwrap_or_default();
-        hosts.retain(|host| !entry.live.unsuitable.contains_key(host));
+        let left_out = entry.live.left_out();
+        hosts.retain(|host| !left_out.contains_key(host));
         hosts.retain(|host| reserved.get(host).is_none_or(|owner| owner == id) && free.remove(host));
         hosts.sort();
         let job = &entry.record.submission.job;
