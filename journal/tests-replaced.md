@@ -164,7 +164,10 @@ The checker now uses integers, by another route than the system's. It is still a
 A job's work [moved into a child of the host](job-process.md). Three tests looked for it in the host itself.
 
 - `weights_flip_in_memory` and `weights_flip_between_saves` in the audit, and `bench/bit_flips.py`, now stop the job's process and flip the bits there. The host's own memory holds no weights.
-  The audit still demands that every flip found its place and was noticed.
+  The audit still demands that every flip found its place, that the server's log tells of flips, and that the digests are unharmed.
+- The first run of that scenario then failed: four flips, in one or two places each, changed nothing and were never noticed. It took the first fragment of the weights that it found, and freed memory
+  holds a copy or two of fragments that the host does not own. A count of all fragments, on this version and on `e16754d`, showed such strays beside others with three to twelve places. It now flips the
+  fragment with the most places, still one on each host.
 - `test_workers_that_are_killed_cost_steps_and_nothing_else` kills a host's descendants by their depth. The job's process is now the first, so the test kills one more, and still reaches all that it did.
 - `launcher/tests/allocator.rs` tested that a compute thread which asks for too much is put to sleep, and that its memory is written off. Both mechanisms are gone. It now tests that the
   process ends, for one huge request, for many small ones, and for one made under a lock. `a_job_that_takes_more_memory_than_estimated_fails_alone` is unchanged.

@@ -40,7 +40,7 @@ def fragments(model):
 
 
 def flip(pid, wanted):
-    """Flips the lowest bit of the first fragment that the process holds, wherever it holds it. Returns how many places that was."""
+    """Flips the lowest bit of the fragment that the process holds most often, wherever it holds it. Returns how many places that was."""
     with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
         regions = {}
         for line in Path(f"/proc/{pid}/smaps").read_text().splitlines():
@@ -54,18 +54,19 @@ def flip(pid, wanted):
                 with suppress(OSError):
                     memory.seek(low)
                     regions[low] = memory.read(min(high - low, 2**27))
-        for fragment in wanted:
-            places = []
+
+        def places_of(fragment):
             for low, content in regions.items():
                 at = -1
                 while (at := content.find(fragment, at + 1)) >= 0:
-                    places.append(low + at)
-            for place in places:
-                memory.seek(place)
-                memory.write(bytes([fragment[0] ^ 1]))
-            if places:
-                return len(places)
-    return 0
+                    yield low + at
+
+        # Freed memory may hold a copy or two of any fragment. Those that the process owns are also in its state and its shards.
+        places, fragment = max(((list(places_of(it)), it) for it in wanted), key=lambda found: len(found[0]))
+        for place in places:
+            memory.seek(place)
+            memory.write(bytes([fragment[0] ^ 1]))
+        return len(places)
 
 
 def weights_flip_in_memory(cluster, *more):
