@@ -26,7 +26,7 @@ fn scales() -> Vec<f32> {
 }
 
 fn values(unit: u64) -> Vec<f32> {
-    (0..(WIDTH * HEIGHT) as u64).map(|at| Random::new(unit, "gradient").normal(at) as f32).collect()
+    (0..(WIDTH * HEIGHT) as u64).map(|at| Random::new(unit, "gradient").normal(at)).collect()
 }
 
 /// Adds one unit's whole gradient, in tiles of this size.

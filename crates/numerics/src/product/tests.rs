@@ -85,7 +85,7 @@ fn check_definition(rows: &[f32], columns: &[f32], depth: usize) {
 
 fn normals(seed: u64, purpose: &str, len: usize, exponent: i32) -> Vec<f32> {
     let random = Random::new(seed, purpose);
-    (0..len as u64).map(|index| (random.normal(index) * 2f64.powi(exponent)) as f32).collect()
+    (0..len as u64).map(|index| (f64::from(random.normal(index)) * 2f64.powi(exponent)) as f32).collect()
 }
 
 proptest! {
