@@ -1,7 +1,7 @@
 //! The model's sizes and costs, as the step and the memory estimate need them.
 
 use trimtab_engine::{ChunkSize, ModelDescription, Stage};
-use trimtab_numerics::{Path, Products};
+use trimtab_numerics::{Path, Products, SavedMatrix};
 
 use crate::layers::{SavedAttention, head_scratch_bytes_per_token};
 use crate::optimizer::STATE_VALUES_PER_PARAMETER;
@@ -12,7 +12,7 @@ const F32_BYTES: usize = size_of::<f32>();
 /// The backward pass of a product is two more of the same size.
 const PRODUCTS_BOTH_WAYS: usize = 3;
 /// Rows of `hidden` values that a thread's working memory holds for each token, apart from the logits.
-const SCRATCH_ROWS: usize = 14;
+const SCRATCH_ROWS: usize = 15;
 
 impl NativeJob<'_> {
     /// The model's shape and costs. It is the same on every processor.
@@ -53,8 +53,9 @@ impl NativeJob<'_> {
         let mlp_widths: usize = (0..layers).map(|layer| self.model.mlp_width(layer)).sum();
         let dense_macs = layers * attention_macs + hidden * (moe_layers * experts + 3 * mlp_widths + vocab);
         let choice_bytes = top_k * (size_of::<u32>() + F32_BYTES);
-        let recomputed_bytes = (layers + 2) * row_bytes + moe_layers * choice_bytes;
-        let attention_bytes = row_bytes + SavedAttention::bytes_per_token(self.model, self.precision);
+        let live_bytes = 2 * row_bytes + moe_layers * choice_bytes;
+        let saved_layer_bytes = 2 * SavedMatrix::row_bytes(self.precision, hidden)
+            + SavedAttention::bytes_per_token(self.model, self.precision);
         // The backward pass of a dense layer packs three activations of its whole width.
         let mlp_scratch_bytes = dense_layers.min(1) * 3 * self.model.dense_width() * F32_BYTES;
         ModelDescription {
@@ -66,8 +67,8 @@ impl NativeJob<'_> {
             expert_weights_bytes: ExpertWeights::bytes(products, hidden, expert_width) as u64,
             dense_macs_per_token: (PRODUCTS_BOTH_WAYS * dense_macs) as u64,
             expert_macs_per_row: (PRODUCTS_BOTH_WAYS * layout.expert.parameters()) as u64,
-            activation_bytes_per_token: (recomputed_bytes + layers * attention_bytes) as u64,
-            recomputed_activation_bytes_per_token: recomputed_bytes as u64,
+            activation_bytes_per_token: (live_bytes + layers * saved_layer_bytes) as u64,
+            recomputed_activation_bytes_per_token: (live_bytes + layers * row_bytes) as u64,
             scratch_bytes_per_token: (SCRATCH_ROWS * hidden.max(query_width) * F32_BYTES
                 + mlp_scratch_bytes
                 + head_scratch_bytes_per_token(self.precision, vocab, hidden))

@@ -23,7 +23,7 @@ use linear::Run;
 pub(crate) use rope::Rope;
 pub(crate) use router::Choices;
 use trimtab_engine::{MoeGradient, PassOptions, UnitGradient};
-use trimtab_numerics::{Matrix, View, ViewMut, add_scaled, dispatch};
+use trimtab_numerics::{Matrix, SavedMatrix, View, ViewMut, add_scaled, dispatch};
 
 use crate::model::Model;
 use crate::weights::LayerWeights;
@@ -37,6 +37,8 @@ pub(crate) struct Scratch {
     pub expert: expert::Scratch,
     pub head: head::Scratch,
     pub router: router::Scratch,
+    /// A layer's saved hidden states.
+    restored: Matrix,
     normed: Matrix,
     d_normed: Matrix,
     shared_rows: Matrix,
@@ -54,10 +56,21 @@ pub(crate) fn with_scratch<R>(work: impl FnOnce(&mut Scratch) -> R) -> R {
 
 /// What the backward pass of one layer needs of one token chunk. An evaluation leaves it empty.
 #[derive(Default)]
-pub(crate) struct SavedLayer {
-    input_td: Vec<f32>,
-    /// Each sequence's attention, and the hidden states after it, unless they are to be recomputed.
-    after_attention: Option<(Vec<SavedAttention>, Vec<f32>)>,
+pub(crate) enum SavedLayer {
+    #[default]
+    Nothing,
+    /// The exact input, from which the rest is recomputed.
+    Input(Vec<f32>),
+    Activations(Activations),
+}
+
+/// They take most of a host's memory, and so limit the microbatches in flight. All are rounded to bfloat16.
+pub(crate) struct Activations {
+    input_td: SavedMatrix,
+    /// By sequence.
+    attention: Vec<SavedAttention>,
+    /// The hidden states after attention.
+    middle_td: SavedMatrix,
 }
 
 impl Model {
@@ -71,10 +84,10 @@ impl Model {
         options: PassOptions,
         scratch: &mut Scratch,
     ) -> SavedLayer {
-        let input_td = if options.training { hidden_td.to_vec() } else { Vec::new() };
-        let after_attention = if options.training && !options.recompute {
-            Some((self.attend_and_save(weights, tokens_t, hidden_td, scratch), hidden_td.to_vec()))
+        let saved = if options.training && !options.recompute {
+            SavedLayer::Activations(self.attend_and_save(weights, tokens_t, hidden_td, scratch))
         } else {
+            let saved = options.training.then(|| SavedLayer::Input(hidden_td.to_vec())).unwrap_or_default();
             for (tokens, sequence) in
                 tokens_t.chunks(self.config.seq_len).zip(hidden_td.chunks_exact_mut(self.sequence_values()))
             {
@@ -86,7 +99,7 @@ impl Model {
                     &mut scratch.attention,
                 );
             }
-            None
+            saved
         };
         let normed = ViewMut::new(normed_td, self.config.hidden);
         dispatch!(self.path(), norm::forward(&weights.expert_norm, hidden_td, normed));
@@ -95,7 +108,7 @@ impl Model {
             self.expert_forward(shared, normed_td, outputs_td, &mut scratch.expert);
             dispatch!(self.path(), add_scaled(hidden_td, 1.0, outputs_td));
         }
-        SavedLayer { input_td, after_attention }
+        saved
     }
 
     /// Takes `d_hidden_td` back through the router, the shared experts and attention. A dense layer has nothing `routed`.
@@ -104,22 +117,26 @@ impl Model {
         &self,
         weights: &LayerWeights,
         tokens_t: &[u32],
-        SavedLayer { input_td, after_attention }: SavedLayer,
+        saved: SavedLayer,
         routed: Option<(&Choices, MoeGradient)>,
         d_hidden_td: &mut [f32],
         gradient: &mut UnitGradient,
         scratch: &mut Scratch,
     ) {
         let (hidden, offsets) = (self.config.hidden, weights.offsets);
-        let (attention, middle_td) = after_attention.unwrap_or_else(|| {
-            let mut middle_td = input_td.clone();
-            (self.attend_and_save(weights, tokens_t, &mut middle_td, scratch), middle_td)
-        });
+        let saved = match saved {
+            SavedLayer::Activations(activations) => activations,
+            SavedLayer::Input(mut input_td) => self.attend_and_save(weights, tokens_t, &mut input_td, scratch),
+            SavedLayer::Nothing => unreachable!("an evaluation has no backward pass"),
+        };
+        let (values, attention) = (d_hidden_td.len(), saved.attention);
+        let middle_td = scratch.restored.flat(values);
+        saved.middle_td.read(self.path(), 0, ViewMut::new(middle_td, hidden));
         let (normed_td, d_normed_td) =
-            (scratch.normed.flat(input_td.len()), scratch.d_normed.flat(input_td.len()));
+            (scratch.normed.flat(values), scratch.d_normed.flat(values));
         dispatch!(
             self.path(),
-            norm::forward(&weights.expert_norm, &middle_td, ViewMut::new(normed_td, hidden))
+            norm::forward(&weights.expert_norm, middle_td, ViewMut::new(normed_td, hidden))
         );
         if let Some((choices, moe)) = routed {
             let d_router =
@@ -130,7 +147,7 @@ impl Model {
         }
         if let Some(shared) = &weights.shared {
             let (d_rows_td, gates_t) =
-                (scratch.shared_rows.flat(input_td.len()), &mut vec![1.0; input_td.len() / hidden]);
+                (scratch.shared_rows.flat(values), &mut vec![1.0; values / hidden]);
             d_rows_td.copy_from_slice(d_hidden_td);
             let place = ExpertPlace { gradient, vector: offsets.stage, offset: offsets.shared };
             self.expert_backward(shared, normed_td, d_rows_td, gates_t, place, &mut scratch.expert);
@@ -140,9 +157,11 @@ impl Model {
             (scratch.d_norm_weight.zeroed(1, hidden), View::new(d_normed_td, hidden));
         dispatch!(
             self.path(),
-            norm::backward(&weights.expert_norm, &middle_td, d_normed, d_hidden_td, d_weight.row_mut(0))
+            norm::backward(&weights.expert_norm, middle_td, d_normed, d_hidden_td, d_weight.row_mut(0))
         );
         gradient.add(offsets.stage, offsets.expert_norm, hidden, d_weight.view());
+        let input_td = scratch.restored.flat(values);
+        saved.input_td.read(self.path(), 0, ViewMut::new(input_td, hidden));
         let sequences =
             input_td.chunks(self.sequence_values()).zip(d_hidden_td.chunks_mut(self.sequence_values()));
         for (index, (saved, (input_td, d_td))) in attention.iter().zip(sequences).enumerate() {
@@ -157,17 +176,24 @@ impl Model {
         tokens_t: &[u32],
         hidden_td: &mut [f32],
         scratch: &mut Scratch,
-    ) -> Vec<SavedAttention> {
+    ) -> Activations {
+        let input_td = self.save_rows(hidden_td);
         let attend = |(tokens, sequence)| {
             let mut saved = SavedAttention::default();
             self.attention_forward(weights, tokens, sequence, &mut saved, &mut scratch.attention);
             saved
         };
-        tokens_t
-            .chunks(self.config.seq_len)
-            .zip(hidden_td.chunks_exact_mut(self.sequence_values()))
-            .map(attend)
-            .collect()
+        let sequences =
+            tokens_t.chunks(self.config.seq_len).zip(hidden_td.chunks_exact_mut(self.sequence_values()));
+        let attention = sequences.map(attend).collect();
+        Activations { input_td, attention, middle_td: self.save_rows(hidden_td) }
+    }
+
+    fn save_rows(&self, hidden_td: &[f32]) -> SavedMatrix {
+        let (mut saved, rows) = (SavedMatrix::default(), View::new(hidden_td, self.config.hidden));
+        saved.reshape(self.precision, rows.height(), rows.width());
+        saved.write(self.path(), 0, rows);
+        saved
     }
 
     /// The values in one sequence's hidden states.
