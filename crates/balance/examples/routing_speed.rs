@@ -25,9 +25,8 @@ fn main() {
     println!("experts top_k   top-k  choose  update  (ns a token)");
     for (experts, k) in [(4, 1), (32, 2), (512, 2), (512, 8), (4000, 2)] {
         let random = Random::new(0, "scores");
-        let scores: Vec<f32> = (0..SEQUENCE_TOKENS * experts)
-            .map(|index| 0.5 + 0.05 * random.normal(index as u64))
-            .collect();
+        let scores: Vec<f32> =
+            (0..SEQUENCE_TOKENS * experts).map(|index| 0.5 + 0.05 * random.normal(index as u64)).collect();
         let controller = Controller::new(
             &BalanceConfig::default(),
             Shape { experts, top_k: k, group_limit: None, seed: 0, layer: 0 },

@@ -103,7 +103,8 @@ mod tests {
     #[test]
     fn normal_draws_have_unit_variance_and_streams_are_uncorrelated() {
         let (root, count) = (Random::new(1, "test"), 100_000);
-        let mean = |term: &dyn Fn(u64) -> f32| (0..count).map(term).map(f64::from).sum::<f64>() / count as f64;
+        let mean =
+            |term: &dyn Fn(u64) -> f32| (0..count).map(term).map(f64::from).sum::<f64>() / count as f64;
         assert!(mean(&|i| root.normal(i)).abs() < 0.02);
         assert!((mean(&|i| root.normal(i) * root.normal(i)) - 1.0).abs() < 0.02);
         assert!(mean(&|i| root.normal(i) * root.normal(i + 1)).abs() < 0.02);

@@ -8,13 +8,16 @@
 //! - A host verifies the weights that it used before its result counts against it, so a flipped bit in them is
 //!   reported as damaged memory and not as wrong arithmetic.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use futures::future::try_join4;
+use futures::future::{try_join, try_join4};
+use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
+use trimtab_engine::Weights;
 use trimtab_wire::{CopyShape, WorkingCopy};
 
 use crate::TrainError;
@@ -22,13 +25,20 @@ use crate::batch::Batch;
 use crate::error::{TaskError, garbled};
 use crate::exec::{Kind, Phase, Task, URGENT, decode, encode};
 use crate::replicas::LoadedExpert;
-use crate::sampling::{Results, Sample, Sampler, TakenSamples, Unit, expert_chunk, token_chunk};
+use crate::sampling::token_chunk::Replay;
+use crate::sampling::{Results, Sample, Taken, TakenSamples, Unit, expert_chunk};
 
 /// One thread can keep up with the samples of this many.
 const THREADS_PER_REVIEW: usize = 32;
 /// The first index of a message says which host it is for: the one that checks, or the one that decides.
 const TO_SECOND: usize = 0;
 const TO_THIRD: usize = 1;
+/// The others are the sample's number, and that of the piece of its input.
+const NUMBER: usize = 1;
+const PIECE: usize = 2;
+
+/// A sample's unit and results, which come with the last piece of its input.
+type Header = Option<(Unit, Results)>;
 
 /// The ranks before and after `rank` in the ring.
 pub(crate) fn neighbours(rank: usize, hosts: usize) -> [usize; 2] {
@@ -45,9 +55,26 @@ pub(crate) async fn run(batch: &Batch<'_>, TakenSamples(mut taken): TakenSamples
     let (sizes, mut unsettled) = mpsc::unbounded_channel();
     let send_own = async {
         let sizes = sizes;
-        while let Some(sample) = taken.recv().await.flatten() {
-            let _ = sizes.send(sample.bytes());
-            ring.send(TO_SECOND, sample).await?;
+        // By first token, the next message of each token chunk whose input is on its way.
+        let mut under_way = BTreeMap::new();
+        loop {
+            match taken.recv().await.unwrap_or(Taken::End) {
+                Taken::Piece { first_token, input } => {
+                    let message = under_way.entry(first_token).or_insert_with(|| ring.begin(TO_SECOND));
+                    peers.send(next, Kind::Sample, *message, vec![encode(&Header::None), input])?;
+                    message[PIECE] += 1;
+                }
+                Taken::Sample(sample) => {
+                    let begun = match sample.unit {
+                        Unit::TokenChunk { first_token } => under_way.remove(&first_token),
+                        Unit::ExpertChunk { .. } => None,
+                    };
+                    let message = begun.unwrap_or_else(|| ring.begin(TO_SECOND));
+                    let _ = sizes.send((message[NUMBER], sample.bytes()));
+                    ring.send(message, sample).await?;
+                }
+                Taken::End => break,
+            }
         }
         ring.end(TO_SECOND)
     };
@@ -57,7 +84,6 @@ pub(crate) async fn run(batch: &Batch<'_>, TakenSamples(mut taken): TakenSamples
         Ok::<_, TrainError>(())
     };
     let note_settled = stream::poll_fn(move |context| unsettled.poll_recv(context))
-        .enumerate()
         .map(Ok)
         .try_for_each_concurrent(None, note_one_settled)
         .boxed();
@@ -68,38 +94,36 @@ pub(crate) async fn run(batch: &Batch<'_>, TakenSamples(mut taken): TakenSamples
     try_join4(send_own, note_settled, check, ring.review_all(TO_THIRD)).await.map(drop)
 }
 
-/// A message is a sample's unit and results, its input, and its expert unless the receiver holds that. An empty
+/// A message is a [`Header`], a piece of a sample's input, and its expert unless the receiver holds that. An empty
 /// message is the last.
 struct Ring<'a> {
     batch: &'a Batch<'a>,
     previous: usize,
     next: usize,
-    /// Messages so far, for the second host and for the third.
+    /// Samples begun so far, for the second host and for the third.
     sent: [AtomicUsize; 2],
 }
 
 impl Ring<'_> {
-    async fn send(
-        &self,
-        hop: usize,
-        Sample { unit, input, expert, results }: Sample,
-    ) -> Result<(), TrainError> {
+    /// The indices of the next sample's first message.
+    fn begin(&self, hop: usize) -> [usize; 3] {
+        [hop, self.sent[hop].fetch_add(1, Relaxed), 0]
+    }
+
+    async fn send(&self, message: [usize; 3], sample: Sample) -> Result<(), TrainError> {
+        let Sample { unit, input, expert, results, .. } = sample;
         let context = self.batch.context;
         self.verify_weights(expert.clone()).await?;
-        let mut parts = vec![encode(&(unit, results)), input];
+        let mut parts = vec![encode(&Header::Some((unit, results))), input];
         if let Some(expert) = expert.filter(|_| !self.holds_weights(self.next, unit)) {
             let pack = move || expert.copy.difference_from(None).map_err(TaskError::from);
             parts.push(context.pool.run(task(URGENT), pack).await.map_err(|error| error.on(context.rank))?);
         }
-        self.post(hop, parts)
+        self.batch.peers.send(self.next, Kind::Sample, message, parts)
     }
 
     fn end(&self, hop: usize) -> Result<(), TrainError> {
-        self.post(hop, Vec::new())
-    }
-
-    fn post(&self, hop: usize, parts: Vec<Bytes>) -> Result<(), TrainError> {
-        self.batch.peers.send(self.next, Kind::Sample, [hop, self.sent[hop].fetch_add(1, Relaxed), 0], parts)
+        self.batch.peers.send(self.next, Kind::Sample, self.begin(hop), Vec::new())
     }
 
     fn holds_weights(&self, rank: usize, unit: Unit) -> bool {
@@ -108,55 +132,98 @@ impl Ring<'_> {
     }
 
     async fn verify_weights(&self, expert: Option<Arc<LoadedExpert>>) -> Result<(), TrainError> {
-        let (context, stages) = (self.batch.context, self.batch.model.guarded_stages().await);
-        let verify = move || match expert {
-            Some(expert) => expert.weights.check(),
-            None => stages.iter().try_for_each(|stage| stage.check()),
+        let (context, guarded) = match expert {
+            Some(expert) => (self.batch.context, vec![expert.weights.clone()]),
+            None => (self.batch.context, self.batch.model.guarded_stages().await),
         };
-        context.pool.run(task(URGENT), verify).await.map_err(|error| error.on(context.rank))
+        let verified = context.pool.try_map(task(URGENT), guarded, |weights| weights.check()).await;
+        verified.map(drop).map_err(|error| error.on(context.rank))
     }
 
+    /// Messages are taken at once, since a link holds only so much. The sender bounds how many are unsettled.
     async fn review_all(&self, hop: usize) -> Result<(), TrainError> {
         let Batch { context, peers, sampling, .. } = self.batch;
+        let threads = context.pool.threads();
+        let reviews = &Semaphore::new(if sampling.picks_all() {
+            threads
+        } else {
+            threads.div_ceil(THREADS_PER_REVIEW)
+        });
         let receive = move |number| async move {
             let parts = peers.receive(self.previous, Kind::Sample, [hop, number, 0]).await?;
             Ok((!parts.is_empty()).then_some(((number, parts), number + 1)))
         };
         let settle = move |(number, parts)| async move {
-            if let Some(disputed) = self.review(parts).await? {
-                self.send(TO_THIRD, disputed).await?;
+            if let Some(disputed) = self.review([hop, number, 0], parts, reviews).await? {
+                self.send(self.begin(TO_THIRD), disputed).await?;
             }
             if hop == TO_SECOND {
                 peers.send(self.previous, Kind::SampleSettled, [hop, number, 0], Vec::new())?;
             }
             Ok(())
         };
-        let threads = context.pool.threads();
-        let at_once = if sampling.sampler.as_ref().is_some_and(Sampler::picks_all) {
-            threads
-        } else {
-            // The expert chunks' samples must get past a token chunk's, which takes far longer.
-            threads.div_ceil(THREADS_PER_REVIEW) + usize::from(threads > 1)
-        };
-        stream::try_unfold(0, receive).try_for_each_concurrent(at_once, settle).await
+        stream::try_unfold(0, receive).try_for_each_concurrent(None, settle).await
     }
 
-    /// Computes a sample again. Returns it if the next rank must decide.
-    async fn review(&self, parts: Vec<Bytes>) -> Result<Option<Sample>, TrainError> {
-        let (Batch { context, step, .. }, [header, input, weights @ ..]) = (self.batch, &parts[..]) else {
-            return Err(garbled(self.previous));
+    /// Computes a sample again, given its first message. Returns it if the next rank must decide.
+    async fn review(
+        &self,
+        message: [usize; 3],
+        parts: Vec<Bytes>,
+        reviews: &Semaphore,
+    ) -> Result<Option<Sample>, TrainError> {
+        let Batch { context, step, .. } = self.batch;
+        let ((unit, mut results), pieces, expert, result) = match self.open(&parts)? {
+            (Some(header @ (unit, _)), input) => {
+                let _turn = reviews.acquire().await;
+                let expert = self.expert_of(unit, parts.get(2).cloned()).await?;
+                let result = self.compute(input.clone(), expert.clone()).await?;
+                (header, vec![input], expert, result)
+            }
+            (None, first) => {
+                let (header, pieces, result) = self.keep_pace(message, first).await?;
+                (header, pieces, None, result)
+            }
         };
-        let (unit, mut results): (Unit, Results) = decode(self.previous, header)?;
-        let expert = self.expert_of(unit, weights.first().cloned()).await?;
-        let result = self.compute(input.clone(), expert.clone()).await?;
         if results.all_equal(result) {
             return Ok(None);
         }
         // With only two hosts there is no third, but one that errs now and then contradicts itself.
+        let input = Bytes::from(pieces.concat());
         results.add(context.rank, [result, self.compute(input.clone(), expert.clone()).await?]);
         self.verify_weights(expert.clone()).await?;
-        results.judge(input, *step, unit.describe(*step))?;
-        Ok(Some(Sample { unit, input: input.clone(), expert, results }))
+        results.judge(&input, *step, unit.describe(*step))?;
+        Ok(Some(Sample { unit, input, earlier_input_bytes: 0, expert, results }))
+    }
+
+    fn open(&self, parts: &[Bytes]) -> Result<(Header, Bytes), TrainError> {
+        let [header, input, ..] = parts else { return Err(garbled(self.previous)) };
+        Ok((decode(self.previous, header)?, input.clone()))
+    }
+
+    /// Plays a token chunk's pieces as they come. It takes no turn, since it waits for the first host most of the time.
+    async fn keep_pace(
+        &self,
+        mut message: [usize; 3],
+        first: Bytes,
+    ) -> Result<((Unit, Results), Vec<Bytes>, u32), TrainError> {
+        let (arrived, mut to_play) = mpsc::unbounded_channel();
+        let receive = async move {
+            let (mut header, mut piece, mut pieces) = (None, first, Vec::new());
+            loop {
+                let _ = arrived.send(piece.clone());
+                pieces.push(piece);
+                if let Some(header) = header {
+                    return Ok((header, pieces));
+                }
+                message[PIECE] += 1;
+                (header, piece) =
+                    self.open(&self.batch.peers.receive(self.previous, Kind::Sample, message).await?)?;
+            }
+        };
+        let play = self.play(stream::poll_fn(move |context| to_play.poll_recv(context)).boxed());
+        let ((header, pieces), result) = try_join(receive, play).await?;
+        Ok((header, pieces, result))
     }
 
     async fn expert_of(
@@ -183,23 +250,30 @@ impl Ring<'_> {
         context.pool.run(task(WHEN_IDLE), load).await.map(Some).map_err(|error| error.on(context.rank))
     }
 
-    /// The checksum of the unit's result on this host.
+    /// The checksum of the unit's result on this host. The first host did compute it, so a recording that cannot be
+    /// played gives a result that differs.
     async fn compute(&self, input: Bytes, expert: Option<Arc<LoadedExpert>>) -> Result<u32, TrainError> {
+        let Some(expert) = expert else { return self.play(stream::iter([input]).boxed()).await };
+        let context = self.batch.context;
+        let (engine, format, tamper) = (context.engine.clone(), context.format, self.batch.sampling.tamper);
+        let replay =
+            move |weights: &dyn Weights| Ok(expert_chunk::replay(&*engine, weights, format, tamper, &input)?);
+        let result = context.pool.run(task(WHEN_IDLE), move || expert.weights.with_weights(replay)).await;
+        Ok(result.map_err(|error| error.on(context.rank))?.unwrap_or_default())
+    }
+
+    /// [`Self::compute`] for a token chunk.
+    async fn play(&self, mut pieces: BoxStream<'_, Bytes>) -> Result<u32, TrainError> {
         let Batch { context, model, sampling, .. } = self.batch;
-        let (engine, format, tamper) = (context.engine.clone(), context.format, sampling.tamper);
         let stages = model.stages_to(context.model().moe_layers()).await.weights;
+        let mut replay = Replay::new(context.engine.clone(), stages, sampling.tamper);
         // Left for last, a token chunk would keep one thread busy and all others waiting.
-        let priority = if expert.is_none() && context.pool.threads() > 1 { URGENT } else { WHEN_IDLE };
-        let compute = move || match expert {
-            Some(expert) => expert
-                .weights
-                .with_weights(|weights| Ok(expert_chunk::replay(&*engine, weights, format, tamper, &input)?)),
-            None => Ok(token_chunk::replay(&*engine, &stages, tamper, &input)?),
-        };
-        let result =
-            context.pool.run(task(priority), compute).await.map_err(|error| error.on(context.rank))?;
-        // The first host did compute it, so a recording that cannot be played is a result that differs.
-        Ok(result.unwrap_or_default())
+        let priority = if context.pool.threads() > 1 { URGENT } else { WHEN_IDLE };
+        while let Some(piece) = pieces.next().await {
+            let played = context.pool.run(task(priority), move || replay.play(&piece)).await;
+            replay = played.map_err(|error| TaskError::from(error).on(context.rank))?;
+        }
+        Ok(replay.finish().unwrap_or_default())
     }
 }
 

@@ -126,14 +126,15 @@ impl Model {
         let (hidden, offsets) = (self.config.hidden, weights.offsets);
         let saved = match saved {
             SavedLayer::Activations(activations) => activations,
-            SavedLayer::Input(mut input_td) => self.attend_and_save(weights, tokens_t, &mut input_td, scratch),
+            SavedLayer::Input(mut input_td) => {
+                self.attend_and_save(weights, tokens_t, &mut input_td, scratch)
+            }
             SavedLayer::Nothing => unreachable!("an evaluation has no backward pass"),
         };
         let (values, attention) = (d_hidden_td.len(), saved.attention);
         let middle_td = scratch.restored.flat(values);
         saved.middle_td.read(self.path(), 0, ViewMut::new(middle_td, hidden));
-        let (normed_td, d_normed_td) =
-            (scratch.normed.flat(values), scratch.d_normed.flat(values));
+        let (normed_td, d_normed_td) = (scratch.normed.flat(values), scratch.d_normed.flat(values));
         dispatch!(
             self.path(),
             norm::forward(&weights.expert_norm, middle_td, ViewMut::new(normed_td, hidden))
@@ -146,8 +147,7 @@ impl Model {
             d_normed_td.fill(0.0);
         }
         if let Some(shared) = &weights.shared {
-            let (d_rows_td, gates_t) =
-                (scratch.shared_rows.flat(values), &mut vec![1.0; values / hidden]);
+            let (d_rows_td, gates_t) = (scratch.shared_rows.flat(values), &mut vec![1.0; values / hidden]);
             d_rows_td.copy_from_slice(d_hidden_td);
             let place = ExpertPlace { gradient, vector: offsets.stage, offset: offsets.shared };
             self.expert_backward(shared, normed_td, d_rows_td, gates_t, place, &mut scratch.expert);

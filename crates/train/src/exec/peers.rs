@@ -33,7 +33,7 @@ pub(crate) enum Kind {
     /// Microbatch, layer, expert.
     ShadowWeights,
     ShadowGradient,
-    /// Whether it is for the second host or the third, and its number.
+    /// Whether it is for the second host or the third, its number, and the piece of it.
     Sample,
     SampleSettled,
 }

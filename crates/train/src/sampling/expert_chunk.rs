@@ -11,7 +11,7 @@ use trimtab_checkpoint::sabotage::{Tamper, TamperSite};
 use trimtab_engine::{Engine, EngineError, UnitGradient, Weights};
 use trimtab_wire::RowFormat;
 
-use super::{ResultChecksum, Sampling, Unit, UnitKind, from_bytes, to_bytes};
+use super::{ResultChecksum, Results, Sample, Sampling, Unit, UnitKind, from_bytes, to_bytes};
 use crate::exec::encode;
 use crate::replicas::LoadedExpert;
 
@@ -86,7 +86,9 @@ impl ExpertChunk<'_> {
             Unit::ExpertChunk { layer: self.layer, expert: self.number },
             encode(&Recording { unit: self.unit, inputs, backward }),
         );
-        self.sampling.submit(unit, input, Some(self.expert.clone()), result);
+        let results = Results::new(crc32fast::hash(&input), self.sampling.rank, result);
+        let expert = Some(self.expert.clone());
+        self.sampling.submit(Sample { unit, input, earlier_input_bytes: 0, expert, results });
     }
 }
 

@@ -51,10 +51,24 @@ pub(crate) enum Unit {
 /// A unit that this host has computed, with all that is needed to compute it again.
 pub(crate) struct Sample {
     pub unit: Unit,
+    /// What has not left yet as [`Taken::Piece`].
     pub input: Bytes,
+    pub earlier_input_bytes: usize,
     /// The weights of an expert chunk. Every host has those of a token chunk.
     pub expert: Option<Arc<LoadedExpert>>,
     pub results: Results,
+}
+
+/// What the compute threads hand to the cross-check.
+pub(crate) enum Taken {
+    /// The next piece of the input of a token chunk that is still being computed.
+    Piece {
+        first_token: u32,
+        input: Bytes,
+    },
+    Sample(Sample),
+    /// The pass has no more samples.
+    End,
 }
 
 /// What the compute threads need to take samples in one pass.
@@ -63,13 +77,12 @@ pub(crate) struct Sampling {
     pub sampler: Option<Sampler>,
     pub tamper: Tamper,
     rank: usize,
-    /// `None` ends the pass's samples.
-    taken: mpsc::UnboundedSender<Option<Sample>>,
+    taken: mpsc::UnboundedSender<Taken>,
     pub unsettled_bytes: watch::Sender<usize>,
 }
 
 /// The other end of [`Sampling`]. What waits in it is bounded by [`Sampling::wait_for_room`].
-pub(crate) struct TakenSamples(pub mpsc::UnboundedReceiver<Option<Sample>>);
+pub(crate) struct TakenSamples(pub mpsc::UnboundedReceiver<Taken>);
 
 impl Sampling {
     pub fn new(sampler: Option<Sampler>, tamper: Tamper, rank: usize) -> (Arc<Self>, TakenSamples) {
@@ -83,12 +96,22 @@ impl Sampling {
         self.sampler.as_ref().is_some_and(|sampler| sampler.picks_next(kind))
     }
 
-    /// `result` is the checksum of what this host computed from `input`, and used in the step.
-    fn submit(&self, unit: Unit, input: Bytes, expert: Option<Arc<LoadedExpert>>, result: u32) {
-        let sample = Sample { unit, results: Results::new(&input, self.rank, result), input, expert };
+    pub fn picks_all(&self) -> bool {
+        self.sampler.as_ref().is_some_and(Sampler::picks_all)
+    }
+
+    fn submit_piece(&self, first_token: u32, input: Bytes) {
+        self.hand_over(Taken::Piece { first_token, input });
+    }
+
+    fn submit(&self, sample: Sample) {
         self.unsettled_bytes.send_modify(|bytes| *bytes += sample.bytes());
+        self.hand_over(Taken::Sample(sample));
+    }
+
+    fn hand_over(&self, taken: Taken) {
         // The receiver is gone only if the pass has failed.
-        let _ = self.taken.send(Some(sample));
+        let _ = self.taken.send(taken);
     }
 
     /// Call it before each microbatch.
@@ -98,7 +121,7 @@ impl Sampling {
 
     /// Call it when this host has computed all of its units.
     pub fn finish(&self) {
-        let _ = self.taken.send(None);
+        self.hand_over(Taken::End);
     }
 }
 
@@ -107,7 +130,7 @@ impl Sample {
     pub fn bytes(&self) -> usize {
         match &self.expert {
             Some(expert) => self.input.len() + size_of::<i16>() * expert.copy.parameters(),
-            None => self.input.len().min(UNSETTLED_BYTES_MAX / 2 + 1),
+            None => (self.earlier_input_bytes + self.input.len()).min(UNSETTLED_BYTES_MAX / 2 + 1),
         }
     }
 }

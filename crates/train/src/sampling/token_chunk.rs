@@ -1,5 +1,8 @@
 //! Recording a token chunk's dense pass, and playing it again.
 //!
+//! One thread takes a large part of a step for a whole pass, so a recording leaves stage by stage, and the host that
+//! checks it keeps pace with the first. It is a [`Beginning`] and then [`Call`]s, encoded end to end.
+//!
 //! Invariant: the first host and those that check it go through the same [`CheckedPass`], so they take their checksums
 //! of the same values: the experts' inputs, scores, gates, the loss, and every gradient.
 
@@ -10,17 +13,16 @@ use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::sabotage::{Tamper, TamperSite};
 use trimtab_engine::{Engine, EngineError, MoeGradient, Pass, PassOptions, UnitGradient, Weights};
 
-use super::{ResultChecksum, Sampling, Unit, UnitKind, from_bytes, to_bytes};
+use super::{ResultChecksum, Results, Sample, Sampling, Unit, UnitKind, from_bytes, to_bytes};
 use crate::exec::encode;
 
-/// Everything that a pass was given.
+/// What a pass began with.
 #[derive(Serialize, Deserialize)]
-struct Recording {
+struct Beginning {
     inputs_t: Vec<u32>,
     targets_t: Vec<u32>,
     unit: u64,
     recompute: bool,
-    calls: Vec<Call>,
 }
 
 /// A call of the [`Pass`] method of the same name.
@@ -35,6 +37,31 @@ enum Call {
     Backward { layer: usize, d_inputs_td: Bytes, d_gates_tk: Bytes, aux_e: Option<Bytes> },
 }
 
+struct Recording {
+    sampling: Arc<Sampling>,
+    first_token: u32,
+    unsent: Vec<u8>,
+    sent_bytes: usize,
+    /// Of all that has been recorded.
+    checksum: crc32fast::Hasher,
+}
+
+impl Recording {
+    fn append(&mut self, value: &impl Serialize) {
+        let encoded = encode(value);
+        self.checksum.update(&encoded);
+        self.unsent.extend_from_slice(&encoded);
+    }
+
+    /// Where every unit is checked, keeping pace would double the activations in memory, so recordings leave whole.
+    fn send_so_far(&mut self) {
+        if !self.sampling.picks_all() {
+            self.sent_bytes += self.unsent.len();
+            self.sampling.submit_piece(self.first_token, std::mem::take(&mut self.unsent).into());
+        }
+    }
+}
+
 /// An engine's pass, which is recorded if it is a sample.
 pub(crate) struct CheckedPass {
     pass: Box<dyn Pass>,
@@ -47,17 +74,23 @@ pub(crate) struct CheckedPass {
 impl CheckedPass {
     pub fn begin(
         engine: &dyn Engine,
-        sampling: &Sampling,
+        sampling: &Arc<Sampling>,
+        first_token: u32,
         inputs_t: Vec<u32>,
         targets_t: Vec<u32>,
         options: PassOptions,
     ) -> Self {
-        let recording = sampling.picks_next(UnitKind::TokenChunk).then(|| Recording {
-            inputs_t: inputs_t.clone(),
-            targets_t: targets_t.clone(),
-            unit: options.unit,
-            recompute: options.recompute,
-            calls: Vec::new(),
+        let recording = sampling.picks_next(UnitKind::TokenChunk).then(|| {
+            let (sampling, (unsent, sent_bytes, checksum)) = (sampling.clone(), Default::default());
+            let mut recording = Recording { sampling, first_token, unsent, sent_bytes, checksum };
+            let PassOptions { unit, recompute, .. } = options;
+            recording.append(&Beginning {
+                inputs_t: inputs_t.clone(),
+                targets_t: targets_t.clone(),
+                unit,
+                recompute,
+            });
+            recording
         });
         Self {
             pass: engine.begin_pass(inputs_t, targets_t, options),
@@ -68,15 +101,25 @@ impl CheckedPass {
     }
 
     /// Call it after the whole backward pass.
-    pub fn submit_if_sampled(&mut self, sampling: &Sampling, first_token: u32) {
-        if let Some((recording, checksum)) = self.recording.take().zip(self.checksum.take()) {
-            sampling.submit(Unit::TokenChunk { first_token }, encode(&recording), None, checksum.finish());
+    pub fn submit_if_sampled(&mut self) {
+        if let Some((recording, result)) = self.recording.take().zip(self.checksum.take()) {
+            let Recording { sampling, first_token, unsent, sent_bytes, checksum } = recording;
+            sampling.submit(Sample {
+                unit: Unit::TokenChunk { first_token },
+                input: unsent.into(),
+                earlier_input_bytes: sent_bytes,
+                expert: None,
+                results: Results::new(checksum.finalize(), sampling.rank, result.finish()),
+            });
         }
     }
 
     fn record(&mut self, call: impl FnOnce() -> Call) {
-        if let Some(recording) = &mut self.recording {
-            recording.calls.push(call());
+        let Some(recording) = &mut self.recording else { return };
+        let call = call();
+        recording.append(&call);
+        if matches!(call, Call::Forward { .. } | Call::LossAndBackward | Call::Backward { .. }) {
+            recording.send_so_far();
         }
     }
 
@@ -180,32 +223,64 @@ impl Pass for CheckedPass {
     }
 }
 
-/// The checksum of a recorded pass on this host, or `None` if the recording is damaged.
-pub(crate) fn replay(
-    engine: &dyn Engine,
-    stages: &[Arc<dyn Weights>],
+/// A recorded pass that is being played on this host.
+pub(crate) struct Replay {
+    engine: Arc<dyn Engine>,
+    stages: Vec<Arc<dyn Weights>>,
     tamper: Tamper,
-    input: &[u8],
-) -> Result<Option<u32>, EngineError> {
-    let Ok(Recording { inputs_t, targets_t, unit, recompute, calls }) = postcard::from_bytes(input) else {
-        return Ok(None);
-    };
-    let mut pass = CheckedPass {
-        pass: engine.begin_pass(inputs_t, targets_t, PassOptions { unit, training: true, recompute }),
-        tamper: Some(tamper),
-        recording: None,
-        checksum: Some(ResultChecksum::default()),
-    };
-    let mut layer_at_hand = 0;
-    for call in calls {
+    /// `None` until the beginning has been played.
+    pass: Option<CheckedPass>,
+    layer_at_hand: usize,
+    is_damaged: bool,
+}
+
+impl Replay {
+    pub fn new(engine: Arc<dyn Engine>, stages: Vec<Arc<dyn Weights>>, tamper: Tamper) -> Self {
+        Self { engine, stages, tamper, pass: None, layer_at_hand: 0, is_damaged: false }
+    }
+
+    /// Plays the next piece of the recording, which holds whole calls.
+    pub fn play(mut self, mut piece: &[u8]) -> Result<Self, EngineError> {
+        while !piece.is_empty() && !self.is_damaged {
+            match self.play_first(piece)? {
+                Some(rest) => piece = rest,
+                None => self.is_damaged = true,
+            }
+        }
+        Ok(self)
+    }
+
+    /// The checksum of the pass, or `None` if the recording is damaged.
+    pub fn finish(self) -> Option<u32> {
+        self.pass.filter(|_| !self.is_damaged)?.checksum.map(ResultChecksum::finish)
+    }
+
+    /// Returns the rest of `piece`, or `None` if it cannot be read.
+    fn play_first<'a>(&mut self, piece: &'a [u8]) -> Result<Option<&'a [u8]>, EngineError> {
+        let Self { engine, stages, layer_at_hand, .. } = self;
+        let Some(pass) = &mut self.pass else {
+            let Ok((Beginning { inputs_t, targets_t, unit, recompute }, rest)) =
+                postcard::take_from_bytes(piece)
+            else {
+                return Ok(None);
+            };
+            self.pass = Some(CheckedPass {
+                pass: engine.begin_pass(inputs_t, targets_t, PassOptions { unit, training: true, recompute }),
+                tamper: Some(self.tamper),
+                recording: None,
+                checksum: Some(ResultChecksum::default()),
+            });
+            return Ok(Some(rest));
+        };
+        let Ok((call, rest)) = postcard::take_from_bytes(piece) else { return Ok(None) };
         let outcome = match call {
             Call::Forward { layer } => {
-                layer_at_hand = layer;
+                *layer_at_hand = layer;
                 pass.forward(&stages[..=layer], layer)
             }
             Call::Score { tokens } => {
                 let mut scores_te = vec![0.0; tokens.len() * engine.description().experts];
-                pass.score(&stages[..=layer_at_hand], &tokens, &mut scores_te);
+                pass.score(&stages[..=*layer_at_hand], &tokens, &mut scores_te);
                 Ok(())
             }
             Call::SetChoices { experts_tk, scores_tk } => {
@@ -221,7 +296,6 @@ pub(crate) fn replay(
                 pass.backward(&stages[..=layer], layer, moe, &mut UnitGradient::discarded())
             }
         };
-        outcome?;
+        outcome.map(|()| Some(rest))
     }
-    Ok(pass.checksum.map(ResultChecksum::finish))
 }

@@ -17,8 +17,8 @@ pub(crate) struct Results {
 }
 
 impl Results {
-    pub fn new(input: &[u8], rank: usize, result: u32) -> Self {
-        Self { input_checksum: crc32fast::hash(input), first: (rank, result), later: Vec::new() }
+    pub fn new(input_checksum: u32, rank: usize, result: u32) -> Self {
+        Self { input_checksum, first: (rank, result), later: Vec::new() }
     }
 
     pub fn all_equal(&self, result: u32) -> bool {
@@ -54,7 +54,7 @@ mod tests {
 
     /// Rank 4 got 1 from "input".
     fn judge(later: &[(usize, [u32; 2])], input: &str) -> Result<(), String> {
-        let results = Results { later: later.to_vec(), ..Results::new(b"input", 4, 1) };
+        let results = Results { later: later.to_vec(), ..Results::new(crc32fast::hash(b"input"), 4, 1) };
         results.judge(input.as_bytes(), 9, String::new()).map_err(|error| match error {
             TrainError::WrongResult { culprit, .. } => format!("culprit {culprit}"),
             TrainError::Disputed { ranks, .. } => format!("disputed {ranks:?}"),
