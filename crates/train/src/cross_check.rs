@@ -23,7 +23,7 @@ use trimtab_wire::{CopyShape, WorkingCopy};
 use crate::TrainError;
 use crate::batch::Batch;
 use crate::error::{TaskError, garbled};
-use crate::exec::{Kind, Phase, Task, URGENT, decode, encode};
+use crate::exec::{Kind, Phase, Priority, Task, URGENT, decode, encode};
 use crate::replicas::LoadedExpert;
 use crate::sampling::token_chunk::Replay;
 use crate::sampling::{Results, Sample, Taken, TakenSamples, Unit, expert_chunk};
@@ -247,7 +247,12 @@ impl Ring<'_> {
             let copy = WorkingCopy::after(None, shape, &sent).ok_or(TaskError::Garbled { from })?;
             LoadedExpert::new(engine, (layer, expert), Arc::new(copy), false).map(Arc::new)
         };
-        context.pool.run(task(WHEN_IDLE), load).await.map(Some).map_err(|error| error.on(context.rank))
+        context
+            .pool
+            .run(task(Priority::WhenIdle), load)
+            .await
+            .map(Some)
+            .map_err(|error| error.on(context.rank))
     }
 
     /// The checksum of the unit's result on this host. The first host did compute it, so a recording that cannot be
@@ -258,7 +263,8 @@ impl Ring<'_> {
         let (engine, format, tamper) = (context.engine.clone(), context.format, self.batch.sampling.tamper);
         let replay =
             move |weights: &dyn Weights| Ok(expert_chunk::replay(&*engine, weights, format, tamper, &input)?);
-        let result = context.pool.run(task(WHEN_IDLE), move || expert.weights.with_weights(replay)).await;
+        let result =
+            context.pool.run(task(Priority::WhenIdle), move || expert.weights.with_weights(replay)).await;
         Ok(result.map_err(|error| error.on(context.rank))?.unwrap_or_default())
     }
 
@@ -268,7 +274,7 @@ impl Ring<'_> {
         let stages = model.stages_to(context.model().moe_layers()).await.weights;
         let mut replay = Replay::new(context.engine.clone(), stages, sampling.tamper);
         // Left for last, a token chunk would keep one thread busy and all others waiting.
-        let priority = if context.pool.threads() > 1 { URGENT } else { WHEN_IDLE };
+        let priority = if context.pool.threads() > 1 { Priority::Dense(0) } else { Priority::WhenIdle };
         while let Some(piece) = pieces.next().await {
             let played = context.pool.run(task(priority), move || replay.play(&piece)).await;
             replay = played.map_err(|error| TaskError::from(error).on(context.rank))?;
@@ -277,8 +283,6 @@ impl Ring<'_> {
     }
 }
 
-const WHEN_IDLE: u64 = u64::MAX;
-
-fn task(priority: u64) -> Task {
+fn task(priority: Priority) -> Task {
     Task { phase: Phase::Checking, priority, name: "cross-check", index: 0 }
 }

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use trimtab_engine::UnitGradient;
+use trimtab_engine::{UnitGradient, preemption_point};
 use trimtab_numerics::{
     Left, LeftView, Matrix, Precision, Right, SavedMatrix, View, ViewMut, add_scaled, dispatch, tiles,
 };
@@ -165,6 +165,7 @@ impl Model {
             self.attend(head, &mut saved.heads, softmaxes, &saved.first_keys, &mut scratch.head);
         }
         for (tile, hidden_td) in tiles(seq_len, TILE_ROWS).zip(hidden_td.chunks_mut(TILE_ROWS * hidden)) {
+            preemption_point();
             let results = saved.heads.read(self, Part::Result, 0..heads, tile.clone(), &mut scratch.rows);
             let results = scratch.left.pack(products, results.view());
             let mut rows = scratch.rows.shaped(tile.len(), hidden);
@@ -194,6 +195,7 @@ impl Model {
 
     /// Applies the projection that has `index` in [`PROJECTED`], with its bias.
     fn project(&self, weights: &LayerWeights, index: usize, normed: LeftView, mut outputs: ViewMut) {
+        preemption_point();
         self.products.multiply(normed, weights.qkv[index].forward.all(), outputs.view_mut());
         if let Some(bias) = &weights.qkv_biases[index] {
             for row in 0..outputs.height() {
@@ -287,6 +289,7 @@ impl Model {
         input_columns.reshape(products, seq_len, self.config.qkv_widths()[0]);
         d_columns.reshape(products, seq_len, self.config.hidden);
         for tile in tiles(seq_len, TILE_ROWS) {
+            preemption_point();
             let mut rows = saved.heads.read(self, Part::Result, 0..self.config.heads, tile.clone(), rows);
             input_columns.pack_rows(products, tile.start, rows.view());
             let d_outputs = left.pack_beside(products, d_hidden.rows(tile.clone()), d_columns, tile.start);
@@ -321,6 +324,7 @@ impl Model {
                 scratch.normed.pack(products, rows.view());
             }
             for (index, (part, d_columns)) in PROJECTED.into_iter().zip(&mut *d_output_columns).enumerate() {
+                preemption_point();
                 let mut d_outputs =
                     d_heads.read(self, part, 0..widths[index] / head_dim, tile.clone(), projected);
                 if let Some(head_norm) = &weights.qkv_norms[index] {

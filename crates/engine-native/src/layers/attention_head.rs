@@ -12,6 +12,7 @@
 use std::f32::consts::LOG2_E;
 use std::ops::Range;
 
+use trimtab_engine::preemption_point;
 use trimtab_numerics::{LANES, Left, Matrix, Products, Right, Vector, ViewMut, dispatch, for_lanes, tiles};
 
 use super::attention::{Heads, Part};
@@ -97,6 +98,7 @@ impl Model {
             values.pack(over_tokens, self.read_head(heads, Part::Value, kv_head, 0..seq_len, rows).view());
         }
         for tile in tiles(seq_len, TILE_QUERIES) {
+            preemption_point();
             let first_keys = first_keys.get(tile.clone()).unwrap_or_default();
             let (mut scores, softmaxes) = (scores.shaped(tile.len(), tile.end), &mut softmaxes[tile.clone()]);
             let mut rows = self.read_head(heads, Part::Query, head, tile.clone(), rows);
@@ -148,6 +150,7 @@ impl Model {
         let [mut d_keys, mut d_values] = [&mut scratch.d_keys, &mut scratch.d_values]
             .map(|matrix| matrix.shaped(seq_len, self.config.head_dim()));
         for tile in tiles(seq_len, TILE_QUERIES) {
+            preemption_point();
             let (seen, first_keys) = (0..tile.end, first_keys.get(tile.clone()).unwrap_or_default());
             let [mut scores, mut d_scores] = [&mut scratch.scores, &mut scratch.d_scores]
                 .map(|matrix| matrix.shaped(tile.len(), tile.end));

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use trimtab_engine::UnitGradient;
+use trimtab_engine::{UnitGradient, preemption_point};
 use trimtab_numerics::{LANES, Left, LeftView, Matrix, Right, SPAN, Vector, View, ViewMut, dispatch, tiles};
 
 use super::linear::{Place, Run, TILE_ROWS, add_weight_gradient};
@@ -171,6 +171,7 @@ impl Model {
         chunk: &Range<usize>,
         [gate, up]: [&mut ViewMut; 2],
     ) {
+        preemption_point();
         self.products.multiply(inputs, weights.gate.forward.columns(chunk.clone()), gate.view_mut());
         self.products.multiply(inputs, weights.up.forward.columns(chunk.clone()), up.view_mut());
     }

@@ -7,7 +7,7 @@
 use std::f32::consts::LOG2_E;
 use std::ops::Range;
 
-use trimtab_engine::{IGNORED_TARGET, UnitGradient};
+use trimtab_engine::{IGNORED_TARGET, UnitGradient, preemption_point};
 use trimtab_numerics::{
     Left, Matrix, Precision, Right, SPAN, SavedMatrix, Vector, View, ViewMut, dispatch, for_lanes, math,
     tiles,
@@ -159,6 +159,7 @@ impl Model {
             (band.factors.shaped(blocks, tokens), band.totals.shaped(blocks, tokens));
         for (block, words) in tiles(self.vocab, BLOCK_WORDS).enumerate() {
             for rows in tiles(tokens, TILE_ROWS) {
+                preemption_point();
                 let (mut logits, head) =
                     (tile.shaped(rows.len(), words.len()), weights.head.forward.columns(words.clone()));
                 self.products.multiply(band.normed_rows.rows(rows.clone()), head, logits.view_mut());
@@ -213,6 +214,7 @@ impl Model {
         for (block, words) in tiles(self.vocab, BLOCK_WORDS).enumerate() {
             d_logit_columns.reshape(products, tokens, words.len());
             for rows in tiles(tokens, TILE_ROWS) {
+                preemption_point();
                 let (mut d_logits, factors) =
                     (tile.shaped(rows.len(), words.len()), &factors.row(block)[rows.clone()]);
                 band.exponentials.read_scaled(

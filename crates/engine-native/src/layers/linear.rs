@@ -1,6 +1,6 @@
 //! What the layers' products with weights have in common: their tiles, and how a weight's gradient is made.
 
-use trimtab_engine::UnitGradient;
+use trimtab_engine::{UnitGradient, preemption_point};
 use trimtab_numerics::{Left, Matrix, Products, Right, SPAN, View, ViewMut, tiles};
 
 use crate::weights::Linear;
@@ -47,6 +47,7 @@ pub(super) fn add_weight_gradient(
     let band_rows = (BAND_VALUES / width).max(1).next_multiple_of(2 * Right::PANEL);
     let mut sum = sum.shaped(if only { band_rows.min(height) } else { height }, width);
     for band in tiles(height, band_rows) {
+        preemption_point();
         let mut sum = sum.rows_mut(if only { 0..band.len() } else { band.clone() });
         products.accumulate(
             d_outputs.columns(band.clone()).transposed(),

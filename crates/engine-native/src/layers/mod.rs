@@ -14,7 +14,7 @@ mod rope;
 mod router;
 mod softmax;
 
-use std::cell::Cell;
+use std::cell::RefCell;
 
 pub(crate) use attention::SavedAttention;
 pub(crate) use expert::ExpertPlace;
@@ -45,12 +45,12 @@ pub(crate) struct Scratch {
     d_norm_weight: Matrix,
 }
 
-/// Lends `work` the calling thread's scratch.
+/// Lends `work` a scratch of the calling thread. A task that preempts another gets a second one.
 pub(crate) fn with_scratch<R>(work: impl FnOnce(&mut Scratch) -> R) -> R {
-    thread_local!(static SCRATCH: Cell<Option<Box<Scratch>>> = const { Cell::new(None) });
-    let mut scratch = SCRATCH.take().unwrap_or_default();
+    thread_local!(static UNUSED: RefCell<Vec<Scratch>> = const { RefCell::new(Vec::new()) });
+    let mut scratch = UNUSED.with_borrow_mut(Vec::pop).unwrap_or_default();
     let result = work(&mut scratch);
-    SCRATCH.set(Some(scratch));
+    UNUSED.with_borrow_mut(|unused| unused.push(scratch));
     result
 }
 

@@ -1,21 +1,44 @@
-//! A host's compute threads, which take whichever ready task has the lowest priority number.
+//! A host's compute threads, which take whichever ready task comes first in order of [`Priority`].
+//!
+//! A dense stage takes up to a thousand times as long as the tasks that other hosts wait for. So a thread that is in one
+//! runs those at the engine's preemption points, and no more threads ever compute than the host was given.
 //!
 //! Invariants:
 //! - Tasks write disjoint results or add integers, so neither the thread nor the order can change a bit.
 //! - The queue holds the tasks of the microbatches in flight, and no more.
 //! - Dropping a future cancels those of its tasks that have not begun.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
 use super::{Clocks, Task, Timer};
 
-/// The priority of short tasks that another host, or a routing round, is waiting for.
-pub(crate) const URGENT: u64 = 0;
+/// The order in which ready tasks run. Within a variant, lower numbers come first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Priority {
+    /// Short tasks that another host, or a routing round, is waiting for.
+    Urgent,
+    /// Every token holder of the group waits for them.
+    Experts(u64),
+    /// This and the next can be preempted by the two above.
+    Dense(u64),
+    WhenIdle,
+}
+
+impl Priority {
+    fn preempts(self) -> bool {
+        self < Self::Dense(0)
+    }
+}
+
+pub(crate) const URGENT: Priority = Priority::Urgent;
 /// How much less the kernel favours a compute thread than the thread that passes its messages.
 const COMPUTE_NICE: i32 = 5;
 
@@ -50,12 +73,14 @@ pub(crate) struct ComputePool {
 struct Queue {
     state: Mutex<QueueState>,
     ready: Condvar,
+    /// Whether the first task preempts. It spares nearly every preemption point the lock.
+    has_preempting: AtomicBool,
 }
 
 #[derive(Default)]
 struct QueueState {
     /// By priority, then by arrival.
-    tasks: BTreeMap<(u64, u64), Box<dyn FnOnce() + Send>>,
+    tasks: BTreeMap<(Priority, u64), Box<dyn FnOnce() + Send>>,
     arrivals: u64,
     closed: bool,
 }
@@ -151,13 +176,14 @@ impl<Output> Results<Output> {
 }
 
 impl Queue {
-    fn push(&self, priority: u64, tasks: impl ExactSizeIterator<Item = impl FnOnce() + Send + 'static>) {
+    fn push(&self, priority: Priority, tasks: impl ExactSizeIterator<Item = impl FnOnce() + Send + 'static>) {
         let (mut state, count) = (self.state.lock(), tasks.len());
         for task in tasks {
             state.arrivals += 1;
             let key = (priority, state.arrivals);
             state.tasks.insert(key, Box::new(task));
         }
+        self.note_first(&state);
         drop(state);
         for _ in 0..count {
             if !self.ready.notify_one() {
@@ -166,16 +192,43 @@ impl Queue {
         }
     }
 
-    fn serve(&self, run_task: &TaskRunner) {
+    fn note_first(&self, state: &QueueState) {
+        let first = state.tasks.first_key_value();
+        self.has_preempting.store(first.is_some_and(|((priority, _), _)| priority.preempts()), Relaxed);
+    }
+
+    fn run_preempting(&self) {
+        while self.has_preempting.load(Relaxed) {
+            let mut state = self.state.lock();
+            let Some(first) = state.tasks.first_entry().filter(|first| first.key().0.preempts()) else {
+                return;
+            };
+            let task = first.remove();
+            self.note_first(&state);
+            drop(state);
+            task();
+        }
+    }
+
+    fn serve(self: Arc<Self>, run_task: &TaskRunner) {
         // On Linux this holds for the calling thread alone.
         if let Err(error) = rustix::process::nice(COMPUTE_NICE) {
             tracing::warn!("cannot lower the priority of a compute thread: {error}");
         }
+        let in_long_task = Rc::new(Cell::new(false));
+        let (queue, may_be_preempted) = (self.clone(), in_long_task.clone());
+        trimtab_engine::set_preemption_handler(move || {
+            if may_be_preempted.get() {
+                queue.run_preempting();
+            }
+        });
         loop {
             let mut state = self.state.lock();
             self.ready.wait_while(&mut state, |state| state.tasks.is_empty() && !state.closed);
-            let Some((_, task)) = state.tasks.pop_first() else { return };
+            let Some(((priority, _), task)) = state.tasks.pop_first() else { return };
+            self.note_first(&state);
             drop(state);
+            in_long_task.set(!priority.preempts());
             run_task(task);
         }
     }

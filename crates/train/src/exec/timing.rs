@@ -4,10 +4,12 @@
 //! processor time. The rest of the wall clock goes first to the process's other threads, which move bytes; then to
 //! waiting, as far as the machine had an idle core; and what remains went to the kernel and to other processes.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 
+use super::Priority;
 use crate::record::Breakdown;
 
 /// The `tracing` target of the trace's events.
@@ -34,7 +36,7 @@ pub(crate) enum Phase {
 #[derive(Clone, Copy)]
 pub(crate) struct Task {
     pub phase: Phase,
-    pub priority: u64,
+    pub priority: Priority,
     pub name: &'static str,
     /// The microbatch, or else the bucket of weights.
     pub index: usize,
@@ -83,6 +85,11 @@ fn machine_idle() -> Option<Duration> {
     Some(Duration::from_millis(10 * ticks.sum::<Option<u64>>()?))
 }
 
+thread_local! {
+    /// The wall-clock and processor time of this thread's finished tasks.
+    static CHARGED: Cell<[Duration; 2]> = const { Cell::new([Duration::ZERO; 2]) };
+}
+
 pub(crate) struct Timer {
     clocks: Clocks,
     totals: Mutex<Totals>,
@@ -110,15 +117,19 @@ impl Timer {
 
     pub fn time<Output>(&self, task: Task, work: impl FnOnce() -> Output) -> Output {
         let processor_time = || (self.clocks.thread)() + trimtab_engine::worker_time();
-        let (wall, processor) = (self.now(), processor_time());
+        let (began, charged_before) = ([self.now(), processor_time()], CHARGED.get());
         let output = work();
-        let (processor, wall) = (processor_time() - processor, self.now() - wall);
+        let lasted = [self.now() - began[0], processor_time() - began[1]];
+        // Tasks that preempted this one have been charged already.
+        let charged = CHARGED.replace([0, 1].map(|clock| charged_before[clock] + lasted[clock]));
+        let [wall, processor] =
+            [0, 1].map(|clock| lasted[clock].saturating_sub(charged[clock] - charged_before[clock]));
         let mut totals = self.totals.lock();
         *totals.processor.parts_mut()[task.phase as usize] += processor.as_secs_f64();
         *totals.wall.parts_mut()[task.phase as usize] += wall.as_secs_f64();
         let (phase, _) = totals.wall.parts()[task.phase as usize];
         drop(totals);
-        let (name, index, micros) = (task.name, task.index as u64, wall.as_micros() as u64);
+        let (name, index, micros) = (task.name, task.index as u64, lasted[0].as_micros() as u64);
         tracing::trace!(target: TIMELINE_TARGET, name, phase, index, micros, cpu_micros = processor.as_micros() as u64);
         output
     }

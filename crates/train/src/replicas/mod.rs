@@ -26,7 +26,7 @@ use self::tree::{Edge, LEVELS, Routes};
 use crate::TrainError;
 use crate::context::Context;
 use crate::error::{TaskError, garbled};
-use crate::exec::{Kind, Peers, Phase, Task, URGENT};
+use crate::exec::{Kind, Peers, Phase, Priority, Task, URGENT};
 use trimtab_placement::Bucket;
 
 /// No host can compute until the first stage and the first experts have arrived, so each of them has the links to itself.
@@ -157,7 +157,7 @@ impl Replicas {
         let (held, engine, here) =
             (&self.routes[bucket.index()].held, context.engine.clone(), |it: TaskError| it.on(context.rank));
         // This puts it just ahead of the first microbatches' work on the same bucket.
-        let priority = 1 + 2 * bucket.index() as u64;
+        let priority = Priority::Dense(1 + 2 * bucket.index() as u64);
         let task = Task { phase: Phase::Exchange, priority, name: "load weights", index: bucket.index() };
         let (copies, is_first): (Vec<Arc<WorkingCopy>>, bool) = match bucket {
             Bucket::Stage(stage) => {
@@ -278,7 +278,12 @@ impl Replicas {
 
 /// Nobody waits for it until the end of the step, so it fills time that would be idle.
 fn checking(bucket: Bucket) -> Task {
-    Task { phase: Phase::Checking, priority: u64::MAX, name: "check weights", index: bucket.index() }
+    Task {
+        phase: Phase::Checking,
+        priority: Priority::WhenIdle,
+        name: "check weights",
+        index: bucket.index(),
+    }
 }
 
 impl Source {
