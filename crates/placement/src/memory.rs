@@ -18,11 +18,12 @@ pub const UNSETTLED_BYTES_MAX: usize = 8 << 20;
 const PLANNED_SHARE: f64 = 0.8;
 /// The program, its sockets and its buffers.
 const BASE_BYTES: u64 = 48 << 20;
-/// Memory that is spent on speed even though the job would run without it, for activations and for loaded experts.
+/// Memory that is spent on more activations where no token leaves its machine.
 const SPARE_ACTIVATION_BYTES: u64 = 256 << 20;
-const SPARE_EXPERT_BYTES: u64 = 512 << 20;
-/// More microbatches in flight than this hide no more waiting, once every thread has a token chunk.
+/// More microbatches in flight than this hide no more waiting, once every thread has enough token chunks.
 const IN_FLIGHT_USEFUL: usize = 4;
+/// Between machines, a token chunk waits for the slowest host and link about three times as long as it is computed.
+const CHUNKS_PER_THREAD_BETWEEN_MACHINES: usize = 4;
 /// A replica's working copy and its gradient sums.
 const REPLICA_BYTES_PER_PARAMETER: f64 = 2.0 + 4.0 + WIRE_BYTES_PER_PARAMETER;
 /// The tables that say where an assignment went, at its token's host and at its expert's.
@@ -54,7 +55,13 @@ pub struct Footprint {
 pub fn footprint(job: &Job, hosts: usize) -> Footprint {
     let (spec, model, hosts) = (&job.spec, job.description(), hosts.max(1));
     let memory = MemoryModel::new(job, &model);
-    let share = Share { hosts, group_size: hosts, microbatches: memory.layout.microbatches, threads: 1 };
+    let share = Share {
+        hosts,
+        group_size: hosts,
+        microbatches: memory.layout.microbatches,
+        threads: 1,
+        spans_machines: true,
+    };
     let leanest = *memory.plans(share).last().expect("there is always a plan");
     let [usual, fullest, disk_after_loss_bytes] =
         memory.state_disk_bytes(hosts).map(|bytes| bytes.saturating_add(spec.history_disk_bytes(hosts)));
@@ -74,6 +81,8 @@ struct Share {
     /// Its group's, in a step.
     microbatches: usize,
     threads: usize,
+    /// Whether its group does.
+    spans_machines: bool,
 }
 
 pub(super) struct MemoryModel {
@@ -106,10 +115,18 @@ impl MemoryModel {
     pub fn plan(&self, hosts: &[HostShape], groups: &[Vec<u32>], counts: &[usize]) -> (MemoryPlan, u64, u64) {
         let mut shares = Vec::new();
         for (ranks, &microbatches) in groups.iter().zip(counts) {
+            let machine = |&rank: &u32| hosts[rank as usize].machine;
+            let spans_machines = ranks.iter().any(|rank| machine(rank) != machine(&ranks[0]));
             shares.extend(ranks.iter().map(|&rank| hosts[rank as usize]).map(|host| {
                 let threads = host.threads.max(1) as usize;
                 (
-                    Share { hosts: hosts.len(), group_size: ranks.len(), microbatches, threads },
+                    Share {
+                        hosts: hosts.len(),
+                        group_size: ranks.len(),
+                        microbatches,
+                        threads,
+                        spans_machines,
+                    },
                     (host.memory_bytes as f64 * PLANNED_SHARE) as u64,
                 )
             }));
@@ -119,7 +136,7 @@ impl MemoryModel {
         let widest = shares
             .iter()
             .map(|&(share, _)| share)
-            .max_by_key(|it| (it.group_size * it.threads, it.microbatches));
+            .max_by_key(|it| (it.spans_machines, it.group_size * it.threads, it.microbatches));
         let outcome = |plan| {
             let needs = shares.iter().map(|&(share, has)| (self.bytes(share, plan), has));
             let (most, short) = needs.fold((0, 0), |(most, short), (needs, has)| {
@@ -133,26 +150,37 @@ impl MemoryModel {
 
     /// From the fastest to the leanest.
     fn plans(&self, share: Share) -> Vec<MemoryPlan> {
-        // Every thread needs a token chunk, and a second microbatch gives a host work while the first one's tokens travel.
-        let needed = (share.threads * share.group_size).div_ceil(self.layout.chunks_in(0)).max(2);
-        // A host with much state can afford more, and with only one chunk for each thread some threads always wait.
-        let spare_bytes = SPARE_ACTIVATION_BYTES.max(self.state_bytes(share.hosts));
-        let is_cheap = |&count: &usize| self.activation_bytes(share, count, false) <= spare_bytes;
-        let wanted = (needed..=IN_FLIGHT_USEFUL.max(2 * needed)).rfind(is_cheap).unwrap_or(needed);
-        let in_flight = match self.spec.parallelism.microbatches_in_flight {
-            Some(count) => [count; 4],
-            None => [wanted, needed, needed.div_ceil(2), 1],
+        let in_flight_for = |per_thread: usize| {
+            (per_thread * share.threads * share.group_size).div_ceil(self.layout.chunks_in(0))
         };
-        let are_experts_small =
-            self.experts_held(share) * self.model.expert_weights_bytes <= SPARE_EXPERT_BYTES;
-        let plan = |count: usize, recompute, keep_experts_loaded| MemoryPlan {
-            microbatches_in_flight: in_flight[count],
-            recompute: self.spec.parallelism.recompute.unwrap_or(recompute),
+        // Every thread needs a token chunk, and a second microbatch gives a host work while the first one's tokens travel.
+        let needed = in_flight_for(1).max(2);
+        let wanted = if share.spans_machines {
+            in_flight_for(CHUNKS_PER_THREAD_BETWEEN_MACHINES).max(IN_FLIGHT_USEFUL)
+        } else {
+            // A host with much state can afford more, and with only one chunk for each thread some threads always wait.
+            let spare_bytes = SPARE_ACTIVATION_BYTES.max(self.state_bytes(share.hosts));
+            let is_cheap = |&count: &usize| self.activation_bytes(share, count, false) <= spare_bytes;
+            (needed..=IN_FLIGHT_USEFUL.max(2 * needed)).rfind(is_cheap).unwrap_or(needed)
+        };
+        let asked = &self.spec.parallelism;
+        let plan = |(in_flight, recompute, keep_experts_loaded)| MemoryPlan {
+            microbatches_in_flight: asked.microbatches_in_flight.unwrap_or(in_flight),
+            recompute: asked.recompute.unwrap_or(recompute),
             keep_experts_loaded,
         };
-        let leaner =
-            [plan(1, false, false), plan(1, true, false), plan(2, true, false), plan(3, true, false)];
-        [&[plan(0, false, are_experts_small)][..], &leaner].concat()
+        let fewer = wanted.div_ceil(2).max(needed);
+        [
+            (wanted, false, true),
+            (fewer, false, true),
+            (fewer, false, false),
+            (needed, false, false),
+            (needed, true, false),
+            (needed.div_ceil(2), true, false),
+            (1, true, false),
+        ]
+        .map(plan)
+        .into()
     }
 
     fn bytes(&self, share: Share, plan: MemoryPlan) -> u64 {
