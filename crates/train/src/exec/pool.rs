@@ -243,3 +243,40 @@ impl Drop for ComputePool {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use super::*;
+    use crate::exec::Phase;
+
+    #[tokio::test]
+    async fn experts_run_inside_a_dense_task_and_other_dense_tasks_wait() {
+        let pool = ComputePool::new(Compute { threads: 1, ..Compute::default() }).unwrap();
+        let task = |priority| Task { phase: Phase::Dense, priority, name: "test", index: 0 };
+        let (order, (begin, begun)) = (Arc::new(Mutex::new(Vec::new())), oneshot::channel());
+        let note = |name| {
+            let order = order.clone();
+            move || {
+                trimtab_engine::preemption_point();
+                order.lock().push(name);
+            }
+        };
+        let (seen, end) = (order.clone(), note("long"));
+        let long = pool.run(task(Priority::Dense(9)), move || {
+            let (since, _) = (Instant::now(), begin.send(()));
+            while seen.lock().is_empty() && since.elapsed() < Duration::from_secs(60) {
+                trimtab_engine::preemption_point();
+            }
+            end();
+        });
+        let others = async {
+            begun.await.unwrap();
+            let dense = pool.run(task(Priority::Dense(0)), note("dense"));
+            futures::join!(dense, pool.run(task(Priority::Experts(9)), note("experts")))
+        };
+        futures::join!(long, others);
+        assert_eq!(*order.lock(), ["experts", "long", "dense"]);
+    }
+}

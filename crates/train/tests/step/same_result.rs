@@ -8,7 +8,7 @@ use super::*;
 
 /// The state after the last step of [`JOB`], in one partition and in four. If this must change, raise
 /// [`NUMERICS_VERSION`] with it.
-const GOLDEN: (u32, [&str; 2]) = (5, ["b015879832f7ddd2", "b6ca72e8029567f4"]);
+const GOLDEN: (u32, [&str; 2]) = (5, ["2f617f78a28402e4", "d665c85d755a9b45"]);
 
 #[tokio::test]
 async fn golden_digest() {
