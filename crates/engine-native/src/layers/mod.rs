@@ -54,10 +54,9 @@ pub(crate) fn with_scratch<R>(work: impl FnOnce(&mut Scratch) -> R) -> R {
     result
 }
 
-/// What the backward pass of one layer needs of one token chunk. An evaluation leaves it empty.
-#[derive(Default)]
+/// What the backward pass of one layer needs of one token chunk.
 pub(crate) enum SavedLayer {
-    #[default]
+    /// In an evaluation.
     Nothing,
     /// The exact input, from which the rest is recomputed.
     Input(Vec<f32>),
@@ -87,7 +86,8 @@ impl Model {
         let saved = if options.training && !options.recompute {
             SavedLayer::Activations(self.attend_and_save(weights, tokens_t, hidden_td, scratch))
         } else {
-            let saved = options.training.then(|| SavedLayer::Input(hidden_td.to_vec())).unwrap_or_default();
+            let saved =
+                if options.training { SavedLayer::Input(hidden_td.to_vec()) } else { SavedLayer::Nothing };
             for (tokens, sequence) in
                 tokens_t.chunks(self.config.seq_len).zip(hidden_td.chunks_exact_mut(self.sequence_values()))
             {
