@@ -48,14 +48,21 @@ impl Size {
     /// many small ones.
     fn of(job: &Arc<Job>, memories: &[u64]) -> Self {
         let most = hosts_wanted(job).min(memories.len()).max(job.min_hosts());
-        let fits = |&hosts: &usize| {
-            memories.get(hosts - 1).is_some_and(|&memory| footprint(job, hosts).memory_bytes <= memory)
-        };
-        let fewest_like = |widest: usize| {
-            (job.min_hosts()..=widest)
-                .find(|&hosts| footprint(job, hosts).memory_bytes <= memories[widest - 1])
-        };
-        let min_hosts = (job.min_hosts()..=most).rfind(fits).and_then(fewest_like).unwrap_or(most);
+        // This runs under the leader's lock for every queued job, so it tries few sizes. Fewer hosts seldom need less.
+        let needed_bytes = |hosts: usize| footprint(job, hosts).memory_bytes;
+        let mut widest = most.min(memories.len());
+        while widest >= job.min_hosts() {
+            let needed_bytes = needed_bytes(widest);
+            match memories.partition_point(|&memory| memory >= needed_bytes) {
+                large_enough if large_enough < widest => widest = large_enough,
+                _ => break,
+            }
+        }
+        let sizes = Vec::from_iter(job.min_hosts()..=widest);
+        let fits = |&hosts: &usize| needed_bytes(hosts) <= memories[widest - 1];
+        let too_few =
+            if sizes.first().is_some_and(fits) { 0 } else { sizes.partition_point(|hosts| !fits(hosts)) };
+        let min_hosts = sizes.get(too_few).copied().unwrap_or(most);
         let need = Room {
             memory_bytes: footprint(job, min_hosts).memory_bytes,
             disk_bytes: footprint(job, most).disk_bytes,

@@ -38,6 +38,8 @@ const OVER_LIMIT_FORGIVEN_AFTER: Duration = Duration::from_secs(24 * 3600);
 const STRIKES_FORGIVEN_AFTER: Duration = Duration::from_secs(3600);
 /// Speeds are noisy while a generation warms up.
 const SPEED_SETTLES_AFTER: Duration = Duration::from_secs(20);
+/// Parsing more than this takes over a millisecond, which other jobs' commits must not wait for.
+const RECORD_BYTES_PARSED_IN_PLACE: usize = 256 << 10;
 const RECENT_RECORDS: usize = 128;
 /// A spare that passes its probes this soon saves the job a second restart.
 const JOINING_WAIT_MAX: Duration = Duration::from_secs(1);
@@ -112,7 +114,7 @@ impl Driver {
             tokio::select! {
                 biased;
                 Some((host, report)) = generation.inbox.recv() => match report {
-                    Report::Prepared { manifest, records_json } => match parse_records(&records_json) {
+                    Report::Prepared { manifest, records_json } => match self.parse(records_json).await {
                         Ok(records) => {
                             if !self.commit(generation, manifest, records).await? {
                                 return Ok(Ending::Dismissed);
@@ -139,6 +141,14 @@ impl Driver {
                 }
             }
         }
+    }
+
+    async fn parse(&self, records_json: Vec<Bytes>) -> Result<Vec<Arc<StepRecord>>, String> {
+        if records_json.iter().map(Bytes::len).sum::<usize>() <= RECORD_BYTES_PARSED_IN_PLACE {
+            return parse_records(&records_json);
+        }
+        let parsed = self.term.config.platform.compute(async move { parse_records(&records_json) }).await;
+        parsed.map_err(|crash| crash.to_string())?
     }
 
     /// Waits for every host, since one that fails at once must not decide for those that are still importing.

@@ -2,6 +2,7 @@
 //!
 //! Invariants:
 //! - A generation's number is written to the store, which fences all older ones, before any host hears of it.
+//! - Planning holds no lock and runs on a thread of its own, so no job file can delay the commits of another job.
 //! - Any fault ends it. Unsaved work is dropped and computed again.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -10,7 +11,7 @@ use tokio::{sync::mpsc, time::Instant};
 use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::SelfTest;
-use trimtab_protocol::{Assignment, Fault, GenerationId, Order, Report};
+use trimtab_protocol::{Assignment, Fault, GenerationId, HostInfo, LastRank, Order, Report};
 
 use crate::election::store::Deposed;
 use crate::jobs::assign::assignments;
@@ -55,6 +56,20 @@ pub(crate) struct Generation {
     pub resumed_step_saved_at: Option<f64>,
 }
 
+/// The hosts of a generation, as they were when it was planned.
+struct Roster {
+    grant: Vec<HostId>,
+    /// The members by rank, and then the spares that may keep copies, each with the number of its session.
+    hosts: Vec<(HostId, u64)>,
+    /// By rank.
+    trainers: Vec<(HostInfo, Option<LastRank>)>,
+    confirm_step: Option<u64>,
+}
+
+fn session(state: &State, host: &HostId) -> Option<u64> {
+    Some(state.hosts.get(host)?.session.as_ref()?.number)
+}
+
 impl Generation {
     /// Finds the saved step, fences the old generation, and starts a new one on the granted hosts.
     pub async fn form(term: &Arc<Term>, job: &JobId) -> Result<Result<Self, Ending>, Deposed> {
@@ -85,16 +100,34 @@ impl Generation {
         let unsaved = |file: &&FileId| file.kind != Kind::Submission && file.step > record.saved_step();
         inventory.remove(inventory.files(job).filter(unsaved).collect()).await;
         let saved_at = recoveries::saved_at(term, job, &restored).await;
-        Ok(Self::start(term, &restored, GenerationId { job: job.clone(), number }, saved_at))
+        let (id, restored) = (GenerationId { job: job.clone(), number }, Arc::new(restored));
+        let planned = Self::plan(term, &restored, &id).await;
+        Ok(planned.and_then(|(roster, assignments)| {
+            Self::start(term, &restored, id, roster, assignments, saved_at)
+        }))
     }
 
-    /// Sends the assignments. The lock is held throughout, so they match the grant of this instant.
-    fn start(
+    async fn plan(
         term: &Term,
-        restored: &Restored,
-        id: GenerationId,
-        resumed_step_saved_at: Option<f64>,
-    ) -> Result<Self, Ending> {
+        restored: &Arc<Restored>,
+        id: &GenerationId,
+    ) -> Result<(Roster, Vec<Assignment>), Ending> {
+        let roster = Self::choose_hosts(term, restored, id)?;
+        let name = blake3::hash(format!("{} {} {}", term.id, id.job, id.number).as_bytes());
+        let mesh_id = u128::from_le_bytes(*name.as_bytes().first_chunk().expect("a hash has 32 bytes"));
+        let (restored, id) = (restored.clone(), id.clone());
+        let plan = async move {
+            let hosts =
+                Vec::from_iter(roster.hosts.iter().filter_map(|(host, _)| restored.inventory.host(host)));
+            let trainers = Vec::from_iter(roster.trainers.iter().map(|(info, last)| (info, last.as_ref())));
+            let assignments = assignments(&restored, &id, mesh_id, &hosts, &trainers);
+            (roster, assignments)
+        };
+        let planned = term.config.platform.compute(plan).await;
+        planned.map_err(|crash| Ending::Unformed(format!("it could not be planned: {crash}")))
+    }
+
+    fn choose_hosts(term: &Term, restored: &Restored, id: &GenerationId) -> Result<Roster, Ending> {
         let (state, now) = (&mut *term.state.lock(), Instant::now());
         let grant = state.jobs[&id.job].live.grant.clone();
         let mut members = in_rank_order(&id.job, &grant, |host| state.hosts.get(host)?.last_rank.as_ref());
@@ -103,7 +136,6 @@ impl Generation {
             // Optimizer updates are not cross-checked, so each must be made by another host than before.
             members.rotate_left(1);
         }
-        let session = |state: &State, host: &HostId| Some(state.hosts.get(host)?.session.as_ref()?.number);
         let mut hosts = Vec::new();
         for member in &members {
             match restored.inventory.host(member).filter(|_| session(state, member).is_some()) {
@@ -128,22 +160,38 @@ impl Generation {
             });
         }
 
-        let name = blake3::hash(format!("{} {} {}", term.id, id.job, id.number).as_bytes());
-        let mesh_id = u128::from_le_bytes(*name.as_bytes().first_chunk().expect("a hash has 32 bytes"));
         let trainer = |member| {
-            state
-                .hosts
-                .get(member)
-                .and_then(|host| Some((&host.session.as_ref()?.info, host.last_rank.as_ref())))
+            let host = state.hosts.get(member)?;
+            Some((host.session.as_ref()?.info.clone(), host.last_rank.clone()))
         };
-        let trainers: Vec<_> = members.iter().filter_map(trainer).collect();
-        let mut assignments = assignments(restored, &id, mesh_id, &hosts, &trainers);
+        let with_session = |id: &HostId| Some((id.clone(), session(state, id)?));
+        let hosts = hosts.iter().filter_map(|host| with_session(&host.peer.id)).collect();
+        Ok(Roster { grant, hosts, trainers: members.iter().filter_map(trainer).collect(), confirm_step })
+    }
+
+    /// Sends the assignments, unless their hosts have changed meanwhile. The lock is held throughout, so they match the
+    /// grant of this instant.
+    fn start(
+        term: &Term,
+        restored: &Restored,
+        id: GenerationId,
+        Roster { grant, hosts, trainers, confirm_step }: Roster,
+        mut assignments: Vec<Assignment>,
+        resumed_step_saved_at: Option<f64>,
+    ) -> Result<Self, Ending> {
+        let (state, now) = (&mut *term.state.lock(), Instant::now());
+        let members = Vec::from_iter(trainers.into_iter().map(|(info, _)| info.peer.id));
+        let planned_sessions = BTreeMap::from_iter(hosts);
         assignments.iter_mut().for_each(|assignment| assignment.confirm_step = confirm_step);
         assignments[0].times_quarantined =
             members.iter().map(|id| state.register.quarantine.count(id)).collect();
         let involved = assignments.iter().flat_map(|assignment: &Assignment| &assignment.copyset);
         let sessions: BTreeMap<HostId, u64> =
-            involved.filter_map(|peer| Some((peer.id.clone(), session(state, &peer.id)?))).collect();
+            involved.filter_map(|peer| Some((peer.id.clone(), *planned_sessions.get(&peer.id)?))).collect();
+        let has_same_sessions = sessions.iter().all(|(host, &number)| session(state, host) == Some(number));
+        if state.jobs[&id.job].live.grant != grant || !has_same_sessions {
+            return Err(Ending::Dismissed);
+        }
         let manifest_holders = assignments[0].copyset.iter().map(|peer| peer.id.clone()).collect();
         let assignments = links::read_over_dead_links_last(state, assignments);
         // Room for one prepared step, and one fault from each host.
