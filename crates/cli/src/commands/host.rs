@@ -16,7 +16,7 @@ use super::daemon::{Daemon, check_reachable, host_and_port, listen};
 use super::{block_on, job_process};
 use trimtab_launcher::cluster::{NamedPython, find_program};
 use trimtab_launcher::failure::{BadInput, Failure, Outcome};
-use trimtab_launcher::process::{machine_name, memory};
+use trimtab_launcher::process::{cgroup, machine_name, memory};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -90,6 +90,7 @@ pub fn run(args: Args) -> Outcome {
     pin(&args.cores)?;
     memory::keep_between_steps();
     memory::avoid_huge_pages_if_scarce(args.memory_bytes());
+    cgroup::divide_if_delegated(args.memory_bytes());
     block_on(serve(args))
 }
 

@@ -7,7 +7,7 @@ use std::process::Command;
 use anyhow::Context;
 use trimtab_host::job_process::{JobProgram, Settings, end_over_limit, serve_parent};
 use trimtab_launcher::failure::Outcome;
-use trimtab_launcher::process::{allocator, memory, parent_watch};
+use trimtab_launcher::process::{allocator, cgroup, memory, parent_watch};
 use trimtab_protocol::Platform;
 
 use crate::timeline;
@@ -30,6 +30,7 @@ pub async fn run() -> Outcome {
     // Lists of processes would otherwise call it "exe".
     let _ = rustix::thread::set_name(c"trimtab-job");
     let _ = std::fs::write("/proc/self/oom_score_adj", OOM_SCORE);
+    cgroup::enter_job_group();
     memory::keep_between_steps();
     let prepare = |settings: &Settings| {
         timeline::name_process(settings.info.peer.id.as_str());

@@ -1,6 +1,7 @@
 //! What every long-running trimtab process does as it starts, and how one process finds and ends another.
 
 pub mod allocator;
+pub mod cgroup;
 pub mod memory;
 pub mod parent_watch;
 pub mod presence;
