@@ -11,7 +11,7 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from scenarios import commands, forks, hosts, limits, own_models, shares, size, store
+from scenarios import commands, forks, hostile_user, hosts, limits, own_models, shares, size, store
 from scenarios.cluster import Cluster
 
 
@@ -55,7 +55,7 @@ if __name__ == "__main__":
             + size.SCENARIOS,
             options.parallel,
         ),
-        (size.ALONE, 1),
+        (size.ALONE + hostile_user.SCENARIOS, 1),
     ):
         with ThreadPoolExecutor(parallel) as workers:
             kept += workers.map(

@@ -124,9 +124,9 @@ def restart_seeing(cluster, host, folder, at):
 
 
 @contextlib.contextmanager
-def file_server(cluster, folder):
+def file_server(cluster, folder, at="served"):
     """Serves a folder through FUSE. While the server is stopped, every call that misses the kernel's cache hangs."""
-    mount = cluster.folder / "served"
+    mount = cluster.folder / at
     mount.mkdir()
     server = subprocess.Popen(["bindfs", "-f", "--enable-lock-forwarding", "--multithreaded", folder, mount])
     while not mount.is_mount():
