@@ -24,6 +24,7 @@ def run(pool, folder, name, last, threads):
                 process.terminate()
                 return
     drops = subprocess.check_output([program, "drops", name, where, "--json"])
+    drops += subprocess.check_output([program, "drops", name, where, "--json", "--rerouted"])
     model = folder / f"{name}.export"
     if not model.exists():
         subprocess.run([program, "export", name, model, where], check=True, capture_output=True)

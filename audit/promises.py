@@ -162,6 +162,18 @@ def excess(job, record, layer):
     ]
 
 
+def reroutes(job):
+    return setting(job, "balance", "overflow", "reroute") == "reroute"
+
+
+def overflow_is_due(job, record, layer):
+    """An expert that takes rerouted assignments may fill up and refuse its own, so only the least is known of those."""
+    least, most = map(sum, zip(*excess(job, record, layer)))
+    if reroutes(job) and most > 0:
+        return least <= layer["dropped"] + layer["rerouted"]
+    return least <= layer["dropped"] <= most and layer["rerouted"] == 0
+
+
 def tokens_add_up(history):
     for job in history.jobs:
         assignments = SPECS[shape(job)]["tokens_per_step"] * setting(job, "model", "top_k", 2)
@@ -170,8 +182,7 @@ def tokens_add_up(history):
                 whole = (
                     sum(layer["demand"]) == assignments == sum(layer["host_load"].values()) + layer["dropped"]
                 )
-                least, most = map(sum, zip(*excess(job, record, layer)))
-                yield whole and least <= layer["dropped"] <= most, f"{job} step {record['step']}"
+                yield whole and overflow_is_due(job, record, layer), f"{job} step {record['step']}"
 
 
 def drops_match_log(history):
@@ -182,7 +193,8 @@ def drops_match_log(history):
             listed, due = Counter(drop_log["by_expert"]), True
             for index, layer in enumerate(record["layers"]):
                 counts = [listed.pop(f"{index}/{expert}", 0) for expert in range(len(layer["demand"]))]
-                due &= sum(counts) == layer["dropped"] and all(
+                due &= sum(counts) == layer["dropped"]
+                due &= reroutes(job) or all(
                     least <= count <= most for count, (least, most) in zip(counts, excess(job, record, layer))
                 )
             same = marks.setdefault(call["path"], drop_log["mark"]) == drop_log["mark"]

@@ -156,7 +156,7 @@ class Load(Client):
             with tempfile.TemporaryDirectory() as model:
                 exported = self.command("export", job, model).wait() == 0
                 weights = Path(model, "model.safetensors").read_bytes() if exported else b""
-            drops = self.command("drops", job).stdout.read()
+            drops = b"".join(self.command("drops", job, *more).stdout.read() for more in ([], ["--rerouted"]))
             self.log.note("outputs", job=job, drops=fingerprint(drops), weights=fingerprint(weights))
 
     def run(self):

@@ -173,3 +173,13 @@ A job's work [moved into a child of the host](job-process.md). Three tests looke
   process ends, for one huge request, for many small ones, and for one made under a lock. `a_job_that_takes_more_memory_than_estimated_fails_alone` is unchanged.
 
 `bench/emulate.py` stalls a whole process group, so that it still stalls the computation.
+
+## Rerouting became the default
+
+A job that names no `balance.overflow` now reroutes, and would have left the tests of drops with nothing to see. These jobs got `overflow = "drop"`, which is what they did before: the simulator's six
+variants, the job of `crates/train/tests/step`, the coordinator's cluster test, the end-to-end tests of a growing drop log and of moved disks, `same_digests.py`, the lossy job of `test_own_models.py`, and in `audit/`
+the nemesis, every `lossy` and `wide` job but tide, and the scenarios that count drops. No seed, fault or limit has changed.
+
+Other jobs keep their files and so now reroute. Among them are the audit's `short` jobs, tide, and the tests with a capacity factor below 1, which both reroute and drop. For such a job the audit no longer knows
+each expert's drops from the job file, and checks instead that at least the demand past capacity was rerouted or dropped, and nothing if there was none. The `short` jobs' two lists must also equal those of one host.
+The history checker in `trimtab-chaos` stays exact: with the rerouted assignments that it received, each expert took at most its capacity, and all of it if it refused any. Three new variants of the simulator reroute.

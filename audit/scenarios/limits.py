@@ -23,6 +23,7 @@ GREEDY = (
     "model.expert_width=8",
     "balance.controller=none",
     "balance.capacity_factor=1.0",
+    "balance.overflow=drop",
 )
 
 

@@ -195,6 +195,7 @@ def heavy_drops_in_unequal_groups(cluster):
         "balance.controller=steer",
         "balance.count_lag=0",
         "balance.capacity_factor=0.8",
+        "balance.overflow=drop",
         "balance.capacity_scope=batch",
     ]
     cluster.submit("job", *settings, "parallelism.expert_parallel_size=2")
@@ -245,6 +246,7 @@ def drops_come_and_go(cluster, *more):
         "balance.controller=quantile",
         "balance.count_lag=0",
         "balance.capacity_factor=1.6",
+        "balance.overflow=drop",
         "balance.capacity_scope=batch",
         *more,
     ]

@@ -31,7 +31,8 @@ def family_job(name):
     """Dropout is on, and the capacity is tight enough to drop assignments."""
     code, args = FAMILIES[name]
     dropout = {"dropout" if name == "handwritten" else "attention_dropout": 0.1}
-    return {"model.code": code, "model.args": args | dropout, "balance.capacity_factor": 1.01}
+    balance = {"balance.capacity_factor": 1.01, "balance.overflow": "drop"}
+    return {"model.code": code, "model.args": args | dropout} | balance
 
 
 @contextlib.contextmanager

@@ -136,7 +136,7 @@ def test_an_export_keeps_the_bias_and_has_the_jobs_heldout_loss(name, root, pool
 def lossy(root):
     """Dropout in the experts, and a capacity that drops assignments."""
     changes = {"model.args.dropout": 0.1, "balance.capacity_factor": 1.0, "save.keep_every": 3}
-    return job_of(root, "handwritten", changes)
+    return job_of(root, "handwritten", changes | {"balance.overflow": "drop"})
 
 
 @pytest.fixture(scope="module")

@@ -101,6 +101,11 @@ def test_a_stock_model_saves_the_same_steps_while_a_host_and_a_worker_are_killed
     assert total(reference, "dropped") > 0
 
 
+def test_rerouting_within_groups_saves_the_same_steps_while_a_host_is_killed(data):
+    reference, _ = check(family_job("DeepseekV3") | {"balance.overflow": "reroute"}, data, [(3, 2)], ["host"])
+    assert total(reference, "rerouted") > 0
+
+
 def test_checkpointing_changes_no_bit_with_dropout_autocast_muon_and_a_balance_loss(data, tmp_path):
     keys = {"optimizer.kind": "muon", "balance.controller": "aux"}
     plain = first_steps(handwritten(tmp_path / "plain", AUTOCAST, dropout=0.1) | keys, data)

@@ -104,7 +104,7 @@ class Job:
     def steps(self) -> pd.DataFrame:
         """The record of each saved step, indexed by step.
 
-        Beside the record's own keys it has `dropped` and `dropped_share` over all layers, and
+        Beside the record's own keys it has `dropped`, `dropped_share` and `rerouted_share` over all layers, and
         `busiest_host`: the most that a host processed in any layer, over the mean.
         """
         records = [record | _balance(record["layers"]) for record in self._run("steps")]
@@ -115,6 +115,11 @@ class Job:
         """One row for each dropped assignment, of one step or of all."""
         columns = ["step", "layer", "token", "expert", "reason"]
         return table(self._run("drops", *options(step=step)), first_columns=columns)
+
+    def rerouted(self, step: int | None = None) -> pd.DataFrame:
+        """One row for each assignment that went `to` another expert, of one step or of all."""
+        columns = ["step", "layer", "token", "expert", "to"]
+        return table(self._run("drops", "--rerouted", *options(step=step)), first_columns=columns)
 
     def logs(self) -> pd.DataFrame:
         """What has happened to the job lately: starts, faults, waits and changes of hosts."""
@@ -154,9 +159,11 @@ def table(rows: list[Any], index: str | None = None, first_columns: Sequence[str
 
 def _balance(layers: list[Any]) -> dict[str, float]:
     dropped = sum(layer["dropped"] for layer in layers)
+    assignments = sum(sum(layer["demand"]) for layer in layers)
     loads = [list(layer["host_load"].values()) for layer in layers]
     return {
         "dropped": dropped,
-        "dropped_share": dropped / sum(sum(layer["demand"]) for layer in layers),
+        "dropped_share": dropped / assignments,
+        "rerouted_share": sum(layer["rerouted"] for layer in layers) / assignments,
         "busiest_host": max(max(load) * len(load) / max(sum(load), 1) for load in loads),
     }

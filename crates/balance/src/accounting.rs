@@ -1,10 +1,13 @@
-//! Token accounting for one layer of one step, and the records of the drop log.
+//! Token accounting for one layer of one step.
 //!
 //! Counts and checksums are wrapping sums, so hosts may add their parts in any order. The check passes only if
-//! every routed (token, expert) was dropped or else processed exactly once in each direction.
+//! every routed (token, expert) was dropped or else processed exactly once in each direction, and if the drop log
+//! explains every difference that rerouting made.
 
 use serde::{Deserialize, Serialize};
 use trimtab_numerics::Random;
+
+use crate::LogRecord;
 
 /// A count of assignments, with a checksum of which they were that does not depend on their order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +37,7 @@ impl AssignmentSum {
 /// What senders and experts saw of one layer's assignments.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LayerAssignments {
-    /// Chosen by the router, as counted by senders.
+    /// Chosen by the router or by rerouting, as counted by senders.
     pub routed: AssignmentSum,
     /// Past capacity, as counted by senders.
     pub dropped: AssignmentSum,
@@ -42,9 +45,38 @@ pub struct LayerAssignments {
     pub forward: AssignmentSum,
     /// Processed in the backward pass, as counted by experts.
     pub backward: AssignmentSum,
+    /// All that senders who rerouted any had chosen before, and where the drop log says that rerouted ones went.
+    pub before_rerouting: AssignmentSum,
+    /// All that those senders had chosen afterwards, and where the drop log says that rerouted ones came from.
+    pub after_rerouting: AssignmentSum,
+    /// The drop log's records of rerouted assignments.
+    pub rerouted: u64,
 }
 
 impl LayerAssignments {
+    /// Adds what another host saw.
+    pub fn merge(&mut self, other: &Self) {
+        self.routed.merge(other.routed);
+        self.dropped.merge(other.dropped);
+        self.forward.merge(other.forward);
+        self.backward.merge(other.backward);
+        self.before_rerouting.merge(other.before_rerouting);
+        self.after_rerouting.merge(other.after_rerouting);
+        self.rerouted = self.rerouted.wrapping_add(other.rerouted);
+    }
+
+    /// Adds one of this layer's records of the drop log.
+    pub fn add_logged(&mut self, record: LogRecord) {
+        match record {
+            LogRecord::Dropped(drop) => self.dropped.add(drop.token, drop.expert),
+            LogRecord::Rerouted(moved) => {
+                self.before_rerouting.add(moved.token, moved.to);
+                self.after_rerouting.add(moved.token, moved.expert);
+                self.rerouted = self.rerouted.wrapping_add(1);
+            }
+        }
+    }
+
     /// Checks the sums over all hosts.
     pub fn check(&self) -> Result<(), AccountingError> {
         for (pass, processed) in [("forward", self.forward), ("backward", self.backward)] {
@@ -57,6 +89,9 @@ impl LayerAssignments {
             if accounted != self.routed {
                 return Err(AccountingError::Checksum { pass });
             }
+        }
+        if self.before_rerouting != self.after_rerouting {
+            return Err(AccountingError::Rerouting);
         }
         Ok(())
     }
@@ -85,88 +120,10 @@ pub enum AccountingError {
         /// `forward` or `backward`.
         pass: &'static str,
     },
+    /// Rerouting changed other assignments than the drop log names.
+    #[error("the assignments that were rerouted are not those that were logged")]
+    Rerouting,
     /// Stored drop records cannot be read.
     #[error("the drop records are damaged")]
     Damaged,
-}
-
-/// Why an assignment was not processed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum DropReason {
-    /// The expert's queue was full.
-    Capacity,
-    /// The token's batch partition had used up its part of the expert's capacity.
-    Allowance,
-}
-
-/// One dropped assignment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct DropRecord {
-    /// The step, from 1.
-    pub step: u64,
-    /// The layer, from 0.
-    pub layer: u32,
-    /// The token's index in the step's batch.
-    pub token: u64,
-    /// The expert that it chose.
-    pub expert: u32,
-    /// Why it was dropped.
-    pub reason: DropReason,
-}
-
-/// The drops of one expert for one reason. Tokens ascend, and each is stored as its distance from
-/// the one before, which postcard writes in a byte or two.
-#[derive(Serialize, Deserialize)]
-struct Run {
-    layer: u32,
-    expert: u32,
-    reason: DropReason,
-    token_gaps: Vec<u64>,
-}
-
-/// Encodes one step's drops. The bytes do not depend on the order of `drops`.
-pub fn encode_drops(mut drops: Vec<DropRecord>) -> Vec<u8> {
-    let run_of = |drop: &DropRecord| (drop.layer, drop.expert, drop.reason);
-    drops.sort_unstable_by_key(|drop| (run_of(drop), drop.token));
-    let encode = |run: &[DropRecord]| {
-        let (layer, expert, reason) = run_of(&run[0]);
-        let gaps = run.iter().scan(0, |last, drop| Some(drop.token - std::mem::replace(last, drop.token)));
-        Run { layer, expert, reason, token_gaps: gaps.collect() }
-    };
-    let runs: Vec<Run> = drops.chunk_by(|a, b| run_of(a) == run_of(b)).map(encode).collect();
-    postcard::to_stdvec(&runs).expect("integers always encode")
-}
-
-/// Decodes one step's drops, sorted by layer, token and expert.
-pub fn decode_drops(step: u64, bytes: &[u8]) -> Result<Vec<DropRecord>, AccountingError> {
-    let mut drops = Vec::new();
-    visit_drops(step, bytes, |drop| {
-        drops.push(drop);
-        Some(())
-    })?;
-    drops.sort_unstable();
-    Ok(drops)
-}
-
-/// Shows `visit` each of one step's drops, without holding them all. It returns `None` for one that is impossible.
-pub fn visit_drops(
-    step: u64,
-    bytes: &[u8],
-    mut visit: impl FnMut(DropRecord) -> Option<()>,
-) -> Result<(), AccountingError> {
-    let mut read = || {
-        let (runs, mut rest) = postcard::take_from_bytes::<usize>(bytes).ok()?;
-        for _ in 0..runs {
-            let (Run { layer, expert, reason, token_gaps }, after) = postcard::take_from_bytes(rest).ok()?;
-            rest = after;
-            let mut token = 0u64;
-            for gap in token_gaps {
-                token = token.checked_add(gap)?;
-                visit(DropRecord { step, layer, token, expert, reason })?;
-            }
-        }
-        rest.is_empty().then_some(())
-    };
-    read().ok_or(AccountingError::Damaged)
 }

@@ -1,14 +1,16 @@
 //! How many assignments an expert takes in a step.
 //!
 //! An expert takes assignments in canonical order, until its capacity or the batch partition's allowance is used up.
-//! Neither the number of hosts nor a later token can therefore change who is dropped.
+//! Neither the number of hosts nor a later token can therefore change who is rerouted or dropped.
 
 use std::ops::Range;
 
-use crate::{BalanceConfig, ControllerKind};
+use crate::{BalanceConfig, ControllerKind, Overflow};
 
 /// The share of assignments dropped above which users are warned.
 pub const DROP_SHARE_WARNED: f64 = 0.01;
+/// The same for rerouted assignments, which cost less accuracy.
+pub const REROUTE_SHARE_WARNED: f64 = 0.05;
 
 /// The most assignments that one expert takes in a step: `ceil(factor * tokens * top_k / experts)`, exactly, for the
 /// decimal that the job file gives. An infinite factor gives `u64::MAX`.
@@ -39,20 +41,39 @@ pub fn allowance(capacity: u64, run: Range<u64>, tokens: u64) -> u64 {
 
 /// Says what to change if more than 1% of assignments were dropped.
 pub fn drop_warning(config: &BalanceConfig, dropped_share: f64) -> Option<String> {
-    if dropped_share <= DROP_SHARE_WARNED {
-        return None;
-    }
-    let first_remedy = if config.controller != ControllerKind::Steer {
+    let second_remedy = match config.overflow {
+        Overflow::Drop if config.steers() => "set balance.overflow = \"reroute\"",
+        _ => remedy(config),
+    };
+    (dropped_share > DROP_SHARE_WARNED).then(|| {
+        format!(
+            "{:.1}% of assignments were dropped at capacity: raise balance.capacity_factor (now {}; inf drops \
+             nothing), or {second_remedy}",
+            100.0 * dropped_share,
+            config.capacity_factor,
+        )
+    })
+}
+
+/// Says what to change if more than 5% of assignments were rerouted.
+pub fn reroute_warning(config: &BalanceConfig, rerouted_share: f64) -> Option<String> {
+    (rerouted_share > REROUTE_SHARE_WARNED).then(|| {
+        format!(
+            "{:.1}% of assignments were rerouted from a full expert to one that the router liked less: raise \
+             balance.capacity_factor (now {}), or {}",
+            100.0 * rerouted_share,
+            config.capacity_factor,
+            remedy(config),
+        )
+    })
+}
+
+fn remedy(config: &BalanceConfig) -> &'static str {
+    if config.controller != ControllerKind::Steer {
         "set balance.controller = \"steer\""
     } else if config.count_lag.longest() > 0 {
         "lower balance.count_lag"
     } else {
         "raise tokens_per_step or balance.slices"
-    };
-    Some(format!(
-        "{:.1}% of assignments were dropped at capacity: raise balance.capacity_factor (now {}; inf drops \
-         nothing), or {first_remedy}",
-        100.0 * dropped_share,
-        config.capacity_factor,
-    ))
+    }
 }

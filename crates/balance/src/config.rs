@@ -20,8 +20,10 @@ const LATE_GROUPS_MIN: usize = 8;
 pub struct BalanceConfig {
     /// The rule that sets the router's bias.
     pub controller: ControllerKind,
-    /// An expert takes this many times its share of the global batch and drops the rest; `inf` drops nothing.
+    /// An expert takes this many times its share of the global batch at most; `inf` is no limit.
     pub capacity_factor: f64,
+    /// What happens to an assignment whose expert is full.
+    pub overflow: Overflow,
     /// Whether each batch partition is held to its own part of that capacity, or the whole batch to all of it.
     pub capacity_scope: CapacityScope,
     /// Steps by which global counts reach the controller late.
@@ -46,13 +48,23 @@ pub struct BalanceConfig {
     pub aux: AuxConfig,
 }
 
+/// What happens to an assignment whose expert is full.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Overflow {
+    /// It goes to the token's best expert that has room, and is dropped only if there is none.
+    Reroute,
+    /// It is dropped.
+    Drop,
+}
+
 /// How an expert's capacity is shared among the partitions of the batch. With one partition the two are the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum CapacityScope {
     /// Each partition has an allowance in proportion to its tokens, and never waits for another's counts.
     Partition,
-    /// An expert drops exactly its demand beyond capacity. Each microbatch waits for the counts of all earlier ones.
+    /// An expert refuses nothing until it has reached its capacity. Each microbatch waits for the counts of all earlier ones.
     Batch,
 }
 
@@ -255,6 +267,7 @@ impl Default for BalanceConfig {
         Self {
             controller: ControllerKind::Steer,
             capacity_factor: 1.25,
+            overflow: Overflow::Reroute,
             capacity_scope: CapacityScope::Batch,
             count_lag: CountLag::Fixed(0),
             slices: None,

@@ -6,6 +6,8 @@
 //! As in [`select`](crate::select), a row's choices depend on that row alone, come best first, and are distinct
 //! whatever the scores hold. The lower index wins a tie.
 
+use std::collections::BTreeSet;
+
 use crate::Cutoff;
 use crate::margins::{self, BINS};
 use crate::select::Selector;
@@ -30,6 +32,14 @@ impl GroupLimit {
             && experts.is_multiple_of(self.groups)
             && experts / self.groups >= 2
             && experts / self.groups * self.top_groups >= top_k
+    }
+
+    /// Whether a token stays within the limit if `expert` replaces its `choice`.
+    pub(crate) fn allows(self, chosen_k: &[u32], choice: usize, expert: u32, experts: usize) -> bool {
+        let group_of = |expert: u32| expert as usize / (experts / self.groups);
+        let others = chosen_k.iter().enumerate().filter(|&(at, _)| at != choice);
+        let used = BTreeSet::from_iter(others.map(|(_, &other)| group_of(other)));
+        used.len() < self.top_groups || used.contains(&group_of(expert))
     }
 
     /// Does what [`Selector::select`] does, within the limit.

@@ -28,7 +28,7 @@ proptest! {
         let (dropped, kept) = routed.split_at(routed.len() / 4);
         let check = |forward: &[(u64, u32)], backward: &[(u64, u32)]| {
             let (forward, backward) = (sum_of(forward), sum_of(backward));
-            LayerAssignments { routed: sum_of(&routed), dropped: sum_of(dropped), forward, backward }.check()
+            LayerAssignments { routed: sum_of(&routed), dropped: sum_of(dropped), forward, backward, ..Default::default() }.check()
         };
         let reversed: Vec<_> = kept.iter().rev().copied().collect();
         prop_assert_eq!(check(kept, &reversed), Ok(()));
@@ -43,13 +43,33 @@ proptest! {
     }
 
     #[test]
-    fn drop_records_survive_encoding(drops in prop::collection::vec((0..3u32, 0..1u64 << 32, 0..9u32), 0..80)) {
-        let record = |(layer, token, expert)| DropRecord { step: 7, layer, token, expert, reason: DropReason::Capacity };
-        let mut drops: Vec<_> = drops.into_iter().map(record).collect();
-        let bytes = encode_drops(drops.clone());
-        drops.sort();
-        prop_assert_eq!(decode_drops(7, &bytes), Ok(drops));
-        prop_assert_eq!(decode_drops(7, &bytes[..bytes.len() - 1]), Err(AccountingError::Damaged));
+    fn records_survive_encoding(records in prop::collection::btree_map((0..3u32, 0..1u64 << 32, 0..9u32), 0..9u32, 0..80)) {
+        let record = |((layer, token, expert), to)| match to {
+            0 => LogRecord::Dropped(DropRecord { step: 7, layer, token, expert, reason: DropReason::Capacity }),
+            1 => LogRecord::Dropped(DropRecord { step: 7, layer, token, expert, reason: DropReason::Allowance }),
+            _ => LogRecord::Rerouted(RerouteRecord { step: 7, layer, token, expert, to }),
+        };
+        let mut records: Vec<_> = records.into_iter().map(record).collect();
+        let bytes = encode_log(records.clone());
+        records.sort();
+        prop_assert_eq!(decode_log(7, &bytes), Ok(records));
+        prop_assert_eq!(decode_log(7, &bytes[..bytes.len() - 1]), Err(AccountingError::Damaged));
+    }
+}
+
+#[test]
+fn the_check_passes_only_when_the_log_explains_all_rerouting() {
+    let check = |logged: &[(u64, u32, u32)]| {
+        let (before_rerouting, after_rerouting) = (sum_of(&[(0, 1), (5, 1)]), sum_of(&[(0, 1), (5, 2)]));
+        let mut layer = LayerAssignments { before_rerouting, after_rerouting, ..Default::default() };
+        for &(token, expert, to) in logged {
+            layer.add_logged(LogRecord::Rerouted(RerouteRecord { step: 1, layer: 0, token, expert, to }));
+        }
+        layer.check()
+    };
+    assert_eq!(check(&[(5, 1, 2)]), Ok(()));
+    for wrong in [&[][..], &[(0, 1, 2)], &[(5, 1, 3)], &[(5, 2, 1)], &[(5, 1, 2), (5, 1, 2)]] {
+        assert_eq!(check(wrong), Err(AccountingError::Rerouting), "{wrong:?}");
     }
 }
 
@@ -76,4 +96,6 @@ fn drops_above_one_percent_bring_advice() {
     assert_eq!(drop_warning(&config, 0.01), None);
     let warning = drop_warning(&config, 0.12).unwrap();
     assert!(["12.0%", "capacity_factor", "steer"].iter().all(|part| warning.contains(part)), "{warning}");
+    assert_eq!(reroute_warning(&config, 0.05), None);
+    assert!(reroute_warning(&config, 0.12).unwrap().contains("12.0% of assignments were rerouted"));
 }

@@ -81,6 +81,11 @@ fn jobs_get_round_dead_links_whatever_else_fails() {
 }
 
 #[test]
+fn jobs_that_reroute_pass() {
+    assert_all_pass(0..30u64, Scenario::with_rerouting);
+}
+
+#[test]
 fn a_seed_replays_exactly_with_other_data_folders_and_neighbours() {
     let other = Simulator::new().unwrap();
     let hashes: Vec<u64> = (0..6).map(|seed| run(seed).trace_hash).collect();

@@ -33,7 +33,7 @@ mod repair;
 mod server;
 mod term;
 
-pub use api::drops::DropPosition;
+pub use api::drops::{DropPosition, Listed};
 pub use api::fork::Fork;
 pub use api::import::Importing;
 pub use api::leader::{Leader, LeaderError};

@@ -43,10 +43,11 @@ impl<'a> DropLog<'a> {
         record_bytes as u64 > INLINE_BYTES_MIN + assignments / ASSIGNMENTS_PER_INLINE_BYTE
     }
 
-    /// Appends one step's encoded `records`, which are so many `drops`.
-    pub fn push(&mut self, records: Bytes, drops: u64) -> Part {
+    /// Appends one step's encoded `records`, of which so many are of drops and so many of rerouted assignments.
+    pub fn push(&mut self, records: Bytes, [drops, rerouted]: [u64; 2]) -> Part {
         let range = self.bytes..self.bytes + records.len() as u64;
-        let part = Part { rank: self.assignment.rank as u32, range, hash: blake3::hash(&records), drops };
+        let part =
+            Part { rank: self.assignment.rank as u32, range, hash: blake3::hash(&records), drops, rerouted };
         self.bytes = part.range.end;
         self.waiting.push(records);
         part

@@ -44,6 +44,10 @@ impl JobSpec {
         let (mut spec, [waves, zones, district_hosts]) =
             Self::parse_any_version(text, &[], |_| Gate::Sigmoid)?;
         spec.exchange = ExchangeConfig { waves, zones, district_hosts, ..spec.exchange };
+        // The same goes for versions that could only drop.
+        if parse_table(text, &[])?.get("balance").is_none_or(|balance| balance.get("overflow").is_none()) {
+            spec.balance.overflow = trimtab_balance::Overflow::Drop;
+        }
         Ok(spec)
     }
 

@@ -33,7 +33,7 @@ const SAVE_BUFFER_BYTES: u64 = 256 << 20;
 /// A routing round's statistics for one expert, as they are counted and as they are sent.
 const STATISTICS_BYTES_PER_EXPERT: u64 = 1024;
 /// A drop record, in a list that may have room for twice as many.
-const DROP_RECORD_BYTES: u64 = 2 * size_of::<trimtab_balance::DropRecord>() as u64;
+const DROP_RECORD_BYTES: u64 = 2 * size_of::<trimtab_balance::LogRecord>() as u64;
 /// The saved steps that stay on the disks beside those of `save.keep_every`, while the next is written.
 const SAVED_STEPS_HELD: u64 = 2;
 

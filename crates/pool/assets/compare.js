@@ -22,6 +22,13 @@ const PLOTS = [
     ceiling: 0.001,
     value: (point) => point.dropped_share,
   },
+  {
+    title: "Rerouted assignments",
+    unit: format.percent,
+    floor: 0,
+    ceiling: 0.001,
+    value: (point) => point.rerouted_share,
+  },
   { title: "Goodput", unit: format.compact, floor: 0, ceiling: 1, value: (point) => point.goodput },
 ];
 

@@ -53,13 +53,14 @@ const LINE_PLOTS = [
     series: [{ label: "tokens a second, saved and not dropped", value: (point) => point.goodput }],
   },
   {
-    title: "Dropped assignments",
+    title: "Dropped and rerouted assignments",
     unit: format.percent,
     floor: 0,
     ceiling: 0.001,
     series: [
-      { label: "share", value: (point) => point.dropped_share },
-      { label: "worst step", value: (point) => point.dropped_share_peak, faint: true, tint: 5 },
+      { label: "dropped", value: (point) => point.dropped_share },
+      { label: "rerouted", value: (point) => point.rerouted_share },
+      { label: "dropped in the worst step", value: (point) => point.dropped_share_peak, faint: true, tint: 5 },
     ],
   },
   {
@@ -269,7 +270,12 @@ function figures(job, { recent, copies }) {
       recent.heldout_loss == null ? "nats" : `held-out ${format.loss(recent.heldout_loss)}`,
     ),
     tile("Goodput", goodput ? format.compact(goodput) : "–", "tokens a second"),
-    tile("Dropped", format.percent(recent.dropped_share), span, recent.dropped_share > 0.01 && "warn"),
+    tile(
+      "Dropped",
+      format.percent(recent.dropped_share),
+      `${format.percent(recent.rerouted_share)} rerouted, ${span}`,
+      (recent.dropped_share > 0.01 || recent.rerouted_share > 0.05) && "warn",
+    ),
     tile(
       "Busiest host",
       format.times(recent.busiest_host),

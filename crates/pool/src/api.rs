@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 pub use trimtab_coordinator::{Copies, HostState, JobState, Recovery, SuspectSteps, Verification};
 use trimtab_job::Code;
-pub use trimtab_train::{DropRecord, StepRecord};
+pub use trimtab_train::{DropRecord, RerouteRecord, StepRecord};
 use utoipa::{IntoParams, ToSchema};
 
 /// One line of the queue. Every user of the pool may see it.
@@ -126,6 +126,9 @@ pub struct Recent {
     pub busiest_host: f64,
     /// The share of assignments that the router would not have made without the bias.
     pub overridden_share: f64,
+    /// The share of assignments that went to another expert, because the one that they chose was full.
+    #[serde(default)]
+    pub rerouted_share: f64,
     /// Assignments dropped.
     pub dropped: u64,
     /// The share of assignments dropped, from 0 to 1.
@@ -280,6 +283,16 @@ pub struct DropsPage {
     /// Each has `step`, `layer`, `token`, `expert` and `reason`. They are in the order of their steps.
     #[schema(value_type = Vec<Object>)]
     pub drops: Vec<DropRecord>,
+    /// The query for the next page, if there is one.
+    pub next: Option<DropsQuery>,
+}
+
+/// Rerouted assignments.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ReroutedPage {
+    /// Each has `step`, `layer`, `token`, `expert` and `to`. They are in the order of their steps.
+    #[schema(value_type = Vec<Object>)]
+    pub rerouted: Vec<RerouteRecord>,
     /// The query for the next page, if there is one.
     pub next: Option<DropsQuery>,
 }

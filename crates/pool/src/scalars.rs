@@ -24,6 +24,7 @@ fn scalars(record: &StepRecord, gap_seconds: Option<f64>) -> Vec<(String, f64)> 
         ("optimizer/learning_rate", Some(record.learning_rate)),
         ("optimizer/gradient_norm", Some(record.gradient_norm)),
         ("balance/dropped_share", Some(record.dropped_share())),
+        ("balance/rerouted_share", Some(record.rerouted_share())),
         ("balance/busiest_host", Some(record.busiest_host())),
         ("balance/hottest_expert", Some(record.hottest_expert())),
         ("speed/goodput", gap_seconds.filter(|&seconds| seconds > 0.0).map(|seconds| kept_tokens / seconds)),
@@ -36,8 +37,12 @@ fn scalars(record: &StepRecord, gap_seconds: Option<f64>) -> Vec<(String, f64)> 
     scalars.extend(record.seconds.parts().map(|(kind, seconds)| (format!("seconds/{kind}"), seconds)));
     for (index, layer) in record.layers.iter().enumerate() {
         let assignments = layer.demand.iter().sum::<u64>().max(1) as f64;
-        let counts =
-            [("dropped", layer.dropped), ("overridden", layer.overridden), ("spilled", layer.spilled)];
+        let counts = [
+            ("dropped", layer.dropped),
+            ("rerouted", layer.rerouted),
+            ("overridden", layer.overridden),
+            ("spilled", layer.spilled),
+        ];
         scalars.extend(
             counts.map(|(what, count)| (format!("layer{index}/{what}_share"), count as f64 / assignments)),
         );

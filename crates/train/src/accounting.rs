@@ -3,7 +3,7 @@
 //! Invariant: all that is summed over the hosts is integers, so every host ends with the same totals however they were
 //! added. What cannot be added, such as a speed, goes in a word of its host's own.
 
-use trimtab_balance::{Controller, DropRecord, LayerAssignments};
+use trimtab_balance::{Controller, LayerAssignments, LogRecord};
 use trimtab_collectives::Communicator;
 use trimtab_numerics::ExactSum;
 
@@ -13,7 +13,7 @@ use crate::record::SourceRecord;
 #[derive(Default)]
 pub(crate) struct Accounts {
     pub layers: Vec<LayerAccounts>,
-    pub drops: Vec<DropRecord>,
+    pub drop_log: Vec<LogRecord>,
     /// By data source.
     pub sources: Vec<SourceRecord>,
     pub heldout: Vec<SourceLoss>,
@@ -29,6 +29,8 @@ pub(crate) struct LayerAccounts {
     pub assignments: LayerAssignments,
     /// Rows that this host computed with a shadow expert.
     pub spilled: u64,
+    /// Of the tokens that this host holds.
+    pub rerouted: i64,
     /// Of the partitions that this host leads.
     pub demand_e: Vec<i64>,
     pub dropped: i64,
@@ -51,6 +53,7 @@ impl Accounts {
             spilled: 0,
             demand_e: vec![0; controller.bias().len()],
             dropped: 0,
+            rerouted: 0,
             statistics: vec![0; controller.step_words()],
         };
         Self {
@@ -66,7 +69,7 @@ impl Accounts {
         self.heldout[source].targets += targets as i64;
     }
 
-    /// Replaces the losses, the targets, and each layer's demand, drop count and statistics by their sums over all
+    /// Replaces the losses, the targets, and each layer's demand, counts and statistics by their sums over all
     /// hosts. `extras` are summed with them.
     pub async fn all_reduce(
         &mut self,
@@ -82,6 +85,7 @@ impl Accounts {
             fields.extend([
                 &mut layer.demand_e[..],
                 std::slice::from_mut(&mut layer.dropped),
+                std::slice::from_mut(&mut layer.rerouted),
                 &mut layer.statistics,
             ]);
         }

@@ -48,7 +48,7 @@ pub use sampling::Checks;
 pub use state::{Checkpoint, NamedTensor, Recut, export_runs, exported_bytes, named_tensors};
 pub use step::StepOutput;
 pub use trainer::Trainer;
-pub use trimtab_balance::{DropReason, DropRecord};
+pub use trimtab_balance::{DropReason, DropRecord, LogRecord, RerouteRecord};
 pub use trimtab_placement::{
     Chunks, Footprint, HostShape, MemoryPlan, OwnerHint, Parallelism, Placement, footprint, hosts_max,
 };

@@ -63,6 +63,11 @@ impl StepRecord {
         self.dropped() as f64 / self.assignments().max(1) as f64
     }
 
+    /// The share of assignments rerouted, from 0 to 1.
+    pub fn rerouted_share(&self) -> f64 {
+        self.layers.iter().map(|layer| layer.rerouted).sum::<u64>() as f64 / self.assignments().max(1) as f64
+    }
+
     /// The busiest host's load over the mean, in the worst layer.
     pub fn busiest_host(&self) -> f64 {
         self.layers.iter().map(|layer| peak_over_mean(layer.host_load.values())).fold(1.0, f64::max)
@@ -83,10 +88,13 @@ fn peak_over_mean<'a>(loads: impl ExactSizeIterator<Item = &'a u64>) -> f64 {
 /// One layer of a step: `sum(demand) = tokens * top_k = sum(host_load) + dropped`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct LayerRecord {
-    /// Each expert's assignments before capacity.
+    /// Each expert's assignments before capacity and rerouting.
     pub demand: Vec<u64>,
-    /// Assignments past capacity.
+    /// Assignments that no expert processed.
     pub dropped: u64,
+    /// Assignments that went to another expert, because the one that they chose was full.
+    #[serde(default)]
+    pub rerouted: u64,
     /// Assignments that each host processed, as counted by that host; keyed by process id.
     pub host_load: BTreeMap<String, u64>,
     /// Assignments that the router would not have made without the bias.

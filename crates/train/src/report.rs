@@ -1,14 +1,14 @@
 //! Each host's report of a step, and the token accounting that a step must pass before it is saved.
 //!
 //! A step passes only if, in every layer, what senders routed is exactly what experts processed plus what the
-//! drop log lists as dropped, forward and backward, and if all hosts hold the same replicated state. The dropped
-//! side is counted from the same records that are published, so the count cannot differ from them.
+//! drop log lists as dropped, forward and backward, and if all hosts hold the same replicated state. Dropped and
+//! rerouted assignments are counted from the same records that are published, so the counts cannot differ from them.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trimtab_balance::{DropRecord, LayerAssignments, decode_drops, encode_drops, visit_drops};
+use trimtab_balance::{LayerAssignments, LogRecord, decode_log, encode_log, visit_log};
 use trimtab_job::Job;
 
 use super::TrainError;
@@ -32,7 +32,7 @@ pub struct HostReport {
     pub(super) assignments: Vec<LayerAssignments>,
     /// By layer: the rows that it computed with borrowed weights.
     pub(super) spilled: Vec<u64>,
-    /// The encoded records of this host's dropped assignments.
+    /// The encoded records of this host's dropped and rerouted assignments.
     pub(super) drops: Bytes,
     pub(super) sources: Vec<SourceRecord>,
     pub(super) replica_hash: blake3::Hash,
@@ -49,18 +49,16 @@ impl HostReport {
     }
 
     /// Takes out the encoded drop records, for the host to keep itself, and adds them to its token accounting.
-    /// Also returns their number.
-    pub fn take_drops(&mut self) -> Result<(Bytes, u64), TrainError> {
-        let encoded = std::mem::replace(&mut self.drops, encode_drops(Vec::new()).into());
-        let (mut count, refused) = (0, |why| TrainError::Refused(format!("{why}")));
-        visit_drops(self.step, &encoded, |drop| {
-            count += 1;
-            self.assignments
-                .get_mut(drop.layer as usize)
-                .map(|assignments| assignments.dropped.add(drop.token, drop.expert))
+    /// Also returns how many of them are of drops, and how many of rerouted assignments.
+    pub fn take_drops(&mut self) -> Result<(Bytes, [u64; 2]), TrainError> {
+        let encoded = std::mem::replace(&mut self.drops, encode_log(Vec::new()).into());
+        let (mut counts, refused) = ([0; 2], |why| TrainError::Refused(format!("{why}")));
+        visit_log(self.step, &encoded, |record| {
+            counts[usize::from(record.rerouted().is_some())] += 1;
+            self.assignments.get_mut(record.assignment().0 as usize).map(|layer| layer.add_logged(record))
         })
         .map_err(refused)?;
-        Ok((encoded, count))
+        Ok((encoded, counts))
     }
 }
 
@@ -108,12 +106,12 @@ pub fn check_step(
         by_name(host_ids, speeds.iter().map(|speed| ((speed * 100.0).round() / 100.0) as f32));
     record.seconds = Breakdown::mean(reports.iter().map(|report| &report.seconds));
     record.bytes_sent = reports.iter().map(|report| report.bytes_sent).sum();
-    Ok((record, encode_drops(drops).into()))
+    Ok((record, encode_log(drops).into()))
 }
 
-/// Decodes the drop log that [`check_step`] gave for `step`, in order of layer, token and expert.
-pub fn read_drop_log(step: u64, bytes: &[u8]) -> Result<Vec<DropRecord>, TrainError> {
-    decode_drops(step, bytes).map_err(|error| TrainError::BadChunk(format!("in step {step}, {error}")))
+/// Decodes the drop log that [`check_step`] gave for `step`. Each kind of record is in order of layer, token and expert.
+pub fn read_drop_log(step: u64, bytes: &[u8]) -> Result<Vec<LogRecord>, TrainError> {
+    decode_log(step, bytes).map_err(|error| TrainError::BadChunk(format!("in step {step}, {error}")))
 }
 
 pub(super) fn by_name<T>(names: &[String], values: impl IntoIterator<Item = T>) -> BTreeMap<String, T> {
@@ -140,21 +138,17 @@ fn check_layer(
     figures: &LayerRecord,
     assignments: u64,
     reports: &[HostReport],
-    drops: &[DropRecord],
+    drops: &[LogRecord],
 ) -> Result<(), String> {
     let mut sum = LayerAssignments::default();
-    for assignments in reports.iter().map(|report| &report.assignments[layer]) {
-        sum.routed.merge(assignments.routed);
-        sum.dropped.merge(assignments.dropped);
-        sum.forward.merge(assignments.forward);
-        sum.backward.merge(assignments.backward);
-    }
-    for drop in drops.iter().filter(|drop| drop.layer as usize == layer) {
-        sum.dropped.add(drop.token, drop.expert);
-    }
+    reports.iter().for_each(|report| sum.merge(&report.assignments[layer]));
+    drops
+        .iter()
+        .filter(|record| record.assignment().0 as usize == layer)
+        .for_each(|&record| sum.add_logged(record));
     sum.check().map_err(|error| error.to_string())?;
-    let counted = [sum.routed.count as u64, sum.routed.count as u64, sum.dropped.count as u64];
-    if counted != [assignments, figures.demand.iter().sum(), figures.dropped] {
+    let counted = [sum.routed.count as u64, sum.routed.count as u64, sum.dropped.count as u64, sum.rerouted];
+    if counted != [assignments, figures.demand.iter().sum(), figures.dropped, figures.rerouted] {
         return Err("the token accounting differs from the counts that the hosts exchanged".to_owned());
     }
     Ok(())

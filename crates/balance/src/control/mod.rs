@@ -113,6 +113,11 @@ impl Controller {
         &self.state.bias
     }
 
+    /// The layer that it controls.
+    pub fn shape(&self) -> Shape {
+        self.shape
+    }
+
     /// Starts from the bias of an imported model.
     pub fn set_bias(&mut self, bias: &[f32]) {
         self.state.bias.copy_from_slice(bias);

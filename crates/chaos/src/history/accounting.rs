@@ -3,11 +3,14 @@
 //! An expert drops exactly its demand beyond capacity. If batch partitions have allowances, that holds within each
 //! partition, but records give only the whole batch's demand. We then check all that follows from it: no expert takes more
 //! than its capacity, and each takes the whole allowance of every partition in which it dropped something.
+//!
+//! If the job reroutes, the same holds for what an expert refused, with the rerouted assignments that it received added
+//! to its demand. An assignment is then dropped only if the token's other choices are all the experts that have room.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::promise::{Expected, Promise, Sightings, Violation};
-use super::{Dropped, Observation, Seen, Step};
+use super::{Dropped, Observation, Rerouted, Seen, Step};
 
 /// What one expert may take from each partition. If there are no allowances, the batch is one partition.
 fn allowances(step: &Step, experts: usize, expected: &Expected) -> Vec<u64> {
@@ -35,11 +38,16 @@ pub(super) fn balance(step: &Step, expected: &Expected) -> Result<(), Violation>
         let allowances = allowances(step, layer.demand.len(), expected);
         let past = |limit: u64| layer.demand.iter().map(|demand| demand.saturating_sub(limit)).sum::<u64>();
         let due = past(allowances.iter().sum())..=past(allowances.iter().copied().min().unwrap_or(0));
-        if demand != routed || processed + layer.dropped != routed || !due.contains(&layer.dropped) {
+        let is_due = match expected.reroutes {
+            // An expert that takes rerouted assignments may fill up, and then refuses its own.
+            true if *due.end() > 0 => (*due.start()..=routed).contains(&(layer.dropped + layer.rerouted)),
+            _ => due.contains(&layer.dropped) && layer.rerouted == 0,
+        };
+        if demand != routed || processed + layer.dropped != routed || !is_due {
             return Err(Promise::TokensAddUp.broken(format!(
                 "step {} layer {index}: {routed} routed, {demand} demanded, {processed} processed, \
-                 {} dropped, {due:?} past capacity",
-                step.step, layer.dropped
+                 {} dropped, {} rerouted, {due:?} past capacity",
+                step.step, layer.dropped, layer.rerouted
             )));
         }
     }
@@ -53,9 +61,10 @@ pub(super) fn drops_match_log(
     expected: &Expected,
 ) -> Result<(), Violation> {
     for observation in history {
-        if let Seen::Drops { through_step, dropped } = &observation.seen {
+        if let Seen::Drops { through_step, dropped, rerouted } = &observation.seen {
             drop_log_agrees(dropped, *through_step, steps)
-                .and_then(|()| drops_are_due(dropped, *through_step, steps, expected))
+                .and_then(|()| rerouting_agrees(rerouted, dropped, *through_step, steps))
+                .and_then(|()| drops_are_due(dropped, rerouted, *through_step, steps, expected))
                 .map_err(|detail| Promise::DropsMatchLog.broken(detail))?;
         }
     }
@@ -92,37 +101,87 @@ fn drop_log_agrees(drop_log: &[Dropped], through_step: u64, steps: &Sightings) -
     Ok(())
 }
 
-/// Each expert's drops, which [`drop_log_agrees`] has found to be of saved steps, are those that its limits call for.
+fn rerouting_agrees(
+    rerouted: &[Rerouted],
+    drop_log: &[Dropped],
+    through_step: u64,
+    steps: &Sightings,
+) -> Result<(), String> {
+    let mut named = BTreeSet::from_iter(drop_log.iter().map(|it| (it.step, it.layer, it.token, it.expert)));
+    let mut counts: BTreeMap<(u64, usize), u64> = BTreeMap::new();
+    for moved @ &Rerouted { step, layer, token, expert, to } in rerouted {
+        let possible = steps.get(&step).is_some_and(|step| {
+            token < step.tokens
+                && step.layers.get(layer).is_some_and(|layer| expert.max(to) < layer.demand.len())
+        });
+        if !possible || !named.insert((step, layer, token, expert)) || !named.insert((step, layer, token, to))
+        {
+            return Err(format!(
+                "{moved:?} is no assignment of a saved step, or its token has an expert twice"
+            ));
+        }
+        *counts.entry((step, layer)).or_default() += 1;
+    }
+    for (&number, step) in steps.range(..=through_step) {
+        for (index, layer) in step.layers.iter().enumerate() {
+            let (published, listed) = (layer.rerouted, counts.get(&(number, index)).copied().unwrap_or(0));
+            if listed != published {
+                return Err(format!("step {number} layer {index}: {published} rerouted, {listed} listed"));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// What each expert refused, which has been found to be of saved steps, is what its limits call for.
 fn drops_are_due(
     drop_log: &[Dropped],
+    rerouted: &[Rerouted],
     through_step: u64,
     steps: &Sightings,
     expected: &Expected,
 ) -> Result<(), String> {
     let reason = if expected.allowances.is_some() { "allowance" } else { "capacity" };
-    let mut by_expert: BTreeMap<(u64, usize, usize), (u64, BTreeSet<usize>)> = BTreeMap::new();
-    for dropped in drop_log {
-        if dropped.reason != reason {
-            return Err(format!("{dropped:?} should have the reason {reason}"));
-        }
-        let (count, partitions) = by_expert.entry((dropped.step, dropped.layer, dropped.expert)).or_default();
-        *count += 1;
-        partitions.insert(expected.allowances.map_or(0, |layout| {
-            layout.partition_of(layout.microbatch_of(dropped.token as usize / layout.seq_len))
-        }));
+    if let Some(dropped) = drop_log.iter().find(|dropped| dropped.reason != reason) {
+        return Err(format!("{dropped:?} should have the reason {reason}"));
     }
+    let mut refused: BTreeMap<(u64, usize, usize), (u64, BTreeSet<usize>)> = BTreeMap::new();
+    let dropped = drop_log.iter().map(|it| ((it.step, it.layer, it.expert), it.token));
+    for (key, token) in dropped.chain(rerouted.iter().map(|it| ((it.step, it.layer, it.expert), it.token))) {
+        let (count, partitions) = refused.entry(key).or_default();
+        *count += 1;
+        partitions.insert(
+            expected.allowances.map_or(0, |layout| {
+                layout.partition_of(layout.microbatch_of(token as usize / layout.seq_len))
+            }),
+        );
+    }
+    let mut received: BTreeMap<(u64, usize, usize), u64> = BTreeMap::new();
+    rerouted.iter().for_each(|it| *received.entry((it.step, it.layer, it.to)).or_default() += 1);
     for (&number, step) in steps.range(..=through_step) {
         for (index, layer) in step.layers.iter().enumerate() {
-            let allowances = allowances(step, layer.demand.len(), expected);
+            let (allowances, mut with_room) = (allowances(step, layer.demand.len(), expected), 0);
             for (expert, demand) in layer.demand.iter().enumerate() {
-                let (count, partitions) = by_expert.remove(&(number, index, expert)).unwrap_or_default();
+                let (count, partitions) = refused.remove(&(number, index, expert)).unwrap_or_default();
+                let demand = demand + received.get(&(number, index, expert)).unwrap_or(&0);
                 let due =
                     partitions.iter().map(|&full| allowances[full]).sum::<u64>()..=allowances.iter().sum();
                 if !demand.checked_sub(count).is_some_and(|taken| due.contains(&taken)) {
                     return Err(format!(
-                        "step {number} layer {index}: expert {expert} dropped {count} of {demand}, and should have taken {due:?}"
+                        "step {number} layer {index}: expert {expert} refused {count} of {demand}, and should have taken {due:?}"
                     ));
                 }
+                // With allowances, only an expert that took less than the least of them surely has room everywhere.
+                with_room += u64::from(allowances.iter().all(|&allowance| demand - count < allowance));
+            }
+            if expected.reroutes
+                && !expected.limits_groups
+                && layer.dropped > 0
+                && with_room >= expected.top_k
+            {
+                return Err(format!(
+                    "step {number} layer {index} dropped although {with_room} experts had room"
+                ));
             }
         }
     }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use super::promise::{Expected, Promise, Sightings, Violation};
-use super::{Dropped, Observation, Seen, Step, accounting, load, order};
+use super::{Observation, Seen, Step, accounting, load, order};
 
 /// Returns the first violation of each check. An empty list is a pass.
 pub fn check(history: &[Observation], expected: &Expected) -> Vec<Violation> {
@@ -51,7 +51,8 @@ fn enough_copies(history: &[Observation], copies: usize) -> Result<(), Violation
 
 /// The fields of a record that the job file and the data alone decide.
 fn outcome(step: &Step) -> impl PartialEq + fmt::Debug {
-    let layers: Vec<_> = step.layers.iter().map(|layer| (layer.dropped, &layer.demand)).collect();
+    let layers: Vec<_> =
+        step.layers.iter().map(|layer| (layer.dropped, layer.rerouted, &layer.demand)).collect();
     (&step.digest, step.tokens, step.loss, step.heldout_loss, layers)
 }
 
@@ -70,16 +71,19 @@ fn same_as_clean_run(steps: &Sightings, expected: &Expected) -> Result<(), Viola
 }
 
 fn same_drops_as_clean_run(history: &[Observation], expected: &Expected) -> Result<(), Violation> {
-    fn sorted(drop_log: &[Dropped], through_step: u64) -> Vec<&Dropped> {
-        let mut drop_log: Vec<_> = drop_log.iter().filter(|dropped| dropped.step <= through_step).collect();
-        drop_log.sort();
-        drop_log
+    fn sorted<'a, Record: Ord>(records: impl Iterator<Item = &'a Record>) -> Vec<&'a Record> {
+        let mut records = Vec::from_iter(records);
+        records.sort();
+        records
     }
-    let Some(clean) = &expected.clean_drops else { return Ok(()) };
+    let Some((clean_dropped, clean_rerouted)) = &expected.clean_drops else { return Ok(()) };
     for observation in history {
-        if let Seen::Drops { through_step, dropped } = &observation.seen
-            && sorted(dropped, *through_step) != sorted(clean, *through_step)
-        {
+        let Seen::Drops { through_step, dropped, rerouted } = &observation.seen else { continue };
+        let dropped =
+            [dropped, clean_dropped].map(|log| sorted(log.iter().filter(|it| it.step <= *through_step)));
+        let rerouted =
+            [rerouted, clean_rerouted].map(|log| sorted(log.iter().filter(|it| it.step <= *through_step)));
+        if dropped[0] != dropped[1] || rerouted[0] != rerouted[1] {
             let detail = format!("the drop log through step {through_step} names other assignments");
             return Err(Promise::SameAsCleanRun.broken(detail));
         }

@@ -49,10 +49,13 @@ pub struct Step {
 /// The token counts of one layer in one step.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Layer {
-    /// Each expert's assignments before capacity.
+    /// Each expert's assignments before capacity and rerouting.
     pub demand: Vec<u64>,
-    /// Assignments past capacity.
+    /// Assignments that no expert processed.
     pub dropped: u64,
+    /// Assignments that went to another expert.
+    #[serde(default)]
+    pub rerouted: u64,
     /// The assignments that each host processed.
     pub host_load: BTreeMap<String, u64>,
 }
@@ -70,6 +73,21 @@ pub struct Dropped {
     pub expert: usize,
     /// Why it was not processed.
     pub reason: String,
+}
+
+/// One line of `trimtab drops --rerouted --json`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Rerouted {
+    /// The step.
+    pub step: u64,
+    /// The layer.
+    pub layer: usize,
+    /// The token's index in the step's batch.
+    pub token: u64,
+    /// The expert that was full.
+    pub expert: usize,
+    /// The expert that processed it.
+    pub to: usize,
 }
 
 /// The fields of `trimtab status --json` that carry a promise.
@@ -101,6 +119,9 @@ pub enum Seen {
         through_step: u64,
         /// The drop log.
         dropped: Vec<Dropped>,
+        /// Its rerouted assignments.
+        #[serde(default)]
+        rerouted: Vec<Rerouted>,
     },
     /// A look at the disks, taken once `step` had been announced.
     Copies {

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use trimtab_balance::CapacityScope;
+use trimtab_balance::{CapacityScope, Overflow};
 use trimtab_job::{BatchLayout, JobSpec};
 
-use super::{Dropped, Step};
+use super::{Dropped, Rerouted, Step};
 
 /// What the system promises its clients.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,9 +17,9 @@ pub enum Promise {
     NeverChanges,
     /// Every file of an announced step is on `save.copies` disks, and lost copies are made again.
     EnoughCopies,
-    /// Every assignment is processed once or dropped, and exactly those past capacity, or past an allowance, are dropped.
+    /// Every assignment is processed once or dropped, and exactly those past capacity, or past an allowance, are rerouted or dropped.
     TokensAddUp,
-    /// The drop log names each dropped assignment once, with a reason.
+    /// The drop log names each dropped assignment once, with a reason, and each rerouted one.
     DropsMatchLog,
     /// Every step equals that of a run without faults on one host.
     SameAsCleanRun,
@@ -61,6 +61,10 @@ pub struct Expected {
     pub top_k: u64,
     /// `balance.capacity_factor`.
     pub capacity_factor: f64,
+    /// Whether `balance.overflow` is `reroute`.
+    pub reroutes: bool,
+    /// Whether a token may use only some groups of experts, and so be dropped while others have room.
+    pub limits_groups: bool,
     /// The batch's layout, if its partitions each have an allowance instead of sharing the capacity.
     pub allowances: Option<BatchLayout>,
     /// `save.copies`.
@@ -68,7 +72,7 @@ pub struct Expected {
     /// The clean run's records, from step 1 to the newest in the history; `None` skips the comparison.
     pub clean_steps: Option<Vec<Step>>,
     /// The clean run's drop log, if it was fetched.
-    pub clean_drops: Option<Vec<Dropped>>,
+    pub clean_drops: Option<(Vec<Dropped>, Vec<Rerouted>)>,
 }
 
 impl Expected {
@@ -78,6 +82,8 @@ impl Expected {
             last_step: spec.steps,
             top_k: spec.model.top_k as u64,
             capacity_factor: spec.balance.capacity_factor,
+            reroutes: spec.balance.overflow == Overflow::Reroute,
+            limits_groups: spec.group_limit().is_some(),
             allowances: Some(spec.batch_layout()).filter(|layout| {
                 layout.partitions > 1 && spec.balance.capacity_scope == CapacityScope::Partition
             }),

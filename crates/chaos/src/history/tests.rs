@@ -14,7 +14,7 @@ fn step(number: u64) -> Step {
         tokens: 100,
         loss: 5.0,
         heldout_loss: None,
-        layers: vec![Layer { demand: vec![65, 45, 45, 45], dropped: 2, host_load }],
+        layers: vec![Layer { demand: vec![65, 45, 45, 45], dropped: 2, rerouted: 0, host_load }],
         extras: serde_json::Map::new(),
     }
 }
@@ -43,17 +43,23 @@ fn broken(spoil: impl FnOnce(&mut Run)) -> Vec<Promise> {
     let mut run = Run { steps: (1..=STEPS).map(step).collect(), drop_log: drop_log(), more: Vec::new() };
     let expected = Expected {
         allowances: None,
+        reroutes: false,
+        limits_groups: false,
         last_step: STEPS,
         top_k: 2,
         capacity_factor: 1.25,
         copies: 2,
         clean_steps: Some(run.steps.clone()),
-        clean_drops: Some(drop_log()),
+        clean_drops: Some((drop_log(), Vec::new())),
     };
     spoil(&mut run);
     let mut history = run.more;
     history.push(at(900.0, 901.0, Seen::Steps(run.steps)));
-    history.push(at(902.0, 903.0, Seen::Drops { through_step: STEPS, dropped: run.drop_log }));
+    history.push(at(
+        902.0,
+        903.0,
+        Seen::Drops { through_step: STEPS, dropped: run.drop_log, rerouted: Vec::new() },
+    ));
     check(&history, &expected).iter().map(|violation| violation.promise).collect()
 }
 
@@ -192,9 +198,11 @@ fn allowances_permit(tokens: impl Iterator<Item = u64>, reason: &str) -> bool {
     let count = dropped.len() as u64;
     record.layers[0].dropped = count;
     record.layers[0].host_load = BTreeMap::from([("h0".to_owned(), 200 - count)]);
-    let history =
-        [at(0.0, 1.0, Seen::Steps(vec![record])), at(0.0, 1.0, Seen::Drops { through_step: 1, dropped })];
-    check(&history, &Expected { allowances: Some(layout), ..Expected::of(&spec) }).is_empty()
+    let history = [
+        at(0.0, 1.0, Seen::Steps(vec![record])),
+        at(0.0, 1.0, Seen::Drops { through_step: 1, dropped, rerouted: Vec::new() }),
+    ];
+    check(&history, &Expected { allowances: Some(layout), reroutes: false, ..Expected::of(&spec) }).is_empty()
 }
 
 /// The expert's demand is 65, and its capacity 63.
@@ -207,4 +215,42 @@ fn a_partition_drops_only_beyond_its_allowance() {
     assert!(!allowances_permit(0..1, "allowance"), "it took more than its capacity");
     assert!(!allowances_permit(0..3, "allowance"), "both partitions dropped, but one was not full");
     assert!(!allowances_permit(even(35), "allowance"), "it took less than one allowance");
+}
+
+/// Whether the checks accept a step with these `dropped` tokens of the first expert, and these (token, expert, to).
+fn rerouting_permits(demand: [u64; 4], dropped: &[u64], rerouted: &[(u64, usize, usize)]) -> bool {
+    let spec = trimtab_job::JobSpec::parse("steps = 1\ndata.path = 'data'", &[]).unwrap();
+    let dropped: Vec<_> = dropped
+        .iter()
+        .map(|&token| Dropped { step: 1, layer: 0, token, expert: 0, reason: "capacity".into() })
+        .collect();
+    let rerouted: Vec<_> = rerouted
+        .iter()
+        .map(|&(token, expert, to)| Rerouted { step: 1, layer: 0, token, expert, to })
+        .collect();
+    let host_load = BTreeMap::from([("h0".to_owned(), 200 - dropped.len() as u64)]);
+    let layer = Layer {
+        demand: demand.into(),
+        dropped: dropped.len() as u64,
+        rerouted: rerouted.len() as u64,
+        host_load,
+    };
+    let seen = [
+        Seen::Steps(vec![Step { layers: vec![layer], ..step(1) }]),
+        Seen::Drops { through_step: 1, dropped, rerouted },
+    ];
+    check(&seen.map(|seen| at(0.0, 1.0, seen)), &Expected::of(&spec)).is_empty()
+}
+
+/// The capacity is 63.
+#[test]
+fn exactly_what_overflows_is_rerouted_to_experts_with_room() {
+    let (one_hot, two_hot) = ([65, 45, 45, 45], [65, 63, 36, 36]);
+    assert!(rerouting_permits(one_hot, &[], &[(98, 0, 1), (99, 0, 2)]));
+    assert!(rerouting_permits(two_hot, &[], &[(97, 0, 1), (98, 0, 2), (99, 1, 3)]));
+    assert!(!rerouting_permits(one_hot, &[], &[(99, 0, 1)]), "it took more than its capacity");
+    assert!(!rerouting_permits(one_hot, &[], &[(97, 0, 1), (98, 0, 1), (99, 0, 1)]), "it was not full");
+    assert!(!rerouting_permits(two_hot, &[], &[(98, 0, 1), (99, 0, 2)]), "the receiver was full");
+    assert!(!rerouting_permits(one_hot, &[], &[(99, 0, 1), (99, 0, 2)]), "one assignment is listed twice");
+    assert!(!rerouting_permits(one_hot, &[99], &[(98, 0, 1)]), "the dropped one had room elsewhere");
 }

@@ -62,7 +62,12 @@ impl Clients {
         let through_step = shared.list_steps()?;
         let asked_at = now_s();
         let dropped = shared.program.drops(&shared.job, through_step)?;
-        shared.recorder.record("auditor", (asked_at, now_s()), Seen::Drops { through_step, dropped });
+        let rerouted = shared.program.rerouted(&shared.job, through_step)?;
+        shared.recorder.record(
+            "auditor",
+            (asked_at, now_s()),
+            Seen::Drops { through_step, dropped, rerouted },
+        );
         Ok(through_step)
     }
 }

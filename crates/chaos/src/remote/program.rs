@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use trimtab_checkpoint::JobId;
 use trimtab_job::JobSpec;
 
-use crate::history::{Dropped, Status, Step, parse_lines};
+use crate::history::{Dropped, Rerouted, Status, Step, parse_lines};
 
 /// Seconds since 1970: the clock of `saved_at`.
 pub fn now_s() -> f64 {
@@ -86,5 +86,12 @@ impl Program {
         let mut dropped: Vec<Dropped> = self.lines(&["drops", job])?;
         dropped.retain(|dropped| dropped.step <= through_step);
         Ok(dropped)
+    }
+
+    /// The same for `trimtab drops --rerouted`.
+    pub fn rerouted(&self, job: &str, through_step: u64) -> anyhow::Result<Vec<Rerouted>> {
+        let mut rerouted: Vec<Rerouted> = self.lines(&["drops", job, "--rerouted"])?;
+        rerouted.retain(|rerouted| rerouted.step <= through_step);
+        Ok(rerouted)
     }
 }

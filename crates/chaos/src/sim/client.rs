@@ -12,13 +12,16 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
+use trimtab_balance::{DropRecord, Overflow, RerouteRecord};
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_coordinator::{DesiredState, DropPosition, HostState, JobView, Leader, LeaderError, Role};
+use trimtab_coordinator::{
+    DesiredState, DropPosition, HostState, JobView, Leader, LeaderError, Listed, Role,
+};
 use trimtab_data::Dataset;
 use trimtab_job::{Job, JobError};
 
 use super::world::Life;
-use crate::history::{Dropped, Seen, Status, Step};
+use crate::history::{Seen, Status, Step};
 use crate::nemesis::{Order, Recorder};
 
 const POLL: Duration = Duration::from_secs(1);
@@ -235,15 +238,28 @@ impl Client {
         let steps = self.steps(leader, 1).await?;
         let through_step = steps.last().map_or(0, |step| step.step);
         self.record(asked_at, Seen::Steps(steps));
-        let (mut dropped, mut next) =
+        let dropped = self.drop_log::<DropRecord, _>(leader, through_step).await?;
+        let rerouted = match self.workload.job.spec.balance.overflow {
+            Overflow::Reroute => self.drop_log::<RerouteRecord, _>(leader, through_step).await?,
+            Overflow::Drop => Vec::new(),
+        };
+        self.record(asked_at, Seen::Drops { through_step, dropped, rerouted });
+        Ok(())
+    }
+
+    async fn drop_log<Record: Listed + Serialize, Line: DeserializeOwned>(
+        &self,
+        leader: &Leader,
+        through_step: u64,
+    ) -> Result<Vec<Line>, LeaderError> {
+        let (mut lines, mut next) =
             (Vec::new(), (through_step > 0).then_some(DropPosition { step: 1, skip: 0 }));
         while let Some(from) = next {
-            let (page, after) = leader.drops(&self.id, from, through_step, 100).await?;
-            dropped.extend(page.iter().map(printed::<Dropped>));
+            let (page, after) = leader.drops::<Record>(&self.id, from, through_step, 100).await?;
+            lines.extend(page.iter().map(printed::<Line>));
             next = after;
         }
-        self.record(asked_at, Seen::Drops { through_step, dropped });
-        Ok(())
+        Ok(lines)
     }
 
     async fn verify(&self, leader: &Leader) -> Result<(), LeaderError> {

@@ -35,7 +35,7 @@ use self::client::Workload;
 use self::cluster::Cluster;
 use self::markers::{Aim, Markers, Printer};
 pub use self::scenario::Scenario;
-use self::scenario::{JOB, STEPS, VARIANTS};
+use self::scenario::{DROPPING_VARIANTS, JOB, STEPS, VARIANTS};
 pub use self::scripted::Scripted;
 use self::world::World;
 use crate::history::{Expected, Observation, Promise, Seen, Violation, check};
@@ -80,6 +80,12 @@ impl Simulator {
             let scenario = Scenario::clean(variant);
             let (outcome, history) = play(0, &scenario, simulator.job(&scenario)?, &Targets::new());
             ensure!(outcome.violations.is_empty(), "a run without faults failed: {:?}", outcome.violations);
+            let layers = || history.iter().flat_map(|it| it.seen.records()).flat_map(|step| &step.layers);
+            let reroutes = layers().any(|layer| layer.rerouted > 0);
+            ensure!(
+                reroutes == (variant >= DROPPING_VARIANTS),
+                "variant {variant} does not overflow as it should"
+            );
             simulator.clean_runs.push(history);
         }
         Ok(simulator)
@@ -97,7 +103,7 @@ impl Simulator {
         let clean_steps =
             clean.iter().map(|observation| observation.seen.records()).max_by_key(|steps| steps.len());
         let clean_drops = clean.iter().rev().find_map(|observation| match &observation.seen {
-            Seen::Drops { dropped, .. } => Some(dropped.clone()),
+            Seen::Drops { dropped, rerouted, .. } => Some((dropped.clone(), rerouted.clone())),
             _ => None,
         });
         let expected =

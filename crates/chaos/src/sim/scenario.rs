@@ -20,14 +20,14 @@ pub const JOB: &str = r#"
 tokens_per_step = 128
 model = { layers = 1, hidden = 16, heads = 1, seq_len = 8, experts = 6, top_k = 2, expert_width = 8 }
 optimizer = { lr = 1e-2, warmup_steps = 2 }
-balance = { capacity_factor = 1.1, slices = 2 }
+balance = { capacity_factor = 1.1, slices = 2, overflow = "drop" }
 save = { keep_every = 5 }
 eval = { every = 11, tokens = 32 }
 data.mixture = [{ from_step = 1, weights = { a = 0.9, b = 0.1 } }, { from_step = 12, weights = { a = 0.1, b = 0.9 } }]
 "#;
 
 /// Settings that change the result. Each has a clean run of its own.
-pub const VARIANTS: [&[&str]; 6] = [
+pub const VARIANTS: [&[&str]; 9] = [
     &[],
     &["balance.count_lag=[1, 2]", "balance.group_tokens=64"],
     &["balance.controller=\"pid\"", "exchange.precision=\"f32\""],
@@ -40,7 +40,19 @@ pub const VARIANTS: [&[&str]; 6] = [
         "model.layers=2",
         "tokens_per_step=256",
     ],
+    &["balance.overflow=reroute", "balance.capacity_factor=1.0", "model.layers=2"],
+    &["balance.overflow=reroute", "balance.controller=pid", "balance.capacity_factor=0.9"],
+    &[
+        "balance.overflow=reroute",
+        "parallelism.partition_tokens=64",
+        "parallelism.expert_parallel_size=2",
+        "parallelism.microbatch_tokens=32",
+        "balance.capacity_factor=1.02",
+        "tokens_per_step=256",
+    ],
 ];
+/// So many of the first variants drop what overflows. The others reroute it.
+pub const DROPPING_VARIANTS: usize = 6;
 
 /// How kind the network and the disks are between faults.
 #[derive(Clone, Copy, Debug)]
@@ -87,7 +99,13 @@ impl Scenario {
     pub fn of(seed: u64) -> Self {
         let intervals: &[u64] = if seed < FIRST_SPARSE_SAVES { &[1] } else { &[1, 1, 2, 3, 4] };
         let save_every = Rng::new(seed, "save.every").pick(intervals);
-        Self { save_every, ..Self::among(seed, &Fault::ALL, VARIANTS.len()) }
+        Self { save_every, ..Self::among(seed, &Fault::ALL, DROPPING_VARIANTS) }
+    }
+
+    /// The scenario of `seed`, with a job that reroutes.
+    pub fn with_rerouting(seed: u64) -> Self {
+        let variant = DROPPING_VARIANTS + seed as usize % (VARIANTS.len() - DROPPING_VARIANTS);
+        Self { variant, ..Self::of(seed) }
     }
 
     /// The scenario of `seed`, with a fault of memory or arithmetic before every third of its own.

@@ -32,8 +32,10 @@ pub struct Part {
     pub range: Range<u64>,
     /// The hash of those bytes.
     pub hash: Hash,
-    /// How many records they are.
+    /// How many of them are of dropped assignments.
     pub drops: u64,
+    /// How many are of rerouted ones.
+    pub rerouted: u64,
 }
 
 impl Part {
@@ -51,7 +53,7 @@ impl Part {
 }
 
 /// A step's entry in the drop log.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StepDrops {
     /// The encoded records that are in no part.
     pub inline: Bytes,
@@ -59,21 +61,35 @@ pub struct StepDrops {
     pub parts: Vec<Part>,
 }
 
+/// What every version has stored of a part. The parts' counts of rerouted assignments follow the list of these.
+type StoredPart = (u32, Range<u64>, Hash, u64);
+
 impl StepDrops {
     /// Without parts this is just the records, as in manifests of format 2.
     pub fn encode(self) -> Bytes {
         if self.parts.is_empty() {
             return self.inline;
         }
-        postcard::to_stdvec(&(HAS_PARTS, self)).expect("plain data always encodes").into()
+        let split = |Part { rank, range, hash, drops, rerouted }| ((rank, range, hash, drops), rerouted);
+        let (parts, rerouted): (Vec<StoredPart>, Vec<u64>) = self.parts.into_iter().map(split).unzip();
+        postcard::to_stdvec(&(HAS_PARTS, self.inline, parts, rerouted))
+            .expect("plain data always encodes")
+            .into()
     }
 
-    /// Reads what `encode` wrote.
+    /// Reads what `encode` wrote, in this version or an earlier one.
     pub fn decode(entry: Bytes) -> Result<Self, postcard::Error> {
-        match &entry[..] {
-            [HAS_PARTS, rest @ ..] if !rest.is_empty() => postcard::from_bytes(rest),
-            _ => Ok(Self { inline: entry, parts: Vec::new() }),
+        let [HAS_PARTS, stored @ ..] = &entry[..] else {
+            return Ok(Self { inline: entry, parts: Vec::new() });
+        };
+        if stored.is_empty() {
+            return Ok(Self { inline: entry, parts: Vec::new() });
         }
+        let ((inline, parts), rest): ((Bytes, Vec<StoredPart>), _) = postcard::take_from_bytes(stored)?;
+        let rerouted: Vec<u64> = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest)? };
+        let parts = parts.into_iter().zip(rerouted.into_iter().chain(std::iter::repeat(0)));
+        let join = |((rank, range, hash, drops), rerouted)| Part { rank, range, hash, drops, rerouted };
+        Ok(Self { inline, parts: parts.map(join).collect() })
     }
 }
 
@@ -113,7 +129,7 @@ mod tests {
             let bytes = step.to_le_bytes().repeat(6000 - 9 * step as usize);
             let range = end..end + bytes.len() as u64;
             end = range.end;
-            parts.push(Part { rank: 1, range, hash: blake3::hash(&bytes), drops: 1 });
+            parts.push(Part { rank: 1, range, hash: blake3::hash(&bytes), drops: 1, rerouted: 2 });
             let kept = files.len() - to_merge(files.iter().map(File::id), bytes.len() as u64);
             let content: Vec<Bytes> = files.drain(kept..).map(|file| file.bytes().clone()).collect();
             let content = [content.concat(), bytes].concat();
@@ -129,8 +145,16 @@ mod tests {
     }
 
     #[test]
+    fn an_entry_from_before_rerouting_is_read() {
+        let hash = blake3::hash(b"");
+        let entry = [&[HAS_PARTS, 1, 0, 1, 3, 4, 9][..], hash.as_bytes(), &[7]].concat();
+        let parts = vec![Part { rank: 3, range: 4..9, hash, drops: 7, rerouted: 0 }];
+        assert_eq!(StepDrops::decode(entry.into()), Ok(StepDrops { inline: vec![0].into(), parts }));
+    }
+
+    #[test]
     fn entries_with_and_without_parts_are_told_apart() {
-        let part = Part { rank: 0, range: 0..1, hash: blake3::hash(b""), drops: 1 };
+        let part = Part { rank: 0, range: 0..1, hash: blake3::hash(b""), drops: 1, rerouted: 2 };
         for inline in [&[0][..], &[1, 0, 0, 0, 1, 5]] {
             for parts in [vec![], vec![part.clone()]] {
                 let entry = StepDrops { inline: inline.into(), parts };

@@ -146,7 +146,7 @@ fn a_job_that_drops_more_than_estimated_fails_before_it_fills_a_disk() {
     // Nothing steers, and the data has fewer different tokens than there are experts.
     let keys = "--set balance.controller=none --set balance.capacity_factor=1 --set model.experts=128 \
                 --set model.hidden=4 --set model.heads=1 --set model.expert_width=1 --set model.layers=1 \
-                --set tokens_per_step=65536 --set steps=300";
+                --set tokens_per_step=65536 --set steps=300 --set balance.overflow=drop";
     let reason = fails_alone(&workspace, &mut hosts, keys);
     assert!(reason.contains("disk limit on host h"), "{reason}");
     assert_eq!(workspace.ask("verify greedy")["problems"], serde_json::json!([]));
@@ -175,6 +175,27 @@ fn a_large_drop_log_is_spread_over_the_hosts_and_reads_like_that_of_one() {
     let spread = drops("pool");
     assert_eq!(workspace.ask("verify lossy")["drops"], spread.lines().count());
     assert!(spread == drops("solo"));
+}
+
+#[test]
+fn rerouted_assignments_are_counted_listed_and_warned_of_as_on_one_host() {
+    let workspace = Workspace::new();
+    let keys = "--set balance.controller=none --set balance.capacity_factor=1 --set tokens_per_step=4096";
+    workspace.run("cluster up --dir pool --hosts 3");
+    let records = workspace.run(&format!("submit job.toml --id skewed --hosts 3 {keys} --dir pool"));
+    let layers = records.iter().flat_map(|record| record["layers"].as_array().unwrap());
+    let rerouted: u64 = layers.map(|layer| layer["rerouted"].as_u64().unwrap()).sum();
+    let listed = workspace.run("drops skewed --rerouted --dir pool");
+    assert_eq!(listed.len() as u64, rerouted);
+    assert!(listed.iter().all(|it| it["to"].is_u64() && it["to"] != it["expert"]));
+    assert_eq!(workspace.ask("verify skewed")["problems"], serde_json::json!([]));
+    let status = workspace.ask("status skewed");
+    assert!(status["recent"]["rerouted_share"].as_f64() > Some(0.05), "{status}");
+    assert!(status["warnings"].to_string().contains("were rerouted"), "{status}");
+
+    workspace.solo_digests(keys);
+    assert!(listed == workspace.run("drops small --rerouted --dir solo"));
+    assert!(workspace.run("drops skewed --dir pool") == workspace.run("drops small --dir solo"));
 }
 
 #[test]

@@ -129,7 +129,7 @@ fn the_figures_of_status_follow_the_job_and_are_read_from_the_hosts_only_once() 
 #[test]
 fn a_job_goes_on_in_a_new_pool_from_its_archive() {
     let workspace = Workspace::new();
-    let job = "job.toml --set steps=20000 --set save.keep_every=5 --set balance.capacity_factor=1.0";
+    let job = "job.toml --set steps=20000 --set save.keep_every=5 --set balance.capacity_factor=1.0 --set balance.overflow=drop";
     workspace.run("cluster up --dir old --hosts 3 --archive archive");
     workspace.run(&format!("submit {job} --id moved --no-wait --dir old"));
     let has_index = |entry: fs::DirEntry| entry.file_name().to_string_lossy().ends_with(".json");

@@ -1,5 +1,7 @@
 //! Reading the drop log, whose records lie on many hosts.
 //!
+//! Dropped and rerouted assignments share the log, and are listed apart.
+//!
 //! Invariants:
 //! - Pages never overlap and leave nothing out, whatever their size.
 //! - A step's drops are sorted by layer, token and expert. A step with too many to sort on every request is listed
@@ -9,7 +11,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::saved::drop_log::{Part, StepDrops};
-use trimtab_train::{DropRecord, read_drop_log};
+use trimtab_train::{DropRecord, LogRecord, RerouteRecord, read_drop_log};
 
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::reading::{SavedStep, garbled};
@@ -24,37 +26,65 @@ const READS_PER_PAGE: usize = 4096;
 pub struct DropPosition {
     /// The step.
     pub step: u64,
-    /// How many of that step's drops come before it.
+    /// How many of that step's listed records come before it.
     pub skip: u64,
 }
 
+/// A kind of record that can be listed.
+pub trait Listed: Ord + Send + Sized {
+    /// The record, if it is of this kind.
+    fn pick(record: LogRecord) -> Option<Self>;
+    /// How many of this kind a part holds.
+    fn count(part: &Part) -> u64;
+}
+
+impl Listed for DropRecord {
+    fn pick(record: LogRecord) -> Option<Self> {
+        record.dropped()
+    }
+
+    fn count(part: &Part) -> u64 {
+        part.drops
+    }
+}
+
+impl Listed for RerouteRecord {
+    fn pick(record: LogRecord) -> Option<Self> {
+        record.rerouted()
+    }
+
+    fn count(part: &Part) -> u64 {
+        part.rerouted
+    }
+}
+
 impl Leader {
-    /// A page of the drops of saved steps, from `from` to the end of step `last`: `drops_max` of them, or fewer.
+    /// A page of one kind of record of saved steps, from `from` to the end of step `last`: `drops_max` of them, or fewer.
     /// Also returns where the next page begins, if there is one.
-    pub async fn drops(
+    pub async fn drops<Record: Listed>(
         &self,
         id: &JobId,
         from: DropPosition,
         last: u64,
         drops_max: usize,
-    ) -> Result<(Vec<DropRecord>, Option<DropPosition>), LeaderError> {
+    ) -> Result<(Vec<Record>, Option<DropPosition>), LeaderError> {
         self.open(id, None).await?.drops(from, last, drops_max).await
     }
 }
 
 impl SavedStep {
-    async fn drops(
+    async fn drops<Record: Listed>(
         &self,
         from: DropPosition,
         last: u64,
         drops_max: usize,
-    ) -> Result<(Vec<DropRecord>, Option<DropPosition>), LeaderError> {
+    ) -> Result<(Vec<Record>, Option<DropPosition>), LeaderError> {
         let (mut page, mut next, mut reads) = (Vec::new(), from, 0);
         for entry in self.entries(&self.manifest().drops, from.step).await? {
             let DropPosition { step, skip } = next;
             let entry = StepDrops::decode(entry).map_err(|error| garbled(step, error))?;
             reads += entry.parts.len();
-            let (drops, total) = self.drops_of_step(next, entry, drops_max - page.len()).await?;
+            let (drops, total) = self.drops_of_step::<Record>(next, entry, drops_max - page.len()).await?;
             let end = skip.saturating_add(drops.len() as u64);
             page.extend(drops);
             next = if end < total {
@@ -70,33 +100,35 @@ impl SavedStep {
     }
 
     /// Up to `drops_max` drops of one step, and how many it has in all.
-    async fn drops_of_step(
+    async fn drops_of_step<Record: Listed>(
         &self,
         DropPosition { step, mut skip }: DropPosition,
-        StepDrops { inline, parts }: StepDrops,
+        StepDrops { inline, mut parts }: StepDrops,
         drops_max: usize,
-    ) -> Result<(Vec<DropRecord>, u64), LeaderError> {
-        let mut drops = decode(step, &inline)?;
-        let total = drops.len() as u64 + parts.iter().map(|part| part.drops).sum::<u64>();
+    ) -> Result<(Vec<Record>, u64), LeaderError> {
+        let mut drops: Vec<Record> = decode(step, &inline)?.into_iter().filter_map(Record::pick).collect();
+        parts.retain(|part| Record::count(part) > 0);
+        let total = drops.len() as u64 + parts.iter().map(Record::count).sum::<u64>();
         let (is_sorted, mut wanted) = (total <= SORTED_DROPS_MAX, &parts[..]);
         if !is_sorted {
             if let Some(past_inline) = skip.checked_sub(drops.len() as u64) {
                 (drops, skip) = (Vec::new(), past_inline);
-                while let Some((first, rest)) = wanted.split_first().filter(|(first, _)| first.drops <= skip)
+                while let Some((first, rest)) =
+                    wanted.split_first().filter(|(first, _)| Record::count(first) <= skip)
                 {
-                    (wanted, skip) = (rest, skip - first.drops);
+                    (wanted, skip) = (rest, skip - Record::count(first));
                 }
             }
             let mut held = drops.len() as u64;
             let is_needed = |part: &&Part| {
-                held += part.drops;
-                held - part.drops < skip.saturating_add(drops_max as u64)
+                held += Record::count(part);
+                held - Record::count(part) < skip.saturating_add(drops_max as u64)
             };
             wanted = &wanted[..wanted.iter().take_while(is_needed).count()];
         }
         let mut read = std::pin::pin!(self.read_parts(step, wanted));
         while let Some(part) = read.try_next().await? {
-            drops.extend(part);
+            drops.extend(part.into_iter().filter_map(Record::pick));
         }
         if is_sorted {
             drops.sort_unstable();
@@ -110,7 +142,7 @@ impl SavedStep {
         &self,
         step: u64,
         parts: &[Part],
-    ) -> impl Stream<Item = Result<Vec<DropRecord>, LeaderError>> {
+    ) -> impl Stream<Item = Result<Vec<LogRecord>, LeaderError>> {
         let reads: Vec<_> = parts.iter().map(|part| self.read_part(step, part)).collect();
         stream::iter(reads).buffered(READS_AT_ONCE).map(move |bytes| decode(step, &bytes?))
     }
@@ -125,6 +157,6 @@ impl SavedStep {
     }
 }
 
-pub(super) fn decode(step: u64, bytes: &[u8]) -> Result<Vec<DropRecord>, LeaderError> {
+pub(super) fn decode(step: u64, bytes: &[u8]) -> Result<Vec<LogRecord>, LeaderError> {
     read_drop_log(step, bytes).map_err(|error| garbled(step, error))
 }

@@ -109,11 +109,11 @@ async fn check_history(saved: &SavedStep, found: &mut Verification) -> Result<()
             records.next().zip(drop_entries.next()).expect("`entries` returns at least one");
         chain = history::extend_chain(chain, &record, &drop_entry);
         let record: StepRecord = serde_json::from_slice(&record).map_err(|error| garbled(step, error))?;
-        let drops = dropped_assignments(saved, step, drop_entry).await?;
-        if record.step != step || !tokens_add_up(saved.job(), &record, &drops) {
+        let logged = logged_assignments(saved, step, drop_entry).await?;
+        if record.step != step || !tokens_add_up(saved.job(), &record, &logged) {
             found.problems.push(format!("the record and the drop log of step {step} do not agree"));
         }
-        found.drops += drops.len() as u64;
+        found.drops += logged.iter().filter(|[.., to]| *to == DROPPED).count() as u64;
         last_digest = record.digest;
         tokio::task::coop::consume_budget().await;
     }
@@ -130,32 +130,40 @@ pub(super) fn is_inherited(saved: &SavedStep) -> bool {
     saved.job().spec.fork.as_ref().is_some_and(|fork| fork.step == saved.manifest().step)
 }
 
-/// The layer, token and expert of each of a step's drops, sorted. They take a third of the records' memory.
-async fn dropped_assignments(
+/// In place of the expert that an assignment went to.
+const DROPPED: u32 = u32::MAX;
+
+/// The layer, token, full expert and receiving expert of each of a step's records, sorted. They take half the records' memory.
+async fn logged_assignments(
     saved: &SavedStep,
     step: u64,
     entry: Bytes,
-) -> Result<Vec<[u32; 3]>, LeaderError> {
+) -> Result<Vec<[u32; 4]>, LeaderError> {
     let StepDrops { inline, parts } = StepDrops::decode(entry).map_err(|error| garbled(step, error))?;
-    let assignment = |drop: train::DropRecord| [drop.layer, drop.token as u32, drop.expert];
-    let mut dropped: Vec<_> = drops::decode(step, &inline)?.into_iter().map(assignment).collect();
+    let assignment = |record: train::LogRecord| {
+        let (layer, token, expert) = record.assignment();
+        [layer, token as u32, expert, record.rerouted().map_or(DROPPED, |it| it.to)]
+    };
+    let mut logged: Vec<_> = drops::decode(step, &inline)?.into_iter().map(assignment).collect();
     let mut parts = std::pin::pin!(saved.read_parts(step, &parts));
     while let Some(part) = parts.next().await {
-        dropped.extend(part?.into_iter().map(assignment));
+        logged.extend(part?.into_iter().map(assignment));
     }
-    dropped.sort();
-    Ok(dropped)
+    logged.sort();
+    Ok(logged)
 }
 
-fn tokens_add_up(job: &Job, record: &StepRecord, drops: &[[u32; 3]]) -> bool {
+fn tokens_add_up(job: &Job, record: &StepRecord, logged: &[[u32; 4]]) -> bool {
     let routed = record.tokens * job.spec.model.top_k as u64;
-    let in_layers_before = |layer: u32| drops.partition_point(|drop| drop[0] < layer) as u64;
+    let in_layers_before = |layer: u32| logged.partition_point(|it| it[0] < layer);
     let layer_balances = |(index, layer): (u32, &train::LayerRecord)| {
+        let of_layer = &logged[in_layers_before(index)..in_layers_before(index + 1)];
+        let dropped = of_layer.iter().filter(|[.., to]| *to == DROPPED).count() as u64;
         layer.demand.iter().sum::<u64>() == routed
             && layer.host_load.values().sum::<u64>() + layer.dropped == routed
-            && in_layers_before(index + 1) - in_layers_before(index) == layer.dropped
+            && (dropped, of_layer.len() as u64 - dropped) == (layer.dropped, layer.rerouted)
     };
-    drops.len() as u64 == record.dropped()
-        && drops.windows(2).all(|pair| pair[0] != pair[1])
+    in_layers_before(record.layers.len() as u32) == logged.len()
+        && logged.windows(2).all(|pair| pair[0][..3] != pair[1][..3])
         && (0..).zip(&record.layers).all(layer_balances)
 }

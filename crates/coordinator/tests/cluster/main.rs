@@ -149,7 +149,7 @@ impl Cluster {
         let path = self.folder.path().join(format!("data{seed}"));
         let data = trimtab_data::write_synthetic(&path, 256, &[("text", 40_000)]).unwrap();
         let toml = format!(
-            "seed = {seed}\nsteps = {STEPS}\ntokens_per_step = 512\nsave.keep_every = 5\nbalance.capacity_factor = 1.0\n\
+            "seed = {seed}\nsteps = {STEPS}\ntokens_per_step = 512\nsave.keep_every = 5\nbalance.capacity_factor = 1.0\nbalance.overflow = 'drop'\n\
              model = {{ hidden = 16, heads = 2, seq_len = 16, experts = 5, expert_width = 16 }}\ndata.path = {path:?}"
         );
         Job::bind(JobSpec::parse(&toml, &[]).unwrap(), &data).unwrap()

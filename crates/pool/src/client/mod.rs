@@ -16,8 +16,8 @@ use trimtab_weights::ExportFile;
 use self::transport::{Call, Transport};
 use crate::api::{
     Archived, Credentials, DropsPage, DropsQuery, EXPORTED_STEP_HEADER, Estimate, ExportQuery, ForkRequest,
-    HostStatus, JobReport, JobStatus, LogsPage, LogsQuery, NewUser, QueueEntry, RestoreQuery, Role,
-    StepsPage, StepsQuery, Submission, Ticket, User, Verification,
+    HostStatus, JobReport, JobStatus, LogsPage, LogsQuery, NewUser, QueueEntry, ReroutedPage, RestoreQuery,
+    Role, StepsPage, StepsQuery, Submission, Ticket, User, Verification,
 };
 use crate::token::{Token, random_hex};
 
@@ -114,6 +114,11 @@ impl Client {
     /// A page of dropped assignments.
     pub async fn drops(&self, job: &str, query: DropsQuery) -> Answer<DropsPage> {
         self.page(&["jobs", job, "drops"], &query).await
+    }
+
+    /// A page of rerouted assignments.
+    pub async fn rerouted(&self, job: &str, query: DropsQuery) -> Answer<ReroutedPage> {
+        self.page(&["jobs", job, "rerouted"], &query).await
     }
 
     /// Writes one file of an export to `path`, and returns the step that it is of.

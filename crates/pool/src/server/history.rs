@@ -7,8 +7,8 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use tokio::time::{sleep, timeout};
-use trimtab_balance::drop_warning;
-use trimtab_coordinator::{DropPosition, JobView, Leader};
+use trimtab_balance::{drop_warning, reroute_warning};
+use trimtab_coordinator::{DropPosition, JobView, Leader, Listed};
 
 use super::Server;
 use super::budget::Work;
@@ -16,8 +16,8 @@ use super::error::{ApiError, Query, Reply};
 use super::lookup::OwnJob;
 use super::recent::summarize;
 use crate::api::{
-    DropsPage, DropsQuery, JobReport, LogsPage, LogsQuery, Recent, StepRecord, StepsPage, StepsQuery,
-    SuspectSteps, Ticket, Verification,
+    DropsPage, DropsQuery, JobReport, LogsPage, LogsQuery, Recent, ReroutedPage, StepRecord, StepsPage,
+    StepsQuery, SuspectSteps, Ticket, Verification,
 };
 
 const WAIT_MS_MAX: u32 = 10_000;
@@ -74,6 +74,7 @@ pub(super) async fn report(
         None
     });
     warnings.extend(recent.as_ref().and_then(|recent| drop_warning(&spec.balance, recent.dropped_share)));
+    warnings.extend(recent.as_ref().and_then(|recent| reroute_warning(&spec.balance, recent.rerouted_share)));
     Ok(Json(JobReport {
         job_file: spec.to_toml(),
         recent,
@@ -175,9 +176,32 @@ async fn await_change(leader: &Leader, asked: &JobView, after: u64) {
 )]
 pub(super) async fn drops(
     State(server): State<Server>,
-    OwnJob { leader, caller, view }: OwnJob,
-    Query(DropsQuery { from_step, to_step, skip }): Query<DropsQuery>,
+    job: OwnJob,
+    Query(query): Query<DropsQuery>,
 ) -> Reply<DropsPage> {
+    let (drops, next) = read_drop_log(&server, job, query).await?;
+    Ok(Json(DropsPage { drops, next }))
+}
+
+/// Fetch the rerouted assignments of saved steps
+#[utoipa::path(
+    get, path = "/v1/jobs/{job}/rerouted", params(("job" = String, Path), DropsQuery),
+    responses((status = OK, body = ReroutedPage)),
+)]
+pub(super) async fn rerouted(
+    State(server): State<Server>,
+    job: OwnJob,
+    Query(query): Query<DropsQuery>,
+) -> Reply<ReroutedPage> {
+    let (rerouted, next) = read_drop_log(&server, job, query).await?;
+    Ok(Json(ReroutedPage { rerouted, next }))
+}
+
+async fn read_drop_log<Record: Listed + 'static>(
+    server: &Server,
+    OwnJob { leader, caller, view }: OwnJob,
+    DropsQuery { from_step, to_step, skip }: DropsQuery,
+) -> Result<(Vec<Record>, Option<DropsQuery>), ApiError> {
     let JobView { id, saved_step, .. } = leader.status(&view.id)?;
     if from_step == 0 || from_step > to_step {
         return Err(ApiError::invalid("`from_step` must be from 1 to `to_step`"));
@@ -195,7 +219,7 @@ pub(super) async fn drops(
         to_step,
         skip: Some(next.skip).filter(|&skip| skip > 0),
     });
-    Ok(Json(DropsPage { drops, next }))
+    Ok((drops, next))
 }
 
 /// Reread every copy, follow the hash chain, recount the drop log, and recompute the newest step

@@ -36,13 +36,16 @@ const OF_A_JOB: [Figure<JobView>; 7] = [
     }),
 ];
 
-const OF_THE_NEWEST_STEP: [Figure<StepRecord>; 7] = [
+const OF_THE_NEWEST_STEP: [Figure<StepRecord>; 8] = [
     ("job_saved_timestamp_seconds", "When the newest step was saved.", |step| Some(step.saved_at)),
     ("job_step_tokens", "Tokens in a step.", |step| Some(step.tokens as f64)),
     ("job_loss", "Training loss of the newest saved step, in nats.", |step| Some(step.loss)),
     ("job_gradient_norm", "Its gradient's norm, before clipping.", |step| Some(step.gradient_norm)),
     ("job_dropped_ratio", "The share of its assignments that were dropped.", |step| {
         Some(step.dropped_share())
+    }),
+    ("job_rerouted_ratio", "The share that went to another expert, because theirs was full.", |step| {
+        Some(step.rerouted_share())
     }),
     ("job_busiest_host_ratio", "Its busiest host's load over the mean.", |step| Some(step.busiest_host())),
     ("job_hottest_expert_ratio", "Its hottest expert's demand over its share.", |step| {

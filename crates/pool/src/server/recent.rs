@@ -48,6 +48,7 @@ pub(super) fn summarize(records: &[StepRecord]) -> Option<Recent> {
     let dropped = records.iter().map(StepRecord::dropped).sum();
     let assignments: u64 = records.iter().map(StepRecord::assignments).sum();
     let overridden = records.iter().flat_map(|record| &record.layers).map(|layer| layer.overridden).sum();
+    let rerouted = records.iter().flat_map(|record| &record.layers).map(|layer| layer.rerouted).sum();
     let layers = 0..last.layers.len();
     let layer_assignments = assignments / layers.len().max(1) as u64;
     let of_layer = |layer: usize| records.iter().filter_map(move |record| record.layers.get(layer));
@@ -70,6 +71,7 @@ pub(super) fn summarize(records: &[StepRecord]) -> Option<Recent> {
             .map(|layer| busiest_host(of_layer(layer).map(|layer| &layer.host_load)))
             .fold(1.0, f64::max),
         overridden_share: share(overridden, assignments),
+        rerouted_share: share(rerouted, assignments),
         dropped,
         dropped_share: share(dropped, assignments),
         dropped_share_by_layer: layers

@@ -59,6 +59,7 @@ fn leader_routes() -> OpenApiRouter<Server> {
         .routes(routes!(history::report))
         .routes(routes!(history::steps))
         .routes(routes!(history::drops))
+        .routes(routes!(history::rerouted))
         .routes(routes!(history::logs))
         .routes(routes!(export::export))
         .routes(routes!(dashboard::timeline))

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use trimtab_balance::{AssignmentSum, CapacityScope, DropReason, DropRecord};
+use trimtab_balance::{AssignmentSum, CapacityScope, DropReason, DropRecord, LogRecord};
 use trimtab_numerics::prefetch;
 use trimtab_wire::RowFormat;
 use trimtab_wire::pack;
@@ -164,7 +164,8 @@ impl Dispatcher {
             );
             accounts.sources[chunk.sources[offset / batch.layout.seq_len]].dropped += 1;
             let token = u64::from(chunk.tokens.start) + offset as u64;
-            accounts.drops.push(DropRecord { step: batch.step, layer: layer as u32, token, expert, reason });
+            let drop = DropRecord { step: batch.step, layer: layer as u32, token, expert, reason };
+            accounts.drop_log.push(LogRecord::Dropped(drop));
         }
     }
 }

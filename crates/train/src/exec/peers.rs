@@ -22,10 +22,12 @@ pub(crate) enum Kind {
     /// Microbatch, layer, round.
     Bias,
     Counts,
-    /// Microbatch, layer.
+    /// Microbatch, layer, and how many such messages came before.
     Demand,
-    Room,
     Plan,
+    Rerouted,
+    /// Microbatch, layer.
+    Room,
     Dispatch,
     Combine,
     OutputGradients,

@@ -1,7 +1,7 @@
 //! Whether to run a step on the assumption that no expert reaches its capacity. Pure.
 //!
 //! Exact capacity makes each microbatch wait, in each layer, for the counts of all earlier microbatches in all groups.
-//! Most steps drop nothing, and such a step has the same result without a capacity. So after a few steps with room to
+//! Most steps fill no expert, and such a step has the same result without a capacity. So after a few steps with room to
 //! spare, the hosts leave the capacity out, and compare it with the demand at the end. If any expert was above it, they
 //! discard the pass and do it again with the capacity.
 //!

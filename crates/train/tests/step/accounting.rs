@@ -98,6 +98,9 @@ async fn recount_drops(fixture: &Fixture, scopes: usize, reason: DropReason) {
         }
         expected.sort();
         assert!(!expected.is_empty());
-        assert_eq!(read_drop_log(step, &saved.drop_log).unwrap(), expected);
+        assert_eq!(
+            read_drop_log(step, &saved.drop_log).unwrap(),
+            Vec::from_iter(expected.into_iter().map(LogRecord::Dropped))
+        );
     }
 }

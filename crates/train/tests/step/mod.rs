@@ -7,6 +7,7 @@ mod cross_check;
 mod flipped_weight;
 mod heldout;
 mod range;
+mod rerouting;
 mod same_result;
 
 use std::collections::BTreeMap;
@@ -27,7 +28,7 @@ steps = 4
 tokens_per_step = 1800
 model = { layers = 2, hidden = 20, heads = 2, seq_len = 12, experts = 7, top_k = 2, expert_width = 24, shared_experts = 1 }
 optimizer = { warmup_steps = 2, lr = 1e-2 }
-balance = { capacity_factor = 1.0 }
+balance = { capacity_factor = 1.0, overflow = "drop" }
 parallelism = { microbatch_tokens = 900 }
 data = { path = "set by the test" }
 eval = { every = 2, tokens = 600 }
@@ -35,6 +36,8 @@ eval = { every = 2, tokens = 600 }
 
 /// Four partitions of three microbatches each.
 const PARTITIONS: [&str; 2] = ["parallelism.partition_tokens=450", "parallelism.microbatch_tokens=150"];
+
+const REROUTE: &str = "balance.overflow='reroute'";
 
 struct Fixture {
     job: Arc<Job>,

@@ -6,14 +6,14 @@ use trimtab_numerics::Path;
 
 use super::*;
 
-/// The state after the last step of [`JOB`], in one partition and in four. If this must change, raise
+/// The state after the last step of [`JOB`], in one partition, in four, and with rerouting. If this must change, raise
 /// [`NUMERICS_VERSION`] with it.
-const GOLDEN: (u32, [&str; 2]) = (5, ["2f617f78a28402e4", "d665c85d755a9b45"]);
+const GOLDEN: (u32, [&str; 3]) = (5, ["2f617f78a28402e4", "d665c85d755a9b45", "663d333d3a6fbe85"]);
 
 #[tokio::test]
 async fn golden_digest() {
     let mut digests = Vec::new();
-    for overrides in [&[][..], &PARTITIONS] {
+    for overrides in [&[][..], &PARTITIONS, &[REROUTE]] {
         let fixture = Fixture::new(overrides);
         let mut cluster = fixture.start(3, 0, None).await;
         for _ in 1..fixture.job.spec.steps {
@@ -21,7 +21,7 @@ async fn golden_digest() {
         }
         digests.push(cluster.step().await.unwrap().state_digest());
     }
-    assert_eq!((NUMERICS_VERSION, [&*digests[0], &*digests[1]]), GOLDEN);
+    assert_eq!((NUMERICS_VERSION, [&*digests[0], &*digests[1], &*digests[2]]), GOLDEN);
 }
 
 /// A process chooses its path once, so each gets a process of its own.

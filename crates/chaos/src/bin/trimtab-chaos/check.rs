@@ -23,6 +23,9 @@ pub struct Args {
     /// Outputs of `trimtab drops --json`, taken after the job's end
     #[arg(long, value_name = "FILE", num_args = 1..)]
     drops: Vec<PathBuf>,
+    /// The output of `trimtab drops --rerouted --json`, which --drops needs if the job rerouted anything
+    #[arg(long, value_name = "FILE", requires = "drops")]
+    rerouted: Option<PathBuf>,
     /// Timed observations, as `attack` and `watch` write them
     #[arg(long, value_name = "FILE", num_args = 1..)]
     history: Vec<PathBuf>,
@@ -43,7 +46,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         history.push(untimed(path, Seen::Steps(read_lines(path)?)));
     }
     for path in &args.drops {
-        history.push(untimed(path, Seen::Drops { through_step: last_step, dropped: read_lines(path)? }));
+        let rerouted = args.rerouted.as_deref().map(read_lines).transpose()?.unwrap_or_default();
+        history.push(untimed(
+            path,
+            Seen::Drops { through_step: last_step, dropped: read_lines(path)?, rerouted },
+        ));
     }
     for path in &args.history {
         history.extend(read_lines(path)?);

@@ -24,6 +24,9 @@ pub struct Args {
     /// Also cut several links between hosts, in a larger cluster
     #[arg(long, conflicts_with = "faulty_hardware")]
     dead_links: bool,
+    /// Train jobs that reroute what overflows, instead of dropping it
+    #[arg(long, conflicts_with_all = ["faulty_hardware", "dead_links"])]
+    rerouting: bool,
     /// Print what happens, as in `info` or `debug,phase=off,disk=trace`
     #[arg(long, default_value = "off")]
     log: Targets,
@@ -35,6 +38,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let scenario = match (args.faulty_hardware, args.dead_links) {
             (true, _) => Scenario::with_faulty_hardware,
             (_, true) => Scenario::with_dead_links,
+            _ if args.rerouting => Scenario::with_rerouting,
             _ => Scenario::of,
         };
         let outcome = simulator.run_scenario(seed, &scenario(seed), &args.log);

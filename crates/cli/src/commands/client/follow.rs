@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use indicatif::{HumanCount, HumanDuration, ProgressBar, ProgressStyle};
-use trimtab_balance::DROP_SHARE_WARNED;
+use trimtab_balance::{DROP_SHARE_WARNED, REROUTE_SHARE_WARNED};
 use trimtab_pool::Client;
 use trimtab_pool::api::{JobState, JobStatus, StepRecord, StepsPage, StepsQuery};
 
@@ -62,7 +62,9 @@ pub async fn until_done(client: &Client, job: &JobStatus, output: Output) -> Out
     let mut progress = Progress::new(job, output);
     let mut latest = job.clone();
     while let Some(page) = feed.next().await? {
-        let is_dropping = page.steps.iter().any(|record| record.dropped_share() > DROP_SHARE_WARNED);
+        let is_overflowing = page.steps.iter().any(|record| {
+            record.dropped_share() > DROP_SHARE_WARNED || record.rerouted_share() > REROUTE_SHARE_WARNED
+        });
         for record in page.steps {
             if output.json {
                 output.result(&record, "")?;
@@ -70,7 +72,7 @@ pub async fn until_done(client: &Client, job: &JobStatus, output: Output) -> Out
             progress.step(record);
         }
         progress.state(&page.job);
-        if is_dropping && !progress.has_warned && !page.job.state.has_ended() {
+        if is_overflowing && !progress.has_warned && !page.job.state.has_ended() {
             progress.warn(client, &job.id).await;
         }
         latest = page.job;

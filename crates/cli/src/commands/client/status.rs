@@ -108,6 +108,7 @@ fn recent_lines(recent: &Recent) -> Vec<(&'static str, String)> {
     lines.extend([
         ("balance", format!("the busiest host had {:.2}x the mean load {window}", recent.busiest_host)),
         ("", format!("the bias overrode {} of the router's choices", percent(recent.overridden_share))),
+        ("", format!("{} of assignments were rerouted from a full expert", percent(recent.rerouted_share))),
         (
             "drops",
             format!(

@@ -12,7 +12,8 @@ use super::table::percent;
 use crate::output::Output;
 use trimtab_launcher::failure::Outcome;
 
-const HEADING: &str = "   step     loss  held-out  dropped  busiest host  hottest expert  hosts  digest";
+const HEADING: &str =
+    "   step     loss  held-out  dropped  rerouted  busiest host  hottest expert  hosts  digest";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -54,11 +55,12 @@ pub async fn run(args: Args, output: Output) -> Outcome {
 
 fn row(record: &StepRecord) -> String {
     format!(
-        "{:>7}  {:>7.4}  {:>8}  {:>7}  {:>11.2}x  {:>13.2}x  {:>5}  {:.12}",
+        "{:>7}  {:>7.4}  {:>8}  {:>7}  {:>8}  {:>11.2}x  {:>13.2}x  {:>5}  {:.12}",
         record.step,
         record.loss,
         record.heldout_loss.map_or("-".into(), |loss| format!("{loss:.4}")),
         percent(record.dropped_share()),
+        percent(record.rerouted_share()),
         record.busiest_host(),
         record.hottest_expert(),
         record.layers.first().map_or(0, |layer| layer.host_load.len()),

@@ -67,6 +67,8 @@ pub struct Point {
     pub dropped_share: f32,
     /// That share in the worst step.
     pub dropped_share_peak: f32,
+    /// The mean share of assignments rerouted.
+    pub rerouted_share: f32,
     /// The busiest host's load over the mean, in the worst step and layer.
     pub busiest_host: f32,
     /// The hottest expert's demand over its share, in the worst step and layer.
@@ -142,6 +144,7 @@ struct Bucket {
     timed_seconds: f64,
     dropped_share_sum: f64,
     dropped_share_peak: f64,
+    rerouted_share_sum: f64,
     busiest_host: f64,
     hottest_expert: f64,
     seconds_sums: Vec<(&'static str, f64)>,
@@ -248,6 +251,7 @@ impl Bucket {
             timed_seconds: gap_seconds.unwrap_or(0.0),
             dropped_share_sum: dropped_share,
             dropped_share_peak: dropped_share,
+            rerouted_share_sum: record.rerouted_share(),
             busiest_host: record.busiest_host(),
             hottest_expert: record.hottest_expert(),
             seconds_sums: record.seconds.parts().into(),
@@ -266,6 +270,7 @@ impl Bucket {
         self.timed_tokens += later.timed_tokens;
         self.timed_seconds += later.timed_seconds;
         self.dropped_share_sum += later.dropped_share_sum;
+        self.rerouted_share_sum += later.rerouted_share_sum;
         self.dropped_share_peak = self.dropped_share_peak.max(later.dropped_share_peak);
         self.busiest_host = self.busiest_host.max(later.busiest_host);
         self.hottest_expert = self.hottest_expert.max(later.hottest_expert);
@@ -290,6 +295,7 @@ impl Bucket {
             goodput: (self.timed_seconds > 0.0).then(|| (self.timed_tokens / self.timed_seconds) as f32),
             dropped_share: mean(self.dropped_share_sum),
             dropped_share_peak: self.dropped_share_peak as f32,
+            rerouted_share: mean(self.rerouted_share_sum),
             busiest_host: self.busiest_host as f32,
             hottest_expert: self.hottest_expert as f32,
             seconds: self.seconds_sums.iter().map(|&(kind, sum)| (kind.to_owned(), mean(sum))).collect(),
