@@ -10,7 +10,7 @@ from contextlib import suppress
 from common import fingerprint
 
 NAME = re.compile(
-    r"([^.]+)\.(\d+)(?:_after_\d+)?\.\d+\.(\d+)\.([0-9a-f]{64})\.(shard|manifest|records|ledgers|card)"
+    r"([^.]+)\.(\d+)(?:_after_\d+)?\.\d+\.(\d+)\.([0-9a-f]{64})\.(shard|gradients|manifest|records|ledgers|card)"
 )
 INTEGER = rb"[\x80-\xff]*[\x00-\x7f]"
 
@@ -18,7 +18,7 @@ INTEGER = rb"[\x80-\xff]*[\x00-\x7f]"
 def named_by(manifest, job):
     """The hashes of the files that a manifest names."""
     label = re.escape(bytes([len(job)]) + job.encode())
-    pattern = label + INTEGER * 2 + rb"[\x00-\x04]" + INTEGER + rb"(.{32})"
+    pattern = label + INTEGER * 2 + rb"[\x00-\x04\x06]" + INTEGER + rb"(.{32})"
     return [found.hex() for found in re.findall(pattern, manifest, re.DOTALL)]
 
 

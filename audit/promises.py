@@ -290,14 +290,14 @@ def enough_copies(history):
             )
 
         def shards(parts):
-            """A manifest names its shards first. The history that follows them is merged away as the job goes on."""
+            """A manifest names its shards and gradient logs first. The history that follows them is merged away as the job goes on."""
             return parts[
                 : 1
                 + max(
                     (
                         index
                         for index, part in enumerate(parts)
-                        if part in files and files[part][2] == "shard"
+                        if part in files and files[part][2] in ("shard", "gradients")
                     ),
                     default=0,
                 )

@@ -70,6 +70,17 @@ fn a_file_that_claims_a_skipped_step_as_saved_is_caught() {
     assert!((0..SEEDS / 2).any(fails));
 }
 
+fn with_gradient_log(seed: u64) -> Scenario {
+    let scenario =
+        if seed.is_multiple_of(5) { Scenario::with_faulty_hardware(seed) } else { Scenario::of(seed) };
+    Scenario { save_every: [1, 1, 2][seed as usize % 3], ..scenario }.with_gradient_log(seed)
+}
+
+#[test]
+fn jobs_that_keep_a_gradient_log_pass() {
+    assert_all_pass(0..SEEDS, with_gradient_log);
+}
+
 #[test]
 fn faulty_memory_and_arithmetic_change_no_step_whatever_else_fails() {
     assert_all_pass(0..60u64, Scenario::with_faulty_hardware);

@@ -29,6 +29,8 @@ pub enum Bug {
     SweepsUnfenced,
     /// A leader that was frozen goes on with a sweep.
     SweepsWithALapsedLease,
+    /// Entries are added to a gradient log that one of its holders has lost.
+    ContinuesAnIncompleteLog,
 }
 
 #[cfg(feature = "sabotage")]

@@ -39,7 +39,7 @@ pub use api::import::Importing;
 pub use api::leader::{Leader, LeaderError};
 pub use api::reading::SavedStep;
 pub use api::verify::Verification;
-pub use api::view::{HostState, HostView, JobState, JobView};
+pub use api::view::{HostState, HostView, JobState, JobView, Recovering};
 pub use config::CoordinatorConfig;
 pub use jobs::assign::host_shapes;
 pub use policy::{Claim, Grant, Offer, Policy};

@@ -34,13 +34,13 @@ impl<'a> DiskLimit<'a> {
         Self { assignment, estimate_bytes, credit_bytes: 0 }
     }
 
-    /// Call this before writing `bytes` to each host of the copyset.
+    /// Call this before writing `bytes` to each host that keeps this one's files.
     pub async fn charge(&mut self, bytes: u64, client: &FileClient) -> Result<(), Fault> {
         if let Some(left) = self.credit_bytes.checked_sub(bytes) {
             self.credit_bytes = left;
             return Ok(());
         }
-        let Assignment { generation, copyset, members, .. } = self.assignment;
+        let (Assignment { generation, members, .. }, copyset) = (self.assignment, self.assignment.holders());
         let listings = try_join_all(copyset.iter().map(|peer| client.listing(peer, Some(&generation.job))));
         let (listings, mut credit_bytes) = (listings.await.map_err(file_fault)?, u64::MAX);
         let free_bytes_max = listings.iter().map(|listing| listing.free_bytes).max().unwrap_or(0);

@@ -8,30 +8,42 @@
 use std::{collections::BTreeMap, pin::pin, sync::Arc};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     time::Instant,
 };
 use tokio_util::task::AbortOnDropHandle;
-use trimtab_checkpoint::files::{FileClient, FileError};
+use trimtab_checkpoint::files::{FileError, Source};
 use trimtab_collectives::{Communicator, Mesh};
 use trimtab_engine::Engine;
+use trimtab_job::Job;
 
-use super::faults::train_fault;
+use super::faults::{crash_fault, train_fault};
 use super::leader_link::LeaderLink;
 use super::{Host, saver::Saver};
-use trimtab_protocol::{Assignment, Fault, Report, Source};
-use trimtab_train::{Checkpoint, Checks, Compute, StepOutput, Trainer};
+use trimtab_protocol::replay::{ChunkReader, ReadError};
+use trimtab_protocol::{Assignment, Fault, Report};
+use trimtab_train::{Checkpoint, Checks, Compute, Resident, SavePlan, StepOutput, Trainer};
 
 const TRAIN_CHANNEL: u8 = 0;
 const SAVE_CHANNEL: u8 = 1;
 /// One step being saved, and the next being computed.
 const UNSAVED_STEPS_MAX: usize = 2;
-const READS_AT_ONCE: usize = 4;
+/// A host with more threads reads a chunk on each.
+const READS_AT_ONCE_MIN: usize = 4;
 
 /// A step on its way to the saver, or why it diverged. The permit is returned once it is saved.
 type Computed = (Result<StepOutput, Fault>, OwnedSemaphorePermit);
+
+/// What a trainer starts from.
+struct Start {
+    chunks: BTreeMap<u32, Bytes>,
+    resident: Resident,
+    checks: Checks,
+    /// Tells the leader that this host's experts are at work.
+    report_serving: BoxFuture<'static, ()>,
+}
 
 /// Does this host's part, and then waits to be dropped.
 pub(super) async fn run(host: Arc<Host>, assignment: Assignment, leader: LeaderLink) {
@@ -98,16 +110,25 @@ async fn train_and_save(
     leader: &mut LeaderLink,
 ) -> Result<(), Fault> {
     tracing::debug!(target: "phase", step = assignment.saved_step, phase = "recover");
-    let chunks = load(&host.files, &assignment.sources).await?;
+    let resident = Resident::default();
+    let in_memory = std::mem::replace(&mut *host.resident.lock(), resident.clone()).take();
+    let chunks = load(host, &assignment.job, &assignment.sources, in_memory).await?;
+    tracing::debug!(step = assignment.saved_step, chunks = chunks.len(), "loaded the saved step");
+    let (reports, serving) = (leader.reports.clone(), (leader.generation.clone(), Report::Serving));
+    let start = Start {
+        report_serving: Box::pin(async move { drop(reports.send(serving).await) }),
+        chunks,
+        resident,
+        checks: Checks {
+            seed: assignment.mesh_id,
+            confirm_step: assignment.confirm_step,
+            tamper: host.config.platform.tamper,
+        },
+    };
 
     let (computed, mut to_save) = mpsc::channel::<Computed>(UNSAVED_STEPS_MAX);
     let (assigned, communicator) = (assignment.clone(), mesh.communicator(TRAIN_CHANNEL));
-    let checks = Checks {
-        seed: assignment.mesh_id,
-        confirm_step: assignment.confirm_step,
-        tamper: host.config.platform.tamper,
-    };
-    let training = |compute| train(engine, assigned, communicator, compute, checks, chunks, computed);
+    let training = |compute| train(engine, assigned, communicator, compute, start, computed);
     let training = async { host.train(training).await? };
     let saving = async {
         let mut saver = Saver::start(host, assignment, mesh.communicator(SAVE_CHANNEL)).await;
@@ -123,15 +144,24 @@ async fn train_and_save(
     futures::try_join!(saving, training).map(drop)
 }
 
-pub(super) async fn load(files: &FileClient, sources: &[Source]) -> Result<BTreeMap<u32, Bytes>, Fault> {
+/// Reads the chunks of `sources`, apart from those that are still `in_memory` as they were saved.
+pub(super) async fn load(
+    host: &Host,
+    job: &Arc<Job>,
+    sources: &[Source],
+    mut in_memory: BTreeMap<u32, Bytes>,
+) -> Result<BTreeMap<u32, Bytes>, Fault> {
+    let reader = &ChunkReader::new(host.files.clone(), host.config.platform, job.clone());
     let mut reads = Vec::new();
-    for Source { file, chunks, holders } in sources {
-        reads.extend(chunks.iter().map(|chunk| async move {
-            Ok((chunk.index, files.fetch_part(file, chunk.range.clone(), chunk.hash, holders).await?))
-        }));
+    for source in sources {
+        let candidate = in_memory.remove(&source.index);
+        reads.push(async move { Ok((source.index, reader.read(source.clone(), candidate).await?)) });
     }
-    stream::iter(reads).buffered(READS_AT_ONCE).try_collect().await.map_err(|error| match error {
-        FileError::Unreachable(host, _) => Fault::Cut(host),
+    drop(in_memory);
+    let chunks = stream::iter(reads).buffer_unordered(host.config.info.threads.max(READS_AT_ONCE_MIN));
+    chunks.try_collect().await.map_err(|error| match error {
+        ReadError::File(_, FileError::Unreachable(host, _)) => Fault::Cut(host),
+        ReadError::Crashed(crash) => crash_fault(crash),
         other => Fault::Unreadable(other.to_string()),
     })
 }
@@ -141,20 +171,23 @@ async fn train(
     assignment: Arc<Assignment>,
     communicator: Communicator,
     compute: Compute,
-    checks: Checks,
-    chunks: BTreeMap<u32, Bytes>,
+    Start { chunks, resident, checks, report_serving }: Start,
     computed: mpsc::Sender<Computed>,
 ) -> Result<(), Fault> {
     let Assignment { job, members, placement, saved_step, sources, .. } = &*assignment;
     let fault = |error| train_fault(members, error);
     let data = job.open_data().map_err(|error| Fault::Data(error.to_string()))?;
-    let hashes =
-        sources.iter().flat_map(|source| &source.chunks).map(|chunk| (chunk.index, chunk.hash)).collect();
+    let hashes = sources.iter().map(|source| (source.index, source.hash)).collect();
     let saved = (*saved_step > 0).then_some(Checkpoint { step: *saved_step, chunks, hashes });
     let starting =
         Trainer::start_with(engine, job.clone(), data, communicator, placement.clone(), compute, saved);
     let mut trainer = starting.await.map_err(fault)?;
     trainer.set_checks(checks);
+    trainer.leave_state_in(resident);
+    if SavePlan::new(job, members.len()).has_log() {
+        trainer.log_gradients();
+    }
+    let _reporting = AbortOnDropHandle::new(tokio::spawn(trainer.experts_served().then(|()| report_serving)));
 
     let unsaved = Arc::new(Semaphore::new(UNSAVED_STEPS_MAX));
     // The last step's output, until the saver may have it.

@@ -18,8 +18,10 @@ mod leader_link;
 mod manifest_writer;
 mod python;
 mod recompute;
+mod replay_service;
 mod retention;
 mod saver;
+mod state_writer;
 
 use std::{sync::Arc, time::Duration};
 
@@ -117,6 +119,8 @@ async fn accept(
     starter: &Starter,
 ) {
     let files = FileClient::new(endpoint.clone(), Some(blob_store.clone()));
+    let JobConfig { platform, info, .. } = &starter.config;
+    let replay = Arc::new(replay_service::ReplayService::new(files.clone(), *platform, info.threads));
     let mut services = JoinSet::new();
     loop {
         let call = acceptor.next().await;
@@ -127,7 +131,7 @@ async fn accept(
                 services.spawn(async { drop(serving.await) });
             }
             (Purpose::Files, connection) => {
-                services.spawn(files::serve(connection, blob_store.clone(), files.clone()));
+                services.spawn(files::serve(connection, blob_store.clone(), files.clone(), replay.clone()));
             }
             (Purpose::Recompute, connection) => {
                 let serving = idle_time.clone().serve(connection);

@@ -41,6 +41,8 @@ pub(super) struct ManifestWriter {
     open: BTreeMap<FileId, Bytes>,
     /// The record and the drop log entry of each step since the newest manifest.
     unsaved: Vec<(StepRecord, Bytes)>,
+    /// Of the chunks after the last of those steps, by number.
+    chunk_hashes: Vec<Hash>,
 }
 
 impl ManifestWriter {
@@ -63,6 +65,7 @@ impl ManifestWriter {
             manifest,
             manifest_id: head.map(|head| head.id.clone()),
             unsaved: Vec::new(),
+            chunk_hashes: Vec::new(),
             open: fetched
                 .into_iter()
                 .flatten()
@@ -86,12 +89,14 @@ impl ManifestWriter {
                 "the hosts' chunks are not exactly the state of step {step}"
             )));
         }
+        self.chunk_hashes = chunk_hashes.iter().map(|(_, hash)| *hash).collect();
         record.digest = state_digest(step, chunk_hashes).to_string();
         self.unsaved.push((record, drops.encode()));
         Ok(())
     }
 
-    /// Describes the step that was added last. `shards` hold its state, and `drop_logs` are by rank.
+    /// Describes the step that was added last. `shards` are the snapshots and gradients that were written for it,
+    /// and `drop_logs` are by rank.
     pub fn write(&mut self, shards: Vec<Shard>, drop_logs: Vec<Appended>) -> Entry {
         let (last, _) = self.unsaved.last().expect("a step was added");
         let (manifest, saved_at) = (&mut self.manifest, last.saved_at);
@@ -99,7 +104,8 @@ impl ManifestWriter {
         manifest
             .kept
             .extend(manifest.previous.clone().filter(|previous| self.job.spec.save.keeps(previous.step)));
-        (manifest.step, manifest.shards) = (last.step, shards);
+        manifest.step = last.step;
+        manifest.advance(shards, std::mem::take(&mut self.chunk_hashes));
         for (rank, appended) in drop_logs.into_iter().enumerate().filter(|(_, it)| !it.files.is_empty()) {
             manifest.drop_logs.resize(manifest.drop_logs.len().max(rank + 1), Vec::new());
             let log = &mut manifest.drop_logs[rank];

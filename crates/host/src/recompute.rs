@@ -115,7 +115,7 @@ async fn compute_with(
     request: &Request,
 ) -> Result<blake3::Hash, Fault> {
     let Request { job, saved_step, sources, last_step, .. } = request;
-    let chunks = load(&host.files, sources).await?;
+    let chunks = load(host, job, sources, Default::default()).await?;
     let before = (*saved_step > 0).then(|| Checkpoint::unguarded(*saved_step, chunks));
     let digest = host.train(|compute| steps_alone(engine, job.clone(), compute, before, *last_step)).await?;
     digest.map_err(|error| train_fault(std::slice::from_ref(&host.config.info.peer), error))

@@ -3,7 +3,7 @@
 //! After every step each host reports to rank 0, up a tree, and rank 0 checks the token accounting and works out the
 //! digest. If `save.every` skips the step, that is all, and its record and drops wait in memory. Otherwise:
 //!
-//! 1. Before it reports, each host makes its chunks and its drop records durable on its whole copyset.
+//! 1. Before it reports, each host makes its chunks durable, through `state_writer.rs`, and its drop records too.
 //! 2. Rank 0 makes the records, the drop log's entries and the manifest durable.
 //! 3. The coordinator swaps the job's record. Only then are the step, and those skipped before it, visible.
 //! 4. The commit ack travels down the tree.
@@ -14,30 +14,27 @@
 use blake3::Hash;
 use bytes::Bytes;
 use futures::future::{join_all, try_join, try_join_all};
-use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use trimtab_checkpoint::files::{BlobStoreError, File, FileError, FileId, Kind};
+use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::drop_log::{Part, StepDrops};
-use trimtab_checkpoint::saved::{ChangedChunk, HashedChunk, Shard, pack_shards};
+use trimtab_checkpoint::saved::{HashedChunk, Shard};
 use trimtab_collectives::Communicator;
 
 use super::{
     Host,
     disk_limit::DiskLimit,
     drop_log::{Appended, DropLog},
-    faults::{crash_fault, file_fault, link_fault, train_fault},
+    faults::{crash_fault, link_fault, train_fault},
     leader_link::LeaderLink,
     manifest_writer::ManifestWriter,
     retention::Retention,
+    state_writer::{self, StateWriter, Written},
 };
 use trimtab_protocol::{Assignment, CommitAck, Fault, Report};
 use trimtab_train as train;
-use trimtab_train::{Chunks, HostReport, StepOutput, StepSummary};
+use trimtab_train::{HostReport, StepOutput, StepSummary};
 
-/// Enough to keep the disks and the link busy while the next shard is packed. This times a shard's size is all the
-/// extra memory that saving takes, here and on each partner.
-const SHARDS_IN_FLIGHT: usize = 4;
 /// The leader keeps about this many of the newest records in memory, and reads others from the disks.
 const RECORDS_SENT_MAX: usize = 128;
 /// Counting fewer drop records than this takes less time than starting a thread for it.
@@ -50,15 +47,10 @@ struct Acknowledgement {
     report: HostReport,
     /// Its drop records, unless they are in the report.
     drops: Option<Part>,
-    state: HostState,
-}
-
-#[derive(Serialize, Deserialize)]
-enum HostState {
     /// The hash of each of its chunks.
-    Skipped(Vec<(u32, Hash)>),
-    /// The files that it has made durable.
-    Saved(Vec<Shard>, Appended),
+    hashes: Vec<(u32, Hash)>,
+    /// The files that it has made durable, if the step is saved.
+    files: Option<(Vec<Shard>, Appended)>,
 }
 
 pub(super) struct Saver<'a> {
@@ -67,6 +59,7 @@ pub(super) struct Saver<'a> {
     communicator: Communicator,
     /// The last step that was committed.
     saved_step: u64,
+    state_writer: StateWriter<'a>,
     drop_log: DropLog<'a>,
     disk_limit: DiskLimit<'a>,
     retention: Retention,
@@ -85,6 +78,7 @@ impl<'a> Saver<'a> {
             assignment,
             communicator,
             saved_step: assignment.saved_step,
+            state_writer: StateWriter::new(host, assignment),
             drop_log: DropLog::resume(assignment),
             disk_limit: DiskLimit::new(assignment),
             retention: Retention::default(),
@@ -100,19 +94,21 @@ impl<'a> Saver<'a> {
     ) -> Result<Option<CommitAck>, Fault> {
         let members = &self.assignment.members;
         let link_fault = |error| link_fault(members, &error);
-        let StepOutput { step, chunks, summary, report } = output;
+        let StepOutput { step, chunks, gradients, summary, report } = output;
         let platform = &self.host.config.platform;
         if let Some(meter) = &platform.memory_meter {
             (platform.tune_allocator)(step, meter);
         }
         let is_saved = step == self.next_saved_after(self.saved_step);
         let (report, drops) = self.log_drops(report).await?;
-        let state = match is_saved {
-            true => self.write_own_files(step, chunks).await?,
-            false => HostState::Skipped(chunks.into_iter().map(|(index, _, hash)| (index, hash)).collect()),
+        let hashes = chunks.iter().map(|&(index, _, hash)| (index, hash)).collect();
+        self.state_writer.add_gradients(gradients);
+        let files = match Some(chunks).filter(|_| is_saved) {
+            Some(chunks) => Some(self.write_own_files(step, chunks).await?),
+            None => None,
         };
 
-        let acknowledgement = encode(&Acknowledgement { step, report, drops, state });
+        let acknowledgement = encode(&Acknowledgement { step, report, drops, hashes, files });
         let mut commit_ack = Bytes::new();
         if let Some(acknowledgements) = self.communicator.gather(acknowledgement).await.map_err(link_fault)? {
             let (shards, drop_logs) = self.check_step(step, summary, &acknowledgements).await?;
@@ -140,8 +136,11 @@ impl<'a> Saver<'a> {
     pub async fn collect(&mut self, commit_ack: &CommitAck) {
         let expired = self.retention.expire(commit_ack.step, &commit_ack.pinned);
         if !expired.is_empty() {
-            let removals =
-                self.assignment.copyset.iter().map(|peer| self.host.files.remove(peer, expired.clone()));
+            let removals = self
+                .assignment
+                .holders()
+                .into_iter()
+                .map(|peer| self.host.files.remove(peer, expired.clone()));
             if join_all(removals).await.iter().all(Result::is_ok) {
                 self.disk_limit.refund(expired.iter().map(|file| file.bytes).sum());
             }
@@ -162,24 +161,31 @@ impl<'a> Saver<'a> {
         Ok((report, Some(self.drop_log.push(records, drops))))
     }
 
-    async fn write_own_files(&mut self, step: u64, chunks: Vec<HashedChunk>) -> Result<HostState, Fault> {
+    async fn write_own_files(
+        &mut self,
+        step: u64,
+        chunks: Vec<HashedChunk>,
+    ) -> Result<(Vec<Shard>, Appended), Fault> {
         tracing::debug!(target: "phase", step, phase = "write");
-        let to_file = self.file_namer(step, Kind::Drops);
-        let (appended, drop_files) = self.drop_log.flush(&self.host.files, to_file).await;
-        let state_bytes: u64 = chunks.iter().map(|(_, bytes, _)| bytes.len() as u64).sum();
+        let to_file = self.file_namer(step);
+        let flushed = self.drop_log.flush(&self.host.files, |content| to_file(Kind::Drops, content));
+        let (appended, drop_files) = flushed.await;
+        let batch = self.state_writer.prepare(step, chunks).await?;
         let drop_bytes: u64 = appended.files.iter().map(|file| file.bytes).sum();
-        self.disk_limit.charge(state_bytes + drop_bytes, &self.host.files).await?;
+        self.disk_limit.charge(batch.bytes() + drop_bytes, &self.host.files).await?;
 
+        let (host, assignment) = (self.host, self.assignment);
         let write_drops = async {
             for file in &drop_files {
-                self.put(file).await?;
+                put(host, assignment, file).await?;
             }
             Ok(())
         };
-        let (shards, ()) = try_join(self.write_shards(step, chunks), write_drops).await?;
-        shards.iter().for_each(|shard| self.retire_state(&shard.file));
+        let (Written { files, superseded }, ()) =
+            try_join(self.state_writer.write(batch, to_file), write_drops).await?;
+        superseded.into_iter().for_each(|file| self.retire_state(file, step));
         appended.absorbed.iter().for_each(|file| self.retention.retire(file.clone(), self.saved_step));
-        Ok(HostState::Saved(shards, appended))
+        Ok((files, appended))
     }
 
     /// On rank 0: checks a step and hands it to the manifest writer. Returns the files that the hosts wrote for it.
@@ -193,20 +199,16 @@ impl<'a> Saver<'a> {
         let (mut reports, mut parts, mut chunk_hashes) = (Vec::new(), Vec::new(), Vec::new());
         let (mut shards, mut drop_logs) = (Vec::new(), Vec::new());
         for bytes in acknowledgements {
-            let Acknowledgement { step: acknowledged, report, drops, state } = decode(bytes)?;
+            let Acknowledgement { step: acknowledged, report, drops, hashes, files } = decode(bytes)?;
             if acknowledged != step {
                 return Err(Fault::Refused(format!("a host acknowledged step {acknowledged}, not {step}")));
             }
             reports.push(report);
             parts.extend(drops);
-            match state {
-                HostState::Skipped(hashes) => chunk_hashes.extend(hashes),
-                HostState::Saved(written, appended) => {
-                    let chunks = written.iter().flat_map(|shard| &shard.chunks);
-                    chunk_hashes.extend(chunks.map(|chunk| (chunk.index, chunk.hash)));
-                    shards.extend(written);
-                    drop_logs.push(appended);
-                }
+            chunk_hashes.extend(hashes);
+            if let Some((written, appended)) = files {
+                shards.extend(written);
+                drop_logs.push(appended);
             }
         }
         let (job, ids): (_, Vec<String>) =
@@ -233,9 +235,10 @@ impl<'a> Saver<'a> {
 
         // The manifest comes last: beside one whose history is missing, a new leader cannot tell an unfinished step
         // from a committed one that absent hosts hold, and must wait for hosts that may be gone for good.
-        try_join_all([&entry.records, &entry.drops].map(|file| self.put(file))).await?;
-        self.put(&entry.manifest).await?;
-        self.retire_state(entry.manifest.id());
+        try_join_all([&entry.records, &entry.drops].map(|file| put(self.host, self.assignment, file)))
+            .await?;
+        put(self.host, self.assignment, &entry.manifest).await?;
+        self.retire_state(entry.manifest.id().clone(), self.next_saved_after(step));
         for file in entry.absorbed {
             self.retention.retire(file, self.saved_step);
         }
@@ -249,26 +252,10 @@ impl<'a> Saver<'a> {
         leader.commit_acks.recv().await.ok_or_else(|| Fault::Refused("the generation has ended".into()))
     }
 
-    async fn write_shards(&self, step: u64, chunks: Vec<HashedChunk>) -> Result<Vec<Shard>, Fault> {
-        let write = |packed: Result<(Shard, File), ChangedChunk>| async move {
-            let (shard, file) = packed.map_err(|ChangedChunk(index)| {
-                let chunk = Chunks::of(&self.assignment.job).describe(index);
-                self.corrupt(format!("the snapshot of {chunk}"))
-            })?;
-            // The benchmark's build, which shows what saving costs, keeps only records and manifests.
-            if !cfg!(feature = "no-save") {
-                self.put(&file).await?;
-            }
-            Ok(shard)
-        };
-        let packed = pack_shards(chunks, self.file_namer(step, Kind::Shard));
-        stream::iter(packed).map(write).buffered(SHARDS_IN_FLIGHT).try_collect().await
-    }
-
-    fn file_namer(&self, step: u64, kind: Kind) -> impl Fn(Bytes) -> File + use<'a> {
+    fn file_namer(&self, step: u64) -> impl Fn(Kind, Bytes) -> File + use<'a> {
         let (generation, saved_step) = (&self.assignment.generation, self.saved_step);
         let saved_step = if planted(Bug::SkippedStepsCountAsSaved) { step - 1 } else { saved_step };
-        move |content| {
+        move |kind, content| {
             File::new(generation.job.clone(), step, generation.number, kind, content).after(saved_step)
         }
     }
@@ -281,29 +268,11 @@ impl<'a> Saver<'a> {
         self.host.config.platform.compute(work).await.map_err(crash_fault)
     }
 
-    fn corrupt(&self, what: String) -> Fault {
-        Fault::Corrupt(self.host.config.info.peer.id.clone(), what)
-    }
-
-    /// Shared access, so that several files can be in flight.
-    fn put<'b>(&self, file: &'b File) -> impl Future<Output = Result<(), Fault>> + use<'a, 'b> {
-        let (files, copyset) = (&self.host.files, &self.assignment.copyset);
-        let copyset = if planted(Bug::CommitBeforeSecondCopy) { &copyset[..1] } else { &copyset[..] };
-        let damaged = self.corrupt("a file on its way to another host".into());
-        async move {
-            try_join_all(copyset.iter().map(|peer| files.put(peer, file))).await.map(drop).map_err(|error| {
-                match error {
-                    FileError::Refused(_, BlobStoreError::Damaged) => damaged,
-                    other => file_fault(other),
-                }
-            })
-        }
-    }
-
-    /// A step's state stays until the next but one is saved, so that `verify` can recompute the next from it.
-    fn retire_state(&mut self, file: &FileId) {
-        if !self.assignment.job.spec.save.keeps(file.step) {
-            self.retention.retire(file.clone(), self.next_saved_after(file.step));
+    /// Gives up a file that the saved step `next` no longer needs. It stays until the one after that, so that `verify` can
+    /// recompute `next`.
+    fn retire_state(&mut self, file: FileId, next: u64) {
+        if file.kind == Kind::Gradients || !self.assignment.job.spec.save.keeps(file.step) {
+            self.retention.retire(file, next);
         }
     }
 
@@ -311,6 +280,12 @@ impl<'a> Saver<'a> {
         let spec = &self.assignment.job.spec;
         spec.save.next_after(step, spec.steps)
     }
+}
+
+/// Stores a file of the history on the host's copyset.
+async fn put(host: &Host, Assignment { copyset, .. }: &Assignment, file: &File) -> Result<(), Fault> {
+    let copyset = if planted(Bug::CommitBeforeSecondCopy) { &copyset[..1] } else { &copyset[..] };
+    state_writer::put(host, copyset, file).await
 }
 
 fn encode(message: &impl Serialize) -> Bytes {

@@ -30,5 +30,6 @@ pub use job::Job;
 pub use self_test::SelfTest;
 pub use spec::{EvalConfig, ExchangeConfig, JobSpec, NumericsConfig, ParallelismConfig, SaveConfig};
 pub use tensors::{Import, ImportSum};
+pub use trimtab_engine_native::OptimizerKind;
 pub use trimtab_sandbox::Code;
 pub use upload::Upload;

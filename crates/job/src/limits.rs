@@ -11,6 +11,8 @@ use crate::{BatchLayout, InitConfig, JobError, JobSpec};
 
 /// The records and drops of unsaved steps wait in memory.
 const SAVE_EVERY_MAX: u64 = 1000;
+/// A recovery reads and replays up to this many entries for each chunk.
+const SNAPSHOT_EVERY_MAX: u64 = 64;
 const STEPS_MAX: u64 = 1 << 31;
 const ASSIGNMENTS_PER_STEP_MAX: u64 = 1 << 31;
 const HOSTS_MAX: u64 = 1 << 14;
@@ -93,6 +95,9 @@ impl JobSpec {
         let copies_min = if self.hosts == Some(1) { 1 } else { 2 };
         within("save.copies", self.save.copies as u64, copies_min..=COPIES_MAX)?;
         within("save.every", self.save.every, 1..=SAVE_EVERY_MAX)?;
+        // Only the built-in optimizers can be replayed without a job's own code.
+        let snapshot_every_max = if self.torch.is_some() { 1 } else { SNAPSHOT_EVERY_MAX };
+        within("save.snapshot_every", self.save.snapshot_every.unwrap_or(1), 1..=snapshot_every_max)?;
         within("eval.tokens", self.eval.tokens as u64, 1..=EVAL_TOKENS_MAX)?;
         for (key, hosts) in [("hosts", self.hosts), ("min_hosts", self.min_hosts)] {
             within(key, hosts.unwrap_or(1) as u64, 1..=HOSTS_MAX)?;

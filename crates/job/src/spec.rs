@@ -174,6 +174,9 @@ pub struct SaveConfig {
     pub every: u64,
     /// Also keep every step that is a multiple of this, for export; 0 keeps only the newest.
     pub keep_every: u64,
+    /// Saves from one snapshot of a chunk to the next. Those between store only its gradients, so 1 keeps no log.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub snapshot_every: Option<u64>,
 }
 
 impl SaveConfig {
@@ -191,7 +194,7 @@ impl SaveConfig {
 
 impl Default for SaveConfig {
     fn default() -> Self {
-        Self { copies: 2, every: 1, keep_every: 0 }
+        Self { copies: 2, every: 1, keep_every: 0, snapshot_every: None }
     }
 }
 

@@ -44,6 +44,14 @@ impl Holders {
         Self { ep_ranks: groups.iter().enumerate().map(of_group).collect(), coordinates, experts }
     }
 
+    /// The layer and index of each expert that `rank` holds.
+    pub fn held_by(&self, rank: usize) -> impl Iterator<Item = (usize, u32)> {
+        let Coordinates { group, ep_rank } = self.coordinates[rank];
+        let held =
+            self.ep_ranks[group].iter().enumerate().filter(move |&(_, &holder)| holder as usize == ep_rank);
+        held.map(|(chunk, _)| (chunk / self.experts, (chunk % self.experts) as u32))
+    }
+
     /// The `ep_rank` that holds each expert of a layer in `group`.
     pub fn of_layer(&self, group: usize, layer: usize) -> &[u32] {
         &self.ep_ranks[group][layer * self.experts..][..self.experts]

@@ -11,6 +11,7 @@ mod holders;
 mod load;
 mod memory;
 mod owners;
+mod saving;
 mod schedule;
 mod stragglers;
 
@@ -22,6 +23,7 @@ pub use holders::{Coordinates, Holders};
 pub use load::LoadModel;
 pub use memory::{Footprint, UNSETTLED_BYTES_MAX, footprint};
 pub use owners::OwnerHint;
+pub use saving::SavePlan;
 pub use schedule::{Schedule, TokenHolder};
 pub use stragglers::Speeds;
 

@@ -9,7 +9,7 @@ use trimtab_job::{BatchLayout, Job, JobSpec};
 
 use super::cost::WIRE_BYTES_PER_PARAMETER;
 use super::stragglers::TOKEN_SHARE_MAX;
-use super::{HostShape, MemoryPlan};
+use super::{HostShape, MemoryPlan, SavePlan};
 use trimtab_wire::RowFormat;
 
 /// A host begins no further microbatch while the next rank has more of its cross-check's samples than this to compute.
@@ -47,6 +47,8 @@ pub struct Footprint {
     /// The free space that a host needs for its files, the copies that it keeps for others, the steps kept for export and
     /// the history. It leaves a quarter over on the usual host, and is enough for the fullest.
     pub disk_bytes: u64,
+    /// The most that they are expected to take on the fullest host.
+    pub disk_used_bytes: u64,
     /// The most that the job's files take on one disk after the loss of any one host.
     pub disk_after_loss_bytes: u64,
 }
@@ -63,14 +65,30 @@ pub fn footprint(job: &Job, hosts: usize) -> Footprint {
         spans_machines: true,
     };
     let leanest = *memory.plans(share).last().expect("there is always a plan");
+    let plan = SavePlan::new(job, hosts);
+    let state_disk_bytes =
+        if plan.has_log() { logged_disk_bytes(spec, plan, hosts) } else { memory.state_disk_bytes(hosts) };
     let [usual, fullest, disk_after_loss_bytes] =
-        memory.state_disk_bytes(hosts).map(|bytes| bytes.saturating_add(spec.history_disk_bytes(hosts)));
+        state_disk_bytes.map(|bytes| bytes.saturating_add(spec.history_disk_bytes(hosts)));
     Footprint {
         parameters: model.dense_parameters() + model.expert_parameters(),
         memory_bytes: memory.bytes(share, leanest),
+        disk_used_bytes: fullest,
         disk_bytes: usual.saturating_add(usual / 3).max(fullest),
         disk_after_loss_bytes,
     }
+}
+
+/// Like [`MemoryModel::state_disk_bytes`], for a job that keeps a gradient log.
+fn logged_disk_bytes(spec: &JobSpec, plan: SavePlan, hosts: usize) -> [u64; 3] {
+    let (copies, kept_steps) =
+        (spec.save.copies.min(hosts), spec.steps.checked_div(spec.save.keep_every).unwrap_or(0));
+    let copy_bytes = plan.held_bytes() as f64 + kept_steps as f64 * plan.state_bytes as f64;
+    // What a host holds for those that are left over, or that were lost, is spread over its copysets.
+    let copies_held = |extra: usize| (copies as f64 + extra as f64 / plan.copysets as f64).min(hosts as f64);
+    // After a loss the survivors own more. Their logs move to new partners, and the old files wait for the repairer.
+    let after_loss = copies_held(2 * copies) * hosts as f64 / (hosts - 1).max(1) as f64;
+    [copies_held(0), copies_held(hosts % copies), after_loss].map(|copies| (copies * copy_bytes) as u64)
 }
 
 /// One host's part of a job.
@@ -92,6 +110,8 @@ pub(super) struct MemoryModel {
     row_bytes: u64,
     dense_state_bytes: u64,
     dense_replica_bytes: u64,
+    /// How all hosts together save.
+    saving: SavePlan,
 }
 
 impl MemoryModel {
@@ -102,6 +122,7 @@ impl MemoryModel {
             model: model.clone(),
             layout: job.batch_layout(),
             spec: job.spec.clone(),
+            saving: SavePlan::new(job, 1),
             row_bytes: RowFormat::new(job.spec.exchange.precision, model.hidden).bytes() as u64,
             dense_state_bytes: chunks.map(|chunk| 4 * chunk.state_values as u64).sum(),
             dense_replica_bytes: (model.dense_parameters() as f64 * REPLICA_BYTES_PER_PARAMETER) as u64
@@ -208,6 +229,7 @@ impl MemoryModel {
         BASE_BYTES
             + state_bytes
             + (2 * state_bytes).min(SAVE_BUFFER_BYTES)
+            + self.saving.logged_bytes / share.hosts as u64
             + self.dense_replica_bytes
             + expert_bytes
             + self.activation_bytes(share, plan.microbatches_in_flight, plan.recompute)

@@ -4,7 +4,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-pub use trimtab_coordinator::{Copies, HostState, JobState, Recovery, SuspectSteps, Verification};
+pub use trimtab_coordinator::{
+    Copies, HostState, JobState, Recovering, Recovery, SuspectSteps, Verification,
+};
 use trimtab_job::Code;
 pub use trimtab_train::{DropRecord, RerouteRecord, StepRecord};
 use utoipa::{IntoParams, ToSchema};
@@ -103,6 +105,8 @@ pub struct JobReport {
     pub copies: Option<Copies>,
     /// The interruptions that the leading server has seen, oldest first.
     pub recoveries: Vec<Recovery>,
+    /// The interruption since the newest saved step, if there is one.
+    pub recovering: Option<Recovering>,
     /// Saved steps that a host may have spoiled, each also among the warnings; `None` if that cannot be told now.
     pub suspect: Option<Vec<SuspectSteps>>,
     /// Problems that the owner should know of, each with what to change.
@@ -211,6 +215,9 @@ pub struct ParallelPlan {
 /// A rough estimate of what saving costs a job.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SaveCost {
+    /// What each host writes to its disk in a day, copies for others included.
+    #[serde(default)]
+    pub written_bytes_per_day: u64,
     /// The share of the job's time, from 0 to 1.
     pub share: f64,
     /// If that is over 5%, the `save.every` that would bring it down to 5%.
@@ -226,6 +233,9 @@ pub struct HostNeeds {
     pub memory_bytes: u64,
     /// Free disk space on each, copies included.
     pub disk_bytes: u64,
+    /// The most that the job's files are expected to take on each.
+    #[serde(default)]
+    pub disk_used_bytes: u64,
     /// The most that the loss of another host can raise that to.
     #[serde(default)]
     pub disk_after_loss_bytes: u64,

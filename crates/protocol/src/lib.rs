@@ -14,6 +14,7 @@ mod platform;
 pub mod probe;
 mod python;
 pub mod recompute;
+pub mod replay;
 pub mod watchdog;
 
 pub use messages::*;

@@ -6,13 +6,14 @@
 //! - No tokens, counts, gradients or shards travel here. For each saved step, the leader receives one message
 //!   from one host and answers it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
-use trimtab_checkpoint::files::{FileId, Peer};
-use trimtab_checkpoint::saved::{Chunk, Manifest};
+use trimtab_checkpoint::files::{FileId, Peer, Source};
+use trimtab_checkpoint::saved::Manifest;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_collectives::MeshOptions;
 use trimtab_job::{Job, SelfTest};
@@ -108,6 +109,8 @@ pub enum Report {
     /// From every rank, in place of training, if the job has its own code and the assignment has no reference.
     SelfTested(SelfTest),
     Failed(Fault),
+    /// Once from every rank: each expert that it holds has processed tokens in this generation.
+    Serving,
 }
 
 /// The leader's acknowledgement that a step is committed.
@@ -130,8 +133,12 @@ pub struct Assignment {
     /// The expert-parallel groups, and the owner of each chunk.
     pub placement: Arc<Placement>,
     pub rank: usize,
-    /// The hosts that store this host's files, starting with itself.
+    /// The hosts that store this host's history, starting with itself.
     pub copyset: Vec<Peer>,
+    /// The copysets that its chunks are dealt to. The first is `copyset`.
+    pub state_copysets: Vec<Vec<Peer>>,
+    /// By chunk, the hosts on which its gradient log can be continued. Any other chunk needs a snapshot first.
+    pub log_holders: BTreeMap<u32, Vec<Peer>>,
     /// The step to resume from, or 0 to initialize the weights.
     pub saved_step: u64,
     /// Where to read the chunks of that step which this host owns.
@@ -149,19 +156,16 @@ pub struct Assignment {
 }
 
 impl Assignment {
+    /// Every host that this one writes to.
+    pub fn holders(&self) -> BTreeSet<&Peer> {
+        self.state_copysets.iter().chain(self.log_holders.values()).flatten().collect()
+    }
+
     /// What is remembered of it, so that the next generation moves as little as it can.
     pub fn last_rank(&self) -> LastRank {
         let owned_chunks = self.placement.owned_by(self.rank).collect();
         LastRank { generation: self.generation.clone(), rank: self.rank, owned_chunks }
     }
-}
-
-/// Where some saved chunks can be read.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Source {
-    pub file: FileId,
-    pub chunks: Vec<Chunk>,
-    pub holders: Vec<Peer>,
 }
 
 /// What a host needs to know to append to a rank's drop log.

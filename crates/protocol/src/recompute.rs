@@ -8,10 +8,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
+use trimtab_checkpoint::files::Source;
 use trimtab_job::{Job, SelfTest};
 use trimtab_net::{ConnectionError, Endpoint, Purpose};
 
-use crate::{MESSAGE_BYTES_MAX, Source};
+use crate::MESSAGE_BYTES_MAX;
 
 #[derive(Serialize, Deserialize)]
 pub struct Request {

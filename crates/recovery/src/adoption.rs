@@ -48,14 +48,16 @@ pub fn decide(
     }
     let is_missing = |file: &FileId| inventory.sources(file).is_empty();
     let named = manifest.files();
-    let mut written: Vec<FileId> =
-        named.filter(|file| file.step == candidate.step).chain([candidate]).cloned().collect();
+    let mut written: Vec<FileId> = named
+        .filter(|file| file.step == candidate.step || file.kind.is_state())
+        .chain([candidate])
+        .cloned()
+        .collect();
     // Shards and the hosts' drop logs are durable before their manifest is written, and abandoning a step removes all.
     // If the manifest has all its copies, a missing one was therefore lost, and the job must not go back.
     if record.saved_step() < proven && intact_copies >= copies {
-        let is_a_hosts_own = |file: &FileId| {
-            file.kind == Kind::Shard || manifest.drop_logs.iter().any(|log| log.contains(file))
-        };
+        let is_a_hosts_own =
+            |file: &FileId| file.kind.is_state() || manifest.drop_logs.iter().any(|log| log.contains(file));
         written.retain(|file| !is_a_hosts_own(file) || !is_missing(file));
     }
     if written.iter().any(is_missing) { Adoption::Skip } else { Adoption::OnceReplicated(written) }

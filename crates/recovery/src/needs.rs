@@ -1,7 +1,7 @@
 //! Decides which of a job's files must exist and which are garbage. No I/O.
 //!
 //! Invariant: a file is garbage only if no present or future manifest can name it. Those are the files of
-//! steps up to the saved one that the saved manifest does not name. This holds however stale the record is.
+//! steps up to the saved one that the saved manifest neither names nor has as whole forms. This holds however stale the record is.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -48,16 +48,24 @@ impl<'a> Needs<'a> {
                 && !record.submission.job.spec.save.keeps(id.step)
                 && newest.is_some_and(|newest| newest.kept.binary_search(id).is_err());
             wanted.push(Wanted { file: id, shard: None, is_short_lived });
-            let shards = manifest.iter().flat_map(|manifest| &manifest.shards);
+            let shards = manifest.iter().flat_map(|manifest| manifest.state());
             wanted.extend(shards.map(|shard| Wanted {
                 file: &shard.file,
                 shard: Some(shard),
                 is_short_lived,
             }));
         }
-        let named = wanted.iter().map(|wanted| wanted.file).collect();
+        // Steps with a gradient log share most of their files. One that any of them needs for long is not short-lived.
+        let lasting = BTreeSet::from_iter(wanted.iter().filter(|it| !it.is_short_lived).map(|it| it.file));
+        let mut named = BTreeSet::new();
+        wanted.retain(|it| it.is_short_lived != lasting.contains(it.file) && named.insert(it.file));
         let unread = manifests.iter().filter(|(_, read)| read.is_none()).map(|(id, _)| id.step).collect();
         Self { wanted, named, unread, record }
+    }
+
+    /// Keeps the whole forms of the newest step too. They are not among the `wanted`, since the step is safe without them.
+    pub fn keep(&mut self, whole_forms: &'a [Shard]) {
+        self.named.extend(whole_forms.iter().map(|shard| &shard.file));
     }
 
     /// Whether nothing will ever need `file` again. Older submissions are needed until the newest is safe.

@@ -105,6 +105,9 @@ pub struct Recovery {
     pub cause: String,
     /// From the saved step before it to that step.
     pub seconds: f64,
+    /// From the fault until every expert had processed tokens again. Earlier versions did not measure it.
+    #[serde(default)]
+    pub serving_seconds: Option<f64>,
     /// The hosts that the job went on with.
     pub hosts: usize,
 }

@@ -8,6 +8,7 @@ use trimtab_placement::Holders;
 use trimtab_wire::RowFormat;
 
 use crate::exec::ComputePool;
+use crate::serving::Serving;
 use crate::{Checks, Chunks, Placement};
 
 pub(crate) struct Context {
@@ -20,6 +21,7 @@ pub(crate) struct Context {
     pub rank: usize,
     pub checks: Checks,
     pub pool: ComputePool,
+    pub serving: Serving,
 }
 
 impl Context {

@@ -31,6 +31,7 @@ mod replicas;
 mod report;
 mod routing;
 mod sampling;
+mod serving;
 mod state;
 mod step;
 // These tests damage private state and messages, so they are compiled as part of the crate.
@@ -45,12 +46,15 @@ pub use exec::{Clocks, Compute, TIMELINE_TARGET, TaskRunner};
 pub use record::{Breakdown, LayerRecord, SourceRecord, StepRecord};
 pub use report::{HostReport, StepSummary, check_step, read_drop_log};
 pub use sampling::Checks;
-pub use state::{Checkpoint, NamedTensor, Recut, export_runs, exported_bytes, named_tensors};
+pub use state::{
+    Checkpoint, NamedTensor, Recut, Replayer, Replaying, Resident, export_runs, exported_bytes, named_tensors,
+};
 pub use step::StepOutput;
 pub use trainer::Trainer;
 pub use trimtab_balance::{DropReason, DropRecord, LogRecord, RerouteRecord};
 pub use trimtab_placement::{
-    Chunks, Footprint, HostShape, MemoryPlan, OwnerHint, Parallelism, Placement, footprint, hosts_max,
+    Chunks, Footprint, HostShape, MemoryPlan, OwnerHint, Parallelism, Placement, SavePlan, footprint,
+    hosts_max,
 };
 
 /// Goes up whenever the same job would give other bits. State saved under another version is not resumed.

@@ -16,8 +16,9 @@ use crate::cross_check;
 use crate::exec::{Compute, ComputePool, Peers};
 use crate::replicas::Replicas;
 use crate::routing::Speculation;
+use crate::serving::Serving;
 use crate::state::{GradientScales, State};
-use crate::{Checkpoint, Checks, Chunks, Placement, TrainError};
+use crate::{Checkpoint, Checks, Chunks, Placement, Resident, TrainError};
 
 /// One rank of a job's training. All ranks of a mesh start together and take each step together.
 ///
@@ -61,10 +62,12 @@ impl Trainer {
         saved: Option<Checkpoint>,
     ) -> Result<Self, TrainError> {
         let (chunks, batches) = (Chunks::of(&job), job.batches(data.clone())?);
+        let holders = Holders::new(&placement, &chunks);
         let context = Context {
+            serving: Serving::new(holders.held_by(communicator.rank())),
             engine,
             format: RowFormat::new(job.spec.exchange.precision, chunks.description().hidden),
-            holders: Holders::new(&placement, &chunks),
+            holders,
             rank: communicator.rank(),
             pool: ComputePool::new(compute).map_err(TrainError::Threads)?,
             checks: Checks::default(),
@@ -127,10 +130,25 @@ impl Trainer {
         self.context.checks = checks;
     }
 
+    /// Has every further step hand out its gradients, for a [`Replayer`](crate::Replayer).
+    pub fn log_gradients(&mut self) {
+        self.state.is_logged = true;
+    }
+
+    /// Leaves this host's chunks in `resident` when the trainer ends.
+    pub fn leave_state_in(&mut self, resident: Resident) {
+        self.state.share_through(resident);
+    }
+
     /// Completes once the next step's weights have arrived. The network is then quiet for a while, so that is the
     /// time to save the last step.
     pub fn next_weights_arrived(&self) -> impl Future<Output = ()> + use<> {
         self.weights_arrived.clone().notified_owned()
+    }
+
+    /// Completes once every expert that this host holds has processed tokens, or else with the first step.
+    pub fn experts_served(&self) -> impl Future<Output = ()> + use<> {
+        self.context.serving.all_used()
     }
 
     /// The last step taken, or the one that it started from.

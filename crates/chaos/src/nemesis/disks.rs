@@ -4,7 +4,7 @@
 //! one copy through no fault of the nemesis is fair game: it is unfinished, garbage, or a bug.
 
 use bytes::Bytes;
-use trimtab_checkpoint::files::{FileId, Kind};
+use trimtab_checkpoint::files::FileId;
 
 use super::copies::intact;
 use super::testbed::{Disruption, Files, Node, Order, Testbed};
@@ -68,7 +68,7 @@ impl<T: Testbed> Nemesis<'_, T> {
             (self.testbed.layout().hosts().collect(), self.testbed.recorder().job().clone());
         self.disrupt(&hosts, Disruption::Kill);
         let is_recent_shard = |name: &String| {
-            FileId::parse(name).is_some_and(|id| id.job == job && id.kind == Kind::Shard && id.step >= step)
+            FileId::parse(name).is_some_and(|id| id.job == job && id.kind.is_state() && id.step >= step)
         };
         let wanted: Vec<String> =
             self.testbed.files(self.rng.pick(&hosts)).into_keys().filter(is_recent_shard).collect();

@@ -126,6 +126,7 @@ impl Simulator {
         settings.extend(VARIANTS[scenario.variant].iter().chain(further).map(|setting| setting.to_string()));
         let mut spec = JobSpec::parse(JOB, &settings)?;
         (spec.save.copies, spec.save.every) = (scenario.layout.copies, scenario.save_every);
+        spec.save.snapshot_every = scenario.snapshot_every;
         Ok(Job::bind(spec, &self.data)?)
     }
 }

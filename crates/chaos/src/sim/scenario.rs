@@ -84,6 +84,8 @@ pub struct Scenario {
     pub hosts_wanted: usize,
     /// The job's `save.every`.
     pub save_every: u64,
+    /// The job's `save.snapshot_every`. Without one, so small a job keeps no gradient log.
+    pub snapshot_every: Option<u64>,
     /// Whether a second job competes for the hosts.
     pub has_rival: bool,
     /// Hosts that the pool lists and that never come back, as after the end of an allocation.
@@ -133,6 +135,11 @@ impl Scenario {
         scenario
     }
 
+    /// The same for a job that keeps a gradient log, of a length that `seed` decides.
+    pub fn with_gradient_log(self, seed: u64) -> Self {
+        Self { snapshot_every: Some(Rng::new(seed, "save.snapshot_every").pick(&[2, 3, 8])), ..self }
+    }
+
     /// Three times the faults, on more hosts, against a job slow enough to be under way through them all.
     fn into_gale(mut self, rng: &mut Rng) -> Self {
         let more = rng.index(4);
@@ -168,6 +175,7 @@ impl Scenario {
             has_rival: storm && rng.one_in(4),
             gone_hosts: 0,
             save_every: 1,
+            snapshot_every: None,
         }
     }
 
@@ -188,6 +196,7 @@ impl Scenario {
             has_rival: false,
             gone_hosts: 0,
             save_every: 1,
+            snapshot_every: None,
             storm: false,
             faults: Vec::new(),
         }

@@ -55,6 +55,9 @@ pub enum BlobStoreError {
     /// The disk is full, failing or hung.
     #[error("the disk failed ({0}); free space on it, or replace it")]
     Disk(String),
+    /// Every entry was intact, and yet the result is not what was saved.
+    #[error("a gradient log does not replay to its chunk's hash")]
+    Diverges,
 }
 
 /// One file of a listing.

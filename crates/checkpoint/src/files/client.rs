@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout};
 use trimtab_net::{Endpoint, Purpose, Receiver, Sender};
 
 use super::{
-    BlobStore, BlobStoreError, DiskListing, File, FileId,
+    BlobStore, BlobStoreError, DiskListing, Extent, File, FileId, Source,
     messages::{FILE_BYTES_MAX, Peer, Reply, Request},
 };
 use crate::{HostId, JobId};
@@ -80,6 +80,22 @@ impl FileClient {
     ) -> Result<Bytes, FileError> {
         self.read_first_good(id, range, holders, |bytes| (blake3::hash(&bytes) == hash).then_some(bytes))
             .await
+    }
+
+    /// Reads an extent from the first of its holders that has it intact.
+    pub async fn fetch_extent(&self, extent: &Extent) -> Result<Bytes, FileError> {
+        self.fetch_part(&extent.file, extent.range.clone(), extent.hash, &extent.holders).await
+    }
+
+    /// Has `peer` replay chunks of the encoded `job` and check their hashes. Given a `name`, it stores them durably too.
+    pub async fn replay(
+        &self,
+        peer: &Peer,
+        job: &Bytes,
+        sources: Vec<Source>,
+        name: Option<&FileId>,
+    ) -> Result<(), FileError> {
+        self.call(peer, Request::Replay(sources, name.cloned()), job.clone()).await.map(drop)
     }
 
     /// Has `peer` reread a file from its disk.

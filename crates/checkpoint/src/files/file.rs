@@ -27,15 +27,25 @@ pub enum Kind {
     Submission,
     /// A revision of the pool's register, which belongs to no job; its `step` is the revision's number.
     Register,
+    /// The gradients of some chunks since the previous saved step, concatenated.
+    Gradients,
 }
 
-const KIND_NAMES: [(Kind, &str); 6] = [
+impl Kind {
+    /// Whether it is part of a step's state.
+    pub fn is_state(self) -> bool {
+        matches!(self, Self::Shard | Self::Gradients)
+    }
+}
+
+const KIND_NAMES: [(Kind, &str); 7] = [
     (Kind::Shard, "shard"),
     (Kind::Manifest, "manifest"),
     (Kind::Records, "records"),
     (Kind::Drops, "ledgers"),
     (Kind::Submission, "card"),
     (Kind::Register, "register"),
+    (Kind::Gradients, "gradients"),
 ];
 
 /// The full name of a file. Ids of one job sort by step, then by generation.
@@ -104,6 +114,11 @@ impl FileId {
     /// The same name, for a step that follows a saved step other than the one just before it.
     pub fn after(self, previous_saved_step: u64) -> Self {
         Self { skipped_steps: self.step.saturating_sub(previous_saved_step).saturating_sub(1), ..self }
+    }
+
+    /// The name of other content that the same saving of a step could have written.
+    pub fn sibling(&self, kind: Kind, bytes: u64, hash: Hash) -> Self {
+        Self { kind, bytes, hash: hash.into(), ..self.clone() }
     }
 
     /// The hash of the content.

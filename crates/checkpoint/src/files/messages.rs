@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use super::{BlobStoreError, DiskListing, FileId};
+use super::{BlobStoreError, DiskListing, FileId, Source};
 use crate::{HostId, JobId};
 
 /// The size limit of a file. Shards are much smaller, unless a single chunk is this large.
@@ -31,6 +31,8 @@ pub(super) enum Request {
     Copy(FileId, Vec<Peer>),
     /// Store the content of the first file under the second name too.
     Link(FileId, FileId),
+    /// Replay these chunks of the job in the payload, and store them under the name, if there is one.
+    Replay(Vec<Source>, Option<FileId>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -9,6 +9,7 @@ mod disk;
 mod file;
 mod messages;
 mod service;
+mod source;
 
 pub use blob_store::{BlobStore, BlobStoreError, DiskListing, Held, JobWrites};
 pub use client::{FileClient, FileError};
@@ -17,3 +18,4 @@ pub(crate) use file::FileIdV2;
 pub use file::{File, FileId, Kind};
 pub use messages::Peer;
 pub use service::serve;
+pub use source::{Extent, Replay, Source};

@@ -3,13 +3,13 @@
 //! Every request is idempotent. During a long request the service sends keepalives, so a client can tell a
 //! slow disk from a dead host.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use trimtab_net::Connection;
 
 use super::messages::{FILE_BYTES_MAX, Reply, Request};
-use super::{BlobStore, BlobStoreError, File, FileClient};
+use super::{BlobStore, BlobStoreError, File, FileClient, Replay};
 use crate::HostId;
 
 const WORKING_NOTICE: Duration = Duration::from_secs(1);
@@ -17,7 +17,12 @@ const WORKING_NOTICE: Duration = Duration::from_secs(1);
 const IDLE: Duration = Duration::from_secs(300);
 
 /// Answers requests until the connection ends.
-pub async fn serve(connection: Connection, blob_store: BlobStore, client: FileClient) {
+pub async fn serve(
+    connection: Connection,
+    blob_store: BlobStore,
+    client: FileClient,
+    replay: Arc<dyn Replay>,
+) {
     let (mut sender, mut receiver) = connection.split();
     receiver.set_timeout(Some(IDLE));
     while let Ok(((host, request), payload)) = receiver.receive::<(HostId, Request)>(FILE_BYTES_MAX).await {
@@ -25,7 +30,7 @@ pub async fn serve(connection: Connection, blob_store: BlobStore, client: FileCl
             if host != *blob_store.host() {
                 return (Reply::WrongHost, Bytes::new());
             }
-            let answer = answer(&blob_store, &client, request, payload).await;
+            let answer = answer(&blob_store, &client, &*replay, request, payload).await;
             answer.unwrap_or_else(|error| (Reply::Failed(error), Bytes::new()))
         };
         let mut work = std::pin::pin!(work);
@@ -45,6 +50,7 @@ pub async fn serve(connection: Connection, blob_store: BlobStore, client: FileCl
 async fn answer(
     blob_store: &BlobStore,
     client: &FileClient,
+    replay: &dyn Replay,
     request: Request,
     payload: Bytes,
 ) -> Result<(Reply, Bytes), BlobStoreError> {
@@ -61,6 +67,12 @@ async fn answer(
         Request::Remove(ids) => {
             for id in &ids {
                 blob_store.remove(id).await?;
+            }
+        }
+        Request::Replay(sources, name) => {
+            let content = replay.replay(payload, sources).await?;
+            if let Some(name) = name {
+                blob_store.put(&File::checked(&name, content).ok_or(BlobStoreError::Diverges)?).await?;
             }
         }
         Request::Copy(id, holders) => {

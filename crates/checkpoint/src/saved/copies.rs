@@ -14,6 +14,30 @@ use std::collections::BTreeSet;
 /// The other sites take a copy only where no member could add a domain, or a host. A set is shorter
 /// than `copies` only if there are too few sites.
 pub fn copysets(sites: &[&str], members: usize, copies: usize) -> Vec<Vec<usize>> {
+    copysets_beside(sites, copies, &vec![Vec::new(); members])
+}
+
+/// For each member, `count` copysets with different partners, as far as there are any. The first is that of [`copysets`].
+///
+/// A lost host's state can then be read, and copied again, over so many links at once. The price is that as many times
+/// more combinations of simultaneous failures lose data.
+pub fn scattered_copysets(
+    sites: &[&str],
+    members: usize,
+    copies: usize,
+    count: usize,
+) -> Vec<Vec<Vec<usize>>> {
+    let mut scattered = vec![Vec::new(); members];
+    for _ in 0..count {
+        let sets = copysets_beside(sites, copies, &scattered);
+        scattered.iter_mut().zip(sets).for_each(|(earlier, set)| earlier.push(set));
+    }
+    scattered
+}
+
+/// One more copyset for each member, beside the `earlier` ones that it has.
+fn copysets_beside(sites: &[&str], copies: usize, earlier: &[Vec<Vec<usize>>]) -> Vec<Vec<usize>> {
+    let members = earlier.len();
     let mut sets: Vec<Vec<usize>> = vec![Vec::new(); members];
     let mut load = vec![0_usize; sites.len()];
     let (mut stride, mut block_end) = (1, 0);
@@ -29,10 +53,12 @@ pub fn copysets(sites: &[&str], members: usize, copies: usize) -> Vec<Vec<usize>
         while set.len() < copies {
             // Hosts with adjacent names often share a switch or a rack, even if their failure domains do not
             // say so.
-            let far_away = (founder + set.len() * stride) % sites.len();
+            let far_away = (founder + set.len() * stride + earlier[founder].len()) % sites.len();
             let preference = |&site: &usize| {
                 let repeats_domain = set.iter().any(|&taken| sites[taken] == sites[site]);
-                (repeats_domain, site >= members, load[site], (site + sites.len() - far_away) % sites.len())
+                let times_met = earlier[founder].iter().filter(|set| set.contains(&site)).count();
+                let distance = (site + sites.len() - far_away) % sites.len();
+                (repeats_domain, site >= members, load[site], times_met, distance)
             };
             let Some(best) = (0..sites.len()).filter(|site| !set.contains(site)).min_by_key(preference)
             else {
@@ -97,6 +123,20 @@ mod tests {
         let domains: Vec<String> = (0..128).map(|machine| machine.to_string()).collect();
         let sets = copysets(&sites(&domains), 128, 2);
         assert!(sets.iter().enumerate().all(|(host, set)| *set == [host, host ^ 64]));
+    }
+
+    #[test]
+    fn scattered_copies_go_to_different_partners_and_load_them_evenly() {
+        for count in (8..=33).chain([127, 128]) {
+            let domains: Vec<String> = (0..count).map(|machine| machine.to_string()).collect();
+            let mut shares = vec![0; count];
+            for sets in scattered_copysets(&sites(&domains), count, 2, 4) {
+                sets.iter().for_each(|set| assert_safe(&domains, set, 2));
+                sets.iter().for_each(|set| shares[set[1]] += 1);
+                assert!(BTreeSet::from_iter(sets.iter().map(|set| set[1])).len() >= 3, "{count}: {sets:?}");
+            }
+            assert!(shares.iter().all(|&shares| shares <= 6), "{shares:?}");
+        }
     }
 
     #[test]

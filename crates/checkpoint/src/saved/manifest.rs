@@ -1,7 +1,7 @@
 //! The manifest, which is the one file that names everything in a saved step.
 //!
 //! Invariants:
-//! - The shards hold each chunk of the state exactly once.
+//! - The shards and the gradient log together give each chunk of the state.
 //! - The digest depends only on the chunks, and not on how hosts packed them into shards.
 //! - A manifest names files but not their locations. Repair moves copies, and an inventory of the disks finds
 //!   them.
@@ -11,14 +11,14 @@ use std::{collections::BTreeMap, ops::Range};
 use blake3::Hash;
 use serde::{Deserialize, Serialize};
 
-use super::{Segment, format_2::ManifestV2, history::CHAIN_START};
+use super::{GradientLog, Segment, format_2::ManifestV2, format_3::ManifestV3, history::CHAIN_START};
 use crate::{
     HostId, JobId,
     files::{File, FileId, Kind},
 };
 
 /// Raised whenever the layout of any saved file changes.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 
 /// One chunk of the state, such as an expert with its optimizer moments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,8 +59,10 @@ pub struct Manifest {
     pub fingerprint: Hash,
     /// The step.
     pub step: u64,
-    /// The state.
+    /// The newest snapshot of each chunk of the state.
     pub shards: Vec<Shard>,
+    /// What leads from those snapshots to this step.
+    pub log: GradientLog,
     /// The records of steps 1 to `step`, in order.
     pub records: Vec<Segment>,
     /// The drop logs of the same steps, in order.
@@ -90,6 +92,7 @@ impl Manifest {
             fingerprint,
             step: 0,
             shards: Vec::new(),
+            log: GradientLog::default(),
             records: Vec::new(),
             drops: Vec::new(),
             chain: CHAIN_START,
@@ -111,6 +114,7 @@ impl Manifest {
     pub fn from_file(file: &File) -> Result<Self, ManifestError> {
         let manifest = match postcard::take_from_bytes(file.bytes()) {
             Ok((FORMAT, rest)) => postcard::from_bytes::<Self>(rest).ok(),
+            Ok((3, rest)) => postcard::from_bytes::<ManifestV3>(rest).ok().map(Self::from),
             Ok((2, rest)) => postcard::from_bytes::<ManifestV2>(rest).ok().map(Self::from),
             _ => None,
         };
@@ -119,8 +123,8 @@ impl Manifest {
 
     /// The digest of the state.
     pub fn digest(&self) -> Hash {
-        let chunks = self.shards.iter().flat_map(|shard| &shard.chunks);
-        state_digest(self.step, chunks.map(|chunk| (chunk.index, chunk.hash)))
+        let sources = self.sources(|_| true, |_| Vec::new());
+        state_digest(self.step, sources.iter().map(|source| (source.index, source.hash)))
     }
 
     /// Every file that the step needs, apart from the manifest itself.
@@ -128,9 +132,9 @@ impl Manifest {
         self.shard_files().chain(self.history_files())
     }
 
-    /// The files of the state.
+    /// The files of the state, with those of its gradient log.
     pub fn shard_files(&self) -> impl Iterator<Item = &FileId> {
-        self.shards.iter().map(|shard| &shard.file)
+        self.state().map(|shard| &shard.file)
     }
 
     /// The files of the records and the drop log.

@@ -7,12 +7,15 @@ pub mod drop_log;
 mod evidence;
 pub mod fork;
 mod format_2;
+mod format_3;
+mod gradient_log;
 pub mod history;
 mod manifest;
 mod shards;
 
-pub use copies::{copysets, repair_targets};
+pub use copies::{copysets, repair_targets, scattered_copysets};
 pub use evidence::{adoptable, proven_step};
+pub use gradient_log::GradientLog;
 pub use history::Segment;
 pub use manifest::{Chunk, Contribution, Manifest, ManifestError, Shard, state_digest};
 pub use shards::{ChangedChunk, HashedChunk, SHARD_BYTES_TARGET, pack_shards};

@@ -6,6 +6,7 @@ mod cluster;
 mod confirmed_jobs;
 mod etcd;
 mod fork;
+mod gradient_log;
 mod integrity;
 mod isolation;
 mod job_process;

@@ -6,8 +6,8 @@
 //!   import, and are swept away if it is interrupted.
 //! - A request may be repeated, even after the parent has saved more steps, and makes one fork.
 //!
-//! The hosts that hold the parent's files link them under the fork's id, so no state passes through the server. The
-//! exception is a step whose chunks an earlier version cut differently.
+//! The hosts that hold the parent's files link them under the fork's id, or replay its gradient log, so no
+//! state passes through the server. The exception is a step whose chunks an earlier version cut differently.
 
 use std::sync::Arc;
 
@@ -17,12 +17,14 @@ use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::saved::fork::{Names, Share, inherit};
 use trimtab_checkpoint::saved::{Manifest, SHARD_BYTES_TARGET, Shard, pack_shards};
 use trimtab_job::{ForkPoint, Job};
+use trimtab_protocol::replay::encode_job;
 use trimtab_recovery::record::Submission;
 use trimtab_train::{NUMERICS_VERSION, Recut};
 
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::reading::SavedStep;
 use crate::api::view::JobView;
+use crate::repair::whole_forms::replay_on_holders;
 
 const FILES_AT_ONCE: usize = 64;
 
@@ -115,7 +117,9 @@ impl Copier<'_> {
     /// Stores every file that the fork's first manifest names, and returns that manifest.
     async fn copy_step(&self, job: &Job) -> Result<Manifest, LeaderError> {
         let step = self.saved.manifest();
-        let (mut manifest, shares) = inherit(step, self.saved.newest.as_ref().unwrap_or(step));
+        let (manifest, shares) = inherit(step, self.saved.newest.as_ref().unwrap_or(step));
+        // The fork may have another optimizer, under which its parent's log would not replay.
+        let mut manifest = manifest.with_whole_forms(self.saved.manifest_id(), |_| true);
         let mut links = Vec::new();
         let mut rename = |file: &mut FileId| {
             let new = self.names.rename(file);
@@ -123,7 +127,10 @@ impl Copier<'_> {
         };
         match Recut::from_version(self.saved.job(), step.numerics) {
             Some(recut) => manifest.shards = self.recut(recut).await?,
-            None => manifest.shards.iter_mut().for_each(|shard| rename(&mut shard.file)),
+            None => {
+                self.replay_logs().await;
+                manifest.shards.iter_mut().for_each(|shard| rename(&mut shard.file));
+            }
         }
         let files: Vec<&mut FileId> = manifest.history_files_mut().collect();
         for (file, share) in files.into_iter().zip(shares) {
@@ -137,6 +144,19 @@ impl Copier<'_> {
         }
         self.link(&links).await?;
         Ok(Manifest { numerics: NUMERICS_VERSION, fingerprint: job.fingerprint(), ..manifest })
+    }
+
+    /// Has the hosts write the whole form of each chunk that has none yet, under the fork's name for it.
+    async fn replay_logs(&self) {
+        let (saved, encoded_job) = (self.saved, &encode_job(self.saved.job()));
+        let mut replays = Vec::new();
+        for (file, source) in saved.whole_shards(saved.manifest_id(), saved.manifest()) {
+            replays.extend(source.map(|source| async move {
+                let (term, name) = (&saved.leader.term, self.names.rename(&file));
+                replay_on_holders(term, &saved.inventory, encoded_job, &source, &name, self.copies).await;
+            }));
+        }
+        stream::iter(replays).buffered(FILES_AT_ONCE).count().await;
     }
 
     /// Gives each file its new name wherever it lies, and then makes the copies that are still missing.

@@ -3,17 +3,18 @@
 //! Invariant: everything read here is reached from the committed manifest through hashes, so neither an
 //! unsaved step nor data that a disk has corrupted can be returned.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::{File, FileId};
+use trimtab_checkpoint::files::{File, FileId, Source};
 use trimtab_checkpoint::saved::{Manifest, Segment, history};
 use trimtab_job::Job;
+use trimtab_protocol::replay::{ChunkReader, ReadError};
 use trimtab_train::StepRecord;
 
 use crate::api::leader::{Leader, LeaderError, no_such_job};
-use crate::jobs::restore::{describe_chunks, describe_file, read_manifest};
+use crate::jobs::restore::{describe_chunks, describe_file, prefer_whole_forms, read_manifest};
 use crate::term::job::Pin;
 use trimtab_recovery::inventory::Inventory;
 use trimtab_recovery::record::{DesiredState, Submission};
@@ -27,6 +28,9 @@ pub struct SavedStep {
     manifest: Manifest,
     /// The job's newest manifest, if that is another.
     pub(super) newest: Option<Manifest>,
+    reader: ChunkReader,
+    /// Of its chunks, once one has been asked for.
+    sources: OnceLock<Vec<Source>>,
     _pin: Pin,
 }
 
@@ -58,22 +62,37 @@ impl SavedStep {
 
     /// One chunk of the state, numbered as in [`trimtab_train::Chunks`].
     pub async fn chunk(&self, index: u32) -> Result<Bytes, LeaderError> {
-        self.chunk_of(&self.manifest, index).await
+        let sources = self.sources.get_or_init(|| self.sources_of(&self.id, &self.manifest));
+        let missing = || format!("there is no {}", describe_chunks(self.job(), self.id.step, vec![index]));
+        let source = sources.get(index as usize).ok_or_else(|| LeaderError::NotFound(missing()))?;
+        self.read(source, self.id.step).await
     }
 
-    pub(super) async fn chunk_of(&self, manifest: &Manifest, index: u32) -> Result<Bytes, LeaderError> {
-        let what = || describe_chunks(self.job(), manifest.step, vec![index]);
-        let mut shards = manifest.shards.iter();
-        let found = shards
-            .find_map(|shard| Some((&shard.file, shard.chunks.iter().find(|chunk| chunk.index == index)?)));
-        let (file, chunk) = found.ok_or_else(|| LeaderError::NotFound(format!("there is no {}", what())))?;
-        let sources = self.inventory.sources(file);
-        self.leader
-            .term
-            .files
-            .fetch_part(file, chunk.range.clone(), chunk.hash, &sources)
-            .await
-            .map_err(|_| self.missing(file, &what()))
+    /// Where to read each chunk of this step or of an earlier one, whose `manifest` has the name `id`.
+    pub(super) fn sources_of(&self, id: &FileId, manifest: &Manifest) -> Vec<Source> {
+        let manifest = prefer_whole_forms(manifest.clone(), id, &self.inventory);
+        manifest.sources(|_| true, |file| self.inventory.sources(file))
+    }
+
+    /// The shards that hold such a step with no gradient log. Those that no disk has come with the chunk to replay.
+    pub fn whole_shards(&self, id: &FileId, manifest: &Manifest) -> Vec<(FileId, Option<Source>)> {
+        let sources = self.sources_of(id, manifest);
+        let shards = manifest.clone().with_whole_forms(id, |_| true).shards.into_iter();
+        let to_replay = |index: u32| sources.get(index as usize).filter(|it| !it.log.is_empty()).cloned();
+        shards.map(|shard| (shard.file, shard.chunks.first().and_then(|it| to_replay(it.index)))).collect()
+    }
+
+    /// One chunk as it was after `step`.
+    pub async fn read(&self, source: &Source, step: u64) -> Result<Bytes, LeaderError> {
+        let what = || describe_chunks(self.job(), step, vec![source.index]);
+        self.reader.read(source.clone(), None).await.map_err(|error| match error {
+            ReadError::File(file, _) => self.missing(&file, &what()),
+            ReadError::Diverges(_) => LeaderError::Conflict(format!(
+                "this version cannot replay the gradient log of {}; pause the job under the version that saved it",
+                what()
+            )),
+            ReadError::Crashed(crash) => LeaderError::Unavailable(crash.to_string()),
+        })
     }
 
     /// The entries from `step` to the end of the segment that holds it.
@@ -151,6 +170,12 @@ impl Leader {
         Ok(SavedStep {
             leader: self.clone(),
             inventory,
+            reader: ChunkReader::new(
+                self.term.files.clone(),
+                self.term.config.platform,
+                record.submission.job.clone(),
+            ),
+            sources: OnceLock::new(),
             submission: record.submission,
             id,
             manifest,

@@ -8,10 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
-use futures::future::OptionFuture;
 use parking_lot::Mutex;
-use trimtab_checkpoint::saved::Shard;
-use trimtab_protocol::Source;
 use trimtab_protocol::recompute::{Answer, Request, ask};
 use trimtab_train::{NUMERICS_VERSION, footprint};
 
@@ -71,11 +68,10 @@ pub(super) async fn recompute(saved: &SavedStep) -> Answer {
     let turn = saved.leader.recomputing.turn_of(&submission.user);
     let _turn = turn.lock().await;
 
-    let previous =
-        OptionFuture::from(manifest.previous.as_ref().map(|id| read_manifest(&saved.inventory, id)));
-    let (saved_step, shards) = previous.await.transpose()?.map_or((0, Vec::new()), |it| (it.step, it.shards));
-    let source = |Shard { file, chunks }| Source { holders: saved.inventory.sources(&file), file, chunks };
-    let sources = shards.into_iter().map(source).collect();
+    let (saved_step, sources) = match &manifest.previous {
+        Some(id) => (id.step, saved.sources_of(id, &read_manifest(&saved.inventory, id).await?)),
+        None => (0, Vec::new()),
+    };
     let needed_bytes = footprint(&job, 1).memory_bytes;
     let request =
         Request { job, reference: submission.reference, saved_step, sources, last_step: manifest.step };

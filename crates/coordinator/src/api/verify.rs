@@ -4,17 +4,18 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::FileId;
+use trimtab_checkpoint::files::{FileId, Source};
 use trimtab_checkpoint::saved::{Manifest, drop_log::StepDrops, history};
 use trimtab_job::Job;
+use trimtab_protocol::replay::encode_job;
 use trimtab_train as train;
-use trimtab_train::StepRecord;
+use trimtab_train::{NUMERICS_VERSION, StepRecord};
 
 use crate::api::drops;
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::reading::{SavedStep, garbled};
 use crate::api::recompute::recompute;
-use crate::jobs::restore::read_manifest;
+use crate::jobs::restore::{describe_chunks, read_manifest};
 use trimtab_recovery::register::quarantine::SuspectSteps;
 
 const CHECKS_AT_ONCE: usize = 16;
@@ -42,13 +43,14 @@ pub struct Verification {
 }
 
 impl Leader {
-    /// Rereads every copy, follows the hash chain, recounts the drop logs, and recomputes the newest step.
+    /// Rereads every copy, replays every log, follows the hash chain, recounts the drop logs, and recomputes the newest step.
     pub async fn verify(&self, id: &JobId) -> Result<Verification, LeaderError> {
         let saved = self.open(id, None).await?;
         let mut found = Verification { step: saved.manifest().step, ..Verification::default() };
         found.suspect = self.term.state.lock().register.quarantine.suspects(&saved.manifest().contributors);
         found.problems.extend(found.suspect.iter().map(SuspectSteps::to_string));
         check_copies(&saved, &mut found).await;
+        check_logs(&saved, &mut found).await;
         if let Err(error) = check_history(&saved, &mut found).await {
             found.problems.push(error.to_string());
         }
@@ -75,6 +77,8 @@ async fn check_copies(saved: &SavedStep, found: &mut Verification) {
         );
         files.push(earlier);
     }
+    files.sort();
+    files.dedup();
     let check = async |file: &FileId| {
         let (mut intact, mut problems) = (0, Vec::new());
         for peer in saved.inventory.sources(file) {
@@ -93,6 +97,30 @@ async fn check_copies(saved: &SavedStep, found: &mut Verification) {
         found.copies_intact += intact;
         found.problems.extend(problems);
     }
+}
+
+/// Has each host that holds all of a chunk's gradient log replay it from its own disk alone.
+async fn check_logs(saved: &SavedStep, found: &mut Verification) {
+    let (manifest, encoded_job) = (saved.manifest(), encode_job(saved.job()));
+    let check = async |source: Source| {
+        let (mut problems, what) =
+            (Vec::new(), describe_chunks(saved.job(), manifest.step, vec![source.index]));
+        for peer in source.holders() {
+            let replay =
+                saved.leader.term.files.replay(peer, &encoded_job, vec![source.only_from(peer)], None);
+            problems.extend(replay.await.err().map(|error| format!("{what}: {error}")));
+        }
+        // Repair may have left its files on different hosts.
+        if source.holders().next().is_none() {
+            problems.extend(saved.read(&source, manifest.step).await.err().map(|error| error.to_string()));
+        }
+        problems
+    };
+    let mut logged =
+        manifest.sources(|_| manifest.numerics == NUMERICS_VERSION, |file| saved.inventory.sources(file));
+    logged.retain(|source| !source.log.is_empty());
+    let checks = stream::iter(Vec::from_iter(logged.into_iter().map(check))).buffered(CHECKS_AT_ONCE);
+    found.problems.extend(checks.concat().await);
 }
 
 async fn check_history(saved: &SavedStep, found: &mut Verification) -> Result<(), LeaderError> {

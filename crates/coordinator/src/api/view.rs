@@ -85,6 +85,19 @@ pub struct JobView {
     pub copies: Option<Copies>,
     /// The latest interruptions, oldest first. The last eight outlast a change of leader.
     pub recoveries: Vec<Recovery>,
+    /// The interruption since its newest saved step, if there is one.
+    pub recovering: Option<Recovering>,
+}
+
+/// An interruption after which no step has been saved yet.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Recovering {
+    /// What went wrong.
+    pub cause: String,
+    /// The time since the fault.
+    pub seconds: f64,
+    /// From the fault until every expert had processed tokens again, once that is so.
+    pub serving_seconds: Option<f64>,
 }
 
 /// The state of a host.
@@ -195,6 +208,11 @@ pub(crate) fn job(
         latest: live.recent.back().filter(|latest| latest.step == record.saved_step()).cloned(),
         copies: live.copies.clone(),
         recoveries: live.recoveries.iter().cloned().collect(),
+        recovering: live.interruption.as_ref().map(|interruption| Recovering {
+            cause: interruption.cause.clone(),
+            seconds: interruption.began_at.elapsed().as_secs_f64(),
+            serving_seconds: interruption.serving_seconds,
+        }),
     })
 }
 

@@ -1,15 +1,16 @@
 //! Builds the assignment of each host of a new generation. No I/O.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::Peer;
-use trimtab_checkpoint::saved::{Chunk, Shard, copysets, drop_log, history};
-use trimtab_protocol::{Assignment, DropLogEnd, GenerationId, Head, HostInfo, LastRank, Source};
-use trimtab_train::{HostShape, OwnerHint, Placement};
+use trimtab_checkpoint::files::{Peer, Source};
+use trimtab_checkpoint::saved::{drop_log, history, scattered_copysets};
+use trimtab_protocol::{Assignment, DropLogEnd, GenerationId, Head, HostInfo, LastRank};
+use trimtab_train::{HostShape, OwnerHint, Placement, SavePlan};
 
 use crate::jobs::restore::Restored;
-use trimtab_recovery::inventory::{HostInventory, Inventory};
+use trimtab_recovery::inventory::HostInventory;
 
 /// The assignments by rank. The first of `hosts` are the `trainers`, given with what they did last. The rest may be
 /// asked to keep copies.
@@ -25,11 +26,16 @@ pub(crate) fn assignments(
     let job = &record.submission.job;
     let members: Arc<[Peer]> = hosts[..size].iter().map(|host| host.peer.clone()).collect();
     let sites: Vec<&str> = hosts.iter().map(|host| host.domain.as_str()).collect();
-    let shards = manifest.as_ref().map_or(&[][..], |manifest| &manifest.shards);
-    let hints = owner_hints(&generation.job, trainers, shards, inventory);
+    let sources = manifest.iter().flat_map(|it| it.sources(|_| true, |file| inventory.sources(file)));
+    let (sources, plan) = (Vec::from_iter(sources), SavePlan::new(job, size));
+    let hints = owner_hints(&generation.job, trainers, &sources);
     let hint = |chunk| hints.get(&chunk).cloned().unwrap_or_default();
     let placement = Arc::new(Placement::new(job, host_shapes(trainers.iter().map(|&(info, _)| info)), hint));
-    let mut sources = sources_by_rank(shards, &placement, &members, inventory);
+    let mut sources = sources_by_rank(sources, &placement, &members);
+    let copysets = scattered_copysets(&sites, size, job.spec.save.copies, plan.copysets);
+    let writable: BTreeMap<&Peer, &str> =
+        copysets.iter().flatten().flatten().map(|&site| (&hosts[site].peer, sites[site])).collect();
+    let peers = |copyset: &Vec<usize>| copyset.iter().map(|&site| hosts[site].peer.clone()).collect();
     let mut head = record.saved.as_ref().zip(manifest.as_ref()).map(|(saved, manifest)| {
         let open = history::still_open(&manifest.records).iter().chain(history::still_open(&manifest.drops));
         let open_segments =
@@ -42,14 +48,18 @@ pub(crate) fn assignments(
         let open = drop_log::still_open(log).iter().map(|file| (file.clone(), inventory.sources(file)));
         DropLogEnd { bytes: log.iter().map(|file| file.bytes).sum(), open_files: open.collect() }
     };
-    let assign = |(rank, copyset): (usize, Vec<usize>)| Assignment {
+    let assign = |(rank, copysets): (usize, &Vec<Vec<usize>>)| Assignment {
         generation: generation.clone(),
         mesh_id,
         job: job.clone(),
         members: members.clone(),
         placement: placement.clone(),
         rank,
-        copyset: copyset.into_iter().map(|site| hosts[site].peer.clone()).collect(),
+        copyset: peers(&copysets[0]),
+        state_copysets: copysets.iter().map(peers).collect(),
+        log_holders: (sources[rank].iter().filter(|_| plan.has_log()))
+            .filter_map(|it| Some((it.index, log_holders(it, &writable, &copysets[0], &sites)?)))
+            .collect(),
         saved_step: record.saved_step(),
         sources: std::mem::take(&mut sources[rank]),
         drop_log: drop_log_end(rank),
@@ -58,7 +68,7 @@ pub(crate) fn assignments(
         confirm_step: None,
         reference: record.submission.reference.clone(),
     };
-    copysets(&sites, size, job.spec.save.copies).into_iter().enumerate().map(assign).collect()
+    copysets.iter().enumerate().map(assign).collect()
 }
 
 /// What placement needs to know of each host. Hosts share a machine if they listen on the same one, in one failure domain.
@@ -82,8 +92,7 @@ pub fn host_shapes<'a>(hosts: impl Iterator<Item = &'a HostInfo>) -> Vec<HostSha
 fn owner_hints(
     job: &JobId,
     trainers: &[(&HostInfo, Option<&LastRank>)],
-    shards: &[Shard],
-    inventory: &Inventory,
+    sources: &[Source],
 ) -> BTreeMap<u32, OwnerHint> {
     let mut hints: BTreeMap<u32, OwnerHint> = BTreeMap::new();
     let mut earlier: Vec<(&LastRank, u32)> =
@@ -94,36 +103,39 @@ fn owner_hints(
         last.owned_chunks.iter().for_each(|&chunk| hints.entry(chunk).or_default().last_owner = Some(rank));
     }
     let ranks: BTreeMap<&Peer, u32> = trainers.iter().map(|(info, _)| &info.peer).zip(0..).collect();
-    for shard in shards {
-        let holders = inventory.sources(&shard.file);
-        let on_disk: Vec<u32> = holders.iter().filter_map(|holder| ranks.get(holder).copied()).collect();
-        shard
-            .chunks
-            .iter()
-            .for_each(|chunk| hints.entry(chunk.index).or_default().on_disk.clone_from(&on_disk));
+    for source in sources {
+        hints.entry(source.index).or_default().on_disk =
+            source.holders().filter_map(|holder| ranks.get(holder).copied()).collect();
     }
     hints
 }
 
 /// Each owner reads its own chunks, from its own disk where it can.
-fn sources_by_rank(
-    shards: &[Shard],
-    placement: &Placement,
-    members: &[Peer],
-    inventory: &Inventory,
-) -> Vec<Vec<Source>> {
-    let mut sources: Vec<Vec<Source>> = members.iter().map(|_| Vec::new()).collect();
-    for shard in shards {
-        let mut by_owner: BTreeMap<usize, Vec<Chunk>> = BTreeMap::new();
-        for chunk in &shard.chunks {
-            let Some(&owner) = placement.owners.get(chunk.index as usize) else { continue };
-            by_owner.entry(owner as usize).or_default().push(chunk.clone());
-        }
-        for (rank, chunks) in by_owner {
-            let mut holders = inventory.sources(&shard.file);
-            holders.sort_by_key(|holder| *holder != members[rank]);
-            sources[rank].push(Source { file: shard.file.clone(), chunks, holders });
-        }
+fn sources_by_rank(sources: Vec<Source>, placement: &Placement, members: &[Peer]) -> Vec<Vec<Source>> {
+    let mut by_rank: Vec<Vec<Source>> = members.iter().map(|_| Vec::new()).collect();
+    for mut source in sources {
+        let Some(&owner) = placement.owners.get(source.index as usize) else { continue };
+        let is_remote = |holder: &Peer| *holder != members[owner as usize];
+        source.extents_mut().for_each(|extent| extent.holders.sort_by_key(is_remote));
+        by_rank[owner as usize].push(source);
     }
-    sources
+    by_rank
+}
+
+/// The hosts on which a chunk's log can go on. They have all of it, and are as many, in as many failure domains, as those
+/// of a `copyset` of its owner. `writable` has the domain of each host that the generation writes to.
+fn log_holders(
+    source: &Source,
+    writable: &BTreeMap<&Peer, &str>,
+    copyset: &[usize],
+    sites: &[&str],
+) -> Option<Vec<Peer>> {
+    let mut domains = BTreeSet::new();
+    let candidates = source.holders().filter(|holder| writable.contains_key(holder));
+    let (mut holders, others): (Vec<Peer>, Vec<Peer>) =
+        candidates.cloned().partition(|holder| domains.insert(writable[holder]));
+    holders.extend(others);
+    holders.truncate(copyset.len());
+    let domains_wanted = BTreeSet::from_iter(copyset.iter().map(|&site| sites[site])).len();
+    (holders.len() == copyset.len() && domains.len() >= domains_wanted).then_some(holders)
 }

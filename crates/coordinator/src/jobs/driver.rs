@@ -109,7 +109,7 @@ impl Driver {
         }
         let mut changes = self.term.control.subscribe();
         changes.mark_changed();
-        let (mut faults, mut deadline) = (Vec::new(), None);
+        let (mut faults, mut deadline, mut serving) = (Vec::new(), None, 0);
         loop {
             tokio::select! {
                 biased;
@@ -126,6 +126,12 @@ impl Driver {
                     // it.
                     Report::Failed(fault @ Fault::WrongResult(..)) => return Ok(Ending::Faults(vec![(host, fault)])),
                     Report::SelfTested(_) => {}
+                    Report::Serving => {
+                        serving += 1;
+                        if serving == generation.members.len() {
+                            recoveries::note_serving(&self.term, &self.job);
+                        }
+                    }
                     Report::Failed(fault) => {
                         faults.push((host, fault));
                         deadline.get_or_insert(Instant::now() + REPORT_WINDOW);
@@ -162,7 +168,7 @@ impl Driver {
                 Some((host, report)) = generation.inbox.recv() => match report {
                     Report::SelfTested(test) => tests.push((host, test)),
                     Report::Failed(fault) => faults.push((host, fault)),
-                    Report::Prepared { .. } => {}
+                    Report::Prepared { .. } | Report::Serving => {}
                 },
                 _ = changes.changed() => {
                     if let Some(ending) = generation.reason_to_end(&self.term) {
@@ -264,6 +270,7 @@ impl Driver {
 
     /// Applies the consequences of an ending to the hosts and to the job.
     async fn conclude(&mut self, ending: Ending) -> Result<(), Deposed> {
+        let began_at = recoveries::began_at(&self.term, &ending);
         let (cause, fatal) = match ending {
             Ending::Dismissed => return Ok(()),
             Ending::Unformed(why) => (why, false),
@@ -284,7 +291,8 @@ impl Driver {
         tracing::warn!(job = %self.job, "the generation ended: {cause}");
         self.failures += 1;
         self.term.with_job(&self.job, |entry| {
-            entry.live.interruption.get_or_insert_with(|| Interruption::now(cause.clone()));
+            let first = || Interruption { began_at, ..Interruption::now(cause.clone()) };
+            entry.live.interruption.get_or_insert_with(first).serving_seconds = None;
         });
         if fatal {
             let fail = |now: Option<&JobRecord>| {

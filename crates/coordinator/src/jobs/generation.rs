@@ -185,7 +185,7 @@ impl Generation {
         assignments.iter_mut().for_each(|assignment| assignment.confirm_step = confirm_step);
         assignments[0].times_quarantined =
             members.iter().map(|id| state.register.quarantine.count(id)).collect();
-        let involved = assignments.iter().flat_map(|assignment: &Assignment| &assignment.copyset);
+        let involved = assignments.iter().flat_map(Assignment::holders);
         let sessions: BTreeMap<HostId, u64> =
             involved.filter_map(|peer| Some((peer.id.clone(), *planned_sessions.get(&peer.id)?))).collect();
         let has_same_sessions = sessions.iter().all(|(host, &number)| session(state, host) == Some(number));
@@ -194,8 +194,8 @@ impl Generation {
         }
         let manifest_holders = assignments[0].copyset.iter().map(|peer| peer.id.clone()).collect();
         let assignments = links::read_over_dead_links_last(state, assignments);
-        // Room for one prepared step, and one fault from each host.
-        let (reports, inbox) = mpsc::channel(members.len() + 1);
+        // Room for one prepared step, and for each host to say that it serves and to report one fault.
+        let (reports, inbox) = mpsc::channel(2 * members.len() + 1);
         for (member, assignment) in members.iter().zip(assignments) {
             if let Some(HostEntry { session: Some(session), last_rank, .. }) = state.hosts.get_mut(member) {
                 *last_rank = Some(assignment.last_rank());

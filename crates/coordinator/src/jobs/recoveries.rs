@@ -5,9 +5,11 @@
 //!   notice the fault, and does not depend on which server led.
 //! - The newest recoveries are part of the job's record, and are written by the swap that commits the step after them.
 
+use tokio::time::Instant;
 use trimtab_checkpoint::{JobId, saved::history};
 use trimtab_train::StepRecord;
 
+use crate::jobs::generation::Ending;
 use crate::jobs::restore::Restored;
 use crate::term::Term;
 use crate::term::job::Interruption;
@@ -22,9 +24,35 @@ impl Interruption {
     pub fn ended_by(self, record: &StepRecord, previous_saved_at: Option<f64>, hosts: usize) -> Recovery {
         // The two times may come from different hosts' clocks.
         let gap = previous_saved_at.map(|before| (record.saved_at - before).max(0.0));
-        let seconds = gap.unwrap_or_else(|| self.noticed_at.elapsed().as_secs_f64());
-        Recovery { step: record.step, at: record.saved_at, cause: self.cause, seconds, hosts }
+        let seconds = gap.unwrap_or_else(|| self.began_at.elapsed().as_secs_f64());
+        // The commit may overtake a host's report.
+        let serving_seconds = self.serving_seconds.or(Some(self.began_at.elapsed().as_secs_f64()));
+        Recovery {
+            step: record.step,
+            at: record.saved_at,
+            cause: self.cause,
+            seconds,
+            serving_seconds,
+            hosts,
+        }
     }
+}
+
+/// When the fault behind `ending` struck, as far as the leader can tell. For a lost host that is its last heartbeat.
+pub(super) fn began_at(term: &Term, ending: &Ending) -> Instant {
+    let (lost, state) = (if let Ending::Lost(hosts) = ending { &hosts[..] } else { &[] }, term.state.lock());
+    lost.iter().filter_map(|id| state.hosts.get(id)?.lost_at).min().unwrap_or_else(Instant::now)
+}
+
+/// Call it when every expert has processed tokens in the job's present generation.
+pub(super) fn note_serving(term: &Term, job: &JobId) {
+    term.with_job(job, |entry| {
+        if let Some(interruption) = &mut entry.live.interruption {
+            let seconds = interruption.began_at.elapsed().as_secs_f64();
+            interruption.serving_seconds = Some(seconds);
+            tracing::info!(%job, "every expert has processed tokens again, {seconds:.1} s after the fault");
+        }
+    });
 }
 
 /// When the step that a job resumes from was saved. Unless this leader committed it, that is read from the disks.

@@ -181,17 +181,26 @@ async fn loadable(term: &Term, job: &Job, id: &FileId, inventory: &Inventory) ->
             id.step, manifest.numerics, id.job
         ));
     }
+    let manifest = prefer_whole_forms(manifest, id, inventory);
     let (mut lost, mut lost_file) = (Vec::new(), None);
-    for shard in &manifest.shards {
-        if inventory.holders(&shard.file).intact.is_empty() {
-            lost.extend(salvage(term, inventory, shard).await.err().unwrap_or_default());
-            lost_file = Some(&shard.file);
+    for source in manifest.sources(|_| true, |file| inventory.sources(file)) {
+        for extent in source.extents().filter(|extent| inventory.holders(&extent.file).intact.is_empty()) {
+            if term.files.fetch_extent(extent).await.is_err() {
+                lost.push(source.index);
+                lost_file = Some(extent.file.clone());
+                break;
+            }
         }
     }
-    match lost_file.filter(|_| !lost.is_empty()) {
+    match &lost_file {
         Some(file) => Err(inventory.describe_missing(file, &describe_chunks(job, id.step, lost))),
         None => Ok(manifest),
     }
+}
+
+/// The step `id`, read from the whole forms that the repairer has written while its job was at rest.
+pub(crate) fn prefer_whole_forms(manifest: Manifest, id: &FileId, inventory: &Inventory) -> Manifest {
+    manifest.with_whole_forms(id, |file| !inventory.holders(file).intact.is_empty())
 }
 
 /// Reassembles a shard from copies that are each partly damaged, or lists the chunks that are damaged in all.

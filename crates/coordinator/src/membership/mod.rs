@@ -81,15 +81,17 @@ async fn serve_host(term: Arc<Term>, connection: Connection) {
     term.announce();
     term.repair.notify_one();
 
+    let mut heard_at = Instant::now();
     tokio::select! {
         biased;
         () = gone.cancelled() => {}
         () = send_with_beats(sender, outbox, heartbeat_timeout) => {}
-        () = relay_reports(&term, &id, receiver) => {}
+        () = relay_reports(&term, &id, receiver, &mut heard_at) => {}
     }
     gone.cancel();
     if let Some(host) = term.state.lock().hosts.get_mut(&id) {
         host.session.take_if(|session| session.number == number);
+        host.lost_at = Some(heard_at);
     }
     tracing::info!(host = %id, "lost");
     term.announce();
@@ -114,8 +116,9 @@ fn greet(term: &Term, numerics: u32, peer: &Peer) -> Greeting {
     }
 }
 
-async fn relay_reports(term: &Term, id: &HostId, mut receiver: Receiver) {
+async fn relay_reports(term: &Term, id: &HostId, mut receiver: Receiver, heard_at: &mut Instant) {
     while let Ok((message, _)) = receiver.receive::<Option<(GenerationId, Report)>>(MESSAGE_BYTES_MAX).await {
+        *heard_at = Instant::now();
         let Some((generation, report)) = message else { continue };
         let state = term.state.lock();
         let current = state.hosts.get(id).and_then(|host| host.session.as_ref()?.generation.as_ref());

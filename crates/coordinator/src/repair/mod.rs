@@ -7,6 +7,7 @@
 //! - Steps are pinned before the inventory is taken, so a file that the inventory lacks is really missing.
 
 pub(crate) mod sweep;
+pub(crate) mod whole_forms;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::saved::{Manifest, adoptable, proven_step};
 use trimtab_checkpoint::{HostId, JobId};
+use trimtab_train::SavePlan;
 
 use crate::election::store::Deposed;
 use crate::jobs::records::confirm_last_writes;
@@ -30,7 +32,7 @@ use crate::register_sync::upkeep;
 use crate::repair::sweep::ImportLock;
 use crate::repair::sweep::Sweep;
 use crate::term::Term;
-use crate::term::job::{Copies, Pin};
+use crate::term::job::{Copies, JobEntry, Pin};
 use trimtab_recovery::inventory::Inventory;
 use trimtab_recovery::needs::{Manifests, Needs, Wanted};
 use trimtab_recovery::record::{DesiredState, JobRecord};
@@ -44,6 +46,8 @@ const PAUSE_BEFORE_PASS: Duration = Duration::from_millis(700);
 const PAUSE_AFTER_ARRIVAL: Duration = Duration::from_millis(100);
 /// A running job replaces its state sooner than repair could copy it, unless its steps take this long.
 const STATE_IS_STALE_AFTER: Duration = Duration::from_secs(5);
+/// Or unless they take as long as repair would, at about this rate, to copy what one host has of a job with a gradient log.
+const REPAIR_BYTES_PER_S: f64 = 50e6;
 /// After this long without a step a job's records are read from the disks, so old jobs cost no memory.
 const RECORDS_CACHED_FOR: Duration = Duration::from_secs(3600);
 const REPAIRS_AT_ONCE: usize = 8;
@@ -56,6 +60,23 @@ struct Snapshot {
     /// Whether somebody is reading an older step.
     in_use: bool,
     _pin: Pin,
+}
+
+/// Whether a job whose saved step is `age` old will soon save another. That one gets all its copies: a chunk whose log has
+/// lost one gets a new snapshot.
+fn is_about_to_save(JobEntry { record, live }: &JobEntry, age: Duration) -> bool {
+    if live.grant.is_empty() && live.involved.is_empty() {
+        return false;
+    }
+    let plan = SavePlan::new(&record.submission.job, live.grant.len());
+    match plan.has_log() {
+        // Between two generations too, since copying a lost host's logs would take the links from its recovery.
+        true => {
+            age < STATE_IS_STALE_AFTER
+                .max(Duration::from_secs_f64(plan.state_bytes as f64 / REPAIR_BYTES_PER_S))
+        }
+        false => !live.involved.is_empty() && age < STATE_IS_STALE_AFTER,
+    }
 }
 
 pub(crate) struct Repairer {
@@ -195,7 +216,7 @@ impl Repairer {
             let in_use = entry.pinned_steps().any(|pinned| pinned < step);
             let snapshot = Snapshot {
                 record: entry.record.clone(),
-                is_short_lived: !entry.live.involved.is_empty() && now - seen.1 < STATE_IS_STALE_AFTER,
+                is_short_lived: is_about_to_save(entry, now - seen.1),
                 in_use,
                 _pin: entry.pin(),
             };
@@ -255,7 +276,10 @@ impl Repairer {
         let Snapshot { record, .. } = snapshot;
         let (job, submission) = (&record.submission.job, record.submission.to_file(id));
         let wanted_copies = job.spec.save.copies;
-        let needs = Needs::new(record, submission.id(), manifests, snapshot.is_short_lived);
+        let newest = manifests.first().and_then(|(id, manifest)| Some((id, manifest.as_deref()?)));
+        let whole = newest.map_or_else(Vec::new, |(id, manifest)| manifest.whole_forms(id));
+        let mut needs = Needs::new(record, submission.id(), manifests, snapshot.is_short_lived);
+        needs.keep(&whole);
         let wanted = &needs.wanted;
         let repairs: Vec<_> = wanted
             .iter()
@@ -270,6 +294,10 @@ impl Repairer {
                     inventory.files(id).filter(|file| needs.is_garbage(file, submission_is_safe)).collect(),
                 )
                 .await;
+        }
+
+        if let Some((_, manifest)) = newest.filter(|_| !whole.is_empty() && !record.wants_hosts()) {
+            whole_forms::store(&self.term, inventory, job, manifest, &whole).await;
         }
 
         let domains = |holders: &Vec<usize>| {

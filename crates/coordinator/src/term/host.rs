@@ -14,6 +14,8 @@ pub(crate) struct HostEntry {
     pub session: Option<Session>,
     pub backoff: Backoff,
     pub last_rank: Option<LastRank>,
+    /// When it was last heard in the latest session that has ended.
+    pub lost_at: Option<tokio::time::Instant>,
     pub draining: bool,
     /// Whether the repairer has found that no file depends on this host any more.
     pub drained: bool,

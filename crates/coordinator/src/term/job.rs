@@ -126,11 +126,13 @@ pub struct Copies {
 #[derive(Clone)]
 pub(crate) struct Interruption {
     pub cause: String,
-    pub noticed_at: Instant,
+    pub began_at: Instant,
+    /// From then until every expert had processed tokens again, once that is so.
+    pub serving_seconds: Option<f64>,
 }
 
 impl Interruption {
     pub fn now(cause: String) -> Self {
-        Self { cause, noticed_at: Instant::now() }
+        Self { cause, began_at: Instant::now(), serving_seconds: None }
     }
 }

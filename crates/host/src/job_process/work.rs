@@ -6,13 +6,14 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use trimtab_checkpoint::files::{BlobStore, FileClient};
 use trimtab_collectives::MeshListener;
 use trimtab_protocol::{BEATS_PER_TIMEOUT, CommitAck, Fault, GenerationId, OUTBOX_MESSAGES, Order};
-use trimtab_train::Compute;
+use trimtab_train::{Compute, Resident};
 
 use super::{Channels, FromJob, JobConfig, MeshCall, ToJob};
 use crate::engines::Engines;
@@ -26,6 +27,8 @@ pub(crate) struct Host {
     pub files: FileClient,
     pub engines: Engines,
     pub mesh_listener: MeshListener,
+    /// The chunks of the latest generation.
+    pub resident: Mutex<Resident>,
     /// The threads that train.
     threads: TaskTracker,
 }
@@ -69,6 +72,7 @@ pub(super) async fn serve(config: JobConfig, Channels { mut inbox, mut calls, ou
         files,
         engines: Default::default(),
         mesh_listener: Default::default(),
+        resident: Default::default(),
         threads,
     });
     let (reports, mut reported) = mpsc::channel(OUTBOX_MESSAGES);

@@ -7,6 +7,7 @@
 //!
 //! Invariants:
 //! - An index is written after every file that it leads to, so the newest index can always be restored.
+//! - Steps are stored whole. A manifest may name a gradient log, but the archive has the whole forms in its place.
 //! - Only what a newer index has left behind is removed, so a slow writer cannot harm a faster one.
 //! - Nothing read back is believed unless it matches the hash in its name, or an index its checksum.
 //! - What one job has archived is never replaced by another that has the same id.
@@ -16,7 +17,7 @@ mod index;
 mod restore;
 mod watch;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -26,7 +27,7 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::{File, FileId};
+use trimtab_checkpoint::files::{File, FileId, Source};
 use trimtab_checkpoint::saved::{Manifest, ManifestError};
 use trimtab_coordinator::{JobView, Leader, LeaderError, SavedStep};
 
@@ -85,16 +86,17 @@ impl Archive {
         self.newest_step(leader, &job).await?;
         let (named, present) = (files_of(&saved).await?, self.files(id).await?);
         let missing: Vec<FileId> =
-            named.iter().filter(|file| !present.contains(file) || damaged.contains(file)).cloned().collect();
+            named.keys().filter(|file| !present.contains(file) || damaged.contains(file)).cloned().collect();
         let (step, copied_bytes) = (saved.manifest().step, missing.iter().map(|file| file.bytes).sum());
-        let copies: Vec<_> = missing.iter().map(|file| self.copy_out(&saved, file)).collect();
+        let copies: Vec<_> = missing.iter().map(|file| self.copy_out(&saved, file, &named[file])).collect();
         stream::iter(copies).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
 
         self.write_index(job.submission, saved.manifest_id()).await?;
 
         let old_indices =
             self.steps(id).await?.into_iter().filter(|&old| old < step).map(|old| index_path(id, old));
-        let old_files = present.difference(&named).filter(|file| file.step < step).map(file_path);
+        let old_files =
+            present.iter().filter(|file| file.step < step && !named.contains_key(file)).map(file_path);
         for path in old_indices.chain(old_files).collect::<Vec<_>>() {
             match self.0.delete(&path).await {
                 Err(object_store::Error::NotFound { .. }) => {}
@@ -104,8 +106,17 @@ impl Archive {
         Ok(Archived { id: id.to_string(), step, files: named.len(), copied_bytes })
     }
 
-    async fn copy_out(&self, saved: &SavedStep, file: &FileId) -> Result<(), ArchiveError> {
-        self.0.put(&file_path(file), saved.file(file).await?.bytes().clone().into()).await?;
+    async fn copy_out(
+        &self,
+        saved: &SavedStep,
+        file: &FileId,
+        to_replay: &Option<Source>,
+    ) -> Result<(), ArchiveError> {
+        let bytes = match to_replay {
+            Some(source) => saved.read(source, file.step).await?,
+            None => saved.file(file).await?.bytes().clone(),
+        };
+        self.0.put(&file_path(file), bytes.into()).await?;
         Ok(())
     }
 
@@ -172,13 +183,14 @@ impl Archive {
     }
 }
 
-async fn files_of(saved: &SavedStep) -> Result<BTreeSet<FileId>, ArchiveError> {
-    let newest = saved.manifest();
-    let mut files: BTreeSet<FileId> = newest.files().cloned().collect();
-    files.insert(saved.manifest_id().clone());
+/// The files to archive, each with the chunk to replay if no host has it.
+async fn files_of(saved: &SavedStep) -> Result<BTreeMap<FileId, Option<Source>>, ArchiveError> {
+    let (id, newest) = (saved.manifest_id(), saved.manifest());
+    let mut files = BTreeMap::from_iter(saved.whole_shards(id, newest));
+    files.extend(newest.history_files().chain([id]).map(|file| (file.clone(), None)));
     for earlier in newest.earlier().cloned().collect::<Vec<_>>() {
-        files.extend(Manifest::from_file(&saved.file(&earlier).await?)?.shard_files().cloned());
-        files.insert(earlier);
+        files.extend(saved.whole_shards(&earlier, &Manifest::from_file(&saved.file(&earlier).await?)?));
+        files.insert(earlier, None);
     }
     Ok(files)
 }

@@ -44,9 +44,9 @@ impl Archive {
             copies: index.submission.job.spec.save.copies,
             names: BTreeMap::new(),
         };
-        let newest = Manifest::from_file(&self.read(&name).await?)?;
+        let newest = self.read_whole(&name).await?;
         for earlier in newest.earlier().cloned().collect::<Vec<_>>() {
-            let manifest = Manifest::from_file(&self.read(&earlier).await?)?;
+            let manifest = self.read_whole(&earlier).await?;
             importer.copy_in(manifest.shard_files().collect()).await?;
             importer.add_manifest(&earlier, manifest).await?;
         }
@@ -60,6 +60,11 @@ impl Archive {
             ..index.submission
         };
         Ok(leader.import(submission, &name, &manifest).await?)
+    }
+
+    /// A manifest that names the files which the archive has of its step.
+    async fn read_whole(&self, name: &FileId) -> Result<Manifest, ArchiveError> {
+        Ok(Manifest::from_file(&self.read(name).await?)?.with_whole_forms(name, |_| true))
     }
 }
 

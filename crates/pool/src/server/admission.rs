@@ -124,6 +124,7 @@ pub fn estimate(job: &Job, hosts: &[HostShape]) -> Estimate {
             hosts,
             memory_bytes: footprint.memory_bytes,
             disk_bytes: footprint.disk_bytes,
+            disk_used_bytes: footprint.disk_used_bytes,
             disk_after_loss_bytes: footprint.disk_after_loss_bytes.max(footprint.disk_bytes),
         }
     };

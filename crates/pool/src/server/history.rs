@@ -80,6 +80,7 @@ pub(super) async fn report(
         recent,
         copies: view.copies,
         recoveries: view.recoveries,
+        recovering: view.recovering,
         suspect: suspect.ok(),
         warnings,
     }))

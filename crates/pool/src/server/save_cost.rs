@@ -4,6 +4,7 @@
 //! that outlasts a step stalls the job for the difference. `journal/save-interval.md` has the measurements.
 
 use trimtab_job::Job;
+use trimtab_train::SavePlan;
 
 use crate::api::SaveCost;
 
@@ -19,7 +20,8 @@ const SAVED_BYTES_PER_CPU_SECOND: f64 = 670e6;
 const DISK_BYTES_PER_SECOND: f64 = 500e6;
 /// A commit is several synchronous writes in a row.
 const COMMIT_SECONDS: f64 = 0.01;
-const EVERY_MAX: f64 = 1000.0;
+const SECONDS_PER_DAY: f64 = 86_400.0;
+const EVERY_MAX: u64 = 1000;
 
 /// For a job on `hosts` hosts with `threads` each.
 pub fn save_cost(job: &Job, hosts: usize, threads: usize) -> SaveCost {
@@ -34,18 +36,24 @@ pub fn save_cost(job: &Job, hosts: usize, threads: usize) -> SaveCost {
         / hosts as f64
         / threads;
 
-    let dense_values: usize =
-        model.stages.iter().flat_map(|stage| &stage.chunks).map(|chunk| chunk.state_values).sum();
-    let state_bytes = (dense_values + layers * model.experts * model.expert.state_values) * size_of::<f32>();
-    let bytes = state_bytes as f64 * spec.save.copies.min(hosts) as f64 / hosts as f64;
-    let stall_seconds = (COMMIT_SECONDS + bytes / DISK_BYTES_PER_SECOND - step_seconds).max(0.0);
-    let save_seconds = (bytes / SAVED_BYTES_PER_CPU_SECOND / threads).max(stall_seconds);
-    let share = save_seconds / (save_seconds + step_seconds * spec.save.every as f64);
-    let cheap_every =
-        (save_seconds * (1.0 - SHARE_MAX) / (SHARE_MAX * step_seconds)).ceil().min(EVERY_MAX) as u64;
+    // What a save writes, and the seconds that it and the steps before it take.
+    let period = |every: u64| {
+        let bytes = SavePlan::for_interval(job, hosts, every).written_bytes() as f64
+            * spec.save.copies.min(hosts) as f64;
+        let stall_seconds = (COMMIT_SECONDS + bytes / DISK_BYTES_PER_SECOND - step_seconds).max(0.0);
+        let save_seconds = (bytes / SAVED_BYTES_PER_CPU_SECOND / threads).max(stall_seconds);
+        (bytes, save_seconds, save_seconds + step_seconds * every as f64)
+    };
+    let share = |every: u64| {
+        let (_, save_seconds, seconds) = period(every);
+        save_seconds / seconds
+    };
+    let (every, (bytes, _, seconds)) = (spec.save.every, period(spec.save.every));
+    let cheap_every = (every..EVERY_MAX).find(|&every| share(every) <= SHARE_MAX).unwrap_or(EVERY_MAX);
     SaveCost {
-        share,
-        advised_every: (share > SHARE_MAX && cheap_every > spec.save.every).then_some(cheap_every),
+        share: share(every),
+        written_bytes_per_day: (bytes * SECONDS_PER_DAY / seconds) as u64,
+        advised_every: (cheap_every > every).then_some(cheap_every),
     }
 }
 

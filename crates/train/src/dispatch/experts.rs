@@ -124,6 +124,8 @@ impl Experts {
         });
         let experts = Self { microbatch, layer, work: work.clone(), segments, shadows };
         let processed = experts.run(batch, Direction::Forward, move |segment| work.forward(&segment)).await?;
+        let lent = experts.shadows.iter().map(|shadow| shadow.expert);
+        context.serving.note(layer, experts.segments.iter().map(|segment| segment.number).chain(lent));
         let accounts = &mut batch.accounts.lock().layers[layer];
         accounts.assignments.forward.merge(processed);
         accounts.spilled +=

@@ -5,6 +5,8 @@
 mod export;
 mod owned;
 mod recut;
+mod replay;
+mod resident;
 mod scales;
 mod start;
 
@@ -19,6 +21,8 @@ use trimtab_job::Job;
 
 pub use export::{NamedTensor, export_runs, exported_bytes, named_tensors};
 pub use recut::Recut;
+pub use replay::{Replayer, Replaying};
+pub use resident::Resident;
 pub(crate) use scales::GradientScales;
 pub use start::Checkpoint;
 
@@ -45,11 +49,16 @@ pub(crate) struct State {
     scales: GradientScales,
     /// Closes when the saver has dropped the last step's bytes.
     released: Option<mpsc::Receiver<()>>,
+    /// Whether updates also make entries for the gradient log.
+    pub is_logged: bool,
+    resident: Resident,
 }
 
 /// A host's chunks after an update.
 pub(crate) struct Snapshot {
     pub hashes: BTreeMap<u32, blake3::Hash>,
+    /// The step's entries for the gradient log.
+    pub gradients: Vec<(u32, Bytes, blake3::Hash)>,
     /// The first chunk whose weights are no longer finite, and the name of the tensor.
     pub not_finite: Option<(u32, String)>,
 }
@@ -102,31 +111,42 @@ impl State {
         gradient_factor: f64,
     ) -> Result<Snapshot, TrainError> {
         self.await_saver(context).await;
+        // While they are shared, the chunks would be copied instead of being changed in place.
+        drop(self.resident.take());
         self.step += 1;
         let update = Update {
             engine: context.engine.clone(),
             scales: self.scales,
             step: self.step,
             gradient_factor,
+            is_logged: self.is_logged,
             tamper: context.checks.tamper,
         };
         assert!(self.owned.keys().eq(gradients.keys()), "every chunk has a gradient");
         let chunks = std::mem::take(&mut self.owned).into_iter().zip(gradients.into_values()).collect();
         let apply = move |((chunk, mut owned), sums): ((u32, OwnedChunk), ChunkGradient)| {
-            owned.update(&update, &sums).map(|updated| (chunk, owned, updated))
+            owned.update(&update, sums).map(|updated| (chunk, owned, updated))
         };
         let task = Task { phase: Phase::Optimizer, priority: URGENT, name: "update", index: 0 };
         let updated =
             context.pool.try_map(task, chunks, apply).await.map_err(|error| error.on(context.rank))?;
 
-        let mut snapshot = Snapshot { hashes: BTreeMap::new(), not_finite: None };
+        let mut snapshot = Snapshot { hashes: BTreeMap::new(), gradients: Vec::new(), not_finite: None };
         for (chunk, owned, updated) in updated {
             let name = |offset| (chunk, context.engine.tensor_name(owned.id, offset));
             snapshot.not_finite = snapshot.not_finite.or_else(|| updated.not_finite_at.map(name));
             snapshot.hashes.insert(chunk, updated.hash);
+            snapshot.gradients.extend(updated.entry.map(|(bytes, hash)| (chunk, bytes, hash)));
             self.owned.insert(chunk, owned);
         }
+        self.share_through(self.resident.clone());
         Ok(snapshot)
+    }
+
+    /// From now on, `resident` has this host's chunks between updates.
+    pub fn share_through(&mut self, resident: Resident) {
+        resident.fill(self.owned.iter().map(|(&chunk, owned)| (chunk, owned.to_bytes(()))).collect());
+        self.resident = resident;
     }
 
     async fn await_saver(&mut self, context: &Context) {

@@ -2,7 +2,8 @@
 //!
 //! Invariant: a bit that flips in this memory at any moment is noticed before the next state is saved. Between updates
 //! a checksum guards it. An update is computed twice, on the state and on a checked copy, and the checksum, the hash
-//! and the working copy are all taken before the two results are compared.
+//! and the working copy are all taken before the two results are compared. The copy's gradient is read back from the
+//! log's entry after that has been hashed, so an entry that would replay to other bits is noticed too.
 
 use std::sync::Arc;
 
@@ -10,7 +11,7 @@ use bytes::Bytes;
 use trimtab_checkpoint::sabotage::{Tamper, TamperSite};
 use trimtab_engine::{ChunkGradient, ChunkId, Engine, SCALE_BLOCK};
 use trimtab_numerics::{LANES, Path, power_of_two};
-use trimtab_wire::WorkingCopy;
+use trimtab_wire::{LoggedGradient, WorkingCopy};
 
 use super::scales::GradientScales;
 use crate::error::TaskError;
@@ -33,6 +34,7 @@ pub(crate) struct Update {
     pub step: u64,
     /// From the gradient of the summed loss to the clipped mean.
     pub gradient_factor: f64,
+    pub is_logged: bool,
     pub tamper: Tamper,
 }
 
@@ -41,6 +43,8 @@ pub(crate) struct Updated {
     pub hash: blake3::Hash,
     /// The offset of the first weight that is no longer finite.
     pub not_finite_at: Option<usize>,
+    /// For the gradient log, with its hash.
+    pub entry: Option<(Bytes, blake3::Hash)>,
 }
 
 impl OwnedChunk {
@@ -81,17 +85,29 @@ impl OwnedChunk {
         })
     }
 
-    pub fn update(&mut self, update: &Update, gradient: &ChunkGradient) -> Result<Updated, TaskError> {
-        let Update { engine, scales, step, gradient_factor, tamper } = update;
-        let mean = scaled(gradient, &self.working, *gradient_factor);
+    pub fn update(&mut self, update: &Update, gradient: ChunkGradient) -> Result<Updated, TaskError> {
+        let Update { engine, scales, step, gradient_factor, is_logged, tamper } = update;
+        let (exponents, parameters) = (self.working.gradient_exponents().to_vec(), self.working.parameters());
+        let gradient =
+            LoggedGradient { step: *step, factor: *gradient_factor, exponents, sums: gradient.sums };
+        let mean = mean_gradient(&gradient, parameters);
         self.working.check()?;
+        let entry = is_logged.then(|| gradient.encode()).map(|bytes| (bytes.clone(), blake3::hash(&bytes)));
+        drop(gradient);
+        let read_back = |(bytes, _): &(Bytes, _)| {
+            let logged = LoggedGradient::decode(&mut &bytes[..], parameters).filter(|it| it.step == *step);
+            logged
+                .map(|logged| mean_gradient(&logged, parameters))
+                .ok_or(TaskError::Corrupt("a logged gradient"))
+        };
+        let logged_mean = entry.as_ref().map(read_back).transpose()?;
         let values = Arc::make_mut(&mut self.values);
         tamper(TamperSite::State, bytemuck::cast_slice_mut(values));
         let mut twin = values.clone();
         if checksum_of(&twin) != self.checksum {
             return Err(DAMAGED);
         }
-        let outcome = engine.update(self.id, *step, &mean, &mut twin);
+        let outcome = engine.update(self.id, *step, logged_mean.as_ref().unwrap_or(&mean), &mut twin);
         let outcome = outcome.and(engine.update(self.id, *step, &mean, values));
 
         self.checksum = checksum_of(&twin);
@@ -101,7 +117,7 @@ impl OwnedChunk {
         let not_finite_at =
             (!is_finite).then(|| weights.iter().take_while(|weight| weight.is_finite()).count());
         let bytes: &[u8] = bytemuck::cast_slice(&twin);
-        let updated = Updated { hash: blake3::hash(bytes), not_finite_at };
+        let updated = Updated { hash: blake3::hash(bytes), not_finite_at, entry };
         if bytes != bytemuck::cast_slice::<_, u8>(values) {
             return Err(DAMAGED);
         }
@@ -111,14 +127,18 @@ impl OwnedChunk {
 
     /// The bytes to save. They share this chunk's memory, and keep `lease` until they are dropped.
     pub fn to_bytes(&self, lease: impl Send + 'static) -> Bytes {
-        struct Shared<Lease>(Arc<Vec<f32>>, Lease);
-        impl<Lease> AsRef<[u8]> for Shared<Lease> {
-            fn as_ref(&self) -> &[u8] {
-                bytemuck::cast_slice(&self.0)
-            }
-        }
-        Bytes::from_owner(Shared(self.values.clone(), lease))
+        share(self.values.clone(), lease)
     }
+}
+
+pub(super) fn share(values: Arc<Vec<f32>>, lease: impl Send + 'static) -> Bytes {
+    struct Shared<Lease>(Arc<Vec<f32>>, Lease);
+    impl<Lease> AsRef<[u8]> for Shared<Lease> {
+        fn as_ref(&self) -> &[u8] {
+            bytemuck::cast_slice(&self.0)
+        }
+    }
+    Bytes::from_owner(Shared(values, lease))
 }
 
 fn checksum_of(values: &[f32]) -> u32 {
@@ -137,12 +157,12 @@ fn working_copy(
     Arc::new(WorkingCopy::new(weights, &exponents, scales.is_exact))
 }
 
-/// `factor` times the gradient that the integer sums stand for.
-fn scaled(gradient: &ChunkGradient, copy: &WorkingCopy, factor: f64) -> Vec<f32> {
-    let mut values = vec![0.0; copy.parameters()];
+/// The clipped mean gradient that the integer sums stand for.
+pub(super) fn mean_gradient(gradient: &LoggedGradient, parameters: usize) -> Vec<f32> {
+    let mut values = vec![0.0; parameters];
     let blocks = values.chunks_mut(SCALE_BLOCK).zip(gradient.sums.chunks(SCALE_BLOCK));
-    for ((values, sums), &exponent) in blocks.zip(copy.gradient_exponents()) {
-        let scale = (f64::from(power_of_two(exponent)) * factor) as f32;
+    for ((values, sums), &exponent) in blocks.zip(&gradient.exponents) {
+        let scale = (f64::from(power_of_two(exponent)) * gradient.factor) as f32;
         values.iter_mut().zip(sums).for_each(|(value, &sum)| *value = sum as f32 * scale);
     }
     values

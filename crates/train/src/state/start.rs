@@ -13,7 +13,7 @@ use trimtab_job::ImportSum;
 use trimtab_placement::Content;
 
 use super::owned::OwnedChunk;
-use super::{GradientScales, State, controller_shape};
+use super::{GradientScales, Resident, State, controller_shape};
 use crate::TrainError;
 use crate::context::Context;
 use crate::error::TaskError;
@@ -60,7 +60,15 @@ impl State {
             None => initialize(context, communicator, scales).await?,
         };
         let controllers = share_controllers(context, communicator, &controllers).await?;
-        Ok(Self { step, controllers, owned: owned.into_iter().collect(), scales, released: None })
+        Ok(Self {
+            step,
+            controllers,
+            owned: owned.into_iter().collect(),
+            scales,
+            released: None,
+            is_logged: false,
+            resident: Resident::default(),
+        })
     }
 }
 

@@ -27,6 +27,9 @@ pub struct Args {
     /// Train jobs that reroute what overflows, instead of dropping it
     #[arg(long, conflicts_with_all = ["faulty_hardware", "dead_links"])]
     rerouting: bool,
+    /// Save gradients after rotating snapshots, as large jobs do
+    #[arg(long)]
+    gradient_log: bool,
     /// Print what happens, as in `info` or `debug,phase=off,disk=trace`
     #[arg(long, default_value = "off")]
     log: Targets,
@@ -41,7 +44,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             _ if args.rerouting => Scenario::with_rerouting,
             _ => Scenario::of,
         };
-        let outcome = simulator.run_scenario(seed, &scenario(seed), &args.log);
+        let scenario =
+            if args.gradient_log { scenario(seed).with_gradient_log(seed) } else { scenario(seed) };
+        let outcome = simulator.run_scenario(seed, &scenario, &args.log);
         outcome.violations.iter().for_each(|violation| println!("seed {seed}: {violation}"));
         outcome
     };

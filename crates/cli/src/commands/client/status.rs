@@ -67,14 +67,33 @@ fn lines(Status { job, report }: &Status) -> Vec<(&'static str, String)> {
             (
                 "faults",
                 format!(
-                    "{count} lately; the last left {:.1} s between step {} and the one before: {}",
-                    last.seconds, last.step, last.cause
+                    "{count} lately; the last left {:.1} s between step {} and the one before: {}{}",
+                    last.seconds,
+                    last.step,
+                    last.cause,
+                    describe_serving(last.serving_seconds)
+                ),
+            )
+        }));
+        lines.extend(report.recovering.iter().map(|now| {
+            (
+                "recovery",
+                format!(
+                    "for {:.1} s now: {}{}",
+                    now.seconds,
+                    now.cause,
+                    describe_serving(now.serving_seconds)
                 ),
             )
         }));
         lines.extend(report.warnings.iter().map(|warning| ("warning", warning.clone())));
     }
     lines
+}
+
+fn describe_serving(seconds: Option<f64>) -> String {
+    let describe = |seconds| format!("; every expert had processed tokens again after {seconds:.1} s");
+    seconds.map(describe).unwrap_or_default()
 }
 
 fn describe_copies(copies: &Copies) -> String {

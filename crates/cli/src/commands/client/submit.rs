@@ -128,12 +128,11 @@ pub(super) async fn show_queued(
 }
 
 pub fn describe_estimate(estimate: &Estimate) -> String {
-    let needs = |HostNeeds { hosts, memory_bytes, disk_bytes, disk_after_loss_bytes }| {
+    let needs = |HostNeeds { hosts, memory_bytes, disk_used_bytes, .. }| {
         format!(
-            "on {hosts} hosts, each needs {} of memory and {} of disk (up to {} after losing a host)",
+            "on {hosts} hosts, each needs {} of memory and {} of disk",
             HumanBytes(memory_bytes),
-            HumanBytes(disk_bytes),
-            HumanBytes(disk_after_loss_bytes)
+            HumanBytes(disk_used_bytes),
         )
     };
     let mut lines = vec![format!("{} parameters", HumanCount(estimate.parameters)), needs(estimate.wanted)];
@@ -152,6 +151,10 @@ pub fn describe_estimate(estimate: &Estimate) -> String {
         HumanBytes(plan.memory_bytes),
         HumanBytes(plan.token_bytes),
         HumanBytes(plan.weight_bytes)
+    ));
+    lines.push(format!(
+        "      and writes about {} a day to its disk",
+        HumanBytes(estimate.saving.written_bytes_per_day)
     ));
     lines.extend(estimate.saving.advised_every.map(|every| {
         format!(

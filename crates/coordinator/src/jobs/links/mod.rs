@@ -108,7 +108,10 @@ pub(super) fn read_over_dead_links_last(state: &State, mut assignments: Vec<Assi
                 )
             })
         };
-        sources.iter_mut().for_each(|source| source.holders.sort_by_key(risk));
+        sources
+            .iter_mut()
+            .flat_map(|source| source.extents_mut())
+            .for_each(|it| it.holders.sort_by_key(risk));
     }
     assignments
 }

@@ -1,0 +1,185 @@
+//! A job that keeps a gradient log must be as safe as one that saves whole copies.
+//!
+//! The nemesis excuses a file whose copy it has destroyed, and a log's files outlive many steps. So these tests look at the
+//! disks with no excuses, and demand that each of a chunk's hosts has all of it.
+
+use std::sync::LazyLock;
+
+use trimtab_chaos::nemesis::{Disruption, Files, Layout, Testbed};
+use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
+use trimtab_checkpoint::files::{File, FileId, Kind, Source};
+use trimtab_checkpoint::sabotage::{Bug, plant};
+use trimtab_checkpoint::saved::Manifest;
+
+const HOSTS: usize = 5;
+/// So long that the chunks' turns mend hardly anything while a test lasts.
+const LONG_LOG: u64 = 64;
+
+static SIMULATOR: LazyLock<Simulator> = LazyLock::new(|| Simulator::new().unwrap());
+
+/// Runs `script` on a calm cluster whose job has saved step 6.
+fn run(hosts: usize, copies: usize, snapshot_every: u64, script: impl FnOnce(&mut Scripted<'_>)) {
+    run_with(&[], hosts, copies, snapshot_every, script);
+}
+
+fn run_with(
+    further: &[&str],
+    hosts: usize,
+    copies: usize,
+    snapshot_every: u64,
+    script: impl FnOnce(&mut Scripted<'_>),
+) {
+    let mut scenario =
+        Scenario { hosts_wanted: hosts, snapshot_every: Some(snapshot_every), ..Scenario::clean(0) };
+    scenario.layout = Layout { host_count: hosts, racks: hosts, copies, ..scenario.layout };
+    (scenario.weather.phase_ms_max, scenario.weather.network_ms_max) = (20, 30);
+    let settings = ["save.keep_every=0", "model.experts=60", "tokens_per_step=512", "eval.every=0"];
+    SIMULATOR.run_script(0, &scenario, &[&settings, further].concat(), |cluster| {
+        save_more(cluster, 6);
+        script(cluster);
+    });
+}
+
+fn save_more(cluster: &mut Scripted<'_>, steps: u64) {
+    let step = cluster.committed_step().unwrap_or(0) + steps;
+    cluster.poll_until("more steps are saved", 1, |it| it.committed_step() >= Some(step));
+}
+
+fn intact_files(disk: &Files) -> Vec<File> {
+    disk.iter().filter_map(|(name, bytes)| File::checked(&FileId::parse(name)?, bytes.clone())).collect()
+}
+
+/// The chunks of the committed step, and for each the number of disks that alone have all of it.
+fn chunks(cluster: &Scripted<'_>) -> Vec<(Source, usize)> {
+    let disks: Vec<Vec<File>> =
+        cluster.layout().hosts().map(|host| intact_files(&cluster.files(host))).collect();
+    let is_committed = |file: &&File| {
+        file.id().job.as_str() == "job"
+            && file.id().kind == Kind::Manifest
+            && Some(file.id().step) == cluster.committed_step()
+    };
+    let manifest = Manifest::from_file(disks.iter().flatten().find(is_committed).unwrap()).unwrap();
+    let count = |source: Source| {
+        let has_all =
+            |disk: &&Vec<File>| source.extents().all(|it| disk.iter().any(|file| *file.id() == it.file));
+        let holders = disks.iter().filter(has_all).count();
+        (source, holders)
+    };
+    manifest.sources(|_| true, |_| Vec::new()).into_iter().map(count).collect()
+}
+
+fn fewest_holders(cluster: &Scripted<'_>) -> usize {
+    chunks(cluster).into_iter().map(|(_, holders)| holders).min().unwrap()
+}
+
+/// Changes the files of a running host whose names end in `suffix`. `None` removes one.
+fn spoil(cluster: &mut Scripted<'_>, host: usize, suffix: &str, change: fn(Vec<u8>) -> Option<Vec<u8>>) {
+    let (chosen, mut files): (Files, Files) =
+        cluster.files(host).into_iter().partition(|(name, _)| name.ends_with(suffix));
+    cluster.recorder().excuse(chosen.keys().cloned());
+    files.extend(chosen.into_iter().filter_map(|(name, bytes)| Some((name, change(bytes.into())?.into()))));
+    cluster.replace_files(host, files);
+}
+
+fn tear(bytes: Vec<u8>) -> Option<Vec<u8>> {
+    Some(bytes[..bytes.len() / 2].to_vec())
+}
+
+fn flip(bytes: Vec<u8>) -> Option<Vec<u8>> {
+    Some(bytes.into_iter().map(|byte| byte ^ 1).collect())
+}
+
+#[test]
+fn snapshots_rotate_and_old_files_go() {
+    run(HOSTS, 2, 4, |cluster| {
+        for _ in 0..12 {
+            save_more(cluster, 1);
+            let mut lengths: Vec<usize> =
+                chunks(cluster).iter().map(|(source, _)| source.log.len()).collect();
+            lengths.sort_unstable();
+            lengths.dedup();
+            assert_eq!((lengths, fewest_holders(cluster)), (vec![0, 1, 2, 3], 2));
+            let names = (0..HOSTS).flat_map(|host| cluster.files(host).into_keys());
+            let state = names.filter_map(|name| FileId::parse(&name)).filter(|file| file.kind.is_state());
+            assert!(state.map(|file| file.step + 7).min() >= cluster.committed_step());
+        }
+        cluster.verify("job");
+    });
+}
+
+#[test]
+fn a_step_that_is_begun_after_an_entry_was_torn_or_removed_has_all_its_copies() {
+    LazyLock::force(&SIMULATOR);
+    for (bug, holders) in [(None, 2), (Some(Bug::ContinuesAnIncompleteLog), 1)] {
+        plant(bug);
+        for change in [tear, |_| None] {
+            run(HOSTS, 2, LONG_LOG, |cluster| {
+                spoil(cluster, 1, ".gradients", change);
+                assert_eq!(fewest_holders(cluster), 1);
+                save_more(cluster, 2);
+                assert_eq!(fewest_holders(cluster), holders, "{bug:?}");
+            });
+        }
+    }
+}
+
+#[test]
+fn an_entry_that_has_rotted_is_found_and_its_chunk_is_saved_again() {
+    run(HOSTS, 2, LONG_LOG, |cluster| {
+        let began = cluster.committed_step().unwrap();
+        spoil(cluster, 1, ".gradients", flip);
+        cluster.wait_until("every chunk has its copies", |it| fewest_holders(it) == 2);
+        assert!(cluster.committed_step().unwrap() < began + LONG_LOG - 10, "only the rotation mended it");
+    });
+}
+
+#[test]
+fn the_first_step_after_a_loss_has_all_its_copies_and_most_logs_go_on() {
+    for (copies, lost) in [(2, 0), (2, 3), (3, 1), (3, 6)] {
+        run(7, copies, LONG_LOG, |cluster| {
+            cluster.disrupt(&[lost], Disruption::CutPower);
+            spoil(cluster, lost, "", |_| None);
+            cluster.poll_until("the job recovers", 1, |it| !it.job("job").unwrap().recoveries.is_empty());
+            assert_eq!(fewest_holders(cluster), copies);
+            assert!(chunks(cluster).iter().filter(|(source, _)| source.log.len() > 3).count() >= 15);
+            let recovery = cluster.job("job").unwrap().recoveries.remove(0);
+            assert!(recovery.serving_seconds.is_some_and(|seconds| seconds > 0.0), "{recovery:?}");
+        });
+    }
+}
+
+/// Hosts 0 and 2 keep each other's copies, and could read nothing. With so many microbatches a step takes longer than a
+/// save, so just after a commit their memory is not ahead of it.
+#[test]
+fn survivors_go_on_from_their_memory() {
+    let one_by_one = [
+        "parallelism.microbatch_tokens=32",
+        "parallelism.microbatches_in_flight=1",
+        "parallelism.expert_parallel_size=4",
+    ];
+    run_with(&one_by_one, 4, 2, LONG_LOG, |cluster| {
+        for host in [0, 2] {
+            spoil(cluster, host, ".gradients", flip);
+        }
+        cluster.disrupt(&[3], Disruption::Kill);
+        save_more(cluster, 2);
+    });
+}
+
+#[test]
+fn a_fork_of_a_logged_step_follows_its_parent() {
+    run_with(&["hosts=2"], HOSTS, 2, LONG_LOG, |cluster| {
+        cluster.fork(("job", None), "fork", &[], |_| ());
+        let has_own_step = |it: &Scripted<'_>| {
+            it.job("fork")
+                .filter(|view| view.saved_step > view.submission.job.spec.fork.as_ref().unwrap().step)
+        };
+        cluster.wait_until("the fork saves a step", |it| has_own_step(it).is_some());
+        let fork = has_own_step(cluster).unwrap();
+        let record = |it: &Scripted<'_>| {
+            it.recorder().saved_after(0.0).into_iter().find(|it| it.step == fork.saved_step)
+        };
+        cluster.wait_until("the parent gets as far", |it| record(it).is_some());
+        assert_eq!(fork.digest, Some(record(cluster).unwrap().digest));
+    });
+}

@@ -1,0 +1,56 @@
+//! Replays gradient logs for other processes, so that a snapshot can be made on this disk without being sent to it.
+//!
+//! Invariant: only a few shards are replayed at once, so the memory and the cores that it takes from training are bounded.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use trimtab_checkpoint::files::{BlobStoreError, FileClient, FileError, Replay, Source};
+use trimtab_protocol::Platform;
+use trimtab_protocol::replay::{ChunkReader, ReadError, decode_job};
+
+const REPLAYS_AT_ONCE_MAX: usize = 4;
+
+pub(super) struct ReplayService {
+    files: FileClient,
+    platform: Platform,
+    turns: Semaphore,
+    /// The last job that was asked for, and its reader.
+    last: Mutex<Option<(Bytes, ChunkReader)>>,
+}
+
+impl ReplayService {
+    pub fn new(files: FileClient, platform: Platform, threads: usize) -> Self {
+        let turns = Semaphore::new(threads.clamp(1, REPLAYS_AT_ONCE_MAX));
+        Self { files, platform, turns, last: Mutex::default() }
+    }
+
+    fn reader_of(&self, job: Bytes) -> Option<ChunkReader> {
+        let mut last = self.last.lock();
+        if last.as_ref().is_none_or(|(known, _)| *known != job) {
+            let reader = ChunkReader::new(self.files.clone(), self.platform, Arc::new(decode_job(&job)?));
+            *last = Some((job, reader));
+        }
+        last.as_ref().map(|(_, reader)| reader.clone())
+    }
+}
+
+#[async_trait]
+impl Replay for ReplayService {
+    async fn replay(&self, job: Bytes, sources: Vec<Source>) -> Result<Bytes, BlobStoreError> {
+        let reader = self.reader_of(job).ok_or(BlobStoreError::Diverges)?;
+        let _turn = self.turns.acquire().await.expect("the semaphore is never closed");
+        let mut chunks = Vec::new();
+        for source in sources {
+            chunks.push(reader.read(source, None).await.map_err(|error| match error {
+                ReadError::File(_, FileError::Refused(_, BlobStoreError::Damaged)) => BlobStoreError::Damaged,
+                ReadError::File(..) => BlobStoreError::Absent,
+                ReadError::Diverges(_) | ReadError::Crashed(_) => BlobStoreError::Diverges,
+            })?);
+        }
+        Ok(if let [alone] = &chunks[..] { alone.clone() } else { chunks.concat().into() })
+    }
+}

@@ -1,0 +1,287 @@
+//! Makes one host's chunks durable: each as an entry in its gradient log, or as a snapshot.
+//!
+//! Chunks take turns to get a snapshot. The owner writes it from memory, and each partner makes its own by replaying the
+//! log on its disk, so no snapshot travels. All chunks get one in a kept step and in the last.
+//!
+//! Invariants:
+//! - A log is continued only if each of its holders has just listed all of it as intact. Otherwise the chunk gets a snapshot,
+//!   which is sent. So every one of a chunk's holders can alone yield the step that is being saved.
+//! - A snapshot that ends such a log is compared with a replay of it, before the log's files are given up.
+//! - A log that an earlier generation began stays where it lies until the chunk's turn, and only then moves to the copyset
+//!   that this generation plans for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use blake3::Hash;
+use bytes::Bytes;
+use futures::future::{try_join, try_join_all};
+use futures::{TryStreamExt, stream::FuturesOrdered};
+use trimtab_checkpoint::files::{BlobStoreError, Extent, File, FileError, FileId, Kind, Peer, Source};
+use trimtab_checkpoint::sabotage::{Bug, planted};
+use trimtab_checkpoint::saved::{ChangedChunk, Chunk, HashedChunk, Shard, pack_shards};
+use trimtab_protocol::{Assignment, Fault, replay::encode_job};
+use trimtab_train::{Chunks, SavePlan};
+
+use crate::Host;
+use crate::faults::file_fault;
+
+/// Enough to keep the disks and the link busy while the next shard is packed. This times a shard's size is all the
+/// extra memory that writing takes, here and on each partner.
+const SHARDS_IN_FLIGHT: usize = 4;
+
+/// Chunks may share a file if they have the same of these.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Group {
+    /// Of their snapshots. Controllers have none, since they are saved whole every time.
+    turn: Option<u64>,
+    /// The hosts that are to store the file.
+    holders: Vec<Peer>,
+    /// For snapshots, the hosts that have the logs which they end.
+    replayers: Vec<Peer>,
+}
+
+type Groups = BTreeMap<Group, Vec<HashedChunk>>;
+
+/// What one save will write.
+#[derive(Default)]
+pub(super) struct Batch {
+    entries: Groups,
+    snapshots: Groups,
+    /// Of all chunks after the step.
+    hashes: BTreeMap<u32, Hash>,
+}
+
+impl Batch {
+    pub fn bytes(&self) -> u64 {
+        let chunks = self.entries.values().chain(self.snapshots.values()).flatten();
+        chunks.map(|(_, bytes, _)| bytes.len() as u64).sum()
+    }
+}
+
+/// What one save has written.
+pub(super) struct Written {
+    /// For the manifest.
+    pub files: Vec<Shard>,
+    /// This generation's files that the step no longer needs.
+    pub superseded: Vec<FileId>,
+}
+
+pub(super) struct StateWriter<'a> {
+    host: &'a Host,
+    assignment: &'a Assignment,
+    plan: SavePlan,
+    encoded_job: Bytes,
+    /// Each chunk as of the last saved step, with the hosts on which its log may continue.
+    saved: BTreeMap<u32, Source>,
+    /// Each chunk's gradients since then.
+    unsaved: BTreeMap<u32, Vec<(Bytes, Hash)>>,
+}
+
+impl<'a> StateWriter<'a> {
+    pub fn new(host: &'a Host, assignment: &'a Assignment) -> Self {
+        let on_its_holders = |source: &Source| {
+            let (holders, mut source) = (assignment.log_holders.get(&source.index)?, source.clone());
+            source.extents_mut().for_each(|extent| extent.holders.clone_from(holders));
+            Some((source.index, source))
+        };
+        let plan = SavePlan::new(&assignment.job, assignment.members.len());
+        Self {
+            host,
+            assignment,
+            plan,
+            encoded_job: if plan.has_log() { encode_job(&assignment.job) } else { Bytes::new() },
+            saved: assignment.sources.iter().filter_map(on_its_holders).collect(),
+            unsaved: BTreeMap::new(),
+        }
+    }
+
+    /// Takes in the gradients of every step, saved or not.
+    pub fn add_gradients(&mut self, gradients: Vec<HashedChunk>) {
+        for (index, bytes, hash) in gradients {
+            self.unsaved.entry(index).or_default().push((bytes, hash));
+        }
+    }
+
+    /// Decides what to write for `step`, and releases the `chunks` that get no snapshot.
+    pub async fn prepare(&mut self, step: u64, chunks: Vec<HashedChunk>) -> Result<Batch, Fault> {
+        let Assignment { job, state_copysets, .. } = self.assignment;
+        let (save, has_turn) = (&job.spec.save, step / job.spec.save.every % self.plan.snapshot_every);
+        let is_whole = step == job.spec.steps || save.keeps(step);
+        let (mut intact_logs, mut batch) = (self.intact_logs().await?, Batch::default());
+        for ((index, bytes, hash), copyset) in chunks.into_iter().zip(state_copysets.iter().cycle()) {
+            let gradients = self.unsaved.remove(&index);
+            let turn = gradients.as_ref().map(|_| self.plan.turn_of(index));
+            let mut replayers = Vec::new();
+            if let Some((gradients, holders)) = gradients.zip(intact_logs.remove(&index)) {
+                let entry = join(index, gradients).map_err(|changed| self.changed("gradient", changed))?;
+                replayers.clone_from(&holders);
+                batch.entries.entry(Group { turn, holders, replayers: Vec::new() }).or_default().push(entry);
+            }
+            if replayers.is_empty() || is_whole || turn == Some(has_turn) {
+                let group = Group { turn, holders: copyset.clone(), replayers };
+                batch.snapshots.entry(group).or_default().push((index, bytes, hash));
+            }
+            batch.hashes.insert(index, hash);
+        }
+        Ok(batch)
+    }
+
+    /// `to_file` names the step's files.
+    pub async fn write(
+        &mut self,
+        batch: Batch,
+        to_file: impl Fn(Kind, Bytes) -> File + Sync,
+    ) -> Result<Written, Fault> {
+        let mut files = Vec::new();
+        for (shard, holders) in self.write_groups(Kind::Gradients, batch.entries, &to_file).await? {
+            for chunk in &shard.chunks {
+                let source = self.saved.get_mut(&chunk.index).expect("only a saved chunk has a log");
+                source.log.push(extent(&shard, chunk, &holders));
+            }
+            files.push(shard);
+        }
+        let needed_before = self.needed_files();
+        for (shard, holders) in self.write_groups(Kind::Shard, batch.snapshots, &to_file).await? {
+            for chunk @ &Chunk { index, hash, .. } in &shard.chunks {
+                let snapshot = extent(&shard, chunk, &holders);
+                self.saved.insert(index, Source { index, hash, snapshot, log: Vec::new() });
+            }
+            files.push(shard);
+        }
+        self.saved.values_mut().for_each(|source| source.hash = batch.hashes[&source.index]);
+        // An earlier generation's files may hold the chunks of other hosts too, so they are left to the repairer.
+        let is_own = |file: &&FileId| file.generation == self.assignment.generation.number;
+        let superseded = needed_before.difference(&self.needed_files()).filter(is_own).cloned().collect();
+        Ok(Written { files, superseded })
+    }
+
+    /// The chunks whose logs can be continued, with their holders.
+    async fn intact_logs(&self) -> Result<BTreeMap<u32, Vec<Peer>>, Fault> {
+        let logs = || self.saved.values().filter(|_| self.plan.has_log() && !cfg!(feature = "no-save"));
+        let holders: BTreeSet<&Peer> = logs().flat_map(|source| &source.snapshot.holders).collect();
+        let list = async |peer: &'_ Peer| {
+            let listing = self.host.files.listing(peer, Some(&self.assignment.generation.job)).await?;
+            Ok(BTreeSet::from_iter(listing.files.into_iter().filter(|it| !it.damaged).map(|held| held.id)))
+        };
+        let listings = try_join_all(holders.iter().map(|peer| list(peer))).await.map_err(file_fault)?;
+        let intact: BTreeMap<&Peer, BTreeSet<FileId>> = holders.into_iter().zip(listings).collect();
+        let is_intact =
+            |extent: &Extent| extent.holders.iter().all(|peer| intact[peer].contains(&extent.file));
+        let intact_logs =
+            logs().filter(|it| it.extents().all(is_intact) || planted(Bug::ContinuesAnIncompleteLog));
+        Ok(intact_logs.map(|source| (source.index, source.snapshot.holders.clone())).collect())
+    }
+
+    fn needed_files(&self) -> BTreeSet<FileId> {
+        let files = self.saved.values().flat_map(Source::extents).map(|extent| &extent.file);
+        BTreeSet::from_iter(files).into_iter().cloned().collect()
+    }
+
+    async fn write_groups(
+        &self,
+        kind: Kind,
+        groups: Groups,
+        to_file: &(impl Fn(Kind, Bytes) -> File + Sync),
+    ) -> Result<Vec<(Shard, Vec<Peer>)>, Fault> {
+        let (mut writes, mut written) = (FuturesOrdered::new(), Vec::new());
+        for (group, chunks) in groups {
+            for packed in pack_shards(chunks, |content| to_file(kind, content)) {
+                writes.push_back(self.write_file(kind, packed, group.clone()));
+                if writes.len() == SHARDS_IN_FLIGHT {
+                    written.extend(writes.try_next().await?);
+                }
+            }
+        }
+        written.extend(writes.try_collect::<Vec<_>>().await?);
+        Ok(written)
+    }
+
+    async fn write_file(
+        &self,
+        kind: Kind,
+        packed: Result<(Shard, File), ChangedChunk>,
+        Group { holders, replayers, .. }: Group,
+    ) -> Result<(Shard, Vec<Peer>), Fault> {
+        let what = if kind == Kind::Shard { "snapshot" } else { "gradient" };
+        let (shard, file) = packed.map_err(|changed| self.changed(what, changed))?;
+        // The benchmark's build, which shows what saving costs, keeps only records and manifests.
+        if cfg!(feature = "no-save") {
+            return Ok((shard, holders));
+        }
+        let replays = |peer: &Peer| replayers.contains(peer) && *peer != self.host.config.info.peer;
+        let store = async |peer: &Peer| match replays(peer) && self.replay(peer, &shard, true).await? {
+            true => Ok(()),
+            false => put(self.host, std::slice::from_ref(peer), &file).await,
+        };
+        let compare = async {
+            match replayers.first().filter(|_| !holders.iter().any(replays)) {
+                Some(peer) => self.replay(peer, &shard, false).await.map(drop),
+                None => Ok(()),
+            }
+        };
+        let stored_on = if planted(Bug::CommitBeforeSecondCopy) { &holders[..1] } else { &holders[..] };
+        try_join(try_join_all(stored_on.iter().map(|peer| store(peer))), compare).await?;
+        Ok((shard, holders))
+    }
+
+    /// Has `peer` make `shard` from the logs on its own disk, and store it if asked to. Says whether it could.
+    async fn replay(&self, peer: &Peer, shard: &Shard, stores: bool) -> Result<bool, Fault> {
+        let (files, job) = (&self.host.files, &self.encoded_job);
+        let source = |chunk: &Chunk| self.saved[&chunk.index].only_from(peer);
+        let to_this_step =
+            shard.chunks.iter().map(|chunk| Source { hash: chunk.hash, ..source(chunk) }).collect();
+        match files.replay(peer, job, to_this_step, stores.then_some(&shard.file)).await {
+            Ok(()) => return Ok(true),
+            Err(FileError::Refused(_, BlobStoreError::Absent | BlobStoreError::Damaged)) => return Ok(false),
+            Err(FileError::Refused(_, BlobStoreError::Diverges)) => {}
+            Err(other) => return Err(file_fault(other)),
+        }
+        // If the saved step can be replayed, this one is given up. If not, the state in memory may be the last good one.
+        let mut to_saved_step: Vec<Source> = shard.chunks.iter().map(source).collect();
+        to_saved_step.iter_mut().for_each(|source| drop(source.log.pop()));
+        let (step, peer_id) = (shard.file.step, &peer.id);
+        if files.replay(peer, job, to_saved_step, None).await.is_ok() {
+            return Err(Fault::Refused(format!(
+                "host {peer_id} replayed step {step}, and got other weights"
+            )));
+        }
+        tracing::error!(file = %shard.file, "host {peer_id} cannot replay a saved gradient log; sending it a snapshot");
+        Ok(false)
+    }
+
+    fn changed(&self, what: &str, ChangedChunk(index): ChangedChunk) -> Fault {
+        let chunk = Chunks::of(&self.assignment.job).describe(index);
+        Fault::Corrupt(self.host.config.info.peer.id.clone(), format!("the {what} of {chunk}"))
+    }
+}
+
+/// Stores `file` durably on all of `peers`.
+pub(super) async fn put(host: &Host, peers: &[Peer], file: &File) -> Result<(), Fault> {
+    let stored = try_join_all(peers.iter().map(|peer| host.files.put(peer, file))).await;
+    stored.map(drop).map_err(|error| match error {
+        FileError::Refused(_, BlobStoreError::Damaged) => {
+            Fault::Corrupt(host.config.info.peer.id.clone(), "a file on its way to another host".into())
+        }
+        other => file_fault(other),
+    })
+}
+
+fn extent(shard: &Shard, chunk: &Chunk, holders: &[Peer]) -> Extent {
+    Extent {
+        file: shard.file.clone(),
+        range: chunk.range.clone(),
+        hash: chunk.hash,
+        holders: holders.to_vec(),
+    }
+}
+
+/// One entry from the gradients of several steps. They are checked after it has got its hash.
+fn join(index: u32, gradients: Vec<(Bytes, Hash)>) -> Result<HashedChunk, ChangedChunk> {
+    if let [(bytes, hash)] = &gradients[..] {
+        return Ok((index, bytes.clone(), *hash));
+    }
+    let entry = Bytes::from(Vec::from_iter(gradients.iter().map(|(bytes, _)| &bytes[..])).concat());
+    let (hash, mut rest) = (blake3::hash(&entry), entry.clone());
+    let is_intact = gradients.iter().all(|(bytes, hash)| blake3::hash(&rest.split_to(bytes.len())) == *hash);
+    if is_intact { Ok((index, entry, hash)) } else { Err(ChangedChunk(index)) }
+}

@@ -1,0 +1,85 @@
+//! Reading the chunks of a saved step, by replay where they have a gradient log. Hosts and the leader both do it here.
+//!
+//! Invariant: it returns only bytes that have the hash which the manifest names.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use trimtab_checkpoint::files::{FileClient, FileError, FileId, Source};
+use trimtab_job::Job;
+use trimtab_train::Replayer;
+
+use crate::{Crashed, Platform};
+
+/// Checking a smaller chunk takes less time than starting a thread for it.
+const BYTES_CHECKED_IN_PLACE: u64 = 1 << 20;
+
+/// Why a chunk could not be read.
+#[derive(Debug, thiserror::Error)]
+pub enum ReadError {
+    #[error("{1}")]
+    File(FileId, FileError),
+    #[error("the gradient log of chunk {0} does not replay to the hash that was saved")]
+    Diverges(u32),
+    #[error(transparent)]
+    Crashed(#[from] Crashed),
+}
+
+/// Reads one job's chunks. Cheap to clone.
+#[derive(Clone)]
+pub struct ChunkReader {
+    files: FileClient,
+    platform: Platform,
+    job: Arc<Job>,
+    /// Made on first use, since most jobs have no log.
+    replayer: Arc<OnceLock<Option<Replayer>>>,
+}
+
+impl ChunkReader {
+    pub fn new(files: FileClient, platform: Platform, job: Arc<Job>) -> Self {
+        Self { files, platform, job, replayer: Arc::default() }
+    }
+
+    /// Reads a chunk from the disks, unless `in_memory` is that very chunk.
+    pub async fn read(&self, source: Source, in_memory: Option<Bytes>) -> Result<Bytes, ReadError> {
+        let range = &source.snapshot.range;
+        let is_quick = source.log.is_empty() && range.end - range.start <= BYTES_CHECKED_IN_PLACE;
+        let reader = self.clone();
+        let read = async move {
+            match in_memory.filter(|bytes| blake3::hash(bytes) == source.hash) {
+                Some(bytes) => Ok(bytes),
+                None => reader.read_from_disks(&source).await,
+            }
+        };
+        if is_quick { read.await } else { self.platform.compute(read).await? }
+    }
+
+    async fn read_from_disks(&self, source: &Source) -> Result<Bytes, ReadError> {
+        let fetch = async |extent: &trimtab_checkpoint::files::Extent| {
+            self.files.fetch_extent(extent).await.map_err(|error| ReadError::File(extent.file.clone(), error))
+        };
+        let snapshot = fetch(&source.snapshot).await?;
+        if source.log.is_empty() {
+            return Ok(snapshot);
+        }
+        let diverges = || ReadError::Diverges(source.index);
+        let replayer =
+            self.replayer.get_or_init(|| Replayer::new(&self.job)).as_ref().ok_or_else(diverges)?;
+        let mut chunk = replayer.begin(source.index, &snapshot).ok_or_else(diverges)?;
+        drop(snapshot);
+        for entry in &source.log {
+            chunk.apply(&fetch(entry).await?).ok_or_else(diverges)?;
+        }
+        Some(chunk.finish()).filter(|bytes| blake3::hash(bytes) == source.hash).ok_or_else(diverges)
+    }
+}
+
+/// A job as [`FileClient::replay`] takes it.
+pub fn encode_job(job: &Job) -> Bytes {
+    postcard::to_stdvec(job).expect("plain data always encodes").into()
+}
+
+/// Reads what [`encode_job`] wrote.
+pub fn decode_job(bytes: &[u8]) -> Option<Job> {
+    postcard::from_bytes(bytes).ok()
+}

@@ -1,0 +1,58 @@
+//! Applying logged gradients to a snapshot, away from any trainer.
+//!
+//! Invariant: a replay calls the same update with the same values as the chunk's owner did, so it gives the same bits.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use trimtab_engine::{ChunkId, Engine};
+use trimtab_job::Job;
+use trimtab_placement::{Chunks, Content};
+use trimtab_wire::LoggedGradient;
+
+use super::owned::{mean_gradient, share};
+
+/// The optimizer of a job with the built-in model.
+pub struct Replayer {
+    engine: Arc<dyn Engine>,
+    chunks: Chunks,
+}
+
+/// One chunk on its way from a snapshot to a later step.
+pub struct Replaying<'a> {
+    engine: &'a dyn Engine,
+    id: ChunkId,
+    values: Vec<f32>,
+}
+
+impl Replayer {
+    /// `None` for a job with its own code, which keeps no log.
+    pub fn new(job: &Job) -> Option<Self> {
+        (!job.runs_code()).then(|| Self { engine: job.engine(), chunks: Chunks::of(job) })
+    }
+
+    /// `None` unless `snapshot` fits that chunk of the model.
+    pub fn begin(&self, chunk: u32, snapshot: &[u8]) -> Option<Replaying<'_>> {
+        let Content::Model(id) = self.chunks.get(chunk)? else { return None };
+        let fits = snapshot.len() == self.engine.description().size_of(id).state_values * size_of::<f32>();
+        fits.then(|| Replaying { engine: &*self.engine, id, values: bytemuck::pod_collect_to_vec(snapshot) })
+    }
+}
+
+impl Replaying<'_> {
+    /// Applies every gradient in one entry of the log. `None` if it holds anything else.
+    pub fn apply(&mut self, mut entry: &[u8]) -> Option<()> {
+        let parameters = self.engine.description().size_of(self.id).parameters;
+        while !entry.is_empty() {
+            let gradient = LoggedGradient::decode(&mut entry, parameters)?;
+            let mean = mean_gradient(&gradient, parameters);
+            self.engine.update(self.id, gradient.step, &mean, &mut self.values).ok()?;
+        }
+        Some(())
+    }
+
+    /// The chunk as it would have been saved whole.
+    pub fn finish(self) -> Bytes {
+        share(Arc::new(self.values), ())
+    }
+}
