@@ -42,6 +42,7 @@ pub use api::verify::Verification;
 pub use api::view::{HostState, HostView, JobState, JobView, Recovering};
 pub use config::CoordinatorConfig;
 pub use jobs::assign::host_shapes;
+pub use jobs::output::MODEL_OUTPUT;
 pub use policy::{Claim, Grant, Offer, Policy};
 pub use server::{Role, serve};
 pub use term::job::Copies;

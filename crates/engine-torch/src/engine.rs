@@ -66,6 +66,7 @@ impl TorchJob {
         Build {
             vocab: self.vocab,
             seed: self.seed,
+            steps: self.steps,
             seq_len: self.model.seq_len,
             trial_seq_len: self.trial_seq_len(),
             kernels: self.torch.kernels,
@@ -290,6 +291,10 @@ impl Engine for TorchEngine {
         })?;
         lease.read(&mut [d_rows_rd, gates_r]);
         Ok(())
+    }
+
+    fn take_output(&self) -> Vec<String> {
+        self.0.workers.get().and_then(|it| it.as_ref().ok()).map(|it| it.take_output()).unwrap_or_default()
     }
 
     fn learning_rate(&self, step: u64) -> f64 {

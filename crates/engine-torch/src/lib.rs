@@ -11,6 +11,7 @@ mod config;
 mod connection;
 mod engine;
 mod memory;
+mod output;
 mod pass;
 mod probe;
 mod protocol;
@@ -28,7 +29,11 @@ pub fn support_files() -> Vec<(String, Vec<u8>)> {
     // The real packages import the extension module, which a worker has no use for.
     let packages = [
         ("trimtab/__init__.py", ""),
-        ("trimtab/torch/__init__.py", "from ._experts import Experts, UnsupportedModel\n"),
+        (
+            "trimtab/torch/__init__.py",
+            "from ._experts import Experts, UnsupportedModel\n\
+          from ._reporting import add_loss, current_step, log_metric, set_current_step\n",
+        ),
     ];
     FILES.iter().chain(&packages).map(|&(path, text)| (path.into(), text.into())).collect()
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytemuck::cast_slice;
-use trimtab_engine::{EngineError, MoeGradient, Pass, PassOptions, UnitGradient, Weights};
+use trimtab_engine::{EngineError, MetricSums, MoeGradient, Pass, PassOptions, UnitGradient, Weights};
 
 use crate::connection::Failure;
 use crate::engine::Shared;
@@ -29,6 +29,7 @@ pub struct TorchPass {
     /// In turn a layer's inputs and its output, and then the gradient of its output.
     rows_td: Vec<f32>,
     sequence_losses: Vec<f32>,
+    metrics: MetricSums,
 }
 
 impl TorchPass {
@@ -47,6 +48,7 @@ impl TorchPass {
             gates_tk: vec![0.0; tokens * model.top_k],
             rows_td: Vec::new(),
             sequence_losses: vec![0.0; tokens.div_ceil(engine.job.model.seq_len)],
+            metrics: MetricSums::default(),
             engine,
         }
     }
@@ -54,10 +56,10 @@ impl TorchPass {
     fn begin(&mut self, stage: &Arc<dyn Weights>) -> Result<(), EngineError> {
         let mut lease = self.engine.workers()?.lease(Wanted::ForNewPass)?;
         self.worker = Some((lease.index, stage.clone()));
-        let PassOptions { unit, training, .. } = self.options;
+        let PassOptions { unit, step, training, .. } = self.options;
         let (tokens, weights) = (self.inputs_t.len(), SharedWeights::of(&**stage).offset);
         lease.call(Call {
-            request: Request::Begin { id: self.id, unit, tokens, weights, training },
+            request: Request::Begin { id: self.id, unit, step, tokens, weights, training },
             inputs: &[cast_slice(&self.inputs_t), cast_slice(&self.targets_t)],
             expected: Stop::Scores(0),
             gradient: None,
@@ -88,6 +90,7 @@ impl TorchPass {
             Stop::OutputGradient(_) => lease.read(&mut [&mut self.rows_td, &mut self.sequence_losses]),
             Stop::Done | Stop::WindowFull => {
                 lease.read(&mut [&mut self.sequence_losses]);
+                self.metrics = lease.metrics(self.inputs_t.len())?;
                 workers.remove_pass(index, None);
                 self.worker = None;
             }
@@ -150,6 +153,10 @@ impl Pass for TorchPass {
     ) -> Result<f64, EngineError> {
         self.resume(None, Stop::OutputGradient(self.layer), Some(gradient))?;
         Ok(self.sequence_losses.iter().copied().map(f64::from).sum())
+    }
+
+    fn metrics(&self) -> Option<&MetricSums> {
+        Some(&self.metrics)
     }
 
     fn d_moe_output(&self) -> &[f32] {

@@ -104,7 +104,8 @@ impl Probe {
         let (dense, expert) = (values_in(&self.dense), values_in(&self.expert));
         if !(1..=DENSE_PARAMETERS_MAX).contains(&dense) {
             return refuse(format!(
-                "makes {dense} parameters outside the experts: make from 1 to {DENSE_PARAMETERS_MAX}"
+                "makes {dense} parameters outside the routed experts. Every host holds all of those, so more hosts do not \
+                 help: make from 1 to {DENSE_PARAMETERS_MAX}, with fewer layers or smaller sizes in model.args"
             ));
         }
         for &[parameters, optimizer_values] in

@@ -4,6 +4,8 @@
 //! Tensors go through the worker's buffer, which begins with the *gradient window*. A message's arrays follow it one
 //! after another, and the host knows their lengths without being told.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use trimtab_engine_native::OptimizerConfig;
 
@@ -19,6 +21,7 @@ pub const ALIGNMENT_VALUES: usize = 16;
 pub struct Build<'a> {
     pub vocab: usize,
     pub seed: u64,
+    pub steps: u64,
     pub seq_len: usize,
     pub trial_seq_len: usize,
     pub kernels: Kernels,
@@ -60,7 +63,7 @@ pub enum Request {
     /// Returns the selection bias that the model was built with.
     InitialBias { layer: usize },
     /// Takes the inputs and the targets, and runs a new pass to its first [`Stop`].
-    Begin { id: u64, unit: u64, tokens: usize, weights: usize, training: bool },
+    Begin { id: u64, unit: u64, step: u64, tokens: usize, weights: usize, training: bool },
     /// Takes the answer to a pass's [`Stop`], and runs it to the next.
     Resume { id: u64 },
     /// Frees passes that will not be finished.
@@ -88,6 +91,8 @@ pub struct Reply {
     pub stop: Stop,
     /// The offset in the flat vector, and the length, of each run of gradients in the window.
     pub gradients: Vec<[usize; 2]>,
+    /// Of a pass that has ended, each metric's mean over its tokens. `None` if that is not finite.
+    pub metrics: BTreeMap<String, Option<f64>>,
 }
 
 /// Where a worker has stopped. The numbers are MoE layers. After the forward pass, a pass's last array is each

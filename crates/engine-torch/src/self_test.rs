@@ -11,6 +11,8 @@ use trimtab_numerics::Random;
 use crate::TorchEngine;
 
 const UNIT: u64 = 1;
+/// The model is told step 1, and what it prints is left out.
+const STEP: u64 = 0;
 
 impl TorchEngine {
     /// Hashes the initial weights, a short pass, an expert chunk of each layer and two updates.
@@ -34,7 +36,7 @@ impl TorchEngine {
         let random = Random::new(job.seed, "self-test");
         let text: Vec<u32> =
             (0..=tokens as u64).map(|at| (random.bits(at) % job.vocab as u64) as u32).collect();
-        let options = PassOptions { unit: UNIT, training: true, recompute: false };
+        let options = PassOptions { unit: UNIT, step: STEP, training: true, recompute: false };
         let mut pass = self.begin_pass(text[..tokens].to_vec(), text[1..].to_vec(), options);
         let rows = job.expert_chunk_rows.min(tokens);
         for layer in 0..model.moe_layers() {

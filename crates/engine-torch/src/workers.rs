@@ -14,12 +14,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use trimtab_engine::{EngineError, UnitGradient, note_worker_time};
+use trimtab_engine::{EngineError, MetricSums, UnitGradient, note_worker_time};
 use trimtab_numerics::View;
 use trimtab_sandbox::{Cause, Ending, Process, Sandbox};
 
 use crate::connection::{Connection, Failure, malformed};
 use crate::memory::{Buffer, WeightsMemory};
+use crate::output::Rationing;
 use crate::protocol::{ALIGNMENT_VALUES, Build, Reply, Report, Request, Stop, WINDOW_VALUES};
 use crate::{Kernels, TorchConfig};
 
@@ -129,6 +130,7 @@ pub struct Workers {
     workers_max: usize,
     slots: Mutex<Vec<Slot>>,
     returned: Condvar,
+    output: Mutex<(Rationing, Instant)>,
     pub failure: OnceLock<Ended>,
 }
 
@@ -146,6 +148,8 @@ struct Slot {
 struct Worker {
     connection: Connection,
     buffer: Buffer,
+    /// Those of the last reply.
+    metrics: BTreeMap<String, Option<f64>>,
 }
 
 /// One request and its reply.
@@ -189,12 +193,22 @@ impl Workers {
             workers_max: if threads > 1 { WORKERS_PER_THREAD_MAX * threads } else { 1 },
             slots: Mutex::default(),
             returned: Condvar::new(),
+            output: Mutex::new((Rationing::default(), Instant::now())),
             failure: OnceLock::new(),
         })
     }
 
     pub fn has_failed(&self) -> bool {
         self.failure.get().is_some() || self.parent.process.ending(Duration::ZERO).is_some()
+    }
+
+    /// The lines that the processes have printed since the last call, within a bound.
+    pub fn take_output(&self) -> Vec<String> {
+        let (rationing, last_taken) = &mut *self.output.lock();
+        rationing.lines(
+            &self.parent.process.take_output(),
+            std::mem::replace(last_taken, Instant::now()).elapsed(),
+        )
     }
 
     pub fn fail(&self, failure: Failure) -> EngineError {
@@ -246,7 +260,7 @@ impl Workers {
     fn fork(&self) -> std::io::Result<Worker> {
         let ((connection, socket), (buffer, file)) = (Connection::new()?, Buffer::new(self.buffer_values)?);
         self.parent.connection.send_descriptors([socket.as_fd(), file.as_fd()])?;
-        Ok(Worker { connection, buffer })
+        Ok(Worker { connection, buffer, metrics: BTreeMap::new() })
     }
 
     /// `abandoned` is the pass's id, unless it has run to its end.
@@ -261,6 +275,13 @@ impl Lease<'_> {
     pub fn call(&mut self, call: Call) -> Result<(), EngineError> {
         let worker = self.worker.as_mut().expect("a lease has its worker until it is dropped");
         worker.call(call, self.workers.parent.timeout).map_err(|failure| self.workers.fail(failure))
+    }
+
+    /// The metrics of the last reply, which ended a pass of so many tokens.
+    pub fn metrics(&mut self, tokens: usize) -> Result<MetricSums, EngineError> {
+        let means = std::mem::take(&mut self.worker.as_mut().expect("as in `call`").metrics);
+        MetricSums::of_chunk(means.into_iter().map(|(name, mean)| (name, mean.unwrap_or(f64::NAN))), tokens)
+            .ok_or_else(|| self.workers.fail(malformed("a metric has no plain name")))
     }
 
     /// Copies the arrays of the last reply.
@@ -290,7 +311,8 @@ impl Worker {
         loop {
             let began = Instant::now();
             self.connection.send(&call.request)?;
-            let Reply { stop, gradients } = self.connection.receive(&mut time_left)?;
+            let Reply { stop, gradients, metrics } = self.connection.receive(&mut time_left)?;
+            self.metrics = metrics;
             note_worker_time(began.elapsed());
             let taken = match &mut call.gradient {
                 Some((gradient, runs)) => self.take_gradients(&gradients, gradient, runs)?,

@@ -8,7 +8,7 @@
 use std::any::Any;
 use std::sync::Arc;
 
-use crate::{ChunkId, ModelDescription, UnitGradient};
+use crate::{ChunkId, MetricSums, ModelDescription, UnitGradient};
 
 /// A target that adds nothing to the loss, like PyTorch's `ignore_index`.
 pub const IGNORED_TARGET: u32 = u32::MAX;
@@ -73,6 +73,11 @@ pub trait Engine: Send + Sync {
         gradient: &mut UnitGradient,
     ) -> Result<(), EngineError>;
 
+    /// The lines that the model's own code has printed since the last call, within a bound. They are no result.
+    fn take_output(&self) -> Vec<String> {
+        Vec::new()
+    }
+
     /// The learning rate of `step`, counted from 1.
     fn learning_rate(&self, step: u64) -> f64;
 
@@ -101,11 +106,13 @@ pub trait Weights: Any + Send + Sync {
     fn checksum(&self) -> u64;
 }
 
-/// How a pass is to run. Only `unit` may change a result.
+/// How a pass is to run. Only `unit` and `step` may change a result.
 #[derive(Clone, Copy, Debug)]
 pub struct PassOptions {
     /// Keys any randomness. It differs for every token chunk of every step.
     pub unit: u64,
+    /// The step, from 1. An evaluation has the one that it follows.
+    pub step: u64,
     /// Whether a backward pass follows. Otherwise this is an evaluation.
     pub training: bool,
     /// Whether to keep only each layer's input, and recompute the rest in the backward pass.
@@ -173,6 +180,11 @@ pub trait Pass: Send {
         moe: MoeGradient,
         gradient: &mut UnitGradient,
     ) -> Result<(), EngineError>;
+
+    /// What the model's own code has reported, once the backward pass has ended.
+    fn metrics(&self) -> Option<&MetricSums> {
+        None
+    }
 }
 
 /// `[t, k]`: the scores of the chosen experts, which [`Pass::set_choices`] takes.

@@ -13,6 +13,7 @@
 mod description;
 mod engine;
 mod gradient;
+mod metrics;
 mod preemption;
 mod worker_time;
 
@@ -22,5 +23,6 @@ pub use engine::{
     chosen_scores,
 };
 pub use gradient::{ChunkGradient, GradientSums, SCALE_BLOCK, UnitGradient, comparable_bits};
+pub use metrics::{METRICS_MAX, MetricSums};
 pub use preemption::{preemption_point, set_preemption_handler};
 pub use worker_time::{note_worker_time, worker_time};

@@ -99,7 +99,16 @@ async fn test_and_train(
         model.reproduce(reference).await?;
         train_and_save(host, model.engine(), assignment, mesh, leader).await
     };
-    work.await.map_err(|fault| model.explain(fault))
+    let outcome = work.await.map_err(|fault| model.explain(fault));
+    report_output(&*model.engine(), leader).await;
+    outcome
+}
+
+async fn report_output(engine: &dyn Engine, leader: &mut LeaderLink) {
+    let lines = engine.take_output();
+    if !lines.is_empty() {
+        leader.report(Report::Output(lines)).await;
+    }
 }
 
 async fn train_and_save(
@@ -128,11 +137,13 @@ async fn train_and_save(
 
     let (computed, mut to_save) = mpsc::channel::<Computed>(UNSAVED_STEPS_MAX);
     let (assigned, communicator) = (assignment.clone(), mesh.communicator(TRAIN_CHANNEL));
-    let training = |compute| train(engine, assigned, communicator, compute, start, computed);
+    let of_training = engine.clone();
+    let training = |compute| train(of_training, assigned, communicator, compute, start, computed);
     let training = async { host.train(training).await? };
     let saving = async {
         let mut saver = Saver::start(host, assignment, mesh.communicator(SAVE_CHANNEL)).await;
         while let Some((output, permit)) = to_save.recv().await {
+            report_output(&*engine, leader).await;
             let commit_ack = saver.save(output?, leader).await?;
             drop(permit);
             if let Some(commit_ack) = commit_ack {

@@ -136,6 +136,7 @@ impl InitConfig {
             }
         }
         if let Some(model) = &own_model {
+            model.check_format_of(&folder)?;
             let added: BTreeSet<_> =
                 model.parts().filter(|(_, it)| it.is_added).map(|(_, it)| it.name).collect();
             tensors.retain(|(name, _)| folder.has(name) || !added.contains(name));

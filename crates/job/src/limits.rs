@@ -170,13 +170,26 @@ impl JobSpec {
             let what = "is muon, which keeps each matrix on one host, and the size of the model's largest";
             at_most("optimizer.kind", what, layout.largest_muon_matrix() as u64, EXPERT_PARAMETERS_MAX)?;
         }
-        let dense = layout.stages.iter().map(|stage| stage.parameters() as u64).sum();
-        at_most(
-            "model.hidden",
-            "sets the weights outside the experts, whose number",
-            dense,
-            DENSE_PARAMETERS_MAX,
-        )
+        let dense: u64 = layout.stages.iter().map(|stage| stage.parameters() as u64).sum();
+        if dense <= DENSE_PARAMETERS_MAX {
+            return Ok(());
+        }
+        let problem = format!(
+            "has {dense} weights outside the routed experts. Every host holds all of those, so more hosts do not help, \
+             and the limit is {DENSE_PARAMETERS_MAX}"
+        );
+        Err(match self.init {
+            // The sizes are the folder's, and the job cannot choose others.
+            Some(_) => {
+                JobError::key("init", format!("holds a model that {problem}: start from a smaller model"))
+            }
+            None => JobError::key(
+                "model",
+                format!(
+                    "{problem}: lower model.hidden, model.layers, model.shared_experts or the vocabulary"
+                ),
+            ),
+        })
     }
 }
 

@@ -3,7 +3,7 @@
 import { get } from "./api.js";
 import { badge, element, jobLink, show, table } from "./dom.js";
 import * as format from "./format.js";
-import { heldoutSources, linePlot, middle, swatch } from "./plots.js";
+import { heldoutSources, linePlot, metricPlots, middle, swatch } from "./plots.js";
 
 /** One for each colour. */
 export const COMPARED_MAX = 8;
@@ -57,7 +57,8 @@ export function comparePage(main, wake, ids) {
     const timeline = overlay(runs);
     if (timeline.points.length === 0) return;
     const sources = heldoutSources(runs.flatMap((run) => run.points));
-    for (const { value, dots, ...plot } of [...PLOTS, ...sources.map(sourcePlot)]) {
+    const metrics = metricPlots(runs.flatMap((run) => run.points));
+    for (const { value, dots, ...plot } of [...PLOTS, ...sources.map(sourcePlot), ...metrics]) {
       if (plots.has(plot.title)) continue;
       const series = runs.map((run, index) => ({
         label: label(run, runs),

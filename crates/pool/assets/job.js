@@ -3,7 +3,7 @@
 import { get } from "./api.js";
 import { badge, element, jobLink, notice, show, table, tile } from "./dom.js";
 import * as format from "./format.js";
-import { heatPlot, heldoutSources, linePlot } from "./plots.js";
+import { heatPlot, heldoutSources, linePlot, metricPlots } from "./plots.js";
 
 const BALANCE_PROMISE = 1.3;
 const KINDS_OF_WORK = [
@@ -188,6 +188,15 @@ export function jobPage(main, wake, id) {
     plots.push(bySource);
   }
 
+  const plottedMetrics = new Set();
+  function addMetricPlots(points) {
+    for (const { value, ...plot } of metricPlots(points).filter(({ title }) => !plottedMetrics.has(title))) {
+      plottedMetrics.add(plot.title);
+      plots.push(linePlot({ ...plot, series: [{ label: "mean over tokens", value }] }, zoom));
+      plots[LINE_PLOTS.length].card.before(plots.at(-1).card);
+    }
+  }
+
   let drawn = null;
   async function drawHistory(job) {
     const query = { layer: view.layer, ...view.range };
@@ -209,6 +218,7 @@ export function jobPage(main, wake, id) {
     show(span, describeSpan(timeline, hasMore));
     while (layers.length < timeline.layers) layers.add(new Option(`Heat maps of layer ${layers.length}`));
     addSourcesPlot(heldoutSources(timeline.points));
+    addMetricPlots(timeline.points);
     plots.forEach((plot) => plot.draw({ ...timeline, parent: job.parent }));
     return hasMore;
   }
@@ -237,7 +247,7 @@ export function jobPage(main, wake, id) {
     show(
       notices,
       reason,
-      report.warnings.map((warning) => notice("warn", warning)),
+      [...report.warnings, ...(job.model_notes ?? [])].map((warning) => notice("warn", warning)),
     );
     show(tiles, figures(job, report));
     show(jobFile, report.job_file);

@@ -10,6 +10,7 @@ const WHOLE_STEPS = [0, 1, 2, 3, 4, 5, 6, 7].flatMap((power) =>
 );
 const HEADROOM = 1.12;
 const SERIES_COLOURS = 8;
+const METRIC_PLOTS_MAX = 48;
 
 const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
 const channels = (name) => [1, 3, 5].map((at) => parseInt(colour(name).slice(at, at + 2), 16));
@@ -18,6 +19,13 @@ const tintOf = (index) => colour(`series-${index % SERIES_COLOURS}`);
 export const middle = (point) => (point.first_step + point.last_step) / 2;
 export const heldoutSources = (points) =>
   [...new Set(points.flatMap((point) => Object.keys(point.heldout_by_source)))].sort();
+
+/** A plot for each of the model's own metrics, as far as a page can show them. */
+export const metricPlots = (points) =>
+  [...new Set(points.flatMap((point) => Object.keys(point.metrics)))]
+    .sort()
+    .slice(0, METRIC_PLOTS_MAX)
+    .map((name) => ({ title: `Metric ${name}`, unit: format.short, value: (point) => point.metrics[name] }));
 
 export function swatch(index) {
   const node = element("i");

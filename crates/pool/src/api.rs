@@ -445,7 +445,7 @@ pub struct LogLine {
     pub number: u64,
     /// Unix time in seconds.
     pub at: f64,
-    /// `info`, `warn` or `error`.
+    /// `info`, `warn` or `error`; or `model`, for what the job's own code printed.
     pub level: String,
     /// For people; its wording may change.
     pub message: String,

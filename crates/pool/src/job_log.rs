@@ -1,4 +1,4 @@
-//! Each job's log: the changes of its state, and every line that a leading server wrote about it.
+//! Each job's log: the changes of its state, every line that a leading server wrote about it, and what its model prints.
 //!
 //! The newest lines of each job are one small record in the metadata store, so they outlive the server that wrote
 //! them. Invariants:
@@ -22,7 +22,7 @@ use tracing_subscriber::filter::filter_fn;
 use tracing_subscriber::layer::{Context, Layer};
 use tracing_subscriber::registry::LookupSpan;
 use trimtab_checkpoint::JobId;
-use trimtab_coordinator::{JobState, JobView, Leader, LeaderError, Role};
+use trimtab_coordinator::{JobState, JobView, Leader, LeaderError, MODEL_OUTPUT, Role};
 use trimtab_metastore::{MetaStore, MetaStoreError};
 
 use crate::api::LogLine;
@@ -31,16 +31,19 @@ const KEY_PREFIX: &str = "logs/";
 const LINES_MAX: usize = 200;
 const LOG_BYTES_MAX: usize = 16 << 10;
 const MESSAGE_CHARS_MAX: usize = 4000;
+const MODEL_LEVEL: &str = "model";
+const REPEAT_SECONDS: f64 = 5.0;
 const PENDING_JOBS_MAX: usize = 4096;
 const WRITE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Lines that are not in the store yet. It is global because the process's log subscriber is.
 static PENDING: Mutex<BTreeMap<JobId, VecDeque<LogLine>>> = Mutex::new(BTreeMap::new());
 
-/// Collects the `tracing` events of level info or above that have a `job` field.
+/// Collects the `tracing` events of level info or above that have a `job` field, and what jobs' models print.
 pub fn collect_job_logs<S: Subscriber + for<'a> LookupSpan<'a>>() -> impl Layer<S> {
     Collector.with_filter(filter_fn(|event| {
-        *event.level() <= Level::INFO && event.fields().field("job").is_some()
+        (*event.level() <= Level::INFO || event.target() == MODEL_OUTPUT)
+            && event.fields().field("job").is_some()
     }))
 }
 
@@ -51,7 +54,11 @@ impl<S: Subscriber> Layer<S> for Collector {
         let mut fields = Fields::default();
         event.record(&mut fields);
         if let Ok(job) = fields.job.parse() {
-            add_pending(job, [line(*event.metadata().level(), &(fields.message + &fields.others))]);
+            let mut line = line(*event.metadata().level(), &(fields.message + &fields.others));
+            if event.metadata().target() == MODEL_OUTPUT {
+                line.level = MODEL_LEVEL.into();
+            }
+            add_pending(job, [line]);
         }
     }
 }
@@ -88,7 +95,7 @@ fn add_pending(job: JobId, lines: impl IntoIterator<Item = LogLine>) {
     if pending.len() < PENDING_JOBS_MAX || pending.contains_key(&job) {
         let waiting = pending.entry(job).or_default();
         waiting.extend(lines);
-        waiting.drain(..waiting.len().saturating_sub(LINES_MAX));
+        keep_newest(waiting, usize::MAX);
     }
 }
 
@@ -119,16 +126,30 @@ struct Log {
 
 impl Log {
     fn append(&mut self, mut line: LogLine) {
-        // A write that timed out may have happened, and its lines are offered again.
-        if self.lines.iter().any(|old| old.at == line.at && old.message == line.message) {
+        // A write that timed out may have happened, and its lines are offered again. Every host prints the same.
+        let repeat_seconds = if line.level == MODEL_LEVEL { REPEAT_SECONDS } else { 0.0 };
+        if self
+            .lines
+            .iter()
+            .any(|old| (old.at - line.at).abs() <= repeat_seconds && old.message == line.message)
+        {
             return;
         }
         // From the clock, so that numbers go on rising even if the store is lost.
         line.number = self.lines.back().map_or(0, |last| last.number + 1).max((line.at * 1e6) as u64);
         self.lines.push_back(line);
-        let bytes = |lines: &VecDeque<LogLine>| lines.iter().map(|line| line.message.len()).sum::<usize>();
-        while self.lines.len() > LINES_MAX || bytes(&self.lines) > LOG_BYTES_MAX {
-            self.lines.pop_front();
+        keep_newest(&mut self.lines, LOG_BYTES_MAX);
+    }
+}
+
+/// What a model prints is bounded by itself, so that it cannot push out what has happened to the job.
+fn keep_newest(lines: &mut VecDeque<LogLine>, bytes_max: usize) {
+    let mut used = [(0, 0); 2];
+    for index in (0..lines.len()).rev() {
+        let (count, bytes) = &mut used[usize::from(lines[index].level == MODEL_LEVEL)];
+        (*count, *bytes) = (*count + 1, *bytes + lines[index].message.len());
+        if *count > LINES_MAX || *bytes > bytes_max {
+            lines.remove(index);
         }
     }
 }
@@ -237,5 +258,10 @@ mod tests {
         let kept = Vec::from_iter(log.lines.iter().map(|line| line.message.trim().parse::<usize>().unwrap()));
         assert_eq!(kept, Vec::from_iter(1000 - LOG_BYTES_MAX / 100..1000));
         assert!(log.lines.iter().is_sorted_by(|earlier, later| earlier.number < later.number));
+        for index in 0..1000 {
+            log.append(LogLine { level: MODEL_LEVEL.into(), ..line(Level::INFO, &format!("{}", index / 2)) });
+        }
+        assert_eq!(log.lines.len(), kept.len() + LINES_MAX);
+        assert_eq!(log.lines[kept.len()].message, (500 - LINES_MAX).to_string());
     }
 }

@@ -34,6 +34,8 @@ fn scalars(record: &StepRecord, gap_seconds: Option<f64>) -> Vec<(String, f64)> 
         overall.into_iter().filter_map(|(tag, value)| Some((tag.into(), value?))).collect();
     scalars
         .extend(record.heldout_by_source.iter().map(|(source, &loss)| (format!("heldout/{source}"), loss)));
+    scalars
+        .extend(record.metrics.iter().filter_map(|(name, &mean)| Some((format!("metrics/{name}"), mean?))));
     scalars.extend(record.seconds.parts().map(|(kind, seconds)| (format!("seconds/{kind}"), seconds)));
     for (index, layer) in record.layers.iter().enumerate() {
         let assignments = layer.demand.iter().sum::<u64>().max(1) as f64;

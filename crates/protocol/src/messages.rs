@@ -111,6 +111,8 @@ pub enum Report {
     Failed(Fault),
     /// Once from every rank: each expert that it holds has processed tokens in this generation.
     Serving,
+    /// From any rank: lines that the job's own code has printed, for the job's log.
+    Output(Vec<String>),
 }
 
 /// The leader's acknowledgement that a step is committed.

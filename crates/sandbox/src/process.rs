@@ -81,6 +81,8 @@ struct State {
     passed_limit: Option<String>,
     cause: Option<Cause>,
     output: VecDeque<u8>,
+    /// How many bytes have been written since the last [`Process::take_output`].
+    new_output_bytes: usize,
 }
 
 impl Process {
@@ -127,6 +129,13 @@ impl Process {
     pub fn output(&self) -> String {
         self.0.state.lock().output_text()
     }
+
+    /// What it has written since the last call, or the end of that.
+    pub fn take_output(&self) -> String {
+        let State { output, new_output_bytes, .. } = &mut *self.0.state.lock();
+        let start = output.len().saturating_sub(std::mem::take(new_output_bytes));
+        String::from_utf8_lossy(&Vec::from_iter(output.range(start..).copied())).into_owned()
+    }
 }
 
 impl Drop for Process {
@@ -165,7 +174,8 @@ impl Shared {
         let mut buffer = vec![0; 64 << 10];
         while let Ok(bytes @ 1..) = output.read(&mut buffer) {
             {
-                let kept = &mut self.state.lock().output;
+                let State { output: kept, new_output_bytes, .. } = &mut *self.state.lock();
+                *new_output_bytes = new_output_bytes.saturating_add(bytes);
                 kept.extend(&buffer[bytes.saturating_sub(OUTPUT_BYTES_MAX)..bytes]);
                 kept.drain(..kept.len().saturating_sub(OUTPUT_BYTES_MAX));
             }

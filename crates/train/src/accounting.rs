@@ -5,6 +5,7 @@
 
 use trimtab_balance::{Controller, LayerAssignments, LogRecord};
 use trimtab_collectives::Communicator;
+use trimtab_engine::MetricSums;
 use trimtab_numerics::ExactSum;
 
 use crate::TrainError;
@@ -19,6 +20,8 @@ pub(crate) struct Accounts {
     pub heldout: Vec<SourceLoss>,
     /// The sum over this host's tokens, in training.
     pub loss: ExactSum,
+    /// This host's share of what the model reports. Rank 0 adds the shares, since their names may differ.
+    pub metrics: MetricSums,
     /// The experts of each token chunk and their encoded inputs, by layer and first token.
     #[cfg(test)]
     pub routes: std::collections::BTreeMap<(usize, u32), (Vec<u32>, Vec<u8>)>,

@@ -20,7 +20,7 @@ pub struct StepRecord {
     pub digest: String,
     /// Tokens in the step's batch.
     pub tokens: u64,
-    /// Mean cross-entropy of the batch, in nats, without any balance term.
+    /// Mean cross-entropy of the batch, in nats, without any balance term or term of `add_loss`.
     pub loss: f64,
     /// Held-out loss weighted by the mixture in force, on steps that evaluate.
     pub heldout_loss: Option<f64>,
@@ -40,6 +40,10 @@ pub struct StepRecord {
     pub seconds: Breakdown,
     /// Bytes that the step's hosts sent each other, saving aside.
     pub bytes_sent: u64,
+    /// What a model of the user's own gave to `log_metric` and `add_loss`: the mean over the step's tokens, by name.
+    /// Null if it is not finite.
+    #[serde(default)]
+    pub metrics: BTreeMap<String, Option<f64>>,
 }
 
 impl StepRecord {

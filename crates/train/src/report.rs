@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trimtab_balance::{LayerAssignments, LogRecord, decode_log, encode_log, visit_log};
+use trimtab_engine::MetricSums;
 use trimtab_job::Job;
 
 use super::TrainError;
@@ -35,6 +36,7 @@ pub struct HostReport {
     /// The encoded records of this host's dropped and rerouted assignments.
     pub(super) drops: Bytes,
     pub(super) sources: Vec<SourceRecord>,
+    pub(super) metrics: MetricSums,
     pub(super) replica_hash: blake3::Hash,
     /// The first of this host's expert tensors that the update left not finite, with its chunk.
     pub(super) not_finite: Option<(u32, String)>,
@@ -102,6 +104,9 @@ pub fn check_step(
         sources[source].dropped += part.dropped;
     }
     record.sources = by_name(&source_names, sources);
+    let mut metrics = MetricSums::default();
+    reports.iter().for_each(|report| metrics.merge(&report.metrics));
+    record.metrics = metrics.means();
     record.host_speed =
         by_name(host_ids, speeds.iter().map(|speed| ((speed * 100.0).round() / 100.0) as f32));
     record.seconds = Breakdown::mean(reports.iter().map(|report| &report.seconds));

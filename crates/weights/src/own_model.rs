@@ -71,6 +71,9 @@ pub struct OwnModel {
     /// Other names of its keys.
     #[serde(default)]
     config_aliases: Map<String, Value>,
+    /// Whether the class's `save_pretrained` reorders values, so that these are the tensors of its `state_dict` instead.
+    #[serde(default)]
+    is_saved_rearranged: bool,
     /// Further names of dense tensors, each with the name under which the tensor is saved.
     #[serde(default)]
     tied: BTreeMap<String, String>,
@@ -131,6 +134,18 @@ impl OwnModel {
     /// The keys of an export's `config.json`.
     pub fn config(&self) -> Value {
         self.config.clone().into()
+    }
+
+    /// Fails, with the remedy, if `folder` seems to be in an order that only the model's class can read.
+    pub fn check_format_of(&self, folder: &ModelFolder) -> Result<(), FolderError> {
+        let missing =
+            self.parts().find(|(_, it)| self.is_saved_rearranged && !it.is_added && !folder.has(&it.name));
+        missing.map_or(Ok(()), |(_, TensorPart { name, .. })| {
+            Err(folder.error(format!(
+                "has no tensor {name}. This class rearranges its weights when it saves them, so load the folder with \
+                 transformers, and save it again with `save_pretrained(folder, save_original_format=False)`"
+            )))
+        })
     }
 
     /// Fails if `folder` has a tensor that this model would ignore, and that makes a difference.

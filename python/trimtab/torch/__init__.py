@@ -6,7 +6,19 @@
 from ._experts import Experts, UnsupportedModel
 from ._export import from_pretrained
 from ._mixing import UnmixedBatchesWarning
+from ._reporting import add_loss, current_step, log_metric, set_current_step
 from ._router import Router
 from ._steer import steer
 
-__all__ = ["Experts", "Router", "UnmixedBatchesWarning", "UnsupportedModel", "from_pretrained", "steer"]
+__all__ = [
+    "Experts",
+    "Router",
+    "UnmixedBatchesWarning",
+    "UnsupportedModel",
+    "add_loss",
+    "current_step",
+    "from_pretrained",
+    "log_metric",
+    "set_current_step",
+    "steer",
+]

@@ -37,7 +37,7 @@ def describe_checkpoint(model: Model) -> dict[str, Any]:
     try:
         tensors = _tensors(model, lambda tensors: revert_weight_conversion(module, tensors))
     except _Rearranged:
-        tensors = _tensors(model, lambda tensors: tensors)
+        tensors = _tensors(model, lambda tensors: tensors) | {"is_saved_rearranged": True}
     config = json.loads(module.config.to_json_string()) | {"architectures": [type(module).__name__]}
     return tensors | {
         "config": _config(model, config | {"dtype": "float32"}),

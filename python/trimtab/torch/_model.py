@@ -12,6 +12,7 @@ from __future__ import annotations
 import importlib.util
 import sys
 from collections.abc import Mapping
+from contextlib import redirect_stdout
 from pathlib import Path
 from types import ModuleType
 from typing import Any
@@ -23,6 +24,7 @@ from torch import Tensor, nn
 from ._deferred import DeferringExperts, Recipe, settle
 from ._experts import Experts, Runtime, UnsupportedModel
 from ._layers import Weight, stacks_experts
+from ._reporting import Report, reporting_to
 from ._seeds import seeded
 from ._trace import Trace
 
@@ -79,9 +81,14 @@ class Model:
         _check_weights(self.named)
         holders = [it for it in self.module.modules() if isinstance(it, Experts) or stacks_experts(it)]
         self._replay_all_but({weight for it in holders for weight in it.parameters()})
-        with seeded(seed, "trace"):
+        # What the pass prints would pass for that of step 1.
+        with seeded(seed, "trace"), reporting_to(Report(1, is_open=True)) as report, redirect_stdout(None):
             inputs_BS, targets_BS = torch.randint(vocab, (2, 1, seq_len))
-            trace = Trace(self.module, seq_len, lambda: self.loss(inputs_BS, targets_BS))
+            trace = Trace(
+                self.module,
+                seq_len,
+                lambda: self.loss(inputs_BS, targets_BS).sum() + sum(report.terms.values()),
+            )
         self.layers, self.hidden, first = trace.layers, trace.hidden, trace.layers[0]
         self.experts, self.top_k = first.count, first.top_k
         self.groups, self.top_groups = first.groups, first.top_groups
@@ -145,7 +152,7 @@ class Model:
             raise UnsupportedModel(
                 "the model returns a balance loss over the whole batch, which no host sees. Set output_router_logits "
                 'to False; for such a loss, give the job `balance.controller = "aux"`, with router_aux_loss_coef as '
-                "its `balance.aux.weight`"
+                "its `balance.aux.weight`, or pass each token chunk's to trimtab.torch.add_loss in a loss() of your own"
             )
         return F.cross_entropy(
             logits.flatten(0, 1).float(), targets_BS.flatten(), ignore_index=IGNORED_TARGET, reduction="none"

@@ -133,8 +133,10 @@ class Observer(TorchFunctionMode):
         """Whether the values are a softmax or a sigmoid plus the bias, but for those that are masked."""
         is_masked_TE = (ranked_TE == 0) | (ranked_TE == -torch.inf)
         for scores in self._squashed:
-            if scores.numel() == ranked_TE.numel():
-                is_same_TE = (scores.reshape(ranked_TE.shape).float() + bias_E - ranked_TE).abs() < 1e-6
+            if scores.numel() >= ranked_TE.numel() and scores.numel() == len(ranked_TE) * scores.shape[-1]:
+                # A router may score its shared experts too, after the routed ones.
+                scores_TE = scores.reshape(len(ranked_TE), -1)[:, : ranked_TE.shape[1]].float()
+                is_same_TE = (scores_TE + bias_E - ranked_TE).abs() < 1e-6
                 if (is_same_TE | is_masked_TE).all() and (is_same_TE.sum(1) >= k).all():
                     return True
         return False

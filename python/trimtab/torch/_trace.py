@@ -181,6 +181,9 @@ def _why_no_experts(model: nn.Module) -> str:
             if stacks_experts(module):
                 return f"{path} is not called with each token's row, choices and gates, but in another way; {remedy}"
             return f"the weights of {path} are not stacked with one part for each expert; {remedy}"
+    for path, module in model.named_modules():
+        if "moe" in type(module).__name__.lower() and hasattr(module, "num_experts"):
+            return f"{path} computes its experts itself, and has no module for them; {remedy}"
     return (
         "the model has no routed experts: no module stacks experts' weights and is called with each token's row, "
         f"choices and gates, as in transformers; {remedy}"

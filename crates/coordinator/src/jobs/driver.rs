@@ -20,7 +20,7 @@ use crate::jobs::blame::{Suspicion, Verdict};
 use crate::jobs::generation::{Ending, Generation};
 use crate::jobs::links::Investigation;
 use crate::jobs::schedule::reschedule;
-use crate::jobs::{blame, hung_data, links, own_code, records, recoveries};
+use crate::jobs::{blame, hung_data, links, output, own_code, records, recoveries};
 use crate::register_sync;
 use crate::term::Term;
 use crate::term::job::{Interruption, JobEntry};
@@ -126,6 +126,7 @@ impl Driver {
                     // it.
                     Report::Failed(fault @ Fault::WrongResult(..)) => return Ok(Ending::Faults(vec![(host, fault)])),
                     Report::SelfTested(_) => {}
+                    Report::Output(lines) => output::log(&self.job, &lines),
                     Report::Serving => {
                         serving += 1;
                         if serving == generation.members.len() {
@@ -168,6 +169,7 @@ impl Driver {
                 Some((host, report)) = generation.inbox.recv() => match report {
                     Report::SelfTested(test) => tests.push((host, test)),
                     Report::Failed(fault) => faults.push((host, fault)),
+                    Report::Output(lines) => output::log(&self.job, &lines),
                     Report::Prepared { .. } | Report::Serving => {}
                 },
                 _ = changes.changed() => {

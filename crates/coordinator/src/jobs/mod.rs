@@ -15,6 +15,7 @@ mod generation;
 pub(crate) mod handover;
 mod hung_data;
 mod links;
+pub(crate) mod output;
 pub(crate) mod own_code;
 pub(crate) mod records;
 mod recoveries;

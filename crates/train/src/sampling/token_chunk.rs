@@ -11,7 +11,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::sabotage::{Tamper, TamperSite};
-use trimtab_engine::{Engine, EngineError, MoeGradient, Pass, PassOptions, UnitGradient, Weights};
+use trimtab_engine::{
+    Engine, EngineError, MetricSums, MoeGradient, Pass, PassOptions, UnitGradient, Weights,
+};
 
 use super::{ResultChecksum, Results, Sample, Sampling, Unit, UnitKind, from_bytes, to_bytes};
 use crate::exec::encode;
@@ -22,6 +24,7 @@ struct Beginning {
     inputs_t: Vec<u32>,
     targets_t: Vec<u32>,
     unit: u64,
+    step: u64,
     recompute: bool,
 }
 
@@ -83,11 +86,12 @@ impl CheckedPass {
         let recording = sampling.picks_next(UnitKind::TokenChunk).then(|| {
             let (sampling, (unsent, sent_bytes, checksum)) = (sampling.clone(), Default::default());
             let mut recording = Recording { sampling, first_token, unsent, sent_bytes, checksum };
-            let PassOptions { unit, recompute, .. } = options;
+            let PassOptions { unit, step, recompute, .. } = options;
             recording.append(&Beginning {
                 inputs_t: inputs_t.clone(),
                 targets_t: targets_t.clone(),
                 unit,
+                step,
                 recompute,
             });
             recording
@@ -221,6 +225,10 @@ impl Pass for CheckedPass {
         });
         self.run_backward(layer == 0, gradient, |pass, gradient| pass.backward(stages, layer, moe, gradient))
     }
+
+    fn metrics(&self) -> Option<&MetricSums> {
+        self.pass.metrics()
+    }
 }
 
 /// A recorded pass that is being played on this host.
@@ -259,13 +267,17 @@ impl Replay {
     fn play_first<'a>(&mut self, piece: &'a [u8]) -> Result<Option<&'a [u8]>, EngineError> {
         let Self { engine, stages, layer_at_hand, .. } = self;
         let Some(pass) = &mut self.pass else {
-            let Ok((Beginning { inputs_t, targets_t, unit, recompute }, rest)) =
+            let Ok((Beginning { inputs_t, targets_t, unit, step, recompute }, rest)) =
                 postcard::take_from_bytes(piece)
             else {
                 return Ok(None);
             };
             self.pass = Some(CheckedPass {
-                pass: engine.begin_pass(inputs_t, targets_t, PassOptions { unit, training: true, recompute }),
+                pass: engine.begin_pass(
+                    inputs_t,
+                    targets_t,
+                    PassOptions { unit, step, training: true, recompute },
+                ),
                 tamper: Some(self.tamper),
                 recording: None,
                 checksum: Some(ResultChecksum::default()),

@@ -13,6 +13,7 @@ import gc
 import os
 import signal
 import socket
+import sys
 import tomllib
 
 import torch
@@ -29,6 +30,9 @@ _PR_SET_PDEATHSIG = 1
 
 def main() -> None:
     parent = Channel(socket.socket(fileno=_SOCKET_DESCRIPTOR))
+    # All the processes share one pipe, so each must write whole lines.
+    for stream in (sys.stdout, sys.stderr):
+        stream.reconfigure(line_buffering=True, write_through=False)  # type: ignore[union-attr]
     with parent.reporting_errors():
         _make_reproducible()
         job = tomllib.loads(parent.receive()["job"])

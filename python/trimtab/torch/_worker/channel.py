@@ -84,12 +84,17 @@ class SharedMemory:
 
 
 class GradientWindow:
-    """Hands gradients to the host through a part of the buffer that is small enough to stay in the cache."""
+    """Hands gradients to the host through a part of the buffer that is small enough to stay in the cache.
+
+    Attributes:
+        metrics: Those of a pass that has just ended. They go with the next reply.
+    """
 
     def __init__(self, channel: Channel, buffer: SharedMemory) -> None:
         self._channel, self._window = channel, buffer.tensor(0, [_WINDOW_VALUES])
         self._runs: list[tuple[int, int]] = []
         self._used = 0
+        self.metrics: dict[str, float] = {}
 
     def add(self, offset: int, gradient: Tensor) -> None:
         """`offset` is the parameter's place in its flat vector."""
@@ -106,4 +111,6 @@ class GradientWindow:
     def reply(self, stop: str | dict[str, int]) -> None:
         """Answers the host's request, with whatever the window holds."""
         runs, self._runs, self._used = self._runs, [], 0
-        self._channel.send({"ok": {"stop": stop, "gradients": runs}})
+        metrics = {name: it if math.isfinite(it) else None for name, it in self.metrics.items()}
+        self.metrics = {}
+        self._channel.send({"ok": {"stop": stop, "gradients": runs, "metrics": metrics}})

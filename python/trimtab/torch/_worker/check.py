@@ -27,12 +27,13 @@ from torch import Tensor
 from .._experts import UnsupportedModel, within_groups
 from .._layers import StackedLayer
 from .._model import Model
+from .._reporting import Report, reporting_to
 from .._seeds import seed, seeded
 from . import experts
 from .optimizers import Chunk
 from .own_optimizer import OwnOptimizer, Rate
 from .reference import GLOBAL, UNIT, Outcome, Reference, WithoutRandomness
-from .worker import Worker, build
+from .worker import Suspended, Worker, build
 
 _STEPS = 3
 _ATTEMPTS = 3
@@ -52,6 +53,12 @@ class _Differs(Exception):
     """Names the first tensor that differs."""
 
 
+class _TermsDiffer(_Differs):
+    def __init__(self, names: list[str]) -> None:
+        super().__init__(f"the term {names[0]} of the loss differs")
+        self.names = names
+
+
 def check(worker: Worker, seq_len: int) -> list[str]:
     """Returns what the job's owner should know, such as what was too large to check. The worker is of no further use."""
     model, job = worker.model, worker.job
@@ -63,7 +70,7 @@ def check(worker: Worker, seq_len: int) -> list[str]:
             "the model was not checked against plain PyTorch, because its dense part does not fit three times into "
             "the memory of the machine that submitted it; run it with smaller model.args to check it"
         ]
-    with torch.compiler.set_stance("force_eager"):
+    with torch.compiler.set_stance("force_eager"), reporting_to(Report(1)):
         comparison = _Comparison(worker, build(job), seq_len)
         left_out = comparison.fit(min(_VALUES_MAX, spare_bytes // _BYTES_PER_VALUE))
         changing = comparison.run()
@@ -72,6 +79,11 @@ def check(worker: Worker, seq_len: int) -> list[str]:
         f"result must not depend on it. {_SCHEDULE}"
         for name in changing[:1]
     ]
+    for name in comparison.terms_of_chunks[:1]:
+        notes.append(
+            f"the term {name} of the loss is not a mean over tokens, so it is that of each token chunk and not of the "
+            "whole batch, as under gradient accumulation; torch.chunk_tokens sets their size"
+        )
     if left_out:
         notes.append(
             f"the gradients and updates of {len(left_out)} of the model's {len(model.named)} tensors, from "
@@ -97,7 +109,9 @@ class _Comparison:
         self.biases_E: list[Tensor] = []
         self.gradients: dict[Tensor, Tensor] = {}
         self.states: dict[Chunk, Tensor] = {}
-        self.batches = itertools.count()
+        self.batches, self.step = itertools.count(), 1
+        # Terms of `add_loss` that are not a mean over tokens, and so differ between a chunk and the whole batch.
+        self.terms_of_chunks: list[str] = []
         self.sequences = [min(2, worker.job["chunk_sequences"]), 1]
 
     def fit(self, values: int) -> list[str]:
@@ -150,10 +164,14 @@ class _Comparison:
     def run(self) -> list[str]:
         """Returns the global variables that change with each pass, and made no difference."""
         self.worker.take_gradient = lambda weight, gradient: self._add_gradient(weight, None, gradient)
-        for step in range(1, _STEPS + 1):
-            self._compare_passes(f"step {step}", is_training=True)
-            with _refusing(f"step {step}"):
-                self._update(step)
+        for self.step in range(1, _STEPS + 1):
+            self._compare_passes(f"step {self.step}", is_training=True)
+            with _refusing(f"step {self.step}"), reporting_to(Report(self.step)):
+                self._update(self.step)
+        if self.reference.asks_for_step and self.worker.job["steps"] > _STEPS:
+            # A schedule may switch on a part of the model that the first steps leave out.
+            self.step = self.worker.job["steps"]
+            self._compare_passes(f"step {self.step}", is_training=True)
         self._compare_passes("an evaluation", is_training=False)
         return self._what_passes_change()
 
@@ -165,9 +183,11 @@ class _Comparison:
     def _compare_passes(self, when: str, is_training: bool) -> None:
         for _ in range(_ATTEMPTS):
             try:
-                return self._compare_once(is_training, is_whole=True)
+                return self._compare_once(is_training, is_whole=not self.terms_of_chunks)
             except _Differs as difference:
                 first = difference
+                if isinstance(difference, _TermsDiffer):
+                    self.terms_of_chunks = difference.names
         hint = "".join(
             f"; {name} changes with each pass. {_SCHEDULE}" for name in self._what_passes_change()[:1]
         )
@@ -185,7 +205,9 @@ class _Comparison:
         self.plain.module.zero_grad()
         self.gradients.clear()
         parts = [(inputs_BS, targets_BS)] if is_whole else chunks
-        expected = _joined([self.reference.run(*it, is_training, targets_BS.numel()) for it in parts])
+        expected = _joined(
+            [self.reference.run(self.step, *it, is_training, targets_BS.numel()) for it in parts]
+        )
         scale = 1.0 if self.seen else _LOSS_SCALE
         self._run_adapted(chunks, expected, is_training, scale)
         trained = [it for it in self.plain.named.values() if it.requires_grad and is_training]
@@ -202,7 +224,7 @@ class _Comparison:
         self, chunks: list[tuple[Tensor, Tensor]], expected: Outcome, is_training: bool, scale: float
     ) -> None:
         passes = [
-            self.worker.start_pass(UNIT, *it, is_training, WithoutRandomness(self.seen), scale)
+            self.worker.start_pass(UNIT, self.step, *it, is_training, WithoutRandomness(self.seen), scale)
             for it in chunks
         ]
         sizes = [inputs_BS.numel() for inputs_BS, _ in chunks]
@@ -218,6 +240,8 @@ class _Comparison:
                 if position == 2 * len(self.model.layers):
                     losses_B = torch.cat([it.this.losses for it in passes])
                     self._compare("the loss", "forward", losses_B, expected.losses_BS.double().sum(1))
+                    if terms := self._differing_terms(passes, sizes, expected):
+                        raise _TermsDiffer(terms)
                 if any((it.kind, -1 if it.layer is None else it.layer) != (kind, layer) for it in stops):
                     raise UnsupportedModel(
                         "every pass must use each MoE layer once, in the same order, and its loss must depend on them all"
@@ -244,6 +268,17 @@ class _Comparison:
         finally:
             for it in passes:
                 it.this.abandon()
+
+    def _differing_terms(self, passes: list[Suspended], sizes: list[int], expected: Outcome) -> list[str]:
+        def found(name: str) -> float:
+            return sum(it.report.values().get(name, 0.0) * size for it, size in zip(passes, sizes))
+
+        tolerance = _TOLERANCES["forward"][bool(self.seen)]
+        return [
+            name
+            for name, it in expected.terms.items()
+            if not math.isclose(found(name), it, rel_tol=tolerance)
+        ]
 
     def _compare_choices(self, layer: int, scores_TE: Tensor, expected: Outcome) -> None:
         chosen_TK, slack = expected.chosen_TK[layer], _TOLERANCES["forward"][bool(self.seen)]
@@ -356,7 +391,7 @@ class _Comparison:
         batch, states = self._batch(), []
         for _ in range(2):
             self.plain.module.zero_grad()
-            self.reference.run(batch[0][:1], batch[1][:1], True, 1)
+            self.reference.run(self.step, batch[0][:1], batch[1][:1], True, 1)
             states.append(self.reference.remembered())
         changing = [name for name, it in states[1].items() if states[0].get(name) != it]
         if name := next((it for it in changing if not it.startswith(GLOBAL)), None):
@@ -381,7 +416,10 @@ def _joined(outcomes: list[Outcome]) -> Outcome:
         }
 
     losses_BS = torch.cat([it.losses_BS for it in outcomes])
-    return Outcome(join("rows_TD"), join("chosen_TK"), join("outputs_TD"), losses_BS)
+    terms = {
+        name: sum(it.terms.get(name, 0.0) for it in outcomes) for each in outcomes for name in each.terms
+    }
+    return Outcome(join("rows_TD"), join("chosen_TK"), join("outputs_TD"), losses_BS, terms)
 
 
 @contextlib.contextmanager

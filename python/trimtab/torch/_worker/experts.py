@@ -14,12 +14,13 @@ from torch import Tensor
 
 from .._experts import UnsupportedModel
 from .._layers import Layer, Mlp, Weight
+from .._reporting import Report, reporting_to
 from .products import padded
 
 
 @torch.no_grad()
 def forward(layer: Layer, number: int, inputs_RD: Tensor) -> Tensor:
-    with layer.running(number) as expert:
+    with layer.running(number) as expert, reporting_to(Report(None)):
         # A user's own expert may not be finite at zero, so it gets no padding.
         outputs_RD = (
             expert(padded(inputs_RD))[: len(inputs_RD)] if isinstance(expert, Mlp) else expert(inputs_RD)
@@ -38,7 +39,7 @@ def backward(
     rows, weights = len(inputs_RD), [it for it in layer.weights(number) if it.value.requires_grad]
     trained: list[Tensor] = [it.value for it in weights]
     gradients: dict[Tensor, Tensor] = {}
-    with layer.running(number) as expert:
+    with layer.running(number) as expert, reporting_to(Report(None)):
         if isinstance(expert, Mlp):
             inputs_RD, gates_R, d_outputs_RD = padded(inputs_RD), padded(gates_R), padded(d_outputs_RD)
             # Its last projection is linear, so the gate can be applied before it. That saves repeating the projection.

@@ -32,7 +32,7 @@ def _rehearse(worker: Worker, seq_len: int) -> int:
 
     inputs, targets = (torch.zeros(shape, dtype=torch.int64) for _ in range(2))
     hooks = torch.autograd.graph.saved_tensors_hooks(note, lambda tensor: tensor)
-    this = worker.start_pass(1, inputs, targets, True, around=hooks)
+    this = worker.start_pass(1, 1, inputs, targets, True, around=hooks)
     kind, layer, tensors = worker.advance(this)
     while layer is not None:
         if kind == "scores":

@@ -20,6 +20,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from .._experts import UnsupportedModel
 from .._layers import routed_arguments
 from .._model import Model
+from .._reporting import Report, reporting_to
 from .._seeds import seed, seeded
 
 UNIT = 1
@@ -82,38 +83,47 @@ class WithoutRandomness(TorchDispatchMode):
 
 @dataclasses.dataclass
 class Outcome:
-    """What one pass computed. The lists have an entry for each layer."""
+    """What one pass computed. The first three have an entry for each layer, and `terms` are summed over tokens."""
 
     rows_TD: dict[int, Tensor] = dataclasses.field(default_factory=dict)
     chosen_TK: dict[int, Tensor] = dataclasses.field(default_factory=dict)
     outputs_TD: dict[int, Tensor] = dataclasses.field(default_factory=dict)
     losses_BS: Tensor = dataclasses.field(default_factory=lambda: torch.zeros(0))
+    terms: dict[str, float] = dataclasses.field(default_factory=dict)
 
 
 class Reference:
     def __init__(self, model: Model, seen: set[str]) -> None:
         self.model, self._seen, self._outcome = model, seen, Outcome()
+        self.asks_for_step = False
         for number, layer in enumerate(model.layers):
             layer.module.register_forward_pre_hook(functools.partial(self._before, number), with_kwargs=True)
             layer.module.register_forward_hook(functools.partial(self._after, number), prepend=True)
 
-    def run(self, inputs_BS: Tensor, targets_BS: Tensor, is_training: bool, tokens: int = 0) -> Outcome:
+    def run(
+        self, step: int, inputs_BS: Tensor, targets_BS: Tensor, is_training: bool, tokens: int = 0
+    ) -> Outcome:
         """In training, adds to the gradients those of the summed loss over `tokens`."""
         self._outcome = outcome = Outcome()
         self.model.module.train(is_training)
         buffers = {name: it.clone() for name, it in self.model.module.named_buffers()}
         seed(UNIT)
-        with torch.set_grad_enabled(is_training), WithoutRandomness(self._seen):
-            losses_BS = self.model.loss(inputs_BS, targets_BS)
+        report = Report(step, is_open=is_training)
+        with torch.set_grad_enabled(is_training), WithoutRandomness(self._seen), reporting_to(report):
+            losses_BS, report.is_open = self.model.loss(inputs_BS, targets_BS), False
             if is_training:
-                (losses_BS.sum() / tokens).backward()  # type: ignore[no-untyped-call]
+                ((losses_BS.sum() + sum(report.terms.values()) * targets_BS.numel()) / tokens).backward()  # type: ignore[no-untyped-call]
         for name, buffer in self.model.module.named_buffers():
             if name not in buffers or not torch.equal(buffer.nan_to_num(), buffers[name].nan_to_num()):
                 raise UnsupportedModel(
                     f"{name} is a buffer that changes in training. Each host sees other tokens, so the result would "
                     "depend on the hosts; keep no running statistics, such as BatchNorm's"
                 )
-        outcome.losses_BS = losses_BS.detach()
+        outcome.losses_BS, self.asks_for_step = (
+            losses_BS.detach(),
+            self.asks_for_step or report.asked_for_step,
+        )
+        outcome.terms = {name: it.item() * targets_BS.numel() for name, it in report.terms.items()}
         return outcome
 
     def remembered(self) -> dict[str, object]:

@@ -13,6 +13,7 @@ import contextlib
 import dataclasses
 import itertools
 import os
+import sys
 from collections.abc import Callable, Iterable
 from typing import Any, NoReturn
 
@@ -22,6 +23,7 @@ from torch import Tensor
 from .._experts import UnsupportedModel
 from .._layers import ListedLayer
 from .._model import IGNORED_TARGET, Model
+from .._reporting import Report, reporting_to
 from .._seeds import seed
 from .._trace import Attributes
 from . import experts
@@ -32,12 +34,15 @@ from .passes import HostRuntime, Pass, Stop
 
 # As in crates/engine/src/engine.rs.
 _EVALUATION_UNIT = 0
+# As in crates/engine-torch/src/self_test.rs. What it prints would pass for that of step 1.
+_SELF_TEST_STEP = 0
 
 
 def build(job: dict[str, Any]) -> Model:
     seed(job["seed"])
     arguments = job["vocab"], job["args"], job["seed"], job["trial_seq_len"]
-    return Model(os.environ["TRIMTAB_CODE"], *arguments, saves_buffers=not job["predates_check"])
+    with reporting_to(Report(1)):
+        return Model(os.environ["TRIMTAB_CODE"], *arguments, saves_buffers=not job["predates_check"])
 
 
 class _Flat:
@@ -59,6 +64,8 @@ class Suspended:
     this: Pass
     is_training: bool
     attributes: Attributes
+    report: Report
+    is_silent: bool = False
     weights: int = 0
 
 
@@ -71,7 +78,8 @@ class Worker:
 
     def __init__(self, model: Model, job: dict[str, Any]) -> None:
         self.model, self.job = model, job
-        self.chunks = Chunks(model, job)
+        with reporting_to(Report(1)):
+            self.chunks = Chunks(model, job)
         model.hand_over(HostRuntime(model.top_k, job["has_aux_loss"]))
         self.take_gradient: Callable[[Tensor, Tensor], None] = lambda weight, gradient: None
         self._dense, self._dense_start = _Flat(model.dense.values()), -1
@@ -93,6 +101,7 @@ class Worker:
     def start_pass(
         self,
         unit: int,
+        step: int,
         inputs_BS: Tensor,
         targets_BS: Tensor,
         is_training: bool,
@@ -100,23 +109,31 @@ class Worker:
         loss_scale: float = 1.0,
     ) -> Suspended:
         """`around` is a context manager for the pass's thread."""
+        report = Report(step, is_open=is_training)
 
         def work(this: Pass) -> None:
             with torch.set_grad_enabled(is_training), around or contextlib.nullcontext():
                 # An evaluation is too rare to repay compiling the model a second time.
                 losses_BS = (self._loss if is_training else self.model.loss)(inputs_BS, targets_BS)
                 this.losses = losses_BS.detach().double().sum(1)
+                report.is_open = False
                 if is_training:
-                    (loss_scale * losses_BS.sum()).backward()  # type: ignore[no-untyped-call]
+                    # The host divides by the step's targets.
+                    terms = sum(report.terms.values()) * (targets_BS != IGNORED_TARGET).sum()
+                    (loss_scale * (losses_BS.sum() + terms)).backward()  # type: ignore[no-untyped-call]
 
-        return Suspended(Pass(unit, work), is_training, self._attributes_as_built)
+        return Suspended(Pass(unit, work), is_training, self._attributes_as_built, report)
 
     def advance(self, suspended: Suspended, *answer: Tensor) -> Stop:
         """Runs a pass to its next stop."""
         suspended.attributes.restore()
         if suspended.is_training != self.model.module.training:
             self._set_mode(suspended.is_training)
-        stop = suspended.this.resume(*answer)
+        with (
+            reporting_to(suspended.report),
+            contextlib.redirect_stdout(None if suspended.is_silent else sys.stdout),
+        ):
+            stop = suspended.this.resume(*answer)
         suspended.attributes = Attributes(self._modules)
         return stop
 
@@ -155,13 +172,13 @@ class Worker:
     def _initial_bias(self, layer: int) -> None:
         self._buffer.write(self.model.initial_biases_E[layer])
 
-    def _begin(self, id: int, unit: int, tokens: int, weights: int, training: bool) -> Any:
+    def _begin(self, id: int, unit: int, step: int, tokens: int, weights: int, training: bool) -> Any:
         seq_len = min(tokens, self.job["seq_len"])
         shape = (tokens // seq_len, seq_len)
         inputs_BS, targets_BS = (it.view(torch.int32).long() for it in self._buffer.arrays(shape, shape))
         targets_BS[targets_BS < 0] = IGNORED_TARGET
-        self._passes[id] = self.start_pass(unit, inputs_BS, targets_BS, training)
-        self._passes[id].weights = weights
+        self._passes[id] = self.start_pass(unit, max(step, 1), inputs_BS, targets_BS, training)
+        self._passes[id].weights, self._passes[id].is_silent = weights, step == _SELF_TEST_STEP
         return self._resume(id)
 
     def _resume(self, id: int) -> Any:
@@ -172,6 +189,7 @@ class Worker:
         kind, layer, tensors = self.advance(suspended, *self._answer_to(this))
         if layer is None:
             del self._passes[id]
+            self._window.metrics = suspended.report.values()
         elif tensors[0].shape[1] != (self.model.experts if kind == "scores" else self.model.hidden):
             raise UnsupportedModel(f"layer {layer} got {kind} of another width than when the model was built")
         self._buffer.write(*tensors, this.losses)
@@ -223,4 +241,5 @@ class Worker:
         state, gradient = self._buffer.arrays([chunk.parameters + optimizer_values], [chunk.parameters])
         seed(self.job["seed"], layer, index, step)
         weights, saved = state[: chunk.parameters], state[chunk.parameters :]
-        chunk.update(weights, saved, gradient, Rate(rate, rate_share), is_first=step == 1)
+        with reporting_to(Report(step)):
+            chunk.update(weights, saved, gradient, Rate(rate, rate_share), is_first=step == 1)

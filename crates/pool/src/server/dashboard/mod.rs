@@ -52,6 +52,7 @@ pub(super) async fn timeline(
     let summarize = async move {
         extend(&mut summary, &leader, &view, to_step).await?;
         let mut timeline = summary.timeline(query.layer.unwrap_or(0));
+        view.submission.job.spec.fork.iter().for_each(|fork| timeline.note_fork_at(fork.step));
         timeline.add_causes(&view.recoveries);
         Ok(Json(timeline))
     };

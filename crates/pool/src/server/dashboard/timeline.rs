@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::Serialize;
+use trimtab_engine::METRICS_MAX;
 use utoipa::ToSchema;
 
 use crate::api::{Recovery, StepRecord};
@@ -75,6 +76,8 @@ pub struct Point {
     pub hottest_expert: f32,
     /// Mean seconds of a step, by kind of work.
     pub seconds: BTreeMap<String, f32>,
+    /// The mean of each of the model's own metrics, over the steps that have it.
+    pub metrics: BTreeMap<String, f32>,
 }
 
 /// A change of hosts or a pause in saving, as the step records show it.
@@ -97,6 +100,11 @@ pub struct Interruption {
 }
 
 impl Timeline {
+    /// A fork's first step comes long after its parent's, and perhaps on other hosts, with nothing gone wrong.
+    pub fn note_fork_at(&mut self, step: u64) {
+        self.recoveries.retain(|it| it.step != step + 1);
+    }
+
     /// Adds the recoveries that the leader saw. It knows their causes, and also those too short to show in
     /// the records.
     pub fn add_causes(&mut self, seen: &[Recovery]) {
@@ -148,6 +156,8 @@ struct Bucket {
     busiest_host: f64,
     hottest_expert: f64,
     seconds_sums: Vec<(&'static str, f64)>,
+    /// Each with its number of steps.
+    metric_sums: BTreeMap<String, (f64, u64)>,
     layers: Vec<BucketLayer>,
 }
 
@@ -255,6 +265,11 @@ impl Bucket {
             busiest_host: record.busiest_host(),
             hottest_expert: record.hottest_expert(),
             seconds_sums: record.seconds.parts().into(),
+            metric_sums: record
+                .metrics
+                .iter()
+                .filter_map(|(name, &it)| Some((name.clone(), (it?, 1))))
+                .collect(),
             layers: layers.collect(),
         }
     }
@@ -275,6 +290,12 @@ impl Bucket {
         self.busiest_host = self.busiest_host.max(later.busiest_host);
         self.hottest_expert = self.hottest_expert.max(later.hottest_expert);
         self.seconds_sums.iter_mut().zip(later.seconds_sums).for_each(|(sum, part)| sum.1 += part.1);
+        for (name, (sum, steps)) in later.metric_sums {
+            if self.metric_sums.len() < METRICS_MAX || self.metric_sums.contains_key(&name) {
+                let total = self.metric_sums.entry(name).or_default();
+                *total = (total.0 + sum, total.1 + steps);
+            }
+        }
         for (layer, later) in self.layers.iter_mut().zip(later.layers) {
             layer.demand_sums.iter_mut().zip(later.demand_sums).for_each(|(sum, demand)| *sum += demand);
             layer.bias_e4 = later.bias_e4;
@@ -299,6 +320,11 @@ impl Bucket {
             busiest_host: self.busiest_host as f32,
             hottest_expert: self.hottest_expert as f32,
             seconds: self.seconds_sums.iter().map(|&(kind, sum)| (kind.to_owned(), mean(sum))).collect(),
+            metrics: self
+                .metric_sums
+                .iter()
+                .map(|(name, &(sum, steps))| (name.clone(), (sum / steps as f64) as f32))
+                .collect(),
         }
     }
 }
