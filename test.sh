@@ -99,7 +99,11 @@ make_venv() {
     python3 -m venv "$venv"
 }
 
-run_pip() { python -m pip install --quiet --disable-pip-version-check -r python/requirements-test.txt; }
+run_pip() {
+    local install=(python -m pip install --quiet --disable-pip-version-check)
+    "${install[@]}" -r python/requirements-test.txt
+    "${install[@]}" --no-deps --ignore-requires-python -r python/requirements-test-trainers.txt
+}
 
 await_python_packages() { [[ ! -v running[pip] ]] || finish pip || exit 1; }
 

@@ -55,15 +55,20 @@ def seconds_of_step(model, optimizer, tokens):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    sizes = dict(hidden=2048, layers=4, experts=128, top_k=8, width=768, vocab=8192, sequences=8, positions=2048)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    sizes = dict(
+        hidden=2048, layers=4, experts=128, top_k=8, width=768, vocab=8192, sequences=8, positions=2048
+    )
     for name, default in (sizes | {"steps": 32}).items():
         parser.add_argument(f"--{name.replace('_', '-')}", type=int, default=default)
+    parser.add_argument("--steer", type=json.loads, default={}, help="arguments of steer(), as JSON")
     args = parser.parse_args()
     device = torch.device("cuda" if torch.cuda.is_available() else "cpu")
     stock = build(args, device)
     models = {"stock": stock, "steered": copy.deepcopy(stock)}
-    steerings = trimtab.torch.steer(models["steered"])
+    steerings = trimtab.torch.steer(models["steered"], **args.steer)
     optimizers = {name: torch.optim.AdamW(m.parameters(), lr=0, fused=True) for name, m in models.items()}
     seconds = {name: [] for name in models}
     for _ in range(WARMUP_STEPS + args.steps):
@@ -75,6 +80,7 @@ def main():
         "device": torch.cuda.get_device_name() if device.type == "cuda" else "cpu",
         "added_percent": 100 * (ms["steered_ms"] / ms["stock_ms"] - 1),
         "hottest_expert": max(float(s.demand.max() / s.demand.float().mean()) for s in steerings),
+        "rerouted_percent": statistics.fmean(100 * s.rerouted / int(s.load.sum()) for s in steerings),
     }
     print(json.dumps(vars(args) | ms | figures))
 

@@ -38,6 +38,11 @@ def test_the_python_guide_runs_as_one_script(tmp_path, shell_env):
     assert "forked at step 40" in printed
 
 
+def test_the_router_by_itself_runs_as_the_guide_shows(tmp_path, shell_env):
+    """The guide's other blocks are parts of the trainers' own scripts."""
+    assert "rerouted" in run(*blocks("other-trainers.md")[0], tmp_path, shell_env)
+
+
 def test_the_readme_goes_from_your_own_text_to_an_export(tmp_path, shell_env):
     (block,) = [code for _, code in blocks("../README.md") if "$HOME/books" in code]
     (tmp_path / "books").symlink_to(DOCS.parent / "journal")

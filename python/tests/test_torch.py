@@ -112,7 +112,7 @@ def test_steering_evens_a_skewed_load(build, sequences, micro_batches):
             model(skewed(batch, sequences, 2048 // sequences // micro_batches))
         last_step = torch.cat(routes[-micro_batches:])
         assert steering.steps == 4
-        assert torch.equal(steering.demand, last_step.flatten().bincount(minlength=16))
+        assert torch.equal(steering.load, last_step.flatten().bincount(minlength=16))
         over[controller] = steering.over_capacity()
     assert over["steer"] < over["none"] / 10
 
@@ -130,7 +130,7 @@ def test_deepseek_tokens_keep_to_their_groups():
 @pytest.mark.parametrize("build", MODELS)
 def test_with_a_frozen_bias_loss_and_gradients_are_the_stock_models(build):
     stock, steered, tokens = build(), build(), skewed(0)
-    trimtab.torch.steer(steered, balance={"controller": "none"})
+    trimtab.torch.steer(steered, balance={"controller": "none", "overflow": "drop"})
     for model in (stock, steered):
         for key in filter(is_bias, stock.state_dict()):
             model.state_dict()[key].copy_(torch.linspace(-0.02, 0.02, 16))

@@ -9,6 +9,7 @@ from test_torch import deepseek, qwen, record_routes, skewed
 
 import trimtab.torch
 from trimtab.torch import Router, _router
+from trimtab.torch._ranks import Ranks
 
 pytest.importorskip("trimtab.torch._kernels")
 DEVICE = "cuda" if torch.cuda.is_available() else "cpu"
@@ -17,7 +18,7 @@ DEVICE = "cuda" if torch.cuda.is_available() else "cpu"
 def by_kernels(router, scores, mask=None):
     with mock.patch.multiple(_router, _KERNEL_DEVICE_TYPES={DEVICE}, HostStep=None):
         chosen = router.to(DEVICE)(scores.to(DEVICE), mask).cpu()
-    router.cpu().demand = router.demand.cpu()
+    router.cpu()
     return chosen
 
 
@@ -37,15 +38,55 @@ def test_without_dither_the_kernels_choose_as_the_runtime_does(experts, top_k, s
         )
         expected, chosen = host(scores, real)[real], by_kernels(device, scores, real)[real]
         assert (chosen == expected).float().mean() > 0.995
-        assert torch.equal(device.demand, chosen.flatten().bincount(minlength=experts))
+        assert torch.equal(device.load.cpu(), chosen.flatten().bincount(minlength=experts))
         assert (device.bias - host.bias).norm() < 0.02 * host.bias.norm()
+
+
+@pytest.mark.parametrize(
+    ("experts", "top_k", "factor", "lower_ranks"),
+    [(16, 2, 1.0, 0), (60, 3, 1.05, 2), (7, 1, 0.9, 0), (128, 8, 1.1, 1)],
+)
+def test_the_kernels_reroute_exactly_as_the_runtime_does(experts, top_k, factor, lower_ranks):
+    """With one round, both route by the same bias. This rank is told that others hold tokens too."""
+    torch.manual_seed(0)
+    host = Router(experts, top_k, slices=1, balance={"steer": {"dither": 0}, "capacity_factor": factor})
+    host.bias.normal_(std=0.02)
+    device, real = copy.deepcopy(host), torch.rand(3, 70) < 0.9
+    scores = (torch.randn(experts) + torch.randn(3, 70, experts)).sigmoid()
+
+    def among_others(_ranks, counts):
+        return torch.stack([lower_ranks * (counts + 1), counts, counts + lower_ranks * (2 * counts + 1)])
+
+    with mock.patch.object(Ranks, "before_and_all", among_others):
+        assert torch.equal(by_kernels(device, scores, real), host(scores, real))
+    assert device.rerouted == host.rerouted > 0
+    assert torch.equal(device.load.cpu(), host.load) and torch.equal(device.demand.cpu(), host.demand)
+
+
+def test_the_kernels_reroute_within_a_tokens_groups():
+    router = Router(16, 2, groups=4, top_groups=1, slices=1, balance={"capacity_factor": 1.0})
+    chosen = by_kernels(router, (torch.linspace(0, 2, 16) + torch.randn(2, 40, 16)).sigmoid())
+    assert router.rerouted > 0 and torch.equal(chosen[..., 0] // 4, chosen[..., 1] // 4)
 
 
 def test_dither_shares_out_equal_scores_and_bad_scores_choose_distinct_experts():
     by_kernels(router := Router(12, 2, slices=4), torch.full((8, 256, 12), 1 / 12))
     assert router.demand.max() < 1.25 * router.demand.float().mean()
     chosen = by_kernels(Router(12, 3, slices=4), torch.full((4, 4, 12), torch.nan))
-    assert chosen.flatten(0, 1).tolist() == [[0, 1, 2]] * 16
+    assert all(len(set(row)) == 3 and set(row) <= set(range(12)) for row in chosen.flatten(0, 1).tolist())
+
+
+@pytest.mark.skipif(DEVICE != "cuda", reason="only a GPU can be waited for")
+def test_routing_never_waits_for_the_gpu():
+    router, scores = Router(64, 4, balance={"capacity_factor": 1.0}).cuda(), torch.rand(4, 512, 64).cuda()
+    real, positions = scores[..., 0] < 0.9, torch.arange(512).repeat(4, 1).cuda()
+    # The first pass of each shape copies its rounds' edges to the device.
+    for mode in ("default", "error"):
+        torch.cuda.set_sync_debug_mode(mode)
+        try:
+            router(scores), router(scores, real, positions=positions)
+        finally:
+            torch.cuda.set_sync_debug_mode("default")
 
 
 @pytest.mark.parametrize("build", [qwen, deepseek])
@@ -60,6 +101,6 @@ def test_a_model_is_steered_and_restored_by_the_kernels_alone(build, monkeypatch
             restored.load_state_dict(model.state_dict())
         for each in [model, restored] if batch >= 4 else [model]:
             each(skewed(batch, 16).to(DEVICE))
-    assert torch.equal(steering.demand, torch.cat(routes[-2:]).flatten().bincount(minlength=16))
+    assert torch.equal(steering.load, torch.cat(routes[-2:]).flatten().bincount(minlength=16))
     assert steering.over_capacity() < 0.005 * steering.demand.sum()
     torch.testing.assert_close(restored.state_dict(), model.state_dict(), rtol=0, atol=0)

@@ -1,5 +1,7 @@
 """`trimtab.torch.Router` by itself, on made-up scores."""
 
+import math
+
 import pytest
 import torch
 import torch.distributed as dist
@@ -36,6 +38,53 @@ def test_passes_with_very_different_padding_make_an_even_step():
     for seed, length in enumerate(lengths):
         router(scores(seed), (torch.arange(256) < length).expand(8, -1))
     assert router.demand.sum() == TOP_K * 8 * sum(lengths) and share_over(router) < 0.002
+
+
+@pytest.mark.parametrize("controller", ["steer", "none"])
+@pytest.mark.parametrize("micro_batches", [1, 2])
+def test_rerouting_keeps_to_capacity_and_moves_little_more_than_overflows(controller, micro_batches):
+    keys, parts = {"controller": controller, "capacity_factor": 1.02}, scores(0).chunk(micro_batches)
+    router = Router(EXPERTS, TOP_K, micro_batches=micro_batches, balance=keys)
+    dropping = Router(EXPERTS, TOP_K, micro_batches=micro_batches, balance=keys | {"overflow": "drop"})
+    chosen, drawn = (torch.cat([it(part) for part in parts]) for it in (router, dropping))
+    assert torch.equal(router.load, chosen.flatten().bincount()) and router.load.max() == math.ceil(
+        1.02 * 128
+    )
+    assert torch.equal(router.demand, dropping.load) and torch.equal(router.bias, dropping.bias)
+    assert (chosen[..., 0] != chosen[..., 1]).all() and dropping.rerouted == 0
+    assert 0 < router.over_capacity(1.02) <= router.rerouted == (chosen != drawn).sum()
+    assert router.rerouted <= 2 * router.over_capacity(1.02)
+
+
+def test_nothing_is_rerouted_while_no_expert_is_full():
+    router = Router(EXPERTS, TOP_K)
+    router(scores(0))
+    assert router.over_capacity() == router.rerouted == 0
+
+
+@pytest.mark.parametrize("packed", [False, True])
+def test_no_route_depends_on_later_scores_of_its_document_even_when_experts_fill_up(packed):
+    def route(scores):
+        router = Router(EXPERTS, TOP_K, balance={"capacity_factor": 0.8})
+        if not packed:
+            return router(scores)[3]
+        return router(scores.flatten(0, 1), positions=torch.arange(256).repeat(8)).view(8, 256, TOP_K)[3]
+
+    for first_changed in (1, 100, 180, 200, 250):
+        changed = scores(0)
+        changed[3, first_changed:] = scores(1)[0, first_changed:]
+        assert torch.equal(route(changed)[:first_changed], route(scores(0))[:first_changed])
+
+
+def test_positions_make_each_round_a_sample_of_all_packed_documents():
+    lengths, over = [512, 300, 480, 77, 512, 200], []
+    stream = torch.cat([scores(seed, 1, length)[0] for seed, length in enumerate(lengths)])
+    for positions in (None, torch.cat([torch.arange(length) for length in lengths])):
+        router = Router(EXPERTS, TOP_K, balance={"overflow": "drop"})
+        chosen = router(stream, positions=positions)
+        assert stream.gather(1, chosen).mean() > 0.75
+        over.append(share_over(router, 1.05))
+    assert over[1] < over[0] / 2
 
 
 def test_a_batch_of_padding_or_of_nothing_leaves_the_bias_alone():
@@ -76,7 +125,9 @@ def test_a_recomputed_pass_that_was_forgotten_is_an_error():
 
 def route_on_rank(rank, folder):
     dist.init_process_group("gloo", init_method=f"file://{folder}/rendezvous", rank=rank, world_size=2)
-    together, apart = Router(EXPERTS, TOP_K), Router(EXPERTS, TOP_K, balance_group="rank")
+    tight = {"capacity_factor": 1.02}
+    together = Router(EXPERTS, TOP_K, balance=tight)
+    apart = Router(EXPERTS, TOP_K, balance=tight, balance_group="rank")
     for step in range(2):
         # Only one rank has padding, and their sequences differ in length.
         own = scores(2 * step + rank, 8, 512 - 100 * rank)
@@ -84,6 +135,8 @@ def route_on_rank(rank, folder):
         together(own, mask), apart(own, mask)
     assert together.demand.sum() == TOP_K * 8 * (300 + 412) and share_over(together) < 0.001
     assert apart.demand.sum() == TOP_K * 8 * [300, 412][rank] and share_over(apart) < 0.001
+    for router in (together, apart):
+        assert router.rerouted > 0 and router.load.max() <= math.ceil(1.02 * router.load.sum() / EXPERTS)
     torch.save([together.state_dict(), apart.state_dict()], folder / f"{rank}.pt")
     dist.destroy_process_group()
 

@@ -3,15 +3,26 @@
 //! A step begins from the saved state and hands back the next, so that Python keeps plain bytes, which
 //! copy, pickle and save as any other part of a model does. Python does the sums over ranks.
 
+use std::ops::Range;
+
 use numpy::{PyArray1, PyArray2, PyArrayMethods, PyReadonlyArray1, PyReadonlyArray2, PyUntypedArrayMethods};
 use pyo3::prelude::*;
-use trimtab_balance::{self as balance, BalanceConfig, CountLag, GroupLimit, Shape, Steering};
+use trimtab_balance::{self as balance, BalanceConfig, CountLag, GroupLimit, Overflow, Shape, Steering};
 
 use crate::value_error;
 
 type Words<'py> = Bound<'py, PyArray1<i64>>;
 type Choices<'py> = Bound<'py, PyArray2<i64>>;
 type StateAndBias<'py> = (Bound<'py, PyArray1<u8>>, Bound<'py, PyArray1<f32>>);
+
+/// Where each routing round's run of positions starts, and where the last ends.
+#[pyfunction]
+pub fn round_edges(positions: usize, rounds: usize) -> Vec<usize> {
+    (0..rounds)
+        .map(|round| balance::round_positions(positions, rounds, round).start)
+        .chain([positions])
+        .collect()
+}
 
 #[pyclass(module = "trimtab._native")]
 pub struct Controller {
@@ -20,8 +31,10 @@ pub struct Controller {
     controller: balance::Controller,
     steering: Steering,
     step: u64,
-    /// Each expert's assignments so far, over the balance group.
-    demand: Vec<i64>,
+    capacity: u64,
+    /// The balance group's assignments so far: for each expert its demand, then its load after rerouting, and
+    /// last the number rerouted.
+    counts: Vec<i64>,
     /// This rank's statistics of the step.
     step_stats: Vec<i64>,
 }
@@ -49,7 +62,16 @@ impl Controller {
         let shape = Shape { experts, top_k, group_limit, seed, layer };
         let controller = balance::Controller::new(&config, shape);
         let (steering, step_stats) = (controller.steering(1, 0), vec![0; controller.step_words()]);
-        Ok(Self { config, shape, controller, steering, step: 1, demand: vec![0; experts], step_stats })
+        Ok(Self {
+            config,
+            shape,
+            controller,
+            steering,
+            step: 1,
+            capacity: 0,
+            counts: vec![0; 2 * experts + 1],
+            step_stats,
+        })
     }
 
     /// The longest that the state gets: with as many counts on their way as can be, and the largest step numbers.
@@ -81,6 +103,8 @@ impl Controller {
     /// Says how many tokens the balance group will have routed by the end of the step, as far as is known.
     fn expect_tokens(&mut self, tokens: usize) {
         self.steering.expect_tokens(tokens);
+        let Shape { experts, top_k, .. } = self.shape;
+        self.capacity = balance::capacity(self.config.capacity_factor, tokens as u64, top_k, experts);
     }
 
     /// Chooses by biased score alone, and counts nothing.
@@ -91,39 +115,53 @@ impl Controller {
     }
 
     /// Routes this rank's rows of a routing round. Returns their experts, and statistics to sum over the group.
+    ///
+    /// The round has `round_tokens`, of which lower ranks hold `tokens_before`.
     fn choose<'py>(
         &mut self,
         py: Python<'py>,
         scores: PyReadonlyArray2<'py, f32>,
         first_token: u64,
+        tokens_before: u64,
+        round_tokens: u64,
     ) -> PyResult<(Choices<'py>, Words<'py>)> {
-        let mut chosen = vec![0; scores.shape()[0] * self.shape.top_k];
-        let mut stats = vec![0; self.shape.experts + self.controller.round_words()];
-        let (demand, round_stats) = stats.split_at_mut(self.shape.experts);
+        let (rows, Shape { experts, top_k, group_limit, .. }) = (scores.shape()[0], self.shape);
+        let mut chosen = vec![0; rows * top_k];
+        let mut stats = vec![0; self.counts.len() + self.controller.round_words()];
+        let (counts, round_stats) = stats.split_at_mut(self.counts.len());
+        let reroutes = self.config.overflow == Overflow::Reroute && rows > 0;
+        let room = reroutes.then(|| self.room(tokens_before..tokens_before + rows as u64, round_tokens));
         let (scores, steering, step_stats) = (scores.as_slice()?, &self.steering, &mut self.step_stats);
-        py.detach(|| steering.choose(scores, first_token, &mut chosen, round_stats, step_stats));
-        chosen.iter().for_each(|expert| demand[*expert as usize] += 1);
+        py.detach(|| {
+            steering.choose(scores, first_token, &mut chosen, round_stats, step_stats);
+            chosen.iter().for_each(|expert| counts[*expert as usize] += 1);
+            if let Some(mut room) = room {
+                counts[2 * experts] =
+                    balance::reroute(scores, steering.bias(), group_limit, &mut chosen, &mut room) as i64;
+            }
+            chosen.iter().for_each(|expert| counts[experts + *expert as usize] += 1);
+        });
         Ok((self.choices(py, &chosen)?, PyArray1::from_vec(py, stats)))
     }
 
     /// Ends a routing round, given its statistics summed over the balance group.
     fn correct_bias(&mut self, stats: PyReadonlyArray1<'_, i64>) -> PyResult<()> {
-        let (demand, round_stats) = stats.as_slice()?.split_at(self.shape.experts);
-        self.demand.iter_mut().zip(demand).for_each(|(sum, count)| *sum += count);
+        let (counts, round_stats) = stats.as_slice()?.split_at(self.counts.len());
+        self.counts.iter_mut().zip(counts).for_each(|(sum, count)| *sum += count);
         self.steering.correct_bias(round_stats);
         Ok(())
     }
 
-    /// Each expert's assignments so far, over the balance group.
-    fn demand<'py>(&self, py: Python<'py>) -> Words<'py> {
-        PyArray1::from_slice(py, &self.demand)
+    /// Each expert's demand so far, then each one's load, and last the number of assignments rerouted.
+    fn counts<'py>(&self, py: Python<'py>) -> Words<'py> {
+        PyArray1::from_slice(py, &self.counts)
     }
 
     /// What this rank adds to the step's sum over all ranks. Exactly one rank of each balance group `reports`.
     fn totals<'py>(&self, py: Python<'py>, reports: bool) -> Words<'py> {
         let (mut demand, mut step_stats) = (vec![0; self.shape.experts], self.step_stats.clone());
         if reports {
-            demand.copy_from_slice(&self.demand);
+            demand.copy_from_slice(&self.counts[..self.shape.experts]);
             self.steering.report(&mut step_stats);
         }
         PyArray1::from_vec(py, [demand, step_stats].concat())
@@ -147,6 +185,21 @@ impl Controller {
 }
 
 impl Controller {
+    /// The part of each expert's remaining room that belongs to a `run` of the round's `tokens`.
+    ///
+    /// Ranks route at the same time, so the room is dealt out before they begin. The parts of all ranks add up to
+    /// it, and each expert rounds at another point, so that no rank loses all the remainders.
+    fn room(&self, run: Range<u64>, tokens: u64) -> Vec<u64> {
+        let (experts, tokens) = (self.shape.experts, u128::from(tokens));
+        let part = |(expert, load): (usize, &i64)| {
+            let room = u128::from(self.capacity.saturating_sub(*load as u64));
+            let up_to =
+                |end: u64| (room * u128::from(end) + expert as u128 * tokens / experts as u128) / tokens;
+            (up_to(run.end) - up_to(run.start)) as u64
+        };
+        self.counts[experts..2 * experts].iter().enumerate().map(part).collect()
+    }
+
     fn choices<'py>(&self, py: Python<'py>, chosen: &[u32]) -> PyResult<Choices<'py>> {
         let top_k = self.shape.top_k;
         PyArray1::from_iter(py, chosen.iter().copied().map(i64::from)).reshape([chosen.len() / top_k, top_k])

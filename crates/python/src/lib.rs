@@ -12,6 +12,7 @@ use pyo3::prelude::*;
 #[pymodule]
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<batches::Batches>()?;
+    module.add_function(wrap_pyfunction!(controller::round_edges, module)?)?;
     module.add_class::<controller::Controller>()
 }
 

@@ -1,6 +1,7 @@
 """The steering router for models that train in PyTorch, and what a job's own model needs.
 
-`Router` is the router by itself, and `steer(model)` puts it into a transformers model.
+`Router` is the router by itself, and `steer(model)` puts it into a transformers model. The modules `torchtitan` and
+`megatron` do so for those trainers.
 """
 
 from ._experts import Experts, UnsupportedModel

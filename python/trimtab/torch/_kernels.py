@@ -1,6 +1,6 @@
-"""The default controller as two Triton kernels, so that routing never waits for the host.
+"""The default controller and rerouting as Triton kernels, so that routing never waits for the host.
 
-It follows crates/balance (`select.rs`, `margins.rs` and `control/`), but computes in float32 and
+It follows crates/balance (`select.rs`, `margins.rs`, `reroute.rs` and `control/`), but computes in float32 and
 has dither noise of its own. python/tests/test_torch_kernels.py holds the two together.
 
 Ranks share only integer counts, and run the same kernel on them, so all hold the same bias.
@@ -10,19 +10,24 @@ Shapes: B sequences, S positions, E experts, K choices. WIDTH is E rounded up to
 
 from __future__ import annotations
 
+from fractions import Fraction
+
 import torch
 import triton
 import triton.language as tl
 from torch import Tensor
 
-from ._groups import within_groups
+from ._groups import EXCLUDED, within_groups
 from ._rounds import Rounds
-from ._steps import HOST_LENGTH, KERNELS_STATE, Saved, Settings
+from ._steps import HOST_LENGTH, KERNELS_STATE, Counts, Saved, Settings
 
 # The rows of a round's state, named as in `Steering`. The last three repeat one number for each expert.
 BIAS, LEVEL, SETTLED, AIMED, DEMAND, MOVED, DITHER, DRIFT, ROUTED, ROWS = map(tl.constexpr, range(10))
 
 BINS, BINS_A_SIDE, FIRST_EXPONENT = tl.constexpr(32), tl.constexpr(16), tl.constexpr(127 - 16)
+# An expert's counts in a round: by margin, then its demand, and the assignments rerouted from it and to it.
+DRAWN, REFUSED, TAKEN, COUNTS = map(tl.constexpr, range(BINS.value, BINS.value + 4))
+SCORE_OF_EXCLUDED_MAX = tl.constexpr(-EXCLUDED / 2)
 BIAS_MAX = tl.constexpr(1.0)
 WANTED_MIN, WANTED_MAX = tl.constexpr(0.002), tl.constexpr(3.0)
 BURST_VARIANCE, SURPRISE_THAT_HALVES = tl.constexpr(0.05), tl.constexpr(12.0)
@@ -31,20 +36,25 @@ DITHER_PER_ERROR, DRIFT_AT_START = 0.3, tl.constexpr(0.01)
 _REPORT_UNITS = 1 << 28
 
 _SCORES_PER_PROGRAM = 2048
+_SCORES_PER_REROUTED_TILE = 8192
 
 
 class DeviceStep:
     """A `_steps.Step`. Its saved state is one float32: how far off the bias was in the step's first round."""
 
-    def __init__(self, settings: Settings, saved: Saved, dither: float) -> None:
+    def __init__(self, settings: Settings, saved: Saved, dither: float, capacity_factor: float) -> None:
         self._settings, self._saved, self._dither = settings, saved, dither * DITHER_PER_ERROR
         self._round = self._passes = 0
+        # No expert can draw more than every token.
+        is_bound = capacity_factor * settings.top_k < settings.experts
+        self._capacity_factor = Fraction(capacity_factor).limit_denominator(10**6) if is_bound else None
         self._width = width = triton.next_power_of_2(settings.experts)
         rounds, device = settings.rounds_per_pass * settings.micro_batches, saved.bias_E.device
         # A round reads its own slot and writes the next one.
         self._states = torch.empty(rounds + 1, ROWS.value, width, dtype=torch.float32, device=device)
         self._pooled = self._states.new_zeros(rounds + 1, width, BINS.value)
-        self._counts = self._states.new_zeros(rounds, width, BINS.value + 1, dtype=torch.int32)
+        self._counts = self._states.new_zeros(rounds, width, COUNTS.value, dtype=torch.int32)
+        self._load = self._states.new_zeros(width, dtype=torch.int64)
         self._tokens = self._states.new_zeros((), dtype=torch.int64)
         self._drift = saved.controller[KERNELS_STATE].view(torch.float32)
         with torch.cuda.device_of(self._states):
@@ -57,34 +67,57 @@ class DeviceStep:
         real_BS, in_pass = real_BS.contiguous().view(torch.uint8), rounds.tokens_3R[2].sum()
         expected_tokens = self._tokens + in_pass * (settings.micro_batches - self._passes)
         with torch.cuda.device_of(self._states):
-            for run in rounds.runs:
-                self._route_round(scores_BSE[:, run], real_BS[:, run], chosen_BSK[:, run], expected_tokens)
+            for run, tokens_3 in zip(rounds.runs, rounds.tokens_3R.T.contiguous()):
+                self._choose(
+                    scores_BSE[:, run], real_BS[:, run], chosen_BSK[:, run], tokens_3, expected_tokens
+                )
+                self._correct_bias(expected_tokens)
         self._tokens += in_pass
         self._passes += 1
         return chosen_BSK
 
-    def _route_round(self, scores: Tensor, real: Tensor, chosen: Tensor, expected_tokens: Tensor) -> None:
+    def _choose(
+        self, scores: Tensor, real: Tensor, chosen: Tensor, tokens_3: Tensor, step_tokens: Tensor
+    ) -> None:
         settings, (sequences, positions, experts) = self._settings, scores.shape
-        tokens, tile = sequences * positions, max(1, _SCORES_PER_PROGRAM // self._width)
+        if not (tokens := sequences * positions):
+            return
         rank = settings.balance_ranks.rank_and_size()[0]
         key = hash((settings.seed, settings.layer, rank, self._round)) % 2**31
         if settings.groups:
             scores = within_groups(scores, self._states[self._round, BIAS.value, :experts], settings.groups)
-        if tokens:
-            _choose[(triton.cdiv(tokens, tile),)](
-                *(scores, real, chosen, scores.stride(0), real.stride(0), positions, tokens),
-                *(self._states, self._counts, self._round, key, self._saved.steps),
-                *(experts, settings.top_k, self._width, tile),
+        rows = (scores, real, chosen, scores.stride(0), real.stride(0), positions, tokens)
+        state, sizes = (self._states, self._counts, self._round), (experts, settings.top_k, self._width)
+        tile = max(1, _SCORES_PER_PROGRAM // self._width)
+        _choose[(triton.cdiv(tokens, tile),)](*rows, *state, key, self._saved.steps, *sizes, tile)
+        if factor := self._capacity_factor:
+            _reroute[(1,)](
+                *(
+                    *rows,
+                    *state,
+                    self._load,
+                    tokens_3,
+                    step_tokens,
+                    factor.numerator,
+                    factor.denominator,
+                    *sizes,
+                ),
+                *(max(1, _SCORES_PER_REROUTED_TILE // self._width), triton.next_power_of_2(settings.top_k)),
+                settings.groups is not None,
+                num_warps=16,
             )
-        settings.balance_ranks.sum(self._counts[self._round], scores.device)
+
+    def _correct_bias(self, step_tokens: Tensor) -> None:
+        settings = self._settings
+        settings.balance_ranks.sum(self._counts[self._round], self._counts.device)
         _update[(1,)](
-            *(self._states, self._pooled, self._counts, self._round, expected_tokens, self._dither),
-            *(experts, settings.top_k, self._width),
+            *(self._states, self._pooled, self._counts, self._round, self._load, step_tokens, self._dither),
+            *(settings.experts, settings.top_k, self._width),
             num_warps=min(16, max(4, self._width // 8)),
         )
         self._round += 1
 
-    def finish(self) -> Tensor:
+    def finish(self) -> Counts:
         settings, saved = self._settings, self._saved
         end = self._states[self._round, :, : settings.experts]
         bias_E, drift = end[SETTLED.value], end[DRIFT.value, :1]
@@ -94,7 +127,8 @@ class DeviceStep:
         self._drift.copy_(drift)
         saved.controller[HOST_LENGTH].zero_()
         saved.steps.add_(1)
-        return self._counts[:, : settings.experts, BINS.value].sum(0)
+        counts = self._counts[:, : settings.experts].sum(0)
+        return Counts(counts[:, DRAWN.value], self._load[: settings.experts], counts[:, TAKEN.value].sum())
 
     def _mean_over_groups(self, values: Tensor) -> Tensor:
         """Weighted by the balance groups' tokens, and summed as integers."""
@@ -132,7 +166,7 @@ def _choose(
     place = sequence * tokens_stride + position
     real = present & (tl.load(mask + place, token < tokens, 0) != 0)[:, None]
     state = states + round * ROWS * WIDTH + expert
-    counts += (round * WIDTH + expert) * (BINS + 1)
+    counts += (round * WIDTH + expert) * COUNTS
 
     rows = scores + sequence * scores_stride + position * E
     biased = tl.load(rows[:, None] + expert[None, :], present, 0.0)
@@ -148,16 +182,96 @@ def _choose(
         tl.store(chosen + place * K + choice, best, token < tokens)
         rest = tl.where(expert[None, :] == best[:, None], -float("inf"), rest)
     demand = tl.sum((real & (rest == -float("inf"))).to(tl.int32), 0)
-    tl.atomic_add(counts + BINS, demand, demand > 0, sem="relaxed")
+    tl.atomic_add(counts + DRAWN, demand, demand > 0, sem="relaxed")
 
     cutoff = 0.5 * (last_choice + tl.max(rest, 1))
     bins = tl.where(real, _bin_of(biased - cutoff[:, None]), BINS)
     tl.atomic_add(counts[None, :] + bins, 1, real, sem="relaxed")
 
 
+@triton.jit(do_not_specialize=["scores_stride", "tokens_stride", "positions", "tokens", "round"])
+def _reroute(
+    scores, mask, chosen, scores_stride, tokens_stride, positions, tokens, states, counts, round,
+    loads, round_tokens, step_tokens, factor_numerator, factor_denominator,
+    E: tl.constexpr, K: tl.constexpr, WIDTH: tl.constexpr, TILE: tl.constexpr, K_WIDTH: tl.constexpr,
+    HAS_GROUPS: tl.constexpr,
+):  # fmt: skip
+    """Takes tokens in order, and gives an assignment whose expert is full to the best one with room.
+
+    Tokens are independent until another expert fills up, so a tile is rerouted at once, and kept up to that token.
+    """
+    expert, slot = tl.arange(0, WIDTH), tl.arange(0, K_WIDTH)[None, :]
+    counts += (round * WIDTH + expert) * COUNTS
+    divisor = tl.cast(factor_denominator, tl.int64) * E
+    capacity = (tl.load(step_tokens) * K * factor_numerator + divisor - 1) // divisor
+    left = tl.where(expert < E, tl.maximum(capacity - tl.load(loads + expert), 0), 0)
+    # This rank's part of it, as in crates/python.
+    before, own, total = (
+        tl.load(round_tokens),
+        tl.load(round_tokens + 1),
+        tl.maximum(tl.load(round_tokens + 2), 1),
+    )
+    offset = expert * total // E
+    room = ((left * (before + own) + offset) // total - (left * before + offset) // total).to(tl.int32)
+
+    bias = tl.load(states + (round * ROWS + BIAS) * WIDTH + expert)
+    refused, taken = tl.zeros((WIDTH,), tl.int32), tl.zeros((WIDTH,), tl.int32)
+    first = tl.where(tl.max(tl.load(counts + DRAWN) - room) > 0, 0, tokens).to(tl.int32)
+    while first < tokens:
+        token = first + tl.arange(0, TILE)
+        sequence, position = (token // positions).to(tl.int64), (token % positions).to(tl.int64)
+        place = sequence * tokens_stride + position
+        real = tl.load(mask + place, token < tokens, 0) != 0
+        choices = tl.load(chosen + place[:, None] * K + slot, real[:, None] & (slot < K), -1).to(tl.int32)
+        drawn = tl.zeros((TILE, WIDTH), tl.int32)
+        for choice in tl.static_range(K):
+            drawn += (tl.load(chosen + place * K + choice, real, -1)[:, None] == expert[None, :]).to(tl.int32)
+
+        given, is_full = drawn, (room == 0)[None, :]
+        moves = tl.max(tl.sum(tl.where(is_full, drawn, 0), 1))
+        if moves > 0:
+            is_open = real[:, None] & (drawn == 0) & (room > 0)[None, :]
+            raw = tl.load(
+                (scores + sequence * scores_stride + position * E)[:, None] + expert[None, :], is_open, 0.0
+            )
+            if HAS_GROUPS:
+                is_open = is_open & ~(raw < SCORE_OF_EXCLUDED_MAX)
+            rest = tl.where(
+                is_open, tl.where(raw + bias[None, :] > -1e30, raw + bias[None, :], -1e30), -float("inf")
+            )
+            for moved in range(K):
+                was = tl.sum(tl.where(slot == moved, choices, 0), 1)[:, None] == expert[None, :]
+                value, best = tl.max(rest, 1, return_indices=True)
+                does_move = ((tl.max((was & is_full).to(tl.int32), 1) > 0) & (value > -float("inf")))[:, None]
+                becomes = does_move & (best[:, None] == expert[None, :])
+                given += becomes.to(tl.int32) - (does_move & was).to(tl.int32)
+                rest = tl.where(becomes, -float("inf"), rest)
+                choices = tl.where(does_move & (slot == moved), best[:, None], choices)
+
+        fills = (tl.cumsum(given, 0) >= room[None, :]) & ~is_full
+        last = tl.min(tl.min(tl.where(fills, token[:, None], first + TILE - 1), 1))
+        is_kept = (real & (token <= last))[:, None]
+        tl.store(chosen + place[:, None] * K + slot, choices, is_kept & (slot < K) & (moves > 0))
+        room = tl.maximum(room - tl.sum(tl.where(is_kept, given, 0), 0), 0)
+        refused += tl.sum((is_kept & (given < drawn)).to(tl.int32), 0)
+        taken += tl.sum((is_kept & (given > drawn)).to(tl.int32), 0)
+        first = last + 1
+    tl.store(counts + REFUSED, refused)
+    tl.store(counts + TAKEN, taken)
+
+
 @triton.jit(do_not_specialize=["round"])
 def _update(
-    states, pooled, counts, round, step_tokens, dither, E: tl.constexpr, K: tl.constexpr, WIDTH: tl.constexpr
+    states,
+    pooled,
+    counts,
+    round,
+    loads,
+    step_tokens,
+    dither,
+    E: tl.constexpr,
+    K: tl.constexpr,
+    WIDTH: tl.constexpr,
 ):
     """From a round's counts and state, the next round's state. A round without tokens changes nothing."""
     expert, bin = tl.arange(0, WIDTH), tl.arange(0, BINS)[None, :]
@@ -165,7 +279,11 @@ def _update(
     old = states + round * ROWS * WIDTH + expert
     new = old + ROWS * WIDTH
     pooled += (round * WIDTH + expert[:, None]) * BINS
-    found = tl.load(counts + (round * WIDTH + expert[:, None]) * (BINS + 1) + bin).to(tl.float32)
+    found = tl.load(counts + (round * WIDTH + expert[:, None]) * COUNTS + bin).to(tl.float32)
+
+    counts += (round * WIDTH + expert) * COUNTS
+    given = tl.load(counts + DRAWN) - tl.load(counts + REFUSED) + tl.load(counts + TAKEN)
+    tl.store(loads + expert, tl.load(loads + expert) + given)
 
     # The load from now on that would end the step level.
     load = tl.sum(tl.where(bin < BINS_A_SIDE, found, 0.0), 1)

@@ -16,6 +16,7 @@ import torch
 import torch.nn.functional as F
 from torch import Tensor
 
+from .. import _native
 from ._ranks import Ranks
 
 
@@ -42,8 +43,5 @@ def cut_into_rounds(scores_BSE: Tensor, real_BS: Tensor | None, count: int, rank
 @functools.lru_cache(maxsize=1024)
 def _runs(positions: int, count: int, device: torch.device) -> tuple[tuple[slice, ...], Tensor]:
     """Cached, because copying the edges to a device waits for it."""
-    # The first runs are short, because the bias has not seen these sequences, and so are the last, which no
-    # later round can make up for.
-    edges = [positions * it**2 * (2 * count**2 - it**2) // count**4 for it in range(count + 1)]
-    edges = [max(min(edge, positions - count + it), min(it, positions)) for it, edge in enumerate(edges)]
+    edges = _native.round_edges(positions, count)
     return tuple(itertools.starmap(slice, itertools.pairwise(edges))), torch.tensor(edges, device=device)

@@ -13,21 +13,21 @@ from __future__ import annotations
 
 import dataclasses
 import importlib.util
+import math
 import tomllib
 from collections.abc import Callable, Mapping
 from typing import Any, Literal, Self
 
 import torch
-import torch.distributed as dist
 from torch import Tensor, nn
 from torch.utils._python_dispatch import _disable_current_modes
 
 from .. import _job_file
 from ._groups import within_groups
-from ._ranks import Ranks
+from ._ranks import Group, Ranks
 from ._replay import RecentRoutes, is_recomputing
 from ._rounds import cut_into_rounds
-from ._steps import HEADER_BYTES, HostStep, Saved, Settings, Step
+from ._steps import HEADER_BYTES, Counts, HostStep, Saved, Settings, Step
 
 _KERNEL_DEVICE_TYPES = {"cuda"} if importlib.util.find_spec("triton") else set()
 _SLICES = 16
@@ -38,7 +38,8 @@ _ROUNDS_PER_PASS_MIN = 8
 class Router(nn.Module):
     """Chooses each token's experts by score plus a bias, and corrects the bias so that the load is even.
 
-    In training it routes a batch in several rounds, and corrects the bias after each. The bias only selects:
+    In training it routes a batch in several rounds, and corrects the bias after each. An assignment whose expert
+    has reached its capacity all the same goes to the token's best expert with room. The bias only selects:
     compute the gates from the raw scores, and add no balance term to the loss. Save it between steps.
 
     Args:
@@ -47,17 +48,16 @@ class Router(nn.Module):
         groups: With `top_groups`, DeepSeek-V3's group-limited routing.
         bias: Whether it keeps the bias. If the model has a place for one, say False and pass that to each call.
         group: The ranks that share the bias; by default all, if torch.distributed is initialised.
-            They must all run the same forward passes in training mode.
+            They must all run the same forward passes in training mode. A list of process groups stands for
+            the mesh whose axes they are.
         balance_group: Those of them whose tokens are evened together; by default all of `group`, and with
             "rank" each by itself. They must not hold different parts of one sequence.
         micro_batches: Forward passes in a step, under gradient accumulation. Load is evened over
             all of them together.
         slices: Routing rounds in a step. Each costs one small all-reduce in the balance group.
         seed: With `layer`, keys the noise that shares out equal scores. The same on all ranks.
-        balance: Keys of a job file's `[balance]`, such as `{"controller": "sign"}`.
-
-    Attributes:
-        demand: Assignments that each expert drew in the last step, over the balance group.
+        balance: Keys of a job file's `[balance]`, such as `{"capacity_factor": 1.05}`. The router drops nothing
+            itself, so with `{"overflow": "drop"}` it leaves what overflows to the caller.
     """
 
     bias: Tensor | None
@@ -72,8 +72,8 @@ class Router(nn.Module):
         groups: int = 1,
         top_groups: int = 1,
         bias: bool = True,
-        group: dist.ProcessGroup | None = None,
-        balance_group: dist.ProcessGroup | Literal["rank"] | None = None,
+        group: Group = None,
+        balance_group: Group | Literal["rank"] = None,
         micro_batches: int = 1,
         slices: int | None = None,
         seed: int = 0,
@@ -100,11 +100,11 @@ class Router(nn.Module):
             layer=layer,
             micro_batches=micro_batches,
             rounds_per_pass=rounds if parsed.get("controller", "steer") == "steer" else 1,
-            ranks=Ranks(),
-            balance_ranks=Ranks(),
+            ranks=Ranks(()),
+            balance_ranks=Ranks(()),
         )
         self.set_groups(group, balance_group)
-        self._kernel_dither = _dither_of_kernels(parsed)
+        self._kernel_keys = _keys_of_kernels(parsed)
         state_bytes = HEADER_BYTES + self._settings.controller().state_bytes_max()
         self.register_buffer("bias", torch.empty(experts, dtype=torch.float32) if bias else None)
         self.register_buffer("step_count", torch.empty((), dtype=torch.int64))
@@ -115,38 +115,65 @@ class Router(nn.Module):
         """Forgets all training. Call it after `to_empty`."""
         for buffer in self.buffers():
             buffer.zero_()
-        self.demand = torch.zeros(self._settings.experts, dtype=torch.int64, device="cpu")
+        nothing_E = torch.zeros(self._settings.experts, dtype=torch.int64, device="cpu")
+        self._counts = Counts(nothing_E, nothing_E, nothing_E.sum())
         self._step: Step | None = None
         self._passes_in_step = 0
         self._recent = RecentRoutes()
 
     def set_groups(
         self,
-        group: dist.ProcessGroup | None,
-        balance_group: dist.ProcessGroup | Literal["rank"] | None = None,
+        group: Group,
+        balance_group: Group | Literal["rank"] = None,
     ) -> None:
         """Sets the arguments of these names, for trainers that make their process groups after the model."""
         if isinstance(balance_group, str) and balance_group != "rank":
             raise ValueError(f'balance_group must be a process group or "rank", and not "{balance_group}"')
-        together = Ranks(is_alone=True) if isinstance(balance_group, str) else Ranks(balance_group or group)
-        self._settings = dataclasses.replace(self._settings, ranks=Ranks(group), balance_ranks=together)
+        together = () if isinstance(balance_group, str) else group if balance_group is None else balance_group
+        self._settings = dataclasses.replace(
+            self._settings, ranks=Ranks.of(group), balance_ranks=Ranks.of(together)
+        )
 
     @property
     def steps(self) -> int:
         """Steps finished so far."""
         return int(self.step_count)
 
+    @property
+    def demand(self) -> Tensor:
+        """Assignments that each expert drew in the last step, over the balance group, before rerouting."""
+        return self._counts.demand_E
+
+    @property
+    def load(self) -> Tensor:
+        """Those that each was given, after rerouting."""
+        return self._counts.load_E
+
+    @property
+    def rerouted(self) -> int:
+        """How many of them were rerouted."""
+        return int(self._counts.rerouted)
+
     def over_capacity(self, factor: float = 1.25) -> int:
-        """How many of the last step's assignments were beyond a capacity factor."""
+        """How many of the last step's assignments were beyond a capacity factor, before rerouting."""
         return int((self.demand - (factor * self.demand.double().mean()).ceil()).clamp(min=0).sum())
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
-    def forward(self, scores: Tensor, mask: Tensor | None = None, bias: Tensor | None = None) -> Tensor:
+    def forward(
+        self,
+        scores: Tensor,
+        mask: Tensor | None = None,
+        *,
+        positions: Tensor | None = None,
+        bias: Tensor | None = None,
+    ) -> Tensor:
         """Returns each token's experts, as `[sequences, positions, top_k]`.
 
         Args:
             scores: `[sequences, positions, experts]`, best between 0 and 1. `[positions, experts]` is one sequence.
             mask: True or 1 for real tokens, and False or 0 for padding, in the shape of the tokens.
+            positions: Each token's position in its document, if sequences hold several that do not attend
+                to each other. Every round is then a sample of all documents.
             bias: The model's own bias, if the router keeps none. It is updated in place.
         """
         bias_E = self.bias if bias is None else bias
@@ -154,30 +181,45 @@ class Router(nn.Module):
             raise ValueError("give a bias to each call if and only if the Router was made with bias=False")
         if scores.ndim not in (2, 3) or scores.shape[-1] != self._settings.experts:
             raise ValueError(f"scores are {list(scores.shape)}, not [sequences, positions, {bias_E.numel()}]")
-        if mask is not None and mask.shape != scores.shape[:-1]:
-            raise ValueError(f"the mask is {list(mask.shape)}, but the tokens are {list(scores.shape[:-1])}")
+        for name, given in (("the mask is", mask), ("positions are", positions)):
+            if given is not None and given.shape != scores.shape[:-1]:
+                raise ValueError(f"{name} {list(given.shape)}, but the tokens are {list(scores.shape[:-1])}")
         # Selective checkpointing replays operations by their order, and those here are not repeated.
         with _disable_current_modes():
             scores_BSE = (scores if scores.ndim == 3 else scores[None]).detach().float().contiguous()
             real_BS = None if mask is None else mask.reshape(scores_BSE.shape[:2]).to(scores.device) != 0
-            chosen = self._choose(scores_BSE, real_BS, bias_E.detach().view(-1))
+            chosen = self._choose(scores_BSE, real_BS, positions, bias_E.detach().view(-1))
             return chosen.view(*scores.shape[:-1], self.top_k)
 
-    def _choose(self, scores_BSE: Tensor, real_BS: Tensor | None, bias_E: Tensor) -> Tensor:
+    def _choose(
+        self, scores_BSE: Tensor, real_BS: Tensor | None, positions: Tensor | None, bias_E: Tensor
+    ) -> Tensor:
         if not self.training:
             return (
                 (within_groups(scores_BSE, bias_E, self._settings.groups) + bias_E).topk(self.top_k).indices
             )
         if is_recomputing():
             return self._recent.find(scores_BSE.flatten(0, 1))
+        scores_TE = scores_BSE.flatten(0, 1)
+        if positions is None:
+            chosen_TK = self._route(scores_BSE, real_BS, bias_E).flatten(0, 1)
+        else:
+            # As one sequence in the order of positions, a run of tokens is a run of every document.
+            order_T = positions.flatten().argsort(stable=True)
+            real_1T = None if real_BS is None else real_BS.flatten()[order_T][None]
+            ordered_TK = self._route(scores_TE[order_T][None], real_1T, bias_E)[0]
+            chosen_TK = torch.empty_like(ordered_TK).index_copy_(0, order_T, ordered_TK)
+        self._recent.add(scores_TE, chosen_TK)
+        return chosen_TK
+
+    def _route(self, scores_BSE: Tensor, real_BS: Tensor | None, bias_E: Tensor) -> Tensor:
         settings = self._settings
         step = self._step = self._step or self._begin_step(bias_E)
         rounds = cut_into_rounds(scores_BSE, real_BS, settings.rounds_per_pass, settings.balance_ranks)
         chosen_BSK = step.route(scores_BSE, real_BS, rounds)
-        self._recent.add(scores_BSE.flatten(0, 1), chosen_BSK.flatten(0, 1))
         self._passes_in_step += 1
         if self._passes_in_step == settings.micro_batches:
-            self.demand, self._step = step.finish(), None
+            self._counts, self._step = step.finish(), None
         return chosen_BSK
 
     def _begin_step(self, bias_E: Tensor) -> Step:
@@ -185,10 +227,10 @@ class Router(nn.Module):
         settings = dataclasses.replace(self._settings, top_k=self.top_k)
         saved = Saved(bias_E, self.step_count, self.controller)
         on_device = bias_E.device.type in _KERNEL_DEVICE_TYPES and self.top_k < len(bias_E)
-        if on_device and self._kernel_dither is not None:
+        if on_device and self._kernel_keys is not None:
             from ._kernels import DeviceStep
 
-            return DeviceStep(settings, saved, self._kernel_dither)
+            return DeviceStep(settings, saved, *self._kernel_keys)
         return HostStep(settings, saved)
 
     def _apply(self, fn: Callable[[Tensor], Tensor], recurse: bool = True) -> Self:
@@ -210,9 +252,10 @@ class Router(nn.Module):
         super()._load_from_state_dict(state_dict, prefix, *rest)
 
 
-def _dither_of_kernels(balance: Mapping[str, Any]) -> float | None:
-    """`steer.dither`, or None if the settings ask for a controller that the kernels do not implement."""
+def _keys_of_kernels(balance: Mapping[str, Any]) -> tuple[float, float] | None:
+    """The dither and the capacity factor to reroute at, or None if the kernels do not have the controller."""
     steer_keys = balance.get("steer", {})
     is_default = balance.get("controller", "steer") == "steer" and balance.get("count_lag", 0) == 0
     is_default &= all(key == "dither" or value == "margins" for key, value in steer_keys.items())
-    return float(steer_keys.get("dither", 1)) if is_default else None
+    factor = math.inf if balance.get("overflow") == "drop" else balance.get("capacity_factor", 1.25)
+    return (float(steer_keys.get("dither", 1)), float(factor)) if is_default else None

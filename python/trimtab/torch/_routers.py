@@ -126,7 +126,8 @@ class SteeredForward:
             # A bias of at most 1 could not even out logits.
             scores_BSE = scores_BSE.softmax(-1)
         self.steering.top_k = top_k
-        chosen_BSK: Tensor = self.steering(scores_BSE, self.padding.real_tokens(*scores_BSE.shape[:2]), bias)
+        real_BS = self.padding.real_tokens(*scores_BSE.shape[:2])
+        chosen_BSK: Tensor = self.steering(scores_BSE, real_BS, bias=bias)
         return chosen_BSK.view(*ranked.shape[:-1], top_k)
 
 

@@ -10,13 +10,12 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, Literal
 
-import torch.distributed as dist
 from torch import nn
 
 from ._mixing import MixingCheck
 from ._padding import Padding
 from ._pretrained import restore
-from ._ranks import Ranks
+from ._ranks import Group, Ranks
 from ._router import Router
 from ._routers import SteeredForward, find_routers
 
@@ -24,8 +23,8 @@ from ._routers import SteeredForward, find_routers
 def steer(
     model: nn.Module,
     *,
-    group: dist.ProcessGroup | None = None,
-    balance_group: dist.ProcessGroup | Literal["rank"] | None = None,
+    group: Group = None,
+    balance_group: Group | Literal["rank"] = None,
     micro_batches: int = 1,
     slices: int | None = None,
     seed: int = 0,
@@ -72,7 +71,7 @@ def steer(
         stock.module.forward = SteeredForward(stock, router, padding)
         stock.module.register_load_state_dict_pre_hook(_reset_for_stock_weights)  # type: ignore[no-untyped-call]
     if embedding := next((m for m in model.modules() if isinstance(m, nn.Embedding)), None):
-        embedding.register_forward_pre_hook(MixingCheck(Ranks(group), micro_batches))
+        embedding.register_forward_pre_hook(MixingCheck(Ranks.of(group), micro_batches))
     restore(model, found, checkpoint)
     return routers
 

@@ -8,7 +8,7 @@ Shapes: B sequences, S positions, E experts, K choices.
 from __future__ import annotations
 
 import dataclasses
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import torch
 from torch import Tensor
@@ -57,14 +57,22 @@ class Saved:
     controller: Tensor
 
 
+class Counts(NamedTuple):
+    """A balance group's assignments in a step: before rerouting, after it, and how many were rerouted."""
+
+    demand_E: Tensor
+    load_E: Tensor
+    rerouted: Tensor
+
+
 class Step(Protocol):
     """Made from `Settings` and `Saved`."""
 
     def route(self, scores_BSE: Tensor, real_BS: Tensor | None, rounds: Rounds) -> Tensor:
         """Chooses experts for this rank's part of a forward pass, and corrects the bias after each round."""
 
-    def finish(self) -> Tensor:
-        """Updates what is saved, and returns each expert's demand in the balance group."""
+    def finish(self) -> Counts:
+        """Updates what is saved."""
 
 
 class HostStep:
@@ -91,7 +99,7 @@ class HostStep:
         for run, first, total in zip(rounds.runs, before, totals):
             real = real_BS[:, run]
             chosen, statistics = self._controller.choose(
-                scores_BSE[:, run][real].numpy(), self._tokens + first
+                scores_BSE[:, run][real].numpy(), self._tokens + first, first, total
             )
             chosen_BSK[:, run][real] = torch.from_numpy(chosen)
             settings.balance_ranks.sum(torch.from_numpy(statistics), device)
@@ -100,11 +108,11 @@ class HostStep:
         self._passes += 1
         return chosen_BSK.to(device)
 
-    def finish(self) -> Tensor:
+    def finish(self) -> Counts:
         settings, saved = self._settings, self._saved
         reports = settings.balance_ranks.rank_and_size()[0] == 0
         totals = settings.ranks.sum(torch.from_numpy(self._controller.totals(reports)), saved.bias_E.device)
-        demand_E = torch.from_numpy(self._controller.demand())
+        counts = torch.from_numpy(self._controller.counts())
         own, bias_E = self._controller.finish_step(totals.numpy())
         state = torch.zeros_like(saved.controller, device="cpu")
         state[HOST_LENGTH].view(torch.int32).fill_(len(own))
@@ -112,4 +120,4 @@ class HostStep:
         saved.controller.copy_(state)
         saved.bias_E.copy_(torch.from_numpy(bias_E))
         saved.steps.add_(1)
-        return demand_E
+        return Counts(counts[: settings.experts], counts[settings.experts : -1], counts[-1])
