@@ -126,6 +126,22 @@ fn steer_shares_out_degenerate_scores() {
     }
 }
 
+/// With the least dither throughout, each token's copies move as one, and about 3% overflow.
+#[test]
+fn a_layer_that_overflows_gets_more_dither_and_keeps_it_when_restored() {
+    let few_tokens = |_, token, expert| 0.5 + 0.3 * draw(1, token % 3, expert);
+    for config in ["", "count_lag = 2"] {
+        let [mut steady, mut restored] = [(); 2].map(|()| Layer::new(config, 128, 1, 8192));
+        for _ in 0..6 {
+            assert_eq!(steady.route(few_tokens), restored.route(few_tokens));
+            let bytes = restored.controller.to_bytes();
+            restored.controller = Controller::from_bytes(&restored.config, restored.shape, &bytes).unwrap();
+        }
+        let dropped = steady.dropped(10, few_tokens);
+        assert!(dropped < 0.01, "{dropped} with {config}");
+    }
+}
+
 #[test]
 fn no_controller_winds_up_against_scores_that_it_cannot_balance() {
     for config in ["", "steer.nudge = 'counts'", "controller = 'pid'", "controller = 'quantile'"] {

@@ -5,6 +5,7 @@
 //! steps. The queue is saved with the rest, and a resumed run sees the same late counts.
 
 mod baselines;
+mod dither_gain;
 mod steering;
 mod update_rule;
 
@@ -54,6 +55,9 @@ struct State {
     bias: Vec<f32>,
     /// How far off the bias proved in the first round of the newest step that `steer` knows of.
     drift: f32,
+    /// Multiplies `steer`'s dither. The gains are saved after all else, since earlier versions had none.
+    #[serde(skip)]
+    dither_gain: f32,
     /// The last two errors that `pid` saw, newest first.
     errors: [Vec<f32>; 2],
     /// The step of the newest reading that has arrived.
@@ -67,6 +71,8 @@ struct Reading {
     step: u64,
     values: Vec<f32>,
     drift: f32,
+    #[serde(skip)]
+    dither_gain: f32,
 }
 
 impl Controller {
@@ -82,6 +88,7 @@ impl Controller {
         let state = State {
             bias: vec![0.0; shape.experts],
             drift: DRIFT_AT_START,
+            dither_gain: 1.0,
             errors,
             newest_step: 0,
             in_transit: Vec::new(),
@@ -97,15 +104,30 @@ impl Controller {
                 && state.errors.iter().all(|errors| errors.len() == fresh.state.errors[0].len())
                 && state.in_transit.iter().all(|reading| reading.values.len() == shape.experts)
         };
-        match postcard::take_from_bytes(bytes) {
-            Ok((state, [])) if fits(&state) => Ok(Self { state, ..fresh }),
-            _ => Err(StateError { experts: shape.experts }),
-        }
+        let read = || {
+            let (mut state, rest) = postcard::take_from_bytes::<State>(bytes).ok()?;
+            let gains: Vec<f32> = match rest {
+                [] => vec![1.0; 1 + state.in_transit.len()],
+                _ => postcard::take_from_bytes(rest).ok().filter(|(_, after)| after.is_empty())?.0,
+            };
+            let (&own, in_transit) =
+                gains.split_first().filter(|(_, it)| it.len() == state.in_transit.len())?;
+            state.dither_gain = own;
+            state
+                .in_transit
+                .iter_mut()
+                .zip(in_transit)
+                .for_each(|(reading, &gain)| reading.dither_gain = gain);
+            Some(state).filter(fits)
+        };
+        read().map(|state| Self { state, ..fresh.clone() }).ok_or(StateError { experts: shape.experts })
     }
 
     /// The whole state, the same on every host.
     pub fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_stdvec(&self.state).expect("numbers always encode")
+        let in_transit = self.state.in_transit.iter().map(|reading| reading.dither_gain);
+        let gains = Vec::from_iter([self.state.dither_gain].into_iter().chain(in_transit));
+        postcard::to_stdvec(&(&self.state, gains)).expect("numbers always encode")
     }
 
     /// The saved bias: what the next step starts from, and what evaluation and export use.
@@ -167,7 +189,8 @@ impl Controller {
             ControllerKind::Pid | ControllerKind::Sign => (in_shares(demand).collect(), 0.0),
             ControllerKind::Aux | ControllerKind::None => return overridden,
         };
-        self.state.in_transit.push(Reading { step, values, drift });
+        let dither_gain = dither_gain::corrected(self.state.dither_gain, demand);
+        self.state.in_transit.push(Reading { step, values, drift, dither_gain });
         let is_due = |reading: &mut Reading| {
             reading.step + u64::from(self.config.count_lag.of_step(reading.step)) <= step
         };
@@ -178,14 +201,16 @@ impl Controller {
         overridden
     }
 
-    fn receive(&mut self, Reading { step, values, drift }: Reading) {
+    fn receive(&mut self, Reading { step, values, drift, dither_gain }: Reading) {
         let State { bias, errors, newest_step, .. } = &mut self.state;
         // Under a cycled lag readings overtake each other. Errors add up in any order, but a
         // target is worthless once a newer one has come.
         let is_newest = step > *newest_step;
         *newest_step = step.max(*newest_step);
         match self.config.controller {
-            ControllerKind::Steer if is_newest => (*bias, self.state.drift) = (values, drift),
+            ControllerKind::Steer if is_newest => {
+                (*bias, self.state.drift, self.state.dither_gain) = (values, drift, dither_gain)
+            }
             ControllerKind::Quantile if is_newest => {
                 baselines::approach(bias, &values, self.config.quantile.gain)
             }
