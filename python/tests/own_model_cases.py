@@ -293,6 +293,67 @@ CASES = {
                 layer.mlp.gate.__class__ = Switch
             return net
         """),
+    "router_by_sort": Case(STOCK, code="""
+        class Sorted(qwen.Qwen3MoeTopKRouter):
+            def forward(self, rows):
+                logits = F.linear(rows, self.weight)
+                best, order = logits.sort(-1, descending=True)
+                return logits, best[:, :2].sigmoid() - 0.1 * best[:, 2:3], order[:, :2]
+
+        def model(vocab):
+            net = stock(vocab)
+            for layer in net.model.layers:
+                layer.mlp.gate.__class__ = Sorted
+            return net
+        """),
+    "other_top_k_in_evaluation": Case(STOCK, refusal=r"evaluation.*top-k", code="""
+        class Generous(qwen.Qwen3MoeTopKRouter):
+            def forward(self, rows):
+                logits = F.linear(rows, self.weight)
+                return logits, *logits.softmax(-1).topk(2 if self.training else 3)
+
+        def model(vocab):
+            net = stock(vocab)
+            for layer in net.model.layers:
+                layer.mlp.gate.__class__ = Generous
+            return net
+        """),
+    # Several habits in one model, since each job takes a while.
+    "time_major_distilled_from_meta_with_a_step_hook": Case(OWN, uses_init_path=False, code="""
+        class TimeMajor(Net):
+            def forward(self, tokens):
+                return self.head(self.blocks(self.embedding(tokens.T).cumsum(0))).transpose(0, 1)
+
+        def make():
+            expert = Expert()
+            expert.unused = nn.Parameter(torch.empty(4, 4))
+            return expert
+
+        def model(vocab):
+            with torch.device("meta"):
+                net = TimeMajor(vocab, [Block(make), Block(make)])
+                net.teacher = Net(vocab).requires_grad_(False)
+            net.to_empty(device="cpu").apply(lambda it: isinstance(it, nn.RMSNorm) and it.reset_parameters())
+            fill(net.named_parameters())
+            return net
+
+        def loss(model, inputs, targets):
+            with torch.no_grad():
+                taught = model.teacher(inputs)
+            logits = model(inputs)
+            return token_losses(logits, targets) + (logits - taught).square().mean(-1)
+
+        def optimizer(named):
+            made = torch.optim.AdamW([it for _, it in named], lr=0.01, eps=1e-4, weight_decay=0.5)
+
+            def clamp(*_):
+                for name, weight in named:
+                    if ".up." in name and weight.requires_grad:
+                        weight.data.clamp_(-0.3, 0.3)
+
+            made.register_step_post_hook(clamp)
+            return made
+        """),
     # The optimizer.
     "optimizer_names": Case(OWN, code="""
         def optimizer(named):

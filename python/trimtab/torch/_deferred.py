@@ -271,6 +271,13 @@ class DeferringExperts(TorchFunctionMode):
                 else:
                     _FILLS[function](tensor)
                 return tensor.requires_grad_(kwargs.get("requires_grad", False))
+        # `to_empty`, for a model that was built on the meta device.
+        elif function is torch.empty_like and args[0].is_meta and str(kwargs.get("device")) == "cpu":
+            if self._defers(args[0]):
+                return Deferred.zeros(args[0], self._copies)
+        elif function in _FILLS and is_making_experts.get():
+            self._shapes.add((made := function(*args, **kwargs)).shape)
+            return made
         # That is how `copy.deepcopy` copies a parameter.
         elif function is Tensor.clone and is_making_experts.get() and type(args[0]) is Tensor:
             if not args[0].requires_grad and self._defers(args[0]):

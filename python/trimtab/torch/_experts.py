@@ -82,6 +82,18 @@ class Experts(nn.Module):
         finally:
             is_making_experts.reset(token)
 
+    def reset_parameters(self) -> None:
+        """Sets the selection bias to zero. The experts have their own."""
+        self.selection_bias.zero_()
+
+    def _apply(self, fn: Callable[[Tensor], Tensor], recurse: bool = True) -> Experts:
+        was_meta = self.selection_bias.is_meta
+        super()._apply(fn, recurse)  # type: ignore[no-untyped-call]
+        # `to_empty` leaves any values in it, and the code that initialises a model does not know of it.
+        if was_meta:
+            self.reset_parameters()
+        return self
+
     def __getitem__(self, number: int) -> nn.Module:
         return self.get_submodule(str(range(self.count)[number]))
 

@@ -97,6 +97,7 @@ class Layer:
         named: All its experts' parameters, by their full names.
         bias: The tensor in which the model keeps the selection bias, at `bias_name`. None if it has no place for one.
         autocast: The type that autocast was set to around the layer's call, if it was on.
+        is_time_major: Whether its rows come position by position, as in Megatron, and not sequence by sequence.
     """
 
     count: int
@@ -109,6 +110,18 @@ class Layer:
 
     def __init__(self, path: str, module: nn.Module, autocast: torch.dtype | None) -> None:
         self.path, self.module, self.autocast = path, module, autocast
+        self.is_time_major = False
+
+    def in_job_order(self, tensor_T: Tensor, sequences: int) -> Tensor:
+        """Sequence by sequence, which routing rounds need to be causal, and the drop log to name tokens."""
+        return (
+            tensor_T.reshape(-1, sequences, tensor_T.shape[1]).transpose(0, 1).flatten(0, 1)
+            if self.is_time_major
+            else tensor_T
+        )
+
+    def in_model_order(self, tensor_T: Tensor, sequences: int) -> Tensor:
+        return self.in_job_order(tensor_T, len(tensor_T) // sequences)
 
     def weights(self, expert: int) -> list[Weight]:
         raise NotImplementedError

@@ -11,8 +11,8 @@ from __future__ import annotations
 
 import importlib.util
 import sys
-from collections.abc import Mapping
-from contextlib import redirect_stdout
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, redirect_stdout
 from pathlib import Path
 from types import ModuleType
 from typing import Any
@@ -23,10 +23,10 @@ from torch import Tensor, nn
 
 from ._deferred import DeferringExperts, Recipe, settle
 from ._experts import Experts, Runtime, UnsupportedModel
-from ._layers import Weight, stacks_experts
+from ._layers import Layer, ListedLayer, Weight, stacks_experts
 from ._reporting import Report, reporting_to
 from ._seeds import seeded
-from ._trace import Trace
+from ._trace import Attributes, Trace, leaves_of
 
 IGNORED_TARGET = -100
 
@@ -56,7 +56,7 @@ class Model:
         named: All its parameters, those of the experts included.
         dense: What a job saves outside the experts and the selection biases: parameters, and then the buffers that
             `state_dict` has in float32.
-        unused: The dense parameters on which the loss did not depend in that pass.
+        unused: The parameters on which the loss did not depend in that pass.
         recipes: How to get the initial values of the experts that have no memory.
     """
 
@@ -93,6 +93,7 @@ class Model:
         self.experts, self.top_k = first.count, first.top_k
         self.groups, self.top_groups = first.groups, first.top_groups
         self._check_experts()
+        self._find_layouts(inputs_BS, targets_BS)
 
         of_experts = {weight for layer in self.layers for weight in layer.named.values()}
         self._replay_all_but(of_experts)
@@ -105,6 +106,7 @@ class Model:
             name: it for name, it in self.named.items() if it not in of_experts and it not in biases
         }
         self.unused = {it for it in self.dense.values() if it.requires_grad and it not in trace.used}
+        self.unused |= {it for layer in self.layers for it in _unused_weights(layer, self.hidden)}
         for name, it in self.module.named_buffers() if saves_buffers else ():
             is_plain = it.dtype == torch.float32 and not it.is_sparse and it.isfinite().all()
             if it in saved and it not in biases and not name.startswith(inside) and is_plain:
@@ -158,6 +160,27 @@ class Model:
             logits.flatten(0, 1).float(), targets_BS.flatten(), ignore_index=IGNORED_TARGET, reduction="none"
         ).view(targets_BS.shape)
 
+    def _find_layouts(self, inputs_BS: Tensor, targets_BS: Tensor) -> None:
+        """Two equal sequences give equal rows, whose places show the order of a layer's tokens."""
+        pair = inputs_BS.repeat(2, 1), targets_BS.repeat(2, 1)
+        with (
+            _evaluating(self.module),
+            seeded(self.seed, "trace"),
+            reporting_to(Report(1)),
+            redirect_stdout(None),
+        ):
+            trace = Trace(self.module, 2 * self.seq_len, lambda: self.loss(*pair))
+        if [(it.path, it.top_k) for it in trace.layers] != [(it.path, it.top_k) for it in self.layers]:
+            raise UnsupportedModel(
+                "an evaluation uses other MoE layers than training does, or another top-k in them; keep those the same"
+            )
+        for layer, rows_TD in zip(self.layers, trace.rows_TD):
+            by_sequence, by_position = (
+                (rows_TD[: self.seq_len], rows_TD[self.seq_len :]),
+                (rows_TD[0::2], rows_TD[1::2]),
+            )
+            layer.is_time_major = bool(torch.dist(*by_position) < 0.1 * torch.dist(*by_sequence))
+
     def _replay_all_but(self, kept: set[nn.Parameter]) -> None:
         for weight in self.recipes.keys() - kept:
             weight.data = self.recipes.pop(weight).replay()
@@ -196,6 +219,33 @@ class Model:
                             f"{weight.name} is shared with {other}, and an expert cannot share its weights; "
                             "build each expert anew, or copy the values"
                         )
+
+
+@contextmanager
+def _evaluating(module: nn.Module) -> Iterator[None]:
+    attributes = Attributes(module.modules())
+    try:
+        module.eval()
+        yield
+    finally:
+        attributes.restore()
+
+
+def _unused_weights(layer: Layer, hidden: int) -> list[Tensor]:
+    """Takes the first expert for all, since running each would take long."""
+    if not isinstance(layer, ListedLayer):
+        return []
+    with _evaluating(layer.module[0]), layer.running(0) as expert, seeded(), torch.enable_grad():
+        with reporting_to(Report(None)), redirect_stdout(None):
+            try:
+                used = leaves_of(expert(torch.randn(2, hidden)))
+            except (AttributeError, LookupError, RuntimeError, TypeError) as error:
+                raise UnsupportedModel(
+                    f"an expert of {layer.path} fails on two rows by themselves ({type(error).__name__}: {error}). It "
+                    "runs apart from the dense layers, so it must map any rows to rows, and use nothing else"
+                ) from None
+    places = [at for at, it in enumerate(layer.weights(0)) if it.value.requires_grad and it.value not in used]
+    return [layer.weights(expert)[at].source for expert in range(layer.count) for at in places]
 
 
 def _check_weights(named: dict[str, nn.Parameter]) -> None:

@@ -19,12 +19,14 @@ import torch.nn.functional as F
 from torch import Tensor, nn
 from torch.overrides import TorchFunctionMode
 
-from ._experts import within_groups
+from ._experts import UnsupportedModel, within_groups
 
 _TOP_K = (torch.topk, Tensor.topk)
 _MAX = (torch.max, Tensor.max)
 _ARGMAX = (torch.argmax, Tensor.argmax)
-_SELECTIONS = _TOP_K + _MAX + _ARGMAX
+_SORT = (torch.sort, Tensor.sort)
+_ARGSORT = (torch.argsort, Tensor.argsort)
+_SELECTIONS = _TOP_K + _MAX + _ARGMAX + _SORT + _ARGSORT
 _SQUASHES = (torch.softmax, Tensor.softmax, F.softmax, torch.sigmoid, Tensor.sigmoid, F.sigmoid)
 # A router makes only a few such calls between its scores and its experts.
 _CALLS_KEPT = 16
@@ -32,7 +34,7 @@ _CALLS_KEPT = 16
 
 @dataclasses.dataclass(frozen=True)
 class TopK:
-    """How one router chooses. Its calls of `topk`, `max` and `argmax` are numbered within its forward pass.
+    """How one router chooses. Its calls of `topk`, `max`, `sort` and the like are numbered within its forward pass.
 
     Attributes:
         router: The path of the module whose forward pass makes the choice.
@@ -92,7 +94,9 @@ class Observer(TorchFunctionMode):
         if function in _SQUASHES:
             self._squashed.append(result.detach().clone())
         elif function in _SELECTIONS and self._running:
-            indices = result if function in _ARGMAX else result[1] if isinstance(result, tuple) else None
+            indices = (
+                result if function in _ARGMAX + _ARGSORT else result[1] if isinstance(result, tuple) else None
+            )
             path, began = self._running[-1]
             ranked = (args[0] if args else kwargs["input"]).detach().float().clone()
             self._calls.append(
@@ -108,8 +112,9 @@ class Observer(TorchFunctionMode):
         while calls:
             call = calls.pop()
             if call.ranked.shape[-1:] == (experts,) and call.ranked.numel() == tokens * experts:
-                if call.indices is not None and torch.equal(call.indices.flatten(), chosen_TK.flatten()):
-                    break
+                if call.indices is not None and call.indices.numel() % tokens == 0:
+                    if torch.equal(call.indices.reshape(tokens, -1)[:, :k], chosen_TK):
+                        break
         else:
             return None
         scored, groups, top_groups = call, 1, 1
@@ -162,11 +167,22 @@ class _Answer(TorchFunctionMode):
         scores_TE = self.scores.reshape(-1, self.experts).float()
         scores_TE = scores_TE.softmax(-1) if self.top_k.ranks_logits else scores_TE.clamp(min=0)
         chosen = self.choose(scores_TE).view(*ranked.shape[:-1], -1)
+        if function in _SORT + _ARGSORT:
+            # The chosen come first, and the others keep their order.
+            ranks, firsts = (
+                ranked.argsort(dim=-1, descending=True).argsort(-1),
+                torch.arange(-self.top_k.k, 0),
+            )
+            order = ranks.scatter(-1, chosen, firsts.expand_as(chosen)).argsort(-1)
+            return (
+                order if function in _ARGSORT else torch.return_types.sort((ranked.gather(-1, order), order))
+            )
         values = ranked.gather(-1, chosen)
         if function in _TOP_K:
             if (k := args[1] if len(args) > 1 else kwargs["k"]) != self.top_k.k:
-                raise ValueError(
-                    f"{self.top_k.router} asked for a top-k of {k}, and before of {self.top_k.k}"
+                raise UnsupportedModel(
+                    f"{self.top_k.router} asks for a top-k of {k}, and its layer was given {self.top_k.k} choices "
+                    "before; pass on all of them, and keep their number the same in every step and in evaluation"
                 )
             return torch.return_types.topk((values, chosen))
         if not (args[2] if len(args) > 2 else kwargs.get("keepdim", False)):

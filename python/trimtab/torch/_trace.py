@@ -41,26 +41,29 @@ class Trace:
     Attributes:
         layers: In the order of their calls.
         hidden: The width of their rows.
+        rows_TD: What each of them was given.
         used: The parameters on which the loss depends.
     """
 
     def __init__(self, model: nn.Module, tokens: int, loss: Callable[[], Tensor]) -> None:
         self.layers: list[Layer] = []
         self.hidden = 0
+        self.rows_TD: list[Tensor] = []
         self._model, self._tokens, self._observer = model, tokens, Observer()
         self._listed = [(path, it) for path, it in model.named_modules() if isinstance(it, Experts)]
         self._waiting: tuple[int, Tensor] | None = None
         # Layers are made afterwards, from the model as it was.
         self._called: dict[str, Callable[[], Layer]] = {}
+        self._teachers: set[str] = set()
         self._routers: set[tuple[str, int]] = set()
         with self._standing_in(), self._observer.watching(model):
             buffers = {name: it.clone() for name, it in model.named_buffers()}
             versions = {name: it._version for name, it in model.named_parameters()}
             with torch.compiler.set_stance("force_eager"), torch.enable_grad():
-                self.used = _leaves_of(loss())
+                self.used = leaves_of(loss())
             changed = [name for name, it in model.named_parameters() if it._version != versions.get(name)]
             changed += [name for name, it in model.named_buffers() if not _same(it, buffers.get(name))]
-        if skipped := [path for path, _ in self._listed if path not in self._called]:
+        if skipped := [path for path, _ in self._listed if path not in self._called.keys() | self._teachers]:
             raise UnsupportedModel(f"{skipped[0]} was skipped; {_ONCE}")
         if changed:
             raise UnsupportedModel(
@@ -92,7 +95,7 @@ class Trace:
     def _stacked(
         self, path: str, experts: int, bias_E: Tensor | None, forward: Any, /, *args: Any, **kwargs: Any
     ) -> Any:
-        if (routed := routed_arguments(args, kwargs)) is None:
+        if (routed := routed_arguments(args, kwargs)) is None or _is_teacher(self._model.get_submodule(path)):
             return forward(*args, **kwargs)
         rows, chosen, gates = routed
         rows_TD = rows.reshape(-1, rows.shape[-1])
@@ -106,7 +109,7 @@ class Trace:
         if (top_k := self._observer.find(chosen_TK, experts, bias_E)) is None:
             raise UnsupportedModel(
                 f"the choices that {path} gets are not one top-k over its {experts} experts, so a bias cannot steer "
-                "them; pass it the indices of one `topk` or `argmax`, or write the layer with trimtab.torch.Experts"
+                "them; pass it the indices of one `topk`, `argmax` or `sort`, or write the layer with trimtab.torch.Experts"
             )
         if (top_k.router, top_k.call) in self._routers:
             raise UnsupportedModel(
@@ -120,6 +123,10 @@ class Trace:
 
     def choose(self, layer: int, scores_TE: Tensor) -> Tensor:
         path, experts = self._listed[layer]
+        if _is_teacher(experts):
+            self._teachers.add(path)
+            experts.runtime = None
+            return experts.choose(scores_TE)
         if self._waiting or path in self._called:
             raise UnsupportedModel(
                 f"{path}.choose was called out of turn; {_SHARED if not self._waiting else _ONCE}"
@@ -150,7 +157,13 @@ class Trace:
                 f"{path} got rows of shape {list(rows_TD.shape)} and gates of shape {list(gates_TK.shape)}, "
                 f"and every layer needs {[self._tokens, self.hidden]} and {list(chosen_TK.shape)}"
             )
+        self.rows_TD.append(rows_TD.detach().float())
         return 0 * rows_TD * gates_TK[:, :1].to(rows_TD.dtype)
+
+
+def _is_teacher(layer: nn.Module) -> bool:
+    """A frozen layer that runs without gradients, as in distillation, stays among the dense weights as it is."""
+    return not torch.is_grad_enabled() and not any(it.requires_grad for it in layer.parameters())
 
 
 def _autocast() -> torch.dtype | None:
@@ -161,7 +174,7 @@ def _same(now: Tensor, before: Tensor | None) -> bool:
     return before is not None and torch.equal(now.nan_to_num(), before.nan_to_num())
 
 
-def _leaves_of(loss: Tensor) -> set[Tensor]:
+def leaves_of(loss: Tensor) -> set[Tensor]:
     """Walks the graph, because a process that has run a backward pass cannot be forked."""
     leaves, seen = set(), set()
     nodes: list[Any] = [loss.grad_fn]

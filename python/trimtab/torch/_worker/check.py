@@ -53,6 +53,14 @@ class _Differs(Exception):
     """Names the first tensor that differs."""
 
 
+class _ExpertsDiffer(_Differs):
+    def __init__(self, difference: _Differs) -> None:
+        super().__init__(
+            f"{difference}, though its input agrees. An expert gets any few of its rows, perhaps on another host, so "
+            "it must be one that never mixes them and reads nothing else; and the layer must only add up gate times output"
+        )
+
+
 class _TermsDiffer(_Differs):
     def __init__(self, names: list[str]) -> None:
         super().__init__(f"the term {names[0]} of the loss differs")
@@ -126,6 +134,11 @@ class _Comparison:
                     f"model() gives {self.names[twin]} other values each time; let it depend on its arguments and "
                     "on the global random generators alone"
                 )
+        for layer, ours, theirs in zip(
+            self.model.layers, self.model.initial_biases_E, self.plain.initial_biases_E
+        ):
+            if not torch.equal(ours, theirs):
+                raise UnsupportedModel(f"model() leaves {layer.bias_name} without values; set it to zero")
         self.optimizer = self.worker.chunks.own and OwnOptimizer(self.plain, keeps_rates=True)
         left_out, first_values = [], dict[object, Tensor]()
         of_experts = {it: layer for layer in self.plain.layers for it in layer.named.values()}
@@ -192,6 +205,8 @@ class _Comparison:
             f"; {name} changes with each pass. {_SCHEDULE}" for name in self._what_passes_change()[:1]
         )
         with _refusing(when, hint):
+            if isinstance(first, _ExpertsDiffer):
+                raise first
             self._compare_once(is_training, is_whole=False)
             raise _Differs(
                 f"{first}. It agrees if the batch is cut into chunks, so something in the model or its loss mixes "
@@ -244,7 +259,9 @@ class _Comparison:
                         raise _TermsDiffer(terms)
                 if any((it.kind, -1 if it.layer is None else it.layer) != (kind, layer) for it in stops):
                     raise UnsupportedModel(
-                        "every pass must use each MoE layer once, in the same order, and its loss must depend on them all"
+                        f"the {'backward' if kind == 'output_gradient' else 'forward'} pass did not reach "
+                        f"{self.model.layers[layer].path} in its turn; every pass must use each MoE layer once, in the "
+                        "same order, and its loss must depend on them all"
                     )
                 if kind == "done":
                     return
@@ -261,7 +278,12 @@ class _Comparison:
                     self._compare(f"the input of {path}", "forward", rows_TD, expected.rows_TD[layer])
                     answers = [(self._experts_forward(layer, is_training, *it),) for it in routed[layer]]
                     outputs_TD = torch.cat([it for (it,) in answers])
-                    self._compare(f"the output of {path}", "forward", outputs_TD, expected.outputs_TD[layer])
+                    try:
+                        self._compare(
+                            f"the output of {path}", "forward", outputs_TD, expected.outputs_TD[layer]
+                        )
+                    except _Differs as difference:
+                        raise _ExpertsDiffer(difference) from None
                 else:
                     pairs = zip(routed[layer], stops)
                     answers = [self._experts_backward(layer, *it, stop.tensors[0]) for it, stop in pairs]
@@ -282,6 +304,11 @@ class _Comparison:
 
     def _compare_choices(self, layer: int, scores_TE: Tensor, expected: Outcome) -> None:
         chosen_TK, slack = expected.chosen_TK[layer], _TOLERANCES["forward"][bool(self.seen)]
+        if chosen_TK.shape[1] != self.model.top_k:
+            raise UnsupportedModel(
+                f"{self.model.layers[layer].path} gets {chosen_TK.shape[1]} choices in step {self.step}, and got "
+                f"{self.model.top_k} before; keep its top-k the same"
+            )
         biased_TE = scores_TE + self.biases_E[layer]
         best_TK = (
             within_groups(biased_TE, self.model.groups, self.model.top_groups).topk(self.model.top_k).values
@@ -344,6 +371,10 @@ class _Comparison:
 
     @torch.no_grad()
     def _update(self, step: int) -> None:
+        for weight in self.plain.unused:
+            # An idle `Experts` gives zeros even to a weight that its experts never use.
+            if weight.grad is not None and not weight.grad.to_dense().any():
+                weight.grad = None
         trained = [it for it in self.plain.named.values() if it.grad is not None]
         if not self.optimizer:
             # The job's own optimizer needs no check. Any move will do to wake the weights that begin at zero.

@@ -7,6 +7,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import dataclasses
 import functools
 import math
@@ -20,7 +21,7 @@ from torch.utils import _pytree as pytree
 
 from .._experts import UnsupportedModel
 from .._model import Model
-from .own_optimizer import LISTS_OF_A_GROUP, OwnOptimizer, Rate, StandIn, with_inner
+from .own_optimizer import LISTS_OF_A_GROUP, OwnOptimizer, Rate, ReachesModel, StandIn, with_inner
 
 # Smaller chunks would spend their time in Python, and more would make the job file long.
 _CHUNK_PARAMETERS_MIN = 1 << 16
@@ -62,16 +63,20 @@ class _Layout:
 class Chunk:
     """Consecutive parts of a flat vector. `like` is a chunk whose optimizer's state has the same layout.
 
+    The trial step that finds a layout runs within `guard`.
+
     Attributes:
         parameters: The number of its weights.
         optimizer_values: How many 32-bit words its optimizer's state takes.
     """
 
-    def __init__(self, parts: list[Part], make: MakeOptimizers, like: Chunk | None = None) -> None:
+    def __init__(
+        self, parts: list[Part], make: MakeOptimizers, guard: Any, like: Chunk | None = None
+    ) -> None:
         self.parts, self._make = parts, make
         self._sizes = [math.prod(part.shape) for part in parts]
         self.parameters = sum(self._sizes)
-        self._layout: _Layout = like._layout if like else self._find_layout()
+        self._layout: _Layout = like._layout if like else self._find_layout(guard)
         self.optimizer_values = sum(leaf.words for leaf in self._layout.leaves)
 
     def update(self, weights: Tensor, saved: Tensor, gradient: Tensor, rate: Rate, is_first: bool) -> None:
@@ -113,12 +118,13 @@ class Chunk:
         for leaf, place, value in zip(layout.leaves, places, values):
             leaf.write(place, value)
 
-    def _find_layout(self) -> _Layout:
+    def _find_layout(self, guard: Any) -> _Layout:
         # Values that differ, because an optimizer may divide by their spread.
         weights = torch.linspace(1, 2, self.parameters)
         trained, optimizers = self._build(weights, weights.clone(), _TRIAL_RATE)
         as_made = _settings(tables := _tables_of_settings(optimizers))
-        _step(optimizers, trained)
+        with guard:
+            _step(optimizers, trained)
         settings = sorted(_changed(as_made, _settings(tables)))
         for table, key in settings:
             if not isinstance(tables[table][key], Tensor | int | float | None):
@@ -247,6 +253,28 @@ class Chunks:
         own = self.own = (
             OwnOptimizer(model, keeps_rates=not is_old) if hasattr(model.code, "optimizer") else None
         )
+        try:
+            self._cut(model, job)
+        except ReachesModel:
+            assert own
+            own.is_remade = True
+            try:
+                self._cut(model, job)
+            except ReachesModel:
+                raise UnsupportedModel(
+                    "the optimizer reaches a parameter through the model or a global variable. It runs for a few "
+                    "tensors at a time, so it may use only those that optimizer() is given"
+                ) from None
+        self.notes = []
+        if own and not own.follows_job_rate(keys["lr"]):
+            self.notes.append(
+                "optimizer.lr is not used: the groups of model.py's optimizer have rates of their own, which follow "
+                "the shape of the job's schedule"
+            )
+
+    def _cut(self, model: Model, job: dict[str, Any]) -> None:
+        keys, own = job["optimizer"], self.own
+        guard = own.guard() if own else contextlib.nullcontext()
         embeddings = {it.weight for it in model.module.modules() if isinstance(it, nn.Embedding)}
 
         def part(name: str, source: Tensor, row: int | None = None, is_dense: bool = False) -> Part:
@@ -268,22 +296,16 @@ class Chunks:
 
         make = narrow if own else functools.partial(_job_optimizers, keys)
         dense = [part(name, it, is_dense=True) for name, it in model.dense.items()]
-        self.dense = [Chunk(run, make) for run in _runs(dense, may_split=own is None)]
+        self.dense = [Chunk(run, make, guard) for run in _runs(dense, may_split=own is None)]
         self.experts: list[list[Chunk]] = [[] for _ in model.layers]
         alike: dict[object, Chunk] = {}
         for layer, chunks in zip(model.layers, self.experts):
             for number in range(layer.count):
                 parts = [part(it.name, it.source, it.row) for it in layer.weights(number)]
                 kind = tuple((it.shape, it.is_trained, own and own.settings_of(it.source)) for it in parts)
-                chunks.append(Chunk(parts, make, alike.get(kind)))
+                chunks.append(Chunk(parts, make, guard, alike.get(kind)))
                 alike.setdefault(kind, chunks[-1])
         self.expert_optimizer_values = max(it.optimizer_values for it in alike.values())
-        self.notes = []
-        if own and not own.follows_job_rate(keys["lr"]):
-            self.notes.append(
-                "optimizer.lr is not used: the groups of model.py's optimizer have rates of their own, which follow "
-                "the shape of the job's schedule"
-            )
 
 
 def _is_router(name: str, weight: Tensor, model: Model) -> bool:

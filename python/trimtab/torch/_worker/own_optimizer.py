@@ -4,6 +4,8 @@
 marks. An update then uses a copy of the result that holds only one chunk's parameters, each in its own group.
 
 - A copy shares nothing that it may change with the original, so an update depends on its chunk's saved state alone.
+- A hook or a closure may reach the model's own parameters, which no copy can redirect. `optimizer()` is then called
+  again for each update, with only that chunk's parameters.
 - A group's own rate follows the shape of the job's schedule, as under `LambdaLR`.
 """
 
@@ -13,11 +15,13 @@ import collections
 import copy
 import dataclasses
 import itertools
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from typing import Any
 
 from torch import Tensor, nn
 from torch.optim import Optimizer
+from torch.overrides import TorchFunctionMode
+from torch.utils import _pytree as pytree
 
 from .._experts import UnsupportedModel
 from .._model import Model
@@ -42,16 +46,33 @@ class StandIn:
     weight: nn.Parameter
 
 
+class ReachesModel(Exception):
+    """A copy of the optimizer used a parameter of the model, and not its stand-in."""
+
+
+class _Guard(TorchFunctionMode):
+    def __init__(self, ids: Container[int]) -> None:
+        super().__init__()
+        self._ids = ids
+
+    def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if any(id(it) in self._ids for it in pytree.tree_leaves((args, kwargs))):
+            raise ReachesModel
+        return function(*args, **(kwargs or {}))
+
+
 class OwnOptimizer:
     """Calls `optimizer()`. Without `keeps_rates`, every group gets the job's rate, as it did in earlier versions.
 
     Attributes:
         optimizers: What `optimizer()` returned.
+        is_remade: Whether each update calls it again.
     """
 
     def __init__(self, model: Model, keeps_rates: bool) -> None:
-        made = model.code.optimizer(list(model.named.items()))
-        self.optimizers: list[Optimizer] = list(made) if isinstance(made, list | tuple) else [made]
+        self._make, self.is_remade = model.code.optimizer, False
+        self._names: dict[Tensor, str] = {it: name for name, it in model.named.items()}
+        self.optimizers = _listed(self._make(list(model.named.items())))
         for it in self.optimizers:
             if not _is_optimizer(it):
                 raise UnsupportedModel(
@@ -86,7 +107,14 @@ class OwnOptimizer:
 
     def follows_job_rate(self, lr: float) -> bool:
         """Whether any group has the job's `optimizer.lr`, or is given it."""
-        return any(self._takes_job_rate(group) or self._peaks[id(group)] == lr for group in self._groups)
+        return any(
+            self._takes_job_rate(group, self._peaks[id(group)]) or self._peaks[id(group)] == lr
+            for group in self._groups
+        )
+
+    def guard(self) -> TorchFunctionMode:
+        """Within it, any use of the model's own parameters raises `ReachesModel`."""
+        return _Guard(self._by_id)
 
     def settings_of(self, source: Tensor) -> str:
         """Equal for parameters that the optimizer treats alike."""
@@ -102,7 +130,10 @@ class OwnOptimizer:
     def step_whole(self, rate: Rate) -> None:
         """Steps the originals. Like a copy, they are shown no frozen parameter."""
         for group in self._groups:
-            group["lr"], is_trained = self._rate_of(group, rate), [it.requires_grad for it in group["params"]]
+            group["lr"], is_trained = (
+                self._rate_of(group, self._peaks[id(group)], rate),
+                [it.requires_grad for it in group["params"]],
+            )
             for key in group.keys() & set(LISTS_OF_A_GROUP):
                 group[key][:] = itertools.compress(group[key][:], is_trained)
         for optimizer in self.optimizers:
@@ -110,13 +141,20 @@ class OwnOptimizer:
 
     def narrowed(self, stand_ins: Sequence[StandIn], rate: Rate) -> list[Optimizer]:
         """Copies of the optimizers that hold any of `stand_ins`, with the state that their constructors made."""
+        if self.is_remade:
+            remade = _listed(self._make([(self._names[it.source], it.weight) for it in stand_ins]))
+            for group in {id(it): it for each in with_inner(remade) for it in each.param_groups}.values():
+                group["lr"] = self._rate_of(group, group.get("lr"), rate)
+            return remade
         copies: dict[int, Any] = {}
         members = [(*place, it.weight) for it in stand_ins for place in self._places.get(it.source, ())]
         for group, index, weight in sorted(members, key=lambda it: it[1]):
             if id(group) not in copies:
                 lists: dict[str, Any] = {key: [] for key in LISTS_OF_A_GROUP if key in group}
                 settings = copy.deepcopy({key: it for key, it in group.items() if key not in lists})
-                copies[id(group)] = settings | lists | {"lr": self._rate_of(group, rate)}
+                copies[id(group)] = (
+                    settings | lists | {"lr": self._rate_of(group, self._peaks[id(group)], rate)}
+                )
             copies[id(group)]["params"].append(weight)
             if "param_names" in group:
                 copies[id(group)]["param_names"].append(group["param_names"][index])
@@ -136,13 +174,17 @@ class OwnOptimizer:
             vars(copies[id(original)]).update(copy.deepcopy(vars(original), copies))
         return [copies[id(it)] for it in holders]
 
-    def _takes_job_rate(self, group: dict[str, Any]) -> bool:
-        return not self._keeps_rates or "lr_scale" in group or self._peaks[id(group)] is None
+    def _takes_job_rate(self, group: dict[str, Any], peak: Any) -> bool:
+        return not self._keeps_rates or "lr_scale" in group or peak is None
 
-    def _rate_of(self, group: dict[str, Any], rate: Rate) -> Any:
-        if self._takes_job_rate(group):
+    def _rate_of(self, group: dict[str, Any], peak: Any, rate: Rate) -> Any:
+        if self._takes_job_rate(group, peak):
             return rate.value * group.get("lr_scale", 1.0)
-        return self._peaks[id(group)] * rate.share  # type: ignore[operator]
+        return peak * rate.share
+
+
+def _listed(made: Any) -> list[Optimizer]:
+    return list(made) if isinstance(made, list | tuple) else [made]
 
 
 def _is_optimizer(it: object) -> bool:

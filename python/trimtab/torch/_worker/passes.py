@@ -20,6 +20,7 @@ from typing import Any, NamedTuple
 import torch
 from torch import Tensor
 
+from .._layers import Layer
 from .._seeds import seed
 
 _here = threading.local()
@@ -140,25 +141,30 @@ _combine_backward.register_fake(
 
 
 class HostRuntime:
-    """The `Runtime` of a model's `Experts` layers, which suspends the calling pass."""
+    """The `Runtime` of a model's layers, which suspends the calling pass.
 
-    def __init__(self, top_k: int, has_aux_loss: bool) -> None:
-        self._top_k, self._has_aux_loss = top_k, has_aux_loss
+    Attributes:
+        sequences: How many the running pass has.
+    """
+
+    def __init__(self, layers: list[Layer], has_aux_loss: bool) -> None:
+        self._layers, self._has_aux_loss, self.sequences = layers, has_aux_loss, 1
         # The experts need their gradient even if all that lies before them is frozen.
         self._anchor = torch.zeros((), requires_grad=True)
         # No other pass runs between the return of `choose` and the call of `combine`.
         self._shares_TE: Tensor | None = None
 
     def choose(self, layer: int, scores_TE: Tensor) -> Tensor:
-        scores_TE = scores_TE.float()
-        chosen_TK: Tensor = _choose(scores_TE.detach(), layer, self._top_k)
+        it = self._layers[layer]
+        scores_TE = it.in_job_order(scores_TE.float(), self.sequences)
+        chosen_TK: Tensor = _choose(scores_TE.detach(), layer, it.top_k)
         if self._has_aux_loss:
             self._shares_TE = scores_TE / scores_TE.sum(1, keepdim=True)
-        return chosen_TK
+        return it.in_model_order(chosen_TK, self.sequences)
 
     def combine(self, layer: int, rows_TD: Tensor, chosen_TK: Tensor, gates_TK: Tensor) -> Tensor:
+        it = self._layers[layer]
         shares_TE = self._shares_TE if self._has_aux_loss else rows_TD.new_empty(len(rows_TD), 0)
-        output_TD: Tensor = _combine(
-            rows_TD.float(), gates_TK.float(), shares_TE, self._anchor, chosen_TK, layer
-        )
-        return output_TD.to(rows_TD.dtype)
+        routed = [it.in_job_order(tensor.float(), self.sequences) for tensor in (rows_TD, gates_TK)]
+        output_TD: Tensor = _combine(*routed, shares_TE, self._anchor, chosen_TK, layer)
+        return it.in_model_order(output_TD, self.sequences).to(rows_TD.dtype)

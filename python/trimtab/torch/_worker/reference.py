@@ -123,6 +123,11 @@ class Reference:
             losses_BS.detach(),
             self.asks_for_step or report.asked_for_step,
         )
+        for tensors in (outcome.rows_TD, outcome.chosen_TK, outcome.outputs_TD):
+            for number, layer in enumerate(self.model.layers):
+                if number not in tensors or len(tensors[number]) != targets_BS.numel():
+                    raise UnsupportedModel(f"{layer.path} does not get every token in every pass, as it must")
+                tensors[number] = layer.in_job_order(tensors[number], len(targets_BS))
         outcome.terms = {name: it.item() * targets_BS.numel() for name, it in report.terms.items()}
         return outcome
 

@@ -65,6 +65,7 @@ class Suspended:
     is_training: bool
     attributes: Attributes
     report: Report
+    sequences: int
     is_silent: bool = False
     weights: int = 0
 
@@ -80,7 +81,8 @@ class Worker:
         self.model, self.job = model, job
         with reporting_to(Report(1)):
             self.chunks = Chunks(model, job)
-        model.hand_over(HostRuntime(model.top_k, job["has_aux_loss"]))
+        self._runtime = HostRuntime(model.layers, job["has_aux_loss"])
+        model.hand_over(self._runtime)
         self.take_gradient: Callable[[Tensor, Tensor], None] = lambda weight, gradient: None
         self._dense, self._dense_start = _Flat(model.dense.values()), -1
         for weight in self._dense.tensors:
@@ -122,11 +124,12 @@ class Worker:
                     terms = sum(report.terms.values()) * (targets_BS != IGNORED_TARGET).sum()
                     (loss_scale * (losses_BS.sum() + terms)).backward()  # type: ignore[no-untyped-call]
 
-        return Suspended(Pass(unit, work), is_training, self._attributes_as_built, report)
+        return Suspended(Pass(unit, work), is_training, self._attributes_as_built, report, len(inputs_BS))
 
     def advance(self, suspended: Suspended, *answer: Tensor) -> Stop:
         """Runs a pass to its next stop."""
         suspended.attributes.restore()
+        self._runtime.sequences = suspended.sequences
         if suspended.is_training != self.model.module.training:
             self._set_mode(suspended.is_training)
         with (
