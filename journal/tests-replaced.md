@@ -183,3 +183,15 @@ the nemesis, every `lossy` and `wide` job but tide, and the scenarios that count
 Other jobs keep their files and so now reroute. Among them are the audit's `short` jobs, tide, and the tests with a capacity factor below 1, which both reroute and drop. For such a job the audit no longer knows
 each expert's drops from the job file, and checks instead that at least the demand past capacity was rerouted or dropped, and nothing if there was none. The `short` jobs' two lists must also equal those of one host.
 The history checker in `trimtab-chaos` stays exact: with the rerouted assignments that it received, each expert took at most its capacity, and all of it if it refused any. Three new variants of the simulator reroute.
+
+## A full disk stalls a job, where it used to fail it
+
+Three tests demanded that a job which outgrows its disks *fails*. It now must not, so each demands instead that it gives up its hosts and says that it waits for disk space. Their jobs, disks, seeds and other checks are unchanged.
+
+| Test | Now demands |
+|---|---|
+| The simulator's `a_job_that_outgrows_its_disks_waits_and_leaves_room_for_another` | It has no hosts, has not ended, and gives that reason. The other job has had no recovery, and no disk is over four fifths full. |
+| `isolation::a_job_that_drops_more_than_estimated_stalls_before_it_fills_a_disk` | It is `stalled` with that reason. Its neighbour has had no recovery, a later job ends on the same hosts, and it verifies. |
+| The audit's `disk_limit` | It is `stalled` with that reason, and its saved steps equal one host's. |
+
+The unit tests of `disk_limit.rs` lost the two cases about whom to blame, with the rule that they tested. The simulator's hosts now seal their records about every ten steps, so every seed also seals, moves and repairs such files.

@@ -125,9 +125,14 @@ def disk_limit(cluster):
     settings = ("steps=1000", *GREEDY)
     yield cluster.submit("job", *settings) == 0, "the greedy job is admitted"
     for _ in range(3):
-        ended = cluster.until("job", lambda status: status["state"] in ("failed", "done"))
+        cluster.until("job", lambda status: status["state"] in ("stalled", "failed", "done"))
+    # It goes on for as long as moving its history makes room anywhere.
+    ended, before = cluster("status", "job")[1][0], None
+    while ended["saved_step"] != before:
+        time.sleep(15)
+        ended, before = cluster("status", "job")[1][0], ended["saved_step"]
     yield (
-        ended["state"] == "failed" and "disk" in ended["reason"],
+        ended["state"] == "stalled" and "waits for disk space" in ended["reason"],
         f"it is {ended['state']} at step {ended['saved_step']}: {ended['reason']}",
     )
     steps = [step["digest"] for step in cluster("steps", "job")[1]]

@@ -4,9 +4,12 @@ from __future__ import annotations
 
 import contextlib
 import dataclasses
+import itertools
 import os
+import sys
 import tempfile
-from collections.abc import Mapping, Sequence
+import time
+from collections.abc import Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, Literal, Self, TypedDict
 
 from ._job_file import settings
@@ -17,6 +20,13 @@ if TYPE_CHECKING:
     from transformers import PreTrainedModel, PreTrainedTokenizerBase
 
     from .pool import Pool
+
+# Following a job from here prints nothing, and ends when the job does.
+_PAST_EVERY_STEP = 2**32
+_DROP_FIELDS = ("step", "layer", "token", "expert", "reason")
+# Rows become a table this many at a time, since as dictionaries they take ten times the memory.
+_ROWS_AT_ONCE = 20_000
+_PROGRESS_EVERY_S = 2.0
 
 
 class Parent(TypedDict):
@@ -62,10 +72,13 @@ class Job:
         return Status(**{field.name: line.get(field.name) for field in dataclasses.fields(Status)})
 
     def wait(self, timeout: float | None = None) -> Self:
-        """Returns once the last step is saved. Raises `JobFailed`, or `TimeoutError` after `timeout` seconds."""
+        """Returns once the last step is saved. Raises `JobFailed`, or `TimeoutError` after `timeout` seconds.
+
+        It reads no step, so it takes no memory however long the job is.
+        """
         # Following a job that fails is an error too, but its status says more.
         with contextlib.suppress(TrimtabError):
-            self._run("steps", "--follow", timeout=timeout)
+            self._run("steps", "--follow", f"--from={_PAST_EVERY_STEP}", timeout=timeout)
         status = self.status()
         if status.state in ("failed", "cancelled"):
             raise JobFailed(status)
@@ -101,20 +114,43 @@ class Job:
         flags = [*options(step=step, hosts=hosts, id=id), *(f"--set={it}" for it in settings(set or {}))]
         return Job(self.pool, self._run("fork", "--no-wait", *flags)[0]["id"])
 
-    def steps(self) -> pd.DataFrame:
-        """The record of each saved step, indexed by step.
+    def steps(
+        self, first: int = 1, last: int | None = None, *, fields: Sequence[str] | None = None
+    ) -> pd.DataFrame:
+        """The record of each saved step from `first` to `last`, indexed by step.
 
         Beside the record's own keys it has `dropped`, `dropped_share` and `rerouted_share` over all layers, and
         `busiest_host`: the most that a host processed in any layer, over the mean.
-        """
-        records = [record | _balance(record["layers"]) for record in self._run("steps")]
-        columns = ["step", "loss", "heldout_loss", "tokens", "dropped", "dropped_share", "busiest_host"]
-        return table(records, index="step", first_columns=columns).astype({"heldout_loss": float})
 
-    def drops(self, step: int | None = None) -> pd.DataFrame:
-        """One row for each dropped assignment, of one step or of all."""
-        columns = ["step", "layer", "token", "expert", "reason"]
-        return table(self._run("drops", *options(step=step)), first_columns=columns)
+        For a long job, name the `fields`, such as `["loss"]`. Those other than `layers`, `host_speed` and
+        `sources` are read without the rest of the record. `hottest_expert` and `hosts` can be named too.
+        """
+        records = self.iter_steps(first, last, fields=fields)
+        if fields is None:
+            records = (record | _balance(record["layers"]) for record in records)
+            fields = ["loss", "heldout_loss", "tokens", "dropped", "dropped_share", "busiest_host"]
+        frame = _long_table(records, index="step", first_columns=_names(fields))
+        return frame.astype({"heldout_loss": float}) if "heldout_loss" in frame else frame
+
+    def iter_steps(
+        self, first: int = 1, last: int | None = None, *, fields: Sequence[str] | None = None
+    ) -> Iterator[dict[str, Any]]:
+        """The same steps one at a time, as `trimtab steps --json` prints them. None is kept."""
+        names = None if fields is None else ",".join(["step", *_names(fields)])
+        return self.pool._stream("steps", self.id, f"--from={first}", *options(to=last, fields=names))
+
+    def drops(
+        self,
+        step: int | None = None,
+        *,
+        first: int | None = None,
+        last: int | None = None,
+        fields: Sequence[str] = _DROP_FIELDS,
+    ) -> pd.DataFrame:
+        """One row for each dropped assignment: of one step, of those from `first` to `last`, or of all."""
+        names = None if fields == _DROP_FIELDS else ",".join(_names(fields))
+        flags = options(step=step, to=last, fields=names, **{"from": first})
+        return _long_table(self.pool._stream("drops", self.id, *flags), first_columns=_names(fields))
 
     def rerouted(self, step: int | None = None) -> pd.DataFrame:
         """One row for each assignment that went `to` another expert, of one step or of all."""
@@ -155,6 +191,38 @@ def table(rows: list[Any], index: str | None = None, first_columns: Sequence[str
     columns = dict.fromkeys([*([index] if index else []), *first_columns, *(rows[0] if rows else [])])
     frame = pd.DataFrame(rows, columns=list(columns))
     return frame.set_index(index) if index else frame
+
+
+def _long_table(
+    rows: Iterator[Any], index: str | None = None, first_columns: Sequence[str] = ()
+) -> pd.DataFrame:
+    """Like `table`, for any number of rows. In a terminal or a notebook, a long read shows how far it is."""
+    import pandas as pd
+
+    is_watched = sys.stderr.isatty() or "ipykernel" in sys.modules
+    rows = _with_progress(rows) if is_watched else rows
+    runs = iter(lambda: list(itertools.islice(rows, _ROWS_AT_ONCE)), [])
+    frames = [table(run, index, first_columns) for run in runs] or [table([], index, first_columns)]
+    if len(frames) == 1:
+        return frames[0]
+    # A column with no value in some run has no type there.
+    whole = pd.concat([frame.dropna(axis="columns", how="all") for frame in frames], ignore_index=not index)
+    return whole.reindex(columns=list(dict.fromkeys(name for frame in frames for name in frame)))
+
+
+def _with_progress(rows: Iterator[Any]) -> Iterator[Any]:
+    due, shown = time.monotonic() + _PROGRESS_EVERY_S, ""
+    for count, row in enumerate(rows, 1):
+        if time.monotonic() >= due:
+            due, shown = time.monotonic() + _PROGRESS_EVERY_S, f"\rtrimtab: read {count:,} rows"
+            print(shown, end="", file=sys.stderr, flush=True)
+        yield row
+    if shown:
+        print("\r".ljust(len(shown)), end="\r", file=sys.stderr, flush=True)
+
+
+def _names(fields: Sequence[str]) -> list[str]:
+    return [fields] if isinstance(fields, str) else list(fields)
 
 
 def _balance(layers: list[Any]) -> dict[str, float]:

@@ -1,4 +1,4 @@
-//! A job whose estimate is wrong must fail alone, and a fault must not make an estimate wrong.
+//! A job whose estimate is wrong must stop alone, and a fault must not make an estimate wrong.
 
 use std::cell::Cell;
 
@@ -6,13 +6,12 @@ use rayon::prelude::*;
 use trimtab_chaos::nemesis::{Disruption, Layout, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 use trimtab_checkpoint::sabotage::{Bug, plant};
-use trimtab_coordinator::JobState;
 use trimtab_train::footprint;
 
 const DISK_BYTES: u64 = 2 << 20;
 
 #[test]
-fn a_job_that_outgrows_its_disks_fails_and_leaves_room_for_another() {
+fn a_job_that_outgrows_its_disks_waits_and_leaves_room_for_another() {
     let simulator = Simulator::new().unwrap();
     plant(Some(Bug::DiskNotEstimated));
     for seed in 0..4 {
@@ -24,9 +23,12 @@ fn a_job_that_outgrows_its_disks_fails_and_leaves_room_for_another() {
                 |job: Option<trimtab_coordinator::JobView>| job.is_some_and(|job| job.saved_step > 0);
             cluster.wait_until("both jobs run", |it| has_saved(it.job("job")) && has_saved(it.job("greedy")));
             cluster.set_disk_capacity(DISK_BYTES);
-            cluster
-                .wait_until("the greedy job fails", |it| it.job("greedy").unwrap().state == JobState::Failed);
-            assert!(cluster.job("greedy").unwrap().reason.unwrap().contains("disk limit"));
+            cluster.wait_until("the greedy job waits", |it| {
+                let greedy = it.job("greedy").unwrap();
+                greedy.hosts.is_empty()
+                    && greedy.reason.is_some_and(|why| why.contains("waits for disk space"))
+            });
+            assert!(!cluster.job("greedy").unwrap().state.has_ended());
             assert_eq!(cluster.job("job").unwrap().recoveries, []);
 
             for host in 0..4 {

@@ -3,6 +3,7 @@
 //! Nothing here panics on a closed pipe, as `println!` does, or lets a pool's text send codes to the terminal.
 
 use std::backtrace::{Backtrace, BacktraceStatus};
+use std::borrow::Borrow;
 use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
 
@@ -26,6 +27,11 @@ impl Output {
     /// Prints one result: `value` under `--json`, otherwise `text`.
     pub fn result(self, value: &impl Serialize, text: impl Display) -> Outcome {
         if self.json { line(serde_json::to_string(value)?) } else { line(text) }
+    }
+
+    /// Prints results that are in their final form already, with one write.
+    pub fn results(self, lines: &[impl Borrow<str>]) -> Outcome {
+        if lines.is_empty() { Ok(()) } else { line(lines.join("\n")) }
     }
 
     /// Prints text for people, such as a table's heading: on stdout, or under `--json` on stderr.

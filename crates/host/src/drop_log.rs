@@ -17,7 +17,7 @@ const INLINE_BYTES_MIN: u64 = 16;
 
 /// What a saved step changes in one rank's log.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Appended {
+pub struct Appended {
     /// The newest files, whose content has moved into the first of `files`.
     pub absorbed: Vec<FileId>,
     pub files: Vec<FileId>,

@@ -21,6 +21,7 @@ mod recompute;
 mod replay_service;
 mod retention;
 mod saver;
+mod segments;
 mod state_writer;
 
 use std::{sync::Arc, time::Duration};
@@ -44,6 +45,9 @@ use trimtab_protocol::{
 use trimtab_train::NUMERICS_VERSION;
 
 use job_process::{Host, JobConfig, JobProgram, Starter, Supervisor};
+/// For the benchmark that writes a long history.
+#[doc(hidden)]
+pub use manifest_writer::ManifestWriter;
 pub use python::PythonConfig;
 pub use recompute::recomputer;
 

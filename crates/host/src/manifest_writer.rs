@@ -4,24 +4,22 @@
 //! - Each manifest continues the one before: its history, its hash chain and its kept steps.
 //! - Every step's digest covers each chunk of the state exactly once, whether or not that step is saved.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use blake3::Hash;
 use bytes::Bytes;
-use futures::future::join_all;
-use trimtab_checkpoint::files::{File, FileClient, FileId, Kind};
-use trimtab_checkpoint::saved::{
-    Contribution, Manifest, Segment, Shard, drop_log::StepDrops, history, state_digest,
-};
+use trimtab_checkpoint::files::{File, FileClient, FileId, Kind, Peer};
+use trimtab_checkpoint::saved::{Contribution, Manifest, Shard, drop_log::StepDrops, history, state_digest};
 use trimtab_job::Job;
 
-use trimtab_protocol::{Assignment, Fault, GenerationId};
+use trimtab_protocol::{Assignment, Fault, GenerationId, Head, Platform};
 use trimtab_train::{Chunks, NUMERICS_VERSION, StepRecord};
 
 use crate::drop_log::Appended;
+use crate::segments::Segments;
 
 /// The files that describe one saved step.
-pub(super) struct Entry {
+pub struct Entry {
     /// Of the steps since the previous saved one, in order.
     pub records_json: Vec<Bytes>,
     pub records: File,
@@ -31,14 +29,14 @@ pub(super) struct Entry {
     pub absorbed: Vec<FileId>,
 }
 
-pub(super) struct ManifestWriter {
+/// The history of one generation of a job.
+pub struct ManifestWriter {
     job: Arc<Job>,
     generation: GenerationId,
     /// The newest manifest, and its name unless no step is saved yet.
     manifest: Manifest,
     manifest_id: Option<FileId>,
-    /// The content of the segments that may yet be absorbed.
-    open: BTreeMap<FileId, Bytes>,
+    segments: Segments,
     /// The record and the drop log entry of each step since the newest manifest.
     unsaved: Vec<(StepRecord, Bytes)>,
     /// Of the chunks after the last of those steps, by number.
@@ -46,31 +44,37 @@ pub(super) struct ManifestWriter {
 }
 
 impl ManifestWriter {
-    /// Continues the history from the saved step. A segment that cannot be read now is left unmerged, which
-    /// only costs an extra file.
-    pub async fn resume(assignment: &Assignment, files: &FileClient) -> Self {
-        let head = assignment.head.as_ref();
-        let segments = head.iter().flat_map(|head| &head.open_segments);
-        let fetched =
-            join_all(segments.map(|(id, holders)| files.fetch(id, holders)).collect::<Vec<_>>()).await;
-        let fresh = || Manifest::before_first_step(NUMERICS_VERSION, assignment.job.fingerprint());
-        let mut manifest = head.map_or_else(fresh, |head| head.manifest.clone());
+    /// Continues the history from the saved step, with the hosts of `assignment` among its contributors.
+    pub async fn resume(assignment: &Assignment, files: &FileClient, platform: Platform) -> Self {
+        let Assignment { job, generation, head, copyset, .. } = assignment;
+        let mut writer = Self::new(job, generation, head.as_ref(), copyset, files, platform).await;
         for (member, &times_quarantined) in assignment.members.iter().zip(&assignment.times_quarantined) {
-            let joined = Contribution { after_step: manifest.step, times_quarantined };
-            manifest.contributors.entry(member.id.clone()).or_insert(joined);
+            let joined = Contribution { after_step: writer.manifest.step, times_quarantined };
+            writer.manifest.contributors.entry(member.id.clone()).or_insert(joined);
         }
+        writer
+    }
+
+    /// Continues the history from `head`. The caller stores what it writes on `copyset`.
+    pub async fn new(
+        job: &Arc<Job>,
+        generation: &GenerationId,
+        head: Option<&Head>,
+        copyset: &[Peer],
+        files: &FileClient,
+        platform: Platform,
+    ) -> Self {
+        let fresh = || Manifest::before_first_step(NUMERICS_VERSION, job.fingerprint());
+        let manifest = head.map_or_else(fresh, |head| head.manifest.clone());
+        let inherited = head.iter().flat_map(|head| head.open_segments.clone()).collect();
         Self {
-            job: assignment.job.clone(),
-            generation: assignment.generation.clone(),
+            segments: Segments::resume(&manifest, inherited, copyset.to_vec(), files.clone(), platform).await,
+            job: job.clone(),
+            generation: generation.clone(),
             manifest,
             manifest_id: head.map(|head| head.id.clone()),
             unsaved: Vec::new(),
             chunk_hashes: Vec::new(),
-            open: fetched
-                .into_iter()
-                .flatten()
-                .map(|file| (file.id().clone(), file.bytes().clone()))
-                .collect(),
         }
     }
 
@@ -97,7 +101,7 @@ impl ManifestWriter {
 
     /// Describes the step that was added last. `shards` are the snapshots and gradients that were written for it,
     /// and `drop_logs` are by rank.
-    pub fn write(&mut self, shards: Vec<Shard>, drop_logs: Vec<Appended>) -> Entry {
+    pub async fn write(&mut self, shards: Vec<Shard>, drop_logs: Vec<Appended>) -> Entry {
         let (last, _) = self.unsaved.last().expect("a step was added");
         let (manifest, saved_at) = (&mut self.manifest, last.saved_at);
         manifest.previous = self.manifest_id.take();
@@ -121,39 +125,22 @@ impl ManifestWriter {
             drop_entries.push(drops);
         }
 
-        let mut absorbed = Vec::new();
-        let records = self.append(Kind::Records, &records_json, &mut absorbed);
-        let drops = self.append(Kind::Drops, &drop_entries, &mut absorbed);
-        let manifest = self.manifest.to_file(self.generation.job.clone(), self.generation.number);
+        let (GenerationId { job, number }, step) = (&self.generation, manifest.step);
+        let previous_saved_step = step - records_json.len() as u64;
+        let to_file = |kind| {
+            move |content| File::new(job.clone(), step, *number, kind, content).after(previous_saved_step)
+        };
+        let records =
+            self.segments.append_records(&mut manifest.records, &records_json, to_file(Kind::Records)).await;
+        let drops = self.segments.append(&mut manifest.drops, &drop_entries, to_file(Kind::Drops));
+        let manifest = manifest.to_file(job.clone(), *number);
         self.manifest_id = Some(manifest.id().clone());
-        Entry { records_json, records, drops, manifest, absorbed }
-    }
-
-    fn append(&mut self, kind: Kind, entries: &[Bytes], absorbed: &mut Vec<FileId>) -> File {
-        let Manifest { step, records, drops, .. } = &mut self.manifest;
-        let previous_saved_step = *step - entries.len() as u64;
-        let segments = if kind == Kind::Records { records } else { drops };
-        let wanted = segments.iter().rev().take(history::to_merge(segments, entries));
-        let in_hand = wanted.take_while(|segment| self.open.contains_key(&segment.file)).count();
-        let merged = segments.split_off(segments.len() - in_hand);
-
-        let contents: Vec<Bytes> =
-            merged.iter().filter_map(|segment| self.open.remove(&segment.file)).collect();
-        let file = File::new(
-            self.generation.job.clone(),
-            *step,
-            self.generation.number,
-            kind,
-            history::join(&contents, entries),
-        )
-        .after(previous_saved_step);
-        let first_step = merged.first().map_or(previous_saved_step + 1, |segment| segment.first_step);
-        segments.push(Segment { first_step, file: file.id().clone() });
-        absorbed.extend(merged.into_iter().map(|segment| segment.file));
-
-        self.open.insert(file.id().clone(), file.bytes().clone());
-        let still_open = history::still_open(segments);
-        self.open.retain(|id, _| id.kind != kind || still_open.iter().any(|segment| segment.file == *id));
-        file
+        Entry {
+            records_json,
+            records,
+            drops,
+            manifest,
+            absorbed: std::mem::take(&mut self.segments.absorbed),
+        }
     }
 }

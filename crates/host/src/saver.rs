@@ -70,7 +70,7 @@ pub(super) struct Saver<'a> {
 impl<'a> Saver<'a> {
     pub async fn start(host: &'a Host, assignment: &'a Assignment, communicator: Communicator) -> Self {
         let manifest_writer = match assignment.rank {
-            0 => Some(ManifestWriter::resume(assignment, &host.files).await),
+            0 => Some(ManifestWriter::resume(assignment, &host.files, host.config.platform).await),
             _ => None,
         };
         Self {
@@ -229,7 +229,8 @@ impl<'a> Saver<'a> {
         drop_logs: Vec<Appended>,
         leader: &mut LeaderLink,
     ) -> Result<CommitAck, Fault> {
-        let mut entry = self.manifest_writer.as_mut().expect("only rank 0 gathers").write(shards, drop_logs);
+        let mut entry =
+            self.manifest_writer.as_mut().expect("only rank 0 gathers").write(shards, drop_logs).await;
         let bytes = [&entry.records, &entry.drops, &entry.manifest].map(|file| file.id().bytes);
         self.disk_limit.charge(bytes.iter().sum(), &self.host.files).await?;
 

@@ -11,14 +11,39 @@ const UNFORCED_DROP_SHARE: f64 = 0.01;
 const FORCED_DROP_BYTES: f64 = 2.0;
 const UNFORCED_DROP_BYTES: f64 = 4.0;
 /// Jobs are often given far more `steps` than they will run, and should not be refused for the records of those.
+/// Those move to whichever disks have room, and the job waits if none has.
 const USUAL_HISTORY_STEPS_MAX: u64 = 1000;
 /// A record is JSON. For each layer it has two figures for each expert and one for each host.
 const RECORD_BYTES: u64 = 1024;
 const RECORD_BYTES_PER_EXPERT: u64 = 14;
 const RECORD_BYTES_PER_HOST: u64 = 24;
+/// A sealed record, as measured with 4 million tokens a step. Smaller batches have smaller counts, and take less.
+const SEALED_BYTES: u64 = 256;
+const SEALED_BYTES_PER_EXPERT: u64 = 3;
+const SEALED_BYTES_PER_HOST: u64 = 2;
+const SEALED_BYTES_PER_SOURCE: u64 = 4;
 
 impl JobSpec {
-    /// The disk that the whole job's history takes on the fullest of `hosts` hosts, copies for others included.
+    /// The records of all the job's steps on `hosts` hosts, with their copies. Of the last `unsealed_bytes` none is sealed.
+    pub fn records_disk_bytes(&self, hosts: usize, unsealed_bytes: u64) -> u64 {
+        let (layers, experts) = (self.model.moe_layers() as u64, self.model.experts as u64);
+        let sources = self.data.mixture.iter().map(|phase| phase.weights.len() as u64).max().unwrap_or(0);
+        let sealed = SEALED_BYTES
+            + layers * experts * SEALED_BYTES_PER_EXPERT
+            + (layers + 1) * hosts as u64 * SEALED_BYTES_PER_HOST
+            + sources * SEALED_BYTES_PER_SOURCE;
+        let all_unsealed = self.record_bytes(hosts).saturating_mul(self.steps);
+        let bytes = all_unsealed.min(sealed.saturating_mul(self.steps).saturating_add(unsealed_bytes));
+        bytes.saturating_mul(self.save.copies.min(hosts) as u64)
+    }
+
+    /// The drops that the capacity forces in all the job's steps, with their copies.
+    pub fn forced_drops_disk_bytes(&self, hosts: usize) -> u64 {
+        let step_bytes = self.assignments_per_host(1) as f64 * self.forced_drop_share() * FORCED_DROP_BYTES;
+        (step_bytes * self.steps as f64 * self.save.copies.min(hosts) as f64) as u64
+    }
+
+    /// The room that a job must find to be started: what its forced drops and its first records take on the fullest of `hosts` hosts, copies for others included.
     pub fn history_disk_bytes(&self, hosts: usize) -> u64 {
         let copies = self.save.copies.min(hosts) as u64;
         let forced =

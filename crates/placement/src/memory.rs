@@ -258,8 +258,8 @@ impl MemoryModel {
         let (repaired, next) = (step_bytes(hosts, save.copies), step_bytes(survivors, 0));
         let saved_steps = SAVED_STEPS_HELD + self.spec.steps.checked_div(save.keep_every).unwrap_or(0);
         // The lost generation's files, its unfinished step among them, stay until the repairer's next pass. By then the
-        // survivors may have written all that they would hold anyway, and that pass pins one step more while it lasts.
-        let unrepaired = step_bytes(hosts, 0) + (SAVED_STEPS_HELD + 2) * next;
+        // survivors may have written all that they would hold anyway. That pass pins one step more, but removes those files first.
+        let unrepaired = step_bytes(hosts, 0) + (SAVED_STEPS_HELD + 1) * next;
         let [usual, fullest] =
             [save.copies.min(hosts) as u64 * self.state_bytes(hosts), step_bytes(hosts, 0)]
                 .map(|bytes| bytes.saturating_mul(saved_steps.saturating_add(1)));

@@ -104,11 +104,14 @@ export function heatPlot({ title, scale }, zoom) {
   };
   const overlay = (plot, timeline) => {
     const image = paint(scale(timeline), rowCount(timeline));
-    const edge = (point) =>
-      plot.valToPos(timeline.from_step - 0.5 + point * timeline.steps_per_point, "x", true);
+    const edge = (step) => Math.round(plot.valToPos(step - 0.5, "x", true));
     const top = plot.valToPos(rowCount(timeline) * timeline.experts_per_row, "y", true);
     plot.ctx.imageSmoothingEnabled = false;
-    plot.ctx.drawImage(image, edge(0), top, edge(image.width) - edge(0), plot.valToPos(0, "y", true) - top);
+    const height = plot.valToPos(0, "y", true) - top;
+    timeline.points.forEach(({ first_step, last_step }, point) => {
+      const left = edge(first_step);
+      plot.ctx.drawImage(image, point, 0, 1, image.height, left, top, edge(last_step + 1) - left, height);
+    });
   };
   const columns = ({ points, experts }) => [points.map(() => experts)];
   const lines = [{ paths: () => null, points: { show: false } }];

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 pub use trimtab_coordinator::{
     Copies, HostState, JobState, Recovering, Recovery, SuspectSteps, Verification,
 };
@@ -103,6 +104,8 @@ pub struct JobReport {
     pub recent: Option<Recent>,
     /// How well its files were replicated at the last check.
     pub copies: Option<Copies>,
+    /// While the job is being verified, the step of its history that has been reached.
+    pub verified_step: Option<u64>,
     /// The interruptions that the leading server has seen, oldest first.
     pub recoveries: Vec<Recovery>,
     /// The interruption since the newest saved step, if there is one.
@@ -183,6 +186,10 @@ pub struct Estimate {
     pub wanted: HostNeeds,
     /// What each host needs when the job has the fewest hosts that it can run on.
     pub fewest: HostNeeds,
+    /// The history of all its steps, with its copies. It is spread over the pool, and each host's `disk_bytes` has an
+    /// even share of it. Drops that the capacity does not force come on top.
+    #[serde(default)]
+    pub history_bytes: u64,
     /// What saving would cost on the hosts that it asks for.
     pub saving: SaveCost,
     /// How it would run on those hosts.
@@ -260,6 +267,40 @@ pub struct StepsPage {
     pub job: JobStatus,
     /// In order, with no gap.
     pub steps: Vec<StepRecord>,
+}
+
+/// Which fields of each step to fetch.
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct FieldsQuery {
+    /// With commas between: any top-level fields of a record, `dropped`, `dropped_share`, `rerouted_share`, `busiest_host`,
+    /// `hottest_expert` and `hosts`. All but `layers`, `host_speed` and `sources` are quick to read for a whole job.
+    #[param(example = "loss,heldout_loss")]
+    pub names: String,
+}
+
+/// Some fields of consecutive saved steps.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct FieldsPage {
+    /// The job when the page was read.
+    pub job: JobStatus,
+    /// The next page begins after this step.
+    pub last_step: u64,
+    /// In order, with no gap. Each has `step`, and then the fields that were asked for.
+    #[schema(value_type = Vec<Object>)]
+    pub steps: Vec<Box<RawValue>>,
+}
+
+/// Which steps' history to verify. The state of the newest step is verified in any case.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct VerifyQuery {
+    /// Default 1.
+    #[param(minimum = 1)]
+    pub from_step: Option<u64>,
+    /// Default the newest saved step.
+    #[param(minimum = 1)]
+    pub to_step: Option<u64>,
 }
 
 /// A position in a job's drop log.

@@ -179,7 +179,7 @@ pub struct DropLogEnd {
     pub open_files: Vec<(FileId, Vec<Peer>)>,
 }
 
-/// The newest saved step, with the locations of the history segments that later steps may merge.
+/// The newest saved step, with the locations of the history segments that later steps may merge or seal.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Head {
     pub id: FileId,
@@ -198,6 +198,9 @@ pub enum Fault {
     Cut(HostId),
     #[error("on {0}, {1}")]
     Disk(HostId, String),
+    /// The job may write no more to that host's disk, until so much of it is free. This never fails a job.
+    #[error("the disk of host {host} is full: {why}")]
+    DiskFull { host: HostId, free_bytes_needed: u64, why: String },
     #[error("its copy of the data is refused: {0}")]
     Data(String),
     #[error("a saved chunk could not be read: {0}")]
@@ -217,7 +220,7 @@ pub enum Fault {
     /// The step panicked on the host that reports it.
     #[error("its computation crashed; see its log")]
     Panicked,
-    /// The job has passed its memory or disk limit on a host.
+    /// The job has passed its memory limit on a host.
     #[error("{0}")]
     OverLimit(String),
     /// The job's own code raised an exception, crashed, or passed a limit. This says nothing against the host.

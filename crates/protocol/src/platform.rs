@@ -28,6 +28,8 @@ pub struct Platform {
     pub tune_allocator: fn(u64, &MemoryMeter),
     /// How a fault test makes this host's hardware faulty.
     pub tamper: Tamper,
+    /// Records are sealed once they take this much. Tests lower it, so that a short job has sealed files.
+    pub seal_bytes: u64,
     /// Only a job's own process has one.
     pub memory_meter: Option<MemoryMeter>,
 }
@@ -61,6 +63,7 @@ impl Platform {
         clocks: Clocks::REAL,
         tune_allocator: |_, _| (),
         tamper: NO_TAMPERING,
+        seal_bytes: trimtab_checkpoint::saved::history::SEAL_BYTES,
         memory_meter: None,
     };
 

@@ -6,9 +6,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
-use trimtab_checkpoint::files::{File, FileClient, FileError, FileId, Kind, Peer};
+use trimtab_checkpoint::files::{File, FileClient, FileError, FileId, Kind, Peer, disk_reserve};
 use trimtab_checkpoint::saved::repair_targets;
 use trimtab_checkpoint::{HostId, JobId};
 
@@ -23,7 +24,7 @@ pub struct HostInventory {
     pub in_backoff: bool,
     /// The free space that it reported.
     pub free_bytes: u64,
-    /// The size of the files that it listed.
+    /// The size of the files that it listed. What forks share counts once.
     pub listed_bytes: u64,
     pub gone: CancellationToken,
 }
@@ -43,13 +44,22 @@ pub struct Inventory {
     pub jobs: BTreeMap<JobId, BTreeMap<FileId, Holders>>,
     /// How many hosts may hold files, present or not.
     pub pool_size: usize,
+    /// What [`Inventory::write`] has added to each host since, or is adding.
+    added_bytes: Mutex<BTreeMap<HostId, u64>>,
     client: FileClient,
 }
 
 impl Inventory {
     /// An inventory of `hosts`, sorted by id, that lists no files yet.
     pub fn of_hosts(hosts: Vec<HostInventory>, client: FileClient) -> Self {
-        Self { hosts, unanswered: Vec::new(), jobs: BTreeMap::new(), pool_size: usize::MAX, client }
+        Self {
+            hosts,
+            unanswered: Vec::new(),
+            jobs: BTreeMap::new(),
+            pool_size: usize::MAX,
+            added_bytes: Mutex::default(),
+            client,
+        }
     }
 
     /// Asks the hosts for the files of one job, or of all.
@@ -68,7 +78,8 @@ impl Inventory {
                 continue;
             };
             host.free_bytes = listing.free_bytes;
-            host.listed_bytes = listing.files.iter().map(|held| held.id.bytes).fold(0, u64::saturating_add);
+            let contents = listing.files.iter().map(|held| (*held.id.hash().as_bytes(), held.id.bytes));
+            host.listed_bytes = BTreeMap::from_iter(contents).into_values().fold(0, u64::saturating_add);
             for held in listing.files {
                 let holders =
                     inventory.jobs.entry(held.id.job.clone()).or_default().entry(held.id).or_default();
@@ -143,6 +154,19 @@ impl Inventory {
     /// Replicates `file` until `copies` hosts that are not draining have it, if possible, and replaces
     /// damaged copies. It is copied from host to host unless its `content` is given. Returns those holders.
     pub async fn replicate(&self, file: &FileId, content: Option<&File>, copies: usize) -> Vec<usize> {
+        self.replicate_beside(file, content, copies, None).await
+    }
+
+    /// Like [`Self::replicate`], but prefers the hosts that have `twin`, which has the same content under another job's
+    /// name. They make a link, so nothing travels and no space is taken.
+    pub async fn replicate_beside(
+        &self,
+        file: &FileId,
+        content: Option<&File>,
+        copies: usize,
+        twin: Option<(&FileId, &[usize])>,
+    ) -> Vec<usize> {
+        let twin_on = |host: usize| twin.filter(|(_, holders)| holders.contains(&host)).map(|(twin, _)| twin);
         let Holders { intact, damaged } = self.holders(file);
         let mut holders = self.lasting_holders(file);
         if intact.is_empty() && content.is_none() {
@@ -155,13 +179,23 @@ impl Inventory {
         loop {
             for target in targets {
                 tried.push(target);
-                if self.write(&self.hosts[target], file, content).await {
+                let host = &self.hosts[target];
+                if self.link(host, twin_on(target), file).await || self.write(host, file, content).await {
                     holders.push(target);
                 }
             }
             let open = |host: usize| !self.hosts[host].draining && !tried.contains(&host);
+            let trusted = |host: usize| open(host) && !self.hosts[host].in_backoff;
             targets =
-                repair_targets(&sites, &holders, |host| open(host) && !self.hosts[host].in_backoff, copies);
+                repair_targets(&sites, &holders, |host| trusted(host) && twin_on(host).is_some(), copies);
+            if targets.is_empty() {
+                let has_room = |host: usize| trusted(host) && self.room_bytes(host) >= file.bytes;
+                targets = repair_targets(&sites, &holders, has_room, copies);
+            }
+            // A copy matters more than a disk's reserve, or than a host's reputation.
+            if targets.is_empty() && holders.len() < copies {
+                targets = repair_targets(&sites, &holders, trusted, copies);
+            }
             if targets.is_empty() && holders.len() < copies {
                 targets = repair_targets(&sites, &holders, open, copies);
             }
@@ -172,8 +206,33 @@ impl Inventory {
         }
     }
 
+    /// What a host's disk has free beyond its reserve.
+    pub fn room_bytes(&self, host: usize) -> u64 {
+        let HostInventory { peer, free_bytes, listed_bytes, .. } = &self.hosts[host];
+        let added_bytes = self.added_bytes.lock().get(&peer.id).copied().unwrap_or(0);
+        free_bytes
+            .saturating_sub(disk_reserve(free_bytes.saturating_add(*listed_bytes)))
+            .saturating_sub(added_bytes)
+    }
+
+    /// Has `host` reread its copy of `file`, and says whether it is intact.
+    pub async fn check(&self, host: &HostInventory, file: &FileId) -> bool {
+        matches!(host.gone.run_until_cancelled(self.client.check(&host.peer, file)).await, Some(Ok(())))
+    }
+
+    /// Has `host` store its copy of `twin` as `file` too, and says whether that worked.
+    pub async fn link(&self, host: &HostInventory, twin: Option<&FileId>, file: &FileId) -> bool {
+        let Some(twin) = twin else { return false };
+        self.check(host, twin).await
+            && matches!(
+                host.gone.run_until_cancelled(self.client.link(&host.peer, twin, file)).await,
+                Some(Ok(()))
+            )
+    }
+
     /// Stores `file` on `target`, and says whether that worked.
     pub async fn write(&self, target: &HostInventory, file: &FileId, content: Option<&File>) -> bool {
+        *self.added_bytes.lock().entry(target.peer.id.clone()).or_default() += file.bytes;
         let write = async {
             match content {
                 Some(content) => self.client.put(&target.peer, content).await,

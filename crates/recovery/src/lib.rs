@@ -18,3 +18,4 @@ pub mod needs;
 pub mod ranks;
 pub mod record;
 pub mod register;
+pub mod spread;

@@ -26,6 +26,8 @@ const PLATFORM: Platform = Platform {
     clocks: trimtab_train::Clocks::STOPPED,
     tune_allocator: |_, _| (),
     tamper: super::hardware::tamper,
+    // About every ten steps.
+    seal_bytes: 12 << 10,
     memory_meter: None,
 };
 

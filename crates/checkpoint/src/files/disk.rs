@@ -37,9 +37,9 @@ const STALL_TICK: Duration = Duration::from_millis(500);
 /// Counts the parts of one operation that are done.
 type Progress = AtomicU64;
 
-/// The part of the space open to it that one job may fill. The rest stays for other jobs.
-pub fn disk_share(available_bytes: u64) -> u64 {
-    available_bytes / 4 * 3
+/// The part of some space that no growing history may take. It stays for the steps of other jobs, and for repair.
+pub fn disk_reserve(available_bytes: u64) -> u64 {
+    (available_bytes / 4).min(available_bytes / 16 + (16 << 20))
 }
 
 /// The operations that saving needs from a disk.
@@ -122,6 +122,15 @@ impl LocalDisk {
         });
         while_it_advances(&progress, async { task.await? }).await
     }
+}
+
+/// What the files in `folder` leave of `capacity_bytes`. A file with several names counts once.
+fn unused_of(capacity_bytes: u64, folder: &Path) -> io::Result<u64> {
+    use std::os::unix::fs::MetadataExt;
+
+    let files = fs::read_dir(folder)?.filter_map(|entry| entry.ok()?.metadata().ok());
+    let lengths = std::collections::BTreeMap::from_iter(files.map(|file| (file.ino(), file.len())));
+    Ok(capacity_bytes.saturating_sub(lengths.values().sum()))
 }
 
 fn no_answer() -> io::Error {
@@ -259,13 +268,9 @@ impl Disk for LocalDisk {
     }
 
     async fn free_bytes(&self) -> io::Result<u64> {
-        let unused = match self.capacity_bytes {
-            Some(capacity) => {
-                capacity.saturating_sub(self.list().await?.iter().map(|(_, bytes)| bytes).sum())
-            }
-            None => u64::MAX,
-        };
+        let capacity_bytes = self.capacity_bytes;
         self.look(move |folder, _| {
+            let unused = capacity_bytes.map_or(Ok(u64::MAX), |bytes| unused_of(bytes, folder))?;
             let space = rustix::fs::statvfs(folder)?;
             Ok(space.f_bavail.saturating_mul(space.f_frsize).min(unused))
         })

@@ -8,7 +8,7 @@
 
 use bytes::Bytes;
 
-use super::{Manifest, Segment, history};
+use super::{Manifest, Segment};
 use crate::JobId;
 use crate::files::{File, FileId, Kind};
 
@@ -19,6 +19,8 @@ pub enum Share {
     Whole,
     /// The first so many entries of a segment.
     Entries(u64),
+    /// The first so many records of a sealed segment. The fork keeps them unsealed.
+    SealedRecords(u64),
     /// The first so many bytes of a drop log's file.
     Bytes(u64),
 }
@@ -43,19 +45,6 @@ impl Names<'_> {
     pub fn file(&self, kind: Kind, content: Bytes) -> File {
         File::new(self.job.clone(), self.step, 0, kind, content).after(0)
     }
-
-    /// The fork's `share` of a file of its parent.
-    pub fn cut(&self, file: &File, share: Share) -> File {
-        let content = file.bytes().clone();
-        let content = match share {
-            Share::Whole => content,
-            Share::Entries(count) => {
-                history::join(&[], &Vec::from_iter(history::entries(content).take(count as usize)))
-            }
-            Share::Bytes(count) => content.slice(..count as usize),
-        };
-        self.file(file.id().kind, content)
-    }
 }
 
 /// The manifest `step` as a fork would begin with it, still with the parent's names, and the share that the fork
@@ -65,9 +54,13 @@ impl Names<'_> {
 pub fn inherit(step: &Manifest, newest: &Manifest) -> (Manifest, Vec<Share>) {
     let mut shares = Vec::new();
     let [records, drops] = [&newest.records, &newest.drops].map(|segments| {
-        let begun: Vec<Segment> = segments.iter().filter(|it| it.first_step <= step.step).cloned().collect();
-        shares.extend(begun.iter().map(|segment| match segment.file.step <= step.step {
+        let mut begun: Vec<Segment> =
+            segments.iter().filter(|it| it.first_step <= step.step).cloned().collect();
+        shares.extend(begun.iter_mut().map(|segment| match segment.file.step <= step.step {
             true => Share::Whole,
+            false if segment.index.take().is_some() => {
+                Share::SealedRecords(step.step + 1 - segment.first_step)
+            }
             false => Share::Entries(step.step + 1 - segment.first_step),
         }));
         begun

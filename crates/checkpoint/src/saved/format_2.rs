@@ -22,7 +22,9 @@ pub(super) struct ManifestV2 {
 impl From<ManifestV2> for Manifest {
     fn from(old: ManifestV2) -> Self {
         let segments = |old: Vec<(u64, FileIdV2)>| {
-            old.into_iter().map(|(first_step, file)| Segment { first_step, file: file.into() }).collect()
+            old.into_iter()
+                .map(|(first_step, file)| Segment { first_step, file: file.into(), index: None })
+                .collect()
         };
         Self {
             step: old.step,

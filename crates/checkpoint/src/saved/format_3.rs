@@ -1,4 +1,4 @@
-//! Manifests as trimtab wrote them before the gradient log. They are only ever read.
+//! Manifests as trimtab wrote them before the gradient log and sealed records. They are only ever read.
 
 use std::collections::BTreeMap;
 
@@ -14,8 +14,8 @@ pub(super) struct ManifestV3 {
     fingerprint: Hash,
     step: u64,
     shards: Vec<Shard>,
-    records: Vec<Segment>,
-    drops: Vec<Segment>,
+    records: Vec<(u64, FileId)>,
+    drops: Vec<(u64, FileId)>,
     chain: Hash,
     previous: Option<FileId>,
     kept: Vec<FileId>,
@@ -25,11 +25,14 @@ pub(super) struct ManifestV3 {
 
 impl From<ManifestV3> for Manifest {
     fn from(old: ManifestV3) -> Self {
+        let segments = |old: Vec<(u64, FileId)>| {
+            old.into_iter().map(|(first_step, file)| Segment { first_step, file, index: None }).collect()
+        };
         Self {
             step: old.step,
             shards: old.shards,
-            records: old.records,
-            drops: old.drops,
+            records: segments(old.records),
+            drops: segments(old.drops),
             chain: old.chain,
             previous: old.previous,
             kept: old.kept,

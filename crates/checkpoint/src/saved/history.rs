@@ -4,7 +4,12 @@
 //! as the digits of a binary counter carry, so there are about log2(steps) small files, plus one for
 //! every `SEGMENT_BYTES_MAX` or so, and history is copied, scrubbed and repaired like any other file.
 //!
+//! Once the newest segments of records are large enough together, one *sealed* segment replaces them. It has the same
+//! entries in columns, as `trimtab_history::sealed` describes, and is never merged again.
+//!
 //! Invariant: a list of segments covers steps 1 to n in order, each exactly once.
+
+use std::ops::Range;
 
 use blake3::Hash;
 use bytes::{Buf, BufMut, Bytes};
@@ -14,6 +19,9 @@ use crate::files::FileId;
 
 /// Segments are not merged beyond this size, which bounds the work of any one step.
 pub const SEGMENT_BYTES_MAX: u64 = 8 << 20;
+/// Records are sealed once they take this much as JSON. Every manifest lists every sealed file, so they should be few,
+/// and a reader decodes a whole one, so they should be small.
+pub const SEAL_BYTES: u64 = 32 << 20;
 /// The hash chain before step 1.
 pub const CHAIN_START: Hash = Hash::from_bytes([0; 32]);
 
@@ -24,6 +32,17 @@ pub struct Segment {
     pub first_step: u64,
     /// The file.
     pub file: FileId,
+    /// Where the file's index lies, if it is sealed.
+    pub index: Option<Section>,
+}
+
+/// A part of a file that can be read and checked alone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Section {
+    /// Where it lies.
+    pub range: Range<u64>,
+    /// The hash of those bytes.
+    pub hash: Hash,
 }
 
 impl Segment {
@@ -48,17 +67,27 @@ pub fn to_merge(segments: &[Segment], entries: &[Bytes]) -> usize {
         // Twice, so that runs of uneven length merge too.
         let fits = segment.steps() < 2 * steps && bytes + segment.file.bytes <= SEGMENT_BYTES_MAX;
         (steps, bytes) = (steps + segment.steps(), bytes + segment.file.bytes);
-        fits
+        fits && segment.index.is_none()
     };
     segments.iter().rev().take_while(absorbs).count()
 }
 
 /// The newest segments that some later step might still absorb.
 pub fn still_open(segments: &[Segment]) -> &[Segment] {
+    newest_unsealed(segments, SEGMENT_BYTES_MAX)
+}
+
+/// The newest segments of records that some later step might still seal. Any before them, which only a
+/// version that sealed nothing leaves, stay as they are.
+pub fn still_unsealed(segments: &[Segment]) -> &[Segment] {
+    newest_unsealed(segments, SEAL_BYTES + SEGMENT_BYTES_MAX)
+}
+
+fn newest_unsealed(segments: &[Segment], bytes_max: u64) -> &[Segment] {
     let mut bytes = 0;
     let open = segments.iter().rev().take_while(|segment| {
-        bytes += segment.file.bytes;
-        bytes <= SEGMENT_BYTES_MAX
+        bytes = segment.file.bytes.saturating_add(bytes);
+        bytes <= bytes_max && segment.index.is_none()
     });
     &segments[segments.len() - open.count()..]
 }
@@ -107,7 +136,7 @@ mod tests {
             let content = join(&contents.split_off(kept), &[entry(step)]);
             let file = File::new("j".parse().unwrap(), step, 1, Kind::Records, content.clone());
             segments.truncate(kept);
-            segments.push(Segment { first_step, file: file.id().clone() });
+            segments.push(Segment { first_step, file: file.id().clone(), index: None });
             contents.push(content);
             assert!(segments.len() <= 14);
         }

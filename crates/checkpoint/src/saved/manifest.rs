@@ -11,7 +11,12 @@ use std::{collections::BTreeMap, ops::Range};
 use blake3::Hash;
 use serde::{Deserialize, Serialize};
 
-use super::{GradientLog, Segment, format_2::ManifestV2, format_3::ManifestV3, history::CHAIN_START};
+use super::{
+    GradientLog, Segment, drop_log,
+    format_2::ManifestV2,
+    format_3::ManifestV3,
+    history::{self, CHAIN_START},
+};
 use crate::{
     HostId, JobId,
     files::{File, FileId, Kind},
@@ -141,6 +146,19 @@ impl Manifest {
     pub fn history_files(&self) -> impl Iterator<Item = &FileId> {
         let segments = self.records.iter().chain(&self.drops);
         segments.map(|segment| &segment.file).chain(self.drop_logs.iter().flatten())
+    }
+
+    /// The files of the history that no later step will replace, and that this step did not write.
+    pub fn closed_history_files(&self) -> impl Iterator<Item = &FileId> {
+        let records = &self.records[..self.records.len() - history::still_unsealed(&self.records).len()];
+        let drops = &self.drops[..self.drops.len() - history::still_open(&self.drops).len()];
+        let logs = self.drop_logs.iter().flat_map(|log| &log[..log.len() - drop_log::still_open(log).len()]);
+        records
+            .iter()
+            .chain(drops)
+            .map(|segment| &segment.file)
+            .chain(logs)
+            .filter(|file| file.step < self.step)
     }
 
     /// The manifests of the earlier steps whose state is retained.

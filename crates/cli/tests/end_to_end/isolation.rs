@@ -97,15 +97,17 @@ fn pool_with(workspace: &Workspace, flags: &str) -> Vec<Background> {
     hosts
 }
 
-/// Runs a job on two hosts beside one with `keys` on the other two, which must fail alone. Returns its reason.
-fn fails_alone(workspace: &Workspace, hosts: &mut [Background], keys: &str) -> String {
+/// Runs a job on two hosts beside one with `keys` on the other two, which must come to `state` alone. Returns its reason.
+fn stops_alone(workspace: &Workspace, hosts: &mut [Background], keys: &str, state: &str) -> String {
     workspace.ask("submit job.toml --no-wait --id neighbour --hosts 2 --set steps=3000");
     workspace.saves_on("neighbour", 2);
     workspace.ask(&format!("submit job.toml --no-wait --id greedy --hosts 2 {keys}"));
     let status = wait_for("the greedy job to end", || {
-        Some(workspace.ask("status greedy")).filter(|it| it["state"] == "failed" || it["state"] == "done")
+        let has_stopped =
+            |it: &serde_json::Value| ["failed", "done", state].iter().any(|end| it["state"] == *end);
+        Some(workspace.ask("status greedy")).filter(has_stopped)
     });
-    assert_eq!(status["state"], "failed");
+    assert_eq!(status["state"], state);
     assert_eq!(workspace.ask("status neighbour")["recoveries"], serde_json::json!([]));
     workspace.ask("submit job.toml --no-wait --id later --hosts 4 --set min_hosts=4 --set priority=1");
     wait_until("a later job to end on the same hosts", || workspace.ask("status later")["state"] == "done");
@@ -135,20 +137,21 @@ fn a_job_that_takes_more_memory_than_estimated_fails_alone() {
     let workspace = Workspace::new();
     let mut hosts = pool_with(&workspace, "--memory-mib 96 --overstate-memory");
     // Each host's weights and moments alone take 110 MB.
-    let reason = fails_alone(&workspace, &mut hosts, "--set model.experts=96 --set model.expert_width=2048");
+    let reason =
+        stops_alone(&workspace, &mut hosts, "--set model.experts=96 --set model.expert_width=2048", "failed");
     assert!(reason.contains("memory limit on host h"), "{reason}");
 }
 
 #[test]
-fn a_job_that_drops_more_than_estimated_fails_before_it_fills_a_disk() {
+fn a_job_that_drops_more_than_estimated_stalls_before_it_fills_a_disk() {
     let workspace = Workspace::new();
     let mut hosts = pool_with(&workspace, "--disk-mib 8");
     // Nothing steers, and the data has fewer different tokens than there are experts.
     let keys = "--set balance.controller=none --set balance.capacity_factor=1 --set model.experts=128 \
                 --set model.hidden=4 --set model.heads=1 --set model.expert_width=1 --set model.layers=1 \
                 --set tokens_per_step=65536 --set steps=300 --set balance.overflow=drop";
-    let reason = fails_alone(&workspace, &mut hosts, keys);
-    assert!(reason.contains("disk limit on host h"), "{reason}");
+    let reason = stops_alone(&workspace, &mut hosts, keys, "stalled");
+    assert!(reason.contains("waits for disk space: the disk of host h"), "{reason}");
     assert_eq!(workspace.ask("verify greedy")["problems"], serde_json::json!([]));
 }
 

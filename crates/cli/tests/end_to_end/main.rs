@@ -7,6 +7,7 @@ mod confirmed_jobs;
 mod etcd;
 mod fork;
 mod gradient_log;
+mod history;
 mod integrity;
 mod isolation;
 mod job_process;

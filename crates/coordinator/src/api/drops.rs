@@ -68,7 +68,8 @@ impl Leader {
         last: u64,
         drops_max: usize,
     ) -> Result<(Vec<Record>, Option<DropPosition>), LeaderError> {
-        self.open(id, None).await?.drops(from, last, drops_max).await
+        let read = |saved: SavedStep| async move { saved.drops(from, last, drops_max).await };
+        self.read_history(id, last, read).await
     }
 }
 

@@ -11,11 +11,13 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::saved::fork::{Names, Share, inherit};
-use trimtab_checkpoint::saved::{Manifest, SHARD_BYTES_TARGET, Shard, pack_shards};
+use trimtab_checkpoint::saved::{Manifest, SHARD_BYTES_TARGET, Shard, history, pack_shards};
+use trimtab_history::sealed;
 use trimtab_job::{ForkPoint, Job};
 use trimtab_protocol::replay::encode_job;
 use trimtab_recovery::record::Submission;
@@ -117,7 +119,7 @@ impl Copier<'_> {
     /// Stores every file that the fork's first manifest names, and returns that manifest.
     async fn copy_step(&self, job: &Job) -> Result<Manifest, LeaderError> {
         let step = self.saved.manifest();
-        let (manifest, shares) = inherit(step, self.saved.newest.as_ref().unwrap_or(step));
+        let (manifest, shares) = inherit(step, self.saved.newest.as_deref().unwrap_or(step));
         // The fork may have another optimizer, under which its parent's log would not replay.
         let mut manifest = manifest.with_whole_forms(self.saved.manifest_id(), |_| true);
         let mut links = Vec::new();
@@ -137,7 +139,7 @@ impl Copier<'_> {
             if share == Share::Whole {
                 rename(file);
             } else {
-                let part = self.names.cut(&self.saved.file(file).await?, share);
+                let part = self.names.file(file.kind, self.cut(file, share).await?);
                 self.saved.leader.import_file(&part, self.copies).await?;
                 file.clone_from(part.id());
             }
@@ -157,6 +159,20 @@ impl Copier<'_> {
             }));
         }
         stream::iter(replays).buffered(FILES_AT_ONCE).count().await;
+    }
+
+    /// The fork's `share` of a file of its parent.
+    async fn cut(&self, file: &FileId, share: Share) -> Result<Bytes, LeaderError> {
+        let content = self.saved.file(file).await?.bytes().clone();
+        let entries = match share {
+            Share::Whole => return Ok(content),
+            Share::Bytes(count) => return Ok(content.slice(..count as usize)),
+            Share::Entries(count) => history::entries(content).take(count as usize).collect(),
+            Share::SealedRecords(count) => {
+                self.saved.decode(file.step, move || sealed::records(content, 0..count as usize)).await?
+            }
+        };
+        Ok(history::join(&[], &entries))
     }
 
     /// Gives each file its new name wherever it lies, and then makes the copies that are still missing.

@@ -15,6 +15,7 @@ use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
 
 use crate::api::losses;
+use crate::api::reading::OpenedSteps;
 use crate::api::segment_cache::SegmentCache;
 use crate::api::view;
 use crate::api::view::{HostView, JobView};
@@ -22,6 +23,7 @@ use crate::election::store::Deposed;
 use crate::jobs::{records, schedule};
 use crate::repair::sweep::ImportLock;
 use crate::term::Term;
+use crate::term::job::Copies;
 use crate::{election, membership, register_sync};
 use trimtab_recovery::record::{DesiredState, JobRecord, Submission};
 use trimtab_recovery::register::revision::register_id;
@@ -66,12 +68,13 @@ pub struct Leader {
     pub(super) term: Arc<Term>,
     pub(super) imports: ImportLock,
     pub(super) segments: Arc<SegmentCache>,
+    pub(super) opened: Arc<OpenedSteps>,
     pub(super) recomputing: Arc<super::recompute::Budget>,
 }
 
 impl Leader {
     pub(crate) fn new(term: Arc<Term>, imports: ImportLock) -> Self {
-        Self { term, imports, segments: Arc::default(), recomputing: Arc::default() }
+        Self { term, imports, segments: Arc::default(), opened: Arc::default(), recomputing: Arc::default() }
     }
 
     /// Succeeds only if no other server had taken over before this call.
@@ -139,6 +142,14 @@ impl Leader {
         })?;
         self.check_current(&view)?;
         Ok(view)
+    }
+
+    /// A job's copies as the repairer last counted them, less those on hosts that have left since.
+    pub fn copies(&self, id: &JobId) -> Option<Copies> {
+        let state = self.term.state.lock();
+        let live = &state.jobs.get(id)?.live;
+        let domain_of = |id: &HostId| Some(state.hosts.get(id)?.session.as_ref()?.info.domain.as_str());
+        live.copies.clone().map(|last| Copies::count(last.wanted, &live.holder_sets, domain_of, last.lost))
     }
 
     /// Every job, or an error, because a list that left one out would suggest that it was lost. The caller

@@ -9,6 +9,7 @@ mod quarantine;
 pub(crate) mod reading;
 mod recompute;
 mod segment_cache;
+mod steps;
 mod users;
 pub(crate) mod verify;
 pub(crate) mod view;

@@ -3,15 +3,18 @@
 //! Invariant: everything read here is reached from the committed manifest through hashes, so neither an
 //! unsaved step nor data that a disk has corrupted can be returned.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Source};
+use trimtab_checkpoint::saved::history::Section;
 use trimtab_checkpoint::saved::{Manifest, Segment, history};
+use trimtab_history::{FormatError, sealed};
 use trimtab_job::Job;
 use trimtab_protocol::replay::{ChunkReader, ReadError};
-use trimtab_train::StepRecord;
 
 use crate::api::leader::{Leader, LeaderError, no_such_job};
 use crate::jobs::restore::{describe_chunks, describe_file, prefer_whole_forms, read_manifest};
@@ -19,19 +22,33 @@ use crate::term::job::Pin;
 use trimtab_recovery::inventory::Inventory;
 use trimtab_recovery::record::{DesiredState, Submission};
 
+const OPENED_STEPS_MAX: usize = 4;
+
 /// A saved step whose files stay on the disks for as long as this lives and its server leads.
 pub struct SavedStep {
     pub(super) leader: Leader,
-    pub(super) inventory: Inventory,
+    pub(super) inventory: Arc<Inventory>,
     submission: Submission,
     id: FileId,
-    manifest: Manifest,
+    manifest: Arc<Manifest>,
     /// The job's newest manifest, if that is another.
-    pub(super) newest: Option<Manifest>,
+    pub(super) newest: Option<Arc<Manifest>>,
     reader: ChunkReader,
     /// Of its chunks, once one has been asked for.
     sources: OnceLock<Vec<Source>>,
-    _pin: Pin,
+    _pin: Option<Pin>,
+}
+
+/// The saved steps through which history was read last, so that not every page asks every host what it holds.
+///
+/// They are not pinned, and their files may have moved. A read that fails is therefore made again from a fresh one.
+#[derive(Default)]
+pub(crate) struct OpenedSteps(Mutex<VecDeque<Opened>>);
+
+struct Opened {
+    inventory: Arc<Inventory>,
+    id: FileId,
+    manifest: Arc<Manifest>,
 }
 
 impl SavedStep {
@@ -97,6 +114,16 @@ impl SavedStep {
 
     /// The entries from `step` to the end of the segment that holds it.
     pub(super) async fn entries(&self, segments: &[Segment], step: u64) -> Result<Vec<Bytes>, LeaderError> {
+        self.entries_up_to(segments, step, usize::MAX).await
+    }
+
+    /// Likewise, but at most `limit` of them. There is at least one.
+    pub(super) async fn entries_up_to(
+        &self,
+        segments: &[Segment],
+        step: u64,
+        limit: usize,
+    ) -> Result<Vec<Bytes>, LeaderError> {
         let unsaved = || {
             LeaderError::NotFound(format!("step {step} is not saved; steps 1 to {} are", self.manifest.step))
         };
@@ -107,9 +134,33 @@ impl SavedStep {
                 self.file(&segment.file).await.inspect(|file| self.leader.segments.insert(file.clone()))?
             }
         };
-        let entries: Vec<Bytes> =
-            history::entries(file.bytes().clone()).skip((step - segment.first_step) as usize).collect();
+        let (content, first) = (file.bytes().clone(), (step - segment.first_step) as usize);
+        let entries: Vec<Bytes> = match segment.index {
+            Some(_) => {
+                self.decode(step, move || sealed::records(content, first..first.saturating_add(limit)))
+                    .await?
+            }
+            None => history::entries(content).skip(first).take(limit).collect(),
+        };
         if entries.is_empty() { Err(unsaved()) } else { Ok(entries) }
+    }
+
+    /// One part of a sealed file.
+    pub(super) async fn section(&self, file: &FileId, section: &Section) -> Result<Bytes, LeaderError> {
+        let sources = self.inventory.sources(file);
+        let read =
+            self.leader.term.files.fetch_part(file, section.range.clone(), section.hash, &sources).await;
+        read.map_err(|_| self.missing(file, &describe_file(file)))
+    }
+
+    /// Decodes history around `step`, away from the threads that commit steps.
+    pub(super) async fn decode<T: Send + 'static>(
+        &self,
+        step: u64,
+        work: impl FnOnce() -> Result<T, FormatError> + Send + 'static,
+    ) -> Result<T, LeaderError> {
+        let decoded = self.leader.term.config.platform.compute(async { work() }).await;
+        decoded.map_err(|crash| garbled(step, crash))?.map_err(|error| garbled(step, error))
     }
 }
 
@@ -165,11 +216,11 @@ impl Leader {
             })?;
             let earlier =
                 read_manifest(&inventory, &id).await.map_err(|why| unreadable(&inventory, &id, why))?;
-            newest = Some(std::mem::replace(&mut manifest, earlier));
+            newest = Some(Arc::new(std::mem::replace(&mut manifest, earlier)));
         }
         Ok(SavedStep {
             leader: self.clone(),
-            inventory,
+            inventory: inventory.into(),
             reader: ChunkReader::new(
                 self.term.files.clone(),
                 self.term.config.platform,
@@ -178,38 +229,57 @@ impl Leader {
             sources: OnceLock::new(),
             submission: record.submission,
             id,
-            manifest,
+            manifest: manifest.into(),
             newest,
-            _pin: pin,
+            _pin: Some(pin),
         })
     }
 
-    /// The records of saved steps from `first` on, in order: `limit` of them, or as many as there are.
-    pub async fn steps(
+    /// Runs `read` on some saved step whose history reaches `step`.
+    pub(super) async fn read_history<T, Read: Future<Output = Result<T, LeaderError>>>(
         &self,
         id: &JobId,
-        first: u64,
-        limit: usize,
-    ) -> Result<Vec<Arc<StepRecord>>, LeaderError> {
-        let first = first.max(1);
-        if first > self.status(id)?.saved_step {
-            return Ok(Vec::new());
-        }
-        let mut records: Vec<Arc<StepRecord>> = self.term.with_job(id, |entry| {
-            entry.live.recent.iter().skip_while(|record| record.step != first).take(limit).cloned().collect()
-        });
-        if !records.is_empty() {
-            return Ok(records);
+        step: u64,
+        read: impl Fn(SavedStep) -> Read,
+    ) -> Result<T, LeaderError> {
+        if let Some(saved) = self.reopen(id, step, self.status(id)?.submission)
+            && let Ok(found) = read(saved).await
+        {
+            return Ok(found);
         }
         let saved = self.open(id, None).await?;
-        while records.len() < limit && first + (records.len() as u64) <= saved.manifest.step {
-            let step = first + records.len() as u64;
-            for entry in
-                saved.entries(&saved.manifest.records, step).await?.iter().take(limit - records.len())
-            {
-                records.push(Arc::new(serde_json::from_slice(entry).map_err(|error| garbled(step, error))?));
-            }
+        {
+            let (mut opened, SavedStep { inventory, id, manifest, .. }) = (self.opened.0.lock(), &saved);
+            opened.retain(|other| other.id.job != id.job);
+            opened.truncate(OPENED_STEPS_MAX - 1);
+            opened.push_front(Opened {
+                inventory: inventory.clone(),
+                id: id.clone(),
+                manifest: manifest.clone(),
+            });
         }
-        Ok(records)
+        read(saved).await
+    }
+
+    fn reopen(&self, job: &JobId, step: u64, submission: Submission) -> Option<SavedStep> {
+        let opened = self.opened.0.lock();
+        let Opened { inventory, id, manifest } =
+            opened.iter().find(|it| it.id.job == *job && it.id.step >= step)?;
+        // Asking a host that has frozen would take a whole timeout.
+        inventory.hosts.iter().all(|host| !host.gone.is_cancelled()).then(|| SavedStep {
+            leader: self.clone(),
+            inventory: inventory.clone(),
+            reader: ChunkReader::new(
+                self.term.files.clone(),
+                self.term.config.platform,
+                submission.job.clone(),
+            ),
+            sources: OnceLock::new(),
+            submission,
+            id: id.clone(),
+            manifest: manifest.clone(),
+            newest: None,
+            _pin: None,
+        })
     }
 }

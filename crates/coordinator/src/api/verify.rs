@@ -1,10 +1,14 @@
 //! Checking a job from the disks up, trusting nothing that was remembered.
 
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::{FileId, Source};
+use trimtab_checkpoint::files::{BlobStoreError, FileError, FileId, Source};
 use trimtab_checkpoint::saved::{Manifest, drop_log::StepDrops, history};
 use trimtab_job::Job;
 use trimtab_protocol::replay::encode_job;
@@ -24,9 +28,12 @@ const PROBLEMS_MAX: usize = 100;
 /// What `verify` found. The job is sound if there are no problems.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Verification {
-    /// The saved step that was checked, with all history up to it.
+    /// The saved step that was checked.
     pub step: u64,
-    /// The files that the job consists of.
+    /// The first and last step whose history was checked. The hash chain is followed only if those are all.
+    #[serde(default)]
+    pub history: [u64; 2],
+    /// The files that were checked.
     pub files: usize,
     /// The copies of them that were reread from their disks and found intact.
     pub copies_intact: usize,
@@ -45,13 +52,36 @@ pub struct Verification {
 impl Leader {
     /// Rereads every copy, replays every log, follows the hash chain, recounts the drop logs, and recomputes the newest step.
     pub async fn verify(&self, id: &JobId) -> Result<Verification, LeaderError> {
+        self.verify_steps(id, 1..=u64::MAX).await
+    }
+
+    /// The step that a running `verify` of the job has come to.
+    pub fn verified_step(&self, id: &JobId) -> Option<u64> {
+        Some(self.term.state.lock().jobs.get(id)?.live.verified_step.upgrade()?.load(Relaxed))
+    }
+
+    /// Like [`Leader::verify`], but of the history it checks only `steps`.
+    pub async fn verify_steps(
+        &self,
+        id: &JobId,
+        steps: RangeInclusive<u64>,
+    ) -> Result<Verification, LeaderError> {
         let saved = self.open(id, None).await?;
-        let mut found = Verification { step: saved.manifest().step, ..Verification::default() };
+        let (step, progress) = (saved.manifest().step, Arc::new(AtomicU64::new(0)));
+        if *steps.start() > step {
+            return Err(LeaderError::NotFound(format!(
+                "step {} is not saved; steps 1 to {step} are",
+                steps.start()
+            )));
+        }
+        self.term.with_job(id, |entry| entry.live.verified_step = Arc::downgrade(&progress));
+        let history = [(*steps.start()).max(1), (*steps.end()).min(step)];
+        let mut found = Verification { step, history, ..Verification::default() };
         found.suspect = self.term.state.lock().register.quarantine.suspects(&saved.manifest().contributors);
         found.problems.extend(found.suspect.iter().map(SuspectSteps::to_string));
         check_copies(&saved, &mut found).await;
         check_logs(&saved, &mut found).await;
-        if let Err(error) = check_history(&saved, &mut found).await {
+        if let Err(error) = check_history(&saved, &progress, &mut found).await {
             found.problems.push(error.to_string());
         }
         match recompute(&saved).await {
@@ -69,7 +99,15 @@ impl Leader {
 
 async fn check_copies(saved: &SavedStep, found: &mut Verification) {
     let newest = saved.manifest();
-    let mut files: Vec<FileId> = newest.files().cloned().collect();
+    let [first, last] = found.history;
+    let segments = newest.records.iter().chain(&newest.drops);
+    let segments = segments.filter(|segment| first <= segment.file.step && segment.first_step <= last);
+    let drop_logs = newest.drop_logs.iter().flat_map(|log| {
+        let ended_before = |step| log.partition_point(|file| file.step < step);
+        log.iter().take(log.partition_point(|file| file.step <= last) + 1).skip(ended_before(first))
+    });
+    let history = segments.map(|segment| &segment.file).chain(drop_logs);
+    let mut files: Vec<FileId> = newest.shard_files().chain(history).cloned().collect();
     files.push(saved.manifest_id().clone());
     for earlier in newest.earlier().cloned().collect::<Vec<_>>() {
         files.extend(
@@ -84,6 +122,8 @@ async fn check_copies(saved: &SavedStep, found: &mut Verification) {
         for peer in saved.inventory.sources(file) {
             match saved.leader.term.files.check(&peer, file).await {
                 Ok(()) => intact += 1,
+                // The repairer may just have moved it, and otherwise the count shows that it is missing.
+                Err(FileError::Refused(_, BlobStoreError::Absent)) => {}
                 Err(error) => problems.push(format!("{file}: {error}")),
             }
         }
@@ -123,14 +163,20 @@ async fn check_logs(saved: &SavedStep, found: &mut Verification) {
     found.problems.extend(checks.concat().await);
 }
 
-async fn check_history(saved: &SavedStep, found: &mut Verification) -> Result<(), LeaderError> {
+async fn check_history(
+    saved: &SavedStep,
+    progress: &AtomicU64,
+    found: &mut Verification,
+) -> Result<(), LeaderError> {
     let manifest = saved.manifest();
     let (mut records, mut drop_entries) = (Vec::new().into_iter(), Vec::new().into_iter());
     let (mut chain, mut last_digest) = (history::CHAIN_START, String::new());
-    for step in 1..=manifest.step {
+    let [first, last] = found.history;
+    for step in first..=last {
+        progress.store(step, Relaxed);
         for (entries, segments) in [(&mut records, &manifest.records), (&mut drop_entries, &manifest.drops)] {
             if entries.len() == 0 {
-                *entries = saved.entries(segments, step).await?.into_iter();
+                *entries = saved.entries_up_to(segments, step, (last + 1 - step) as usize).await?.into_iter();
             }
         }
         let (record, drop_entry) =
@@ -147,7 +193,7 @@ async fn check_history(saved: &SavedStep, found: &mut Verification) -> Result<()
     }
     // A fork may have cut an older version's state into other chunks, which changes the digest of that one step.
     let leads_to_state = last_digest == manifest.digest().to_string() || is_inherited(saved);
-    if chain != manifest.chain || !leads_to_state {
+    if last == manifest.step && (first == 1 && chain != manifest.chain || !leads_to_state) {
         found.problems.push("the history does not lead to the saved step: its hash chain is broken".into());
     }
     Ok(())

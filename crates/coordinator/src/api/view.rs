@@ -44,7 +44,7 @@ pub enum JobState {
     Paused,
     /// Its last step is saved.
     Done,
-    /// It diverged, its own code failed, it passed its memory or disk limit, or its steps keep being refused.
+    /// It diverged, its own code failed, it passed its memory limit, or its steps keep being refused.
     Failed,
     /// Its owner has ended it.
     Cancelled,
@@ -231,7 +231,17 @@ fn state_of_a_runnable_job(entry: &JobEntry, trainers: &BTreeSet<&HostId>) -> (J
     }
     let job = &record.submission.job;
     let usable = trainers.len() - left_out.keys().filter(|host| trainers.contains(*host)).count();
-    if usable >= job.min_hosts() && trainers.len() >= job.spec.save.copies {
+    let with_room = trainers.iter().filter(|host| !live.full_disks.has(host)).count();
+    let could_run = usable >= job.min_hosts() && with_room >= job.spec.save.copies;
+    if let Some(why) = live.full_disks.describe() {
+        let note =
+            live.note.iter().filter(|_| could_run).map(|note| format!("; or it waits its turn: {note}"));
+        return (
+            if could_run { JobState::Queued } else { JobState::Stalled },
+            Some(why + &note.collect::<String>()),
+        );
+    }
+    if could_run {
         return (JobState::Queued, Some(live.note.clone().unwrap_or("it is about to be scheduled".into())));
     }
     let needed = job.min_hosts().max(job.spec.save.copies);

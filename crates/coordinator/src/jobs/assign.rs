@@ -37,7 +37,8 @@ pub(crate) fn assignments(
         copysets.iter().flatten().flatten().map(|&site| (&hosts[site].peer, sites[site])).collect();
     let peers = |copyset: &Vec<usize>| copyset.iter().map(|&site| hosts[site].peer.clone()).collect();
     let mut head = record.saved.as_ref().zip(manifest.as_ref()).map(|(saved, manifest)| {
-        let open = history::still_open(&manifest.records).iter().chain(history::still_open(&manifest.drops));
+        let open =
+            history::still_unsealed(&manifest.records).iter().chain(history::still_open(&manifest.drops));
         let open_segments =
             open.map(|segment| (segment.file.clone(), inventory.sources(&segment.file))).collect();
         Head { id: saved.manifest.clone(), manifest: manifest.clone(), open_segments }

@@ -20,7 +20,7 @@ use crate::jobs::blame::{Suspicion, Verdict};
 use crate::jobs::generation::{Ending, Generation};
 use crate::jobs::links::Investigation;
 use crate::jobs::schedule::reschedule;
-use crate::jobs::{blame, hung_data, links, output, own_code, records, recoveries};
+use crate::jobs::{blame, full_disks, hung_data, links, output, own_code, records, recoveries};
 use crate::register_sync;
 use crate::term::Term;
 use crate::term::job::{Interruption, JobEntry};
@@ -278,6 +278,9 @@ impl Driver {
             Ending::Unformed(why) => (why, false),
             Ending::Lost(hosts) => (self.count_losses(&hosts), false),
             Ending::Tested(reference) => return self.set_reference(reference).await,
+            Ending::Faults(faults) if full_disks::leave_out(&self.term, &self.job, &faults) => {
+                (faults.iter().find_map(|(_, fault)| full_disks::cause(fault)).unwrap_or_default(), false)
+            }
             Ending::Faults(faults) => match (self.judge_own_code(&faults).await?, &faults[..]) {
                 (Some(outcome), _) => outcome,
                 (_, [(_, Fault::WrongResult(culprit, what))]) => self.quarantine(culprit, what).await?,

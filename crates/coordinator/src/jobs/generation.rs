@@ -152,6 +152,7 @@ impl Generation {
         }
         let complete = !members.is_empty() && hosts.len() == members.len();
         let spares = offers(state, now).into_iter().filter(|offer| grant.binary_search(&offer.id).is_err());
+        let spares = spares.filter(|offer| !state.jobs[&id.job].live.full_disks.has(&offer.id));
         hosts.extend(spares.filter_map(|offer| restored.inventory.host(&offer.id)));
         if !complete || hosts.len() < restored.record.submission.job.spec.save.copies {
             return Err(match restored.inventory.unanswered.first() {

@@ -11,6 +11,7 @@ pub(crate) mod assign;
 pub(crate) mod blame;
 mod driver;
 pub(crate) mod following;
+pub(crate) mod full_disks;
 mod generation;
 pub(crate) mod handover;
 mod hung_data;

@@ -7,6 +7,7 @@
 
 use tokio::time::Instant;
 use trimtab_checkpoint::{JobId, saved::history};
+use trimtab_history::sealed;
 use trimtab_train::StepRecord;
 
 use crate::jobs::generation::Ending;
@@ -62,8 +63,20 @@ pub(super) async fn saved_at(term: &Term, job: &JobId, restored: &Restored) -> O
     if let Some(latest) = latest.filter(|latest| latest.step == manifest.step) {
         return Some(latest.saved_at);
     }
-    let segment = restored.inventory.fetch(&manifest.records.last()?.file).await.ok()?;
-    let record: StepRecord =
-        serde_json::from_slice(&history::entries(segment.bytes().clone()).last()?).ok()?;
+    let segment = manifest.records.last()?;
+    let (content, last) =
+        (restored.inventory.fetch(&segment.file).await.ok()?.bytes().clone(), segment.steps() as usize);
+    let json = match segment.index {
+        Some(_) => term
+            .config
+            .platform
+            .compute(async move { sealed::records(content, last - 1..last) })
+            .await
+            .ok()?
+            .ok()?
+            .pop(),
+        None => history::entries(content).last(),
+    };
+    let record: StepRecord = serde_json::from_slice(&json?).ok()?;
     Some(record.saved_at)
 }

@@ -44,7 +44,8 @@ pub(crate) fn reschedule(term: &Term) {
         hosts.sort();
         let job = &entry.record.submission.job;
         let min_hosts = min_hosts.max(job.min_hosts());
-        if hosts.len() < min_hosts || offers.len() < job.spec.save.copies {
+        let with_room = || offers.iter().filter(|offer| !entry.live.full_disks.has(&offer.id)).count();
+        if hosts.len() < min_hosts || with_room() < job.spec.save.copies {
             hosts.clear();
         }
         entry.live.note = reason;
@@ -121,6 +122,7 @@ fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<C
     for (id, entry) in &mut state.jobs {
         let (record, live) = (&entry.record, &mut entry.live);
         live.avoid.retain(|_, (until, _)| now < *until);
+        live.full_disks.review(&state.hosts);
         if record.submission.job.runs_code() {
             update_unsuitable(record, live, &state.hosts);
         }

@@ -2,10 +2,14 @@
 //!
 //! Invariants:
 //! - Only files that [`Needs`] calls garbage are removed, which is safe however stale this leader's view is.
-//! - A surplus copy is never removed, because two leaders could each remove a different one.
+//! - Only `spread` removes a copy of a file that is needed.
+//! - A pass counts the copies before it makes any, and stops making them after a while, so it soon sees a new loss.
 //! - A host is drained only once each of its files has enough copies elsewhere, or belongs to no saved step.
 //! - Steps are pinned before the inventory is taken, so a file that the inventory lacks is really missing.
 
+mod job;
+mod queue;
+mod spread;
 pub(crate) mod sweep;
 pub(crate) mod whole_forms;
 
@@ -16,25 +20,25 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
-use trimtab_checkpoint::files::{File, FileId, Kind};
+use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::saved::{Manifest, adoptable, proven_step};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_train::SavePlan;
 
 use crate::election::store::Deposed;
 use crate::jobs::records::confirm_last_writes;
-use crate::jobs::restore::{
-    adopt_submission, describe_chunks, describe_file, read_manifest, restore, salvage,
-};
+use crate::jobs::restore::{adopt_submission, read_manifest, restore};
 use crate::register_sync::upkeep;
+use crate::repair::job::{JobFiles, JobRepair};
+use crate::repair::queue::RepairQueue;
+use crate::repair::spread::Spread;
 use crate::repair::sweep::ImportLock;
 use crate::repair::sweep::Sweep;
 use crate::term::Term;
-use crate::term::job::{Copies, JobEntry, Pin};
+use crate::term::job::{JobEntry, Pin};
 use trimtab_recovery::inventory::Inventory;
-use trimtab_recovery::needs::{Manifests, Needs, Wanted};
+use trimtab_recovery::needs::Manifests;
 use trimtab_recovery::record::{DesiredState, JobRecord};
 use trimtab_recovery::register::revision::register_id;
 
@@ -50,7 +54,6 @@ const STATE_IS_STALE_AFTER: Duration = Duration::from_secs(5);
 const REPAIR_BYTES_PER_S: f64 = 50e6;
 /// After this long without a step a job's records are read from the disks, so old jobs cost no memory.
 const RECORDS_CACHED_FOR: Duration = Duration::from_secs(3600);
-const REPAIRS_AT_ONCE: usize = 8;
 
 /// A job as it was just before the inventory.
 struct Snapshot {
@@ -59,7 +62,18 @@ struct Snapshot {
     is_short_lived: bool,
     /// Whether somebody is reading an older step.
     in_use: bool,
-    _pin: Pin,
+    pin: Option<Pin>,
+}
+
+/// What a pass has left to do.
+#[derive(Clone, Copy)]
+enum Outlook {
+    /// Every file has all its copies, and every drain is complete.
+    Safe,
+    /// Something waits for hosts or for room.
+    Unsafe,
+    /// The pass ran out of time.
+    Unfinished,
 }
 
 /// Whether a job whose saved step is `age` old will soon save another. That one gets all its copies: a chunk whose log has
@@ -86,11 +100,18 @@ pub(crate) struct Repairer {
     manifests: BTreeMap<FileId, Arc<Manifest>>,
     /// Each job's saved step, and when it was first seen to be that.
     seen: BTreeMap<JobId, (u64, Instant)>,
+    queue: RepairQueue,
 }
 
 impl Repairer {
     pub fn new(term: Arc<Term>, imports: ImportLock) -> Self {
-        Self { term, imports, manifests: BTreeMap::new(), seen: BTreeMap::new() }
+        Self {
+            term,
+            imports,
+            manifests: BTreeMap::new(),
+            seen: BTreeMap::new(),
+            queue: RepairQueue::default(),
+        }
     }
 
     /// Moves the store forward to whatever the disks prove.
@@ -101,7 +122,14 @@ impl Repairer {
     pub async fn run(&mut self) -> Result<Infallible, Deposed> {
         loop {
             let sessions = self.term.state.lock().sessions;
-            let pause = if self.pass().await? { PASS_EVERY } else { PASS_EVERY_WHILE_UNSAFE };
+            let pause = match self.pass().await? {
+                Outlook::Safe => PASS_EVERY,
+                Outlook::Unsafe => PASS_EVERY_WHILE_UNSAFE,
+                Outlook::Unfinished => {
+                    sleep(PAUSE_AFTER_ARRIVAL).await;
+                    continue;
+                }
+            };
             let _ = timeout(pause, self.term.repair.notified()).await;
             let has_arrivals = self.term.state.lock().sessions > sessions;
             sleep(if has_arrivals { PAUSE_AFTER_ARRIVAL } else { PAUSE_BEFORE_PASS }).await;
@@ -151,9 +179,8 @@ impl Repairer {
         Ok(())
     }
 
-    /// Runs one pass over all jobs. Returns whether every file has all its copies and every drain is
-    /// complete.
-    async fn pass(&mut self) -> Result<bool, Deposed> {
+    /// Runs one pass over all jobs.
+    async fn pass(&mut self) -> Result<Outlook, Deposed> {
         confirm_last_writes(&self.term).await?;
         let (snapshots, mut drained) = self.snapshot();
         let (term, imports) = (self.term.clone(), self.imports.clone());
@@ -171,21 +198,44 @@ impl Repairer {
         for peer in self.unclaimed(&inventory).into_iter().flat_map(|file| inventory.sources(file)) {
             drained.remove(&peer.id);
         }
-        for (id, snapshot) in snapshots {
+        let mut files = Vec::new();
+        for (id, mut snapshot) in snapshots {
             let manifests = self.read_manifests(&snapshot.record, &inventory, &mut known).await;
-            let (copies, needing_every_copy) = self.repair_job(&id, &snapshot, &manifests, &inventory).await;
-            all_safe &= copies.files_short == 0 && self.term.with_job(&id, |entry| entry.live.is_current);
-            for peer in needing_every_copy.iter().flat_map(|file| inventory.sources(file)) {
+            // Its state is not copied, and the pin would make its hosts keep old steps for as long as the pass lasts.
+            snapshot.pin.take_if(|_| snapshot.is_short_lived);
+            files.push(JobFiles::new(id, snapshot, manifests));
+        }
+        let mut jobs = Vec::from_iter(files.iter().map(|files| JobRepair::new(files, &inventory)));
+        jobs.iter().for_each(|job| job.publish_if_short(&term, &inventory));
+        // First, since the copies may need the space, and a job that has lost a host is writing new steps beside the old.
+        inventory.remove(jobs.iter().flat_map(|job| job.garbage(&inventory)).collect()).await;
+        let is_finished = self.queue.run(&term, &mut jobs, &inventory).await;
+        for job in &jobs {
+            all_safe &= job.publish(&term, &inventory);
+            for peer in job.needing_every_copy(&term, &inventory).flat_map(|file| inventory.sources(file)) {
                 drained.remove(&peer.id);
             }
-            self.term.with_job(&id, |entry| entry.live.copies = Some(copies));
         }
+        let spread = is_finished.then(|| Spread::plan(&term, &jobs, &inventory));
+        drop(jobs);
+        for job in files.iter().filter(|_| is_finished) {
+            job.store_whole_forms(&term, &inventory).await;
+        }
+        drop(files);
         for (id, host) in &mut self.term.state.lock().hosts {
             host.drained = host.draining && (drained.contains(id) || host.drained && host.session.is_none());
             all_safe &= host.drained == host.draining || host.session.is_none();
         }
         self.term.progress.send_replace(());
-        Ok(all_safe)
+        let Some(spread) = spread else { return Ok(Outlook::Unfinished) };
+        let has_moved = spread.carry_out(&term, &inventory).await;
+        let awaits_room = |entry: &JobEntry| {
+            entry.record.wants_hosts()
+                && entry.live.grant.is_empty()
+                && entry.live.full_disks.reasons().next().is_some()
+        };
+        let is_idle = all_safe && !has_moved && !term.state.lock().jobs.values().any(awaits_room);
+        Ok(if is_idle { Outlook::Safe } else { Outlook::Unsafe })
     }
 
     /// The files of unknown jobs whose submission may still be on an absent host.
@@ -218,7 +268,7 @@ impl Repairer {
                 record: entry.record.clone(),
                 is_short_lived: is_about_to_save(entry, now - seen.1),
                 in_use,
-                _pin: entry.pin(),
+                pin: Some(entry.pin()),
             };
             snapshots.push((id.clone(), snapshot));
         }
@@ -262,87 +312,5 @@ impl Repairer {
             next += 1;
         }
         manifests
-    }
-
-    /// Repairs and garbage collects one job. Returns its replication status, and the files that need every
-    /// copy they have.
-    async fn repair_job(
-        &self,
-        id: &JobId,
-        snapshot: &Snapshot,
-        manifests: &Manifests,
-        inventory: &Inventory,
-    ) -> (Copies, Vec<FileId>) {
-        let Snapshot { record, .. } = snapshot;
-        let (job, submission) = (&record.submission.job, record.submission.to_file(id));
-        let wanted_copies = job.spec.save.copies;
-        let newest = manifests.first().and_then(|(id, manifest)| Some((id, manifest.as_deref()?)));
-        let whole = newest.map_or_else(Vec::new, |(id, manifest)| manifest.whole_forms(id));
-        let mut needs = Needs::new(record, submission.id(), manifests, snapshot.is_short_lived);
-        needs.keep(&whole);
-        let wanted = &needs.wanted;
-        let repairs: Vec<_> = wanted
-            .iter()
-            .map(|wanted| self.repair_file(wanted, &submission, wanted_copies, inventory))
-            .collect();
-        let holders: Vec<Vec<usize>> = stream::iter(repairs).buffered(REPAIRS_AT_ONCE).collect().await;
-
-        if !snapshot.in_use {
-            let submission_is_safe = holders[0].len() >= wanted_copies;
-            inventory
-                .remove(
-                    inventory.files(id).filter(|file| needs.is_garbage(file, submission_is_safe)).collect(),
-                )
-                .await;
-        }
-
-        if let Some((_, manifest)) = newest.filter(|_| !whole.is_empty() && !record.wants_hosts()) {
-            whole_forms::store(&self.term, inventory, job, manifest, &whole).await;
-        }
-
-        let domains = |holders: &Vec<usize>| {
-            holders.iter().map(|&host| &inventory.hosts[host].domain).collect::<BTreeSet<_>>().len()
-        };
-        let short = || wanted.iter().zip(&holders).filter(|(_, holders)| holders.len() < wanted_copies);
-        // The record has the submission too.
-        let gone = |wanted: &&Wanted<'_>| {
-            wanted.file.kind != Kind::Submission && inventory.holders(wanted.file).intact.is_empty()
-        };
-        let lost = short().filter(|(_, holders)| holders.is_empty()).map(|(wanted, _)| wanted).find(gone);
-        let copies = Copies {
-            wanted: wanted_copies,
-            fewest: holders.iter().map(Vec::len).min().unwrap_or(0),
-            fewest_domains: holders.iter().map(domains).min().unwrap_or(0),
-            files_short: short().count(),
-            lost: lost.map(|Wanted { file, shard, .. }| {
-                let chunks = shard.map(|shard| shard.chunks.iter().map(|chunk| chunk.index).collect());
-                let what =
-                    chunks.map_or_else(|| describe_file(file), |it| describe_chunks(job, file.step, it));
-                inventory.describe_missing(file, &what)
-            }),
-        };
-        let known_step =
-            self.term.with_job(id, |entry| entry.live.proven_step.max(entry.record.saved_step()));
-        let in_doubt = inventory.files(id).filter(|file| needs.is_in_doubt(file, known_step));
-        (copies, short().map(|(wanted, _)| wanted.file).chain(in_doubt).cloned().collect())
-    }
-
-    async fn repair_file(
-        &self,
-        wanted: &Wanted<'_>,
-        submission: &File,
-        copies: usize,
-        inventory: &Inventory,
-    ) -> Vec<usize> {
-        if wanted.is_short_lived {
-            return inventory.lasting_holders(wanted.file);
-        }
-        let content = match wanted.shard {
-            Some(shard) if inventory.holders(wanted.file).intact.is_empty() => {
-                salvage(&self.term, inventory, shard).await.ok()
-            }
-            _ => (wanted.file == submission.id()).then(|| submission.clone()),
-        };
-        inventory.replicate(wanted.file, content.as_ref(), copies).await
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::AtomicU64},
 };
 
 use serde::{Deserialize, Serialize};
@@ -11,6 +11,7 @@ use trimtab_checkpoint::HostId;
 use trimtab_train::StepRecord;
 
 use crate::jobs::following::Trail;
+use crate::jobs::full_disks::FullDisks;
 use crate::jobs::own_code::Strikes;
 use trimtab_recovery::record::{JobRecord, Recovery};
 use trimtab_recovery::register::quarantine::CachedSuspects;
@@ -50,6 +51,7 @@ pub(crate) struct Live {
     pub trail: Trail,
     /// The hosts on which a task is trying to read its data.
     pub data_probes: BTreeSet<HostId>,
+    pub full_disks: FullDisks,
     /// The evidence against its code.
     pub strikes: Strikes,
     /// When its code last failed.
@@ -61,13 +63,17 @@ pub(crate) struct Live {
     /// A step that diverged or was disputed, and the report. It is tried again with every unit cross-checked.
     pub unconfirmed: Option<(u64, String)>,
     pub suspects: Option<CachedSuspects>,
-    /// When it last passed its memory or disk limit on a host.
+    /// When it last passed its memory limit on a host.
     pub over_limit_at: Option<Instant>,
     /// The newest step that the disks have proved to be committed.
     pub proven_step: u64,
     /// Whether the record is known not to have gone back. See [`trimtab_recovery::register`].
     pub is_current: bool,
     pub copies: Option<Copies>,
+    /// For each set of hosts, how many of its files just those held at the last repair pass.
+    pub holder_sets: BTreeMap<Vec<HostId>, usize>,
+    /// The step that `verify` has come to, while it runs.
+    pub verified_step: Weak<AtomicU64>,
     /// The newest records, in order and with no gaps.
     pub recent: VecDeque<Arc<StepRecord>>,
     pub recoveries: VecDeque<Recovery>,
@@ -81,7 +87,10 @@ impl Live {
     /// The hosts that must not run it now, and why.
     pub fn left_out(&self) -> BTreeMap<&HostId, &str> {
         let avoided = self.avoid.iter().map(|(host, (_, why))| (host, why.as_str()));
-        avoided.chain(self.unsuitable.iter().map(|(host, (_, why))| (host, why.as_str()))).collect()
+        avoided
+            .chain(self.full_disks.reasons())
+            .chain(self.unsuitable.iter().map(|(host, (_, why))| (host, why.as_str())))
+            .collect()
     }
 
     /// The hosts that are known to work together for it, sorted.
@@ -120,6 +129,29 @@ pub struct Copies {
     pub files_short: usize,
     /// Describes a file that no connected host has, if there is one.
     pub lost: Option<String>,
+}
+
+impl Copies {
+    /// Counts the copies in [`Live::holder_sets`] on the hosts that have a failure domain, which the absent ones have not.
+    pub(crate) fn count<'a>(
+        wanted: usize,
+        holder_sets: &BTreeMap<Vec<HostId>, usize>,
+        domain_of: impl Fn(&HostId) -> Option<&'a str>,
+        lost: Option<String>,
+    ) -> Self {
+        let sets = || {
+            holder_sets
+                .iter()
+                .map(|(hosts, files)| (Vec::from_iter(hosts.iter().filter_map(&domain_of)), files))
+        };
+        Self {
+            wanted,
+            fewest: sets().map(|(domains, _)| domains.len()).min().unwrap_or(0),
+            fewest_domains: sets().map(|(domains, _)| BTreeSet::from_iter(domains).len()).min().unwrap_or(0),
+            files_short: sets().filter(|(domains, _)| domains.len() < wanted).map(|(_, files)| files).sum(),
+            lost,
+        }
+    }
 }
 
 /// The first thing that has gone wrong since a job's last saved step.

@@ -115,7 +115,7 @@ impl Term {
                 domain: session.info.domain.clone(),
                 draining: host.draining,
                 in_backoff: host.backoff.active(now).is_some(),
-                free_bytes: 0,
+                free_bytes: u64::MAX,
                 listed_bytes: 0,
                 gone: session.gone.clone(),
             })

@@ -1,5 +1,6 @@
 //! A whole cluster in one process, on real sockets and real folders, through the leader's handle.
 
+mod long_history;
 mod lost_steps;
 mod old_store;
 mod stuck_hosts;

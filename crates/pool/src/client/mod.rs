@@ -15,9 +15,10 @@ use trimtab_weights::ExportFile;
 
 use self::transport::{Call, Transport};
 use crate::api::{
-    Archived, Credentials, DropsPage, DropsQuery, EXPORTED_STEP_HEADER, Estimate, ExportQuery, ForkRequest,
-    HostStatus, JobReport, JobStatus, LogsPage, LogsQuery, NewUser, QueueEntry, ReroutedPage, RestoreQuery,
-    Role, StepsPage, StepsQuery, Submission, Ticket, User, Verification,
+    Archived, Credentials, DropsPage, DropsQuery, EXPORTED_STEP_HEADER, Estimate, ExportQuery, FieldsPage,
+    FieldsQuery, ForkRequest, HostStatus, JobReport, JobStatus, LogsPage, LogsQuery, NewUser, QueueEntry,
+    ReroutedPage, RestoreQuery, Role, StepsPage, StepsQuery, Submission, Ticket, User, Verification,
+    VerifyQuery,
 };
 use crate::token::{Token, random_hex};
 
@@ -106,6 +107,13 @@ impl Client {
         self.page(&["jobs", job, "steps"], &query).await
     }
 
+    /// A page of some fields of saved steps. `names` has commas between them.
+    pub async fn fields(&self, job: &str, query: StepsQuery, names: &str) -> Answer<FieldsPage> {
+        let (path, names) = (&["jobs", job, "fields"], FieldsQuery { names: names.to_owned() });
+        let call = Call { method: Method::GET, path, timeout: SLOW };
+        Ok(serde_json::from_slice(&self.transport.send(call, |it| it.query(&query).query(&names)).await?)?)
+    }
+
     /// The newest lines of a job's log.
     pub async fn logs(&self, job: &str, query: LogsQuery) -> Answer<LogsPage> {
         self.page(&["jobs", job, "logs"], &query).await
@@ -150,8 +158,8 @@ impl Client {
     }
 
     /// Verifies a job's files, history and newest step. This call has no timeout.
-    pub async fn verify(&self, job: &str) -> Answer<Verification> {
-        self.long_task(&["jobs", job, "verify"], |call| call).await
+    pub async fn verify(&self, job: &str, query: VerifyQuery) -> Answer<Verification> {
+        self.long_task(&["jobs", job, "verify"], |call| call.query(&query)).await
     }
 
     /// Copies a job to the pool's archive now.

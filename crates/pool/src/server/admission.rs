@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use bytesize::ByteSize;
+use trimtab_checkpoint::saved::history::SEAL_BYTES;
 use trimtab_coordinator::host_shapes;
 use trimtab_coordinator::{HostView, Leader};
 use trimtab_data::Dataset;
@@ -87,7 +88,11 @@ pub(super) fn check_fits(leader: &Leader, job: &Job) -> Result<Estimate, ApiErro
     check_can_run_code(job, &hosts)?;
     let infos = hosts.iter().filter_map(|host| host.info.as_ref()).filter(|info| info.threads > 0);
     let estimate = estimate(job, &host_shapes(infos));
-    check_room(estimate.wanted, &hosts)?;
+    // A job is not refused for the records of steps that it may never reach.
+    check_room(
+        HostNeeds { disk_bytes: footprint(job, estimate.wanted.hosts).disk_bytes, ..estimate.wanted },
+        &hosts,
+    )?;
     Ok(estimate)
 }
 
@@ -120,12 +125,16 @@ pub(super) fn open_checked(path: &Path) -> Result<Dataset, ApiError> {
 pub fn estimate(job: &Job, hosts: &[HostShape]) -> Estimate {
     let needs = |hosts| {
         let footprint = footprint(job, hosts);
+        let records_bytes = job.spec.records_disk_bytes(hosts, SEAL_BYTES).div_ceil(hosts.max(1) as u64);
         HostNeeds {
             hosts,
             memory_bytes: footprint.memory_bytes,
-            disk_bytes: footprint.disk_bytes,
-            disk_used_bytes: footprint.disk_used_bytes,
-            disk_after_loss_bytes: footprint.disk_after_loss_bytes.max(footprint.disk_bytes),
+            disk_bytes: footprint.disk_bytes.saturating_add(records_bytes),
+            disk_after_loss_bytes: footprint
+                .disk_after_loss_bytes
+                .max(footprint.disk_bytes)
+                .saturating_add(records_bytes),
+            disk_used_bytes: footprint.disk_used_bytes.saturating_add(records_bytes),
         }
     };
     let wanted = needs(crate::policy::hosts_wanted(job));
@@ -135,7 +144,18 @@ pub fn estimate(job: &Job, hosts: &[HostShape]) -> Estimate {
     let hosts: Vec<HostShape> = hosts.iter().copied().chain(more).take(wanted.hosts).collect();
     let threads = hosts.iter().map(|host| host.threads as usize).min().unwrap_or(1);
     let saving = save_cost(job, wanted.hosts, threads);
-    Estimate { parameters, wanted, fewest: needs(job.min_hosts()), saving, plan: plan(job, &hosts) }
+    let history_bytes = job
+        .spec
+        .records_disk_bytes(wanted.hosts, SEAL_BYTES)
+        .saturating_add(job.spec.forced_drops_disk_bytes(wanted.hosts));
+    Estimate {
+        parameters,
+        history_bytes,
+        wanted,
+        fewest: needs(job.min_hosts()),
+        saving,
+        plan: plan(job, &hosts),
+    }
 }
 
 fn plan(job: &Job, hosts: &[HostShape]) -> ParallelPlan {

@@ -9,6 +9,7 @@ use axum::response::Response;
 use tokio::time::{sleep, timeout};
 use trimtab_balance::{drop_warning, reroute_warning};
 use trimtab_coordinator::{DropPosition, JobView, Leader, Listed};
+use trimtab_history::Fields;
 
 use super::Server;
 use super::budget::Work;
@@ -16,8 +17,8 @@ use super::error::{ApiError, Query, Reply};
 use super::lookup::OwnJob;
 use super::recent::summarize;
 use crate::api::{
-    DropsPage, DropsQuery, JobReport, LogsPage, LogsQuery, Recent, ReroutedPage, StepRecord, StepsPage,
-    StepsQuery, SuspectSteps, Ticket, Verification,
+    DropsPage, DropsQuery, FieldsPage, FieldsQuery, JobReport, LogsPage, LogsQuery, Recent, ReroutedPage,
+    StepRecord, StepsPage, StepsQuery, SuspectSteps, Ticket, Verification, VerifyQuery,
 };
 
 const WAIT_MS_MAX: u32 = 10_000;
@@ -26,6 +27,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const STEPS_PER_PAGE_MAX: usize = 1000;
 /// A page holds about this many numbers. A record has a few for each expert and each host in each layer.
 const FIGURES_PER_PAGE: usize = 1 << 18;
+const SCALARS_PER_PAGE: usize = 1 << 16;
 const DROPS_PER_PAGE: usize = 200_000;
 /// The window over which host load is guaranteed to be balanced.
 pub(super) const RECENT_STEPS: usize = 100;
@@ -78,7 +80,8 @@ pub(super) async fn report(
     Ok(Json(JobReport {
         job_file: spec.to_toml(),
         recent,
-        copies: view.copies,
+        copies: leader.copies(&view.id),
+        verified_step: leader.verified_step(&view.id),
         recoveries: view.recoveries,
         recovering: view.recovering,
         suspect: suspect.ok(),
@@ -141,19 +144,56 @@ pub(super) async fn steps(
     OwnJob { leader, caller, view: asked }: OwnJob,
     Query(query): Query<StepsQuery>,
 ) -> Reply<StepsPage> {
-    let after = query.after.unwrap_or(0);
-    let wait = Duration::from_millis(query.wait_ms.unwrap_or(0).min(WAIT_MS_MAX).into());
-    let _ = timeout(wait, await_change(&leader, &asked, after)).await;
-
-    let view = leader.status(&asked.id)?;
+    let (view, after) = await_steps(&leader, &asked, query).await?;
     let limit = steps_per_page(&view).min(query.limit.map_or(usize::MAX, |limit| limit as usize));
-    // Clients that follow a job are served from memory, and must not queue behind readers of old history.
-    let is_heavy = view.saved_step.saturating_sub(after) > RECENT_STEPS as u64;
+    let is_old = is_old(&view, after);
     let read = async move {
         let steps = read_steps(&leader, &view, after.saturating_add(1), limit).await?;
         Ok(Json(StepsPage { job: (&view).into(), steps }))
     };
-    if is_heavy { server.budgets.run(&caller, Work::History, read).await } else { read.await }
+    if is_old { server.budgets.run(&caller, Work::History, read).await } else { read.await }
+}
+
+/// Fetch some fields of saved steps; a page may end early, and the next goes on from its last step
+#[utoipa::path(
+    get, path = "/v1/jobs/{job}/fields", params(("job" = String, Path), StepsQuery, FieldsQuery),
+    responses((status = OK, body = FieldsPage)),
+)]
+pub(super) async fn fields(
+    State(server): State<Server>,
+    OwnJob { leader, caller, view: asked }: OwnJob,
+    Query(query): Query<StepsQuery>,
+    Query(FieldsQuery { names }): Query<FieldsQuery>,
+) -> Reply<FieldsPage> {
+    let fields: Fields = names.parse().map_err(ApiError::invalid)?;
+    let (view, after) = await_steps(&leader, &asked, query).await?;
+    let per_page =
+        if fields.are_scalars() { SCALARS_PER_PAGE / fields.count() } else { steps_per_page(&view) };
+    let limit = per_page.min(query.limit.map_or(usize::MAX, |limit| limit as usize));
+    let limit = limit.min(view.saved_step.saturating_sub(after) as usize);
+    let is_old = is_old(&view, after);
+    let read = async move {
+        let steps = leader.fields(&view.id, after.saturating_add(1), limit, &fields).await?;
+        Ok(Json(FieldsPage { job: (&view).into(), last_step: after + steps.len() as u64, steps }))
+    };
+    if is_old { server.budgets.run(&caller, Work::History, read).await } else { read.await }
+}
+
+/// Waits as `query` asks. Returns the job as it is then, and the step that the page follows.
+async fn await_steps(
+    leader: &Leader,
+    asked: &JobView,
+    query: StepsQuery,
+) -> Result<(JobView, u64), ApiError> {
+    let after = query.after.unwrap_or(0);
+    let wait = Duration::from_millis(query.wait_ms.unwrap_or(0).min(WAIT_MS_MAX).into());
+    let _ = timeout(wait, await_change(leader, asked, after)).await;
+    Ok((leader.status(&asked.id)?, after))
+}
+
+/// Clients that follow a job are served from memory, and must not queue behind readers of old history.
+fn is_old(view: &JobView, after: u64) -> bool {
+    view.saved_step.saturating_sub(after) > RECENT_STEPS as u64
 }
 
 /// Returns once there is a step past `after`, or the job's state has changed or never will.
@@ -225,16 +265,21 @@ async fn read_drop_log<Record: Listed + 'static>(
 
 /// Reread every copy, follow the hash chain, recount the drop log, and recompute the newest step
 #[utoipa::path(
-    post, path = "/v1/jobs/{job}/verify", params(("job" = String, Path), Ticket),
+    post, path = "/v1/jobs/{job}/verify", params(("job" = String, Path), Ticket, VerifyQuery),
     responses((status = OK, body = Verification), (status = ACCEPTED, description = "Not finished; ask again")),
 )]
 pub(super) async fn verify(
     State(server): State<Server>,
     OwnJob { leader, caller, view }: OwnJob,
     Query(ticket): Query<Ticket>,
+    Query(VerifyQuery { from_step, to_step }): Query<VerifyQuery>,
 ) -> Result<Response, ApiError> {
-    let id = view.id;
+    let (id, steps) = (view.id, from_step.unwrap_or(1)..=to_step.unwrap_or(u64::MAX));
+    if *steps.start() == 0 || steps.is_empty() {
+        return Err(ApiError::invalid("`from_step` must be from 1 to `to_step`"));
+    }
+    let what = format!("verify {id} {steps:?}");
     server
-        .run_long_task(&caller, format!("verify {id}"), ticket, async move { Ok(leader.verify(&id).await?) })
+        .run_long_task(&caller, what, ticket, async move { Ok(leader.verify_steps(&id, steps).await?) })
         .await
 }

@@ -58,6 +58,7 @@ fn leader_routes() -> OpenApiRouter<Server> {
         .routes(routes!(jobs::cancel))
         .routes(routes!(history::report))
         .routes(routes!(history::steps))
+        .routes(routes!(history::fields))
         .routes(routes!(history::drops))
         .routes(routes!(history::rerouted))
         .routes(routes!(history::logs))

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use indicatif::{HumanCount, HumanDuration, ProgressBar, ProgressStyle};
 use trimtab_balance::{DROP_SHARE_WARNED, REROUTE_SHARE_WARNED};
 use trimtab_pool::Client;
-use trimtab_pool::api::{JobState, JobStatus, StepRecord, StepsPage, StepsQuery};
+use trimtab_pool::api::{FieldsPage, JobState, JobStatus, StepRecord, StepsPage, StepsQuery};
 
 use super::table::percent;
 use crate::output::Output;
@@ -27,8 +27,9 @@ pub struct Feed {
     client: Client,
     job: String,
     last_step: u64,
-    /// The step to stop after. With `None` the feed follows the job until it ends.
-    stop_step: Option<u64>,
+    /// The step to stop after, unless the job ends before it.
+    stop_step: u64,
+    follows: bool,
     is_finished: bool,
 }
 
@@ -36,22 +37,41 @@ impl Feed {
     /// The steps after `last_step` that `job` has saved, and if the feed `follows`, all later ones too.
     pub fn new(client: &Client, job: &JobStatus, last_step: u64, follows: bool) -> Self {
         let client = if follows { client.with_timeout(FOLLOWER_TIMEOUT) } else { client.clone() };
-        let stop_step = (!follows).then_some(job.saved_step);
-        Self { client, job: job.id.clone(), last_step, stop_step, is_finished: false }
+        let stop_step = if follows { u64::MAX } else { job.saved_step };
+        Self { client, job: job.id.clone(), last_step, stop_step, follows, is_finished: false }
+    }
+
+    /// The same feed, ending with `step` at the latest.
+    pub fn up_to(self, step: Option<u64>) -> Self {
+        Self { stop_step: self.stop_step.min(step.unwrap_or(u64::MAX)), ..self }
     }
 
     /// There is always a first page, though it may be empty.
     pub async fn next(&mut self) -> Outcome<Option<StepsPage>> {
-        if self.is_finished {
-            return Ok(None);
-        }
-        let wait_ms = self.stop_step.is_none().then_some(POLL_WAIT_MS);
-        let query = StepsQuery { after: Some(self.last_step), limit: None, wait_ms };
+        let Some(query) = self.query() else { return Ok(None) };
         let page = self.client.steps(&self.job, query).await?;
-        self.last_step = page.steps.last().map_or(self.last_step, |record| record.step);
-        let final_step = page.job.state.has_ended().then_some(page.job.saved_step);
-        self.is_finished = self.stop_step.or(final_step).is_some_and(|step| self.last_step >= step);
+        self.advance(page.steps.last().map_or(self.last_step, |record| record.step), &page.job);
         Ok(Some(page))
+    }
+
+    /// Like [`Self::next`], with only the fields that have these `names`.
+    pub async fn next_fields(&mut self, names: &str) -> Outcome<Option<FieldsPage>> {
+        let Some(query) = self.query() else { return Ok(None) };
+        let page = self.client.fields(&self.job, query, names).await?;
+        self.advance(page.last_step, &page.job);
+        Ok(Some(page))
+    }
+
+    fn query(&self) -> Option<StepsQuery> {
+        let limit = u32::try_from(self.stop_step.saturating_sub(self.last_step)).ok();
+        let wait_ms = self.follows.then_some(POLL_WAIT_MS);
+        (!self.is_finished).then_some(StepsQuery { after: Some(self.last_step), limit, wait_ms })
+    }
+
+    fn advance(&mut self, last_step: u64, job: &JobStatus) {
+        self.last_step = last_step;
+        self.is_finished =
+            last_step >= self.stop_step || job.state.has_ended() && last_step >= job.saved_step;
     }
 }
 

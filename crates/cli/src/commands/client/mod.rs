@@ -8,6 +8,7 @@ mod follow;
 mod fork;
 mod hosts;
 mod logs;
+mod long_read;
 mod queue;
 mod status;
 mod steps;
@@ -50,7 +51,7 @@ pub enum Command {
     /// Write a job's saved steps as a TensorBoard event file
     Tensorboard(tensorboard::Args),
     /// Check a job's copies, history and drop log, and recompute its newest step
-    Verify(Target),
+    Verify(verify::Args),
     /// Hold a job at its saved step, and free its hosts
     Pause(Target),
     /// Queue a paused or failed job again
@@ -84,7 +85,7 @@ impl Command {
             Self::Logs(args) => logs::run(args, output).await,
             Self::Drops(args) => drops::run(args, output).await,
             Self::Tensorboard(args) => tensorboard::run(args, output).await,
-            Self::Verify(target) => verify::run(target, output).await,
+            Self::Verify(args) => verify::run(args, output).await,
             Self::Export(args) => export::run(args, output).await,
             Self::Pause(target) => control::run(target, Client::pause, output).await,
             Self::Resume(target) => control::run(target, Client::resume, output).await,

@@ -137,6 +137,10 @@ pub fn describe_estimate(estimate: &Estimate) -> String {
     };
     let mut lines = vec![format!("{} parameters", HumanCount(estimate.parameters)), needs(estimate.wanted)];
     lines.extend((estimate.fewest != estimate.wanted).then(|| needs(estimate.fewest)));
+    lines.push(format!(
+        "that includes the history of all steps, {} with its copies, which is spread over the pool's disks",
+        HumanBytes(estimate.history_bytes)
+    ));
     let plan = estimate.plan;
     lines.push(format!(
         "plan: {} microbatches a step, in {} expert-parallel groups of up to {} hosts, with {} in flight in each{}",

@@ -1,14 +1,41 @@
 //! `trimtab verify`: checks a job from the disks up.
 
-use trimtab_pool::api::Verification;
+use std::time::Duration;
+
+use trimtab_pool::api::{Verification, VerifyQuery};
 
 use super::Target;
+use super::long_read::{ReadingBar, StepRange};
 use crate::output::Output;
 use trimtab_launcher::failure::{Failure, Outcome};
 
-pub async fn run(target: Target, output: Output) -> Outcome {
-    let session = target.connect().await?;
-    let found = session.client.verify(&target.job).await?;
+const PROGRESS_EVERY: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    range: StepRange,
+}
+
+pub async fn run(Args { target, range }: Args, output: Output) -> Outcome {
+    let query = VerifyQuery { from_step: Some(range.checked()?.from), to_step: range.to };
+    let (session, job) = target.find().await?;
+    let show_progress = async {
+        let (mut bar, client) =
+            (ReadingBar::new(range, job.saved_step, false), session.client.with_timeout(Duration::ZERO));
+        loop {
+            tokio::time::sleep(PROGRESS_EVERY).await;
+            if let Some(step) = client.report(&job.id).await.ok().and_then(|report| report.verified_step) {
+                bar.reach(step);
+            }
+        }
+    };
+    let found = tokio::select! {
+        found = session.client.verify(&job.id, query) => found?,
+        never = show_progress => never,
+    };
     output.result(&found, describe(&found))?;
     match found.problems.first() {
         Some(first) => {
@@ -19,10 +46,15 @@ pub async fn run(target: Target, output: Output) -> Outcome {
 }
 
 fn describe(found: &Verification) -> String {
-    let Verification { step, files, copies_intact, drops, .. } = found;
+    let Verification { step, history: [first, last], files, copies_intact, drops, .. } = found;
     let mut lines = vec![
         format!("reread {copies_intact} intact copies of {files} files"),
-        format!("followed the history of {step} steps, with {drops} dropped assignments"),
+        match (first, last) == (&1, step) {
+            true => format!("followed the history of {step} steps, with {drops} dropped assignments"),
+            false => format!(
+                "checked steps {first} to {last} alone, with {drops} dropped assignments, and not the hash chain"
+            ),
+        },
     ];
     lines.extend(found.recomputed.then(|| format!("recomputed step {step}, and got its digest")));
     lines.extend(found.not_recomputed.iter().map(|why| format!("did not recompute step {step}: {why}")));

@@ -5,21 +5,21 @@
 
 mod assets;
 mod summaries;
-mod timeline;
 
 pub(super) use assets::router;
 use axum::Json;
 use axum::extract::State;
 use serde::Deserialize;
 pub(super) use summaries::{Summaries, keep_current};
+use trimtab_history::timeline::{Interruption, Timeline};
 use utoipa::IntoParams;
 
 use self::summaries::{OPEN_ENDED, extend};
-use self::timeline::Timeline;
 use super::Server;
 use super::budget::Work;
 use super::error::{ApiError, Query, Reply};
 use super::lookup::OwnJob;
+use crate::api::Recovery;
 
 /// Which steps to summarise.
 #[derive(Deserialize, IntoParams)]
@@ -53,8 +53,24 @@ pub(super) async fn timeline(
         extend(&mut summary, &leader, &view, to_step).await?;
         let mut timeline = summary.timeline(query.layer.unwrap_or(0));
         view.submission.job.spec.fork.iter().for_each(|fork| timeline.note_fork_at(fork.step));
-        timeline.add_causes(&view.recoveries);
+        add_causes(&mut timeline, &view.recoveries);
         Ok(Json(timeline))
     };
     server.budgets.run(&caller, Work::History, summarize).await
+}
+
+/// Adds the recoveries that the leader saw. It knows their causes, and also those too short to show in the records.
+fn add_causes(Timeline { from_step, to_step, recoveries, .. }: &mut Timeline, seen: &[Recovery]) {
+    for seen in seen.iter().filter(|seen| (*from_step..=*to_step).contains(&seen.step)) {
+        let (step, cause) = (seen.step, Some(seen.cause.clone()));
+        match recoveries.binary_search_by_key(&step, |found| found.step) {
+            Ok(index) => recoveries[index].cause = cause,
+            Err(index) => {
+                let (saved_at, gap_seconds, hosts) = (seen.at, seen.seconds, seen.hosts);
+                let unmarked =
+                    Interruption { step, saved_at, gap_seconds, hosts, left: vec![], joined: vec![], cause };
+                recoveries.insert(index, unmarked);
+            }
+        }
+    }
 }

@@ -2,7 +2,7 @@
 //!
 //! Saved steps never change, so a summary only grows at its end, and any summary can be evicted. The summary
 //! of a running job is extended from records that the leader has in memory. Older history is read from the
-//! hosts only on request.
+//! hosts only on request, and a long run of it from the summaries that are saved with it.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,17 +11,19 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use trimtab_checkpoint::JobId;
 use trimtab_coordinator::{JobView, Leader};
+use trimtab_history::timeline::Summary;
 
-use super::timeline::Summary;
 use crate::api::JobState;
 use crate::server::Server;
 use crate::server::error::ApiError;
-use crate::server::history::{RECENT_STEPS, read_steps, steps_per_page};
+use crate::server::history::RECENT_STEPS;
 
 /// The `to_step` of a summary that keeps growing with its job.
 pub(super) const OPEN_ENDED: u64 = u64::MAX;
 /// A request reads history for about this long, then answers with what it has.
 const READING_TIME: Duration = Duration::from_millis(400);
+/// A saved summary stands in for its steps only if the plot still has this many points.
+const POINTS_MIN: u64 = 64;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
 /// A summary takes at most 3.2 kB for each expert of each layer. The cache holds this many experts in all.
 const CACHED_EXPERTS_MAX: usize = 1 << 16;
@@ -89,13 +91,11 @@ pub(super) async fn extend(
     view: &JobView,
     to_step: u64,
 ) -> Result<(), ApiError> {
-    let started = Instant::now();
-    while let missing @ 1.. = (to_step.min(view.saved_step) + 1).saturating_sub(summary.next_step())
-        && started.elapsed() < READING_TIME
-    {
-        let limit = steps_per_page(view).min(missing as usize);
-        for record in read_steps(leader, view, summary.next_step(), limit).await? {
-            summary.push(record);
+    let (started, last) = (Instant::now(), to_step.min(view.saved_step));
+    let steps_per_span_max = (last + 1).saturating_sub(summary.first_step()) / POINTS_MIN;
+    while summary.next_step() <= last && started.elapsed() < READING_TIME {
+        for span in leader.spans(&view.id, summary.next_step(), last, steps_per_span_max).await? {
+            summary.push(span);
         }
         tokio::task::yield_now().await;
     }

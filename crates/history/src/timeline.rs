@@ -2,16 +2,18 @@
 //!
 //! No step is skipped, so one bad step in 100,000 still shows as a peak. When there are too many points,
 //! neighbours are merged in pairs, so memory does not grow with the job.
+//!
+//! A [`Span`] is saved with each sealed file. If you change its fields, raise `SUMMARY_FORMAT` in `sealed.rs`.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use trimtab_engine::METRICS_MAX;
+use trimtab_train::StepRecord;
 use utoipa::ToSchema;
 
-use crate::api::{Recovery, StepRecord};
-
-/// About the width of a plot in pixels. It must be even.
+/// About the width of a plot in pixels.
 const POINTS_MAX: usize = 400;
 const HEAT_ROWS_MAX: usize = 256;
 const RECOVERIES_MAX: usize = 100;
@@ -25,7 +27,7 @@ pub struct Timeline {
     pub from_step: u64,
     /// The last step summarised so far. If it is short of what was asked for, ask again.
     pub to_step: u64,
-    /// Steps in each point; the last point may have fewer.
+    /// Steps in a usual point. Each point says which it has.
     pub steps_per_point: u64,
     /// In order.
     pub points: Vec<Point>,
@@ -81,7 +83,7 @@ pub struct Point {
 }
 
 /// A change of hosts or a pause in saving, as the step records show it.
-#[derive(Clone, Serialize, ToSchema)]
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
 pub struct Interruption {
     /// The first step saved afterwards.
     pub step: u64,
@@ -104,42 +106,42 @@ impl Timeline {
     pub fn note_fork_at(&mut self, step: u64) {
         self.recoveries.retain(|it| it.step != step + 1);
     }
-
-    /// Adds the recoveries that the leader saw. It knows their causes, and also those too short to show in
-    /// the records.
-    pub fn add_causes(&mut self, seen: &[Recovery]) {
-        for seen in seen.iter().filter(|seen| (self.from_step..=self.to_step).contains(&seen.step)) {
-            let (step, cause) = (seen.step, Some(seen.cause.clone()));
-            match self.recoveries.binary_search_by_key(&step, |found| found.step) {
-                Ok(index) => self.recoveries[index].cause = cause,
-                Err(index) => {
-                    let (saved_at, gap_seconds, hosts) = (seen.at, seen.seconds, seen.hosts);
-                    let unmarked = Interruption {
-                        step,
-                        saved_at,
-                        gap_seconds,
-                        hosts,
-                        left: vec![],
-                        joined: vec![],
-                        cause,
-                    };
-                    self.recoveries.insert(index, unmarked);
-                }
-            }
-        }
-    }
 }
 
-pub(super) struct Summary {
+/// The points of a run of steps that grows at its end.
+pub struct Summary {
     from_step: u64,
+    /// A point has the spans that begin within one multiple of this.
     steps_per_point: u64,
     buckets: Vec<Bucket>,
     recoveries: VecDeque<Interruption>,
-    previous: Option<StepRecord>,
+    previous: Option<Edge>,
 }
 
-#[derive(Default)]
+/// Consecutive steps, reduced to what one point of a plot needs.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Span {
+    first: Edge,
+    last: Edge,
+    bucket: Bucket,
+    recoveries: VecDeque<Interruption>,
+}
+
+/// What it takes to time a step against its neighbour in another span.
+#[derive(Clone, Serialize, Deserialize)]
+struct Edge {
+    step: u64,
+    saved_at: f64,
+    finished_at: f64,
+    work_seconds: f64,
+    kept_tokens: f64,
+    /// Sorted.
+    hosts: Arc<[String]>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 struct Bucket {
+    first_step: u64,
     steps: u64,
     loss_sum: f64,
     heldout_loss: Option<f64>,
@@ -155,18 +157,56 @@ struct Bucket {
     rerouted_share_sum: f64,
     busiest_host: f64,
     hottest_expert: f64,
-    seconds_sums: Vec<(&'static str, f64)>,
+    seconds_sums: BTreeMap<String, f64>,
     /// Each with its number of steps.
     metric_sums: BTreeMap<String, (f64, u64)>,
     layers: Vec<BucketLayer>,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 struct BucketLayer {
     demand_sums: Vec<f32>,
     bias_e4: Vec<i32>,
 }
 
+impl Span {
+    /// The span of one step.
+    pub fn of(record: &StepRecord) -> Self {
+        let edge = Edge {
+            step: record.step,
+            saved_at: record.saved_at,
+            finished_at: record.finished_at(),
+            work_seconds: record.seconds.total(),
+            kept_tokens: record.tokens as f64 * (1.0 - record.dropped_share()),
+            hosts: record.layers.iter().take(1).flat_map(|layer| layer.host_load.keys().cloned()).collect(),
+        };
+        Self { first: edge.clone(), last: edge, bucket: Bucket::of(record), recoveries: VecDeque::new() }
+    }
+
+    /// The span of `later` and the steps just before it.
+    pub(crate) fn join(earlier: Option<Self>, mut later: Self) -> Self {
+        let Some(Self { first, last, mut bucket, mut recoveries }) = earlier else { return later };
+        later.follow(&last);
+        bucket.absorb(later.bucket);
+        keep_newest(&mut recoveries, later.recoveries);
+        Self { first, last: later.last, bucket, recoveries }
+    }
+
+    /// Times its first step, now that the one before is known.
+    fn follow(&mut self, before: &Edge) {
+        self.bucket.timed_tokens += self.first.kept_tokens;
+        self.bucket.timed_seconds += (self.first.finished_at - before.finished_at).max(0.0);
+        recovery_between(before, &self.first).into_iter().for_each(|found| self.recoveries.push_front(found));
+    }
+}
+
+fn keep_newest(recoveries: &mut VecDeque<Interruption>, later: VecDeque<Interruption>) {
+    recoveries.extend(later);
+    recoveries.drain(..recoveries.len().saturating_sub(RECOVERIES_MAX));
+}
+
 impl Summary {
+    /// A summary that has no step yet.
     pub fn starting_at(from_step: u64) -> Self {
         Self {
             from_step,
@@ -177,46 +217,48 @@ impl Summary {
         }
     }
 
-    pub fn next_step(&self) -> u64 {
-        self.previous.as_ref().map_or(self.from_step, |record| record.step + 1)
+    /// The step that it starts at.
+    pub fn first_step(&self) -> u64 {
+        self.from_step
     }
 
-    /// Adds the record of [`Summary::next_step`].
-    pub fn push(&mut self, record: StepRecord) {
-        assert_eq!(record.step, self.next_step(), "steps are summarised in order");
-        let gap_seconds =
-            self.previous.as_ref().map(|previous| (record.finished_at() - previous.finished_at()).max(0.0));
-        let bucket = Bucket::of(&record, gap_seconds);
+    /// The first step that it lacks.
+    pub fn next_step(&self) -> u64 {
+        self.previous.as_ref().map_or(self.from_step, |edge| edge.step + 1)
+    }
+
+    /// Adds a span that begins at [`Summary::next_step`].
+    pub fn push(&mut self, mut span: Span) {
+        assert_eq!(span.first.step, self.next_step(), "steps are summarised in order");
+        self.previous.iter().for_each(|previous| span.follow(previous));
+        while (span.first.step - self.from_step) / self.steps_per_point >= POINTS_MAX as u64 {
+            self.steps_per_point *= 2;
+            std::mem::take(&mut self.buckets).into_iter().for_each(|bucket| self.add(bucket));
+        }
+        self.add(span.bucket);
+        keep_newest(&mut self.recoveries, span.recoveries);
+        self.previous = Some(span.last);
+    }
+
+    fn add(&mut self, bucket: Bucket) {
+        let point = |bucket: &Bucket| (bucket.first_step - self.from_step) / self.steps_per_point;
         match self.buckets.last_mut() {
-            Some(last) if last.steps < self.steps_per_point => last.absorb(bucket),
+            Some(last) if point(last) == point(&bucket) => last.absorb(bucket),
             _ => self.buckets.push(bucket),
         }
-        if self.buckets.len() > POINTS_MAX {
-            self.halve();
-        }
-        if let Some(recovery) =
-            self.previous.as_ref().and_then(|previous| recovery_between(previous, &record))
-        {
-            if self.recoveries.len() == RECOVERIES_MAX {
-                self.recoveries.pop_front();
-            }
-            self.recoveries.push_back(recovery);
-        }
-        self.previous = Some(record);
     }
 
     /// With the heat maps of `layer`, which are empty if there is no such layer.
     pub fn timeline(&self, layer: usize) -> Timeline {
-        let layers = self.previous.as_ref().map_or(&[][..], |record| &record.layers);
-        let experts = layers.first().map_or(0, |layer| layer.demand.len());
+        let layers = self.buckets.last().map_or(&[][..], |bucket| &bucket.layers);
+        let experts = layers.first().map_or(0, |layer| layer.demand_sums.len());
         let experts_per_row = experts.div_ceil(HEAT_ROWS_MAX).max(1);
-        let first_steps = (self.from_step..).step_by(self.steps_per_point as usize);
         let heat = || self.buckets.iter().filter_map(|bucket| bucket.layers.get(layer));
         Timeline {
             from_step: self.from_step,
             to_step: self.next_step() - 1,
             steps_per_point: self.steps_per_point,
-            points: self.buckets.iter().zip(first_steps).map(|(bucket, step)| bucket.point(step)).collect(),
+            points: self.buckets.iter().map(Bucket::point).collect(),
             layers: layers.len(),
             experts,
             experts_per_row,
@@ -227,25 +269,17 @@ impl Summary {
             recoveries: self.recoveries.iter().cloned().collect(),
         }
     }
-
-    fn halve(&mut self) {
-        let mut narrow = std::mem::take(&mut self.buckets).into_iter();
-        while let Some(mut wide) = narrow.next() {
-            narrow.next().into_iter().for_each(|second| wide.absorb(second));
-            self.buckets.push(wide);
-        }
-        self.steps_per_point *= 2;
-    }
 }
 
 impl Bucket {
-    fn of(record: &StepRecord, gap_seconds: Option<f64>) -> Self {
+    fn of(record: &StepRecord) -> Self {
         let dropped_share = record.dropped_share();
         let layers = record.layers.iter().map(|layer| BucketLayer {
             demand_sums: layer.demand.iter().map(|&demand| demand as f32).collect(),
             bias_e4: layer.bias_e4.clone(),
         });
         Self {
+            first_step: record.step,
             steps: 1,
             loss_sum: record.loss,
             heldout_loss: record.heldout_loss,
@@ -257,14 +291,14 @@ impl Bucket {
             learning_rate_sum: record.learning_rate,
             gradient_norm_sum: record.gradient_norm,
             gradient_norm_peak: record.gradient_norm,
-            timed_tokens: gap_seconds.map_or(0.0, |_| record.tokens as f64 * (1.0 - dropped_share)),
-            timed_seconds: gap_seconds.unwrap_or(0.0),
+            timed_tokens: 0.0,
+            timed_seconds: 0.0,
             dropped_share_sum: dropped_share,
             dropped_share_peak: dropped_share,
             rerouted_share_sum: record.rerouted_share(),
             busiest_host: record.busiest_host(),
             hottest_expert: record.hottest_expert(),
-            seconds_sums: record.seconds.parts().into(),
+            seconds_sums: record.seconds.parts().map(|(kind, seconds)| (kind.to_owned(), seconds)).into(),
             metric_sums: record
                 .metrics
                 .iter()
@@ -289,7 +323,9 @@ impl Bucket {
         self.dropped_share_peak = self.dropped_share_peak.max(later.dropped_share_peak);
         self.busiest_host = self.busiest_host.max(later.busiest_host);
         self.hottest_expert = self.hottest_expert.max(later.hottest_expert);
-        self.seconds_sums.iter_mut().zip(later.seconds_sums).for_each(|(sum, part)| sum.1 += part.1);
+        for (kind, seconds) in later.seconds_sums {
+            *self.seconds_sums.entry(kind).or_default() += seconds;
+        }
         for (name, (sum, steps)) in later.metric_sums {
             if self.metric_sums.len() < METRICS_MAX || self.metric_sums.contains_key(&name) {
                 let total = self.metric_sums.entry(name).or_default();
@@ -302,11 +338,11 @@ impl Bucket {
         }
     }
 
-    fn point(&self, first_step: u64) -> Point {
+    fn point(&self) -> Point {
         let mean = |sum: f64| (sum / self.steps as f64) as f32;
         Point {
-            first_step,
-            last_step: first_step + self.steps - 1,
+            first_step: self.first_step,
+            last_step: self.first_step + self.steps - 1,
             loss: mean(self.loss_sum),
             heldout_loss: self.heldout_loss.map(|loss| loss as f32),
             heldout_by_source: self.heldout_by_source.clone(),
@@ -319,7 +355,7 @@ impl Bucket {
             rerouted_share: mean(self.rerouted_share_sum),
             busiest_host: self.busiest_host as f32,
             hottest_expert: self.hottest_expert as f32,
-            seconds: self.seconds_sums.iter().map(|&(kind, sum)| (kind.to_owned(), mean(sum))).collect(),
+            seconds: self.seconds_sums.iter().map(|(kind, &sum)| (kind.clone(), mean(sum))).collect(),
             metrics: self
                 .metric_sums
                 .iter()
@@ -344,33 +380,31 @@ fn extremes(values: &[i32], per_row: usize, neutral: i32) -> Vec<i32> {
         .collect()
 }
 
-fn recovery_between(before: &StepRecord, after: &StepRecord) -> Option<Interruption> {
-    let (old, new) = (&before.layers.first()?.host_load, &after.layers.first()?.host_load);
-    let gap_seconds = after.finished_at() - before.finished_at();
-    let work_seconds = before.seconds.total().max(after.seconds.total());
-    let only_in = |these: &BTreeMap<String, u64>, those: &BTreeMap<String, u64>| {
-        these.keys().filter(|host| !those.contains_key(*host)).cloned().collect()
+fn recovery_between(before: &Edge, after: &Edge) -> Option<Interruption> {
+    let (old, new) = (&before.hosts, &after.hosts);
+    let gap_seconds = after.finished_at - before.finished_at;
+    let work_seconds = before.work_seconds.max(after.work_seconds);
+    let only_in = |these: &[String], those: &[String]| {
+        these.iter().filter(|host| those.binary_search(host).is_err()).cloned().collect()
     };
-    (old.keys().ne(new.keys()) || gap_seconds > 2.0 * work_seconds + RECOVERY_SLACK_SECONDS).then(|| {
-        Interruption {
-            step: after.step,
-            saved_at: after.saved_at,
-            gap_seconds,
-            hosts: new.len(),
-            left: only_in(old, new),
-            joined: only_in(new, old),
-            cause: None,
-        }
+    (old != new || gap_seconds > 2.0 * work_seconds + RECOVERY_SLACK_SECONDS).then(|| Interruption {
+        step: after.step,
+        saved_at: after.saved_at,
+        gap_seconds,
+        hosts: new.len(),
+        left: only_in(old, new),
+        joined: only_in(new, old),
+        cause: None,
     })
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use trimtab_train::{Breakdown, LayerRecord};
 
     use super::*;
 
-    fn record(step: u64, experts: usize) -> StepRecord {
+    pub(crate) fn record(step: u64, experts: usize) -> StepRecord {
         let host_load = [("a".into(), 50), ("b".into(), 50)].into();
         let layer = LayerRecord {
             demand: vec![10; experts],
@@ -399,7 +433,7 @@ mod tests {
                 record.layers[0].host_load.insert("a".into(), 150);
                 record.gradient_norm = 9.0;
             }
-            summary.push(record);
+            summary.push(Span::of(&record));
         }
         let Timeline { points, demand_percent, recoveries, .. } = summary.timeline(0);
         assert!(points.len() <= POINTS_MAX && recoveries.is_empty());
@@ -421,7 +455,7 @@ mod tests {
         records[3..].iter_mut().for_each(|record| record.saved_at += 9.0);
         records[4].layers[0].host_load.remove("b");
         let mut summary = Summary::starting_at(5);
-        records.into_iter().for_each(|record| summary.push(record));
+        records.into_iter().for_each(|record| summary.push(Span::of(&record)));
         let found = summary
             .timeline(0)
             .recoveries

@@ -1,0 +1,78 @@
+//! Keeping a job off the disks that have no room for it.
+//!
+//! Invariant: a full disk never fails a job. The job goes on without that host, or stalls and says why, until an inventory
+//! shows the room that it asked for. Meanwhile the repairer moves history to whichever disks have more.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tokio::time::Instant;
+use trimtab_checkpoint::{HostId, JobId};
+use trimtab_protocol::Fault;
+
+use crate::term::Term;
+use crate::term::host::HostEntry;
+
+/// An abandoned step frees the very room that it had taken, which must not start the job again and again.
+const LEFT_OUT_FOR_MIN: Duration = Duration::from_secs(3);
+
+/// The hosts on which one job may neither train nor keep copies.
+#[derive(Default)]
+pub(crate) struct FullDisks(BTreeMap<HostId, Shortage>);
+
+struct Shortage {
+    free_bytes_needed: u64,
+    since: Instant,
+    why: String,
+}
+
+/// Takes in the faults that ended a generation of `job`. Says whether full disks explain them all.
+pub(crate) fn leave_out(term: &Term, job: &JobId, faults: &[(HostId, Fault)]) -> bool {
+    for (_, fault) in faults {
+        if let Fault::DiskFull { host, free_bytes_needed, .. } = fault {
+            let shortage = Shortage {
+                free_bytes_needed: *free_bytes_needed,
+                since: Instant::now(),
+                why: fault.to_string(),
+            };
+            term.with_job(job, |entry| entry.live.full_disks.0.insert(host.clone(), shortage));
+            term.repair.notify_one();
+        }
+    }
+    let mut causes = faults.iter().filter(|(_, fault)| !matches!(fault, Fault::Closed(_))).peekable();
+    causes.peek().is_some() && causes.all(|(_, fault)| cause(fault).is_some())
+}
+
+/// What to tell the job's owner, if `fault` is a full disk.
+pub(crate) fn cause(fault: &Fault) -> Option<String> {
+    matches!(fault, Fault::DiskFull { .. }).then(|| fault.to_string())
+}
+
+impl FullDisks {
+    /// Forgets the hosts that have room again, or have left the pool.
+    pub fn review(&mut self, hosts: &BTreeMap<HostId, HostEntry>) {
+        self.0.retain(|id, Shortage { free_bytes_needed, since, .. }| {
+            hosts.get(id).is_some_and(|host| {
+                host.free_bytes < Some(*free_bytes_needed) || since.elapsed() < LEFT_OUT_FOR_MIN
+            })
+        });
+    }
+
+    pub fn has(&self, host: &HostId) -> bool {
+        self.0.contains_key(host)
+    }
+
+    /// Each host, and what is wrong with it.
+    pub fn reasons(&self) -> impl Iterator<Item = (&HostId, &str)> {
+        self.0.iter().map(|(host, shortage)| (host, shortage.why.as_str()))
+    }
+
+    /// What to tell the owner of a job that has no hosts, if any disk is full.
+    pub fn describe(&self) -> Option<String> {
+        let others = match self.0.len() {
+            0 | 1 => String::new(),
+            count => format!(", and {} more are full", count - 1),
+        };
+        let remedy = "add a host, or `trimtab delete` jobs that have ended, and it goes on by itself";
+        self.reasons().next().map(|(_, why)| format!("it waits for disk space: {why}{others}; {remedy}"))
+    }
+}

@@ -1,0 +1,128 @@
+//! One job in one pass of the repairer: which files it needs, who holds each, and what its owner is told of that.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::files::{File, FileId, Kind};
+use trimtab_checkpoint::saved::{Manifest, Shard};
+use trimtab_recovery::inventory::Inventory;
+use trimtab_recovery::needs::{Manifests, Needs, Wanted};
+
+use super::{Snapshot, whole_forms};
+use crate::jobs::restore::{describe_chunks, describe_file};
+use crate::term::Term;
+use crate::term::job::Copies;
+
+/// The files that name all others of a job.
+pub(super) struct JobFiles {
+    pub id: JobId,
+    pub snapshot: Snapshot,
+    pub submission: File,
+    manifests: Manifests,
+    /// Of the newest step.
+    whole_forms: Vec<Shard>,
+}
+
+pub(super) struct JobRepair<'a> {
+    pub files: &'a JobFiles,
+    pub needs: Needs<'a>,
+    /// For each wanted file, the hosts that have it and are not draining.
+    pub holders: Vec<Vec<usize>>,
+}
+
+impl JobFiles {
+    pub fn new(id: JobId, snapshot: Snapshot, manifests: Manifests) -> Self {
+        let newest = manifests.first().and_then(|(id, manifest)| Some(manifest.as_ref()?.whole_forms(id)));
+        let submission = snapshot.record.submission.to_file(&id);
+        Self { submission, id, snapshot, manifests, whole_forms: newest.unwrap_or_default() }
+    }
+
+    /// Does nothing unless the job is at rest, and its newest step has a gradient log.
+    pub async fn store_whole_forms(&self, term: &Term, inventory: &Inventory) {
+        let record = &self.snapshot.record;
+        if let Some(manifest) =
+            self.newest().filter(|_| !self.whole_forms.is_empty() && !record.wants_hosts())
+        {
+            whole_forms::store(term, inventory, &record.submission.job, manifest, &self.whole_forms).await;
+        }
+    }
+
+    pub fn copies(&self) -> usize {
+        self.snapshot.record.submission.job.spec.save.copies
+    }
+
+    pub fn newest(&self) -> Option<&Manifest> {
+        self.manifests.first()?.1.as_deref()
+    }
+}
+
+impl<'a> JobRepair<'a> {
+    pub fn new(files: &'a JobFiles, inventory: &Inventory) -> Self {
+        let JobFiles { snapshot, submission, manifests, .. } = files;
+        let mut needs = Needs::new(&snapshot.record, submission.id(), manifests, snapshot.is_short_lived);
+        needs.keep(&files.whole_forms);
+        let holders = needs.wanted.iter().map(|wanted| inventory.lasting_holders(wanted.file)).collect();
+        Self { files, needs, holders }
+    }
+
+    fn short(&self) -> impl Iterator<Item = (&Wanted<'a>, &Vec<usize>)> {
+        self.needs.wanted.iter().zip(&self.holders).filter(|(_, holders)| holders.len() < self.files.copies())
+    }
+
+    /// Tells of missing copies before they are made. A file that has none may yet be salvaged, so that verdict waits.
+    pub fn publish_if_short(&self, term: &Term, inventory: &Inventory) {
+        if self.short().next().is_some() && self.lost(inventory).is_none() {
+            self.publish(term, inventory);
+        }
+    }
+
+    /// Says whether the job is current, and has all its copies.
+    pub fn publish(&self, term: &Term, inventory: &Inventory) -> bool {
+        let mut holder_sets = BTreeMap::new();
+        for holders in &self.holders {
+            let ids = holders.iter().map(|&host| inventory.hosts[host].peer.id.clone());
+            *holder_sets.entry(Vec::from_iter(BTreeSet::from_iter(ids))).or_default() += 1;
+        }
+        let domain_of = |id: &_| Some(inventory.host(id)?.domain.as_str());
+        let copies = Copies::count(self.files.copies(), &holder_sets, domain_of, self.lost(inventory));
+        term.with_job(&self.files.id, |entry| {
+            let is_safe = copies.files_short == 0 && entry.live.is_current;
+            (entry.live.copies, entry.live.holder_sets) = (Some(copies), holder_sets);
+            is_safe
+        })
+    }
+
+    fn lost(&self, inventory: &Inventory) -> Option<String> {
+        // The record has the submission too.
+        let is_gone = |(wanted, holders): &(&Wanted<'_>, &Vec<usize>)| {
+            holders.is_empty()
+                && wanted.file.kind != Kind::Submission
+                && inventory.holders(wanted.file).intact.is_empty()
+        };
+        let (Wanted { file, shard, .. }, _) = self.short().find(is_gone)?;
+        let job = &self.files.snapshot.record.submission.job;
+        let chunks = shard.map(|shard| shard.chunks.iter().map(|chunk| chunk.index).collect());
+        let what = chunks.map_or_else(|| describe_file(file), |it| describe_chunks(job, file.step, it));
+        Some(inventory.describe_missing(file, &what))
+    }
+
+    pub fn garbage<'b>(&'b self, inventory: &'b Inventory) -> impl Iterator<Item = &'b FileId> {
+        let (is_read, submission_is_safe) =
+            (self.files.snapshot.in_use, self.holders[0].len() >= self.files.copies());
+        inventory
+            .files(&self.files.id)
+            .filter(move |file| !is_read && self.needs.is_garbage(file, submission_is_safe))
+    }
+
+    /// The files of which no holder may leave the pool.
+    pub fn needing_every_copy<'b>(
+        &'b self,
+        term: &Term,
+        inventory: &'b Inventory,
+    ) -> impl Iterator<Item = &'b FileId> {
+        let id = &self.files.id;
+        let known_step = term.with_job(id, |entry| entry.live.proven_step.max(entry.record.saved_step()));
+        let in_doubt = inventory.files(id).filter(move |file| self.needs.is_in_doubt(file, known_step));
+        self.short().map(|(wanted, _)| wanted.file).chain(in_doubt)
+    }
+}

@@ -1,0 +1,113 @@
+//! The order in which missing copies are made.
+//!
+//! Invariants:
+//! - Every job's state comes before any history, and a small job's before a large one's.
+//! - Content that forks share travels once. Its other names become links.
+//! - What failed in the last pass comes last in this one, so that it cannot take every pass's time.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use tokio::time::Instant;
+use trimtab_checkpoint::files::{FileId, Kind};
+use trimtab_recovery::inventory::Inventory;
+
+use super::job::JobRepair;
+use crate::jobs::restore::salvage;
+use crate::term::Term;
+
+const REPAIRS_AT_ONCE: usize = 8;
+/// No copy is begun after this long. The next pass goes on at once, and puts first whatever has been lost meanwhile.
+const COPYING_TIME: Duration = Duration::from_millis(1500);
+/// Smaller files are copied as soon as they are linked, and thousands of jobs may have the same one by chance.
+const LINKED_BYTES_MIN: u64 = 4 << 10;
+
+/// A job's index, and that of one of its wanted files.
+type Place = (usize, usize);
+
+#[derive(Default)]
+pub(super) struct RepairQueue {
+    failed: BTreeSet<FileId>,
+}
+
+impl RepairQueue {
+    /// Makes copies, and notes the new holders in `jobs`. Says whether it came to every file.
+    pub async fn run(&mut self, term: &Term, jobs: &mut [JobRepair<'_>], inventory: &Inventory) -> bool {
+        let deadline = Instant::now() + COPYING_TIME;
+        let repairs =
+            self.in_order(jobs).into_iter().map(|twins| repair(term, jobs, twins, inventory, deadline));
+        let outcomes: Vec<_> =
+            stream::iter(Vec::from_iter(repairs)).buffer_unordered(REPAIRS_AT_ONCE).collect().await;
+        self.failed.clear();
+        let mut is_finished = true;
+        for ((job, index), outcome) in outcomes.into_iter().flatten() {
+            let job = &mut jobs[job];
+            is_finished &= outcome.is_some();
+            let Some(holders) = outcome else { continue };
+            if holders.len() < job.files.copies() {
+                self.failed.insert(job.needs.wanted[index].file.clone());
+            }
+            job.holders[index] = holders;
+        }
+        is_finished
+    }
+
+    /// The files that last, grouped by their content. Within a group, the one with the most copies is first.
+    fn in_order(&self, jobs: &[JobRepair<'_>]) -> Vec<Vec<Place>> {
+        let mut groups: BTreeMap<_, Vec<Place>> = BTreeMap::new();
+        for (job, JobRepair { needs, .. }) in jobs.iter().enumerate() {
+            for (index, wanted) in
+                needs.wanted.iter().enumerate().filter(|(_, wanted)| !wanted.is_short_lived)
+            {
+                let alone = (wanted.file.bytes < LINKED_BYTES_MIN).then_some((job, index));
+                groups.entry((alone, *wanted.file.hash().as_bytes())).or_default().push((job, index));
+            }
+        }
+        let is_history = |file: &FileId| matches!(file.kind, Kind::Records | Kind::Drops);
+        let state_bytes = Vec::from_iter(jobs.iter().map(|job| {
+            job.needs.wanted.iter().filter(|it| !is_history(it.file)).map(|it| it.file.bytes).sum::<u64>()
+        }));
+        let rank = |&(job, index): &Place| {
+            let file = jobs[job].needs.wanted[index].file;
+            (self.failed.contains(file), is_history(file), state_bytes[job], (job, index))
+        };
+        let mut groups = Vec::from_iter(groups.into_values());
+        groups
+            .iter_mut()
+            .for_each(|twins| twins.sort_by_key(|&(job, index)| Reverse(jobs[job].holders[index].len())));
+        groups.sort_by_cached_key(|twins| twins.iter().map(rank).min());
+        groups
+    }
+}
+
+/// The holders of each of `twins` afterwards, or `None` where there was no time left to try.
+async fn repair(
+    term: &Term,
+    jobs: &[JobRepair<'_>],
+    twins: Vec<Place>,
+    inventory: &Inventory,
+    deadline: Instant,
+) -> Vec<(Place, Option<Vec<usize>>)> {
+    let (mut outcomes, mut first) = (Vec::new(), None::<(&FileId, Vec<usize>)>);
+    for (job, index) in twins {
+        let (JobRepair { files, needs, .. }, has_none) =
+            (&jobs[job], |file| inventory.holders(file).intact.is_empty());
+        let wanted = &needs.wanted[index];
+        // A file without an intact copy would otherwise be reported as lost.
+        if Instant::now() >= deadline && !has_none(wanted.file) {
+            outcomes.push(((job, index), None));
+            continue;
+        }
+        let content = match wanted.shard {
+            Some(shard) if has_none(wanted.file) => salvage(term, inventory, shard).await.ok(),
+            _ => (wanted.file == files.submission.id()).then(|| files.submission.clone()),
+        };
+        let twin = first.as_ref().map(|(twin, holders)| (*twin, &holders[..]));
+        let holders = inventory.replicate_beside(wanted.file, content.as_ref(), files.copies(), twin).await;
+        first.get_or_insert((wanted.file, holders.clone()));
+        outcomes.push(((job, index), Some(holders)));
+    }
+    outcomes
+}

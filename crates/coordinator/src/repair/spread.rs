@@ -1,0 +1,119 @@
+//! Moves closed history files to emptier disks, as [`trimtab_recovery::spread`] decides.
+//!
+//! Invariants:
+//! - A copy is removed only after `save.copies` other hosts have each reread theirs.
+//! - No removal is sent while somebody reads the job, or while the lease has lapsed. One that a deposed leader had sent
+//!   already can leave a file one copy short, until the next pass.
+//! - The names that forks give to one content move together, and stay links.
+
+use std::{collections::BTreeMap, future::poll_fn, pin::pin, task::Poll};
+
+use futures::{StreamExt, stream};
+use trimtab_checkpoint::files::FileId;
+use trimtab_checkpoint::saved::history;
+use trimtab_recovery::inventory::Inventory;
+use trimtab_recovery::spread::{Content, Move, Site, plan};
+
+use super::job::JobRepair;
+use crate::election;
+use crate::term::Term;
+
+/// Training needs the links too, and the next pass should come soon.
+const BYTES_PER_PASS: u64 = 128 << 20;
+const MOVES_AT_ONCE: usize = 4;
+
+/// The moves of one pass.
+#[derive(Default)]
+pub(super) struct Spread {
+    contents: Vec<Content>,
+    /// The names of each content.
+    names: Vec<Vec<FileId>>,
+    moves: Vec<Move>,
+}
+
+impl Spread {
+    pub fn plan(term: &Term, jobs: &[JobRepair<'_>], inventory: &Inventory) -> Self {
+        let mut spread = Self::default();
+        if !term.config.trains || !term.state.lock().register.is_settled() {
+            return spread;
+        }
+        let mut sites = Vec::from_iter(inventory.hosts.iter().enumerate().map(|(index, host)| Site {
+            domain: &host.domain,
+            is_open: !host.draining && !host.in_backoff,
+            history_bytes: 0,
+            room_bytes: inventory.room_bytes(index),
+        }));
+        let mut by_content = BTreeMap::new();
+        for JobRepair { files, .. } in jobs {
+            let Some(manifest) = files.newest() else { continue };
+            for file in manifest.closed_history_files() {
+                let (holders, copies) = (inventory.lasting_holders(file), files.copies());
+                let index =
+                    *by_content.entry((*file.hash().as_bytes(), holders.clone())).or_insert_with(|| {
+                        holders.iter().for_each(|&host| sites[host].history_bytes += file.bytes);
+                        spread.contents.push(Content { bytes: file.bytes, holders, copies });
+                        spread.names.push(Vec::new());
+                        spread.names.len() - 1
+                    });
+                spread.contents[index].copies = spread.contents[index].copies.max(copies);
+                spread.names[index].push(file.clone());
+            }
+            // The unsealed records grow and shrink. Counted as they are, they would push files away and draw them back.
+            let unsealed = history::still_unsealed(&manifest.records);
+            let bytes: u64 = unsealed.iter().map(|segment| segment.file.bytes).sum();
+            let will_seal = files.snapshot.record.wants_hosts() && unsealed.len() < manifest.records.len();
+            let peak_bytes = if will_seal { bytes.max(term.config.platform.seal_bytes) } else { bytes };
+            for host in
+                manifest.records.last().map(|last| inventory.lasting_holders(&last.file)).unwrap_or_default()
+            {
+                sites[host].history_bytes += peak_bytes;
+                sites[host].room_bytes = sites[host].room_bytes.saturating_sub(peak_bytes - bytes);
+            }
+        }
+        spread.moves = plan(sites, &spread.contents, BYTES_PER_PASS);
+        spread
+    }
+
+    /// Says whether any copy has moved. The repairer must hold no pins.
+    pub async fn carry_out(&self, term: &Term, inventory: &Inventory) -> bool {
+        let moves = Vec::from_iter(self.moves.iter().map(|planned| self.move_copy(term, inventory, planned)));
+        stream::iter(moves).buffer_unordered(MOVES_AT_ONCE).collect::<Vec<bool>>().await.contains(&true)
+    }
+
+    async fn move_copy(
+        &self,
+        term: &Term,
+        inventory: &Inventory,
+        &Move { content, from, to }: &Move,
+    ) -> bool {
+        let names = &self.names[content];
+        let is_in_use = || {
+            let is_read =
+                |name: &FileId| term.with_job(&name.job, |entry| entry.pinned_steps().next().is_some());
+            names.iter().any(is_read)
+        };
+        if is_in_use() {
+            return false;
+        }
+        for (index, name) in names.iter().enumerate() {
+            if let Some(target) = to.map(|to| &inventory.hosts[to]) {
+                let is_linked = inventory.link(target, names[..index].first(), name).await;
+                if !is_linked && !inventory.write(target, name, None).await {
+                    return false;
+                }
+            }
+            for &host in self.contents[content].holders.iter().filter(|&&host| host != from).chain(&to) {
+                if !inventory.check(&inventory.hosts[host], name).await {
+                    return false;
+                }
+            }
+        }
+        if election::is_held(&*term.config.store, term.id).await != Ok(true) || is_in_use() {
+            return false;
+        }
+        let mut removal = pin!(inventory.remove_where(names.iter().collect(), |host, _| host == from));
+        poll_fn(|context| if term.has_lapsed() { Poll::Ready(()) } else { removal.as_mut().poll(context) })
+            .await;
+        true
+    }
+}
