@@ -40,7 +40,9 @@ def fingerprint(value):
 
 def result(step):
     """The part of a step's record that hosts and faults must not change."""
-    layers = [[layer["demand"], layer["dropped"], layer["rerouted"], layer["bias_e4"]] for layer in step["layers"]]
+    layers = [
+        [layer["demand"], layer["dropped"], layer["rerouted"], layer["bias_e4"]] for layer in step["layers"]
+    ]
     return fingerprint([step["digest"], step["loss"], step["heldout_loss"], layers])
 
 

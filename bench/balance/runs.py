@@ -40,7 +40,13 @@ class Run:
         before = "code=0.6,docs=0.15,dictionary=0.15,german=0.05,japanese=0.03,russian=0.02"
         after = "code=0.1,docs=0.1,dictionary=0.2,german=0.1,japanese=0.35,russian=0.15"
         mixture = f"[{{from_step=1,weights={{{before}}}}},{{from_step={self.shift},weights={{{after}}}}}]"
-        fixed = [f"data.mixture={mixture}", "eval.every=100000", "eval.tokens=524288"]
+        # The study compares controllers by their drops.
+        fixed = [
+            f"data.mixture={mixture}",
+            "eval.every=100000",
+            "eval.tokens=524288",
+            "balance.overflow=drop",
+        ]
         return fixed + [f"{key}={toml(value)}" for key, value in self.settings.items()]
 
 

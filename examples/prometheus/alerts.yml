@@ -9,6 +9,14 @@ groups:
           summary: "Job {{ $labels.id }} drops {{ $value | humanizePercentage }} of its assignments"
           remedy: "`trimtab status {{ $labels.id }}` says which layers and sources, and what to change."
 
+      - alert: TrimtabReroutingHigh
+        expr: avg_over_time(trimtab_job_rerouted_ratio[10m]) > 0.05
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Job {{ $labels.id }} reroutes {{ $value | humanizePercentage }} of its assignments"
+          remedy: "`trimtab status {{ $labels.id }}` says what to change."
+
       - alert: TrimtabHostsUneven
         expr: avg_over_time(trimtab_job_busiest_host_ratio[10m]) > 1.3
         for: 5m
