@@ -25,6 +25,7 @@
 mod api;
 mod config;
 mod election;
+mod health;
 mod jobs;
 mod membership;
 mod policy;

@@ -16,11 +16,11 @@ use trimtab_train::StepRecord;
 
 use crate::api::view;
 use crate::election::store::Deposed;
+use crate::health::links::{self, Investigation};
 use crate::jobs::blame::{Suspicion, Verdict};
 use crate::jobs::generation::{Ending, Generation};
-use crate::jobs::links::Investigation;
 use crate::jobs::schedule::reschedule;
-use crate::jobs::{blame, full_disks, hung_data, links, output, own_code, records, recoveries};
+use crate::jobs::{blame, full_disks, hung_data, output, own_code, records, recoveries};
 use crate::register_sync;
 use crate::term::Term;
 use crate::term::job::{Interruption, JobEntry};

@@ -14,11 +14,12 @@ use trimtab_job::SelfTest;
 use trimtab_protocol::{Assignment, Fault, GenerationId, HostInfo, LastRank, Order, Report};
 
 use crate::election::store::Deposed;
+use crate::health::links;
 use crate::jobs::assign::assignments;
 use crate::jobs::blame::Verdict;
 use crate::jobs::restore::{Restored, restore};
 use crate::jobs::schedule::offers;
-use crate::jobs::{links, records, recoveries};
+use crate::jobs::{records, recoveries};
 use crate::term::host::HostEntry;
 use crate::term::{State, Term};
 use trimtab_recovery::ranks::in_rank_order;

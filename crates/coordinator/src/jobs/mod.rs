@@ -15,7 +15,6 @@ pub(crate) mod full_disks;
 mod generation;
 pub(crate) mod handover;
 mod hung_data;
-mod links;
 pub(crate) mod output;
 pub(crate) mod own_code;
 pub(crate) mod records;
@@ -23,7 +22,6 @@ mod recoveries;
 pub(crate) mod restore;
 pub(crate) mod schedule;
 mod uploads;
-mod verdict;
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
@@ -34,6 +32,7 @@ use tokio::{
 use trimtab_checkpoint::JobId;
 
 use crate::election::store::Deposed;
+use crate::health::links;
 use crate::jobs::schedule::reschedule;
 use crate::term::Term;
 

@@ -7,7 +7,7 @@ use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::HostId;
 use trimtab_protocol::{GenerationId, HostInfo, LastRank, Order, Report};
 
-use crate::term::backoff::Backoff;
+use crate::health::backoff::Backoff;
 
 #[derive(Default)]
 pub(crate) struct HostEntry {

@@ -5,7 +5,6 @@
 //! - All other state is soft. It is dropped with the term, and the next term rebuilds it.
 //! - The lock on the state is never held across an await.
 
-pub(crate) mod backoff;
 pub(crate) mod host;
 pub(crate) mod job;
 mod staleness;

@@ -23,7 +23,7 @@ pub(crate) struct Backoff {
     offences: u32,
     trusted_from: Option<Instant>,
     why: String,
-    /// Hosts that it cannot reach. It is in backoff for as long as there are any. See `jobs/links`.
+    /// Hosts that it cannot reach. It is in backoff for as long as there are any. See `links`.
     pub dead_links: Vec<HostId>,
     /// The last two peers with which its link failed, newest first. A probe that passes does not clear them.
     failed_peers: Vec<HostId>,

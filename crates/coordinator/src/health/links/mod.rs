@@ -22,7 +22,7 @@ use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol::Assignment;
 use trimtab_recovery::dead_links::{Cover, DeadLinks};
 
-pub(super) use self::investigation::{Investigation, probe_when_overdue};
+pub(crate) use self::investigation::{Investigation, probe_when_overdue};
 use self::round::{ProbeRound, Timeout};
 use crate::election::store::Deposed;
 use crate::jobs::schedule::reschedule;
@@ -38,7 +38,7 @@ fn is_implausible(cover: &Cover, round: &ProbeRound) -> bool {
 }
 
 /// The hosts that `job` has been granted, and that need a probe before it may use them.
-pub(super) fn unverified(state: &State, job: &JobId) -> Vec<HostId> {
+pub(crate) fn unverified(state: &State, job: &JobId) -> Vec<HostId> {
     let has_hope = |id: &HostId| state.hosts.get(id).is_some_and(|host| host.backoff.dead_links.is_empty());
     let joining = state.jobs[job].live.joining.iter();
     joining.filter(|(id, verified)| !**verified && has_hope(id)).map(|(id, _)| id.clone()).collect()
@@ -46,7 +46,7 @@ pub(super) fn unverified(state: &State, job: &JobId) -> Vec<HostId> {
 
 /// Probes the links between a job's new hosts and all its hosts, while it trains on. Each new host is then either
 /// verified or left out.
-pub(super) async fn verify_joining(term: Arc<Term>, job: JobId) -> Result<(), Deposed> {
+pub(crate) async fn verify_joining(term: Arc<Term>, job: JobId) -> Result<(), Deposed> {
     let (newcomers, members) = {
         let state = term.state.lock();
         let live = &state.jobs[&job].live;
@@ -96,7 +96,7 @@ fn leave_out(state: &mut State, round: &ProbeRound, cover: &Cover) {
 
 /// A host that is left out still serves its files, and a reader that tries it over a dead link waits out a timeout.
 /// So may any reader of a host that has failed with several peers, even if it passes probes.
-pub(super) fn read_over_dead_links_last(state: &State, mut assignments: Vec<Assignment>) -> Vec<Assignment> {
+pub(crate) fn read_over_dead_links_last(state: &State, mut assignments: Vec<Assignment>) -> Vec<Assignment> {
     let now = Instant::now();
     for Assignment { members, rank, sources, .. } in &mut assignments {
         let risk = |holder: &Peer| {
@@ -117,7 +117,7 @@ pub(super) fn read_over_dead_links_last(state: &State, mut assignments: Vec<Assi
 }
 
 /// Probes the dead links for as long as they keep a host out.
-pub(super) async fn recheck(term: &Term) -> Result<Infallible, Deposed> {
+pub(crate) async fn recheck(term: &Term) -> Result<Infallible, Deposed> {
     loop {
         sleep(RECHECK_PAUSE).await;
         let left_out: Vec<(HostId, Vec<HostId>)> = {

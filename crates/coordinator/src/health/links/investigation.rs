@@ -6,8 +6,8 @@ use tokio::time::{Instant, sleep};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_recovery::dead_links::{Cover, DeadLinks};
 
-use crate::jobs::links::round::{ProbeRound, Timeout};
-use crate::jobs::links::{culprits, is_implausible, leave_out};
+use crate::health::links::round::{ProbeRound, Timeout};
+use crate::health::links::{culprits, is_implausible, leave_out};
 use crate::term::job::{Interruption, Live};
 use crate::term::{State, Term};
 
