@@ -19,8 +19,10 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
+import ailments
 import testbed
 from client import environment
 from oracle import write_clean_run
@@ -45,9 +47,15 @@ class Node(testbed.LocalMachine):
         super().__init__(folder, address, disk_mib)
         [self.role], self.on_phase, self.process = self.roles, on_phase, None
         self.has_voted = False
+        self.slow_disk, self.disk_settings = folder.parent / "slow_disk.so", folder / "settings" / address
+        self.disk_settings.mkdir(parents=True)
+        self.may_read_log = threading.Event()
+        self.may_read_log.set()
 
     def spawn(self, command, environment, log):
         environment |= {"TRIMTAB_LOG": "info,phase=debug", "NO_COLOR": "1"}
+        if self.role == "host":
+            environment |= {"LD_PRELOAD": str(self.slow_disk), "SLOW_DISK": str(self.disk_settings)}
         self.process = subprocess.Popen(
             command,
             env=environment,
@@ -64,6 +72,7 @@ class Node(testbed.LocalMachine):
         is_killed = False
         with process.stderr as lines, open(path, "ab", buffering=0) as log:
             for line in lines:
+                self.may_read_log.wait()
                 if not (phase := PHASE.search(line)):
                     self.has_voted |= b"caught up, and voting" in line and process is self.process
                     log.write(line)
@@ -93,6 +102,7 @@ class Pool:
         self.members = self.nodes[-len(members) :]
         self.dark, self.full, self.forgetful, self.crashes = set(), set(), set(), []
         self.trap, self.trap_lock, self.victims = None, threading.Lock(), queue.Queue()
+        self.ailing = ExitStack()
         for node in reversed(self.nodes):
             node.do("start")
 
@@ -157,6 +167,14 @@ class Pool:
         elif node in self.full:
             self.full.remove(node)
             node.do("unfill")
+
+    def set_ailing(self, node, ailment, is_ailing):
+        """The nemesis inflicts one fault at a time here."""
+        self.ailing.close()
+        if is_ailing and (context := ailments.begin(self.nodes[node], ailment)):
+            self.ailing.enter_context(context)
+            return True
+        return False
 
     def await_trigger(self, limit_ms, **trap):
         self.trap = trap
@@ -284,6 +302,9 @@ def campaign(top, program, seeds, only, parallel):
     top.mkdir(parents=True)
     for name in ("trimtab", "trimtab-chaos"):
         shutil.copy(program if name == "trimtab" else program.with_name(name), top / name)
+
+    source = Path(__file__).with_name("slow_disk.c")
+    subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", top / "slow_disk.so", source], check=True)
 
     def run(seed):
         if subprocess.run([sys.executable, __file__, top, f"--round={seed}", f"--only={only}"]).returncode:

@@ -87,6 +87,11 @@ fn faulty_memory_and_arithmetic_change_no_step_whatever_else_fails() {
 }
 
 #[test]
+fn slow_parts_change_no_step_whatever_else_fails() {
+    assert_all_pass(0..40u64, Scenario::with_slow_parts);
+}
+
+#[test]
 fn jobs_get_round_dead_links_whatever_else_fails() {
     assert_all_pass(0..40u64, Scenario::with_dead_links);
 }

@@ -17,7 +17,8 @@
 //! | `term` | What the leader knows of hosts and jobs, and the signals that wake its tasks. |
 //! | `register_sync` | Reads and writes the register, in the store and on the hosts. |
 //! | `membership` | The connection to each host, and the stored list of hosts. |
-//! | `jobs` | Scheduling, generations, commits, blame, link probes and restore. |
+//! | `health` | Which hosts are slow, stuck or cut off, and every step's deadline. |
+//! | `jobs` | Scheduling, generations, commits, blame and restore. |
 //! | `repair` | Re-replication and garbage collection of files. |
 //! | `api` | The [`Leader`] handle, which the HTTP API calls. |
 //! | `server` | [`serve`], which runs all of the above. Start reading here. |
@@ -42,6 +43,7 @@ pub use api::reading::SavedStep;
 pub use api::verify::Verification;
 pub use api::view::{HostState, HostView, JobState, JobView, Recovering};
 pub use config::CoordinatorConfig;
+pub use health::Stall;
 pub use jobs::assign::host_shapes;
 pub use jobs::output::MODEL_OUTPUT;
 pub use policy::{Claim, Grant, Offer, Policy};

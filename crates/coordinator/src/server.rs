@@ -8,8 +8,8 @@ use trimtab_net::Acceptor;
 
 use crate::api::leader::Leader;
 use crate::config::CoordinatorConfig;
-use crate::election::Tenure;
 use crate::election::store::{Deposed, POLL, TermStore};
+use crate::election::{Stopped, Tenure};
 use crate::register_sync::upkeep;
 use crate::repair::Repairer;
 use crate::repair::sweep::ImportLock;
@@ -51,12 +51,19 @@ pub async fn serve(config: CoordinatorConfig, mut acceptor: Acceptor, role: watc
         role.send_replace(Role::Electing);
         tracing::info!(server = config.server_id, "leading");
         let (tenure, kept) = watch::channel(election::Tenure::begin());
-        tokio::select! {
+        let stopped = tokio::select! {
             biased;
-            why = election::hold(&config, lease, &tenure) => tracing::warn!("no longer leading: {why}"),
-            why = lead(&config, term_id, &memory, kept, &mut acceptor, &role) => tracing::warn!("starting afresh: {why}"),
-        }
+            stopped = election::hold(&config, lease, &tenure) => Ok(stopped),
+            why = lead(&config, term_id, &memory, kept, &mut acceptor, &role) => Err(why),
+        };
         role.send_replace(Role::Electing);
+        match stopped {
+            Ok(Stopped::GivingWay { held, successor }) => {
+                election::give_way(&*config.store, &held, &successor).await
+            }
+            Ok(Stopped::Lost(why)) => tracing::warn!("no longer leading: {why}"),
+            Err(why) => tracing::warn!("starting afresh: {why}"),
+        }
         tokio::time::sleep(POLL).await;
     }
 }

@@ -43,7 +43,7 @@ pub struct Parent {
 #[derive(Clone)]
 pub struct Ended {
     pub error: EngineError,
-    /// By SIGKILL or SIGTERM, from neither the host nor the sandbox.
+    /// By SIGKILL, SIGTERM or SIGSTOP, from neither the host nor the sandbox.
     pub was_killed: bool,
 }
 
@@ -79,7 +79,10 @@ impl Parent {
     fn explain(&self, failure: Failure) -> Ended {
         let ending =
             matches!(failure, Failure::Closed).then(|| self.process.ending(ENDING_TIMEOUT)).flatten();
-        let was_killed = matches!(&ending, Some(Ending { cause: Cause::Signalled(SIGKILL | SIGTERM), .. }));
+        let was_killed = matches!(
+            &ending,
+            Some(Ending { cause: Cause::Signalled(SIGKILL | SIGTERM) | Cause::Frozen, .. })
+        );
         let error = EngineError(match failure {
             Failure::Message(text) => text,
             Failure::TimedOut => format!(

@@ -21,6 +21,7 @@ use trimtab_job::Job;
 
 use super::faults::{crash_fault, train_fault};
 use super::leader_link::LeaderLink;
+use super::vitals::{self, ComputeMeter};
 use super::{Host, saver::Saver};
 use trimtab_protocol::replay::{ChunkReader, ReadError};
 use trimtab_protocol::{Assignment, Fault, Report};
@@ -67,7 +68,14 @@ async fn take_part(host: Arc<Host>, assignment: Assignment, mut leader: LeaderLi
         host.config.info.mesh_options(),
     );
     mesh.open_links();
-    if let Err(fault) = test_and_train(&host, &assignment, &mesh, &mut leader).await {
+    let meter = ComputeMeter::default();
+    let reporting = vitals::report(leader.generation.clone(), leader.reports.clone(), &mesh, &meter);
+    let outcome = tokio::select! {
+        biased;
+        outcome = test_and_train(&host, &assignment, &mesh, &meter, &mut leader) => outcome,
+        never = reporting => match never {},
+    };
+    if let Err(fault) = outcome {
         tracing::info!(job = %assignment.generation.job, generation = assignment.generation.number, "giving up the generation: {fault}");
         let is_over_limit = matches!(fault, Fault::OverLimit(_));
         leader.report(Report::Failed(fault)).await;
@@ -85,10 +93,11 @@ async fn test_and_train(
     host: &Arc<Host>,
     assignment: &Arc<Assignment>,
     mesh: &Mesh,
+    meter: &ComputeMeter,
     leader: &mut LeaderLink,
 ) -> Result<(), Fault> {
     let Some(model) = host.engines.own_model(&host.config, &assignment.job).await? else {
-        return train_and_save(host, assignment.job.engine(), assignment, mesh, leader).await;
+        return train_and_save(host, assignment.job.engine(), assignment, mesh, meter, leader).await;
     };
     let work = async {
         let Some(reference) = &assignment.reference else {
@@ -97,7 +106,7 @@ async fn test_and_train(
             return std::future::pending().await;
         };
         model.reproduce(reference).await?;
-        train_and_save(host, model.engine(), assignment, mesh, leader).await
+        train_and_save(host, model.engine(), assignment, mesh, meter, leader).await
     };
     let outcome = work.await.map_err(|fault| model.explain(fault));
     report_output(&*model.engine(), leader).await;
@@ -116,6 +125,7 @@ async fn train_and_save(
     engine: Arc<dyn Engine>,
     assignment: &Arc<Assignment>,
     mesh: &Mesh,
+    meter: &ComputeMeter,
     leader: &mut LeaderLink,
 ) -> Result<(), Fault> {
     tracing::debug!(target: "phase", step = assignment.saved_step, phase = "recover");
@@ -138,8 +148,8 @@ async fn train_and_save(
     let (computed, mut to_save) = mpsc::channel::<Computed>(UNSAVED_STEPS_MAX);
     let (assigned, communicator) = (assignment.clone(), mesh.communicator(TRAIN_CHANNEL));
     let of_training = engine.clone();
-    let training = |compute| train(of_training, assigned, communicator, compute, start, computed);
-    let training = async { host.train(training).await? };
+    let training = move |compute| train(of_training, assigned, communicator, compute, start, computed);
+    let training = async { host.train(|compute| meter.clone().measure(compute, training)).await? };
     let saving = async {
         let mut saver = Saver::start(host, assignment, mesh.communicator(SAVE_CHANNEL)).await;
         while let Some((output, permit)) = to_save.recv().await {

@@ -23,6 +23,7 @@ mod retention;
 mod saver;
 mod segments;
 mod state_writer;
+mod vitals;
 
 use std::{sync::Arc, time::Duration};
 
@@ -38,9 +39,10 @@ use trimtab_collectives::MeshListener;
 use trimtab_net::ConnectionError::{NotTrimtab, Version, WrongSecret};
 use trimtab_net::{Acceptor, Endpoint, Purpose, Receiver, Sender};
 
+use trimtab_protocol::vitals::{Meter, send_with_pulses};
 use trimtab_protocol::{
     GenerationId, Greeting, Hello, HostInfo, LastRank, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Platform,
-    Report, send_with_beats,
+    Report, checkup,
 };
 use trimtab_train::NUMERICS_VERSION;
 
@@ -77,7 +79,9 @@ pub struct HostConfig {
 pub async fn serve(config: HostConfig, acceptor: Acceptor) {
     let HostConfig { info, servers, endpoint, disk, platform, python, job_program } = config;
     assert!(!servers.is_empty(), "a host needs the address of a server");
-    let blob_store = BlobStore::new(info.peer.id.clone(), disk.clone());
+    let disk_meter = Meter::default();
+    let metered = vitals::MeteredDisk { disk: disk.clone(), meter: disk_meter.clone() };
+    let blob_store = BlobStore::new(info.peer.id.clone(), Arc::new(metered));
     let config =
         JobConfig { info: info.clone(), endpoint: endpoint.clone(), disk: Some(disk), platform, python };
     let (starter, mesh_listener) = (Starter { config, program: job_program }, MeshListener::default());
@@ -99,7 +103,7 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
             let (reports, outbox) = mpsc::channel(OUTBOX_MESSAGES);
             tokio::select! {
                 biased;
-                () = send_with_beats(sender, outbox, info.heartbeat_timeout) => {}
+                () = send_with_pulses(sender, outbox, info.heartbeat_timeout, &disk_meter) => {}
                 () = follow_orders(&mut supervisor, receiver, reports, &mut last_rank) => {}
             }
             supervisor.stop();
@@ -126,13 +130,20 @@ async fn accept(
     let JobConfig { platform, info, .. } = &starter.config;
     let replay = Arc::new(replay_service::ReplayService::new(files.clone(), *platform, info.threads));
     let mut services = JoinSet::new();
-    loop {
+    for number in 0.. {
         let call = acceptor.next().await;
         while services.try_join_next().is_some() {}
         match call {
             (Purpose::Probe, connection) => {
                 let serving = trimtab_protocol::probe::serve(endpoint.clone(), connection);
                 services.spawn(async { drop(serving.await) });
+            }
+            (Purpose::Checkup, connection) => {
+                let JobConfig { disk: Some(disk), platform, .. } = &starter.config else { continue };
+                let (endpoint, disk, platform) = (endpoint.clone(), disk.clone(), *platform);
+                services.spawn(async move {
+                    drop(checkup::serve(connection, number, &endpoint, &*disk, platform).await)
+                });
             }
             (Purpose::Files, connection) => {
                 services.spawn(files::serve(connection, blob_store.clone(), files.clone(), replay.clone()));

@@ -62,6 +62,8 @@ pub enum Purpose {
     Recompute,
     /// The leader's request that a host try to read a job's data.
     DataProbe,
+    /// A timing of a host's link, disk or processor, or the other end of the first.
+    Checkup,
 }
 
 struct Greeting([u8; GREETING_BYTES]);

@@ -8,6 +8,7 @@
     reason = "only this workspace uses the crate, so fields whose names say it all have no comment"
 )]
 
+pub mod checkup;
 pub mod data_probe;
 mod messages;
 mod platform;
@@ -15,6 +16,7 @@ pub mod probe;
 mod python;
 pub mod recompute;
 pub mod replay;
+pub mod vitals;
 pub mod watchdog;
 
 pub use messages::*;

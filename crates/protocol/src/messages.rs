@@ -4,7 +4,7 @@
 //! - A host works for a generation only while the connection that assigned it stays open. A lost message
 //!   therefore needs no retransmission: the connection ends, and a new generation starts from the saved step.
 //! - No tokens, counts, gradients or shards travel here. For each saved step, the leader receives one message
-//!   from one host and answers it.
+//!   from one host and answers it. Besides, each host sends its heartbeats and its vitals.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
@@ -21,6 +21,7 @@ use trimtab_net::Sender;
 use trimtab_train::Placement;
 
 use crate::PythonInfo;
+use crate::vitals::Vitals;
 
 pub const MESSAGE_BYTES_MAX: usize = 256 << 20;
 /// The length of a connection's send queue. A peer that lets it overflow is disconnected.
@@ -113,6 +114,8 @@ pub enum Report {
     Serving,
     /// From any rank: lines that the job's own code has printed, for the job's log.
     Output(Vec<String>),
+    /// From every rank, once a second.
+    Vitals(Vitals),
 }
 
 /// The leader's acknowledgement that a step is committed.

@@ -16,6 +16,8 @@ use trimtab_checkpoint::{HostId, JobId};
 const TIMEOUT: Duration = Duration::from_secs(8);
 /// The timeout for a host that is already in backoff, which must not delay every recovery.
 const TIMEOUT_IN_BACKOFF: Duration = Duration::from_secs(2);
+/// A host that has been asked removes the files whether or not the answer is awaited.
+const REMOVAL_TIMEOUT_IN_BACKOFF: Duration = Duration::from_millis(500);
 
 pub struct HostInventory {
     pub peer: Peer,
@@ -62,12 +64,12 @@ impl Inventory {
         }
     }
 
-    /// Asks the hosts for the files of one job, or of all.
-    pub async fn fill(self, job: Option<&JobId>) -> Self {
+    /// Asks the hosts for the files of one job, or of all. Unless it `is_patient`, hosts in backoff get less time.
+    pub async fn fill(self, job: Option<&JobId>, is_patient: bool) -> Self {
         let mut inventory = self;
         let asked = std::mem::take(&mut inventory.hosts);
         let answers = join_all(asked.iter().map(|host| {
-            let limit = if host.in_backoff { TIMEOUT_IN_BACKOFF } else { TIMEOUT };
+            let limit = if host.in_backoff && !is_patient { TIMEOUT_IN_BACKOFF } else { TIMEOUT };
             host.gone.run_until_cancelled(timeout(limit, inventory.client.listing(&host.peer, job)))
         }))
         .await;
@@ -264,7 +266,8 @@ impl Inventory {
         }
         join_all(by_host.into_iter().map(|(host, files)| {
             let host = &self.hosts[host];
-            host.gone.run_until_cancelled(self.client.remove(&host.peer, files))
+            let limit = if host.in_backoff { REMOVAL_TIMEOUT_IN_BACKOFF } else { Duration::MAX };
+            host.gone.run_until_cancelled(timeout(limit, self.client.remove(&host.peer, files)))
         }))
         .await;
     }

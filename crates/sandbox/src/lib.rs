@@ -10,6 +10,7 @@
 mod bubblewrap;
 mod code;
 mod environment;
+mod frozen;
 mod process;
 mod sandbox;
 mod seccomp;

@@ -14,6 +14,8 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process_group, waitid};
 
+use crate::frozen::FROZEN_AFTER_LOOKS;
+
 const OUTPUT_BYTES_MAX: usize = 256 << 10;
 const SHOWN_BYTES_MAX: usize = 4096;
 /// After a crash Python lists the stacks of all threads, and this begins that of the one which crashed.
@@ -33,6 +35,8 @@ pub enum Cause {
     Signalled(i32),
     /// The sandbox killed it. The words continue a sentence about the process.
     OverLimit(String),
+    /// The sandbox killed it, because it or one of its descendants was stopped and did not go on.
+    Frozen,
 }
 
 /// How a process ended.
@@ -56,6 +60,9 @@ impl std::fmt::Display for Ending {
             Cause::Signalled(libc::SIGABRT) => write!(formatter, "crashed by aborting (SIGABRT)"),
             Cause::Signalled(signal) => write!(formatter, "was ended by signal {signal}"),
             Cause::OverLimit(what) => write!(formatter, "{what}"),
+            Cause::Frozen => {
+                write!(formatter, "was frozen for {FROZEN_AFTER_LOOKS} s, as by SIGSTOP, and was ended")
+            }
         }?;
         match self.output.trim() {
             "" => Ok(()),
@@ -78,7 +85,8 @@ pub(crate) struct Shared {
 struct State {
     /// Cleared before the process is reaped, so that no signal reaches another that got its id.
     pid: Option<Pid>,
-    passed_limit: Option<String>,
+    /// Why the sandbox has killed it.
+    killed_for: Option<Cause>,
     cause: Option<Cause>,
     output: VecDeque<u8>,
     /// How many bytes have been written since the last [`Process::take_output`].
@@ -162,10 +170,10 @@ impl Shared {
         self.state.lock().pid.map(|pid| pid.as_raw_nonzero().get() as u32)
     }
 
-    pub fn kill(&self, passed_limit: Option<&str>) {
+    pub fn kill(&self, cause: Option<Cause>) {
         let mut state = self.state.lock();
         if let Some(pid) = state.pid {
-            state.passed_limit = state.passed_limit.take().or(passed_limit.map(str::to_owned));
+            state.killed_for = state.killed_for.take().or(cause);
             let _ = kill_process_group(pid, Signal::KILL);
         }
     }
@@ -191,7 +199,7 @@ impl Shared {
         let cause = child.wait().map_or(Cause::Signalled(libc::SIGKILL), cause_of);
         let _ = is_reading.recv_timeout(LAST_OUTPUT_TIMEOUT);
         let mut state = self.state.lock();
-        state.cause = Some(state.passed_limit.take().map_or(cause, Cause::OverLimit));
+        state.cause = Some(state.killed_for.take().unwrap_or(cause));
         self.ended.notify_all();
     }
 }

@@ -16,6 +16,7 @@ use tempfile::TempDir;
 
 use crate::bubblewrap::{self, CODE_FOLDER, FIRST_DESCRIPTOR, SUPPORT_FOLDER};
 use crate::code::{Files, write_files};
+use crate::frozen::FrozenWatch;
 use crate::process::Shared;
 use crate::usage::Meter;
 use crate::{Cause, Code, Environment, Limits, Process};
@@ -254,6 +255,7 @@ impl Sandbox {
 /// Runs for as long as the sandbox has a process.
 fn enforce(watch: &Mutex<Watch>, limits: &Limits) {
     let (mut meter, mut polled_at) = (Meter::default(), Instant::now());
+    let mut frozen = FrozenWatch::default();
     loop {
         std::thread::sleep(POLL);
         let processes: Vec<Arc<Shared>> = {
@@ -271,8 +273,11 @@ fn enforce(watch: &Mutex<Watch>, limits: &Limits) {
         let elapsed = std::mem::replace(&mut polled_at, Instant::now()).elapsed();
         let host_bytes = watch.lock().host_bytes.map_or(0, |host_bytes| host_bytes());
         if let Err(what) = meter.check(&pids, host_bytes, elapsed, limits) {
-            processes.iter().for_each(|process| process.kill(Some(&what)));
+            processes.iter().for_each(|process| process.kill(Some(Cause::OverLimit(what.clone()))));
             meter = Meter::default();
+        }
+        if frozen.is_frozen(&pids) {
+            processes.iter().for_each(|process| process.kill(Some(Cause::Frozen)));
         }
     }
 }

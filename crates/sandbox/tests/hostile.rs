@@ -162,6 +162,12 @@ fn it_inherits_no_variable_and_no_descriptor() {
 }
 
 #[test]
+fn a_worker_that_stays_frozen_is_ended() {
+    let source = "import os, signal\nos.fork() or os.kill(os.getpid(), signal.SIGSTOP)\nos.wait()";
+    assert_eq!(run(true, source).cause, Cause::Frozen);
+}
+
+#[test]
 fn hoarding_ends_with_the_limit_that_was_passed() {
     let hoard = "hoard = b'x' * (512 << 20)";
     for (attack, limit) in [

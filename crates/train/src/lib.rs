@@ -42,7 +42,7 @@ mod totals;
 mod trainer;
 
 pub use error::TrainError;
-pub use exec::{Clocks, Compute, TIMELINE_TARGET, TaskRunner};
+pub use exec::{COMPUTE_NICE, Clocks, Compute, TIMELINE_TARGET, TaskRunner};
 pub use record::{Breakdown, LayerRecord, SourceRecord, StepRecord};
 pub use report::{HostReport, StepSummary, check_step, read_drop_log};
 pub use sampling::Checks;

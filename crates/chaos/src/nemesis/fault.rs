@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::sabotage::TamperSite;
 
 use super::testbed::{Defect, Disruption, Files, Node, Order, Phase, Testbed, Trigger};
-use super::{Nemesis, Remedy};
+use super::{Ailment, Nemesis, Remedy};
 
 /// Longer than any recovery, so a phase that does not come by then means that the job is not running.
 const TRIGGER_LIMIT_MS: u64 = 30_000;
@@ -92,6 +92,24 @@ pub enum Fault {
     HostComputesWrongly,
     /// Likewise, with values that are not finite.
     HostComputesNan,
+    /// Each sync of a host's disk takes one second, or eight.
+    SlowDisk,
+    /// Reads from a host's disk hang.
+    SlowReads,
+    /// A host's link is capped far below what the job needs.
+    SlowNarrowLink,
+    /// All that a host sends is delayed.
+    SlowDelayedLink,
+    /// A host loses a fifth of the packets that are sent to it.
+    SlowLossyLink,
+    /// A host computes twenty times more slowly.
+    SlowProcessor,
+    /// A host is stopped most of the time, and never for long enough to be dropped.
+    SlowStutteringHost,
+    /// Likewise the leading server.
+    SlowStutteringLeader,
+    /// Nothing reads the leading server's log.
+    SlowLog,
 }
 
 impl Fault {
@@ -142,6 +160,19 @@ impl Fault {
 
     /// Faults that need more hosts than [`Self::ALL`] does, and so have scenarios of their own.
     pub const DEAD_LINKS: [Self; 2] = [Self::HostReturnsWithDeadLinks, Self::SeveralLinksCut];
+
+    /// Faults that make something slow. They are listed apart for the same reason as [`Self::HARDWARE`].
+    pub const SLOW: [Self; 9] = [
+        Self::SlowDisk,
+        Self::SlowReads,
+        Self::SlowNarrowLink,
+        Self::SlowDelayedLink,
+        Self::SlowLossyLink,
+        Self::SlowProcessor,
+        Self::SlowStutteringHost,
+        Self::SlowStutteringLeader,
+        Self::SlowLog,
+    ];
 
     /// Whether a cluster with this one fault must go on saving steps before it is undone.
     pub fn is_survivable(self) -> bool {
@@ -268,6 +299,18 @@ impl<T: Testbed> Nemesis<'_, T> {
             }
             Fault::HostComputesWrongly => self.restart_with(WRONG_HOST, Some(Defect::ComputesWrongly)),
             Fault::HostComputesNan => self.restart_with(WRONG_HOST, Some(Defect::ComputesNan)),
+            Fault::SlowDisk => {
+                let sync_ms = self.rng.pick(&[1000, 8000]);
+                self.sicken(host, Ailment::SlowDisk { sync_ms })
+            }
+            Fault::SlowReads => self.sicken(host, Ailment::HungReads),
+            Fault::SlowNarrowLink => self.sicken(host, Ailment::NarrowLink { kbit_per_s: 200 }),
+            Fault::SlowDelayedLink => self.sicken(host, Ailment::DelayedLink { delay_ms: 400 }),
+            Fault::SlowLossyLink => self.sicken(host, Ailment::LossyLink { percent: 20 }),
+            Fault::SlowProcessor => self.sicken(host, Ailment::SlowProcessor { times: 20 }),
+            Fault::SlowStutteringHost => self.sicken(host, Ailment::Stutter),
+            Fault::SlowStutteringLeader => self.sicken(leader, Ailment::Stutter),
+            Fault::SlowLog => self.sicken(leader, Ailment::BlockedLog),
         }
     }
 

@@ -8,6 +8,7 @@ mod disks;
 mod fault;
 mod links;
 mod recorder;
+mod slow;
 mod store;
 mod testbed;
 
@@ -16,6 +17,7 @@ use trimtab_checkpoint::files::{File, FileId};
 
 pub use fault::Fault;
 pub use recorder::Recorder;
+pub use slow::Ailment;
 pub use testbed::{Defect, Disruption, Files, Layout, Node, Order, Phase, Position, Testbed, Trigger};
 
 use crate::history::{Promise, Violation};
@@ -34,6 +36,7 @@ struct Remedy {
     cuts: Vec<(Node, Node)>,
     full: Option<Node>,
     defective: Option<Node>,
+    ailing: Option<(Node, Ailment)>,
     away: Vec<(Node, Files)>,
     order: Option<Order>,
     /// What the system should have done about the fault by now, and has not.
@@ -158,6 +161,9 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
         self.testbed.mend(&remedy.cuts);
         if let Some(host) = remedy.full {
             self.testbed.set_full(host, false);
+        }
+        if let Some((node, ailment)) = remedy.ailing {
+            self.testbed.set_ailing(node, ailment, false);
         }
         if let Some(host) = remedy.defective {
             self.restart_with(host, None);

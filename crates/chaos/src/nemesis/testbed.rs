@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use trimtab_checkpoint::sabotage::TamperSite;
 
-use super::Recorder;
+use super::{Ailment, Recorder};
 
 /// A machine with one process and one disk. Hosts come first, then servers, then the store's members.
 pub type Node = usize;
@@ -205,6 +205,9 @@ pub trait Testbed {
     fn await_voters(&mut self, _victim: Node) {}
     /// Fills a host's disk, or makes room again.
     fn set_full(&mut self, host: Node, full: bool);
+
+    /// Makes a machine slow, or ends that. Says whether this testbed can.
+    fn set_ailing(&mut self, node: Node, ailment: Ailment, is_ailing: bool) -> bool;
 
     /// Makes a host's hardware faulty, or sound again. Says whether this testbed can.
     fn set_defect(&mut self, _host: Node, _defect: Option<Defect>) -> bool {

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use trimtab_metastore::{Etcd, EtcdMember, EtcdTls, MetaStore};
 
 use super::program::{Program, now_s};
-use crate::nemesis::{Disruption, Files, Layout, Node, Order, Recorder, Testbed, Trigger};
+use crate::nemesis::{Ailment, Disruption, Files, Layout, Node, Order, Recorder, Testbed, Trigger};
 
 /// The servers' default `--pool`.
 const KEY_PREFIX: &str = "trimtab";
@@ -167,6 +167,10 @@ impl Testbed for RemoteTestbed {
 
     fn await_voters(&mut self, victim: Node) {
         ask(json!({ "do": "await_voters", "victim": victim }));
+    }
+
+    fn set_ailing(&mut self, node: Node, ailment: Ailment, is_ailing: bool) -> bool {
+        ask(json!({ "do": "set_ailing", "node": node, "ailment": ailment, "is_ailing": is_ailing })) == true
     }
 
     fn set_full(&mut self, host: Node, full: bool) {

@@ -20,7 +20,7 @@ use super::scenario::Weather;
 use super::store::{SimMetaStore, Store};
 use super::world::{Life, World};
 use crate::history::{Promise, Violation};
-use crate::nemesis::{Defect, Disruption, Files, Layout, Node, Order, Recorder, Testbed, Trigger};
+use crate::nemesis::{Ailment, Defect, Disruption, Files, Layout, Node, Order, Recorder, Testbed, Trigger};
 
 const SQUALL_EVERY_MS: u64 = 4000;
 
@@ -39,6 +39,7 @@ pub struct Cluster {
     workload: Arc<Workload>,
     aim: Arc<Mutex<Aim>>,
     next_squall_ms: u64,
+    ailments: Vec<(Node, Ailment)>,
 }
 
 impl Cluster {
@@ -69,6 +70,7 @@ impl Cluster {
             workload,
             aim,
             next_squall_ms: SQUALL_EVERY_MS,
+            ailments: Vec::new(),
         };
         if weather.first_contact_ms > 0 {
             let pairs = layout.hosts().flat_map(|higher| (0..higher).map(move |lower| (lower, higher)));
@@ -133,10 +135,16 @@ impl Cluster {
                 self.squall();
             }
             for process in self.processes.iter_mut().flatten() {
+                let node = process.life.node;
+                process.stutters = self.ailments.contains(&(node, Ailment::Stutter));
                 process.turn(roused.contains(&process.life.node));
                 if self.aim.lock().take_entered() {
                     let computing_ms = self.world.roll(|rng| rng.within(0..=self.weather.phase_ms_max));
-                    process.busy_until_ms = self.world.now_ms() + computing_ms;
+                    let slower = self.ailments.iter().find_map(|ailing| match *ailing {
+                        (ailing, Ailment::SlowProcessor { times }) if ailing == node => Some(times),
+                        _ => None,
+                    });
+                    process.busy_until_ms = self.world.now_ms() + computing_ms * slower.unwrap_or(1);
                 }
             }
             let fired = self.aim.lock().fired.take();
@@ -274,6 +282,26 @@ impl Testbed for Cluster {
             Some(drive) => drive.lock().replace(files),
             None => self.store.lock().table = files,
         }
+    }
+
+    /// A simulated process has no log that could block.
+    fn set_ailing(&mut self, node: Node, ailment: Ailment, is_ailing: bool) -> bool {
+        tracing::info!(is_ailing, "{ailment:?} on {}", self.layout.name(node));
+        if is_ailing {
+            self.ailments.push((node, ailment));
+        } else if let Some(place) = self.ailments.iter().position(|ailing| *ailing == (node, ailment)) {
+            self.ailments.remove(place);
+        }
+        self.links.with(|wires| wires.ailments.clone_from(&self.ailments));
+        if let Some(mut drive) = self.drives.get(node).map(|drive| drive.lock()) {
+            drive.reads_hang = self.ailments.contains(&(node, Ailment::HungReads));
+            let delays = self.ailments.iter().filter_map(|ailing| match *ailing {
+                (ailing, Ailment::SlowDisk { sync_ms }) if ailing == node => Some(sync_ms),
+                _ => None,
+            });
+            drive.sync_delay_ms = delays.sum();
+        }
+        ailment != Ailment::BlockedLog
     }
 
     fn set_defect(&mut self, host: Node, defect: Option<Defect>) -> bool {

@@ -8,6 +8,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -50,6 +51,10 @@ pub struct Drive {
     latency_ms_max: u64,
     /// Operations begun before this time wait for it.
     pub hung_until_ms: u64,
+    /// What each sync takes beyond the usual.
+    pub sync_delay_ms: u64,
+    /// Reads do not return while this is set.
+    pub reads_hang: bool,
 }
 
 impl Drive {
@@ -129,7 +134,8 @@ impl SimDisk {
         let latency_ms = {
             let drive = drive.lock();
             let hung_ms = drive.hung_until_ms.saturating_sub(life.world.now_ms());
-            hung_ms + life.world.roll(|rng| rng.any_scale(drive.latency_ms_max))
+            let slow_ms = if verb.starts_with("sync") { drive.sync_delay_ms } else { 0 };
+            hung_ms + slow_ms + life.world.roll(|rng| rng.any_scale(drive.latency_ms_max))
         };
         let effect = move || {
             life.death().is_none().then(|| {
@@ -202,6 +208,9 @@ impl Disk for SimDisk {
     }
 
     async fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        while self.drive.lock().reads_hang {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
         self.operate(("read", name), move |drive, name| {
             let bytes = &drive.content(&name)?.bytes;
             let end = bytes.len().min(range.end as usize);

@@ -19,9 +19,11 @@ use tokio::sync::mpsc;
 use trimtab_net::{Listener, Network, Stream};
 
 use super::world::{Death, Life, World};
-use crate::nemesis::Node;
+use crate::nemesis::{Ailment, Node};
 
 const RETRANSMIT_MS: u64 = 200;
+/// Connections take turns on a narrow link, each with this much.
+const PACKET_BYTES: usize = 1500;
 
 /// The address at which the process on `node` listens.
 pub fn address(node: Node) -> String {
@@ -37,6 +39,10 @@ pub struct Conditions {
     pub dark: BTreeSet<Node>,
     /// Pairs (lower, higher) that have yet to connect, and how long that will take.
     pub strangers: BTreeMap<(Node, Node), u64>,
+    /// What is wrong with the machines' links.
+    pub ailments: Vec<(Node, Ailment)>,
+    /// When each narrow link will have passed what it has taken, by machine and by whether it is the way out.
+    free_at_ms: BTreeMap<(Node, bool), u64>,
     latency_ms_max: u64,
     window_bytes: usize,
     listeners: BTreeMap<Node, (Life, mpsc::UnboundedSender<SimStream>)>,
@@ -147,6 +153,28 @@ impl Links {
         }
     }
 
+    /// How many of `bytes` the ailing links between two machines take now, and how long they keep them.
+    fn hold_up(&self, from: Node, to: Node, mut bytes: usize) -> (usize, u64) {
+        let (now_ms, mut held_ms) = (self.world.now_ms(), 0);
+        for (node, ailment) in self.with(|wires| wires.ailments.clone()) {
+            match ailment {
+                Ailment::DelayedLink { delay_ms } if node == from => held_ms += delay_ms,
+                Ailment::LossyLink { percent } if node == to => {
+                    let losses = (0..8).take_while(|_| self.world.roll(|rng| rng.index(100)) < percent);
+                    held_ms += losses.map(|earlier| RETRANSMIT_MS << earlier).sum::<u64>();
+                }
+                Ailment::NarrowLink { kbit_per_s } if node == from || node == to => self.with(|wires| {
+                    bytes = bytes.min(PACKET_BYTES);
+                    let free_at_ms = wires.free_at_ms.entry((node, node == from)).or_default();
+                    *free_at_ms = now_ms.max(*free_at_ms) + (8 * bytes as u64).div_ceil(kbit_per_s);
+                    held_ms += *free_at_ms - now_ms;
+                }),
+                _ => {}
+            }
+        }
+        (bytes, held_ms)
+    }
+
     fn deliver(&self, shared: &Arc<Mutex<Pipe>>) {
         let mut pipe = shared.lock();
         let (from, to) = (pipe.from.node, pipe.to.node);
@@ -162,6 +190,16 @@ impl Links {
             return reset(shared);
         }
         let in_flight = pipe.bytes.len() - pipe.arrived_bytes;
+        let in_flight = match pipe.held_bytes.take() {
+            Some(held_bytes) => held_bytes,
+            None => match self.hold_up(from, to, in_flight) {
+                (_, 0) => in_flight,
+                (held_bytes, delay_ms) => {
+                    pipe.held_bytes = Some(held_bytes);
+                    return self.transmit(shared, &mut pipe, delay_ms);
+                }
+            },
+        };
         pipe.arrived_bytes +=
             self.world.roll(|rng| if rng.one_in(8) { rng.index(in_flight + 1) } else { in_flight });
         self.world.trace((from, to, pipe.arrived_bytes));
@@ -182,6 +220,8 @@ struct Pipe {
     /// Written and not yet read; the first `arrived_bytes` may be.
     bytes: VecDeque<u8>,
     arrived_bytes: usize,
+    /// Those that an ailing link has kept, and that the next delivery brings.
+    held_bytes: Option<usize>,
     delivery_due: bool,
     end_sent: bool,
     end_arrived: bool,
@@ -200,6 +240,7 @@ impl Pipe {
             opposite: Weak::new(),
             bytes: VecDeque::new(),
             arrived_bytes: 0,
+            held_bytes: None,
             delivery_due: false,
             end_sent: false,
             end_arrived: false,

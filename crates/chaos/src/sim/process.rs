@@ -11,6 +11,7 @@ use tokio::task::JoinHandle;
 use tokio::time;
 
 use super::world::Life;
+use crate::nemesis::Ailment;
 
 /// A process with nothing to do gets a turn this often.
 const TICK_MS: u64 = 25;
@@ -32,6 +33,8 @@ pub struct Process {
     pub frozen: bool,
     /// It is computing, and gets no turns before this time.
     pub busy_until_ms: u64,
+    /// It gets turns only between the stops of an [`Ailment::Stutter`].
+    pub stutters: bool,
     runtime: Runtime,
     main: JoinHandle<()>,
     clock_ms: u64,
@@ -58,6 +61,7 @@ impl Process {
             life,
             frozen: false,
             busy_until_ms: 0,
+            stutters: false,
             runtime,
             main,
             has_work: true,
@@ -67,7 +71,15 @@ impl Process {
     /// When it next needs a turn, unless an event rouses it sooner.
     pub fn next_turn_ms(&self) -> u64 {
         let idle_until_ms = if self.has_work { 0 } else { (self.clock_ms / TICK_MS + 1) * TICK_MS };
-        if self.frozen { u64::MAX } else { idle_until_ms.max(self.busy_until_ms) }
+        let turn_ms = idle_until_ms.max(self.busy_until_ms);
+        let earliest_ms = if self.stutters { turn_ms.max(self.life.world.now_ms()) } else { turn_ms };
+        match earliest_ms % Ailment::STUTTER_PERIOD_MS {
+            _ if self.frozen => u64::MAX,
+            phase_ms if self.stutters && phase_ms < Ailment::STUTTER_STOPPED_MS => {
+                earliest_ms - phase_ms + Ailment::STUTTER_STOPPED_MS
+            }
+            _ => turn_ms,
+        }
     }
 
     /// If its turn has come, runs it until every task waits. Panics if any of them did.

@@ -118,6 +118,14 @@ impl Scenario {
         scenario
     }
 
+    /// The scenario of `seed`, with a fault that makes something slow before every second of its own.
+    pub fn with_slow_parts(seed: u64) -> Self {
+        let (mut scenario, mut rng) = (Self::of(seed), Rng::new(seed, "slow"));
+        let lead_in = |faults: &[Fault]| [&[rng.pick(&Fault::SLOW)], faults].concat();
+        scenario.faults = scenario.faults.chunks(2).flat_map(lead_in).collect();
+        scenario
+    }
+
     /// The scenario that `seed` stood for when there were only these `faults`, and so many `variants`.
     pub fn among(seed: u64, faults: &[Fault], variants: usize) -> Self {
         let scenario = Self::ordinary(seed, faults, variants);

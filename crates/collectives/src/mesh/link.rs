@@ -14,6 +14,7 @@ use tokio::sync::{Notify, oneshot};
 use trimtab_net::Activity;
 
 use super::MeshErrorKind;
+use super::echo::Echo;
 
 /// Messages that may wait in each of a link's queues. It is far above what a step has in flight.
 const QUEUED_MESSAGES_MAX: usize = 1 << 18;
@@ -48,6 +49,9 @@ pub(crate) struct Envelope {
 pub(super) enum Signal {
     Ping,
     Pong,
+    /// Unlike a pong, the reply is never sent unasked.
+    Echo,
+    EchoReply,
 }
 
 pub(super) enum Item {
@@ -58,6 +62,7 @@ pub(super) enum Item {
 pub(crate) struct Link {
     pub peer: usize,
     pub(super) activity: Arc<Activity>,
+    pub(super) echo: Mutex<Echo>,
     inbox_bytes_max: u64,
     state: Mutex<State>,
     wake_writer: Notify,
@@ -144,6 +149,7 @@ impl Link {
             peer,
             inbox_bytes_max,
             activity: Arc::default(),
+            echo: Mutex::default(),
             state: Mutex::default(),
             wake_writer: Notify::new(),
             wake_closer: Notify::new(),
@@ -182,6 +188,8 @@ impl Link {
         match item {
             Item::Signal(Signal::Ping) => self.signal(Signal::Pong),
             Item::Signal(Signal::Pong) => {}
+            Item::Signal(Signal::Echo) => self.signal(Signal::EchoReply),
+            Item::Signal(Signal::EchoReply) => self.echo.lock().note_returned(),
             Item::Message(envelope, parts) => self.deliver(envelope, parts)?,
         }
         Ok(())
@@ -189,6 +197,11 @@ impl Link {
 
     pub(super) fn note_connected(&self) {
         self.state.lock().connected = true;
+    }
+
+    pub(super) fn is_open(&self) -> bool {
+        let state = self.state.lock();
+        state.connected && !state.ended
     }
 
     /// Whether a message is awaited from a peer that could be pinged.

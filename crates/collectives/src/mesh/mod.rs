@@ -7,6 +7,7 @@
 //! - A peer that closes its link is an error only when something more is needed from it.
 
 mod acquaintances;
+mod echo;
 mod establish;
 mod link;
 mod listener;
@@ -146,6 +147,11 @@ impl Mesh {
     /// or a long step, would let the network forget the paths of all the others.
     pub fn open_links(&self) {
         self.member.open_links(tree::peers(self.member.rank, self.member.size));
+    }
+
+    /// The round trips that have been timed since the last call, by peer. Each call starts to time a few more.
+    pub fn round_trips(&self, round: usize) -> Vec<(usize, Duration)> {
+        echo::collect_and_send(&self.member, round)
     }
 
     /// How many peers this member has needed a link to.

@@ -83,6 +83,9 @@ impl Supervisor {
                 heard: link.activity.heard.swap(false, Relaxed),
                 inside_frame: link.activity.inside_frame.load(Relaxed),
             };
+            if seen.heard {
+                link.echo.lock().note_heard();
+            }
             match liveness.tick(seen) {
                 Verdict::Fine => {}
                 Verdict::Ping => link.signal(Signal::Ping),

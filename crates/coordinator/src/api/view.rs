@@ -8,6 +8,7 @@ use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol::HostInfo;
 use trimtab_train::StepRecord;
 
+use crate::health::Stall;
 use crate::term::State;
 use crate::term::host::HostEntry;
 use crate::term::job::{Copies, JobEntry};
@@ -38,7 +39,7 @@ pub enum JobState {
     Queued,
     /// It has hosts.
     Running,
-    /// It should run but cannot, even if every other job gave up its hosts.
+    /// Its step is overdue, or it cannot run even if every other job gave up its hosts.
     Stalled,
     /// Its owner has paused it.
     Paused,
@@ -68,6 +69,8 @@ pub struct JobView {
     pub state: JobState,
     /// Why, wherever there is more to say.
     pub reason: Option<String>,
+    /// What it waits for, if it is stalled because its step is overdue.
+    pub stall: Option<Stall>,
     /// Its newest saved step; 0 if none.
     pub saved_step: u64,
     /// Whether no later step or change of state can have been confirmed. If not, a client must not be shown
@@ -200,6 +203,7 @@ pub(crate) fn job(
         submission: record.submission.clone(),
         state,
         reason,
+        stall: live.health.stall.clone().filter(|_| state == JobState::Stalled),
         saved_step: record.saved_step().max(live.proven_step),
         is_current: live.is_current && live.proven_step <= record.saved_step(),
         digest: current.map(|saved| saved.digest.clone()),
@@ -218,7 +222,12 @@ pub(crate) fn job(
 
 fn state_of_a_runnable_job(entry: &JobEntry, trainers: &BTreeSet<&HostId>) -> (JobState, Option<String>) {
     let JobEntry { record, live, .. } = entry;
-    if let Some(why) = live.blocked.as_ref().or(live.trouble.as_ref().filter(|_| !live.grant.is_empty())) {
+    let trouble = live
+        .trouble
+        .as_ref()
+        .or(live.health.stall.as_ref().map(|stall| &stall.reason))
+        .filter(|_| !live.grant.is_empty());
+    if let Some(why) = live.blocked.as_ref().or(trouble) {
         return (JobState::Stalled, Some(why.clone()));
     }
     if let Some(why) = live.trail.hold(Instant::now()) {
@@ -257,6 +266,7 @@ pub(crate) fn host(id: &HostId, host: &HostEntry, quarantined_for: Option<String
     let job =
         session.and_then(|session| session.generation.as_ref()).map(|(generation, _)| generation.job.clone());
     let backoff = host.backoff.active(now).map(|(until, why)| match &host.backoff.dead_links[..] {
+        [] if host.backoff.slow.is_some() => format!("{why}; it is used again once it passes its tests"),
         [] => format!("{why}; for {} s more", (until - now).as_secs()),
         peers => {
             let named: Vec<&str> = peers.iter().take(NAMED_PEERS_MAX).map(HostId::as_str).collect();

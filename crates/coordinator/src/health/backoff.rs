@@ -28,6 +28,10 @@ pub(crate) struct Backoff {
     /// The last two peers with which its link failed, newest first. A probe that passes does not clear them.
     failed_peers: Vec<HostId>,
     link_failed_at: Option<Instant>,
+    /// Why it is slow. It is in backoff until `checkups` takes it back.
+    pub slow: Option<String>,
+    /// When that last happened, and for how long it must pass its tests if it is soon slow again.
+    pub taken_back: Option<(Instant, Duration)>,
 }
 
 impl Backoff {
@@ -64,6 +68,22 @@ impl Backoff {
         self.failed_peers.retain(|other| other != peer);
     }
 
+    /// Notes that the `slow` hosts explain the failures of links with them.
+    pub fn excuse_links_with(&mut self, slow: &[HostId]) {
+        if !self.failed_peers.is_empty() && self.failed_peers.iter().all(|peer| slow.contains(peer)) {
+            (self.failed_peers, self.trusted_from, self.offences) = (Vec::new(), None, 0);
+        }
+        self.dead_links.retain(|peer| !slow.contains(peer));
+    }
+
+    /// Ends its backoff for being slow, and for the heartbeats and links that failed meanwhile.
+    pub fn healed(&mut self, now: Instant, well_for_next_time: Duration) {
+        if self.slow.is_some() {
+            *self = Self { dead_links: std::mem::take(&mut self.dead_links), ..Self::default() };
+        }
+        self.taken_back = Some((now, well_for_next_time));
+    }
+
     /// The last two peers with which its link failed, unless none of its links has failed lately.
     pub fn failed_peers(&self, now: Instant) -> impl Iterator<Item = &HostId> {
         let is_recent = self.link_failed_at.is_some_and(|at| now < at + LINKS_REMEMBERED_FOR);
@@ -85,8 +105,12 @@ impl Backoff {
         }
     }
 
-    /// Until when the host is in backoff and why, if it is. Nobody knows when a dead link will work, so that counts as longest.
+    /// Until when the host is in backoff and why, if it is. Nobody knows when a dead link will work or a slow host
+    /// heal, so those count as longest.
     pub fn active(&self, now: Instant) -> Option<(Instant, &str)> {
+        if let Some(why) = self.slow.as_ref().filter(|_| self.dead_links.is_empty()) {
+            return Some((now + PENALTY_MAX / 2, why));
+        }
         if !self.dead_links.is_empty() {
             return Some((now + PENALTY_MAX, "it cannot reach some other hosts"));
         }
@@ -98,7 +122,7 @@ impl Backoff {
     }
 }
 
-fn doubled(penalty: Duration, times: u32) -> Duration {
+pub(super) fn doubled(penalty: Duration, times: u32) -> Duration {
     penalty.saturating_mul(1 << times.min(20)).min(PENALTY_MAX)
 }
 

@@ -5,11 +5,15 @@ use std::time::Duration;
 use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
 
+use super::backoff::doubled;
+use super::watch::can_do_without;
 use crate::jobs::blame::Verdict;
 use crate::term::State;
 
 /// How long a job avoids a host after a [`Verdict::Avoid`].
 const AVOID_FOR: Duration = Duration::from_secs(30);
+/// The time for which a job avoids a stuck host doubles, unless this long has passed.
+const STUCK_FORGIVEN_AFTER: Duration = Duration::from_secs(900);
 
 impl State {
     /// Quarantines `host`, unless `job` has accused too many hosts already. Says whether it did.
@@ -23,6 +27,15 @@ impl State {
         match verdict {
             Verdict::Avoid { host, why } => {
                 drop(self.job(job).live.avoid.insert(host, (now + AVOID_FOR, why)))
+            }
+            // A job that needs the host starts again on it, in a new process.
+            Verdict::AvoidStuck { host, .. } if !can_do_without(self, job, &[&host], now) => {}
+            Verdict::AvoidStuck { host, why } => {
+                let live = &mut self.job(job).live;
+                live.health.avoided.retain(|_, (at, _)| now - *at < STUCK_FORGIVEN_AFTER);
+                let times = live.health.avoided.get(&host).map_or(0, |(_, times)| times + 1);
+                live.health.avoided.insert(host.clone(), (now, times));
+                live.avoid.insert(host, (now + doubled(AVOID_FOR, times), why));
             }
             Verdict::SetAside { host: id, penalty, why } => {
                 if let Some(host) = self.hosts.get_mut(&id) {

@@ -8,18 +8,12 @@ use std::{collections::BTreeMap, time::Duration};
 
 use trimtab_checkpoint::HostId;
 use trimtab_protocol::Fault;
-use trimtab_train::StepRecord;
 
 /// After this many failures that may be the job's own, with no step saved between them, the job fails.
 const REFUSALS_MAX: u32 = 8;
 const DISK_PENALTY: Duration = Duration::from_secs(5);
 /// One flipped bit or one crash says little about a host. The penalty doubles if it happens again.
 const MALFUNCTION_PENALTY: Duration = Duration::from_secs(5);
-const SLOW_PENALTY: Duration = Duration::from_secs(120);
-/// A host below this share of the median speed is kept only if the others cannot carry its work.
-const SLOW_SPEED: f32 = 0.25;
-/// Too few hosts to say what the normal speed is.
-const SLOW_HOSTS_MIN: usize = 4;
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum Verdict {
@@ -27,6 +21,8 @@ pub(crate) enum Verdict {
     SetAside { host: HostId, penalty: Duration, why: String },
     /// This job should not use the host for a while.
     Avoid { host: HostId, why: String },
+    /// Likewise if the job can do without it, and for longer each time.
+    AvoidStuck { host: HostId, why: String },
 }
 
 /// The evidence against the job itself since its last saved step.
@@ -105,8 +101,11 @@ fn verdicts(faults: &[(HostId, Fault)], hosts: usize, offences: impl Fn(&HostId)
     let (mut verdicts, mut disks, mut malfunctions) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
     for (reporter, fault) in faults {
         match fault {
-            Fault::Data(_) | Fault::Stuck(_) => {
+            Fault::Data(_) => {
                 verdicts.push(Verdict::Avoid { host: reporter.clone(), why: fault.to_string() })
+            }
+            Fault::Stuck(why) => {
+                verdicts.push(Verdict::AvoidStuck { host: reporter.clone(), why: why.clone() })
             }
             Fault::Disk(host, why) => drop(disks.insert(host, why.clone())),
             Fault::Corrupt(host, what) => {
@@ -144,16 +143,6 @@ pub(crate) fn failed_links(faults: &[(HostId, Fault)], repeated: bool) -> Vec<(H
         _ => None,
     };
     faults.iter().enumerate().filter_map(link).collect()
-}
-
-/// The slowest host of a step, if it does less for the job than waiting for it costs.
-pub(crate) fn too_slow(record: &StepRecord) -> Option<Verdict> {
-    let (host, &speed) = record.host_speed.iter().min_by(|left, right| left.1.total_cmp(right.1))?;
-    (speed < SLOW_SPEED && record.host_speed.len() >= SLOW_HOSTS_MIN).then_some(Verdict::SetAside {
-        host: host.parse().ok()?,
-        penalty: SLOW_PENALTY,
-        why: format!("it ran at {:.0}% of the others' speed", speed * 100.0),
-    })
 }
 
 #[cfg(test)]

@@ -17,13 +17,13 @@ use trimtab_train::StepRecord;
 use crate::api::view;
 use crate::election::store::Deposed;
 use crate::health::links::{self, Investigation};
-use crate::jobs::blame::{Suspicion, Verdict};
+use crate::jobs::blame::Suspicion;
 use crate::jobs::generation::{Ending, Generation};
 use crate::jobs::schedule::reschedule;
 use crate::jobs::{blame, full_disks, hung_data, output, own_code, records, recoveries};
-use crate::register_sync;
 use crate::term::Term;
 use crate::term::job::{Interruption, JobEntry};
+use crate::{health, register_sync};
 use trimtab_recovery::record::{DesiredState, JobRecord, Saved};
 
 /// After the first report of a fault, how long to wait for others, or for the loss that explains it.
@@ -36,8 +36,6 @@ const STALLED_AFTER_GENERATIONS: u32 = 3;
 const OVER_LIMIT_FORGIVEN_AFTER: Duration = Duration::from_secs(24 * 3600);
 /// A failure of a job's own code is forgotten with the first step that is saved this long after it.
 const STRIKES_FORGIVEN_AFTER: Duration = Duration::from_secs(3600);
-/// Speeds are noisy while a generation warms up.
-const SPEED_SETTLES_AFTER: Duration = Duration::from_secs(20);
 /// Parsing more than this takes over a millisecond, which other jobs' commits must not wait for.
 const RECORD_BYTES_PARSED_IN_PLACE: usize = 256 << 10;
 const RECENT_RECORDS: usize = 128;
@@ -125,8 +123,8 @@ impl Driver {
                     // A wrong result needs no other report, and another ending must not be allowed to hide
                     // it.
                     Report::Failed(fault @ Fault::WrongResult(..)) => return Ok(Ending::Faults(vec![(host, fault)])),
-                    Report::SelfTested(_) => {}
                     Report::Output(lines) => output::log(&self.job, &lines),
+                    Report::SelfTested(_) | Report::Vitals(_) => {}
                     Report::Serving => {
                         serving += 1;
                         if serving == generation.members.len() {
@@ -170,7 +168,7 @@ impl Driver {
                     Report::SelfTested(test) => tests.push((host, test)),
                     Report::Failed(fault) => faults.push((host, fault)),
                     Report::Output(lines) => output::log(&self.job, &lines),
-                    Report::Prepared { .. } | Report::Serving => {}
+                    Report::Prepared { .. } | Report::Serving | Report::Vitals(_) => {}
                 },
                 _ = changes.changed() => {
                     if let Some(ending) = generation.reason_to_end(&self.term) {
@@ -228,21 +226,8 @@ impl Driver {
         for id in generation.sessions.keys() {
             state.hosts.entry(id.clone()).and_modify(|host| host.backoff.served(now));
         }
-        if let Some(verdict) =
-            blame::too_slow(&record).filter(|_| now - generation.began > SPEED_SETTLES_AFTER)
-        {
-            let verdict = match verdict {
-                // A job's own code can be slow on any host that it chooses.
-                Verdict::SetAside { host, why, .. }
-                    if state.jobs[&self.job].record.submission.job.runs_code() =>
-                {
-                    Verdict::Avoid { host, why }
-                }
-                verdict => verdict,
-            };
-            state.apply(&self.job, verdict);
-        }
         let entry = state.job(&self.job);
+        entry.live.health.note_commit(now);
         (entry.live.strikes.kills, entry.live.trail) = Default::default();
         if entry.live.struck_at.take_if(|at| now - *at > STRIKES_FORGIVEN_AFTER).is_some() {
             entry.live.strikes.hosts.clear();
@@ -313,7 +298,8 @@ impl Driver {
 
     async fn investigate_links(&mut self, faults: &[(HostId, Fault)]) {
         let reported = blame::failed_links(faults, self.failures > 0);
-        if !reported.is_empty() {
+        let ends = Vec::from_iter(reported.iter().flat_map(|(reporter, peer)| [reporter, peer]));
+        if !reported.is_empty() && !health::leave_out_if_slow(&mut self.term.state.lock(), &self.job, &ends) {
             let hosts = self.term.with_job(&self.job, |entry| entry.live.grant.clone());
             self.investigation.run(&self.term, &hosts, &reported).await;
         }
@@ -321,6 +307,7 @@ impl Driver {
 
     fn count_losses(&self, lost: &[HostId]) -> String {
         let mut state = self.term.state.lock();
+        health::leave_out_if_slow(&mut state, &self.job, &Vec::from_iter(lost));
         for id in lost {
             state.hosts.entry(id.clone()).and_modify(|host| {
                 host.backoff.lost();

@@ -196,6 +196,7 @@ impl Generation {
         }
         let manifest_holders = assignments[0].copyset.iter().map(|peer| peer.id.clone()).collect();
         let assignments = links::read_over_dead_links_last(state, assignments);
+        state.job(&id.job).live.health.begin_generation(&assignments[0]);
         // Room for one prepared step, and for each host to say that it serves and to report one fault.
         let (reports, inbox) = mpsc::channel(2 * members.len() + 1);
         for (member, assignment) in members.iter().zip(assignments) {
@@ -260,6 +261,7 @@ impl Generation {
         let state = &mut *term.state.lock();
         let live = &mut state.job(&self.id.job).live;
         (live.involved, live.awaits_first_step) = (Vec::new(), false);
+        live.health.end_generation();
         for member in &self.members {
             let session = state.hosts.get_mut(member).and_then(|host| host.session.as_mut());
             if let Some(session) = session

@@ -17,13 +17,17 @@ use crate::term::{State, Term};
 
 const KEY: &str = "schedule";
 const POLL: Duration = Duration::from_millis(500);
-/// Users' recent use changes all the time, and slowly.
+/// Users' recent use and jobs' usual steps change all the time, and slowly.
 const POLICY_SAVED_EVERY: Duration = Duration::from_secs(30);
 
 #[derive(Default, Serialize, Deserialize)]
 struct Handover {
     jobs: BTreeMap<JobId, Running>,
     policy: serde_json::Value,
+    /// Each job's usual seconds between saved steps, and on how many hosts. A host may be slow already when the next
+    /// leader begins to time them.
+    #[serde(default)]
+    usual_steps: BTreeMap<JobId, (f64, usize)>,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -42,17 +46,20 @@ impl Handover {
             (!hosts.is_empty() || interruption.is_some())
                 .then(|| (id.clone(), Running { hosts, interruption }))
         });
-        Self { jobs: running.collect(), policy: state.policy.snapshot() }
+        let usual_steps =
+            state.jobs.iter().filter_map(|(id, entry)| Some((id.clone(), entry.live.health.usual_step()?)));
+        Self { jobs: running.collect(), policy: state.policy.snapshot(), usual_steps: usual_steps.collect() }
     }
 }
 
 /// Takes up what the last leader left. The jobs must have been loaded.
 pub(crate) async fn load(store: &dyn MetaStore, state: &mut State) -> Result<(), MetaStoreError> {
     let stored = store.get(KEY).await?.and_then(|bytes| serde_json::from_slice(&bytes).ok());
-    let Handover { jobs, policy } = stored.unwrap_or_default();
+    let Handover { jobs, policy, usual_steps } = stored.unwrap_or_default();
     state.policy.restore(policy);
     for (id, Running { hosts, interruption }) in jobs {
         if let Some(entry) = state.jobs.get_mut(&id).filter(|entry| entry.record.wants_hosts()) {
+            usual_steps.get(&id).into_iter().for_each(|&usual| entry.live.health.inherit_usual_step(usual));
             let cause = interruption.unwrap_or_else(|| "the leading server was restarted or replaced".into());
             (entry.live.inherited, entry.live.interruption) = (hosts, Some(Interruption::now(cause)));
         }
@@ -66,7 +73,8 @@ pub(super) async fn keep(term: &Term) -> Result<Infallible, Deposed> {
     loop {
         sleep(POLL).await;
         let current = Handover::of(&term.state.lock());
-        let policy_is_due = current.policy != written.policy && written_at.elapsed() >= POLICY_SAVED_EVERY;
+        let has_drifted = current.policy != written.policy || current.usual_steps != written.usual_steps;
+        let policy_is_due = has_drifted && written_at.elapsed() >= POLICY_SAVED_EVERY;
         // A store that does not answer is the election's concern.
         if (current.jobs != written.jobs || policy_is_due)
             && write(&*term.config.store, &current).await == Ok(true)

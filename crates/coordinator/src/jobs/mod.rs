@@ -2,7 +2,7 @@
 //!
 //! [`run`] starts one `driver` task for each job that `schedule` has granted hosts. The driver calls `restore` to
 //! find the saved step, starts a `generation` with the help of `assign`, commits its steps through
-//! `records`, and asks `blame` whom to leave out when the generation fails, or `links` if a link was the cause.
+//! `records`, and asks `blame` whom to leave out when the generation fails, or `health` if a link was the cause.
 //! `following` stops a job whose fault moves with it from host to host, and `hung_data` finds out when it has healed.
 //! For a job with its own code, `own_code` is asked before `blame`, and `uploads` stores that code.
 //! `recoveries` notes what that cost, and `handover` passes the grants on to the next leader.
@@ -32,7 +32,7 @@ use tokio::{
 use trimtab_checkpoint::JobId;
 
 use crate::election::store::Deposed;
-use crate::health::links;
+use crate::health::{self, links};
 use crate::jobs::schedule::reschedule;
 use crate::term::Term;
 
@@ -42,7 +42,7 @@ const SETTLE: Duration = Duration::from_millis(10);
 
 /// Runs the jobs until the term ends.
 pub(crate) async fn run(term: &Arc<Term>) -> Result<Infallible, Deposed> {
-    futures::try_join!(follow_policy(term), links::recheck(term), handover::keep(term))
+    futures::try_join!(follow_policy(term), health::run(term), links::recheck(term), handover::keep(term))
         .map(|(never, ..)| never)
 }
 

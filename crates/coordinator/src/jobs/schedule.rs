@@ -48,7 +48,7 @@ pub(crate) fn reschedule(term: &Term) {
         if hosts.len() < min_hosts || with_room() < job.spec.save.copies {
             hosts.clear();
         }
-        entry.live.note = reason;
+        (entry.live.note, entry.live.hosts_needed) = (reason, min_hosts);
         changed |= move_toward(&mut entry.live, hosts, min_hosts);
         if !entry.record.wants_hosts() {
             entry.live.interruption = None;
@@ -106,9 +106,10 @@ pub(crate) fn offers(state: &State, now: Instant) -> Vec<Offer> {
             ranked.push((host.backoff.active(now).map(|(until, _)| until), offer));
         }
     }
-    let wanting = state.jobs.values().map(|entry| &entry.record).filter(|record| record.wants_hosts());
-    let needs =
-        wanting.map(|record| record.submission.job.min_hosts().max(record.submission.job.spec.save.copies));
+    let needs = state.jobs.values().filter(|entry| entry.record.wants_hosts()).flat_map(|entry| {
+        let job = &entry.record.submission.job;
+        [job.min_hosts().max(job.spec.save.copies), entry.live.hosts_needed]
+    });
     let needed = needs.filter(|&need| need <= ranked.len()).max().unwrap_or(0);
     ranked.sort_by_key(|(backoff_until, _)| *backoff_until);
     ranked.truncate(ranked.partition_point(|(backoff_until, _)| backoff_until.is_none()).max(needed));

@@ -21,9 +21,8 @@ use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::Peer;
 use trimtab_metastore::MetaStoreError;
 use trimtab_net::{Acceptor, Connection, Purpose, Receiver};
-use trimtab_protocol::{
-    GenerationId, Greeting, Hello, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Report, send_with_beats,
-};
+use trimtab_protocol::vitals::FromHost;
+use trimtab_protocol::{Greeting, Hello, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Report, send_with_beats};
 use trimtab_train::NUMERICS_VERSION;
 
 use crate::election::store::{Deposed, TermStore};
@@ -117,14 +116,23 @@ fn greet(term: &Term, numerics: u32, peer: &Peer) -> Greeting {
 }
 
 async fn relay_reports(term: &Term, id: &HostId, mut receiver: Receiver, heard_at: &mut Instant) {
-    while let Ok((message, _)) = receiver.receive::<Option<(GenerationId, Report)>>(MESSAGE_BYTES_MAX).await {
-        *heard_at = Instant::now();
-        let Some((generation, report)) = message else { continue };
-        let state = term.state.lock();
-        let current = state.hosts.get(id).and_then(|host| host.session.as_ref()?.generation.as_ref());
-        if let Some((_, inbox)) = current.filter(|(current, _)| *current == generation) {
+    while let Ok((message, _)) = receiver.receive(MESSAGE_BYTES_MAX).await {
+        let (State { hosts, jobs, .. }, now) = (&mut *term.state.lock(), Instant::now());
+        *heard_at = now;
+        let Some(host) = hosts.get_mut(id) else { continue };
+        let (generation, report) = match message {
+            FromHost::Pulse(pulse) => {
+                host.pulses.note(now, pulse);
+                continue;
+            }
+            FromHost::Report(generation, report) => (generation, report),
+        };
+        let current = host.session.as_ref().and_then(|session| session.generation.as_ref());
+        let Some((_, inbox)) = current.filter(|(current, _)| *current == generation) else { continue };
+        match (report, jobs.get_mut(&generation.job)) {
+            (Report::Vitals(vitals), Some(entry)) => entry.live.health.note_vitals(now, id, vitals),
             // The inbox has room for all that a generation's hosts can say. It is closed once the generation ends.
-            let _ = inbox.try_send((id.clone(), report));
+            (report, _) => drop(inbox.try_send((id.clone(), report))),
         }
     }
 }

@@ -7,12 +7,14 @@ use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::HostId;
 use trimtab_protocol::{GenerationId, HostInfo, LastRank, Order, Report};
 
+use crate::health::Pulses;
 use crate::health::backoff::Backoff;
 
 #[derive(Default)]
 pub(crate) struct HostEntry {
     pub session: Option<Session>,
     pub backoff: Backoff,
+    pub pulses: Pulses,
     pub last_rank: Option<LastRank>,
     /// When it was last heard in the latest session that has ended.
     pub lost_at: Option<tokio::time::Instant>,

@@ -10,6 +10,7 @@ use tokio::time::Instant;
 use trimtab_checkpoint::HostId;
 use trimtab_train::StepRecord;
 
+use crate::health::JobHealth;
 use crate::jobs::following::Trail;
 use crate::jobs::full_disks::FullDisks;
 use crate::jobs::own_code::Strikes;
@@ -35,6 +36,9 @@ pub(crate) struct Live {
     pub is_probing: bool,
     /// The hosts that it had under the last leader, while they are reserved for it.
     pub inherited: Vec<HostId>,
+    /// The fewest hosts that it can run on, for its `min_hosts` and its memory.
+    pub hosts_needed: usize,
+    pub health: JobHealth,
     /// The scheduler's reason for giving it less than it wants.
     pub note: Option<String>,
     /// Whether a task is forming generations for it.

@@ -127,7 +127,9 @@ impl Term {
 
     /// Asks every connected host for the files of one job, or of all, and notes how full its disk is.
     pub async fn inventory(&self, job: Option<&JobId>) -> Inventory {
-        let inventory = self.present_hosts().fill(job).await;
+        // A slow host may have the only copy of what a blocked job lacks.
+        let is_patient = self.state.lock().jobs.values().any(|entry| entry.live.blocked.is_some());
+        let inventory = self.present_hosts().fill(job, is_patient).await;
         let mut state = self.state.lock();
         for host in &inventory.hosts {
             if let Some(entry) = state.hosts.get_mut(&host.peer.id) {

@@ -113,8 +113,14 @@ impl Scrape {
         let state = self.gauge("job_state", "1 for the state that the job is in.", &labels_and("state"))?;
         let work =
             self.gauge("job_step_seconds", "Where the newest step's time went.", &labels_and("work"))?;
+        let labels = [&JOB_LABELS[..], &["waits_for", "host"]].concat();
+        let overdue = self.gauge("job_overdue", "1 while the job's step is past its deadline.", &labels)?;
         for job in jobs {
             let [id, name, user] = labels_of(job);
+            if let Some(stall) = &job.stall {
+                let host = stall.host.as_ref().map_or("", |host| host.as_str());
+                overdue.with_label_values(&[id, name, user, stall.waits_for, host]).set(1.0);
+            }
             state.with_label_values(&[id, name, user, &job.state.to_string()]).set(1.0);
             for (kind, seconds) in job.latest.iter().flat_map(|step| step.seconds.parts()) {
                 work.with_label_values(&[id, name, user, kind]).set(seconds);

@@ -6,7 +6,7 @@ mod pool;
 mod timing;
 
 pub(crate) use peers::{Kind, Peers, decode, encode};
-pub use pool::{Compute, TaskRunner};
+pub use pool::{COMPUTE_NICE, Compute, TaskRunner};
 pub(crate) use pool::{ComputePool, Priority, URGENT};
 pub use timing::{Clocks, TIMELINE_TARGET};
 pub(crate) use timing::{Phase, Task, Timer};

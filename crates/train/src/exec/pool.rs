@@ -40,7 +40,7 @@ impl Priority {
 
 pub(crate) const URGENT: Priority = Priority::Urgent;
 /// How much less the kernel favours a compute thread than the thread that passes its messages.
-const COMPUTE_NICE: i32 = 5;
+pub const COMPUTE_NICE: i32 = 5;
 
 /// Runs one task on a compute thread. A host passes each through its watchdog, to notice one that hangs.
 pub type TaskRunner = Arc<dyn Fn(Box<dyn FnOnce() + Send>) + Send + Sync>;

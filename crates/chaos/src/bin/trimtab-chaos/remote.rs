@@ -103,13 +103,15 @@ fn write_data(folder: &Path) -> anyhow::Result<()> {
 fn attack(watched: &Watched, seed: u64, only: &[String], site: Site) -> anyhow::Result<()> {
     tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false).with_ansi(false).init();
     let is_wanted = |fault: &Fault| only.iter().any(|part| format!("{fault:?}").contains(part));
-    let faults: Vec<Fault> = Fault::ALL.into_iter().filter(is_wanted).collect();
+    let in_the_seeds_order =
+        |faults: &[Fault]| Rng::new(seed, "order").shuffled(faults.iter().copied().filter(is_wanted));
+    let faults = [in_the_seeds_order(&Fault::ALL), in_the_seeds_order(&Fault::SLOW)].concat();
     ensure!(!faults.is_empty(), "--only matches no fault");
     let (program, recorder, clients) = watched.start(site.disks[site.layout.hosts()].to_vec())?;
     let mut testbed = RemoteTestbed::new(site, program.clone(), recorder.clone())?;
 
     let mut nemesis = Nemesis::new(&mut testbed, seed);
-    let verdict = nemesis.one_at_a_time(&Rng::new(seed, "order").shuffled(faults));
+    let verdict = nemesis.one_at_a_time(&faults);
     let mut failures: Vec<String> = verdict.err().iter().map(ToString::to_string).collect();
     let ending = || {
         program.lines::<serde_json::Value>(&["pause", recorder.job().as_str()])?;

@@ -30,6 +30,9 @@ pub struct Args {
     /// Save gradients after rotating snapshots, as large jobs do
     #[arg(long)]
     gradient_log: bool,
+    /// Also make disks, links, processors and processes slow
+    #[arg(long, conflicts_with_all = ["faulty_hardware", "dead_links", "rerouting"])]
+    slow_parts: bool,
     /// Print what happens, as in `info` or `debug,phase=off,disk=trace`
     #[arg(long, default_value = "off")]
     log: Targets,
@@ -42,6 +45,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             (true, _) => Scenario::with_faulty_hardware,
             (_, true) => Scenario::with_dead_links,
             _ if args.rerouting => Scenario::with_rerouting,
+            _ if args.slow_parts => Scenario::with_slow_parts,
             _ => Scenario::of,
         };
         let scenario =

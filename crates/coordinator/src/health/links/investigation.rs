@@ -13,9 +13,8 @@ use crate::term::{State, Term};
 
 /// A step is overdue after twice its usual time and this much more, by when a silent host has been dropped.
 const OVERDUE_SLACK: Duration = Duration::from_secs(5);
-/// Stands in for the usual time of a job that has saved no two steps under this leader.
+/// Stands in for the usual time of a job whose steps have not been timed yet.
 const STEP_TIME_UNKNOWN: Duration = Duration::from_secs(5);
-const STEPS_TIMED: usize = 8;
 const POLL: Duration = Duration::from_millis(500);
 
 /// What a job's driver remembers from one investigation to the next, until a step is saved.
@@ -83,15 +82,8 @@ pub(crate) async fn probe_when_overdue(term: &Term, job: &JobId, members: &[Host
     }
 }
 
-/// The median of the last few, which leaves out pauses and recoveries.
 fn usual_step_time(live: &Live) -> Duration {
-    let newest_first = live.recent.iter().rev();
-    let pairs = newest_first.clone().zip(newest_first.skip(1)).take(STEPS_TIMED);
-    let mut gaps: Vec<Duration> = pairs
-        .filter_map(|(after, before)| Duration::try_from_secs_f64(after.saved_at - before.saved_at).ok())
-        .collect();
-    gaps.sort();
-    gaps.get(gaps.len() / 2).copied().unwrap_or(STEP_TIME_UNKNOWN)
+    live.health.usual_step().map_or(STEP_TIME_UNKNOWN, |(step_s, _)| Duration::from_secs_f64(step_s))
 }
 
 fn culprits(term: &Term, round: &ProbeRound, dead: &DeadLinks) -> Cover {

@@ -1,0 +1,241 @@
+//! Follows the slow hosts of one machine from when they are left out until they are used again.
+//!
+//! They come back when the job turns out to be no faster without them, or when the parts that were slow have passed every
+//! test for a while. Rejoining a job just to find out would cost it two restarts.
+//!
+//! Invariants:
+//! - A test's result is compared with the same test on healthy hosts, never with a fixed speed.
+//! - Tests cannot see every fault. Hosts that pass them all and are slow again stay out twice as long each time.
+//! - No test keeps a host out for good.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use tokio::time::{Instant, sleep, timeout};
+use trimtab_checkpoint::{HostId, JobId};
+use trimtab_protocol::checkup::{self, TEST_BYTES_MAX, Test};
+
+use super::symptoms::{Part, median};
+use crate::term::host::HostEntry;
+use crate::term::{State, Term};
+
+const PAUSE: Duration = Duration::from_secs(3);
+const TEST_TIMEOUT: Duration = Duration::from_secs(5);
+const TEST_BYTES_MIN: u64 = 64 << 10;
+/// Enough that a link which loses a tenth of its packets loses several of these.
+const SMALL_ROUND_TRIPS: usize = 48;
+/// Long enough that a fault which comes and goes every 20 s keeps its host out.
+const WELL_FOR: Duration = Duration::from_secs(27);
+const WELL_FOR_AFTER_RELAPSE: Duration = Duration::from_secs(36);
+const WELL_FOR_MAX: Duration = Duration::from_secs(600);
+const RELAPSE_WITHIN: Duration = Duration::from_secs(300);
+/// Hosts that keep failing their tests are tried all the same, so seldom that it costs a job about 1%.
+const TRIED_AFTER_REGROUPS: f64 = 300.0;
+const SLOWER_MAX: f64 = 3.0;
+const SLACK_S: f64 = 0.03;
+const STARVED_MORE_MAX: f64 = 1.5;
+const CONTROLS_KEPT: usize = 16;
+const RESULTS_KEPT: usize = 4;
+/// How many of the job's timed runs of steps show that it is no faster without the hosts, and how many that it is.
+const RUNS_TO_REFUTE: usize = 4;
+const RUNS_TO_CONFIRM: usize = 12;
+const GAIN_MIN: f64 = 1.05;
+
+/// Hosts of one machine that were left out together.
+pub(super) struct Case {
+    pub job: JobId,
+    pub hosts: Vec<HostId>,
+    pub parts: BTreeSet<Part>,
+    pub why: String,
+    /// Whether other jobs may still use them.
+    pub is_for_this_job: bool,
+    /// The seconds of a step while the job had them.
+    pub step_with_s: f64,
+    pub regroup_s: f64,
+    /// About what they write or send in a step together.
+    pub bytes_per_step: u64,
+    /// The seconds that the job's healthy hosts took for a second of processor time.
+    pub usual_starvation: f64,
+}
+
+impl Case {
+    /// Leaves the hosts out.
+    pub fn open(&self, state: &mut State) {
+        for id in &self.hosts {
+            tracing::warn!(job = %self.job, host = %id, "set aside: {}", self.why);
+            if self.is_for_this_job {
+                let until = Instant::now() + self.tried_after() + WELL_FOR_MAX;
+                state.job(&self.job).live.avoid.insert(id.clone(), (until, self.why.clone()));
+            } else if let Some(host) = state.hosts.get_mut(id) {
+                host.backoff.slow = Some(self.why.clone());
+            }
+        }
+        if self.parts.contains(&Part::Link) {
+            state.hosts.values_mut().for_each(|host| host.backoff.excuse_links_with(&self.hosts));
+        }
+    }
+
+    fn close(&self, state: &mut State, well_for_next_time: Duration, why: &str) {
+        for id in &self.hosts {
+            tracing::info!(job = %self.job, host = %id, "taken back: {why}");
+            state.job(&self.job).live.avoid.remove(id);
+            if let Some(host) = state.hosts.get_mut(id) {
+                host.backoff.healed(Instant::now(), well_for_next_time);
+            }
+        }
+    }
+
+    fn tried_after(&self) -> Duration {
+        Duration::from_secs_f64(TRIED_AFTER_REGROUPS * self.regroup_s)
+    }
+
+    /// Whether the job has been faster since `left_at`, once that can be said.
+    fn has_gained(&self, state: &State, left_at: Instant) -> Option<bool> {
+        let health = &state.jobs[&self.job].live.health;
+        let runs = health.pace.since(left_at);
+        // A mean, as `step_with_s` is. Slow steps are part of the pace, and a median would hide them on this side only.
+        let step_s = (runs.len() >= RUNS_TO_REFUTE).then(|| runs.iter().sum::<f64>() / runs.len() as f64)?;
+        if GAIN_MIN * step_s < self.step_with_s {
+            (runs.len() >= RUNS_TO_CONFIRM).then_some(true)
+        } else {
+            // Another slow host may hide the gain.
+            health.suspects.is_empty().then_some(false)
+        }
+    }
+}
+
+/// Returns once the hosts of `case` have been taken back.
+pub(super) async fn follow(term: Arc<Term>, case: Case) {
+    let (left_at, mut gained) = (Instant::now(), None);
+    let well_for = {
+        let state = term.state.lock();
+        let earlier = state.hosts.get(&case.hosts[0]).and_then(|host| host.backoff.taken_back);
+        earlier.filter(|(at, _)| left_at - *at < RELAPSE_WITHIN).map_or(WELL_FOR, |(_, well_for)| well_for)
+    };
+    let (mut results, mut unwell_at) = (<[Results; 3]>::default(), None);
+    for round in 0.. {
+        sleep(PAUSE).await;
+        if !passes_tests(&term, &case, round, &mut results).await {
+            unwell_at = Some(Instant::now());
+        }
+        let (state, now) = (&mut *term.state.lock(), Instant::now());
+        if case.parts.contains(&Part::Process) {
+            let stops = case.hosts.iter().filter_map(|id| state.hosts.get(id)?.pulses.stopped_at);
+            unwell_at = stops.filter(|&at| at > left_at).chain(unwell_at).max();
+        }
+        gained = gained.or_else(|| case.has_gained(state, left_at));
+        let why = if gained == Some(false) {
+            state.job(&case.job).live.health.tolerate(now, case.step_with_s);
+            "the job is no faster without it"
+        } else if now - unwell_at.unwrap_or(left_at) >= well_for && results.iter().all(Results::can_be_fast) {
+            "it has passed its tests"
+        } else if case.is_for_this_job && state.jobs[&case.job].live.grant.is_empty() {
+            "the job has no other hosts"
+        } else if now - left_at >= case.tried_after() {
+            "it is tried again"
+        } else {
+            continue;
+        };
+        let next = if unwell_at.is_some() { WELL_FOR_AFTER_RELAPSE } else { WELL_FOR_MAX.min(2 * well_for) };
+        case.close(state, next, why);
+        term.announce();
+        return;
+    }
+}
+
+/// The latest seconds of one test, on the hosts of the case and on healthy ones.
+#[derive(Default)]
+struct Results {
+    own_s: VecDeque<f64>,
+    controls_s: VecDeque<f64>,
+}
+
+impl Results {
+    fn is_normal(&self, seconds: f64) -> bool {
+        median(self.controls_s.iter().copied())
+            .is_none_or(|usual_s| seconds <= SLOWER_MAX * usual_s + SLACK_S)
+    }
+
+    /// Healthy hosts may be slow too, while a job keeps their links and disks full. At their best they are not.
+    fn can_be_fast(&self) -> bool {
+        let best = |results: &VecDeque<f64>| results.iter().copied().fold(f64::INFINITY, f64::min);
+        best(&self.own_s) <= SLOWER_MAX * best(&self.controls_s) + SLACK_S
+    }
+}
+
+fn keep(results: &mut VecDeque<f64>, seconds: f64, count: usize) {
+    results.push_front(seconds);
+    results.truncate(count);
+}
+
+/// The addresses for one round of tests.
+struct Cast {
+    patient: Arc<str>,
+    threads: usize,
+    /// Two healthy hosts, of which the second is the far end for both others.
+    healthy: Option<[Arc<str>; 2]>,
+}
+
+impl Cast {
+    /// `None` if no host of the case is connected.
+    fn choose(state: &State, case: &Case, round: usize) -> Option<Self> {
+        let info = |host: &HostEntry| host.session.as_ref().map(|session| session.info.clone());
+        let patients = Vec::from_iter(case.hosts.iter().filter_map(|id| info(state.hosts.get(id)?)));
+        let patient = patients.get(round % patients.len().max(1))?.peer.address.clone();
+        let now = Instant::now();
+        let is_healthy = |(id, host): &(&HostId, &HostEntry)| {
+            !case.hosts.contains(id) && host.backoff.active(now).is_none()
+        };
+        let healthy =
+            Vec::from_iter(state.hosts.iter().filter(is_healthy).filter_map(|(_, host)| info(host)));
+        // Hosts of one machine usually have neighbouring ids, so these two are on different ones.
+        let pick = |offset: usize| healthy[(round * 7 + offset) % healthy.len()].peer.address.clone();
+        let healthy = (healthy.len() > 1).then(|| [pick(0), pick(healthy.len() / 2)]);
+        Some(Self { patient, threads: patients.iter().map(|info| info.threads).sum(), healthy })
+    }
+}
+
+async fn passes_tests(term: &Term, case: &Case, round: usize, results: &mut [Results; 3]) -> bool {
+    let Some(Cast { patient, threads, healthy }) = Cast::choose(&term.state.lock(), case, round) else {
+        return false;
+    };
+    let seconds = async |address: &str, test: &Test| {
+        let ask = checkup::ask(&term.config.endpoint, address, test.clone());
+        timeout(TEST_TIMEOUT, ask).await.ok().flatten().unwrap_or(f64::INFINITY)
+    };
+    // Each test gets a second try, since one hiccup says little.
+    if case.parts.contains(&Part::Processor) {
+        let (test, most) = (Test::Processor { threads }, STARVED_MORE_MAX * case.usual_starvation);
+        if seconds(&patient, &test).await > most && seconds(&patient, &test).await > most {
+            return false;
+        }
+    }
+    let Some([control, peer]) = healthy else { return true };
+    let bytes = case.bytes_per_step.clamp(TEST_BYTES_MIN, TEST_BYTES_MAX as u64) as usize;
+    let tests = [
+        (Part::Disk, Test::Disk { bytes }),
+        (Part::Link, Test::Link { peer: peer.clone(), round_trips: SMALL_ROUND_TRIPS, bytes: 0 }),
+        (Part::Link, Test::Link { peer, round_trips: 1, bytes: bytes / 2 }),
+    ];
+    for ((part, test), results) in
+        tests.into_iter().zip(results).filter(|((part, _), _)| case.parts.contains(part))
+    {
+        // A control takes a little from a running job, so there are fewer once the usual result is known.
+        if results.controls_s.len() < RESULTS_KEPT || round.is_multiple_of(RESULTS_KEPT) {
+            keep(&mut results.controls_s, seconds(&control, &test).await, CONTROLS_KEPT);
+        }
+        let mut own_s = seconds(&patient, &test).await;
+        if !results.is_normal(own_s) && own_s.is_finite() {
+            own_s = seconds(&patient, &test).await;
+        }
+        tracing::debug!(host = %case.hosts[0], ?part, own_s, control_s = results.controls_s[0], "tested");
+        keep(&mut results.own_s, own_s, RESULTS_KEPT);
+        if !results.is_normal(own_s) {
+            return false;
+        }
+    }
+    true
+}

@@ -1,0 +1,95 @@
+//! Decides when waiting for a job's suspects has cost more than regrouping without them would. No I/O and no clock.
+//!
+//! Invariants:
+//! - Time counts against a host only while it has a symptom, and only beyond what the job would take without it.
+//! - Leaving hosts out costs about as much as was lost before it, so a fault that ends by itself costs at most about twice
+//!   what it had to.
+
+use std::collections::BTreeMap;
+
+use super::symptoms::{Part, Symptom};
+
+/// Steps vary by this much on healthy hosts.
+const NOISE: f64 = 1.05;
+/// The share of its time that a job is taken to lose to a severe symptom, if it has never been faster.
+const SEVERE_LOSS_SHARE: f64 = 0.4;
+const CHOKED_LOOKS_MIN: u32 = 3;
+/// A symptom may be missing from this many looks in a row, and still be the same one.
+const LOOKS_MISSED_MAX: u32 = 3;
+
+/// A host with a symptom.
+pub(super) struct Suspect {
+    pub symptoms: Vec<Symptom>,
+    looks_missed: u32,
+    /// The looks in a row at which its only symptom was a severely slow link.
+    choked_looks: u32,
+    watched_s: f64,
+    commits: u32,
+    /// How far the job has fallen behind where it would be without the suspects. It includes the step under way.
+    behind_s: f64,
+    severe_s: f64,
+}
+
+impl Suspect {
+    /// Whether its link has been so slow, for more than a moment, that it may well miss heartbeats.
+    pub fn has_a_choked_link(&self) -> bool {
+        self.choked_looks >= CHOKED_LOOKS_MIN
+    }
+
+    /// The least seconds that a step has taken since it was first suspected.
+    pub fn step_s(&self) -> f64 {
+        self.watched_s / f64::from(self.commits + 1)
+    }
+}
+
+/// What has happened since the last look.
+pub(super) struct Look {
+    pub elapsed_s: f64,
+    pub commits: u32,
+    /// The seconds that a step would take without the hosts that have symptoms, if that is known.
+    pub step_without_s: Option<f64>,
+    /// Whether a severe symptom counts even if the job is no slower than usual.
+    pub tries_severe: bool,
+}
+
+/// Brings `suspects` up to date with the `symptoms` of now. Returns the most seconds that one of them has cost.
+pub(super) fn charge<Host: Ord>(
+    suspects: &mut BTreeMap<Host, Suspect>,
+    symptoms: impl Iterator<Item = (Host, Vec<Symptom>)>,
+    look: &Look,
+) -> f64 {
+    let step_s = look.step_without_s.map(|seconds| NOISE * seconds);
+    for suspect in suspects.values_mut() {
+        suspect.looks_missed += 1;
+        suspect.watched_s += look.elapsed_s;
+        suspect.commits += look.commits;
+        let earned_s = step_s.map_or(f64::INFINITY, |step_s| step_s * f64::from(look.commits));
+        suspect.behind_s = (suspect.behind_s + look.elapsed_s - earned_s).max(0.0);
+    }
+    let mut most_s: f64 = 0.0;
+    for (host, symptoms) in symptoms {
+        let suspect = suspects.entry(host).or_insert(Suspect {
+            symptoms: Vec::new(),
+            looks_missed: 0,
+            choked_looks: 0,
+            watched_s: 0.0,
+            commits: 0,
+            behind_s: 0.0,
+            severe_s: 0.0,
+        });
+        let is_severe = look.tries_severe && symptoms.iter().any(|symptom| symptom.is_severe);
+        suspect.severe_s = (suspect.severe_s + if is_severe { 1.0 } else { -1.0 } * look.elapsed_s).max(0.0);
+        let is_choked = matches!(symptoms[..], [Symptom { part: Part::Link, is_severe: true, .. }]);
+        let earlier_looks = if suspect.looks_missed <= 1 { suspect.choked_looks } else { 0 };
+        suspect.choked_looks = if is_choked { earlier_looks + 1 } else { 0 };
+        (suspect.symptoms, suspect.looks_missed) = (symptoms, 0);
+        let measured_s = suspect.behind_s - step_s.unwrap_or(0.0);
+        most_s = most_s.max(measured_s).max(SEVERE_LOSS_SHARE * suspect.severe_s);
+    }
+    suspects.retain(|_, suspect| suspect.looks_missed <= LOOKS_MISSED_MAX);
+    most_s
+}
+
+#[cfg(test)]
+#[path = "../../tests/unit/cost.rs"]
+mod tests;

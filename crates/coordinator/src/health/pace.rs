@@ -1,0 +1,69 @@
+//! How long a job usually takes from one saved step to the next. No I/O and no clock.
+//!
+//! Invariants:
+//! - Only the time between two commits of one generation counts, so pauses and recoveries do not.
+//! - The usual time is a median over at least half a minute. It follows a lasting change, but only after `cost` has had time
+//!   to act on it.
+
+use std::{collections::VecDeque, time::Duration};
+
+use tokio::time::Instant;
+
+use super::symptoms::median;
+
+/// Short steps are timed together, until they have taken this long. The very first is timed alone.
+const RUN_MIN: Duration = Duration::from_secs(2);
+const RUNS_KEPT: usize = 31;
+
+/// Some consecutive steps.
+struct Run {
+    ended_at: Instant,
+    step_s: f64,
+    hosts: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Pace {
+    runs: VecDeque<Run>,
+    /// When the run that is being timed began, and its steps so far.
+    open_run: Option<(Instant, u32)>,
+}
+
+impl Pace {
+    /// Notes that the next commit will not follow the last without a break.
+    pub fn interrupt(&mut self) {
+        self.open_run = None;
+    }
+
+    pub fn note_commit(&mut self, now: Instant, hosts: usize) {
+        let Some((began_at, steps)) = &mut self.open_run else {
+            self.open_run = Some((now, 0));
+            return;
+        };
+        *steps += 1;
+        if now - *began_at >= RUN_MIN || self.runs.is_empty() {
+            let step_s = (now - *began_at).as_secs_f64() / f64::from(*steps);
+            self.add_run(now, step_s, hosts);
+            self.open_run = Some((now, 0));
+        }
+    }
+
+    pub fn add_run(&mut self, ended_at: Instant, step_s: f64, hosts: usize) {
+        if self.runs.len() == RUNS_KEPT {
+            self.runs.pop_front();
+        }
+        self.runs.push_back(Run { ended_at, step_s, hosts });
+    }
+
+    /// The usual seconds on so many hosts. Fewer hosts are taken to be slower in proportion, and more to be no faster.
+    pub fn usual_s(&self, hosts: usize) -> Option<f64> {
+        let scaled_s = |run: &Run| run.step_s * (run.hosts as f64 / hosts.max(1) as f64).max(1.0);
+        // The upper median, so that one fast run early on does not make all others look slow.
+        median(self.runs.iter().map(|run| -scaled_s(run))).map(|negated_s| -negated_s)
+    }
+
+    /// The seconds of a step in each run that has ended since `start`.
+    pub fn since(&self, start: Instant) -> Vec<f64> {
+        self.runs.iter().filter(|run| run.ended_at > start).map(|run| run.step_s).collect()
+    }
+}

@@ -1,0 +1,227 @@
+//! Finds the hosts at which a job's waiting ends. No I/O and no clock.
+//!
+//! Invariants:
+//! - A host is compared with the others, never with a fixed speed, so hosts that are slow alike have no symptom.
+//! - A part must be both slower than the others' and busy for more of the time. One that merely has more to do, or whose
+//!   slowness is hidden behind other work, has no symptom.
+//! - A symptom is only a suspicion. `cost` decides whether it matters.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::vitals::Load;
+
+/// The share of the time for which a part must be busy beyond the median host's.
+const EXCESS_SHARE_MIN: f64 = 0.15;
+const SEVERE_EXCESS_SHARE: f64 = 0.5;
+/// A disk that is not always busy is hidden behind the next step.
+const SEVERE_DISK_BUSY_SHARE: f64 = 0.85;
+const DISK_SLOWER_MIN: f64 = 3.0;
+const PROCESSOR_SLOWER_MIN: f64 = 1.35;
+const PROCESSOR_SLOWER_SEVERE: f64 = 4.0;
+/// The kernel counts processor time in hundredths of a second.
+const MEASURABLE_COMPUTE_S: f64 = 0.1;
+const LINK_SLOWER_MIN: f64 = 3.0;
+const LINK_SLOWER_SEVERE: f64 = 5.0;
+const LINK_EXCESS_MIN_S: f64 = 0.01;
+const LINK_EXCESS_SEVERE_S: f64 = 0.06;
+/// Within a machine, round trips mostly show how busy its scheduler is.
+const LINK_EXCESS_WITHIN_A_MACHINE_S: f64 = 0.2;
+/// With fewer, there is no link that the suspect has no part in.
+const MACHINES_COMPARED_MIN: usize = 3;
+const SLOW_ROUND_TRIPS_MIN: usize = 3;
+
+/// The part of a host that is slow. An earlier one can make the later ones look slow too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::IntoStaticStr)]
+#[strum(serialize_all = "lowercase")]
+pub(super) enum Part {
+    Process,
+    Processor,
+    Disk,
+    Link,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Symptom {
+    pub part: Part,
+    /// Whether it is worth a trial without the host, even if the job has never been faster.
+    pub is_severe: bool,
+    /// What was measured, as a clause about the host.
+    pub why: String,
+}
+
+/// What is known of one host of a job.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Reading {
+    pub machine: u32,
+    pub disk: Load,
+    pub compute: Load,
+    /// `None` if other processes compute for it.
+    pub processor_s: Option<f64>,
+    /// Its speed in the last saved steps, over the median host's.
+    pub speed: Option<f64>,
+    /// Seconds, by the peer's rank.
+    pub round_trips: Vec<(usize, f64)>,
+}
+
+impl Reading {
+    fn stopped_share(&self) -> f64 {
+        self.disk.stopped_share.max(self.compute.stopped_share)
+    }
+
+    /// The seconds that its threads take for one second of processor time.
+    fn starvation(&self) -> Option<f64> {
+        let processor_s = self.processor_s.filter(|_| self.compute.total_s >= MEASURABLE_COMPUTE_S)?;
+        Some((self.compute.total_s / processor_s.max(0.01)).max(1.0))
+    }
+}
+
+/// The lower median, so that one of two hosts can stand out.
+pub(super) fn median(values: impl IntoIterator<Item = f64>) -> Option<f64> {
+    let mut values = Vec::from_iter(values);
+    let middle = values.len().checked_sub(1)? / 2;
+    Some(*values.select_nth_unstable_by(middle, f64::total_cmp).1)
+}
+
+pub(super) fn usual_starvation(hosts: &[Reading]) -> f64 {
+    median(hosts.iter().filter_map(Reading::starvation)).unwrap_or(1.0)
+}
+
+/// The symptoms of `hosts`, by rank, with each host's likeliest cause first.
+pub(super) fn find(hosts: &[Reading]) -> BTreeMap<usize, Vec<Symptom>> {
+    let machines: BTreeSet<u32> = hosts.iter().map(|host| host.machine).collect();
+    let compares_machines = machines.len() >= MACHINES_COMPARED_MIN;
+    let mut found: BTreeMap<usize, Vec<Symptom>> = BTreeMap::new();
+    let of_hosts = [stopped_processes(hosts), slow_processors(hosts, compares_machines), slow_disks(hosts)];
+    for mut symptoms in of_hosts {
+        if compares_machines {
+            spread_over_machines(hosts, &mut symptoms);
+        }
+        symptoms.into_iter().for_each(|(rank, symptom)| found.entry(rank).or_default().push(symptom));
+    }
+    for (rank, symptom) in slow_links(hosts, compares_machines) {
+        found.entry(rank).or_default().push(symptom);
+    }
+    found
+}
+
+type ByRank = BTreeMap<usize, Symptom>;
+
+fn each(hosts: &[Reading], symptom: impl Fn(&Reading) -> Option<Symptom>) -> ByRank {
+    hosts.iter().enumerate().filter_map(|(rank, host)| Some((rank, symptom(host)?))).collect()
+}
+
+/// What most hosts of a machine have is the machine's. Leaving them out one by one would cost a restart for each.
+fn spread_over_machines(hosts: &[Reading], symptoms: &mut ByRank) {
+    let machines: BTreeSet<u32> = symptoms.keys().map(|&rank| hosts[rank].machine).collect();
+    for machine in machines {
+        let ranks = Vec::from_iter((0..hosts.len()).filter(|&rank| hosts[rank].machine == machine));
+        let sick = Vec::from_iter(ranks.iter().filter_map(|rank| symptoms.get(rank)));
+        if sick.len() > 1 && 2 * sick.len() >= ranks.len() {
+            let shared = sick[0].clone();
+            ranks.into_iter().for_each(|rank| _ = symptoms.entry(rank).or_insert_with(|| shared.clone()));
+        }
+    }
+}
+
+fn stopped_processes(hosts: &[Reading]) -> ByRank {
+    let usual = median(hosts.iter().map(Reading::stopped_share)).unwrap_or(0.0);
+    each(hosts, |host| {
+        let excess = host.stopped_share() - usual;
+        (excess >= EXCESS_SHARE_MIN).then(|| Symptom {
+            part: Part::Process,
+            is_severe: excess >= SEVERE_EXCESS_SHARE,
+            why: format!("its process did not run for {:.0}% of the time", 100.0 * host.stopped_share()),
+        })
+    })
+}
+
+fn slow_processors(hosts: &[Reading], compares_machines: bool) -> ByRank {
+    let usual_busy = median(hosts.iter().map(|host| host.compute.busy_share)).unwrap_or(0.0);
+    let usual_starvation = usual_starvation(hosts);
+    // The hosts of one machine take cores from each other, and leaving one out frees none.
+    let slower_min = if compares_machines { PROCESSOR_SLOWER_MIN } else { PROCESSOR_SLOWER_SEVERE };
+    each(hosts, |host| {
+        let starved = host.starvation().map_or(1.0, |starvation| starvation / usual_starvation);
+        let slower = starved.max(host.speed.map_or(1.0, f64::recip));
+        let excess = host.compute.busy_share - usual_busy;
+        (slower >= slower_min && excess >= EXCESS_SHARE_MIN).then(|| Symptom {
+            part: Part::Processor,
+            is_severe: slower >= PROCESSOR_SLOWER_SEVERE && excess >= SEVERE_EXCESS_SHARE,
+            why: format!("it computed at {:.0}% of the others' speed", 100.0 / slower),
+        })
+    })
+}
+
+fn slow_disks(hosts: &[Reading]) -> ByRank {
+    let usual_busy = median(hosts.iter().map(|host| host.disk.busy_share)).unwrap_or(0.0);
+    let usual_s = median(hosts.iter().map(|host| host.disk.seconds_per_call)).unwrap_or(0.0);
+    each(hosts, |host| {
+        let Load { busy_share, seconds_per_call, .. } = host.disk;
+        let excess = busy_share - usual_busy;
+        (seconds_per_call >= DISK_SLOWER_MIN * usual_s && excess >= EXCESS_SHARE_MIN).then(|| Symptom {
+            part: Part::Disk,
+            is_severe: busy_share >= SEVERE_DISK_BUSY_SHARE && excess >= SEVERE_EXCESS_SHARE,
+            why: format!(
+                "its disk was busy for {:.0}% of the time, and the others' for {:.0}%",
+                100.0 * busy_share,
+                100.0 * usual_busy
+            ),
+        })
+    })
+}
+
+/// A round trip counts against both of its ends. So the end with the worst mean is compared with the round trips that it has
+/// no part in, and its own are removed before the next end is.
+fn slow_links(hosts: &[Reading], compares_machines: bool) -> ByRank {
+    let end = |rank: usize| if compares_machines { hosts[rank].machine as usize } else { rank };
+    let mut trips: Vec<([usize; 2], f64)> = Vec::new();
+    for (rank, host) in hosts.iter().enumerate() {
+        let known = host.round_trips.iter().filter(|(peer, _)| *peer < hosts.len());
+        trips.extend(known.map(|&(peer, seconds)| ([end(rank), end(peer)], seconds)));
+    }
+    trips.retain(|([one, other], _)| one != other);
+    let excess_min_s = if compares_machines { LINK_EXCESS_MIN_S } else { LINK_EXCESS_WITHIN_A_MACHINE_S };
+
+    let mut found = ByRank::new();
+    while 2 * found.len() < hosts.len() {
+        let means = mean_by_end(&trips);
+        let Some((&worst, &mean_s)) = means.iter().max_by(|left, right| left.1.total_cmp(right.1)) else {
+            break;
+        };
+        let own: Vec<_> = trips.extract_if(.., |(ends, _)| ends.contains(&worst)).collect();
+        let Some(usual_s) = median(mean_by_end(&trips).into_values()) else { break };
+        let slow_from_s = (LINK_SLOWER_MIN * usual_s).max(usual_s + excess_min_s);
+        let slow = Vec::from_iter(own.iter().filter(|(_, seconds)| *seconds >= slow_from_s));
+        // One slow link does not say which of its ends is at fault.
+        let ends: BTreeSet<usize> = slow.iter().flat_map(|(ends, _)| *ends).collect();
+        if mean_s < slow_from_s || slow.len() < SLOW_ROUND_TRIPS_MIN || ends.len() <= 2 {
+            break;
+        }
+        let symptom = Symptom {
+            part: Part::Link,
+            is_severe: mean_s >= (LINK_SLOWER_SEVERE * usual_s).max(usual_s + LINK_EXCESS_SEVERE_S),
+            why: format!(
+                "a round trip to it took {:.0} ms, and {:.0} ms between the others",
+                1e3 * mean_s,
+                1e3 * usual_s
+            ),
+        };
+        found.extend((0..hosts.len()).filter(|&rank| end(rank) == worst).map(|rank| (rank, symptom.clone())));
+    }
+    found
+}
+
+fn mean_by_end(trips: &[([usize; 2], f64)]) -> BTreeMap<usize, f64> {
+    let mut sums: BTreeMap<usize, (f64, f64)> = BTreeMap::new();
+    for (ends, seconds) in trips {
+        for &end in ends {
+            let (sum, count) = sums.entry(end).or_default();
+            (*sum, *count) = (*sum + seconds, *count + 1.0);
+        }
+    }
+    sums.into_iter().map(|(end, (sum, count))| (end, sum / count)).collect()
+}
+
+#[cfg(test)]
+#[path = "../../tests/unit/symptoms.rs"]
+mod tests;

@@ -1,0 +1,126 @@
+//! The hosts' recent measurements, added up. No I/O and no clock.
+//!
+//! Invariant: only the last [`WINDOW`] is kept, so a host is judged by how it is now.
+
+use std::{collections::VecDeque, time::Duration};
+
+use tokio::time::Instant;
+use trimtab_protocol::vitals::{Pulse, Usage, VITALS_EVERY, Vitals};
+
+pub(super) const WINDOW: Duration = Duration::from_secs(5);
+/// A timer that is late by less than this only shows a busy machine.
+const STOP_MIN: Duration = Duration::from_millis(500);
+/// A computation that gets less than this share of one core is waiting for something else.
+const BLOCKED_BELOW: f64 = 0.05;
+
+/// Values with the times at which they arrived.
+pub(super) struct Recent<T>(VecDeque<(Instant, T)>);
+
+impl<T> Default for Recent<T> {
+    fn default() -> Self {
+        Self(VecDeque::new())
+    }
+}
+
+impl<T> Recent<T> {
+    pub fn push(&mut self, now: Instant, value: T) {
+        self.0.drain(..self.0.partition_point(|(at, _)| now - *at > WINDOW));
+        self.0.push_back((now, value));
+    }
+
+    pub fn iter(&self, now: Instant) -> impl Iterator<Item = &T> + Clone {
+        self.0.iter().filter(move |(at, _)| now - *at <= WINDOW).map(|(_, value)| value)
+    }
+}
+
+/// A [`Usage`] as shares of the time that was measured.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Load {
+    pub busy_share: f64,
+    pub seconds_per_call: f64,
+    pub total_s: f64,
+    pub stopped_share: f64,
+}
+
+impl Load {
+    /// Takes each measurement's length, the time for which the process was stopped, and the usage.
+    fn of(measurements: impl Iterator<Item = (Duration, Duration, Usage)>) -> Self {
+        let (mut elapsed, mut stopped, mut sum) = (Duration::ZERO, Duration::ZERO, Usage::default());
+        for (length, late, usage) in measurements {
+            elapsed += length;
+            stopped += if late >= STOP_MIN { late } else { Duration::ZERO };
+            sum.busy += usage.busy;
+            sum.total += usage.total;
+            sum.finished_calls += usage.finished_calls;
+        }
+        let share = |part: Duration| part.div_duration_f64(elapsed.max(VITALS_EVERY));
+        Self {
+            busy_share: share(sum.busy),
+            seconds_per_call: sum.total.as_secs_f64() / sum.finished_calls.max(1) as f64,
+            total_s: sum.total.as_secs_f64(),
+            stopped_share: share(stopped),
+        }
+    }
+}
+
+/// A host's heartbeats.
+#[derive(Default)]
+pub(crate) struct Pulses {
+    recent: Recent<Pulse>,
+    pub(super) stopped_at: Option<Instant>,
+}
+
+impl Pulses {
+    pub fn note(&mut self, now: Instant, pulse: Pulse) {
+        if pulse.stopped >= STOP_MIN {
+            self.stopped_at = Some(now);
+        }
+        self.recent.push(now, pulse);
+    }
+
+    pub(super) fn disk(&self, now: Instant) -> Load {
+        Load::of(self.recent.iter(now).map(|pulse| (pulse.elapsed, pulse.stopped, pulse.disk)))
+    }
+}
+
+/// One host's work for one generation.
+#[derive(Default)]
+pub(super) struct Work {
+    recent: Recent<Vitals>,
+    /// Whether it has loaded its model and its part of the saved step.
+    pub has_begun: bool,
+    /// For how long it has been computing without finishing anything.
+    pub unfinished_for: Duration,
+    /// Likewise, and without using a processor.
+    pub blocked_for: Duration,
+}
+
+impl Work {
+    pub fn note(&mut self, now: Instant, vitals: Vitals) {
+        let Vitals { elapsed, stopped, compute, processor, .. } = vitals;
+        self.has_begun |= !compute.busy.is_zero() || compute.finished_calls > 0;
+        let is_unfinished = compute.finished_calls == 0 && !compute.busy.is_zero();
+        let is_blocked = is_unfinished && processor < elapsed.mul_f64(BLOCKED_BELOW);
+        // The time for which the whole process was frozen is not the computation's.
+        let ran_for = elapsed.saturating_sub(stopped);
+        self.unfinished_for = if is_unfinished { self.unfinished_for + ran_for } else { Duration::ZERO };
+        self.blocked_for = if is_blocked { self.blocked_for + ran_for } else { Duration::ZERO };
+        self.recent.push(now, vitals);
+    }
+
+    pub fn compute(&self, now: Instant) -> Load {
+        Load::of(self.recent.iter(now).map(|vitals| (vitals.elapsed, vitals.stopped, vitals.compute)))
+    }
+
+    pub fn processor_s(&self, now: Instant) -> f64 {
+        self.recent.iter(now).map(|vitals| vitals.processor.as_secs_f64()).sum()
+    }
+
+    pub fn has_finished_anything(&self, now: Instant) -> bool {
+        self.recent.iter(now).any(|vitals| vitals.compute.finished_calls > 0)
+    }
+
+    pub fn round_trips(&self, now: Instant) -> impl Iterator<Item = &(usize, Duration)> {
+        self.recent.iter(now).flat_map(|vitals| &vitals.round_trips)
+    }
+}

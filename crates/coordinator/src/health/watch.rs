@@ -1,0 +1,325 @@
+//! Looks at every running job once a second: marks it as stalled, ends a generation that is stuck, and leaves slow hosts out.
+//!
+//! Invariants:
+//! - Speed never takes a job below the hosts that it needs, for `min_hosts`, `save.copies` or memory.
+//! - A job's own code can be slow or stuck on any host that it chooses. What it can cause keeps only that job off the host.
+
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep},
+};
+use trimtab_checkpoint::{HostId, JobId};
+use trimtab_job::Job;
+use trimtab_protocol::vitals::{VITALS_EVERY, Vitals};
+use trimtab_protocol::{Assignment, Fault, Report};
+
+use super::checkups::{self, Case};
+use super::cost::{self, Look, Suspect};
+use super::deadline::{self, Patience, Stall, Waiting};
+use super::pace::Pace;
+use super::symptoms::{self, Part, Reading};
+use super::vitals::Work;
+use crate::election::store::Deposed;
+use crate::jobs::schedule::offers;
+use crate::term::job::{Interruption, JobEntry};
+use crate::term::{State, Term};
+
+/// Regrouping costs this much, and the time to move a host's state at this rate, or else one step.
+const REGROUP_MIN_S: f64 = 4.0;
+const STATE_BYTES_PER_S: f64 = 200e6;
+/// Weights and AdamW's two moments.
+const STATE_BYTES_PER_PARAMETER: u64 = 12;
+/// After a trial that gained nothing, a job must be this much slower again before the next.
+const SLOWER_THAN_TOLERATED: f64 = 1.5;
+const TOLERATED_FOR: Duration = Duration::from_secs(300);
+const INHERITED_RUNS: usize = 12;
+
+/// What is known of how one job advances.
+#[derive(Default)]
+pub(crate) struct JobHealth {
+    pub(super) pace: Pace,
+    /// The hosts of its latest generation and their machines, by rank.
+    members: Vec<(HostId, u32)>,
+    /// Likewise by rank, and empty between generations.
+    work: Vec<Work>,
+    ranks: BTreeMap<HostId, usize>,
+    has_committed: bool,
+    commits_since_look: u32,
+    /// Since its last saved step, or since it got hosts. It counts looks, so the leader's own pauses are left out.
+    waited_s: f64,
+    times_stuck: u32,
+    pub(super) suspects: BTreeMap<HostId, Suspect>,
+    /// Until when it puts up with steps of so many seconds, and how many trials have gained nothing.
+    tolerated: Option<(Instant, f64, u32)>,
+    /// Hosts that have just been left out, whose checkups are yet to start.
+    new_cases: Vec<Case>,
+    /// The hosts that it has avoided: when last, and how often in a row.
+    pub(super) avoided: BTreeMap<HostId, (Instant, u32)>,
+    /// What it waits for, if its step is overdue.
+    pub stall: Option<Stall>,
+}
+
+impl JobHealth {
+    /// Takes any assignment of a generation that starts.
+    pub fn begin_generation(&mut self, assignment: &Assignment) {
+        let machines = assignment.placement.hosts.iter().map(|shape| shape.machine);
+        self.members = assignment.members.iter().map(|peer| peer.id.clone()).zip(machines).collect();
+        self.ranks = self.members.iter().map(|(id, _)| id.clone()).zip(0..).collect();
+        self.work = self.members.iter().map(|_| Work::default()).collect();
+        self.suspects.retain(|id, _| self.ranks.contains_key(id));
+    }
+
+    pub fn end_generation(&mut self) {
+        self.pace.interrupt();
+        (self.work, self.has_committed) = (Vec::new(), false);
+    }
+
+    pub fn note_vitals(&mut self, now: Instant, host: &HostId, vitals: Vitals) {
+        if let Some(work) = self.ranks.get(host).and_then(|&rank| self.work.get_mut(rank)) {
+            work.note(now, vitals);
+        }
+    }
+
+    pub fn note_commit(&mut self, now: Instant) {
+        self.pace.note_commit(now, self.members.len());
+        self.commits_since_look += 1;
+        (self.has_committed, self.waited_s, self.times_stuck, self.stall) = (true, 0.0, 0, None);
+    }
+
+    /// The usual seconds between its saved steps, and the number of hosts for which that holds.
+    pub fn usual_step(&self) -> Option<(f64, usize)> {
+        Some((self.pace.usual_s(self.members.len())?, self.members.len())).filter(|(_, hosts)| *hosts > 0)
+    }
+
+    /// Takes up what [`Self::usual_step`] was under the last leader.
+    pub fn inherit_usual_step(&mut self, (step_s, hosts): (f64, usize)) {
+        // Several times, so that a few slow runs do not replace it.
+        (0..INHERITED_RUNS).for_each(|_| self.pace.add_run(Instant::now(), step_s, hosts));
+    }
+
+    /// Notes that steps took `step_s` with some hosts, and no less without them.
+    pub(super) fn tolerate(&mut self, now: Instant, step_s: f64) {
+        let trials = self.tolerated.map_or(0, |(until, _, trials)| trials + u32::from(until <= now));
+        self.tolerated = Some((now + TOLERATED_FOR * (1 << trials.min(6)), step_s, trials));
+    }
+}
+
+/// Watches the jobs, and the hosts that they have left out, until the term ends.
+pub(crate) async fn run(term: &Arc<Term>) -> Result<Infallible, Deposed> {
+    let mut cases = JoinSet::new();
+    loop {
+        sleep(VITALS_EVERY).await;
+        while let Some(ended) = cases.try_join_next() {
+            ended.map_err(|_panic| term.depose())?;
+        }
+        let (state, now) = (&mut *term.state.lock(), Instant::now());
+        let is_watched =
+            |entry: &JobEntry| !entry.live.grant.is_empty() || !entry.live.health.members.is_empty();
+        let jobs = state.jobs.iter().filter(|(_, entry)| is_watched(entry)).map(|(id, _)| id.clone());
+        for job in Vec::from_iter(jobs) {
+            let stall_before = state.jobs[&job].live.health.stall.clone();
+            look_at(state, &job, now);
+            let health = &mut state.job(&job).live.health;
+            if health.stall != stall_before || !health.new_cases.is_empty() {
+                term.announce();
+            }
+            for case in health.new_cases.drain(..) {
+                cases.spawn(checkups::follow(term.clone(), case));
+            }
+        }
+    }
+}
+
+fn look_at(state: &mut State, job: &JobId, now: Instant) {
+    let JobEntry { record, live } = state.job(job);
+    if live.grant.is_empty() {
+        let health = &mut live.health;
+        (health.waited_s, health.stall, health.suspects) = (0.0, None, BTreeMap::new());
+        if !record.wants_hosts() && !live.driven {
+            (health.members, health.ranks) = Default::default();
+        }
+        return;
+    }
+    live.health.waited_s += VITALS_EVERY.as_secs_f64();
+    if !live.health.work.is_empty() {
+        let cost_s = charge_suspects(state, job, now, VITALS_EVERY.as_secs_f64());
+        if !end_if_stuck(state, job) && cost_s > regroup_s(&state.jobs[job]) {
+            leave_out_suspects(state, job, now);
+        }
+    }
+    let stall = stall(&state.jobs[job], now);
+    // The words have measurements in them, which would make a new line of the job's log every second.
+    let shown = &mut state.job(job).live.health.stall;
+    if stall.as_ref().map(|it| (it.waits_for, &it.host)) != shown.as_ref().map(|it| (it.waits_for, &it.host))
+    {
+        *shown = stall;
+    }
+}
+
+/// For a generation that has failed because of the `silent` hosts. Those whose links were choked are left out at once, since
+/// they may never stay for long enough to be charged. Says whether there were any.
+pub(crate) fn leave_out_if_slow(state: &mut State, job: &JobId, silent: &[&HostId]) -> bool {
+    let suspects = &mut state.job(job).live.health.suspects;
+    suspects.retain(|_, suspect| suspect.has_a_choked_link());
+    silent.iter().any(|id| suspects.contains_key(*id)) && leave_out_suspects(state, job, Instant::now())
+}
+
+fn readings(state: &State, job: &JobId, now: Instant) -> Vec<Reading> {
+    let JobEntry { record, live } = &state.jobs[job];
+    let latest = live.recent.back().filter(|_| live.health.has_committed);
+    let read = |((id, machine), work): (&(HostId, u32), &Work)| Reading {
+        machine: *machine,
+        disk: state.hosts.get(id).map(|host| host.pulses.disk(now)).unwrap_or_default(),
+        compute: work.compute(now),
+        processor_s: (!record.submission.job.runs_code()).then(|| work.processor_s(now)),
+        speed: latest.and_then(|latest| latest.host_speed.get(id.as_str())).map(|&speed| speed.into()),
+        round_trips: work.round_trips(now).map(|(peer, took)| (*peer, took.as_secs_f64())).collect(),
+    };
+    live.health.members.iter().zip(&live.health.work).map(read).collect()
+}
+
+/// Returns the seconds that the job's suspects have cost it.
+fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64) -> f64 {
+    let found = symptoms::find(&readings(state, job, now));
+    let spares = if found.is_empty() { 0 } else { spares(state, job, now) };
+    let JobHealth { pace, members, suspects, tolerated, commits_since_look, .. } =
+        &mut state.job(job).live.health;
+    let tolerated_s = tolerated.filter(|(until, ..)| now < *until).map(|(_, step_s, _)| step_s);
+    let usual_s = pace.usual_s(members.len() - found.len().saturating_sub(spares));
+    let look = Look {
+        elapsed_s,
+        commits: std::mem::take(commits_since_look),
+        step_without_s: usual_s
+            .map(|usual_s| usual_s.max(SLOWER_THAN_TOLERATED * tolerated_s.unwrap_or(0.0))),
+        tries_severe: tolerated_s.is_none(),
+    };
+    let first = found.first_key_value().map(|(&rank, symptoms)| (&members[rank].0, symptoms.clone()));
+    let cost_s =
+        cost::charge(suspects, found.into_iter().map(|(rank, it)| (members[rank].0.clone(), it)), &look);
+    if let Some((host, symptoms)) = first {
+        tracing::debug!(%job, %host, suspects = suspects.len(), cost_s, ?usual_s, "{symptoms:?}");
+    }
+    cost_s
+}
+
+/// The healthy hosts that no job has.
+fn spares(state: &State, job: &JobId, now: Instant) -> usize {
+    let left_out = state.jobs[job].live.left_out();
+    let is_spare = |id: &HostId| {
+        let host = &state.hosts[id];
+        host.session.as_ref().is_some_and(|session| session.generation.is_none())
+            && host.backoff.active(now).is_none()
+            && !left_out.contains_key(id)
+            && !state.jobs[job].live.grant.contains(id)
+    };
+    offers(state, now).iter().filter(|offer| is_spare(&offer.id)).count()
+}
+
+pub(super) fn can_do_without(state: &State, job: &JobId, hosts: &[&HostId], now: Instant) -> bool {
+    let JobEntry { record, live } = &state.jobs[job];
+    let staying = live.grant.iter().filter(|id| !hosts.contains(id) && !live.avoid.contains_key(*id)).count();
+    staying + spares(state, job, now) >= live.hosts_needed.max(record.submission.job.spec.save.copies)
+}
+
+fn state_bytes_per_host(job: &Job, hosts: usize) -> u64 {
+    let model = job.description();
+    STATE_BYTES_PER_PARAMETER * (model.dense_parameters() + model.expert_parameters()) / hosts.max(1) as u64
+}
+
+fn regroup_s(JobEntry { record, live }: &JobEntry) -> f64 {
+    if live.health.suspects.is_empty() {
+        return f64::INFINITY;
+    }
+    let state_bytes = state_bytes_per_host(&record.submission.job, live.health.members.len());
+    let step_s = live.health.usual_step().map_or(0.0, |(step_s, _)| step_s);
+    (REGROUP_MIN_S + state_bytes as f64 / STATE_BYTES_PER_S).max(step_s)
+}
+
+/// Opens a case for each machine that has suspects, unless the job needs them. Says whether there was any.
+fn leave_out_suspects(state: &mut State, job: &JobId, now: Instant) -> bool {
+    let entry @ JobEntry { record, live } = &state.jobs[job];
+    let JobHealth { members, ranks, suspects, .. } = &live.health;
+    let mut by_machine: BTreeMap<u32, Vec<&HostId>> = BTreeMap::new();
+    for id in
+        suspects.keys().filter(|id| state.hosts.get(*id).is_some_and(|host| host.backoff.slow.is_none()))
+    {
+        by_machine.entry(members[ranks[id]].1).or_default().push(id);
+    }
+    let sent_bytes = live.recent.back().map_or(0, |latest| latest.bytes_sent) / members.len() as u64;
+    let bytes_per_host = state_bytes_per_host(&record.submission.job, members.len()).max(sent_bytes);
+    let usual_starvation = symptoms::usual_starvation(&readings(state, job, now));
+    let (mut leaving, mut cases) = (Vec::new(), Vec::new());
+    for hosts in by_machine.into_values() {
+        if !can_do_without(state, job, &[&leaving[..], &hosts].concat(), now) {
+            continue;
+        }
+        let symptoms = || hosts.iter().flat_map(|id| &suspects[*id].symptoms);
+        let likeliest = symptoms().min_by_key(|symptom| symptom.part).expect("a suspect has a symptom");
+        cases.push(Case {
+            job: job.clone(),
+            hosts: hosts.iter().map(|&id| id.clone()).collect(),
+            parts: symptoms().map(|symptom| symptom.part).collect(),
+            why: likeliest.why.clone(),
+            is_for_this_job: record.submission.job.runs_code() && likeliest.part == Part::Processor,
+            step_with_s: suspects.values().map(Suspect::step_s).fold(live.health.waited_s, f64::max),
+            regroup_s: regroup_s(entry),
+            bytes_per_step: bytes_per_host.saturating_mul(hosts.len() as u64),
+            usual_starvation,
+        });
+        leaving.extend(hosts);
+    }
+    let has_cases = !cases.is_empty();
+    for case in cases {
+        case.open(state);
+        let cause = format!("host {} was left out, because {}", case.hosts[0], case.why);
+        let live = &mut state.job(job).live;
+        live.interruption.get_or_insert(Interruption::now(cause));
+        live.health.suspects.retain(|id, _| !case.hosts.contains(id));
+        live.health.new_cases.push(case);
+    }
+    has_cases
+}
+
+/// Ends the generation as if its stuck hosts had reported a fault. Says whether there were any.
+fn end_if_stuck(state: &mut State, job: &JobId) -> bool {
+    let JobEntry { record, live } = &state.jobs[job];
+    let JobHealth { members, work, has_committed, times_stuck, .. } = &live.health;
+    let patience = Patience {
+        sees_processor_time: !record.submission.job.runs_code(),
+        usual_s: live.health.usual_step().filter(|_| *has_committed).map(|(step_s, _)| step_s),
+        times_stuck: *times_stuck,
+    };
+    let stuck =
+        deadline::stuck(work, &patience).into_iter().map(|(rank, why)| (members[rank].0.clone(), why));
+    let stuck = Vec::from_iter(stuck);
+    if stuck.is_empty() {
+        return false;
+    }
+    for (host, why) in stuck {
+        let session = state.hosts.get(&host).and_then(|host| host.session.as_ref());
+        if let Some((_, inbox)) = session.and_then(|session| session.generation.as_ref()) {
+            let _ = inbox.try_send((host.clone(), Report::Failed(Fault::Stuck(why))));
+        }
+    }
+    let health = &mut state.job(job).live.health;
+    health.times_stuck += 1;
+    health.end_generation();
+    true
+}
+
+fn stall(JobEntry { record, live }: &JobEntry, now: Instant) -> Option<Stall> {
+    let JobHealth { members, work, suspects, waited_s, .. } = &live.health;
+    let spec = &record.submission.job.spec;
+    let waiting = Waiting {
+        step: spec.save.next_after(record.saved_step(), spec.steps),
+        waited_s: *waited_s,
+        usual_s: live.health.pace.usual_s(live.grant.len()),
+        hosts: members.iter().map(|(id, _)| id).zip(work).collect(),
+        is_advancing: work.iter().any(|work| work.has_finished_anything(now)),
+        suspects: suspects.iter().map(|(id, suspect)| (id, &suspect.symptoms[0])).collect(),
+        interruption: live.interruption.as_ref().map(|interruption| interruption.cause.as_str()),
+    };
+    waiting.stall()
+}

@@ -1,0 +1,45 @@
+//! When a suspect has cost more than four seconds.
+
+use super::*;
+
+/// The first second at which it has, if the job saves a step every `step_s` and has the symptom at `has_symptom`.
+fn costly_at(
+    step_s: f64,
+    step_without_s: Option<f64>,
+    is_severe: bool,
+    has_symptom: impl Fn(u32) -> bool,
+) -> Option<u32> {
+    let mut suspects = BTreeMap::new();
+    (1..600).find(|&second| {
+        let commits_by = |second: u32| (f64::from(second) / step_s) as u32;
+        let commits = commits_by(second) - commits_by(second - 1);
+        let symptom = ("h", vec![Symptom { part: Part::Link, is_severe, why: String::new() }]);
+        let look = Look { elapsed_s: 1.0, commits, step_without_s, tries_severe: true };
+        charge(&mut suspects, has_symptom(second).then_some(symptom).into_iter(), &look) > 4.0
+    })
+}
+
+#[test]
+fn the_slower_a_job_the_sooner_its_suspect_goes() {
+    assert_eq!(costly_at(1000.0, Some(1.0), false, |_| true), Some(7));
+    assert!(costly_at(1.5, Some(1.0), false, |_| true).is_some_and(|second| (12..20).contains(&second)));
+}
+
+#[test]
+fn a_symptom_costs_nothing_while_the_job_keeps_its_pace_however_long_its_steps() {
+    for step_s in [0.01, 1.0, 35.0] {
+        assert_eq!(costly_at(1.03 * step_s, Some(step_s), false, |_| true), None);
+    }
+}
+
+#[test]
+fn brief_symptoms_do_not_add_up() {
+    assert_eq!(costly_at(2.0, Some(1.0), true, |second| second % 10 < 4), None);
+}
+
+#[test]
+fn a_job_that_has_never_been_faster_tries_only_a_severe_symptom() {
+    assert_eq!(costly_at(5.0, None, false, |_| true), None);
+    assert_eq!(costly_at(5.0, None, true, |_| true), Some(11));
+    assert_eq!(costly_at(5.0, Some(5.0), true, |_| true), Some(11));
+}

@@ -1,0 +1,57 @@
+//! When a step is overdue, and when a host is stuck.
+
+use tokio::time::Instant;
+use trimtab_protocol::vitals::{Usage, Vitals};
+
+use super::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A host that has been inside one task for so many seconds, or has been idle if none.
+fn in_one_task(seconds: u32, uses_processor: bool) -> Work {
+    let (mut work, compute) = (Work::default(), Usage { busy: SECOND, total: SECOND, finished_calls: 0 });
+    let vitals = Vitals { elapsed: SECOND, processor: SECOND * uses_processor.into(), ..Vitals::default() };
+    work.has_begun = true;
+    (0..seconds).for_each(|_| work.note(Instant::now(), Vitals { compute, ..vitals.clone() }));
+    work
+}
+
+fn stuck_ranks(hosts: &[(u32, bool)], usual_s: Option<f64>, times_stuck: u32) -> Vec<usize> {
+    let hosts = Vec::from_iter(hosts.iter().map(|&(seconds, uses)| in_one_task(seconds, uses)));
+    let patience = Patience { sees_processor_time: true, usual_s, times_stuck };
+    stuck(&hosts, &patience).into_iter().map(|(rank, _)| rank).collect()
+}
+
+#[test]
+fn a_blocked_host_is_stuck_even_in_a_first_step_and_gets_longer_each_time() {
+    assert_eq!(stuck_ranks(&[(11, false), (0, false)], None, 0), [0; 0]);
+    assert_eq!(stuck_ranks(&[(12, false), (0, false), (11, false)], None, 0), [0, 2]);
+    assert_eq!(stuck_ranks(&[(23, false), (0, false)], None, 1), [0; 0]);
+}
+
+#[test]
+fn a_long_task_is_stuck_only_if_it_outlasts_whole_steps_and_most_hosts_wait() {
+    assert_eq!(stuck_ranks(&[(20, true), (0, true)], Some(1.0), 0), [0]);
+    assert_eq!(stuck_ranks(&[(40, true), (0, true)], Some(35.0), 0), [0; 0]);
+    assert_eq!(stuck_ranks(&[(500, true), (0, true)], None, 0), [0; 0]);
+    assert_eq!(stuck_ranks(&[(500, true), (500, true), (0, true)], Some(1.0), 0), [0; 0]);
+}
+
+#[test]
+fn an_overdue_step_names_what_it_waits_for() {
+    let (id, stuck, idle) = ("h3".parse().unwrap(), in_one_task(9, true), in_one_task(0, true));
+    let stall = |work, waited_s, usual_s| {
+        let (hosts, suspects) = (vec![(&id, work)], Vec::new());
+        Waiting { step: 8, waited_s, usual_s, hosts, is_advancing: true, suspects, interruption: None }
+            .stall()
+            .map(|stall| stall.reason)
+    };
+    assert_eq!(
+        stall(&stuck, 16.0, Some(1.0)).unwrap(),
+        "step 8 is overdue (the usual time is 1.0 s): it waits for host h3 to finish a computation"
+    );
+    assert_eq!(stall(&stuck, 100.0, Some(35.0)), None);
+    assert_eq!(stall(&idle, 50.0, Some(1.0)), None, "an evaluation");
+    assert!(stall(&idle, 70.0, Some(1.0)).unwrap().contains("slow alike"));
+    assert_eq!(stall(&idle, 5000.0, None), None, "a long first step");
+}

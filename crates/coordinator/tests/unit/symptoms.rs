@@ -1,0 +1,83 @@
+//! Which hosts stand out, among eight machines of two hosts each.
+
+use super::*;
+
+const HOSTS: usize = 16;
+
+fn pool(change: impl Fn(usize, &mut Reading)) -> Vec<Reading> {
+    let host = |rank: usize| {
+        let mut reading = Reading {
+            machine: rank as u32 / 2,
+            disk: Load { busy_share: 0.1, seconds_per_call: 0.005, ..Load::default() },
+            compute: Load { busy_share: 0.4, total_s: 2.0, ..Load::default() },
+            processor_s: Some(1.8),
+            speed: Some(1.0),
+            round_trips: (1..HOSTS).map(|step| ((rank + step) % HOSTS, 0.004)).collect(),
+        };
+        change(rank, &mut reading);
+        reading
+    };
+    (0..HOSTS).map(host).collect()
+}
+
+fn found(change: impl Fn(usize, &mut Reading)) -> Vec<(usize, Part)> {
+    find(&pool(change)).into_iter().map(|(rank, symptoms)| (rank, symptoms[0].part)).collect()
+}
+
+fn delay(is_slow: impl Fn(usize, usize) -> bool) -> impl Fn(usize, &mut Reading) {
+    move |rank, host| {
+        let trips = host.round_trips.iter_mut().filter(|(peer, _)| is_slow(rank / 2, peer / 2));
+        trips.for_each(|(_, seconds)| *seconds += 0.5);
+    }
+}
+
+fn slow_disk(host: &mut Reading) {
+    host.disk = Load { busy_share: 1.0, seconds_per_call: 0.4, ..Load::default() };
+}
+
+fn starve(host: &mut Reading) {
+    host.compute = Load { busy_share: 0.9, total_s: 4.5, ..Load::default() };
+}
+
+#[test]
+fn each_slow_part_is_found_on_its_own_host() {
+    let change = |rank, host: &mut Reading| match rank {
+        1 => slow_disk(host),
+        4 => starve(host),
+        9 => host.disk.stopped_share = 0.8,
+        _ => {}
+    };
+    assert_eq!(found(change), [(1, Part::Disk), (4, Part::Processor), (9, Part::Process)]);
+}
+
+#[test]
+fn hosts_that_are_slow_alike_have_no_symptom() {
+    assert_eq!(found(|_, host| slow_disk(host)), []);
+    assert_eq!(found(|_, host| starve(host)), []);
+    assert_eq!(found(|_, host| host.disk.stopped_share = 0.8), []);
+    assert_eq!(found(delay(|_, _| true)), []);
+}
+
+#[test]
+fn a_host_that_has_more_to_do_or_holds_nobody_up_has_no_symptom() {
+    let change = |rank, host: &mut Reading| match rank {
+        0 => host.disk.busy_share = 0.9,
+        2 => (host.compute.busy_share, host.compute.total_s, host.processor_s) = (1.0, 5.0, Some(4.5)),
+        4 => host.disk.seconds_per_call = 0.1,
+        6 => host.speed = Some(0.4),
+        _ => {}
+    };
+    assert_eq!(found(change), []);
+}
+
+#[test]
+fn slow_links_are_blamed_on_the_machines_that_they_have_in_common() {
+    let sick = |machine| machine == 1 || machine == 6;
+    assert_eq!(
+        found(delay(|one, other| sick(one) || sick(other))),
+        [2, 3, 12, 13].map(|rank| (rank, Part::Link))
+    );
+    // A machine whose own reports are held up is found by the others'.
+    assert_eq!(found(delay(|_, other| other == 1)), [2, 3].map(|rank| (rank, Part::Link)));
+    assert_eq!(found(delay(|one, other| one + other == 1)), [], "one link has two ends");
+}

@@ -1,0 +1,133 @@
+//! Measures this host's disk and its work for a generation. The leader compares the results between hosts.
+
+use std::{collections::BTreeMap, convert::Infallible, io, ops::Range, pin::pin, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use trimtab_checkpoint::files::Disk;
+use trimtab_collectives::Mesh;
+use trimtab_protocol::vitals::{Meter, Ticker, VITALS_EVERY, Vitals};
+use trimtab_protocol::{GenerationId, Report};
+use trimtab_train::Compute;
+
+/// Reports how a generation's work goes, for as long as it is polled.
+pub(super) async fn report(
+    generation: GenerationId,
+    reports: mpsc::Sender<(GenerationId, Report)>,
+    mesh: &Mesh,
+    meter: &ComputeMeter,
+) -> Infallible {
+    let (mut ticker, mut round) = (Ticker::new(VITALS_EVERY), 0);
+    loop {
+        let (elapsed, stopped) = ticker.tick().await;
+        round += 1;
+        let (compute, processor) = (meter.calls.take(), meter.take_processor_time());
+        let vitals = Vitals { elapsed, stopped, compute, processor, round_trips: mesh.round_trips(round) };
+        // If the leader is gone, this generation is about to be dropped.
+        let _ = reports.send((generation.clone(), Report::Vitals(vitals))).await;
+    }
+}
+
+/// Measures the threads that train in one generation. Cheap to clone.
+#[derive(Clone, Default)]
+pub(super) struct ComputeMeter {
+    calls: Meter,
+    /// The processor time of each thread when it was last read, by the kernel's id for it.
+    threads: Arc<Mutex<BTreeMap<i32, Duration>>>,
+}
+
+impl ComputeMeter {
+    /// Runs `training`, and counts its tasks and its polls. Its waits for other hosts lie between polls.
+    pub async fn measure<Training: Future>(
+        self,
+        compute: Compute,
+        training: impl FnOnce(Compute) -> Training,
+    ) -> Training::Output {
+        // Without threads of its own, the processor time would be a whole simulation's.
+        let (meter, run_task, has_threads) = (self.clone(), compute.run_task, compute.threads > 0);
+        let run_task = Arc::new(move |task| meter.count(has_threads, || run_task(task)));
+        let mut training = pin!(training(Compute { run_task, ..compute }));
+        std::future::poll_fn(|context| self.count(has_threads, || training.as_mut().poll(context))).await
+    }
+
+    fn count<T>(&self, has_threads: bool, call: impl FnOnce() -> T) -> T {
+        thread_local!(static THREAD_ID: i32 = rustix::thread::gettid().as_raw_nonzero().get());
+        if has_threads {
+            self.threads.lock().entry(THREAD_ID.with(|id| *id)).or_default();
+        }
+        let _call = self.calls.begin();
+        call()
+    }
+
+    /// The kernel is asked, because a thread that is inside a long call cannot read its own clock.
+    fn take_processor_time(&self) -> Duration {
+        let ids = Vec::from_iter(self.threads.lock().keys().copied());
+        let since_last_time = |id: i32| {
+            let used = processor_time_of(id)?;
+            Some(used.saturating_sub(self.threads.lock().insert(id, used)?))
+        };
+        ids.into_iter().filter_map(since_last_time).sum()
+    }
+}
+
+fn processor_time_of(thread_id: i32) -> Option<Duration> {
+    let stat = std::fs::read_to_string(format!("/proc/self/task/{thread_id}/stat")).ok()?;
+    // After the name come eleven other fields, and then the times in user and kernel mode.
+    let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+    let ticks: u64 = times.map(|ticks| ticks.parse::<u64>().ok()).sum::<Option<u64>>()?;
+    Some(Duration::from_secs_f64(ticks as f64 / rustix::param::clock_ticks_per_second() as f64))
+}
+
+/// A disk whose reads and writes are counted.
+pub(super) struct MeteredDisk {
+    pub disk: Arc<dyn Disk>,
+    pub meter: Meter,
+}
+
+impl MeteredDisk {
+    async fn count<T>(&self, call: impl Future<Output = T>) -> T {
+        let _call = self.meter.begin();
+        call.await
+    }
+}
+
+#[async_trait]
+impl Disk for MeteredDisk {
+    async fn write(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        self.count(self.disk.write(name, bytes)).await
+    }
+
+    async fn sync(&self, name: &str) -> io::Result<()> {
+        self.count(self.disk.sync(name)).await
+    }
+
+    async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.count(self.disk.rename(from, to)).await
+    }
+
+    async fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        self.count(self.disk.link(from, to)).await
+    }
+
+    async fn sync_folder(&self) -> io::Result<()> {
+        self.count(self.disk.sync_folder()).await
+    }
+
+    async fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        self.count(self.disk.read(name, range)).await
+    }
+
+    async fn remove(&self, name: &str) -> io::Result<()> {
+        self.count(self.disk.remove(name)).await
+    }
+
+    async fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        self.disk.list().await
+    }
+
+    async fn free_bytes(&self) -> io::Result<u64> {
+        self.disk.free_bytes().await
+    }
+}
