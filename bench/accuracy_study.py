@@ -14,7 +14,7 @@ import subprocess
 import tempfile
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from itertools import product
+from itertools import cycle, islice, product
 from pathlib import Path
 from statistics import mean, stdev
 
@@ -40,10 +40,21 @@ def mixtures(steps_each):
     return f"data.mixture=[{','.join(phase(*each) for each in enumerate(MIXTURES))}]"
 
 
+def one_source_at_a_time(steps_each, phases):
+    sources = islice(cycle(workspace.SOURCES), phases)
+    listed = (f"{{from_step={1 + at * steps_each},weights={{{source}=1}}}}" for at, source in enumerate(sources))
+    return f"data.mixture=[{','.join(listed)}]"
+
+
 SMALL = "tokens_per_step=16384 steps=400"
 FINE = "model.experts=64 model.top_k=8"
 LATE = "tokens_per_step=32768 model.experts=64 model.expert_width=64 balance.count_lag=2"
 SIX_LONG = f"tokens_per_step=24576 model.seq_len=4096 eval.tokens=24576 {FINE}"
+# A larger held-out sample than the default, and few saves. Neither changes what is trained.
+QUIET = "eval.tokens=262144 eval.every=0 save.every=100"
+MANY = f"{SMALL} {QUIET} model.experts=128 model.expert_width=64"
+TOP_1 = f"{MANY} model.top_k=1 data.mixture=[{{from_step=1,weights={{code=1}}}}]"
+WIDE = f"{QUIET} tokens_per_step=32768 model.layers=4 model.experts=512"
 # Changes to tide.toml.
 JOBS = {
     "reference": SMALL,
@@ -55,15 +66,25 @@ JOBS = {
     "six-long-sequences": f"{SIX_LONG} model.expert_width=32",
     "six-long-sequences-reef": f"{SIX_LONG} steps=40 save.every=10 optimizer.lr=6e-4 model.expert_width=128 "
     "model.hidden=512 model.heads=8 model.layers=8",
+    "tide-8": QUIET,
+    "wide": f"{WIDE} model.hidden=256 model.heads=4 model.expert_width=32 model.seq_len=512 steps=200 optimizer.lr=0.002",
+    "top-1": TOP_1,
+    "top-1-fast": f"{TOP_1} optimizer.lr=0.01",
+    "sharp": f"{MANY} {one_source_at_a_time(50, 8)}",
+    "long": f"{WIDE} model.hidden=512 model.heads=8 model.expert_width=64 model.seq_len=1024 steps=1000 "
+    "optimizer.lr=0.001 eval.every=50 save.every=50",
 }
 VOCABULARIES = {"six-long-sequences-reef": ("reference-32k", 32_768)}
+VOCABULARIES |= dict.fromkeys(["top-1", "top-1-fast"], ("reference-bytes", 256))
 
 
 def rule_settings(rule):
-    """`steer`, `aux=WEIGHT`, which drops nothing, or `sigmoid`, which is `steer` with sigmoid gates."""
-    if rule.startswith("aux="):
-        return ["balance.controller=aux", "balance.capacity_factor=inf", f"balance.aux.weight={rule[4:]}"]
-    return {"steer": [], "sigmoid": ["model.gate=sigmoid"]}[rule]
+    """`steer`, `aux=WEIGHT`, which drops nothing, or `sigmoid`, which is `steer` with sigmoid gates. Any KEY=VALUE of
+    the job file may follow, after a comma. Any other name is a label for `steer` in another --program."""
+    name, *settings = rule.split(",")
+    if name.startswith("aux="):
+        settings += ["balance.controller=aux", "balance.capacity_factor=inf", f"balance.aux.weight={name[4:]}"]
+    return settings + (["model.gate=sigmoid"] if name == "sigmoid" else [])
 
 
 def train(options, data, job, rule, seed):
@@ -89,7 +110,9 @@ def train(options, data, job, rule, seed):
         "heldout_by_source": {name: round(loss, 4) for name, loss in steps[-1]["heldout_by_source"].items()},
         "over_capacity": mean(max(0, load - CAPACITY_FACTOR) for load in loads),
         "dropped": sum(layer["dropped"] for layer in layers) / assignments,
+        "rerouted": sum(layer.get("rerouted", 0) for layer in layers) / assignments,
         "hottest_expert": round(max(loads), 2),
+        "curve": {step["step"]: round(step["heldout_loss"], 4) for step in steps if step.get("heldout_loss")},
     }
     with open(options.records, "a") as records:
         print(json.dumps(record), file=records)
@@ -130,7 +153,7 @@ def main():
     add("--threads", type=int, default=1, help="of each run")
     add("--program", type=Path, help="a trimtab that is already built")
     add("--commit", default=workspace.commit(), help="what it was built from, for the records")
-    add("--data", type=Path, help="a folder that holds the prepared sets `reference` and `reference-32k`")
+    add("--data", type=Path, help="a folder that holds the prepared sets `reference`, `reference-bytes` and `reference-32k`")
     add("--scratch", type=Path, help="where runs save their steps")
     add("--records", type=Path, default=RECORDS)
     options = parser.parse_args()

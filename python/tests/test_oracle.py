@@ -89,6 +89,8 @@ def train(
 ):
     """Pairs of saved steps: the one that a step started from, and its own. `more` follows `[optimizer]`."""
     job = folder / "job.toml"
+    # The first moment holds the whole gradient only without the projection, which has a test of its own.
+    model = dict(router_projection=False) | model
     job.write_text(f"""
         steps = {steps}
         tokens_per_step = {SEQUENCES * model["seq_len"]}
@@ -242,6 +244,38 @@ def test_updates_match_torch_adamw(oracle, tmp_path, clip_norm):
             assert_close(
                 f"exp_avg_sq of {name}", after.exp_avg_sq[name], optimizer.state[weight]["exp_avg_sq"]
             )
+
+
+@pytest.mark.parametrize("gate, top_k", [("softmax", 1), ("softmax", 3), ("sigmoid", 3)])
+def test_the_projection_and_the_gate_scale_change_only_the_update(oracle, tmp_path, gate, top_k):
+    scale = 2.5
+    sizes = ODD | dict(gate=gate, top_k=top_k, shared_experts=1, router_projection=True, gate_scale=scale)
+    for before, after in train(oracle, tmp_path, sizes):
+        model, directions, step = before.load(), {}, after.record["step"]
+        for index, layer in enumerate(model.model.layers):
+            name = f"model.layers.{index}.mlp.gate.weight"
+            layer.mlp.register_forward_pre_hook(
+                lambda _, inputs, name=name: directions.update({name: inputs[0].detach().mean((0, 1))})
+            )
+        logits = model(after.batch[:, :-1]).logits
+        torch.nn.functional.cross_entropy(logits.flatten(0, 1), after.batch[:, 1:].flatten()).backward()
+        assert_close("logits", before.next_logits["logits"], logits)
+        norm = torch.cat([their_gradient(model, name).flatten() for name in before.trained]).double().norm()
+        assert_close("gradient norm", after.record["gradient_norm"], norm)
+
+        def projected(name, rows):
+            mean = directions.get(name)
+            return rows if mean is None else rows - torch.outer(rows @ mean, mean) / (mean @ mean)
+
+        for name in before.trained:
+            start, factor = before.weights[name], scale if re.search(r"experts\.\d+\.down", name) else 1
+            weight, rate = start.clone(), LR * step / STEPS * factor
+            weight.grad = projected(name, their_gradient(model, name))
+            optimizer = torch.optim.AdamW([weight], rate, BETAS, weight_decay=WEIGHT_DECAY / factor)
+            moments = dict(exp_avg=before.exp_avg[name].clone(), exp_avg_sq=before.exp_avg_sq[name].clone())
+            optimizer.state[weight] = moments | dict(step=torch.tensor(step - 1.0))
+            optimizer.step()
+            assert_close(f"update of {name}", after.weights[name] - start, projected(name, weight) - start, 1e-3)
 
 
 def newton_schulz_in_f32(matrix, coefficients, steps, eps):

@@ -4,6 +4,7 @@ use std::f64::consts::PI;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
+use trimtab_engine::SCALE_BLOCK;
 use trimtab_numerics::math;
 
 /// A key of the job file whose value cannot be used.
@@ -62,6 +63,11 @@ pub struct ModelConfig {
     pub dense_width: Option<usize>,
     /// Multiplies the routed experts' gates.
     pub routed_scaling_factor: f64,
+    /// Trains as if the routed experts' gates were multiplied by this. The factor is kept in their `down_proj`, which
+    /// starts and moves so many times as far, so the model is the stock one at every step.
+    pub gate_scale: f64,
+    /// Whether each update leaves the routers blind to the mean of their input.
+    pub router_projection: bool,
     /// Whether the output projection is the embedding matrix.
     pub tie_embeddings: bool,
     /// Added to the mean square in every RMSNorm.
@@ -123,6 +129,8 @@ impl Default for ModelConfig {
             dense_layers: 0,
             dense_width: None,
             routed_scaling_factor: 1.0,
+            gate_scale: 1.0,
+            router_projection: false,
             tie_embeddings: false,
             norm_eps: 1e-5,
             vocab: None,
@@ -200,6 +208,7 @@ impl ModelConfig {
             ("model.init_std", init_std, "0.02"),
             ("model.rope_theta", self.rope_theta, "10000"),
             ("model.routed_scaling_factor", self.routed_scaling_factor, "2.5"),
+            ("model.gate_scale", self.gate_scale, "16"),
             ("model.norm_eps", self.norm_eps, "1e-5"),
         ] {
             require(
@@ -221,6 +230,23 @@ impl ModelConfig {
         ]
         .into_iter()
         .find_map(|(key, is_used)| is_used.then_some(key))
+    }
+
+    /// The `gate_scale` that trains best. A softmax's only gate is a probability, which is small among many experts.
+    pub fn best_gate_scale(&self) -> f64 {
+        let is_probability = self.gate == Gate::Softmax && self.top_k == 1;
+        if is_probability { (self.experts as f64 / 8.0).max(1.0) } else { 1.0 }
+    }
+
+    /// The length of a layer's [`Role::RouterInput`](crate::Role::RouterInput). It begins with padding, so that the sums
+    /// do not share their scale with the router's gradient.
+    pub(crate) fn router_input_values(&self) -> usize {
+        (self.experts * self.hidden).wrapping_neg() % SCALE_BLOCK + self.hidden
+    }
+
+    /// The values in the model's flat vectors that are no weights.
+    pub fn unexported_values(&self) -> u64 {
+        if self.router_projection { (self.moe_layers() * self.router_input_values()) as u64 } else { 0 }
     }
 
     /// Layers that have routed experts.

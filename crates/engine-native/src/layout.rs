@@ -2,7 +2,7 @@
 //!
 //! There is one vector for each dense stage and one for each routed expert. Tensors lie in them under transformers'
 //! names and in its row-major `[out, in]` order, so export is a copy. Gradients and AdamW's moments have the same
-//! layout.
+//! layout. Only [`Role::RouterInput`] is no tensor of transformers, and it always ends its router's chunk.
 
 use std::array::from_fn;
 use std::ops::Range;
@@ -37,10 +37,14 @@ pub struct Tensor {
 pub enum Role {
     /// The embedding, or the projection to the vocabulary.
     Vocabulary,
-    /// A projection of attention, of an MLP or of an expert.
+    /// The `down_proj` of a routed expert.
+    ExpertOutput,
+    /// Any other projection of attention, of an MLP or of an expert.
     Projection,
     /// A router's matrix.
     Router,
+    /// No weights, but the place in the gradient where hosts add up a router's inputs, in its last `hidden` values.
+    RouterInput,
     /// The weight of an RMSNorm.
     Norm,
     /// The bias of a projection.
@@ -49,7 +53,7 @@ pub enum Role {
 
 impl Role {
     pub(crate) fn suits_muon(self) -> bool {
-        matches!(self, Self::Projection | Self::Router)
+        matches!(self, Self::Projection | Self::ExpertOutput | Self::Router)
     }
 }
 
@@ -78,10 +82,10 @@ impl Layout {
         start
     }
 
-    fn push_swiglu(&mut self, prefix: &str, hidden: usize, width: usize) -> usize {
+    fn push_swiglu(&mut self, prefix: &str, hidden: usize, width: usize, output: Role) -> usize {
         let start = self.push(&format!("{prefix}gate_proj"), Role::Projection, &[width, hidden]);
         self.push(&format!("{prefix}up_proj"), Role::Projection, &[width, hidden]);
-        self.push(&format!("{prefix}down_proj"), Role::Projection, &[hidden, width]);
+        self.push(&format!("{prefix}down_proj"), output, &[hidden, width]);
         start
     }
 
@@ -109,19 +113,42 @@ impl Layout {
             } else {
                 self.push(&name("mlp.gate"), Role::Router, &[config.experts, hidden])
             },
-            shared: self.push_swiglu(&mlp_prefix, hidden, config.mlp_width(layer)),
+            router_input: (config.router_projection && !is_dense).then(|| {
+                self.push(&name("mlp.gate.input"), Role::RouterInput, &[config.router_input_values()]);
+                self.parameters() - hidden
+            }),
+            shared: self.push_swiglu(&mlp_prefix, hidden, config.mlp_width(layer), Role::Projection),
         }
     }
 
     /// Chunks of which each is a whole matrix that Muon updates, or a run of one other tensor.
     fn cut_between_matrices(&self, chunk_parameters: usize) -> Vec<Range<usize>> {
-        let cut = |Tensor { range, role, .. }: &Tensor| {
-            let (start, size) =
-                (range.start, if role.suits_muon() { range.len().max(1) } else { chunk_parameters });
-            tiles(range.len(), size).map(move |run| start + run.start..start + run.end)
-        };
-        self.tensors.iter().flat_map(cut).collect()
+        let mut chunks: Vec<Range<usize>> = Vec::new();
+        for Tensor { range, role, .. } in &self.tensors {
+            match chunks.last_mut() {
+                Some(router) if *role == Role::RouterInput => router.end = range.end,
+                _ if role.suits_muon() => chunks.extend(runs(range.clone(), range.len().max(1))),
+                _ => chunks.extend(runs(range.clone(), chunk_parameters)),
+            }
+        }
+        chunks
     }
+
+    /// Chunks of one size, except that a router with its [`Role::RouterInput`] is one by itself.
+    fn cut_around_router(&self, chunk_parameters: usize) -> Vec<Range<usize>> {
+        let Some([router, input]) = self.tensors.windows(2).find(|pair| pair[1].role == Role::RouterInput)
+        else {
+            return runs(0..self.parameters(), chunk_parameters).collect();
+        };
+        runs(0..router.range.start, chunk_parameters)
+            .chain(std::iter::once(router.range.start..input.range.end))
+            .chain(runs(input.range.end..self.parameters(), chunk_parameters))
+            .collect()
+    }
+}
+
+fn runs(range: Range<usize>, size: usize) -> impl Iterator<Item = Range<usize>> {
+    tiles(range.len(), size).map(move |run| range.start + run.start..range.start + run.end)
 }
 
 /// The layouts of all of a model's vectors.
@@ -157,6 +184,8 @@ pub(crate) struct LayerOffsets {
     pub expert_norm: usize,
     /// Empty in a dense layer.
     pub router: usize,
+    /// Where the router's inputs are added up, with `model.router_projection`.
+    pub router_input: Option<usize>,
     /// The shared experts or a dense layer's MLP, laid out as one routed expert is.
     pub shared: usize,
 }
@@ -182,7 +211,7 @@ impl ModelLayout {
         let (last, dense_layers, table) =
             (config.moe_layers(), config.dense_layers, [config.padded_vocab(vocab), config.hidden]);
         let (mut stages, mut expert) = (vec![Layout::default(); last + 1], Layout::default());
-        expert.push_swiglu("", config.hidden, config.expert_width);
+        expert.push_swiglu("", config.hidden, config.expert_width, Role::ExpertOutput);
         let embedding = stages[0].push("model.embed_tokens", Role::Vocabulary, &table);
         let layers = (0..config.layers)
             .map(|layer| stages[layer.saturating_sub(dense_layers)].push_layer(config, layer))
@@ -195,6 +224,9 @@ impl ModelLayout {
         };
         let large = stages.iter().map(Layout::parameters).sum::<usize>() >= LARGE_MODEL_PARAMETERS;
         let chunk_parameters = if large { LARGE_CHUNK_PARAMETERS } else { CHUNK_PARAMETERS };
+        let uneven_chunks = config
+            .router_projection
+            .then(|| stages.iter().map(|stage| stage.cut_around_router(chunk_parameters)).collect());
         Self {
             stages,
             expert,
@@ -204,7 +236,7 @@ impl ModelLayout {
             head,
             dense_layers,
             chunk_parameters,
-            uneven_chunks: None,
+            uneven_chunks,
         }
     }
 
@@ -227,6 +259,14 @@ impl ModelLayout {
             Some(chunks) => chunks[stage].clone(),
             None => tiles(self.stages[stage].parameters(), self.chunk_parameters).collect(),
         }
+    }
+
+    /// The values at the end of a chunk that are no weights, and so are not exported.
+    pub fn unexported_in(&self, chunk: ChunkId) -> usize {
+        self.places_in(chunk)
+            .filter(|(tensor, ..)| tensor.role == Role::RouterInput)
+            .map(|it| it.1.len())
+            .sum()
     }
 
     /// What a chunk holds, in order. No part is empty.

@@ -124,7 +124,11 @@ impl LayerWeights {
             } else {
                 linear(offsets.router, config.experts, hidden)
             },
-            router_rows: parameters[offsets.router..offsets.shared].to_vec(),
+            router_rows: if layer < config.dense_layers {
+                Vec::new()
+            } else {
+                parameters[offsets.router..][..config.experts * hidden].to_vec()
+            },
             shared: (mlp_width > 0)
                 .then(|| ExpertWeights::load(products, &parameters[offsets.shared..], hidden, mlp_width)),
         }

@@ -5,7 +5,7 @@
 
 use std::ops::RangeInclusive;
 
-use trimtab_engine_native::{ModelLayout, OptimizerKind};
+use trimtab_engine_native::{ModelConfig, ModelLayout, OptimizerKind};
 
 use crate::{BatchLayout, InitConfig, JobError, JobSpec};
 
@@ -170,6 +170,10 @@ impl JobSpec {
             let what = "is muon, which keeps each matrix on one host, and the size of the model's largest";
             at_most("optimizer.kind", what, layout.largest_muon_matrix() as u64, EXPERT_PARAMETERS_MAX)?;
         }
+        if model.router_projection && !router_fits_one_chunk(model) {
+            let problem = "keeps each router on one host, and this model's are too large; set it to false";
+            return Err(JobError::key("model.router_projection", problem));
+        }
         let dense: u64 = layout.stages.iter().map(|stage| stage.parameters() as u64).sum();
         if dense <= DENSE_PARAMETERS_MAX {
             return Ok(());
@@ -205,4 +209,8 @@ fn at_most(key: &str, what: &str, value: u64, most: u64) -> Result<(), JobError>
         return Ok(());
     }
     Err(JobError::key(key, format!("{what} is {value}, above the limit of {most}: lower it")))
+}
+
+pub(crate) fn router_fits_one_chunk(model: &ModelConfig) -> bool {
+    (model.experts as u64).saturating_mul(model.hidden as u64) <= EXPERT_PARAMETERS_MAX
 }

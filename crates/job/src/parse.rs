@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use toml::{Table, Value};
 use trimtab_engine_native::{Gate, ModelConfig};
 
+use crate::limits::router_fits_one_chunk;
 use crate::{ExchangeConfig, ForkPoint, JobError, JobSpec};
 
 const FILE_BYTES_MAX: usize = 256 << 10;
@@ -19,11 +20,14 @@ const RETIRED_KEYS: [(&str, &str); 3] = [
     ("district_hosts", "expert_parallel_size"),
 ];
 
+/// Whether the job file sets a key of `[model]`.
+type IsNamed<'a> = &'a dyn Fn(&str) -> bool;
+
 impl JobSpec {
     /// Parses a job file, applies `KEY=VALUE` overrides in order, and checks the result.
     pub fn parse(text: &str, overrides: &[String]) -> Result<Self, JobError> {
         check_length(text)?;
-        let (spec, retired) = Self::parse_any_version(text, overrides, default_gate)?;
+        let (spec, retired) = Self::parse_any_version(text, overrides, best_defaults)?;
         if let Some(ForkPoint { job, step }) = &spec.fork {
             let problem = format!("cannot be set in a job file; use `trimtab fork {job} --step {step}`");
             return Err(JobError::key("fork", problem));
@@ -40,9 +44,13 @@ impl JobSpec {
     /// Parses what [`JobSpec::to_toml`] wrote, in this version or an earlier one. Its length is not limited, because
     /// a job that was once confirmed must stay readable.
     pub fn parse_saved(text: &str) -> Result<Self, JobError> {
-        // Only versions that had no other gate left it out.
-        let (mut spec, [waves, zones, district_hosts]) =
-            Self::parse_any_version(text, &[], |_| Gate::Sigmoid)?;
+        // Only versions that had no other gate left it out. Later keys default to what there was before them.
+        let old_defaults = |spec: &mut Self, is_named: IsNamed| {
+            if !is_named("gate") {
+                spec.model.gate = Gate::Sigmoid;
+            }
+        };
+        let (mut spec, [waves, zones, district_hosts]) = Self::parse_any_version(text, &[], old_defaults)?;
         spec.exchange = ExchangeConfig { waves, zones, district_hosts, ..spec.exchange };
         // The same goes for versions that could only drop.
         if parse_table(text, &[])?.get("balance").is_none_or(|balance| balance.get("overflow").is_none()) {
@@ -75,7 +83,7 @@ impl JobSpec {
     fn parse_any_version(
         text: &str,
         overrides: &[String],
-        default_gate: fn(&ModelConfig) -> Gate,
+        fill_in_model: fn(&mut Self, IsNamed),
     ) -> Result<(Self, [Option<i64>; 3]), JobError> {
         let mut table = parse_table(text, overrides)?;
         table.entry("data").or_insert_with(|| Table::new().into());
@@ -83,11 +91,9 @@ impl JobSpec {
         table.entry("tokens_per_step").or_insert(tokens_per_step.into());
         let retired = RETIRED_KEYS
             .map(|(old, _)| table.get_mut("exchange")?.as_table_mut()?.remove(old)?.as_integer().or(Some(0)));
-        let names_gate = table.get("model").is_some_and(|model| model.get("gate").is_some());
+        let model = table.get("model").cloned();
         let mut spec: Self = serde_path_to_error::deserialize(table).map_err(explain)?;
-        if !names_gate {
-            spec.model.gate = default_gate(&spec.model);
-        }
+        fill_in_model(&mut spec, &|key| model.as_ref().is_some_and(|model| model.get(key).is_some()));
         if spec.model.code.is_some() {
             spec.torch.get_or_insert_default();
         }
@@ -141,6 +147,24 @@ fn inherited_keys(job_file: &Path, job: &Table) -> Result<Vec<String>, JobError>
         |key: &str| job.get("model").is_none_or(|model| model.is_table() && model.get(key).is_none());
     let keys = crate::init::model_keys_in(&folder)?.into_iter().filter(|(key, _)| is_left_out(key));
     Ok(keys.map(|(key, value)| format!("model.{key}={value}")).collect())
+}
+
+/// Fills in the keys of `[model]` whose defaults depend on other keys.
+fn best_defaults(spec: &mut JobSpec, is_named: IsNamed) {
+    let model = &mut spec.model;
+    if !is_named("gate") {
+        model.gate = default_gate(model);
+    }
+    // A model that was trained or written elsewhere goes on as it was, unless the job asks otherwise.
+    if model.code.is_some() || spec.init.is_some() {
+        return;
+    }
+    if !is_named("gate_scale") {
+        model.gate_scale = model.best_gate_scale();
+    }
+    if !is_named("router_projection") {
+        model.router_projection = router_fits_one_chunk(model);
+    }
 }
 
 /// Softmax trains better, but its transformers class has no heads of odd width, and lacks some keys.

@@ -1,7 +1,7 @@
 //! A job's weights as the tensors of a model folder, and reading those that its `[init]` section names.
 
 use trimtab_engine::{ChunkId, ModelDescription};
-use trimtab_engine_native::{ModelConfig, ModelLayout, hugging_face};
+use trimtab_engine_native::{ModelConfig, ModelLayout, Role, hugging_face};
 use trimtab_weights::{ModelFolder, OwnModel, TensorList, TensorSum, Vector};
 
 use crate::{InitConfig, Job, JobError, JobSpec};
@@ -59,7 +59,7 @@ impl Import {
         match (&self.layout, chunk) {
             (Layout::Native(layout), _) => {
                 let mut sum = TensorSum::default();
-                for part in layout.parts_of(chunk) {
+                for part in layout.parts_of(chunk).filter(|part| part.role != Role::RouterInput) {
                     sum +=
                         self.folder.read(&part.name, part.shape, part.first, &mut weights[part.in_chunk])?;
                 }

@@ -18,6 +18,7 @@ fn read_all(job: &Job) -> (Vec<f32>, ImportSum) {
     let chunks = experts.chain(dense).map(|chunk| {
         let mut weights = vec![0.0; description.size_of(chunk).parameters];
         let sum = import.weights(chunk, &mut weights).unwrap();
+        weights.truncate(weights.len() - job.native().layout().unexported_in(chunk));
         (weights, sum)
     });
     let (mut all, mut total) = (Vec::new(), [0i64; 2]);

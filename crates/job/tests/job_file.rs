@@ -37,6 +37,22 @@ fn gates_are_softmax_unless_the_heads_are_odd_or_the_job_was_saved_without_the_k
 }
 
 #[test]
+fn only_a_new_built_in_model_gets_the_projection_and_the_gate_scale_unasked() {
+    let keys =
+        |spec: Result<JobSpec, JobError>| spec.map(|it| (it.model.router_projection, it.model.gate_scale));
+    let top_1 = format!("{LEAST}\nmodel = {{ top_k = 1, experts = 128 }}");
+    assert_eq!(keys(parse(LEAST, &[])).unwrap(), (true, 1.0));
+    assert_eq!(keys(parse(&top_1, &[])).unwrap(), (true, 16.0));
+    assert_eq!(keys(parse(&top_1, &["model.gate=sigmoid"])).unwrap(), (true, 1.0));
+    assert_eq!(keys(JobSpec::parse_saved(&top_1)).unwrap(), (false, 1.0));
+    for other in ["init.path=/x", "model.code=/x"] {
+        assert_eq!(keys(parse(&top_1, &[other])).unwrap(), (false, 1.0));
+    }
+    let asked = ["init.path=/x", "model.router_projection=true", "model.gate_scale=4"];
+    assert_eq!(keys(parse(&top_1, &asked)).unwrap(), (true, 4.0));
+}
+
+#[test]
 fn under_late_counts_a_balance_group_is_a_small_part_of_the_batch() {
     for tokens in [4096, 32_768, 49_152, 262_144, 360_448, 4_194_304] {
         let layout = job(&["balance.count_lag=2", &format!("tokens_per_step={tokens}")]).batch_layout();

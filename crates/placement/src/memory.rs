@@ -71,7 +71,7 @@ pub fn footprint(job: &Job, hosts: usize) -> Footprint {
     let [usual, fullest, disk_after_loss_bytes] =
         state_disk_bytes.map(|bytes| bytes.saturating_add(spec.history_disk_bytes(hosts)));
     Footprint {
-        parameters: model.dense_parameters() + model.expert_parameters(),
+        parameters: model.dense_parameters() + model.expert_parameters() - spec.model.unexported_values(),
         memory_bytes: memory.bytes(share, leanest),
         disk_used_bytes: fullest,
         disk_bytes: usual.saturating_add(usual / 3).max(fullest),

@@ -17,7 +17,7 @@ use trimtab_balance::{Controller, Shape, top_k};
 use trimtab_collectives::Communicator;
 use trimtab_data::{Dataset, write_synthetic};
 use trimtab_engine::{Engine, Pass, PassOptions, chosen_scores};
-use trimtab_engine_native::{Layout, ModelLayout, NativeEngine, hugging_face};
+use trimtab_engine_native::{Layout, ModelLayout, NativeEngine, Role, hugging_face};
 use trimtab_job::{Job, JobSpec};
 use trimtab_train::{
     Checkpoint, Compute, HostShape, NamedTensor, Placement, StepRecord, Trainer, check_step, named_tensors,
@@ -137,8 +137,10 @@ fn logits(job: &Job, tensors: &[NamedTensor], batch: &[Vec<u32>]) -> Result<Name
             .tensors()
             .iter()
             .filter(|tensor| !tensor.range.is_empty())
-            .flat_map(|tensor| named[&*format!("{prefix}{}", tensor.name)])
-            .copied()
+            .flat_map(|tensor| match tensor.role {
+                Role::RouterInput => vec![0.0; tensor.range.len()],
+                _ => named[&*format!("{prefix}{}", tensor.name)].to_vec(),
+            })
             .collect()
     };
     let stages =

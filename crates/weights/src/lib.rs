@@ -14,7 +14,7 @@ pub use digest::TensorSum;
 pub use export::{ExportFile, config_json, safetensors_header, tokenizer_config_json};
 pub use import::ModelFolder;
 pub use own_model::{OwnModel, OwnModelSizes, TensorPart, Vector};
-use trimtab_engine_native::{Gate, Layout, ModelConfig, ModelLayout, hugging_face};
+use trimtab_engine_native::{Gate, Layout, ModelConfig, ModelLayout, Role, hugging_face};
 
 /// The names and shapes of a model's tensors.
 pub type TensorList = Vec<(String, Vec<usize>)>;
@@ -38,7 +38,8 @@ impl FolderError {
 pub fn tensors(config: &ModelConfig, vocab: usize) -> TensorList {
     let mut tensors = Vec::new();
     let mut add = |prefix: &str, layout: &Layout| {
-        tensors.extend(layout.tensors().iter().map(|it| (format!("{prefix}{}", it.name), it.shape.clone())));
+        let weights = layout.tensors().iter().filter(|it| it.role != Role::RouterInput);
+        tensors.extend(weights.map(|it| (format!("{prefix}{}", it.name), it.shape.clone())));
     };
     let layout = ModelLayout::new(config, vocab);
     for layer in config.dense_layers..config.layers {

@@ -7,6 +7,7 @@
 from ._experts import Experts, UnsupportedModel
 from ._export import from_pretrained
 from ._mixing import UnmixedBatchesWarning
+from ._projection import project_routers
 from ._reporting import add_loss, current_step, log_metric, set_current_step
 from ._router import Router
 from ._steer import steer
@@ -20,6 +21,7 @@ __all__ = [
     "current_step",
     "from_pretrained",
     "log_metric",
+    "project_routers",
     "set_current_step",
     "steer",
 ]

@@ -143,6 +143,14 @@ impl Model {
             let d_router =
                 self.router_backward(weights, normed_td, choices, moe, d_normed_td, &mut scratch.router);
             gradient.add(offsets.stage, offsets.router, hidden, d_router.view());
+            if let Some(offset) = offsets.router_input {
+                gradient.add(
+                    offsets.stage,
+                    offset,
+                    hidden,
+                    View::new(&self.router_input_sum(normed_td), hidden),
+                );
+            }
         } else {
             d_normed_td.fill(0.0);
         }

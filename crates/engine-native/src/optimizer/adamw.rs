@@ -36,6 +36,11 @@ impl AdamW {
         }
     }
 
+    /// Moves `factor` times as far along the gradient, with the same decay.
+    pub fn with_step_factor(self, factor: f64) -> Self {
+        Self { step_size: (f64::from(self.step_size) * factor) as f32, ..self }
+    }
+
     pub fn without_decay(self) -> Self {
         Self { weight_kept: 1.0, ..self }
     }

@@ -26,13 +26,14 @@ pub(super) struct Muon {
 }
 
 impl Muon {
-    pub fn new(products: Products, config: &OptimizerConfig, learning_rate: f64) -> Self {
+    /// `step_factor` multiplies the move along the gradient, and not the decay.
+    pub fn new(products: Products, config: &OptimizerConfig, learning_rate: f64, step_factor: f64) -> Self {
         Self {
             products,
             momentum: config.muon_momentum as f32,
             one_minus_momentum: (1.0 - config.muon_momentum) as f32,
             weight_kept: (1.0 - learning_rate * config.weight_decay) as f32,
-            learning_rate,
+            learning_rate: learning_rate * step_factor,
         }
     }
 

@@ -19,7 +19,12 @@ pub fn export_runs(job: &Job, chunks: &Chunks) -> Result<Vec<(u32, Range<usize>)
     let values = |chunk| if controllers.contains(&chunk) { experts } else { chunks.parameters(chunk) };
     let bytes = |values: Range<usize>| values.start * size_of::<f32>()..values.end * size_of::<f32>();
     let Some(model) = job.spec.own_model()? else {
-        return Ok((0..chunks.count()).map(|chunk| (chunk, bytes(0..values(chunk)))).collect());
+        let layout = job.spec.model.router_projection.then(|| job.native().layout());
+        let exported = |chunk| match (&layout, chunks.get(chunk)) {
+            (Some(layout), Some(Content::Model(id))) => values(chunk) - layout.unexported_in(id),
+            _ => values(chunk),
+        };
+        return Ok((0..chunks.count()).map(|chunk| (chunk, bytes(0..exported(chunk)))).collect());
     };
     let mut runs: Vec<(u32, Range<usize>)> = Vec::new();
     let mut add = |chunk, range: Range<usize>| match runs.last_mut() {
