@@ -74,6 +74,18 @@ def test_a_model_with_other_weights_gets_a_folders_bias_only_on_request(tmp_path
         steered(qwen(), checkpoint=tmp_path.parent)
 
 
+def test_an_added_bias_in_the_folder_is_used_beside_the_models_own(tmp_path):
+    """A job exports one for a class whose own bias is added to logits."""
+    model, added = glm(), torch.eye(16)[5]
+    extra = {f"model.layers.{layer}.mlp.gate.steering.bias": added.clone() for layer in range(2)}
+    model.save_pretrained(tmp_path, state_dict=model.state_dict() | extra)
+    loaded = steered(transformers.AutoModelForCausalLM.from_pretrained(tmp_path))
+    routes = record_routes(loaded)
+    logits(loaded)
+    assert (routes[0] == 5).any(1).all()
+    assert not routers(train(loaded, [0]))[0].e_score_correction_bias.any()
+
+
 def test_only_a_checkpoint_with_the_routers_weights_replaces_the_bias():
     model = train(steered(qwen()), range(2))
     before = biases(model)

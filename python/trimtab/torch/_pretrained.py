@@ -21,15 +21,18 @@ from ._routers import StockRouter
 _WEIGHTS, _INDEX = "model.safetensors", "model.safetensors.index.json"
 
 
-def restore(model: nn.Module, routers: Sequence[StockRouter], checkpoint: str | Path | None) -> None:
-    """Loads each router's `steering` from `checkpoint`, or else from where the model came from, if it is there."""
+def saved_states(
+    model: nn.Module, routers: Sequence[StockRouter], checkpoint: str | Path | None
+) -> list[dict[str, Tensor]]:
+    """Each router's `steering` in `checkpoint`, or else where the model came from. Empty if it is not there."""
     source = checkpoint or next(filter(None, (getattr(it, "name_or_path", "") for it in model.modules())), "")
     files = _files_by_tensor(str(source), getattr(getattr(model, "config", None), "_commit_hash", None))
     saved_paths = sorted({name.rpartition(".steering.")[0] for name in files if ".steering." in name})
     if checkpoint and not saved_paths:
         raise ValueError(f"{checkpoint} has no safetensors file with a steered router's bias")
+    nothing: list[dict[str, Tensor]] = [{} for _ in routers]
     if not saved_paths:
-        return
+        return nothing
     states = []
     for router in routers:
         saved = _counterpart(router.path, saved_paths)
@@ -42,15 +45,11 @@ def restore(model: nn.Module, routers: Sequence[StockRouter], checkpoint: str | 
             warnings.warn(
                 f"{message}, so no bias was loaded; give steer() a `checkpoint` to insist", stacklevel=3
             )
-            return
+            return nothing
         states.append(
             {name.removeprefix("steering."): it for name, it in state.items() if "steering." in name}
         )
-    for router, state in zip(routers, states):
-        steering = router.module.get_submodule("steering")
-        # Another controller's state is of no use, and the bias is enough to go on from.
-        shapes = {name: it.shape for name, it in steering.named_buffers()}
-        steering.load_state_dict({name: it for name, it in state.items() if it.shape == shapes.get(name)})
+    return states
 
 
 def _files_by_tensor(source: str, revision: str | None) -> dict[str, Path]:

@@ -6,6 +6,7 @@
 
 from __future__ import annotations
 
+import dataclasses
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, Literal
@@ -14,7 +15,7 @@ from torch import nn
 
 from ._mixing import MixingCheck
 from ._padding import Padding
-from ._pretrained import restore
+from ._pretrained import saved_states
 from ._ranks import Group, Ranks
 from ._router import Router
 from ._routers import SteeredForward, find_routers
@@ -47,6 +48,11 @@ def steer(
         )
     if any(hasattr(stock.module, "steering") for stock in found):
         raise ValueError("the model is steered already; call steer() once")
+    states = saved_states(model, found, checkpoint)
+    # A job adds a bias beside the model's own if that one is in other units than scores, and leaves it alone.
+    found = [
+        dataclasses.replace(it, bias=None) if "bias" in state else it for it, state in zip(found, states)
+    ]
     routers = [
         Router(
             stock.experts,
@@ -65,14 +71,16 @@ def steer(
         for layer, stock in enumerate(found)
     ]
     padding = Padding(model)
-    for stock, router in zip(found, routers):
+    for stock, router, state in zip(found, routers, states):
+        # Another controller's state is of no use, and the bias is enough to go on from.
+        shapes = {name: it.shape for name, it in router.named_buffers()}
+        router.load_state_dict({name: it for name, it in state.items() if it.shape == shapes.get(name)})
         device = next(stock.module.parameters(), next(stock.block.parameters())).device
         stock.module.add_module("steering", router.to(device).train(stock.module.training))
         stock.module.forward = SteeredForward(stock, router, padding)
         stock.module.register_load_state_dict_pre_hook(_reset_for_stock_weights)  # type: ignore[no-untyped-call]
     if embedding := next((m for m in model.modules() if isinstance(m, nn.Embedding)), None):
         embedding.register_forward_pre_hook(MixingCheck(Ranks.of(group), micro_batches))
-    restore(model, found, checkpoint)
     return routers
 
 
