@@ -10,6 +10,7 @@ from test_torch import deepseek, qwen, record_routes, skewed
 import trimtab.torch
 from trimtab.torch import Router, _router
 from trimtab.torch._ranks import Ranks
+from trimtab.torch._steps import HEADER_BYTES, HOST_LENGTH, KERNELS_STATE
 
 pytest.importorskip("trimtab.torch._kernels")
 DEVICE = "cuda" if torch.cuda.is_available() else "cpu"
@@ -61,6 +62,38 @@ def test_the_kernels_reroute_exactly_as_the_runtime_does(experts, top_k, factor,
         assert torch.equal(by_kernels(device, scores, real), host(scores, real))
     assert device.rerouted == host.rerouted > 0
     assert torch.equal(device.load.cpu(), host.load) and torch.equal(device.demand.cpu(), host.demand)
+
+
+def test_the_dithers_gain_follows_the_runtimes():
+    torch.manual_seed(0)
+    host = Router(16, 2, slices=1, balance={"steer": {"dither": 0}})
+    device, gains = copy.deepcopy(host), []
+    for skew in (3.0, 3.0, 3.0, 0.0):
+        scores = (torch.linspace(0, skew, 16) + torch.randn(2, 256, 16)).sigmoid()
+        host.bias.zero_(), device.bias.zero_()
+        host(scores), by_kernels(device, scores)
+        # The runtime saves its gain last.
+        end = HEADER_BYTES + int(host.controller[HOST_LENGTH].view(torch.int32))
+        gains.append(float(host.controller[end - 4 : end].clone().view(torch.float32)))
+        assert float(device.controller[KERNELS_STATE].view(torch.float32)[1]) == pytest.approx(gains[-1])
+    assert gains == pytest.approx([5, 25, 30, 24])
+
+
+def test_the_mean_over_two_equal_balance_groups_is_either_ones_bias():
+    torch.manual_seed(0)
+    scores, alone, among = (
+        torch.rand(2, 64, 16),
+        Router(16, 2, slices=2),
+        Router(16, 2, slices=2, balance_group="rank"),
+    )
+    with mock.patch.multiple(
+        Ranks,
+        rank_and_size=lambda self: (0, 2 ** len(self.axes)),
+        sum=lambda self, values, _device: values.mul_(2 ** len(self.axes)),
+    ):
+        by_kernels(among, scores)
+    by_kernels(alone, scores)
+    torch.testing.assert_close(among.bias, alone.bias, atol=1e-7, rtol=0)
 
 
 def test_the_kernels_reroute_within_a_tokens_groups():

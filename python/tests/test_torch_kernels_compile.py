@@ -13,7 +13,7 @@ import torch
 from trimtab.torch import Router, _router
 
 triton = pytest.importorskip("triton")
-KERNELS = ["_begin", "_choose", "_reroute", "_update"]
+KERNELS = ["_begin", "_choose", "_reroute", "_update", "_finish"]
 POINTERS = {torch.float32: "*fp32", torch.int32: "*i32", torch.int64: "*i64", torch.uint8: "*u8"}
 
 

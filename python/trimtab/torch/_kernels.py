@@ -33,6 +33,8 @@ WANTED_MIN, WANTED_MAX = tl.constexpr(0.002), tl.constexpr(3.0)
 BURST_VARIANCE, SURPRISE_THAT_HALVES = tl.constexpr(0.05), tl.constexpr(12.0)
 DITHER_MIN, DITHER_MAX, DITHER_DECAY = tl.constexpr(1e-5), tl.constexpr(0.03), tl.constexpr(0.7)
 DITHER_PER_ERROR, DRIFT_AT_START = 0.3, tl.constexpr(0.01)
+OVERFLOW_SHARES, TOLERATED_SHARE, OVERFLOW_BY_CHANCE = map(tl.constexpr, (1.25, 0.01, 0.4))
+GAIN_CHANGE_MIN, GAIN_CHANGE_MAX, GAIN_MAX = map(tl.constexpr, (0.8, 5.0, 30.0))
 _REPORT_UNITS = 1 << 28
 
 _SCORES_PER_PROGRAM = 2048
@@ -40,7 +42,7 @@ _SCORES_PER_REROUTED_TILE = 8192
 
 
 class DeviceStep:
-    """A `_steps.Step`. Its saved state is one float32: how far off the bias was in the step's first round."""
+    """A `_steps.Step`. It saves how far off the bias was in the first round, and the dither's gain. 0 is not known."""
 
     def __init__(self, settings: Settings, saved: Saved, dither: float, capacity_factor: float) -> None:
         self._settings, self._saved, self._dither = settings, saved, dither * DITHER_PER_ERROR
@@ -56,9 +58,11 @@ class DeviceStep:
         self._counts = self._states.new_zeros(rounds, width, COUNTS.value, dtype=torch.int32)
         self._load = self._states.new_zeros(width, dtype=torch.int64)
         self._tokens = self._states.new_zeros((), dtype=torch.int64)
-        self._drift = saved.controller[KERNELS_STATE].view(torch.float32)
+        self._drift_and_gain = saved.controller[KERNELS_STATE].view(torch.float32)
         with torch.cuda.device_of(self._states):
-            _begin[(1,)](self._states, saved.bias_E, self._drift, self._dither, settings.experts, width)
+            _begin[(1,)](
+                self._states, saved.bias_E, self._drift_and_gain, self._dither, settings.experts, width
+            )
 
     def route(self, scores_BSE: Tensor, real_BS: Tensor | None, rounds: Rounds) -> Tensor:
         settings, (sequences, positions, _) = self._settings, scores_BSE.shape
@@ -111,7 +115,8 @@ class DeviceStep:
         settings = self._settings
         settings.balance_ranks.sum(self._counts[self._round], self._counts.device)
         _update[(1,)](
-            *(self._states, self._pooled, self._counts, self._round, self._load, step_tokens, self._dither),
+            *(self._states, self._pooled, self._counts, self._round, self._load, step_tokens),
+            *(self._drift_and_gain, self._dither),
             *(settings.experts, settings.top_k, self._width),
             num_warps=min(16, max(4, self._width // 8)),
         )
@@ -120,27 +125,37 @@ class DeviceStep:
     def finish(self) -> Counts:
         settings, saved = self._settings, self._saved
         end = self._states[self._round, :, : settings.experts]
-        bias_E, drift = end[SETTLED.value], end[DRIFT.value, :1]
+        counts = self._counts[:, : settings.experts].sum(0)
+        bias_E, drift, demand_E = (
+            end[SETTLED.value],
+            end[DRIFT.value, :1],
+            counts[:, DRAWN.value].contiguous(),
+        )
         if settings.balance_ranks.rank_and_size()[1] < settings.ranks.rank_and_size()[1]:
-            bias_E, drift = self._mean_over_groups(torch.cat([bias_E, drift])).split(settings.experts)
+            bias_E, drift, demand_E = self._over_all_groups(bias_E, drift, demand_E)
         saved.bias_E.copy_(bias_E)
-        self._drift.copy_(drift)
+        with torch.cuda.device_of(self._states):
+            _finish[(1,)](self._drift_and_gain, drift, demand_E, settings.experts, self._width)
         saved.controller[HOST_LENGTH].zero_()
         saved.steps.add_(1)
-        counts = self._counts[:, : settings.experts].sum(0)
         return Counts(counts[:, DRAWN.value], self._load[: settings.experts], counts[:, TAKEN.value].sum())
 
-    def _mean_over_groups(self, values: Tensor) -> Tensor:
-        """Weighted by the balance groups' tokens, and summed as integers."""
-        weight = self._tokens.clamp(min=1) * (self._settings.balance_ranks.rank_and_size()[0] == 0)
-        sums = torch.cat([(values * _REPORT_UNITS).long(), weight.new_full((1,), _REPORT_UNITS)]) * weight
+    def _over_all_groups(
+        self, bias_E: Tensor, drift: Tensor, demand_E: Tensor
+    ) -> tuple[Tensor, Tensor, Tensor]:
+        """The balance groups' mean bias and drift, weighted by their tokens, and their whole demand."""
+        reports, experts = self._settings.balance_ranks.rank_and_size()[0] == 0, len(bias_E)
+        in_units = (torch.cat([bias_E, drift, torch.ones_like(drift)]) * _REPORT_UNITS).long()
+        sums = torch.cat([in_units * self._tokens.clamp(min=1), demand_E]) * reports
         self._settings.ranks.sum(sums, sums.device)
-        return sums[:-1].double() / sums[-1]
+        means = (sums[: experts + 1].double() / sums[experts + 1]).float()
+        return means[:experts], means[experts:], sums[experts + 2 :]
 
 
 @triton.jit
-def _begin(state, bias, saved_drift, dither, E: tl.constexpr, WIDTH: tl.constexpr):
-    expert, drift = tl.arange(0, WIDTH), tl.load(saved_drift)
+def _begin(state, bias, drift_and_gain, dither, E: tl.constexpr, WIDTH: tl.constexpr):
+    expert, drift = tl.arange(0, WIDTH), tl.load(drift_and_gain)
+    dither *= tl.maximum(tl.load(drift_and_gain + 1), 1.0)
     drift = tl.where(drift > 0, drift, DRIFT_AT_START)
     state, zero = state + expert, tl.zeros((WIDTH,), tl.float32)
     saved = tl.load(bias + expert, expert < E, 0.0).to(tl.float32)
@@ -262,17 +277,9 @@ def _reroute(
 
 @triton.jit(do_not_specialize=["round"])
 def _update(
-    states,
-    pooled,
-    counts,
-    round,
-    loads,
-    step_tokens,
-    dither,
-    E: tl.constexpr,
-    K: tl.constexpr,
-    WIDTH: tl.constexpr,
-):
+    states, pooled, counts, round, loads, step_tokens, drift_and_gain, dither,
+    E: tl.constexpr, K: tl.constexpr, WIDTH: tl.constexpr,
+):  # fmt: skip
     """From a round's counts and state, the next round's state. A round without tokens changes nothing."""
     expert, bin = tl.arange(0, WIDTH), tl.arange(0, BINS)[None, :]
     real = expert < E
@@ -312,6 +319,7 @@ def _update(
     centre = tl.sum(target) / E
     level, settled = tl.clamp(target - centre, -BIAS_MAX, BIAS_MAX), tl.load(old + SETTLED * WIDTH)
     error = tl.sum(tl.abs(target - old_level) * load) / tl.maximum(share * E, 1.0)
+    dither *= tl.maximum(tl.load(drift_and_gain + 1), 1.0)
     scale = tl.maximum(dither * error, tl.load(old + DITHER * WIDTH) * DITHER_DECAY)
     routed = tl.load(old + ROUTED * WIDTH) + 1
 
@@ -328,6 +336,19 @@ def _update(
     else:
         for row in tl.static_range(ROWS):
             tl.store(new + row * WIDTH, tl.load(old + row * WIDTH))
+
+
+@triton.jit
+def _finish(drift_and_gain, drift, demands, E: tl.constexpr, WIDTH: tl.constexpr):
+    """A layer gets more than the least dither for as long as it overflows."""
+    expert = tl.arange(0, WIDTH)
+    demand = tl.load(demands + expert, expert < E, 0).to(tl.float32)
+    assignments, gain = tl.sum(demand), tl.maximum(tl.load(drift_and_gain + 1), 1.0)
+    overflow = tl.sum(tl.maximum(demand - assignments * OVERFLOW_SHARES / E, 0.0))
+    tolerated = tl.maximum(assignments * TOLERATED_SHARE, OVERFLOW_BY_CHANCE * E)
+    gain *= tl.minimum(tl.maximum(overflow / tolerated, GAIN_CHANGE_MIN), GAIN_CHANGE_MAX)
+    tl.store(drift_and_gain, tl.load(drift))
+    tl.store(drift_and_gain + 1, tl.minimum(tl.maximum(gain, 1.0), GAIN_MAX))
 
 
 @triton.jit

@@ -17,8 +17,8 @@ from .. import _native
 from ._ranks import Ranks
 from ._rounds import Rounds
 
-# `Saved.controller` begins with the kernels' state, one float32, and then the length of the host's, one int32.
-KERNELS_STATE, HOST_LENGTH, HEADER_BYTES = slice(0, 4), slice(4, 8), 8
+# `Saved.controller` begins with the kernels' state, two float32, and then the length of the host's, one int32.
+KERNELS_STATE, HOST_LENGTH, HEADER_BYTES = slice(0, 8), slice(8, 12), 12
 
 
 @dataclasses.dataclass(frozen=True)
