@@ -37,6 +37,10 @@ OVERFLOW_SHARES, TOLERATED_SHARE, OVERFLOW_BY_CHANCE = map(tl.constexpr, (1.25, 
 GAIN_CHANGE_MIN, GAIN_CHANGE_MAX, GAIN_MAX = map(tl.constexpr, (0.8, 5.0, 30.0))
 _REPORT_UNITS = 1 << 28
 
+# These differ from round to round, and Triton would compile a kernel for every mix of their alignments.
+_ROUND_SIZES = ["scores_stride", "tokens_stride", "positions", "tokens", "round"]
+_ROUND_ROWS = ["scores", "mask", "chosen"]
+
 _SCORES_PER_PROGRAM = 2048
 _SCORES_PER_REROUTED_TILE = 8192
 
@@ -169,7 +173,7 @@ def _begin(state, bias, drift_and_gain, dither, E: tl.constexpr, WIDTH: tl.const
     tl.store(state + DRIFT * WIDTH, zero + drift)
 
 
-@triton.jit(do_not_specialize=["scores_stride", "tokens_stride", "positions", "tokens", "round", "key"])
+@triton.jit(do_not_specialize=[*_ROUND_SIZES, "key"], do_not_specialize_on_alignment=_ROUND_ROWS)
 def _choose(
     scores, mask, chosen, scores_stride, tokens_stride, positions, tokens, states, counts, round, key, step,
     E: tl.constexpr, K: tl.constexpr, WIDTH: tl.constexpr, TILE: tl.constexpr,
@@ -204,7 +208,7 @@ def _choose(
     tl.atomic_add(counts[None, :] + bins, 1, real, sem="relaxed")
 
 
-@triton.jit(do_not_specialize=["scores_stride", "tokens_stride", "positions", "tokens", "round"])
+@triton.jit(do_not_specialize=_ROUND_SIZES, do_not_specialize_on_alignment=[*_ROUND_ROWS, "round_tokens"])
 def _reroute(
     scores, mask, chosen, scores_stride, tokens_stride, positions, tokens, states, counts, round,
     loads, round_tokens, step_tokens, factor_numerator, factor_denominator,
