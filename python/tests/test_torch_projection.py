@@ -57,3 +57,13 @@ def test_a_router_that_the_optimizer_does_not_train_is_refused():
     model = olmoe()
     with pytest.raises(ValueError, match="layers.0.mlp.gate"):
         trimtab.torch.project_routers(model, torch.optim.SGD(model.lm_head.parameters()))
+
+
+def test_padding_is_no_part_of_the_mean():
+    model, real, inputs = olmoe(), (torch.arange(16) < 9).expand(4, 16), []
+    optimizer, block = torch.optim.SGD(model.parameters(), lr=1.0), model.model.layers[1].mlp
+    trimtab.torch.project_routers(model, optimizer)
+    block.register_forward_pre_hook(lambda _, args: inputs.append(args[0].detach()))
+    model(TOKENS, attention_mask=real.long(), labels=TOKENS).loss.backward()
+    optimizer.step()
+    assert (block.gate.weight @ inputs[0][real].mean(0)).abs().max() < 1e-6
