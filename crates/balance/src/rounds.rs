@@ -1,8 +1,9 @@
 //! Which tokens each routing round takes.
 //!
 //! A sequence's tokens choose alike, so a round is a fair sample of the next only if both come from the same sequences.
-//! Every round therefore takes one run of positions from every sequence of its microbatch. The first runs are short,
-//! because the bias has not yet seen these sequences. So are the last, because no later round can make up for them.
+//! Unless they are short, a round therefore takes a run of positions from every sequence of its microbatch.
+//! The first runs are short, because the bias has not yet seen these sequences.
+//! So are the last, because no later round can make up for them.
 
 use std::ops::Range;
 

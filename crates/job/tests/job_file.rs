@@ -61,6 +61,16 @@ fn under_late_counts_a_balance_group_is_a_small_part_of_the_batch() {
 }
 
 #[test]
+fn only_short_sequences_are_routed_whole() {
+    let layout =
+        |seq_len: &str| job(&["tokens_per_step=4194304", "model.experts=512", seq_len]).batch_layout();
+    let rounds = ["model.seq_len=128", "model.seq_len=4096"]
+        .map(layout)
+        .map(|it| (it.rounds, it.routes_whole_sequences));
+    assert_eq!(rounds, [(2, true), (8, false)]);
+}
+
+#[test]
 fn one_routing_round_uses_no_counts_of_its_own_step() {
     let layout = job(&["balance.slices=1"]).batch_layout();
     let corrects: Vec<bool> = layout.microbatches_of(3).map(|it| layout.corrects_bias(it)).collect();
@@ -149,9 +159,9 @@ proptest! {
         prop_assert_eq!(&JobSpec::parse(&spec.to_toml(), &[]).unwrap(), &spec);
         let units = spec.batch_layout();
         prop_assert_eq!(units.tokens(), spec.tokens_per_step);
-        let rounds = (0..units.rounds).map(|round| units.round_positions(round).len());
-        prop_assert_eq!(rounds.sum::<usize>(), units.seq_len);
         for sequence in (0..units.sequences).take(100) {
+            let rounds = (0..units.rounds).map(|round| units.round_positions(sequence, round).len());
+            prop_assert_eq!(rounds.sum::<usize>(), units.seq_len);
             prop_assert!(units.balance_group_of(sequence) < units.balance_groups);
         }
         let sequences = (0..units.microbatches).map(|microbatch| units.sequences_in(microbatch));

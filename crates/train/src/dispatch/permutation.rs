@@ -117,8 +117,10 @@ fn runs_of_tokens<'a>(
             .clone()
             .flat_map(|sequence| (0..layout.rounds).map(move |round| (sequence, round)));
         rounds.filter_map(move |(sequence, round)| {
-            let (positions, offset) =
-                (layout.round_positions(round), (sequence - chunk.sequences.start) * layout.seq_len);
+            let (positions, offset) = (
+                layout.round_positions(sequence, round),
+                (sequence - chunk.sequences.start) * layout.seq_len,
+            );
             let (start, end) = (offset + positions.start, offset + positions.end);
             (start < end).then(|| {
                 (

@@ -170,7 +170,9 @@ impl Saved {
 fn canonical_order(job: &Job) -> Vec<usize> {
     let layout = job.batch_layout();
     let round = |token: usize| {
-        (0..layout.rounds).position(|round| layout.round_positions(round).contains(&(token % layout.seq_len)))
+        (0..layout.rounds).position(|round| {
+            layout.round_positions(token / layout.seq_len, round).contains(&(token % layout.seq_len))
+        })
     };
     let mut tokens: Vec<usize> = (0..layout.tokens()).collect();
     tokens.sort_by_key(|&token| (layout.microbatch_of(token / layout.seq_len), round(token).unwrap()));
