@@ -3,7 +3,7 @@
 //! Hosts are listed by rack and machine, and cut into runs. Every number of groups is tried, with equal runs and with
 //! runs of whole machines. Keeping the load promise comes first, then fitting the memory, then speed.
 //!
-//! The constants describe ordinary virtual machines (`journal/placement.md`). Only their ratios matter.
+//! The constants describe ordinary virtual machines (`journal/placement.md`).
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -13,24 +13,30 @@ use trimtab_job::{BatchLayout, Job};
 
 use super::memory::MemoryModel;
 use super::schedule::microbatch_counts;
-use super::{HostShape, LoadModel, Parallelism};
+use super::{HostShape, LoadModel, MachineSpeeds, Parallelism, StepWork};
 use trimtab_wire::RowFormat;
 
 /// The most expert work that a host is planned to have, over the mean. It leaves room for drops that were not foreseen.
 const PLANNED_LOAD_MAX: f64 = 1.2;
 
-const THREAD_MACS_PER_S: f64 = 6e10;
-const LINK_BYTES_PER_S: f64 = 250e6;
+/// The slowest pair of machines, which an exchange waits for, gets only this part of a link.
+const PAIR_LINK_SHARE: f64 = 0.15;
 /// A rack's uplink carries this part of what its machines' links could.
 const RACK_UPLINK_SHARE: f64 = 0.25;
 /// What a thread copies through a socket, to another machine or not.
 const SOCKET_BYTES_PER_S: f64 = 1e9;
+/// The processor time that a machine's network stack takes, for each byte sent and one received.
+const NETWORK_S_PER_BYTE: f64 = 7e-9;
 /// A message to another machine costs as much as this many bytes.
 const MESSAGE_BYTES: f64 = 50e3;
 /// A replica's weights and gradient together, on the wire.
 pub(super) const WIRE_BYTES_PER_PARAMETER: f64 = 1.8;
 /// Unpacking a replica's weights, arranging them, and packing their gradient.
 const REPLICA_S_PER_PARAMETER: f64 = 4e-9;
+/// What a token costs in each layer beside matrix products: routing, dispatch and normalisation.
+const TOKEN_S_PER_LAYER: f64 = 3e-6;
+/// The update of a parameter at its owner, with its checksums.
+const UPDATE_S_PER_PARAMETER: f64 = 20e-9;
 /// What recomputing activations adds to the dense work.
 const RECOMPUTE_COST: f64 = 1.3;
 
@@ -102,6 +108,29 @@ struct Traffic {
     messages: f64,
 }
 
+/// What leaves one machine or one rack in a step.
+#[derive(Clone, Copy, Default)]
+struct Outflow {
+    token_bytes: f64,
+    weight_bytes: f64,
+}
+
+impl Outflow {
+    fn add(&mut self, token_bytes: f64, weight_bytes: f64) {
+        self.token_bytes += token_bytes;
+        self.weight_bytes += weight_bytes;
+    }
+
+    fn total(&self) -> f64 {
+        self.token_bytes + self.weight_bytes
+    }
+}
+
+/// How many times longer bytes take if they go to only so many other machines.
+fn slowdown(peers: usize) -> f64 {
+    1.0 / (PAIR_LINK_SHARE * peers.max(1) as f64).min(1.0)
+}
+
 impl CostModel<'_> {
     fn of(&self, groups: Vec<Vec<u32>>) -> Candidate {
         let Self { hosts, layout, .. } = self;
@@ -113,8 +142,9 @@ impl CostModel<'_> {
         let counts = microbatch_counts(layout, loads, &sizes, &threads);
         let (memory, memory_bytes, excess_bytes) = self.memory.plan(hosts, &groups, &counts);
 
-        let (mut load, mut compute_s, mut token_bytes, mut weight_bytes) = (0f64, 0f64, 0.0, 0.0);
-        let (mut by_machine, mut by_rack) = (BTreeMap::<u32, f64>::new(), BTreeMap::<u32, f64>::new());
+        let (mut load, mut work, mut token_bytes, mut weight_bytes) = (0f64, StepWork::default(), 0.0, 0.0);
+        let [mut by_machine, mut by_rack] = [(); 2].map(|()| BTreeMap::<u32, Outflow>::new());
+        let (mut machine_threads, mut token_slowdown) = (BTreeMap::<u32, f64>::new(), 1f64);
         let (machines, racks) = (self.census(0..hosts.len() as u32), self.machines_by_rack());
         for ((ranks, &count), threads) in groups.iter().zip(&counts).zip(threads) {
             // Where microbatches differ in size, a group may get one token chunk more than its share.
@@ -133,34 +163,53 @@ impl CostModel<'_> {
                 let replicas_here =
                     (machines.0[&host.machine] as f64 / group_machines[&host.machine] as f64).max(1.0);
                 let weights_away = crossing(weights, machines.0[&host.machine], hosts.len()) / replicas_here;
-                *by_machine.entry(host.machine).or_default() +=
-                    crossing(tokens, group_machines[&host.machine], ranks.len()) + weights_away;
-                *by_rack.entry(host.rack).or_default() +=
-                    crossing(tokens, group_racks[&host.rack], ranks.len())
-                        + crossing(weights, machines.1[&host.rack], hosts.len()) / replicas_here;
+                let tokens_away = crossing(tokens, group_machines[&host.machine], ranks.len());
+                by_machine.entry(host.machine).or_default().add(tokens_away, weights_away);
+                by_rack.entry(host.rack).or_default().add(
+                    crossing(tokens, group_racks[&host.rack], ranks.len()),
+                    crossing(weights, machines.1[&host.rack], hosts.len()) / replicas_here,
+                );
+                *machine_threads.entry(host.machine).or_default() += f64::from(host.threads.max(1));
             }
-            let copy_s = (tokens.bytes + weights.bytes) * ranks.len() as f64 / SOCKET_BYTES_PER_S / threads;
-            compute_s = compute_s.max(self.compute_s(ranks.len(), count, threads, memory.recompute) + copy_s);
+            if group_machines.len() > 1 {
+                token_slowdown = token_slowdown.max(slowdown(group_machines.len() - 1));
+            }
+            let mut of_group = self.compute(ranks.len(), count, threads, memory.recompute);
+            of_group.thread_other_s +=
+                (tokens.bytes + weights.bytes) * ranks.len() as f64 / SOCKET_BYTES_PER_S / threads;
+            if of_group.seconds(MachineSpeeds::ORDINARY) > work.seconds(MachineSpeeds::ORDINARY) {
+                work = of_group;
+            }
             token_bytes += tokens.bytes * ranks.len() as f64 / hosts.len() as f64;
             weight_bytes += weights.bytes * ranks.len() as f64 / hosts.len() as f64;
         }
-        let uplink_bytes =
-            |(rack, bytes): (u32, f64)| bytes / (racks[&rack] as f64 * RACK_UPLINK_SHARE).max(1.0);
-        let link_bytes =
-            by_machine.into_values().chain(by_rack.into_iter().map(uplink_bytes)).fold(0.0, f64::max);
+        let network_s = by_machine
+            .iter()
+            .map(|(machine, out)| out.total() * NETWORK_S_PER_BYTE / machine_threads[machine]);
+        work.thread_other_s += network_s.fold(0.0, f64::max);
+        let weight_slowdown =
+            slowdown(if groups.len() > 1 { groups.len() } else { hosts.len() }.min(machines.0.len()) - 1);
+        let links = by_machine.into_values().map(|out| (out, [token_slowdown, weight_slowdown]));
+        let uplinks = by_rack
+            .into_iter()
+            .map(|(rack, out)| (out, [1.0 / (racks[&rack] as f64 * RACK_UPLINK_SHARE).max(1.0); 2]));
+        for (out, [of_tokens, of_weights]) in links.chain(uplinks) {
+            work.link_token_bytes = work.link_token_bytes.max(out.token_bytes * of_tokens);
+            work.link_weight_bytes = work.link_weight_bytes.max(out.weight_bytes * of_weights);
+        }
         let [token_bytes, weight_bytes] = [token_bytes, weight_bytes].map(|bytes| bytes as u64);
         Candidate {
-            parallelism: Parallelism { groups, memory, memory_bytes, token_bytes, weight_bytes },
+            parallelism: Parallelism { groups, memory, memory_bytes, token_bytes, weight_bytes, work },
             overload: (load - PLANNED_LOAD_MAX).max(0.0),
             excess_bytes,
-            step_s: compute_s + link_bytes / LINK_BYTES_PER_S,
+            step_s: work.seconds(MachineSpeeds::ORDINARY),
         }
     }
 
     /// The arithmetic of a group of `size` hosts with `threads` in all, for `count` microbatches.
-    fn compute_s(&self, size: usize, count: usize, threads: f64, recompute: bool) -> f64 {
+    fn compute(&self, size: usize, count: usize, threads: f64, recompute: bool) -> StepWork {
         let Self { model, layout, .. } = self;
-        let chunks = (count * layout.chunks_in(0)) as f64;
+        let chunks = (count * layout.token_chunks()).div_ceil(layout.microbatches) as f64;
         let chunk_tokens = (layout.chunk_sequences * layout.seq_len) as f64;
         // One thread computes a whole token chunk.
         let dense_macs = (chunks / threads).ceil() * chunk_tokens * model.dense_macs_per_token as f64;
@@ -168,7 +217,12 @@ impl CostModel<'_> {
         let macs = dense_macs * if recompute { RECOMPUTE_COST } else { 1.0 }
             + rows * model.expert_macs_per_row as f64 / threads;
         let replicas = model.expert_parameters() as f64 + (size as u64 * model.dense_parameters()) as f64;
-        macs / THREAD_MACS_PER_S + replicas * REPLICA_S_PER_PARAMETER / threads
+        let owned = (model.expert_parameters() + model.dense_parameters()) as f64 * size as f64
+            / self.hosts.len() as f64;
+        let other_s = replicas * REPLICA_S_PER_PARAMETER
+            + owned * UPDATE_S_PER_PARAMETER
+            + rows / model.top_k as f64 * TOKEN_S_PER_LAYER;
+        StepWork { thread_flop: 2.0 * macs, thread_other_s: other_s / threads, ..StepWork::default() }
     }
 
     /// A token goes once to each host that has any of its experts, and comes back once for each expert.
@@ -177,7 +231,7 @@ impl CostModel<'_> {
         let (size, others, top_k) = (size as f64, size as f64 - 1.0, model.top_k as f64);
         let hosts_visited = others * (1.0 - (others / size).powi(model.top_k as i32));
         let rows_per_token = 2.0 * (hosts_visited + top_k * others / size);
-        let tokens = (count * layout.sequences_in(0) * layout.seq_len) as f64 / size;
+        let tokens = (count * layout.tokens()) as f64 / layout.microbatches as f64 / size;
         let token_holders = size.min(layout.chunks_in(0) as f64);
         let visits = (count * model.moe_layers()) as f64;
         Traffic {

@@ -13,6 +13,7 @@ mod memory;
 mod owners;
 mod saving;
 mod schedule;
+mod step_time;
 mod stragglers;
 
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,7 @@ pub use memory::{Footprint, UNSETTLED_BYTES_MAX, footprint};
 pub use owners::OwnerHint;
 pub use saving::SavePlan;
 pub use schedule::{Schedule, TokenHolder};
+pub use step_time::{MachineSpeeds, StepWork};
 pub use stragglers::Speeds;
 
 /// What placement needs to know about one host.
@@ -62,6 +64,8 @@ pub struct Parallelism {
     pub token_bytes: u64,
     /// The estimated bytes of weights and gradients that a host sends in a step.
     pub weight_bytes: u64,
+    /// What a step's duration is estimated from.
+    pub work: StepWork,
 }
 
 /// The choices that trade memory for speed.

@@ -14,12 +14,18 @@ const STEERED_CAPACITY_FACTOR_MIN: f64 = 1.1;
 const STEERED_KEPT_SHARE: f64 = 0.9;
 const UNSTEERED_KEPT_SHARE: f64 = 0.5;
 
+/// Steering keeps an expert's rows in a microbatch near their mean, but only where there are many.
+const STEERED_ROWS_OVER_MEAN: f64 = 1.25;
+const STEERED_ROWS_MIN: usize = 256;
+
 /// What a job's load depends on, apart from its layout.
 #[derive(Clone, Copy)]
 pub struct LoadModel {
     top_k: usize,
     /// The least share of its assignments that a step is assumed to keep.
     kept_share: f64,
+    /// The number of experts, if steering keeps them level.
+    level_experts: Option<usize>,
 }
 
 impl LoadModel {
@@ -35,7 +41,8 @@ impl LoadModel {
         } else {
             1.0
         };
-        Self { top_k, kept_share }
+        let level_experts = (spec.balance.steers() && kept_share == 1.0).then_some(spec.model.experts);
+        Self { top_k, kept_share, level_experts }
     }
 
     /// The load that one mean microbatch gives the busiest host of a group of `size`, if nothing is dropped.
@@ -43,7 +50,13 @@ impl LoadModel {
         let assignments = layout.tokens() * self.top_k;
         let rows = assignments.div_ceil(layout.microbatches);
         // Spill levels a group to within one expert chunk.
-        let busiest = (rows.div_ceil(size) + layout.expert_chunk_rows).min(rows);
+        let chunk_rows = match self.level_experts.map(|experts| rows / experts) {
+            Some(mean @ STEERED_ROWS_MIN..) => {
+                layout.expert_chunk_rows.min((mean as f64 * STEERED_ROWS_OVER_MEAN) as usize)
+            }
+            _ => layout.expert_chunk_rows,
+        };
+        let busiest = (rows.div_ceil(size) + chunk_rows).min(rows);
         (busiest * hosts) as f64 / assignments as f64
     }
 

@@ -1,0 +1,47 @@
+//! How long a step takes, from what its busiest thread computes and its busiest link carries. Pure.
+//!
+//! The constants describe ordinary virtual machines. `journal/hiding-the-exchange.md` compares the result with them.
+
+use serde::{Deserialize, Serialize};
+
+/// The part of the tokens' time on the link that adds to the arithmetic, even with many microbatches in flight. Weights
+/// travel at the start of a step and gradients at its end, so all of their time does.
+const EXPOSED_TOKEN_SHARE: f64 = 0.5;
+
+/// How fast a job's machines are.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct MachineSpeeds {
+    /// What one thread reaches in matrix products while all are busy. A multiply-add counts as two.
+    pub thread_flop_per_s: f64,
+    /// What one machine sends while it exchanges with many others.
+    pub link_bytes_per_s: f64,
+}
+
+impl MachineSpeeds {
+    /// The planner assumes these. It needs only their ratio.
+    pub const ORDINARY: Self = Self { thread_flop_per_s: 120e9, link_bytes_per_s: 250e6 };
+}
+
+/// What a step asks of its busiest thread and its busiest link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StepWork {
+    /// In matrix products.
+    pub thread_flop: f64,
+    /// All else that the thread does, which is mostly moving memory.
+    pub thread_other_s: f64,
+    /// Tokens. Where fewer bytes take as long, because they all go to a few peers, it is the bytes that a full link
+    /// would carry in that time.
+    pub link_token_bytes: f64,
+    /// Weights and gradients, likewise.
+    pub link_weight_bytes: f64,
+}
+
+impl StepWork {
+    /// The step's estimated duration.
+    pub fn seconds(&self, speeds: MachineSpeeds) -> f64 {
+        let compute_s = self.thread_flop / speeds.thread_flop_per_s + self.thread_other_s;
+        let [tokens_s, weights_s] =
+            [self.link_token_bytes, self.link_weight_bytes].map(|bytes| bytes / speeds.link_bytes_per_s);
+        compute_s.max(tokens_s) + EXPOSED_TOKEN_SHARE * compute_s.min(tokens_s) + weights_s
+    }
+}
