@@ -16,6 +16,8 @@ use trimtab_wire::RowFormat;
 pub const UNSETTLED_BYTES_MAX: usize = 8 << 20;
 /// A job that passes its memory limit fails, so a plan that spends memory on speed leaves room for a wrong estimate.
 const PLANNED_SHARE: f64 = 0.8;
+/// The tokens of the fastest of hosts that are meant to be alike, over an even share.
+const TOKEN_SHARE_USUAL_MAX: f64 = 1.2;
 /// The program, its sockets and its buffers.
 const BASE_BYTES: u64 = 48 << 20;
 /// Memory that is spent on more activations where no token leaves its machine.
@@ -72,7 +74,7 @@ pub fn footprint(job: &Job, hosts: usize) -> Footprint {
         state_disk_bytes.map(|bytes| bytes.saturating_add(spec.history_disk_bytes(hosts)));
     Footprint {
         parameters: model.dense_parameters() + model.expert_parameters() - spec.model.unexported_values(),
-        memory_bytes: memory.bytes(share, leanest),
+        memory_bytes: memory.bytes(share, leanest, TOKEN_SHARE_MAX),
         disk_used_bytes: fullest,
         disk_bytes: usual.saturating_add(usual / 3).max(fullest),
         disk_after_loss_bytes,
@@ -131,8 +133,8 @@ impl MemoryModel {
         }
     }
 
-    /// The fastest plan that fits every host, or else the leanest. Also returns the most that any host then needs,
-    /// and the most by which any falls short. `counts` are the groups' microbatches.
+    /// The fastest plan that fits every host, or else the leanest. Also returns the most that any host is expected
+    /// to use, and the most by which any could fall short. `counts` are the groups' microbatches.
     pub fn plan(&self, hosts: &[HostShape], groups: &[Vec<u32>], counts: &[usize]) -> (MemoryPlan, u64, u64) {
         let mut shares = Vec::new();
         for (ranks, &microbatches) in groups.iter().zip(counts) {
@@ -159,11 +161,11 @@ impl MemoryModel {
             .map(|&(share, _)| share)
             .max_by_key(|it| (it.spans_machines, it.group_size * it.threads, it.microbatches));
         let outcome = |plan| {
-            let needs = shares.iter().map(|&(share, has)| (self.bytes(share, plan), has));
-            let (most, short) = needs.fold((0, 0), |(most, short), (needs, has)| {
-                (needs.max(most), needs.saturating_sub(has).max(short))
-            });
-            (plan, most, short)
+            let expected = shares.iter().map(|&(share, _)| self.bytes(share, plan, TOKEN_SHARE_USUAL_MAX));
+            let short = shares
+                .iter()
+                .map(|&(share, has)| self.bytes(share, plan, TOKEN_SHARE_MAX).saturating_sub(has));
+            (plan, expected.max().unwrap_or(0), short.max().unwrap_or(0))
         };
         let outcomes = self.plans(widest.expect("a job has hosts")).into_iter().map(outcome);
         outcomes.min_by_key(|&(_, _, short)| short).expect("there is always a plan")
@@ -181,7 +183,8 @@ impl MemoryModel {
         } else {
             // A host with much state can afford more, and with only one chunk for each thread some threads always wait.
             let spare_bytes = SPARE_ACTIVATION_BYTES.max(self.state_bytes(share.hosts));
-            let is_cheap = |&count: &usize| self.activation_bytes(share, count, false) <= spare_bytes;
+            let is_cheap =
+                |&count: &usize| self.activation_bytes(share, count, false, TOKEN_SHARE_MAX) <= spare_bytes;
             (needed..=IN_FLIGHT_USEFUL.max(2 * needed)).rfind(is_cheap).unwrap_or(needed)
         };
         let asked = &self.spec.parallelism;
@@ -204,12 +207,16 @@ impl MemoryModel {
         .into()
     }
 
-    fn bytes(&self, share: Share, plan: MemoryPlan) -> u64 {
+    /// `token_share` is the host's tokens over an even share of its group's.
+    fn bytes(&self, share: Share, plan: MemoryPlan, token_share: f64) -> u64 {
         let Self { model, layout, .. } = self;
         let state_bytes = self.state_bytes(share.hosts);
         let loaded =
             if plan.keep_experts_loaded { self.experts_held(share) } else { 0 } + share.threads as u64;
-        let replica_bytes = (model.expert.parameters as f64 * REPLICA_BYTES_PER_PARAMETER) as u64;
+        // In one group every expert stays with its owner, so none is on the wire.
+        let unused_bytes = if share.group_size == share.hosts { WIRE_BYTES_PER_PARAMETER } else { 0.0 };
+        let replica_bytes =
+            (model.expert.parameters as f64 * (REPLICA_BYTES_PER_PARAMETER - unused_bytes)) as u64;
         let expert_bytes = self.experts_held(share) * replica_bytes + loaded * model.expert_weights_bytes;
         let (experts, hidden) = (model.experts as u64, model.hidden as u64);
         let chunk_tokens = (layout.chunk_sequences * layout.seq_len) as u64;
@@ -225,14 +232,15 @@ impl MemoryModel {
         };
         let cross_check_bytes =
             chunk_tokens * (dense + 16 * hidden * model.moe_layers() as u64) + 2 * UNSETTLED_BYTES_MAX as u64;
-        let routers = (plan.microbatches_in_flight + model.moe_layers()) * layout.balance_groups;
+        let routers = (plan.microbatches_in_flight.min(share.microbatches) + model.moe_layers())
+            * layout.balance_groups;
         BASE_BYTES
             + state_bytes
             + (2 * state_bytes).min(SAVE_BUFFER_BYTES)
             + self.saving.logged_bytes / share.hosts as u64
             + self.dense_replica_bytes
             + expert_bytes
-            + self.activation_bytes(share, plan.microbatches_in_flight, plan.recompute)
+            + self.activation_bytes(share, plan.microbatches_in_flight, plan.recompute, token_share)
             + share.threads as u64 * scratch_bytes
             + cross_check_bytes
             + routers as u64 * experts * STATISTICS_BYTES_PER_EXPERT
@@ -270,11 +278,11 @@ impl MemoryModel {
         (self.model.moe_layers() * self.model.experts.div_ceil(share.group_size)) as u64
     }
 
-    fn activation_bytes(&self, share: Share, in_flight: usize, recompute: bool) -> u64 {
+    fn activation_bytes(&self, share: Share, in_flight: usize, recompute: bool, token_share: f64) -> u64 {
         let Self { model, layout, row_bytes, .. } = self;
         let in_group = in_flight.min(share.microbatches) * layout.chunks_in(0);
         let chunks =
-            ((in_group as f64 * TOKEN_SHARE_MAX / share.group_size as f64).ceil() as usize).min(in_group);
+            ((in_group as f64 * token_share / share.group_size as f64).ceil() as usize).min(in_group);
         let (layers, top_k) = (model.moe_layers() as u64, model.top_k as u64);
         let dense = if recompute {
             model.recomputed_activation_bytes_per_token

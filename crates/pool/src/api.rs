@@ -2,6 +2,7 @@
 //! be added but never renamed.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -9,6 +10,7 @@ pub use trimtab_coordinator::{
     Copies, HostState, JobState, Recovering, Recovery, SuspectSteps, Verification,
 };
 use trimtab_job::Code;
+use trimtab_train::MachineSpeeds;
 pub use trimtab_train::{DropRecord, RerouteRecord, StepRecord};
 use utoipa::{IntoParams, ToSchema};
 
@@ -194,6 +196,31 @@ pub struct Estimate {
     pub saving: SaveCost,
     /// How it would run on those hosts.
     pub plan: ParallelPlan,
+    /// How long a step would take there, with its part of saving.
+    #[serde(default)]
+    pub step_seconds: f64,
+}
+
+/// How fast a pool's machines are, for the estimate of a step's time. Each default is that of an ordinary virtual machine.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct SpeedsQuery {
+    /// The GFLOP/s that one thread reaches in matrix products while all are busy. Default 120.
+    #[param(value_type = Option<u32>, minimum = 1)]
+    pub thread_gflops: Option<NonZeroU32>,
+    /// The MB/s that one machine sends while it exchanges with many others. Default 250.
+    #[param(value_type = Option<u32>, minimum = 1)]
+    pub link_mb_per_s: Option<NonZeroU32>,
+}
+
+impl From<SpeedsQuery> for MachineSpeeds {
+    fn from(query: SpeedsQuery) -> Self {
+        let scaled = |given: Option<NonZeroU32>, unit: f64| given.map(|value| f64::from(value.get()) * unit);
+        Self {
+            thread_flop_per_s: scaled(query.thread_gflops, 1e9).unwrap_or(Self::ORDINARY.thread_flop_per_s),
+            link_bytes_per_s: scaled(query.link_mb_per_s, 1e6).unwrap_or(Self::ORDINARY.link_bytes_per_s),
+        }
+    }
 }
 
 /// How a job's steps would be divided among its hosts. The hosts that it gets may differ, and the plan with them.
@@ -236,7 +263,7 @@ pub struct SaveCost {
 pub struct HostNeeds {
     /// How many hosts.
     pub hosts: usize,
-    /// Memory on each.
+    /// The least memory with which each could take part. The plan uses more, if the hosts have it.
     pub memory_bytes: u64,
     /// Free disk space on each, copies included.
     pub disk_bytes: u64,

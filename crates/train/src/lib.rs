@@ -53,8 +53,8 @@ pub use step::StepOutput;
 pub use trainer::Trainer;
 pub use trimtab_balance::{DropReason, DropRecord, LogRecord, RerouteRecord};
 pub use trimtab_placement::{
-    Chunks, Footprint, HostShape, MemoryPlan, OwnerHint, Parallelism, Placement, SavePlan, footprint,
-    hosts_max,
+    Chunks, Footprint, HostShape, MachineSpeeds, MemoryPlan, OwnerHint, Parallelism, Placement, SavePlan,
+    footprint, hosts_max,
 };
 
 /// Goes up whenever the same job would give other bits. State saved under another version is not resumed.

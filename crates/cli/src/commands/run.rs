@@ -16,12 +16,13 @@ use trimtab_pool::Client;
 use trimtab_pool::api::{JobState, JobStatus, LogsQuery, Submission};
 use trimtab_train::NUMERICS_VERSION;
 
-use super::client::{JobFile, default_folder, describe_estimate, until_done};
+use super::client::{DryRun, JobFile, default_folder, describe_estimate, until_done};
 use crate::output::Output;
 use trimtab_launcher::cluster::{
     ClusterLock, Folder, Layout, Lifetime, LocalSettings, Running, Settings, write_private,
 };
 use trimtab_launcher::failure::{BadInput, Failure, Outcome};
+use trimtab_train::HostShape;
 
 /// For a job that does not say.
 const DEFAULT_HOSTS: usize = 4;
@@ -33,9 +34,8 @@ pub struct Args {
     /// Where the cluster keeps the job's saved steps [default: runs/ and the job's name]
     #[arg(long)]
     dir: Option<PathBuf>,
-    /// Check the job and print what it needs, but start and write nothing
-    #[arg(long)]
-    dry_run: bool,
+    #[command(flatten)]
+    dry_run: DryRun,
     #[command(flatten)]
     cluster: LocalSettings,
 }
@@ -51,14 +51,15 @@ struct Recorded {
 
 pub async fn run(args: Args, output: Output) -> Outcome {
     let job = load(&args.job, &args.cluster)?;
-    if args.dry_run {
+    if let Some(speeds) = args.dry_run.speeds() {
         job.spec.check_cost().bad_input()?;
         let cores = std::thread::available_parallelism()?.get();
         let hosts = job.spec.hosts.unwrap_or(DEFAULT_HOSTS);
-        let shared_out = cores / hosts;
-        let threads = args.cluster.threads.map_or(shared_out, usize::from).max(1) as u32;
-        let estimate =
-            trimtab_pool::estimate(&job, &trimtab_train::HostShape::uniform(hosts, hosts, threads));
+        let per_machine = if speeds.link_mb_per_s.is_some() { 1 } else { hosts };
+        let threads = args.cluster.threads.map_or(cores / per_machine, usize::from).max(1) as u32;
+        let shapes = HostShape::uniform(hosts, per_machine, threads);
+        let shapes = Vec::from_iter(shapes.into_iter().map(|host| HostShape { rack: host.machine, ..host }));
+        let estimate = trimtab_pool::estimate(&job, &shapes, speeds.into());
         return output.result(&estimate, describe_estimate(&estimate));
     }
     let folder = Folder::at(&args.dir.unwrap_or_else(|| default_folder(&job.spec.name)))?;

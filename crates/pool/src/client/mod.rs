@@ -17,8 +17,8 @@ use self::transport::{Call, Transport};
 use crate::api::{
     Archived, Credentials, DropsPage, DropsQuery, EXPORTED_STEP_HEADER, Estimate, ExportQuery, FieldsPage,
     FieldsQuery, ForkRequest, HostStatus, JobReport, JobStatus, LogsPage, LogsQuery, NewUser, QueueEntry,
-    ReroutedPage, RestoreQuery, Role, StepsPage, StepsQuery, Submission, Ticket, User, Verification,
-    VerifyQuery,
+    ReroutedPage, RestoreQuery, Role, SpeedsQuery, StepsPage, StepsQuery, Submission, Ticket, User,
+    Verification, VerifyQuery,
 };
 use crate::token::{Token, random_hex};
 
@@ -83,8 +83,10 @@ impl Client {
     }
 
     /// Checks a job as `submit` would, and says what it needs. Queues nothing.
-    pub async fn estimate(&self, submission: &Submission) -> Answer<Estimate> {
-        self.post(&["estimates"], submission).await
+    pub async fn estimate(&self, submission: &Submission, speeds: SpeedsQuery) -> Answer<Estimate> {
+        let call = Call { method: Method::POST, path: &["estimates"], timeout: SLOW };
+        let body = self.transport.send(call, |request| request.query(&speeds).json(submission)).await?;
+        Ok(serde_json::from_slice(&body)?)
     }
 
     /// Every job, oldest first.

@@ -8,7 +8,7 @@ use trimtab_coordinator::host_shapes;
 use trimtab_coordinator::{HostView, Leader};
 use trimtab_data::Dataset;
 use trimtab_job::{Code, Job, JobSpec, Upload};
-use trimtab_train::{HostShape, Parallelism, footprint};
+use trimtab_train::{HostShape, MachineSpeeds, Parallelism, footprint};
 
 use super::Server;
 use super::error::ApiError;
@@ -40,6 +40,7 @@ pub(super) fn admit(
     caller: &User,
     job_file: String,
     code: Option<Code>,
+    speeds: MachineSpeeds,
 ) -> Result<Admitted, ApiError> {
     check_may_submit(server, caller)?;
     let mut spec = JobSpec::parse(&job_file, &[]).map_err(ApiError::invalid)?;
@@ -53,7 +54,7 @@ pub(super) fn admit(
         check_may_read(leader, caller, &path.canonicalize().unwrap_or_default())?;
     }
     let job = Job { upload, ..Job::bind(spec, &data).map_err(ApiError::invalid)? };
-    let estimate = check_fits(leader, &job)?;
+    let estimate = check_fits(leader, &job, speeds)?;
     Ok(Admitted { job, init_source, data, estimate })
 }
 
@@ -75,7 +76,7 @@ fn trainers(leader: &Leader) -> Vec<HostView> {
 }
 
 /// Refuses a job that does not suit this pool's hosts.
-pub(super) fn check_fits(leader: &Leader, job: &Job) -> Result<Estimate, ApiError> {
+pub(super) fn check_fits(leader: &Leader, job: &Job, speeds: MachineSpeeds) -> Result<Estimate, ApiError> {
     job.spec.check_cost().map_err(ApiError::invalid)?;
     let hosts = trainers(leader);
     // A disconnected host may come back, but a storage-only host never holds a copy of a new step.
@@ -87,7 +88,7 @@ pub(super) fn check_fits(leader: &Leader, job: &Job) -> Result<Estimate, ApiErro
     }
     check_can_run_code(job, &hosts)?;
     let infos = hosts.iter().filter_map(|host| host.info.as_ref()).filter(|info| info.threads > 0);
-    let estimate = estimate(job, &host_shapes(infos));
+    let estimate = estimate(job, &host_shapes(infos), speeds);
     // A job is not refused for the records of steps that it may never reach.
     check_room(
         HostNeeds { disk_bytes: footprint(job, estimate.wanted.hosts).disk_bytes, ..estimate.wanted },
@@ -122,7 +123,7 @@ pub(super) fn open_checked(path: &Path) -> Result<Dataset, ApiError> {
 
 /// What a job needs of each host, and how it would run on `hosts`. If it wants more, they are taken to be like the last,
 /// each on a machine of its own.
-pub fn estimate(job: &Job, hosts: &[HostShape]) -> Estimate {
+pub fn estimate(job: &Job, hosts: &[HostShape], speeds: MachineSpeeds) -> Estimate {
     let needs = |hosts| {
         let footprint = footprint(job, hosts);
         let records_bytes = job.spec.records_disk_bytes(hosts, SEAL_BYTES).div_ceil(hosts.max(1) as u64);
@@ -143,24 +144,26 @@ pub fn estimate(job: &Job, hosts: &[HostShape]) -> Estimate {
     let more = (hosts.len() as u32..).map(|number| HostShape { rack: number, machine: number, ..like });
     let hosts: Vec<HostShape> = hosts.iter().copied().chain(more).take(wanted.hosts).collect();
     let threads = hosts.iter().map(|host| host.threads as usize).min().unwrap_or(1);
-    let saving = save_cost(job, wanted.hosts, threads);
+    let parallelism = Parallelism::choose(job, &hosts);
+    let unsaved_seconds = parallelism.work.seconds(speeds);
+    let saving = save_cost(job, wanted.hosts, threads, unsaved_seconds);
     let history_bytes = job
         .spec
         .records_disk_bytes(wanted.hosts, SEAL_BYTES)
         .saturating_add(job.spec.forced_drops_disk_bytes(wanted.hosts));
     Estimate {
         parameters,
-        history_bytes,
         wanted,
         fewest: needs(job.min_hosts()),
+        history_bytes,
         saving,
-        plan: plan(job, &hosts),
+        plan: plan(job, parallelism),
+        step_seconds: unsaved_seconds / (1.0 - saving.share),
     }
 }
 
-fn plan(job: &Job, hosts: &[HostShape]) -> ParallelPlan {
-    let Parallelism { groups, memory, memory_bytes, token_bytes, weight_bytes } =
-        Parallelism::choose(job, hosts);
+fn plan(job: &Job, parallelism: Parallelism) -> ParallelPlan {
+    let Parallelism { groups, memory, memory_bytes, token_bytes, weight_bytes, .. } = parallelism;
     let layout = job.batch_layout();
     ParallelPlan {
         microbatches: layout.microbatches,

@@ -6,15 +6,17 @@ use axum::http::StatusCode;
 use trimtab_checkpoint::JobId;
 use trimtab_coordinator::{DesiredState, JobView, Leader};
 use trimtab_job::Job;
+use trimtab_train::MachineSpeeds;
 
 use super::Server;
 use super::admission::{Admitted, admit};
 use super::budget::Work;
-use super::error::{ApiError, Body, Path, Reply};
+use super::error::{ApiError, Body, Path, Query, Reply};
 use super::init_weights::{folder_of, remove_if_unused};
 use super::lookup::{OwnJob, find};
 use crate::api::{
-    Estimate, JobState, JobStatus, Parent, QueueEntry, Submission, UnconfirmedJob, UnconfirmedState, User,
+    Estimate, JobState, JobStatus, Parent, QueueEntry, SpeedsQuery, Submission, UnconfirmedJob,
+    UnconfirmedState, User,
 };
 use crate::client::fresh_job_id;
 
@@ -89,7 +91,9 @@ pub(super) async fn submit(
     let id: JobId = submission.id.unwrap_or_else(fresh_job_id).try_into().map_err(ApiError::invalid)?;
     let admission = {
         let (server, leader, caller) = (server.clone(), leader.clone(), caller.clone());
-        async move { admit(&server, &leader, &caller, submission.job_file, submission.code) }
+        async move {
+            admit(&server, &leader, &caller, submission.job_file, submission.code, MachineSpeeds::ORDINARY)
+        }
     };
     let admitted = server.budgets.run(&caller, Work::Admission, admission).await?;
     let turn = match admitted.init_source {
@@ -144,17 +148,21 @@ async fn queue(
 }
 
 /// Check a job and say what it needs, without queueing it
-#[utoipa::path(post, path = "/v1/estimates", request_body = Submission, responses((status = OK, body = Estimate)))]
+#[utoipa::path(
+    post, path = "/v1/estimates", params(SpeedsQuery), request_body = Submission,
+    responses((status = OK, body = Estimate))
+)]
 pub(super) async fn estimate(
     State(server): State<Server>,
     caller: User,
+    Query(speeds): Query<SpeedsQuery>,
     Body(submission): Body<Submission>,
 ) -> Reply<Estimate> {
     submission.id.map(JobId::try_from).transpose().map_err(ApiError::invalid)?;
     let leader = server.leader()?;
     let turn = server.budgets.wait_for_turn(&caller, Work::Admission).await?;
     turn.run(async move {
-        let admitted = admit(&server, &leader, &caller, submission.job_file, submission.code)?;
+        let admitted = admit(&server, &leader, &caller, submission.job_file, submission.code, speeds.into())?;
         if let Some(source) = &admitted.init_source {
             source.open_for(&leader, &admitted.job).await?;
         }

@@ -10,11 +10,6 @@ use crate::api::SaveCost;
 
 /// Above this share of a job's time, a longer interval is advised.
 const SHARE_MAX: f64 = 0.05;
-const FLOPS_PER_THREAD: f64 = 60e9;
-/// What a token costs in each layer beside matrix products: routing, dispatch and normalisation.
-const SECONDS_PER_TOKEN_AND_LAYER: f64 = 3e-6;
-/// What a step costs for each parameter that a host owns, whatever the batch: the update and its checksums.
-const SECONDS_PER_PARAMETER: f64 = 18e-9;
 /// Copying, hashing, sending and writing one copy.
 const SAVED_BYTES_PER_CPU_SECOND: f64 = 670e6;
 const DISK_BYTES_PER_SECOND: f64 = 500e6;
@@ -23,19 +18,9 @@ const COMMIT_SECONDS: f64 = 0.01;
 const SECONDS_PER_DAY: f64 = 86_400.0;
 const EVERY_MAX: u64 = 1000;
 
-/// For a job on `hosts` hosts with `threads` each.
-pub fn save_cost(job: &Job, hosts: usize, threads: usize) -> SaveCost {
-    let (spec, model, threads) = (&job.spec, job.description(), threads.max(1) as f64);
-    let (layers, parameters) = (model.moe_layers(), model.dense_parameters() + model.expert_parameters());
-    let macs_per_token =
-        model.dense_macs_per_token + (layers * model.top_k) as u64 * model.expert_macs_per_row;
-    let token_seconds =
-        2.0 * macs_per_token as f64 / FLOPS_PER_THREAD + layers as f64 * SECONDS_PER_TOKEN_AND_LAYER;
-    let step_seconds = (spec.tokens_per_step as f64 * token_seconds
-        + parameters as f64 * SECONDS_PER_PARAMETER)
-        / hosts as f64
-        / threads;
-
+/// For a job on `hosts` hosts with `threads` each, whose steps would take `step_seconds` if none were saved.
+pub fn save_cost(job: &Job, hosts: usize, threads: usize, step_seconds: f64) -> SaveCost {
+    let (spec, threads) = (&job.spec, threads.max(1) as f64);
     // What a save writes, and the seconds that it and the steps before it take.
     let period = |every: u64| {
         let bytes = SavePlan::for_interval(job, hosts, every).written_bytes() as f64
@@ -73,7 +58,7 @@ mod tests {
                 "steps = 9999\ndata.path = 'data'\nmodel.experts = 512\ntokens_per_step = {tokens}\nsave.every = {every}"
             );
             let job = Job::bind(JobSpec::parse(&file, &[]).unwrap(), &data).unwrap();
-            save_cost(&job, 4, 1)
+            save_cost(&job, 4, 1, tokens as f64 * 1e-5)
         };
         assert_eq!(cost(1 << 22, 1).advised_every, None);
         let every = cost(1 << 13, 1).advised_every.unwrap();

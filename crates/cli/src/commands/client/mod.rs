@@ -25,7 +25,7 @@ use trimtab_pool::Client;
 use trimtab_pool::api::JobStatus;
 
 pub use self::follow::until_done;
-pub use self::submit::{JobFile, describe_estimate};
+pub use self::submit::{DryRun, JobFile, describe_estimate};
 use crate::output::Output;
 use trimtab_launcher::cluster::{self, Session};
 use trimtab_launcher::failure::{Failure, Outcome};

@@ -1,10 +1,11 @@
 //! `trimtab submit`, and the job file arguments that `trimtab run` shares.
 
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use indicatif::{HumanBytes, HumanCount};
 use trimtab_job::JobSpec;
-use trimtab_pool::api::{Estimate, HostNeeds, JobStatus, Submission};
+use trimtab_pool::api::{Estimate, JobStatus, SpeedsQuery, Submission};
 use trimtab_sandbox::{Code, Contents, Environment, Isolation, Limits, Sandbox};
 
 use super::follow::until_done;
@@ -66,6 +67,27 @@ fn probe_own_model(spec: &mut JobSpec, code: &Code, pythons: &[NamedPython]) -> 
 }
 
 #[derive(clap::Args)]
+pub struct DryRun {
+    /// Check the job and print what it needs, but start and write nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// For the step's estimated time: what a thread reaches in matrix products [default: 120]
+    #[arg(long, value_name = "GFLOP/S", requires = "dry_run")]
+    thread_gflops: Option<NonZeroU32>,
+    /// Likewise, what a machine sends to the others. With it, `run` plans for a machine for each host [default: 250]
+    #[arg(long, value_name = "MB/S", requires = "dry_run")]
+    link_mb_per_s: Option<NonZeroU32>,
+}
+
+impl DryRun {
+    /// `None` unless a dry run is asked for.
+    pub fn speeds(&self) -> Option<SpeedsQuery> {
+        self.dry_run
+            .then_some(SpeedsQuery { thread_gflops: self.thread_gflops, link_mb_per_s: self.link_mb_per_s })
+    }
+}
+
+#[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     job: JobFile,
@@ -74,9 +96,8 @@ pub struct Args {
     /// Return as soon as the job is queued
     #[arg(long)]
     no_wait: bool,
-    /// Check the job and print what it needs, but do not queue it
-    #[arg(long)]
-    dry_run: bool,
+    #[command(flatten)]
+    dry_run: DryRun,
     /// The job's id. With one, running this command twice queues one job [default: random]
     #[arg(long)]
     id: Option<String>,
@@ -97,8 +118,8 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     }
     let submission = Submission { id: args.id, job_file: spec.to_toml(), code };
     let session = args.pool.connect().await?;
-    if args.dry_run {
-        let estimate = session.client.estimate(&submission).await?;
+    if let Some(speeds) = args.dry_run.speeds() {
+        let estimate = session.client.estimate(&submission, speeds).await?;
         return output.result(&estimate, describe_estimate(&estimate));
     }
     let job = session.client.submit(submission).await?;
@@ -128,38 +149,32 @@ pub(super) async fn show_queued(
 }
 
 pub fn describe_estimate(estimate: &Estimate) -> String {
-    let needs = |HostNeeds { hosts, memory_bytes, disk_used_bytes, .. }| {
+    let Estimate { wanted, plan, .. } = estimate;
+    let recomputing = if plan.recompute { ", recomputing activations" } else { "" };
+    let mut lines = vec![
+        format!("{} parameters on {} hosts", HumanCount(estimate.parameters), wanted.hosts),
+        format!("step     about {:.2} s", estimate.step_seconds),
+        format!("memory   {} a host", HumanBytes(plan.memory_bytes)),
         format!(
-            "on {hosts} hosts, each needs {} of memory and {} of disk",
-            HumanBytes(memory_bytes),
-            HumanBytes(disk_used_bytes),
-        )
-    };
-    let mut lines = vec![format!("{} parameters", HumanCount(estimate.parameters)), needs(estimate.wanted)];
-    lines.extend((estimate.fewest != estimate.wanted).then(|| needs(estimate.fewest)));
-    lines.push(format!(
-        "that includes the history of all steps, {} with its copies, which is spread over the pool's disks",
-        HumanBytes(estimate.history_bytes)
-    ));
-    let plan = estimate.plan;
-    lines.push(format!(
-        "plan: {} microbatches a step, in {} expert-parallel groups of up to {} hosts, with {} in flight in each{}",
-        plan.microbatches,
-        plan.expert_parallel_groups,
-        plan.expert_parallel_size,
-        plan.microbatches_in_flight,
-        if plan.recompute { ", recomputing activations" } else { "" },
-    ));
-    lines.push(format!(
-        "      each host uses about {} of memory, and in a step sends {} of tokens and {} of weights and gradients",
-        HumanBytes(plan.memory_bytes),
-        HumanBytes(plan.token_bytes),
-        HumanBytes(plan.weight_bytes)
-    ));
-    lines.push(format!(
-        "      and writes about {} a day to its disk",
-        HumanBytes(estimate.saving.written_bytes_per_day)
-    ));
+            "disk     {} a host, with its part of {} of history",
+            HumanBytes(wanted.disk_used_bytes),
+            HumanBytes(estimate.history_bytes)
+        ),
+        format!("written  {} a host and day", HumanBytes(estimate.saving.written_bytes_per_day)),
+        format!(
+            "sent     {} of tokens and {} of weights and gradients a host and step",
+            HumanBytes(plan.token_bytes),
+            HumanBytes(plan.weight_bytes)
+        ),
+        format!(
+            "plan     {} microbatches a step, in {} expert-parallel groups of up to {} hosts, with {} in flight in \
+             each{recomputing}",
+            plan.microbatches,
+            plan.expert_parallel_groups,
+            plan.expert_parallel_size,
+            plan.microbatches_in_flight,
+        ),
+    ];
     lines.extend(estimate.saving.advised_every.map(|every| {
         format!(
             "saving would take about {:.0}% of the time; `save.every = {every}` brings that to 5%, and a fault then \
