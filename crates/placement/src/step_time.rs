@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 /// travel at the start of a step and gradients at its end, so all of their time does.
 const EXPOSED_TOKEN_SHARE: f64 = 0.5;
 
+/// The forward pass has half of the tokens' traffic and about a fifth of the arithmetic, so the link then limits it.
+const BUSY_LINK_SHARE: f64 = 0.25;
+
 /// How fast a job's machines are.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct MachineSpeeds {
@@ -37,9 +40,19 @@ pub struct StepWork {
 }
 
 impl StepWork {
+    /// Whether parts of a step wait for the links more than for the processors.
+    pub(crate) fn has_busy_links(&self) -> bool {
+        let speeds = MachineSpeeds::ORDINARY;
+        self.link_token_bytes / speeds.link_bytes_per_s >= BUSY_LINK_SHARE * self.compute_s(speeds)
+    }
+
+    fn compute_s(&self, speeds: MachineSpeeds) -> f64 {
+        self.thread_flop / speeds.thread_flop_per_s + self.thread_other_s
+    }
+
     /// The step's estimated duration.
     pub fn seconds(&self, speeds: MachineSpeeds) -> f64 {
-        let compute_s = self.thread_flop / speeds.thread_flop_per_s + self.thread_other_s;
+        let compute_s = self.compute_s(speeds);
         let [tokens_s, weights_s] =
             [self.link_token_bytes, self.link_weight_bytes].map(|bytes| bytes / speeds.link_bytes_per_s);
         compute_s.max(tokens_s) + EXPOSED_TOKEN_SHARE * compute_s.min(tokens_s) + weights_s

@@ -1,8 +1,10 @@
 //! Work follows each host's measured speed.
 //!
 //! Every host feeds the same measurements to the same arithmetic, so all agree on the shares without further
-//! messages. Tokens follow speed, which costs nothing. Moving expert work means lending weights, and it is the *load*
+//! messages. Tokens follow speed, as far as a host's link can carry them. Moving expert work means lending weights, and it is the *load*
 //! that is promised to be even, so a host sheds it only if it would be late even with hardly any tokens.
+
+use super::Placement;
 
 /// The expert share of a host of median speed.
 const EVEN_SHARE: f64 = 1000.0;
@@ -17,6 +19,8 @@ const EXPERT_TIME_MAX: f64 = 0.85;
 /// The least and the most tokens that a host gets, over an even share. The second bounds its memory and traffic.
 const TOKEN_SHARE_MIN: f64 = 0.05;
 pub(super) const TOKEN_SHARE_MAX: f64 = 1.75;
+/// The most where the links are busy. Every exchange waits for the fullest link, and a fast host's is no faster.
+const TOKEN_SHARE_MAX_ON_BUSY_LINKS: f64 = 1.15;
 
 /// What is known of how fast each host computes.
 pub struct Speeds {
@@ -24,6 +28,8 @@ pub struct Speeds {
     speeds: Vec<f64>,
     /// The part of all computing time that the experts take.
     expert_time_share: f64,
+    /// By rank.
+    token_shares_max: Vec<f64>,
 }
 
 impl Speeds {
@@ -33,7 +39,18 @@ impl Speeds {
         sorted.sort_unstable();
         let median = f64::from(sorted[sorted.len() / 2].max(1));
         let speeds = threads.iter().map(|&threads| f64::from(threads.max(1)) / median).collect();
-        Self { speeds, expert_time_share: 0.0 }
+        Self { speeds, expert_time_share: 0.0, token_shares_max: vec![TOKEN_SHARE_MAX; threads.len()] }
+    }
+
+    /// The speeds with which a generation starts.
+    pub fn of_placement(placement: &Placement) -> Self {
+        let mut new = Self::new(&Vec::from_iter(placement.hosts.iter().map(|host| host.threads)));
+        if placement.parallelism.work.has_busy_links() {
+            for (most, by_threads) in new.token_shares_max.iter_mut().zip(&new.speeds) {
+                *most = most.min(by_threads.max(1.0) * TOKEN_SHARE_MAX_ON_BUSY_LINKS);
+            }
+        }
+        new
     }
 
     /// Takes each host's work per second in the last step (0 if unknown), and the part of all hosts' computing time that went to experts.
@@ -70,7 +87,8 @@ impl Speeds {
         let mean_work = expert_work.iter().sum::<f64>() / ranks.len() as f64;
         let share = |(&rank, work): (&u32, f64)| {
             let left = self.of(rank) / mean_speed - self.expert_time_share * work / mean_work;
-            (left / (1.0 - self.expert_time_share)).clamp(TOKEN_SHARE_MIN, TOKEN_SHARE_MAX)
+            (left / (1.0 - self.expert_time_share))
+                .clamp(TOKEN_SHARE_MIN, self.token_shares_max[rank as usize])
         };
         ranks.iter().zip(expert_work).map(share).collect()
     }

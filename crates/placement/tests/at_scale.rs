@@ -6,13 +6,15 @@ use trimtab_placement::*;
 const TIDE: &str =
     "model = { hidden = 64, heads = 2, seq_len = 128, experts = 512, top_k = 2, expert_width = 256 }";
 const REEF: &str = "model = { layers = 8, hidden = 512, heads = 8, seq_len = 1024, experts = 64, top_k = 8, expert_width = 128 }";
+const OCEAN: &str = "model = { layers = 8, hidden = 1024, heads = 16, seq_len = 1024, experts = 512, top_k = 2, expert_width = 256 }";
+const LONG: &str = "model = { layers = 6, hidden = 768, heads = 12, seq_len = 4096, experts = 384, top_k = 8, expert_width = 384 }";
 
 fn job(model: &str, tokens: usize) -> Job {
     let spec =
         JobSpec::parse(&format!("steps = 1\ndata.path = 'data'\ntokens_per_step = {tokens}\n{model}"), &[]);
     Job {
         spec: spec.unwrap(),
-        vocab: if model == REEF { 32_768 } else { 1024 },
+        vocab: if [REEF, OCEAN, LONG].contains(&model) { 32_768 } else { 1024 },
         data_digest: blake3::hash(b""),
         upload: None,
     }
@@ -140,4 +142,40 @@ fn a_job_without_steering_is_level_in_each_step_that_keeps_half() {
             }
         }
     }
+}
+
+fn machines(count: usize, threads: u32, memory_bytes: u64) -> Vec<HostShape> {
+    let host = |host: HostShape| HostShape { rack: host.machine, memory_bytes, ..host };
+    HostShape::uniform(count, 1, threads).into_iter().map(host).collect()
+}
+
+#[test]
+fn tokens_that_must_travel_go_to_many_peers_with_many_microbatches_in_flight() {
+    for model in [OCEAN, LONG] {
+        let job = job(model, 16 << 15);
+        let plan = Parallelism::choose(&job, &machines(16, 8, 25 << 30));
+        assert!(plan.groups.len() <= 2 && plan.memory.microbatches_in_flight >= 4, "{plan:?}");
+    }
+}
+
+#[test]
+fn ocean_fits_128_small_machines_and_the_127_that_a_loss_leaves() {
+    for hosts in [128, 127] {
+        let plan = Parallelism::choose(&job(OCEAN, 128 << 15), &machines(hosts, 1, 3200 << 20));
+        assert!(plan.memory_bytes < 3200 << 20, "{plan:?}");
+    }
+}
+
+#[test]
+fn a_fast_host_takes_many_more_tokens_only_where_its_link_has_room() {
+    let share_of_the_fastest = |model, hosts| {
+        let placement = Placement::fresh(&job(model, 16 << 15), hosts);
+        let mut speeds = Speeds::of_placement(&placement);
+        (0..20).for_each(|_| {
+            speeds.observe(&Vec::from_iter((0..16).map(|rank| if rank == 0 { 160 } else { 100 })), 0.2)
+        });
+        speeds.token_shares(&Vec::from_iter(0..16))[0]
+    };
+    assert!(share_of_the_fastest(OCEAN, machines(16, 8, 25 << 30)) < 1.2);
+    assert!(share_of_the_fastest(OCEAN, HostShape::uniform(16, 16, 8)) > 1.5);
 }

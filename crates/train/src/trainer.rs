@@ -84,7 +84,6 @@ impl Trainer {
         let state =
             State::start(&context, &communicator, GradientScales::new(&job, data.has_loss_mask()), saved)
                 .await?;
-        let threads: Vec<u32> = context.placement.hosts.iter().map(|host| host.threads).collect();
         context.pool.timer.take(context.pool.threads());
         Ok(Self {
             layout: job.batch_layout(),
@@ -94,7 +93,7 @@ impl Trainer {
             state,
             replicas,
             peers: Peers::new(communicator),
-            speeds: Speeds::new(&threads),
+            speeds: Speeds::of_placement(&context.placement),
             speculation: Speculation::default(),
             weights_arrived: Arc::default(),
             context,
