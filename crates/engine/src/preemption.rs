@@ -3,17 +3,21 @@
 //! A dense stage can take a second, and a routing round a millisecond. An engine that never calls
 //! [`preemption_point`] is only slower. No result depends on what runs there.
 
-use std::cell::OnceCell;
+use std::cell::Cell;
 
-thread_local!(static HANDLER: OnceCell<Box<dyn Fn()>> = const { OnceCell::new() });
+type Handler = Box<dyn Fn()>;
 
-/// From now on, `handler` runs at the calling thread's preemption points, even at those inside itself. A thread keeps
-/// its first handler.
+thread_local!(static HANDLER: Cell<Option<Handler>> = const { Cell::new(None) });
+
+/// From now on, `handler` runs at the calling thread's preemption points, except at those inside itself.
 pub fn set_preemption_handler(handler: impl Fn() + 'static) {
-    HANDLER.with(|slot| drop(slot.set(Box::new(handler))));
+    HANDLER.set(Some(Box::new(handler)));
 }
 
 /// Call it every few milliseconds in a dense stage, with no lock held. The engine may be called again from here.
 pub fn preemption_point() {
-    HANDLER.with(|slot| slot.get().map(|handler| handler()));
+    if let Some(handler) = HANDLER.take() {
+        handler();
+        HANDLER.set(Some(handler));
+    }
 }

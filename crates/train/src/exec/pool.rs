@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
@@ -27,20 +27,14 @@ pub(crate) enum Priority {
     Urgent,
     /// Every token holder of the group waits for them.
     Experts(u64),
-    /// A stage before the last, going forward. Its tokens keep the link busy.
-    Forward(u64),
+    /// This and the next can be preempted by the two above.
     Dense(u64),
     WhenIdle,
 }
 
 impl Priority {
-    /// A task is preempted by those of a lower level, so at most three are ever nested.
-    fn level(self) -> u8 {
-        match self {
-            Self::Urgent | Self::Experts(_) => 0,
-            Self::Forward(_) => 1,
-            Self::Dense(_) | Self::WhenIdle => 2,
-        }
+    fn preempts(self) -> bool {
+        self < Self::Dense(0)
     }
 }
 
@@ -79,8 +73,8 @@ pub(crate) struct ComputePool {
 struct Queue {
     state: Mutex<QueueState>,
     ready: Condvar,
-    /// The level of the first task. It spares nearly every preemption point the lock.
-    first_level: AtomicU8,
+    /// Whether the first task preempts. It spares nearly every preemption point the lock.
+    has_preempting: AtomicBool,
 }
 
 #[derive(Default)]
@@ -200,23 +194,19 @@ impl Queue {
 
     fn note_first(&self, state: &QueueState) {
         let first = state.tasks.first_key_value();
-        self.first_level.store(first.map_or(u8::MAX, |((priority, _), _)| priority.level()), Relaxed);
+        self.has_preempting.store(first.is_some_and(|((priority, _), _)| priority.preempts()), Relaxed);
     }
 
-    /// `running` holds the level of the thread's innermost task.
-    fn run_preempting(&self, running: &Cell<u8>) {
-        let level = running.get();
-        while self.first_level.load(Relaxed) < level {
+    fn run_preempting(&self) {
+        while self.has_preempting.load(Relaxed) {
             let mut state = self.state.lock();
-            let Some(first) = state.tasks.first_entry().filter(|first| first.key().0.level() < level) else {
+            let Some(first) = state.tasks.first_entry().filter(|first| first.key().0.preempts()) else {
                 return;
             };
-            let ((priority, _), task) = first.remove_entry();
+            let task = first.remove();
             self.note_first(&state);
             drop(state);
-            running.set(priority.level());
             task();
-            running.set(level);
         }
     }
 
@@ -225,16 +215,20 @@ impl Queue {
         if let Err(error) = rustix::process::nice(COMPUTE_NICE) {
             tracing::warn!("cannot lower the priority of a compute thread: {error}");
         }
-        let running = Rc::new(Cell::new(0));
-        let (queue, of_handler) = (self.clone(), running.clone());
-        trimtab_engine::set_preemption_handler(move || queue.run_preempting(&of_handler));
+        let in_long_task = Rc::new(Cell::new(false));
+        let (queue, may_be_preempted) = (self.clone(), in_long_task.clone());
+        trimtab_engine::set_preemption_handler(move || {
+            if may_be_preempted.get() {
+                queue.run_preempting();
+            }
+        });
         loop {
             let mut state = self.state.lock();
             self.ready.wait_while(&mut state, |state| state.tasks.is_empty() && !state.closed);
             let Some(((priority, _), task)) = state.tasks.pop_first() else { return };
             self.note_first(&state);
             drop(state);
-            running.set(priority.level());
+            in_long_task.set(!priority.preempts());
             run_task(task);
         }
     }

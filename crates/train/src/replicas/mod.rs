@@ -157,7 +157,7 @@ impl Replicas {
         let (held, engine, here) =
             (&self.routes[bucket.index()].held, context.engine.clone(), |it: TaskError| it.on(context.rank));
         // This puts it just ahead of the first microbatches' work on the same bucket.
-        let priority = Priority::Forward(1 + 2 * bucket.index() as u64);
+        let priority = Priority::Dense(1 + 2 * bucket.index() as u64);
         let task = Task { phase: Phase::Exchange, priority, name: "load weights", index: bucket.index() };
         let (copies, is_first): (Vec<Arc<WorkingCopy>>, bool) = match bucket {
             Bucket::Stage(stage) => {
