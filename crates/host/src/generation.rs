@@ -217,7 +217,7 @@ async fn train(
         let waiting_since = Instant::now();
         let permit = unsaved.clone().acquire_owned().await.expect("the semaphore is never closed");
         trainer.note_save_wait(waiting_since.elapsed());
-        let quiet = trainer.next_weights_arrived();
+        let quiet = trainer.next_lull();
         let mut step = pin!(trainer.step());
         // Both would use the network at once, and the next step cannot begin without its weights.
         let early = tokio::select! {

@@ -35,7 +35,7 @@ pub struct Trainer {
     pub(crate) peers: Peers,
     pub(crate) speeds: Speeds,
     pub(crate) speculation: Speculation,
-    pub(crate) weights_arrived: Arc<Notify>,
+    pub(crate) lull: Arc<Notify>,
 }
 
 impl Trainer {
@@ -95,7 +95,7 @@ impl Trainer {
             peers: Peers::new(communicator),
             speeds: Speeds::of_placement(&context.placement),
             speculation: Speculation::default(),
-            weights_arrived: Arc::default(),
+            lull: Arc::default(),
             context,
         })
     }
@@ -139,10 +139,9 @@ impl Trainer {
         self.state.share_through(resident);
     }
 
-    /// Completes once the next step's weights have arrived. The network is then quiet for a while, so that is the
-    /// time to save the last step.
-    pub fn next_weights_arrived(&self) -> impl Future<Output = ()> + use<> {
-        self.weights_arrived.clone().notified_owned()
+    /// Completes when the next step leaves the network quiet for a while, which is the time to save the last step.
+    pub fn next_lull(&self) -> impl Future<Output = ()> + use<> {
+        self.lull.clone().notified_owned()
     }
 
     /// Completes once every expert that this host holds has processed tokens, or else with the first step.
