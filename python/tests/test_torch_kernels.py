@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 import torch
+from rank_threads import on_threads
 from test_torch import deepseek, qwen, record_routes, skewed
 
 import trimtab.torch
@@ -44,24 +45,30 @@ def test_without_dither_the_kernels_choose_as_the_runtime_does(experts, top_k, s
 
 
 @pytest.mark.parametrize(
-    ("experts", "top_k", "factor", "lower_ranks"),
-    [(16, 2, 1.0, 0), (60, 3, 1.05, 2), (7, 1, 0.9, 0), (128, 8, 1.1, 1)],
+    ("experts", "top_k", "factor", "ranks"),
+    [(16, 2, 1.0, 1), (60, 3, 1.05, 3), (7, 1, 0.9, 1), (128, 8, 1.1, 2)],
 )
-def test_the_kernels_reroute_exactly_as_the_runtime_does(experts, top_k, factor, lower_ranks):
-    """With one round, both route by the same bias. This rank is told that others hold tokens too."""
+def test_the_kernels_reroute_exactly_as_the_runtime_does(experts, top_k, factor, ranks):
+    """With one round, both route by the same bias."""
     torch.manual_seed(0)
-    host = Router(experts, top_k, slices=1, balance={"steer": {"dither": 0}, "capacity_factor": factor})
-    host.bias.normal_(std=0.02)
-    device, real = copy.deepcopy(host), torch.rand(3, 70) < 0.9
-    scores = (torch.randn(experts) + torch.randn(3, 70, experts)).sigmoid()
+    scores, real = (
+        (torch.randn(experts) + torch.randn(ranks, 3, 40, experts)).sigmoid(),
+        torch.rand(3, 40) < 0.9,
+    )
+    router = Router(experts, top_k, slices=1, balance={"steer": {"dither": 0}, "capacity_factor": factor})
+    router.bias.normal_(std=0.02)
 
-    def among_others(_ranks, counts):
-        return torch.stack([lower_ranks * (counts + 1), counts, counts + lower_ranks * (2 * counts + 1)])
+    def route(by):
+        def on_rank(rank):
+            chosen = by(own := copy.deepcopy(router), scores[rank], real)
+            return chosen, own.demand.cpu(), own.load.cpu(), own.rerouted
 
-    with mock.patch.object(Ranks, "before_and_all", among_others):
-        assert torch.equal(by_kernels(device, scores, real), host(scores, real))
-    assert device.rerouted == host.rerouted > 0
-    assert torch.equal(device.load.cpu(), host.load) and torch.equal(device.demand.cpu(), host.demand)
+        return on_threads(ranks, on_rank)
+
+    with mock.patch.multiple(_router, _KERNEL_DEVICE_TYPES={DEVICE}, HostStep=None):
+        found = route(lambda own, scores, real: own.to(DEVICE)(scores.to(DEVICE), real).cpu())
+    torch.testing.assert_close(found, route(Router.__call__))
+    assert found[0][3] > 0
 
 
 def test_the_dithers_gain_follows_the_runtimes():

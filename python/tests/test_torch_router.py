@@ -6,6 +6,7 @@ import pytest
 import torch
 import torch.distributed as dist
 import torch.multiprocessing
+from rank_threads import on_threads
 from torch.utils.checkpoint import checkpoint
 
 from trimtab.torch import Router
@@ -54,6 +55,21 @@ def test_rerouting_keeps_to_capacity_and_moves_little_more_than_overflows(contro
     assert (chosen[..., 0] != chosen[..., 1]).all() and dropping.rerouted == 0
     assert 0 < router.over_capacity(1.02) <= router.rerouted == (chosen != drawn).sum()
     assert router.rerouted <= 2 * router.over_capacity(1.02)
+
+
+@pytest.mark.parametrize(("controller", "factor"), [("steer", 1.25), ("steer", 1.01), ("none", 1.1)])
+def test_many_ranks_reroute_little_more_than_overflows(controller, factor):
+    """Each holds one sequence, so its own choices are far from even."""
+
+    def on_rank(rank):
+        router = Router(EXPERTS, TOP_K, balance={"controller": controller, "capacity_factor": factor})
+        return router, router(scores(0, 16)[rank])
+
+    routers, chosen = zip(*on_threads(16, on_rank))
+    router, over = routers[-1], routers[-1].over_capacity(factor)
+    assert torch.equal(router.load, torch.cat(chosen).flatten().bincount())
+    assert over <= router.rerouted <= 2 * over and (over > 0) == (factor < 1.25)
+    assert (router.load - math.ceil(factor * 256)).clamp(min=0).sum() <= 0.8 * over
 
 
 def test_nothing_is_rerouted_while_no_expert_is_full():
@@ -135,8 +151,8 @@ def route_on_rank(rank, folder):
         together(own, mask), apart(own, mask)
     assert together.demand.sum() == TOP_K * 8 * (300 + 412) and share_over(together) < 0.001
     assert apart.demand.sum() == TOP_K * 8 * [300, 412][rank] and share_over(apart) < 0.001
-    for router in (together, apart):
-        assert router.rerouted > 0 and router.load.max() <= math.ceil(1.02 * router.load.sum() / EXPERTS)
+    assert apart.rerouted > 0 and apart.load.max() <= math.ceil(1.02 * apart.load.sum() / EXPERTS)
+    assert together.load.sum() == together.demand.sum()
     torch.save([together.state_dict(), apart.state_dict()], folder / f"{rank}.pt")
     dist.destroy_process_group()
 

@@ -3,8 +3,6 @@
 //! A step begins from the saved state and hands back the next, so that Python keeps plain bytes, which
 //! copy, pickle and save as any other part of a model does. Python does the sums over ranks.
 
-use std::ops::Range;
-
 use numpy::{PyArray1, PyArray2, PyArrayMethods, PyReadonlyArray1, PyReadonlyArray2, PyUntypedArrayMethods};
 use pyo3::prelude::*;
 use trimtab_balance::{self as balance, BalanceConfig, CountLag, GroupLimit, Overflow, Shape, Steering};
@@ -35,6 +33,8 @@ pub struct Controller {
     /// The balance group's assignments so far: for each expert its demand, then its load after rerouting, and
     /// last the number rerouted.
     counts: Vec<i64>,
+    /// What this rank's last rerouting adds to those. The others learn of it with the next round's statistics.
+    unshared_counts: Vec<i64>,
     /// This rank's statistics of the step.
     step_stats: Vec<i64>,
 }
@@ -70,6 +70,7 @@ impl Controller {
             step: 1,
             capacity: 0,
             counts: vec![0; 2 * experts + 1],
+            unshared_counts: vec![0; 2 * experts + 1],
             step_stats,
         })
     }
@@ -114,42 +115,59 @@ impl Controller {
         self.choices(py, &chosen)
     }
 
-    /// Routes this rank's rows of a routing round. Returns their experts, and statistics to sum over the group.
+    /// Chooses for the rows that `rank` of the balance group's `ranks` has in a routing round.
     ///
-    /// The round has `round_tokens`, of which lower ranks hold `tokens_before`.
+    /// Returns their experts, and statistics to sum over the group: counts, the controller's, and each rank's demand.
     fn choose<'py>(
         &mut self,
         py: Python<'py>,
         scores: PyReadonlyArray2<'py, f32>,
         first_token: u64,
-        tokens_before: u64,
-        round_tokens: u64,
-    ) -> PyResult<(Choices<'py>, Words<'py>)> {
-        let (rows, Shape { experts, top_k, group_limit, .. }) = (scores.shape()[0], self.shape);
-        let mut chosen = vec![0; rows * top_k];
-        let mut stats = vec![0; self.counts.len() + self.controller.round_words()];
-        let (counts, round_stats) = stats.split_at_mut(self.counts.len());
-        let reroutes = self.config.overflow == Overflow::Reroute && rows > 0;
-        let room = reroutes.then(|| self.room(tokens_before..tokens_before + rows as u64, round_tokens));
+        rank: usize,
+        ranks: usize,
+    ) -> PyResult<(Bound<'py, PyArray1<u32>>, Words<'py>)> {
+        let experts = self.shape.experts;
+        let mut chosen = vec![0; scores.shape()[0] * self.shape.top_k];
+        let mut counts = std::mem::replace(&mut self.unshared_counts, vec![0; self.counts.len()]);
+        let (mut round_stats, mut demands) =
+            (vec![0; self.controller.round_words()], vec![0; ranks * experts]);
         let (scores, steering, step_stats) = (scores.as_slice()?, &self.steering, &mut self.step_stats);
-        py.detach(|| {
-            steering.choose(scores, first_token, &mut chosen, round_stats, step_stats);
-            chosen.iter().for_each(|expert| counts[*expert as usize] += 1);
-            if let Some(mut room) = room {
-                counts[2 * experts] =
-                    balance::reroute(scores, steering.bias(), group_limit, &mut chosen, &mut room) as i64;
-            }
-            chosen.iter().for_each(|expert| counts[experts + *expert as usize] += 1);
-        });
-        Ok((self.choices(py, &chosen)?, PyArray1::from_vec(py, stats)))
+        py.detach(|| steering.choose(scores, first_token, &mut chosen, &mut round_stats, step_stats));
+        for expert in chosen.iter().map(|&expert| expert as usize) {
+            counts[expert] += 1;
+            demands[rank * experts + expert] += 1;
+        }
+        Ok((PyArray1::from_vec(py, chosen), PyArray1::from_vec(py, [counts, round_stats, demands].concat())))
     }
 
-    /// Ends a routing round, given its statistics summed over the balance group.
-    fn correct_bias(&mut self, stats: PyReadonlyArray1<'_, i64>) -> PyResult<()> {
-        let (counts, round_stats) = stats.as_slice()?.split_at(self.counts.len());
+    /// Given the summed statistics, reroutes this rank's choices and returns them, and corrects the bias.
+    ///
+    /// A rank gets the room that the lower ranks' choices leave. It cannot know what they reroute at the same time.
+    fn end_round<'py>(
+        &mut self,
+        py: Python<'py>,
+        scores: PyReadonlyArray2<'py, f32>,
+        chosen: PyReadonlyArray1<'py, u32>,
+        stats: PyReadonlyArray1<'py, i64>,
+        rank: usize,
+    ) -> PyResult<Choices<'py>> {
+        let (experts, mut chosen) = (self.shape.experts, chosen.to_vec()?);
+        let (counts, rest) = stats.as_slice()?.split_at(self.counts.len());
+        let (round_stats, demands) = rest.split_at(self.controller.round_words());
         self.counts.iter_mut().zip(counts).for_each(|(sum, count)| *sum += count);
+        if self.config.overflow == Overflow::Reroute {
+            let room = |expert: usize| {
+                let of_lower_ranks: i64 = (0..rank).map(|lower| demands[lower * experts + expert]).sum();
+                self.capacity.saturating_sub((self.counts[experts + expert] + of_lower_ranks) as u64)
+            };
+            let (mut room, limit) = (Vec::from_iter((0..experts).map(room)), self.shape.group_limit);
+            self.unshared_counts[2 * experts] =
+                balance::reroute(scores.as_slice()?, self.steering.bias(), limit, &mut chosen, &mut room)
+                    as i64;
+        }
+        chosen.iter().for_each(|&expert| self.unshared_counts[experts + expert as usize] += 1);
         self.steering.correct_bias(round_stats);
-        Ok(())
+        self.choices(py, &chosen)
     }
 
     /// Each expert's demand so far, then each one's load, and last the number of assignments rerouted.
@@ -185,21 +203,6 @@ impl Controller {
 }
 
 impl Controller {
-    /// The part of each expert's remaining room that belongs to a `run` of the round's `tokens`.
-    ///
-    /// Ranks route at the same time, so the room is dealt out before they begin. The parts of all ranks add up to
-    /// it, and each expert rounds at another point, so that no rank loses all the remainders.
-    fn room(&self, run: Range<u64>, tokens: u64) -> Vec<u64> {
-        let (experts, tokens) = (self.shape.experts, u128::from(tokens));
-        let part = |(expert, load): (usize, &i64)| {
-            let room = u128::from(self.capacity.saturating_sub(*load as u64));
-            let up_to =
-                |end: u64| (room * u128::from(end) + expert as u128 * tokens / experts as u128) / tokens;
-            (up_to(run.end) - up_to(run.start)) as u64
-        };
-        self.counts[experts..2 * experts].iter().enumerate().map(part).collect()
-    }
-
     fn choices<'py>(&self, py: Python<'py>, chosen: &[u32]) -> PyResult<Choices<'py>> {
         let top_k = self.shape.top_k;
         PyArray1::from_iter(py, chosen.iter().copied().map(i64::from)).reshape([chosen.len() / top_k, top_k])

@@ -25,7 +25,7 @@ from ._steps import HOST_LENGTH, KERNELS_STATE, Counts, Saved, Settings
 BIAS, LEVEL, SETTLED, AIMED, DEMAND, MOVED, DITHER, DRIFT, ROUTED, ROWS = map(tl.constexpr, range(10))
 
 BINS, BINS_A_SIDE, FIRST_EXPONENT = tl.constexpr(32), tl.constexpr(16), tl.constexpr(127 - 16)
-# An expert's counts in a round: by margin, then its demand, and the assignments rerouted from it and to it.
+# An expert's counts in a round: by margin, then its demand, and what the round before rerouted from it and to it.
 DRAWN, REFUSED, TAKEN, COUNTS = map(tl.constexpr, range(BINS.value, BINS.value + 4))
 SCORE_OF_EXCLUDED_MAX = tl.constexpr(-EXCLUDED / 2)
 BIAS_MAX = tl.constexpr(1.0)
@@ -59,7 +59,12 @@ class DeviceStep:
         # A round reads its own slot and writes the next one.
         self._states = torch.empty(rounds + 1, ROWS.value, width, dtype=torch.float32, device=device)
         self._pooled = self._states.new_zeros(rounds + 1, width, BINS.value)
-        self._counts = self._states.new_zeros(rounds, width, COUNTS.value, dtype=torch.int32)
+        # A round's all-reduce covers one row of this: all experts' counts, and then each rank's demand.
+        size = settings.balance_ranks.rank_and_size()[1]
+        self._shared = self._states.new_zeros(rounds + 1, (COUNTS.value + size) * width, dtype=torch.int32)
+        self._counts = self._shared[:, : COUNTS.value * width].view(-1, width, COUNTS.value)
+        self._demands = self._shared[:, COUNTS.value * width :].view(-1, size, width)
+        self._no_demand = self._states.new_zeros(width, dtype=torch.int64)
         self._load = self._states.new_zeros(width, dtype=torch.int64)
         self._tokens = self._states.new_zeros((), dtype=torch.int64)
         self._drift_and_gain = saved.controller[KERNELS_STATE].view(torch.float32)
@@ -75,53 +80,39 @@ class DeviceStep:
         real_BS, in_pass = real_BS.contiguous().view(torch.uint8), rounds.tokens_3R[2].sum()
         expected_tokens = self._tokens + in_pass * (settings.micro_batches - self._passes)
         with torch.cuda.device_of(self._states):
-            for run, tokens_3 in zip(rounds.runs, rounds.tokens_3R.T.contiguous()):
-                self._choose(
-                    scores_BSE[:, run], real_BS[:, run], chosen_BSK[:, run], tokens_3, expected_tokens
-                )
-                self._correct_bias(expected_tokens)
+            for run in rounds.runs:
+                self._route_round(scores_BSE[:, run], real_BS[:, run], chosen_BSK[:, run], expected_tokens)
         self._tokens += in_pass
         self._passes += 1
         return chosen_BSK
 
-    def _choose(
-        self, scores: Tensor, real: Tensor, chosen: Tensor, tokens_3: Tensor, step_tokens: Tensor
-    ) -> None:
-        settings, (sequences, positions, experts) = self._settings, scores.shape
-        if not (tokens := sequences * positions):
-            return
-        rank = settings.balance_ranks.rank_and_size()[0]
-        key = hash((settings.seed, settings.layer, rank, self._round)) % 2**31
+    def _route_round(self, scores: Tensor, real: Tensor, chosen: Tensor, step_tokens: Tensor) -> None:
+        settings, (sequences, positions, experts), now = self._settings, scores.shape, self._round
+        (rank, size), tokens = settings.balance_ranks.rank_and_size(), sequences * positions
         if settings.groups:
-            scores = within_groups(scores, self._states[self._round, BIAS.value, :experts], settings.groups)
+            scores = within_groups(scores, self._states[now, BIAS.value, :experts], settings.groups)
         rows = (scores, real, chosen, scores.stride(0), real.stride(0), positions, tokens)
-        state, sizes = (self._states, self._counts, self._round), (experts, settings.top_k, self._width)
-        tile = max(1, _SCORES_PER_PROGRAM // self._width)
-        _choose[(triton.cdiv(tokens, tile),)](*rows, *state, key, self._saved.steps, *sizes, tile)
-        if factor := self._capacity_factor:
+        counts, sizes = self._counts[now], (experts, settings.top_k, self._width)
+        state = (self._states, counts, now)
+        if tokens:
+            key = hash((settings.seed, settings.layer, rank, now)) % 2**31
+            tile = max(1, _SCORES_PER_PROGRAM // self._width)
+            _choose[(triton.cdiv(tokens, tile),)](*rows, *state, key, self._saved.steps, *sizes, tile)
+        if size > 1:
+            self._demands[now, rank] = counts[:, DRAWN.value]
+            settings.balance_ranks.sum(self._shared[now], counts.device)
+        if tokens and (factor := self._capacity_factor):
+            of_lower_ranks = self._demands[now, :rank].sum(0) if rank else self._no_demand
+            room = (self._load, of_lower_ranks, step_tokens, factor.numerator, factor.denominator)
+            tiles = (max(1, _SCORES_PER_REROUTED_TILE // self._width), triton.next_power_of_2(settings.top_k))
+            has_groups = settings.groups is not None
             _reroute[(1,)](
-                *(
-                    *rows,
-                    *state,
-                    self._load,
-                    tokens_3,
-                    step_tokens,
-                    factor.numerator,
-                    factor.denominator,
-                    *sizes,
-                ),
-                *(max(1, _SCORES_PER_REROUTED_TILE // self._width), triton.next_power_of_2(settings.top_k)),
-                settings.groups is not None,
-                num_warps=16,
+                *rows, *state, self._counts[now + 1], *room, *sizes, *tiles, has_groups, num_warps=16
             )
-
-    def _correct_bias(self, step_tokens: Tensor) -> None:
-        settings = self._settings
-        settings.balance_ranks.sum(self._counts[self._round], self._counts.device)
         _update[(1,)](
-            *(self._states, self._pooled, self._counts, self._round, self._load, step_tokens),
+            *(self._states, self._pooled, counts, now, self._load, step_tokens),
             *(self._drift_and_gain, self._dither),
-            *(settings.experts, settings.top_k, self._width),
+            *sizes,
             num_warps=min(16, max(4, self._width // 8)),
         )
         self._round += 1
@@ -129,12 +120,9 @@ class DeviceStep:
     def finish(self) -> Counts:
         settings, saved = self._settings, self._saved
         end = self._states[self._round, :, : settings.experts]
-        counts = self._counts[:, : settings.experts].sum(0)
-        bias_E, drift, demand_E = (
-            end[SETTLED.value],
-            end[DRIFT.value, :1],
-            counts[:, DRAWN.value].contiguous(),
-        )
+        settings.balance_ranks.sum(self._shared[self._round], end.device)
+        drawn_E, refused_E, taken_E = self._counts[:, : settings.experts, DRAWN.value :].sum(0).T
+        bias_E, drift, demand_E = end[SETTLED.value], end[DRIFT.value, :1], drawn_E.contiguous()
         if settings.balance_ranks.rank_and_size()[1] < settings.ranks.rank_and_size()[1]:
             bias_E, drift, demand_E = self._over_all_groups(bias_E, drift, demand_E)
         saved.bias_E.copy_(bias_E)
@@ -142,7 +130,7 @@ class DeviceStep:
             _finish[(1,)](self._drift_and_gain, drift, demand_E, settings.experts, self._width)
         saved.controller[HOST_LENGTH].zero_()
         saved.steps.add_(1)
-        return Counts(counts[:, DRAWN.value], self._load[: settings.experts], counts[:, TAKEN.value].sum())
+        return Counts(drawn_E, drawn_E - refused_E + taken_E, taken_E.sum())
 
     def _over_all_groups(
         self, bias_E: Tensor, drift: Tensor, demand_E: Tensor
@@ -185,7 +173,7 @@ def _choose(
     place = sequence * tokens_stride + position
     real = present & (tl.load(mask + place, token < tokens, 0) != 0)[:, None]
     state = states + round * ROWS * WIDTH + expert
-    counts += (round * WIDTH + expert) * COUNTS
+    counts += expert * COUNTS
 
     rows = scores + sequence * scores_stride + position * E
     biased = tl.load(rows[:, None] + expert[None, :], present, 0.0)
@@ -208,10 +196,10 @@ def _choose(
     tl.atomic_add(counts[None, :] + bins, 1, real, sem="relaxed")
 
 
-@triton.jit(do_not_specialize=_ROUND_SIZES, do_not_specialize_on_alignment=[*_ROUND_ROWS, "round_tokens"])
+@triton.jit(do_not_specialize=_ROUND_SIZES, do_not_specialize_on_alignment=_ROUND_ROWS)
 def _reroute(
     scores, mask, chosen, scores_stride, tokens_stride, positions, tokens, states, counts, round,
-    loads, round_tokens, step_tokens, factor_numerator, factor_denominator,
+    next_counts, loads, of_lower_ranks, step_tokens, factor_numerator, factor_denominator,
     E: tl.constexpr, K: tl.constexpr, WIDTH: tl.constexpr, TILE: tl.constexpr, K_WIDTH: tl.constexpr,
     HAS_GROUPS: tl.constexpr,
 ):  # fmt: skip
@@ -220,22 +208,16 @@ def _reroute(
     Tokens are independent until another expert fills up, so a tile is rerouted at once, and kept up to that token.
     """
     expert, slot = tl.arange(0, WIDTH), tl.arange(0, K_WIDTH)[None, :]
-    counts += (round * WIDTH + expert) * COUNTS
+    counts += expert * COUNTS
     divisor = tl.cast(factor_denominator, tl.int64) * E
     capacity = (tl.load(step_tokens) * K * factor_numerator + divisor - 1) // divisor
-    left = tl.where(expert < E, tl.maximum(capacity - tl.load(loads + expert), 0), 0)
-    # This rank's part of it, as in crates/python.
-    before, own, total = (
-        tl.load(round_tokens),
-        tl.load(round_tokens + 1),
-        tl.maximum(tl.load(round_tokens + 2), 1),
-    )
-    offset = expert * total // E
-    room = ((left * (before + own) + offset) // total - (left * before + offset) // total).to(tl.int32)
+    left = capacity - tl.load(loads + expert) + tl.load(counts + REFUSED) - tl.load(counts + TAKEN)
+    left = tl.where(expert < E, tl.maximum(left, 0), 0)
+    room = tl.maximum(left - tl.load(of_lower_ranks + expert), 0).to(tl.int32)
 
     bias = tl.load(states + (round * ROWS + BIAS) * WIDTH + expert)
     refused, taken = tl.zeros((WIDTH,), tl.int32), tl.zeros((WIDTH,), tl.int32)
-    first = tl.where(tl.max(tl.load(counts + DRAWN) - room) > 0, 0, tokens).to(tl.int32)
+    first = tl.where(tl.max(tl.load(counts + DRAWN) - left) > 0, 0, tokens).to(tl.int32)
     while first < tokens:
         token = first + tl.arange(0, TILE)
         sequence, position = (token // positions).to(tl.int64), (token % positions).to(tl.int64)
@@ -275,8 +257,8 @@ def _reroute(
         refused += tl.sum((is_kept & (given < drawn)).to(tl.int32), 0)
         taken += tl.sum((is_kept & (given > drawn)).to(tl.int32), 0)
         first = last + 1
-    tl.store(counts + REFUSED, refused)
-    tl.store(counts + TAKEN, taken)
+    tl.store(next_counts + expert * COUNTS + REFUSED, refused)
+    tl.store(next_counts + expert * COUNTS + TAKEN, taken)
 
 
 @triton.jit(do_not_specialize=["round"])
@@ -290,9 +272,9 @@ def _update(
     old = states + round * ROWS * WIDTH + expert
     new = old + ROWS * WIDTH
     pooled += (round * WIDTH + expert[:, None]) * BINS
-    found = tl.load(counts + (round * WIDTH + expert[:, None]) * COUNTS + bin).to(tl.float32)
+    found = tl.load(counts + expert[:, None] * COUNTS + bin).to(tl.float32)
 
-    counts += (round * WIDTH + expert) * COUNTS
+    counts += expert * COUNTS
     given = tl.load(counts + DRAWN) - tl.load(counts + REFUSED) + tl.load(counts + TAKEN)
     tl.store(loads + expert, tl.load(loads + expert) + given)
 

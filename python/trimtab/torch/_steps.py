@@ -98,18 +98,22 @@ class HostStep:
         self._controller.expect_tokens(self._tokens + sum(totals) * (settings.micro_batches - self._passes))
         for run, first, total in zip(rounds.runs, before, totals):
             real = real_BS[:, run]
-            chosen, statistics = self._controller.choose(
-                scores_BSE[:, run][real].numpy(), self._tokens + first, first, total
-            )
-            chosen_BSK[:, run][real] = torch.from_numpy(chosen)
-            settings.balance_ranks.sum(torch.from_numpy(statistics), device)
-            self._controller.correct_bias(statistics)
+            chosen_BSK[:, run][real] = self._route_round(scores_BSE[:, run][real], self._tokens + first)
             self._tokens += total
         self._passes += 1
         return chosen_BSK.to(device)
 
+    def _route_round(self, scores_TE: Tensor, first_token: int) -> Tensor:
+        ranks, scores = self._settings.balance_ranks, scores_TE.numpy()
+        rank, size = ranks.rank_and_size()
+        chosen, statistics = self._controller.choose(scores, first_token, rank, size)
+        ranks.sum(torch.from_numpy(statistics), self._saved.bias_E.device)
+        return torch.from_numpy(self._controller.end_round(scores, chosen, statistics, rank))
+
     def finish(self) -> Counts:
         settings, saved = self._settings, self._saved
+        # An empty round shares the loads of the last one.
+        self._route_round(torch.zeros(0, settings.experts, dtype=torch.float32, device="cpu"), self._tokens)
         reports = settings.balance_ranks.rank_and_size()[0] == 0
         totals = settings.ranks.sum(torch.from_numpy(self._controller.totals(reports)), saved.bias_E.device)
         counts = torch.from_numpy(self._controller.counts())
