@@ -1,5 +1,7 @@
 # Steering in PyTorch
 
+This entry is about the first form. [A later one](router-for-other-trainers.md) replaced its hook, its rounds and its saved state.
+
 **Question.** Does the controller do for a stock transformers model what it does in the runtime?
 `bench/torch_router.py` trains one on two gloo ranks: tide's model and data, 32 experts, 160 steps of
 16,384 tokens. transformers drops nothing, so the loss shows the cost of balancing and none of its gain.
