@@ -8,13 +8,14 @@
 use std::{collections::BTreeMap, pin::pin, sync::Arc};
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
     time::Instant,
 };
 use tokio_util::task::AbortOnDropHandle;
 use trimtab_checkpoint::files::{FileError, Source};
+use trimtab_checkpoint::saved::HashedChunk;
 use trimtab_collectives::{Communicator, Mesh};
 use trimtab_engine::Engine;
 use trimtab_job::Job;
@@ -42,8 +43,8 @@ struct Start {
     chunks: BTreeMap<u32, Bytes>,
     resident: Resident,
     checks: Checks,
-    /// Tells the leader that this host's experts are at work.
-    report_serving: BoxFuture<'static, ()>,
+    /// Says when this host's experts are at work. With a gradient log, it also lends the saved step's chunks to the saver.
+    serving: oneshot::Sender<Vec<HashedChunk>>,
 }
 
 /// Does this host's part, and then waits to be dropped.
@@ -133,9 +134,9 @@ async fn train_and_save(
     let in_memory = std::mem::replace(&mut *host.resident.lock(), resident.clone()).take();
     let chunks = load(host, &assignment.job, &assignment.sources, in_memory).await?;
     tracing::debug!(step = assignment.saved_step, chunks = chunks.len(), "loaded the saved step");
-    let (reports, serving) = (leader.reports.clone(), (leader.generation.clone(), Report::Serving));
+    let (serving, is_serving) = oneshot::channel();
     let start = Start {
-        report_serving: Box::pin(async move { drop(reports.send(serving).await) }),
+        serving,
         chunks,
         resident,
         checks: Checks {
@@ -152,6 +153,11 @@ async fn train_and_save(
     let training = async { host.train(|compute| meter.clone().measure(compute, training)).await? };
     let saving = async {
         let mut saver = Saver::start(host, assignment, mesh.communicator(SAVE_CHANNEL)).await;
+        // Until then the links are needed for the lost experts.
+        if let Ok(chunks) = is_serving.await {
+            leader.report(Report::Serving).await;
+            saver.restore_copies(chunks).await?;
+        }
         while let Some((output, permit)) = to_save.recv().await {
             report_output(&*engine, leader).await;
             let commit_ack = saver.save(output?, leader).await?;
@@ -192,23 +198,26 @@ async fn train(
     assignment: Arc<Assignment>,
     communicator: Communicator,
     compute: Compute,
-    Start { chunks, resident, checks, report_serving }: Start,
+    Start { chunks, resident, checks, serving }: Start,
     computed: mpsc::Sender<Computed>,
 ) -> Result<(), Fault> {
     let Assignment { job, members, placement, saved_step, sources, .. } = &*assignment;
     let fault = |error| train_fault(members, error);
     let data = job.open_data().map_err(|error| Fault::Data(error.to_string()))?;
-    let hashes = sources.iter().map(|source| (source.index, source.hash)).collect();
-    let saved = (*saved_step > 0).then_some(Checkpoint { step: *saved_step, chunks, hashes });
+    let hashes: BTreeMap<_, _> = sources.iter().map(|source| (source.index, source.hash)).collect();
+    let saved = (*saved_step > 0).then_some(Checkpoint { step: *saved_step, chunks, hashes: hashes.clone() });
     let starting =
         Trainer::start_with(engine, job.clone(), data, communicator, placement.clone(), compute, saved);
     let mut trainer = starting.await.map_err(fault)?;
     trainer.set_checks(checks);
     trainer.leave_state_in(resident);
-    if SavePlan::new(job, members.len()).has_log() {
+    let has_log = SavePlan::new(job, members.len()).has_log();
+    if has_log {
         trainer.log_gradients();
     }
-    let _reporting = AbortOnDropHandle::new(tokio::spawn(trainer.experts_served().then(|()| report_serving)));
+    let lent = if has_log && *saved_step > 0 { trainer.lend_chunks(&hashes) } else { Vec::new() };
+    let _serving =
+        AbortOnDropHandle::new(tokio::spawn(trainer.experts_served().map(|()| serving.send(lent).ok())));
 
     let unsaved = Arc::new(Semaphore::new(UNSAVED_STEPS_MAX));
     // The last step's output, until the saver may have it.

@@ -86,6 +86,14 @@ impl<'a> Saver<'a> {
         }
     }
 
+    /// Gives those of the saved step's `chunks` that have lost a copy all their copies again.
+    pub async fn restore_copies(&mut self, chunks: Vec<HashedChunk>) -> Result<(), Fault> {
+        let chunks = self.state_writer.short_of_copies(chunks);
+        let bytes = chunks.iter().map(|(_, bytes, _)| bytes.len() as u64).sum();
+        self.disk_limit.charge(bytes, &self.host.files).await?;
+        self.state_writer.restore_copies(chunks).await
+    }
+
     /// Takes in the next step. If it is one that is saved, returns its commit ack once it is committed.
     pub async fn save(
         &mut self,

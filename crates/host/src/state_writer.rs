@@ -1,11 +1,13 @@
 //! Makes one host's chunks durable: each as an entry in its gradient log, or as a snapshot.
 //!
 //! Chunks take turns to get a snapshot. The owner writes it from memory, and each partner makes its own by replaying the
-//! log on its disk, so no snapshot travels. All chunks get one in a kept step and in the last.
+//! log on its disk, so no snapshot travels. All chunks get one in the first saved step, in a kept step and in the last.
 //!
 //! Invariants:
 //! - A log is continued only if each of its holders has just listed all of it as intact. Otherwise the chunk gets a snapshot,
 //!   which is sent. So every one of a chunk's holders can alone yield the step that is being saved.
+//! - After a loss most of those snapshots are sent early, while the next step is computed. They are the saved step's whole
+//!   forms, which the repairer leaves alone.
 //! - A snapshot that ends such a log is compared with a replay of it, before the log's files are given up.
 //! - A log that an earlier generation began stays where it lies until the chunk's turn, and only then moves to the copyset
 //!   that this generation plans for it.
@@ -71,10 +73,14 @@ pub(super) struct StateWriter<'a> {
     assignment: &'a Assignment,
     plan: SavePlan,
     encoded_job: Bytes,
+    /// Where each chunk's next snapshot goes.
+    copysets: BTreeMap<u32, &'a Vec<Peer>>,
     /// Each chunk as of the last saved step, with the hosts on which its log may continue.
     saved: BTreeMap<u32, Source>,
     /// Each chunk's gradients since then.
     unsaved: BTreeMap<u32, Vec<(Bytes, Hash)>>,
+    /// Whole forms of that step which its manifest does not name, and the next must.
+    restored: Vec<Shard>,
 }
 
 impl<'a> StateWriter<'a> {
@@ -85,14 +91,50 @@ impl<'a> StateWriter<'a> {
             Some((source.index, source))
         };
         let plan = SavePlan::new(&assignment.job, assignment.members.len());
+        let mut saved: BTreeMap<u32, Source> = assignment.sources.iter().filter_map(on_its_holders).collect();
+        if assignment.saved_step == 0 && assignment.job.spec.init.is_none() {
+            let initial = |(index, copyset)| {
+                (index, Source::initial(&assignment.generation.job, index, Vec::clone(copyset)))
+            };
+            saved.extend(copysets_by_chunk(assignment).map(initial));
+        }
         Self {
             host,
             assignment,
             plan,
             encoded_job: if plan.has_log() { encode_job(&assignment.job) } else { Bytes::new() },
-            saved: assignment.sources.iter().filter_map(on_its_holders).collect(),
+            saved,
+            copysets: copysets_by_chunk(assignment).collect(),
             unsaved: BTreeMap::new(),
+            restored: Vec::new(),
         }
+    }
+
+    /// Keeps those of the saved step's `chunks` whose logs cannot be continued where they lie.
+    pub fn short_of_copies(&self, mut chunks: Vec<HashedChunk>) -> Vec<HashedChunk> {
+        let logged = self.assignment.sources.iter().filter(|source| !source.log.is_empty());
+        let short =
+            BTreeSet::from_iter(logged.map(|source| source.index).filter(|it| !self.saved.contains_key(it)));
+        chunks.retain(|(index, ..)| short.contains(index));
+        chunks
+    }
+
+    /// Stores the whole forms of such chunks, and continues their logs from those.
+    pub async fn restore_copies(&mut self, chunks: Vec<HashedChunk>) -> Result<(), Fault> {
+        let Some(manifest) = &self.assignment.saved_manifest else { return Ok(()) };
+        let to_file = |kind, content| {
+            let file = File::new(manifest.job.clone(), manifest.step, manifest.generation, kind, content);
+            file.after(manifest.previous_saved_step())
+        };
+        let mut alone = Vec::new();
+        for chunk in chunks {
+            alone.push((
+                Group { turn: None, holders: self.copysets[&chunk.0].clone(), replayers: Vec::new() },
+                vec![chunk],
+            ));
+        }
+        self.restored = self.write_snapshots(alone, &to_file).await?;
+        Ok(())
     }
 
     /// Takes in the gradients of every step, saved or not.
@@ -104,11 +146,12 @@ impl<'a> StateWriter<'a> {
 
     /// Decides what to write for `step`, and releases the `chunks` that get no snapshot.
     pub async fn prepare(&mut self, step: u64, chunks: Vec<HashedChunk>) -> Result<Batch, Fault> {
-        let Assignment { job, state_copysets, .. } = self.assignment;
+        let job = &self.assignment.job;
         let (save, has_turn) = (&job.spec.save, step / job.spec.save.every % self.plan.snapshot_every);
-        let is_whole = step == job.spec.steps || save.keeps(step);
+        let is_first = self.saved.values().any(|source| source.snapshot.range.is_empty());
+        let is_whole = is_first || step == job.spec.steps || save.keeps(step);
         let (mut intact_logs, mut batch) = (self.intact_logs().await?, Batch::default());
-        for ((index, bytes, hash), copyset) in chunks.into_iter().zip(state_copysets.iter().cycle()) {
+        for (index, bytes, hash) in chunks {
             let gradients = self.unsaved.remove(&index);
             let turn = gradients.as_ref().map(|_| self.plan.turn_of(index));
             let mut replayers = Vec::new();
@@ -118,7 +161,7 @@ impl<'a> StateWriter<'a> {
                 batch.entries.entry(Group { turn, holders, replayers: Vec::new() }).or_default().push(entry);
             }
             if replayers.is_empty() || is_whole || turn == Some(has_turn) {
-                let group = Group { turn, holders: copyset.clone(), replayers };
+                let group = Group { turn, holders: self.copysets[&index].clone(), replayers };
                 batch.snapshots.entry(group).or_default().push((index, bytes, hash));
             }
             batch.hashes.insert(index, hash);
@@ -132,8 +175,10 @@ impl<'a> StateWriter<'a> {
         batch: Batch,
         to_file: impl Fn(Kind, Bytes) -> File + Sync,
     ) -> Result<Written, Fault> {
-        let mut files = Vec::new();
-        for (shard, holders) in self.write_groups(Kind::Gradients, batch.entries, &to_file).await? {
+        let mut files = std::mem::take(&mut self.restored);
+        for (shard, holders) in
+            self.write_groups(Kind::Gradients, Vec::from_iter(batch.entries), &to_file).await?
+        {
             for chunk in &shard.chunks {
                 let source = self.saved.get_mut(&chunk.index).expect("only a saved chunk has a log");
                 source.log.push(extent(&shard, chunk, &holders));
@@ -141,13 +186,7 @@ impl<'a> StateWriter<'a> {
             files.push(shard);
         }
         let needed_before = self.needed_files();
-        for (shard, holders) in self.write_groups(Kind::Shard, batch.snapshots, &to_file).await? {
-            for chunk @ &Chunk { index, hash, .. } in &shard.chunks {
-                let snapshot = extent(&shard, chunk, &holders);
-                self.saved.insert(index, Source { index, hash, snapshot, log: Vec::new() });
-            }
-            files.push(shard);
-        }
+        files.extend(self.write_snapshots(Vec::from_iter(batch.snapshots), &to_file).await?);
         self.saved.values_mut().for_each(|source| source.hash = batch.hashes[&source.index]);
         // An earlier generation's files may hold the chunks of other hosts too, so they are left to the repairer.
         let is_own = |file: &&FileId| file.generation == self.assignment.generation.number;
@@ -165,8 +204,9 @@ impl<'a> StateWriter<'a> {
         };
         let listings = try_join_all(holders.iter().map(|peer| list(peer))).await.map_err(file_fault)?;
         let intact: BTreeMap<&Peer, BTreeSet<FileId>> = holders.into_iter().zip(listings).collect();
-        let is_intact =
-            |extent: &Extent| extent.holders.iter().all(|peer| intact[peer].contains(&extent.file));
+        let is_intact = |extent: &Extent| {
+            extent.range.is_empty() || extent.holders.iter().all(|peer| intact[peer].contains(&extent.file))
+        };
         let intact_logs =
             logs().filter(|it| it.extents().all(is_intact) || planted(Bug::ContinuesAnIncompleteLog));
         Ok(intact_logs.map(|source| (source.index, source.snapshot.holders.clone())).collect())
@@ -177,10 +217,26 @@ impl<'a> StateWriter<'a> {
         BTreeSet::from_iter(files).into_iter().cloned().collect()
     }
 
+    /// Each chunk's log begins anew with them.
+    async fn write_snapshots(
+        &mut self,
+        groups: Vec<(Group, Vec<HashedChunk>)>,
+        to_file: &(impl Fn(Kind, Bytes) -> File + Sync),
+    ) -> Result<Vec<Shard>, Fault> {
+        let written = self.write_groups(Kind::Shard, groups, to_file).await?;
+        for (shard, holders) in &written {
+            for chunk @ &Chunk { index, hash, .. } in &shard.chunks {
+                let snapshot = extent(shard, chunk, holders);
+                self.saved.insert(index, Source { index, hash, snapshot, log: Vec::new() });
+            }
+        }
+        Ok(written.into_iter().map(|(shard, _)| shard).collect())
+    }
+
     async fn write_groups(
         &self,
         kind: Kind,
-        groups: Groups,
+        groups: Vec<(Group, Vec<HashedChunk>)>,
         to_file: &(impl Fn(Kind, Bytes) -> File + Sync),
     ) -> Result<Vec<(Shard, Vec<Peer>)>, Fault> {
         let (mut writes, mut written) = (FuturesOrdered::new(), Vec::new());
@@ -264,6 +320,11 @@ pub(super) async fn put(host: &Host, peers: &[Peer], file: &File) -> Result<(), 
         }
         other => file_fault(other),
     })
+}
+
+/// Deals a host's chunks round its copysets.
+fn copysets_by_chunk(assignment: &Assignment) -> impl Iterator<Item = (u32, &Vec<Peer>)> {
+    assignment.placement.owned_by(assignment.rank).zip(assignment.state_copysets.iter().cycle())
 }
 
 fn extent(shard: &Shard, chunk: &Chunk, holders: &[Peer]) -> Extent {

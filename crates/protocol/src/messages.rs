@@ -146,6 +146,8 @@ pub struct Assignment {
     pub log_holders: BTreeMap<u32, Vec<Peer>>,
     /// The step to resume from, or 0 to initialize the weights.
     pub saved_step: u64,
+    /// The name of that step's manifest.
+    pub saved_manifest: Option<FileId>,
     /// Where to read the chunks of that step which this host owns.
     pub sources: Vec<Source>,
     /// The drop log of this rank, which it continues.

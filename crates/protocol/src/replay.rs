@@ -5,7 +5,7 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use trimtab_checkpoint::files::{FileClient, FileError, FileId, Source};
+use trimtab_checkpoint::files::{Extent, FileClient, FileError, FileId, Source};
 use trimtab_job::Job;
 use trimtab_train::Replayer;
 
@@ -55,17 +55,18 @@ impl ChunkReader {
     }
 
     async fn read_from_disks(&self, source: &Source) -> Result<Bytes, ReadError> {
-        let fetch = async |extent: &trimtab_checkpoint::files::Extent| {
+        let fetch = async |extent: &Extent| {
             self.files.fetch_extent(extent).await.map_err(|error| ReadError::File(extent.file.clone(), error))
         };
-        let snapshot = fetch(&source.snapshot).await?;
         if source.log.is_empty() {
-            return Ok(snapshot);
+            return fetch(&source.snapshot).await;
         }
+        let snapshot =
+            if source.snapshot.range.is_empty() { None } else { Some(fetch(&source.snapshot).await?) };
         let diverges = || ReadError::Diverges(source.index);
         let replayer =
             self.replayer.get_or_init(|| Replayer::new(&self.job)).as_ref().ok_or_else(diverges)?;
-        let mut chunk = replayer.begin(source.index, &snapshot).ok_or_else(diverges)?;
+        let mut chunk = replayer.begin(source.index, snapshot.as_deref()).ok_or_else(diverges)?;
         drop(snapshot);
         for entry in &source.log {
             chunk.apply(&fetch(entry).await?).ok_or_else(diverges)?;

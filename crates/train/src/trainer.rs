@@ -1,8 +1,10 @@
 //! One host's part in training a job, and how it starts.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tokio::sync::Notify;
 use trimtab_collectives::Communicator;
 use trimtab_data::{Batches, Dataset, Heldout};
@@ -137,6 +139,11 @@ impl Trainer {
     /// Leaves this host's chunks in `resident` when the trainer ends.
     pub fn leave_state_in(&mut self, resident: Resident) {
         self.state.share_through(resident);
+    }
+
+    /// The chunks that it started from, whose `hashes` are given. The first update waits for them as for a step's.
+    pub fn lend_chunks(&mut self, hashes: &BTreeMap<u32, blake3::Hash>) -> Vec<(u32, Bytes, blake3::Hash)> {
+        self.state.share_chunks(&self.context, hashes)
     }
 
     /// Completes when the next step leaves the network quiet for a while, which is the time to save the last step.

@@ -7,7 +7,8 @@ use blake3::Hash;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{BlobStoreError, FileId, Peer};
+use super::{BlobStoreError, File, FileId, Kind, Peer};
+use crate::JobId;
 
 /// A part of a file, and the hosts to read it from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,13 +30,20 @@ pub struct Source {
     pub index: u32,
     /// The hash that the chunk must have once the log is applied.
     pub hash: Hash,
-    /// Its newest snapshot.
+    /// Its newest snapshot. An empty one stands for the weights that the job's seed gives, which no manifest ever names.
     pub snapshot: Extent,
     /// The entries of the gradient log since, oldest first.
     pub log: Vec<Extent>,
 }
 
 impl Source {
+    /// A chunk of `job` before the first step, which each of `holders` can draw from the seed.
+    pub fn initial(job: &JobId, index: u32, holders: Vec<Peer>) -> Self {
+        let file = File::new(job.clone(), 0, 0, Kind::Shard, Bytes::new()).id().clone();
+        let hash = file.hash();
+        Self { index, hash, snapshot: Extent { file, range: 0..0, hash, holders }, log: Vec::new() }
+    }
+
     /// The snapshot, and then the log.
     pub fn extents(&self) -> impl Iterator<Item = &Extent> {
         std::iter::once(&self.snapshot).chain(&self.log)

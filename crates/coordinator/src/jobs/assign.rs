@@ -62,6 +62,7 @@ pub(crate) fn assignments(
             .filter_map(|it| Some((it.index, log_holders(it, &writable, &copysets[0], &sites)?)))
             .collect(),
         saved_step: record.saved_step(),
+        saved_manifest: record.saved.as_ref().map(|saved| saved.manifest.clone()),
         sources: std::mem::take(&mut sources[rank]),
         drop_log: drop_log_end(rank),
         head: head.take(),

@@ -31,11 +31,17 @@ impl Replayer {
         (!job.runs_code()).then(|| Self { engine: job.engine(), chunks: Chunks::of(job) })
     }
 
-    /// `None` unless `snapshot` fits that chunk of the model.
-    pub fn begin(&self, chunk: u32, snapshot: &[u8]) -> Option<Replaying<'_>> {
+    /// Begins at `snapshot`, or else at the seed. `None` unless that fits a chunk of the model.
+    pub fn begin(&self, chunk: u32, snapshot: Option<&[u8]>) -> Option<Replaying<'_>> {
         let Content::Model(id) = self.chunks.get(chunk)? else { return None };
-        let fits = snapshot.len() == self.engine.description().size_of(id).state_values * size_of::<f32>();
-        fits.then(|| Replaying { engine: &*self.engine, id, values: bytemuck::pod_collect_to_vec(snapshot) })
+        let (engine, size) = (&*self.engine, self.engine.description().size_of(id));
+        let mut values = vec![0.0; size.state_values];
+        match snapshot {
+            Some(bytes) if bytes.len() != size_of_val(&values[..]) => return None,
+            Some(bytes) => bytemuck::cast_slice_mut(&mut values).copy_from_slice(bytes),
+            None => engine.initial_weights(id, &mut values[..size.parameters]).ok()?,
+        }
+        Some(Replaying { engine, id, values })
     }
 }
 
