@@ -182,18 +182,7 @@ pub(super) async fn load(
     let mut reads = Vec::new();
     for source in sources {
         let candidate = in_memory.remove(&source.index);
-        reads.push(async move {
-            let mut candidate = candidate;
-            if candidate.is_none()
-                && reader.keeps_shadows()
-                && !source.log.is_empty()
-                && let Some(peer) = source.holders().next()
-            {
-                let job = trimtab_protocol::replay::encode_job(job);
-                candidate = host.files.fetch_replayed(peer, &job, source.only_from(peer)).await.ok();
-            }
-            Ok((source.index, reader.read(source.clone(), candidate).await?))
-        });
+        reads.push(async move { Ok((source.index, reader.read(source.clone(), candidate).await?)) });
     }
     drop(in_memory);
     let chunks = stream::iter(reads).buffer_unordered(host.config.info.threads.max(READS_AT_ONCE_MIN));

@@ -20,21 +20,18 @@ pub(super) struct ReplayService {
     turns: Semaphore,
     /// The last job that was asked for, and its reader.
     last: Mutex<Option<(Bytes, ChunkReader)>>,
-    /// By chunk: the hashes of the extents that it ends with, its own hash, and its bytes.
-    shadows: Mutex<std::collections::BTreeMap<u32, (blake3::Hash, blake3::Hash, Bytes)>>,
 }
 
 impl ReplayService {
     pub fn new(files: FileClient, platform: Platform, threads: usize) -> Self {
         let turns = Semaphore::new(threads.clamp(1, REPLAYS_AT_ONCE_MAX));
-        Self { files, platform, turns, last: Mutex::default(), shadows: Mutex::default() }
+        Self { files, platform, turns, last: Mutex::default() }
     }
 
     fn reader_of(&self, job: Bytes) -> Option<ChunkReader> {
         let mut last = self.last.lock();
         if last.as_ref().is_none_or(|(known, _)| *known != job) {
             let reader = ChunkReader::new(self.files.clone(), self.platform, Arc::new(decode_job(&job)?));
-            self.shadows.lock().clear();
             *last = Some((job, reader));
         }
         last.as_ref().map(|(_, reader)| reader.clone())
@@ -48,20 +45,7 @@ impl Replay for ReplayService {
         let _turn = self.turns.acquire().await.expect("the semaphore is never closed");
         let mut chunks = Vec::new();
         for source in sources {
-            let (index, hash, hashes) =
-                (source.index, source.hash, Vec::from_iter(source.extents().map(|it| it.hash)));
-            let shadow = self.shadows.lock().get(&index).cloned();
-            let read = match (shadow, &hashes[..]) {
-                (Some((_, known, bytes)), _) if known == hash => Ok(bytes),
-                (Some((entry, known, bytes)), [.., before, _]) if [entry, known].contains(before) => {
-                    reader.advance(source, bytes).await
-                }
-                _ => reader.read(source, None).await,
-            };
-            if let Some(bytes) = read.as_ref().ok().filter(|_| reader.keeps_shadows()) {
-                self.shadows.lock().insert(index, (hashes[hashes.len() - 1], hash, bytes.clone()));
-            }
-            chunks.push(read.map_err(|error| match error {
+            chunks.push(reader.read(source, None).await.map_err(|error| match error {
                 ReadError::File(_, FileError::Refused(_, BlobStoreError::Damaged)) => BlobStoreError::Damaged,
                 ReadError::File(..) => BlobStoreError::Absent,
                 ReadError::Diverges(_) | ReadError::Crashed(_) => BlobStoreError::Diverges,

@@ -188,17 +188,6 @@ impl<'a> StateWriter<'a> {
         let needed_before = self.needed_files();
         files.extend(self.write_snapshots(Vec::from_iter(batch.snapshots), &to_file).await?);
         self.saved.values_mut().for_each(|source| source.hash = batch.hashes[&source.index]);
-        if trimtab_protocol::replay::keeps_shadows(&self.assignment.job) {
-            let (mut updates, (host, job)) = (Vec::new(), (self.host, &self.encoded_job));
-            for source in self.saved.values().filter(|source| !source.log.is_empty()) {
-                for peer in source.holders().filter(|peer| **peer != host.config.info.peer) {
-                    updates.push(host.files.replay(peer, job, vec![source.only_from(peer)], None));
-                }
-            }
-            let updates =
-                futures::StreamExt::buffer_unordered(futures::stream::iter(updates), SHARDS_IN_FLIGHT);
-            updates.try_collect::<()>().await.map_err(file_fault)?;
-        }
         // An earlier generation's files may hold the chunks of other hosts too, so they are left to the repairer.
         let is_own = |file: &&FileId| file.generation == self.assignment.generation.number;
         let superseded = needed_before.difference(&self.needed_files()).filter(is_own).cloned().collect();

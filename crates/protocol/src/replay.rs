@@ -54,31 +54,6 @@ impl ChunkReader {
         if is_quick { read.await } else { self.platform.compute(read).await? }
     }
 
-    /// Whether the job is in the race's arm in which partners keep a copy in memory.
-    pub fn keeps_shadows(&self) -> bool {
-        keeps_shadows(&self.job)
-    }
-
-    /// Applies the last entry of `source` to the chunk as it was `before`.
-    pub async fn advance(&self, source: Source, before: Bytes) -> Result<Bytes, ReadError> {
-        let reader = self.clone();
-        let work = async move {
-            let (diverges, entry) =
-                (|| ReadError::Diverges(source.index), source.log.last().expect("it has a log"));
-            let bytes = reader
-                .files
-                .fetch_extent(entry)
-                .await
-                .map_err(|it| ReadError::File(entry.file.clone(), it))?;
-            let replayer =
-                reader.replayer.get_or_init(|| Replayer::new(&reader.job)).as_ref().ok_or_else(diverges)?;
-            let mut chunk = replayer.begin(source.index, Some(&before)).ok_or_else(diverges)?;
-            chunk.apply(&bytes).ok_or_else(diverges)?;
-            Some(chunk.finish()).filter(|bytes| blake3::hash(bytes) == source.hash).ok_or_else(diverges)
-        };
-        self.platform.compute(work).await?
-    }
-
     async fn read_from_disks(&self, source: &Source) -> Result<Bytes, ReadError> {
         let fetch = async |extent: &Extent| {
             self.files.fetch_extent(extent).await.map_err(|error| ReadError::File(extent.file.clone(), error))
@@ -98,11 +73,6 @@ impl ChunkReader {
         }
         Some(chunk.finish()).filter(|bytes| blake3::hash(bytes) == source.hash).ok_or_else(diverges)
     }
-}
-
-/// For the race only: the job's name chooses the arm.
-pub fn keeps_shadows(job: &Job) -> bool {
-    job.spec.name.starts_with("shadow")
 }
 
 /// A job as [`FileClient::replay`] takes it.

@@ -98,11 +98,6 @@ impl FileClient {
         self.call(peer, Request::Replay(sources, name.cloned()), job.clone()).await.map(drop)
     }
 
-    /// Asks `peer` for a chunk that it may have in memory. The caller checks it.
-    pub async fn fetch_replayed(&self, peer: &Peer, job: &Bytes, source: Source) -> Result<Bytes, FileError> {
-        self.call(peer, Request::Fetch(source), job.clone()).await.map(|(_, bytes)| bytes)
-    }
-
     /// Has `peer` reread a file from its disk.
     pub async fn check(&self, peer: &Peer, id: &FileId) -> Result<(), FileError> {
         self.order(peer, Request::Check(id.clone())).await

@@ -33,8 +33,6 @@ pub(super) enum Request {
     Link(FileId, FileId),
     /// Replay these chunks of the job in the payload, and store them under the name, if there is one.
     Replay(Vec<Source>, Option<FileId>),
-    /// Replay one chunk, and send it.
-    Fetch(Source),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
