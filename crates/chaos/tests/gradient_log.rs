@@ -143,6 +143,10 @@ fn the_first_step_after_a_loss_has_all_its_copies_and_most_logs_go_on() {
             assert_eq!(fewest_holders(cluster), copies);
             assert!(chunks(cluster).iter().filter(|(source, _)| source.log.len() > 3).count() >= 15);
             let recovery = cluster.job("job").unwrap().recoveries.remove(0);
+            // The lost host owned nine chunks. Only a controller and a few turns may have been left to this step's save.
+            let late =
+                chunks(cluster).iter().filter(|(it, _)| it.snapshot.file.step == recovery.step).count();
+            assert!(late <= 4, "{late} chunks, with {copies} copies and without host {lost}");
             assert!(recovery.serving_seconds.is_some_and(|seconds| seconds > 0.0), "{recovery:?}");
         });
     }
