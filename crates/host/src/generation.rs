@@ -70,7 +70,8 @@ async fn take_part(host: Arc<Host>, assignment: Assignment, mut leader: LeaderLi
     );
     mesh.open_links();
     let meter = ComputeMeter::default();
-    let reporting = vitals::report(leader.generation.clone(), leader.reports.clone(), &mesh, &meter);
+    let reporting =
+        vitals::report(leader.generation.clone(), leader.reports.clone(), &mesh, &meter, &host.disk_meter);
     let outcome = tokio::select! {
         biased;
         outcome = test_and_train(&host, &assignment, &mesh, &meter, &mut leader) => outcome,

@@ -18,13 +18,22 @@ pub(super) async fn report(
     reports: mpsc::Sender<(GenerationId, Report)>,
     mesh: &Mesh,
     meter: &ComputeMeter,
+    disk: &Meter,
 ) -> Infallible {
+    disk.take();
     let (mut ticker, mut round) = (Ticker::new(VITALS_EVERY), 0);
     loop {
         let (elapsed, stopped) = ticker.tick().await;
         round += 1;
         let (compute, processor) = (meter.calls.take(), meter.take_processor_time());
-        let vitals = Vitals { elapsed, stopped, compute, processor, round_trips: mesh.round_trips(round) };
+        let vitals = Vitals {
+            elapsed,
+            stopped,
+            compute,
+            processor,
+            disk: disk.take(),
+            round_trips: mesh.round_trips(round),
+        };
         // If the leader is gone, this generation is about to be dropped.
         let _ = reports.send((generation.clone(), Report::Vitals(vitals))).await;
     }

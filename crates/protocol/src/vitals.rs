@@ -48,6 +48,8 @@ pub struct Vitals {
     pub compute: Usage,
     /// The processor time of those threads. A job's own code runs in other processes.
     pub processor: Duration,
+    /// That process's own use of the disk, which the host's [`Pulse`] does not see.
+    pub disk: Usage,
     /// Round trips to a few other ranks, over the links that the job uses.
     pub round_trips: Vec<(usize, Duration)>,
 }

@@ -112,6 +112,17 @@ impl Work {
         Load::of(self.recent.iter(now).map(|vitals| (vitals.elapsed, vitals.stopped, vitals.compute)))
     }
 
+    /// Adds the job's own use of the disk to what its host has seen. The two often take turns, so their shares add up.
+    pub fn disk(&self, now: Instant, of_host: Load) -> Load {
+        let own = Load::of(self.recent.iter(now).map(|vitals| (vitals.elapsed, vitals.stopped, vitals.disk)));
+        Load {
+            busy_share: (of_host.busy_share + own.busy_share).min(1.0),
+            seconds_per_call: of_host.seconds_per_call.max(own.seconds_per_call),
+            total_s: of_host.total_s + own.total_s,
+            ..of_host
+        }
+    }
+
     pub fn processor_s(&self, now: Instant) -> f64 {
         self.recent.iter(now).map(|vitals| vitals.processor.as_secs_f64()).sum()
     }

@@ -171,7 +171,7 @@ fn readings(state: &State, job: &JobId, now: Instant) -> Vec<Reading> {
     let latest = live.recent.back().filter(|_| live.health.has_committed);
     let read = |((id, machine), work): (&(HostId, u32), &Work)| Reading {
         machine: *machine,
-        disk: state.hosts.get(id).map(|host| host.pulses.disk(now)).unwrap_or_default(),
+        disk: work.disk(now, state.hosts.get(id).map(|host| host.pulses.disk(now)).unwrap_or_default()),
         compute: work.compute(now),
         processor_s: (!record.submission.job.runs_code()).then(|| work.processor_s(now)),
         speed: latest.and_then(|latest| latest.host_speed.get(id.as_str())).map(|&speed| speed.into()),

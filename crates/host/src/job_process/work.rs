@@ -12,6 +12,7 @@ use tokio::time::{MissedTickBehavior, interval};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use trimtab_checkpoint::files::{BlobStore, FileClient};
 use trimtab_collectives::MeshListener;
+use trimtab_protocol::vitals::Meter;
 use trimtab_protocol::{BEATS_PER_TIMEOUT, CommitAck, Fault, GenerationId, OUTBOX_MESSAGES, Order};
 use trimtab_train::{Compute, Resident};
 
@@ -19,12 +20,14 @@ use super::{Channels, FromJob, JobConfig, MeshCall, ToJob};
 use crate::engines::Engines;
 use crate::faults::crash_fault;
 use crate::leader_link::LeaderLink;
+use crate::vitals::MeteredDisk;
 use crate::{data_probe, generation, recompute};
 
 /// The host as its job sees it. This outlives a generation, and ends with the job's process.
 pub(crate) struct Host {
     pub config: JobConfig,
     pub files: FileClient,
+    pub disk_meter: Meter,
     pub engines: Engines,
     pub mesh_listener: MeshListener,
     /// The chunks of the latest generation.
@@ -60,7 +63,9 @@ struct Current {
 
 /// Serves the host until it hangs up.
 pub(super) async fn serve(config: JobConfig, Channels { mut inbox, mut calls, outbox }: Channels) {
-    let own = config.disk.clone().map(|disk| BlobStore::for_job(config.info.peer.id.clone(), disk));
+    let disk_meter = Meter::default();
+    let disk = config.disk.clone().map(|disk| Arc::new(MeteredDisk { disk, meter: disk_meter.clone() }));
+    let own = disk.map(|disk| BlobStore::for_job(config.info.peer.id.clone(), disk));
     let files = FileClient::new(config.endpoint.clone(), own);
     let mut beats = interval(config.info.heartbeat_timeout / BEATS_PER_TIMEOUT);
     beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -70,6 +75,7 @@ pub(super) async fn serve(config: JobConfig, Channels { mut inbox, mut calls, ou
     let host = Arc::new(Host {
         config,
         files,
+        disk_meter,
         engines: Default::default(),
         mesh_listener: Default::default(),
         resident: Default::default(),
