@@ -180,7 +180,7 @@ A job that names no `balance.overflow` now reroutes, and would have left the tes
 variants, the job of `crates/train/tests/step`, the coordinator's cluster test, the end-to-end tests of a growing drop log and of moved disks, `same_digests.py`, the lossy job of `test_own_models.py`, and in `audit/`
 the nemesis, every `lossy` and `wide` job but tide, and the scenarios that count drops. No seed, fault or limit has changed.
 
-Other jobs keep their files and so now reroute. Among them are the audit's `short` jobs, tide, and the tests with a capacity factor below 1, which both reroute and drop. For such a job the audit no longer knows
+The `short` job of the workload `short` never filled an expert, so it got a capacity factor of 1.0, with which it reroutes. Other jobs keep their files and so now reroute. Among them are the audit's `short` jobs, tide, and the tests with a capacity factor below 1, which both reroute and drop. For such a job the audit no longer knows
 each expert's drops from the job file, and checks instead that at least the demand past capacity was rerouted or dropped, and nothing if there was none. The `short` jobs' two lists must also equal those of one host.
 The history checker in `trimtab-chaos` stays exact: with the rerouted assignments that it received, each expert took at most its capacity, and all of it if it refused any. Three new variants of the simulator reroute.
 
