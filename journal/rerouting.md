@@ -59,4 +59,5 @@ rerouting would show. So each layer has a gain on its dither, which rises only w
 a gain that followed the square root of the overflow, aiming at 1.5%, left 4.4% on job 1131. The jobs that chose these constants are numbered from 1001, and the published sweep is of 1 to 200.
 
 The gain changed no bit of a job with sharp changes of mixture (four seeds). On a top-1 job on bytes it changed the held-out loss by +0.23% ± 0.10 at a rate of 0.003, and by +0.1% ± 0.5 at 0.01, over eight seeds.
-It acts a step late, and later under `count_lag`, so a job's first steps and sudden repetitive text still reroute 10 to 20%. A gain that moves within the step was not tried.
+It acts a step late, and later under `count_lag`, so a job's first steps and sudden repetitive text still reroute much: up to 58% of one step in the published sweep.
+A gain that moves within the step was not tried. [docs/balance.md](../docs/balance.md#drops-and-rerouting) has that sweep, whose jobs also have the router's projection; the tables here are from before it.
