@@ -123,6 +123,21 @@ def test_padding_is_not_counted_and_changes_no_route(build, call):
     torch.testing.assert_close(*found)
 
 
+def test_a_layer_that_also_takes_input_ids_does_not_hide_the_padding():
+    """DeepSeek-V4's layers do, for routing by hash."""
+
+    class Layer(type((model := qwen()).model.layers[0])):
+        def forward(self, hidden, input_ids=None, attention_mask=None, **_):
+            return hidden + self.mlp(hidden)
+
+    for layer in model.model.layers:
+        layer.__class__ = Layer
+        layer.register_forward_pre_hook(lambda _, args, __: (args, {}), with_kwargs=True)
+    steering = trimtab.torch.steer(model)[-1]
+    model(skewed(0, 4, 32), attention_mask=(torch.arange(32) < 24).expand(4, 32).long())
+    assert steering.demand.sum() == 2 * 4 * 24
+
+
 def with_router(build, forward):
     model = build()
     for router in routers(model):

@@ -13,13 +13,13 @@ from torch import Tensor, nn
 
 
 class Padding:
-    """Watches the modules that take a whole batch: the model, and any inner one that takes `input_ids`."""
+    """Watches the modules that take a whole batch: the model, and any inner one that takes `input_ids` first."""
 
     def __init__(self, model: nn.Module) -> None:
         self._mask: object = None
         for module in model.modules():
             names = _argument_names(module)
-            if "attention_mask" in names and (module is model or "input_ids" in names):
+            if "attention_mask" in names and (module is model or names[0] == "input_ids"):
                 module.register_forward_pre_hook(self._note_mask, with_kwargs=True)
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
