@@ -125,8 +125,9 @@ def test_padding_is_not_counted_and_changes_no_route(build, call):
 
 def test_a_layer_that_also_takes_input_ids_does_not_hide_the_padding():
     """DeepSeek-V4's layers do, for routing by hash."""
+    model = qwen()
 
-    class Layer(type((model := qwen()).model.layers[0])):
+    class Layer(type(model.model.layers[0])):
         def forward(self, hidden, input_ids=None, attention_mask=None, **_):
             return hidden + self.mlp(hidden)
 
