@@ -85,7 +85,7 @@ only slower cores. Sampling one unit in 128 would save about 1%, but a bad host 
 
 **A large sample used to stop the pipeline.** reef's recording of a token chunk is 32 MB, and a host began no microbatch while 8 MB of samples were unsettled. A trace showed one
 thread checking for 2.2 s of a 21 s step while seven waited. Now one token chunk alone does not reach that limit, a host with several threads checks it at once, and the
-samples of expert chunks can pass it. A sample from a step's last microbatches still ends the step with that wait. Removing it would take sending the recording call by call.
+samples of expert chunks can pass it. A sample from a step's last microbatches still ends the step with that wait. Removing it took [sending the recording stage by stage](hiding-the-exchange.md#the-cross-check-was-on-the-critical-path), which was built later.
 
 ## A flip that changed a saved step
 
