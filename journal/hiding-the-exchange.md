@@ -29,7 +29,7 @@ Seconds a step, with nothing saved. A figure is one step or the mean of two or t
 | Short tasks on threads of their own, 4 in flight | 22.7 and 23.2 → 19.7 to 20.4 | Not kept. A host would use up to twice the cores that it was given. |
 | **Short tasks at preemption points**, 8 in flight | 18.4, against 19.4 with those threads | Kept (`0446d3c`). With 8 in flight the gain is within the drift, but it matters when memory allows fewer. |
 | The oldest microbatch first, 6 in flight | 24.5, against 21.8 | Not kept. The last microbatch then runs alone. |
-| Only 3, 4, 5 or 6 of 8 go forward at once, and preempt the others' heads | 18.4; 17.7; 17.3; 18.3, against 17.9 for all together | Not kept. It pairs forward with backward passes, but saved neither time nor more than 0.6 GB. The code is in `a096fd9`. |
+| Only 3, 4, 5 or 6 of 8 go forward at once, and preempt the others' heads | 18.4; 17.7; 17.3; 18.3, against 17.9 for all together | Not kept. It pairs forward with backward passes, but saved no time, and on most hosts under 0.6 GB. The code is in `a096fd9`. |
 | Weight gradients put off until a thread is idle | | Not built. The idle time is in the forward pass, before any exists. |
 | Smaller microbatches | | Not built. The latency comes from one token chunk's stages, which stay as long, and each expert would get under 256 rows. |
 | Sending each expert's rows as they are ready | | Not built. A host's experts take about 12 ms of a layer's 400. |
@@ -61,9 +61,9 @@ comes from the end of the step. The recording now leaves stage by stage, and the
 
 ## When to send the saved copies
 
-Only the forward pass fills the link. With the gradient log sent during it, the first microbatches reached the head after about 6 s in place of 3.5. A large job now starts saving when its
+Only the forward pass fills the link. In a trace with the gradient log sent during it, the tokens came at two thirds of their usual rate, and at times stopped for half a second. A large job now starts saving when its
 first microbatch turns back, while the others are in the head. A fault then finds the previous step unsaved more often, so a generation's first save is not put off.
-We did not build priorities between sockets, since the queue is in the network and not in the host.
+We did not time the two against each other in turn, and did not build priorities between sockets, since the queue is in the network and not in the host.
 
 ## One pair of machines is slow
 
@@ -76,7 +76,7 @@ The same formula gives `--dry-run` its step time.
 
 ## Starting
 
-Drawing 206 million initial weights twice, with the library's `ln` and `cos`, took about 25 s of a job's start. A series in `f32` that the compiler vectorises takes 1.5 s, and gives the same draws to 1e-4.
+Drawing 206 million initial weights twice, with the library's `ln` and `cos`, took 3.3 s of a job's start. With a series in `f32` that the compiler vectorises it takes 1.5 s, and gives the same draws to 1e-4.
 
 ## What is left
 
@@ -91,4 +91,5 @@ step, or a tenth if the head's gradient stayed at 16 bits. They need a study of 
 - We thought that the order of tasks was the problem, and tried five. The number in flight was.
 - Our first model of the step had mean latencies, and predicted 19 s for the build that took 31. Only the slowest host and the slowest message count.
 - We expected staggered microbatches to hide the forward pass behind the heads. They do, but the last ones then finish with too few others beside them.
+- A short job took 42 s beyond its steps, and we blamed the initial weights. Nearly all of it was the last step's save, which went whole to one partner.
 - We took a link for one number. A single peer gets a third of it, and sometimes a sixth.
