@@ -12,7 +12,7 @@ from __future__ import annotations
 import importlib.util
 import sys
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager, redirect_stdout
+from contextlib import ExitStack, contextmanager, redirect_stdout
 from pathlib import Path
 from types import ModuleType
 from typing import Any
@@ -57,6 +57,7 @@ class Model:
         dense: What a job saves outside the experts and the selection biases: parameters, and then the buffers that
             `state_dict` has in float32.
         unused: The parameters on which the loss did not depend in that pass.
+        head: Its `lm_head`, if the model returns that module's output as it is.
         recipes: How to get the initial values of the experts that have no memory.
     """
 
@@ -82,7 +83,12 @@ class Model:
         holders = [it for it in self.module.modules() if isinstance(it, Experts) or stacks_experts(it)]
         self._replay_all_but({weight for it in holders for weight in it.parameters()})
         # What the pass prints would pass for that of step 1.
-        with seeded(seed, "trace"), reporting_to(Report(1, is_open=True)) as report, redirect_stdout(None):
+        with (
+            seeded(seed, "trace"),
+            reporting_to(Report(1, is_open=True)) as report,
+            redirect_stdout(None),
+            self._finding_head(),
+        ):
             inputs_BS, targets_BS = torch.randint(vocab, (2, 1, seq_len))
             trace = Trace(
                 self.module,
@@ -141,6 +147,12 @@ class Model:
                     f"{list(targets_BS.shape)}. The job takes their mean"
                 )
             return losses.reshape(targets_BS.shape)
+        logits = self.logits(inputs_BS)
+        return F.cross_entropy(
+            logits.flatten(0, 1).float(), targets_BS.flatten(), ignore_index=IGNORED_TARGET, reduction="none"
+        ).view(targets_BS.shape)
+
+    def logits(self, inputs_BS: Tensor) -> Tensor:
         is_stock = hasattr(getattr(self.module, "config", None), "use_cache")
         output = self.module(inputs_BS, use_cache=False) if is_stock else self.module(inputs_BS)
         logits = getattr(output, "logits", output)
@@ -156,9 +168,26 @@ class Model:
                 'to False; for such a loss, give the job `balance.controller = "aux"`, with router_aux_loss_coef as '
                 "its `balance.aux.weight`, or pass each token chunk's to trimtab.torch.add_loss in a loss() of your own"
             )
-        return F.cross_entropy(
-            logits.flatten(0, 1).float(), targets_BS.flatten(), ignore_index=IGNORED_TARGET, reduction="none"
-        ).view(targets_BS.shape)
+        return logits
+
+    @contextmanager
+    def _finding_head(self) -> Iterator[None]:
+        self.head: nn.Module | None = None
+        head, seen = getattr(self.module, "lm_head", None), list[tuple[Tensor, int]]()
+
+        def note(_: nn.Module, args: Any, output: Tensor) -> None:
+            seen.append((output, output._version))
+
+        def compare(_: nn.Module, args: Any, output: Any) -> None:
+            logits = getattr(output, "logits", None)
+            if len(seen) == 1 and seen[0][0] is logits and seen[0][1] == logits._version:
+                self.head = head if logits.dtype == torch.float32 else None
+
+        with ExitStack() as hooks:
+            if type(head) is nn.Linear:
+                hooks.enter_context(head.register_forward_hook(note))
+                hooks.enter_context(self.module.register_forward_hook(compare))
+            yield
 
     def _find_layouts(self, inputs_BS: Tensor, targets_BS: Tensor) -> None:
         """Two equal sequences give equal rows, whose places show the order of a layer's tokens."""

@@ -22,6 +22,8 @@ from .._experts import UnsupportedModel
 _LENGTH = struct.Struct("<I")
 _ERROR_CHARACTERS_MAX = 6000
 _VALUE_BYTES = 4
+# The host accepts only so many runs from one pass.
+_SPARSE_ROWS_MAX = 4096
 # These two are in crates/engine-torch/src/protocol.rs too.
 _WINDOW_VALUES = 1 << 18
 _ALIGNMENT_VALUES = 16
@@ -98,6 +100,11 @@ class GradientWindow:
 
     def add(self, offset: int, gradient: Tensor) -> None:
         """`offset` is the parameter's place in its flat vector."""
+        if gradient.is_sparse and gradient.sparse_dim() == 1 and gradient._nnz() <= _SPARSE_ROWS_MAX:
+            rows = gradient.detach().coalesce()
+            for row, values in zip(rows.indices()[0].tolist(), rows.values()):
+                self.add(offset + row * values.numel(), values)
+            return
         rest = (gradient.to_dense() if gradient.is_sparse else gradient).detach().reshape(-1)
         while len(rest):
             if self._used == _WINDOW_VALUES:

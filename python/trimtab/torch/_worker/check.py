@@ -79,7 +79,7 @@ def check(worker: Worker, seq_len: int) -> list[str]:
             "the memory of the machine that submitted it; run it with smaller model.args to check it"
         ]
     with torch.compiler.set_stance("force_eager"), reporting_to(Report(1)):
-        comparison = _Comparison(worker, build(job), seq_len)
+        comparison = _Comparison(worker, build(job | {"trial_seq_len": seq_len}), seq_len)
         left_out = comparison.fit(min(_VALUES_MAX, spare_bytes // _BYTES_PER_VALUE))
         changing = comparison.run()
     notes = [
@@ -176,7 +176,9 @@ class _Comparison:
 
     def run(self) -> list[str]:
         """Returns the global variables that change with each pass, and made no difference."""
-        self.worker.take_gradient = lambda weight, gradient: self._add_gradient(weight, None, gradient)
+        self.worker.take_gradient = lambda weight, first, gradient: self._add_gradient(
+            weight, None if gradient.shape == weight.shape else slice(first, first + len(gradient)), gradient
+        )
         for self.step in range(1, _STEPS + 1):
             self._compare_passes(f"step {self.step}", is_training=True)
             with _refusing(f"step {self.step}"), reporting_to(Report(self.step)):
@@ -363,7 +365,7 @@ class _Comparison:
                     self._add_gradient(weight.source, weight.row, gradients[weight.value])
         return d_rows_TD, d_gates_TK, torch.zeros(self.model.experts)
 
-    def _add_gradient(self, weight: Tensor, row: int | None, gradient: Tensor) -> None:
+    def _add_gradient(self, weight: Tensor, row: int | slice | None, gradient: Tensor) -> None:
         if (twin := self.twins[weight]).requires_grad:
             if twin not in self.gradients:
                 self.gradients[twin] = torch.zeros(twin.shape)

@@ -12,6 +12,7 @@ from __future__ import annotations
 import contextlib
 import dataclasses
 import itertools
+import math
 import os
 import sys
 from collections.abc import Callable, Iterable
@@ -31,6 +32,7 @@ from .channel import Channel, GradientWindow, SharedMemory
 from .optimizers import Chunks
 from .own_optimizer import Rate
 from .passes import HostRuntime, Pass, Stop
+from .vocabulary import loss_in_blocks, use_sparse_embedding
 
 # As in crates/engine/src/engine.rs.
 _EVALUATION_UNIT = 0
@@ -74,7 +76,8 @@ class Worker:
     """It is built before the fork, and each process then calls `serve` on its own copy.
 
     Attributes:
-        take_gradient: Is given each dense parameter and its gradient, as a backward pass yields them.
+        take_gradient: Is given a dense parameter, a row of it, and its gradient from that row on, as a backward pass
+            yields them.
     """
 
     def __init__(self, model: Model, job: dict[str, Any]) -> None:
@@ -83,13 +86,17 @@ class Worker:
             self.chunks = Chunks(model, job)
         self._runtime = HostRuntime(model.layers, job["has_aux_loss"])
         model.hand_over(self._runtime)
-        self.take_gradient: Callable[[Tensor, Tensor], None] = lambda weight, gradient: None
+        self.take_gradient: Callable[[Tensor, int, Tensor], None] = lambda weight, first, gradient: None
+        self._eager_loss: Callable[[Tensor, Tensor], Tensor] = model.loss
+        if not job["compile"]:
+            use_sparse_embedding(model)
+            self._eager_loss = loss_in_blocks(model, lambda *rows: self.take_gradient(*rows)) or model.loss
         self._dense, self._dense_start = _Flat(model.dense.values()), -1
         for weight in self._dense.tensors:
             if weight.requires_grad:
                 weight.register_post_accumulate_grad_hook(self._hand_over_gradient)  # type: ignore[no-untyped-call]
         self._initial = [weight.detach().reshape(-1) for weight in self._dense.tensors]
-        self._loss = torch.compile(model.loss) if job["compile"] else model.loss
+        self._loss = torch.compile(model.loss) if job["compile"] else self._eager_loss
         # A pass does not enter the experts, and they are many.
         listed = (
             expert for layer in model.layers if isinstance(layer, ListedLayer) for expert in layer.module
@@ -116,7 +123,7 @@ class Worker:
         def work(this: Pass) -> None:
             with torch.set_grad_enabled(is_training), around or contextlib.nullcontext():
                 # An evaluation is too rare to repay compiling the model a second time.
-                losses_BS = (self._loss if is_training else self.model.loss)(inputs_BS, targets_BS)
+                losses_BS = (self._loss if is_training else self._eager_loss)(inputs_BS, targets_BS)
                 this.losses = losses_BS.detach().double().sum(1)
                 report.is_open = False
                 if is_training:
@@ -152,12 +159,14 @@ class Worker:
     def _hand_over_gradient(self, weight: Tensor) -> None:
         gradient, weight.grad = weight.grad, None
         if gradient is not None:
-            self.take_gradient(weight, gradient)
+            self.take_gradient(weight, 0, gradient)
 
     def serve(self, channel: Channel, buffer: SharedMemory, weights: SharedMemory) -> NoReturn:
         self._buffer, self._weights, self._window = buffer, weights, GradientWindow(channel, buffer)
         offsets = dict(zip(self._dense.tensors, self._dense.offsets))
-        self.take_gradient = lambda weight, gradient: self._window.add(offsets[weight], gradient)
+        self.take_gradient = lambda weight, first, gradient: self._window.add(
+            offsets[weight] + first * math.prod(weight.shape[1:]), gradient
+        )
         while True:
             ((name, arguments),) = channel.receive().items()
             self._window.reply(getattr(self, f"_{name}")(**arguments) or "done")
