@@ -76,6 +76,11 @@ def _tensors(model: Model, convert: Callable[[dict[str, Tensor]], dict[str, Tens
         if name not in shapes or id(shapes[name]) in renamed:
             return [{"name": renamed.get(id(shapes.get(name)), name), "shape": list(like.shape)}]
         found = convert({name: shapes[name]})
+        if not experts and any(
+            key not in converted or converted[key].shape != it.shape for key, it in found.items()
+        ):
+            # It is joined with other tensors.
+            raise _Rearranged
         # Small stand-ins show where a stacked tensor's values go.
         sizes = [experts, *(min(it, 12) for it in like.shape[1:])] if experts else like.shape
         places = torch.arange(torch.Size(sizes).numel()).view(sizes)
