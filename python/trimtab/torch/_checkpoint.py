@@ -66,6 +66,9 @@ def _defaults(config: Any) -> dict[str, Any]:
 
 def _tensors(model: Model, convert: Callable[[dict[str, Tensor]], dict[str, Tensor]]) -> dict[str, Any]:
     shapes = {_plain(name): torch.empty(it.shape, device="meta") for name, it in model.state.items()}
+    shapes |= {
+        _plain(it.bias_name): torch.empty(it.count, device="meta") for it in model.layers if it.bias is None
+    }
     # Experts are converted on their own below, and would only take time here.
     stacked = {_plain(name) for it in model.layers if isinstance(it, StackedLayer) for name in it.named}
     converted = convert({name: it for name, it in shapes.items() if name not in stacked})
