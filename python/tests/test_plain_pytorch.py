@@ -5,6 +5,7 @@ drops, clips nor rounds, so the two must agree. Both start from the plain model'
 `init.path`, unless the case is about the weights that `model()` itself sets.
 """
 
+import shutil
 import textwrap
 from pathlib import Path
 
@@ -34,10 +35,17 @@ KEYS = {
 }
 
 
+def prepare_data(root):
+    """From a text that never changes, since other tokens could bring a router within rounding of a tie."""
+    (root / "text").mkdir()
+    shutil.copy(Path(__file__).parents[2] / "LICENSE", root / "text" / "license.txt")
+    return trimtab.prepare(root / "data", {"text": root / "text"}, vocab=VOCAB)["path"]
+
+
 @pytest.fixture(scope="module")
 def root(tmp_path_factory):
     root = tmp_path_factory.mktemp("plain_pytorch")
-    trimtab.prepare(root / "data", {"docs": Path(__file__).parents[2] / "journal"}, vocab=VOCAB)
+    prepare_data(root)
     return root
 
 

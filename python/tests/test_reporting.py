@@ -8,7 +8,7 @@ import pytest
 import torch
 from own_model_cases import COMMON, OWN
 from safetensors.torch import load_file, save_file
-from test_plain_pytorch import EPS, KEYS, RATE, STEPS, VOCAB
+from test_plain_pytorch import EPS, KEYS, RATE, STEPS, VOCAB, prepare_data
 
 import trimtab
 from trimtab.torch import set_current_step
@@ -44,10 +44,11 @@ def loss(model, inputs, targets):
 @pytest.fixture(scope="module")
 def root(tmp_path_factory):
     root = tmp_path_factory.mktemp("reporting")
-    trimtab.prepare(root / "data", {"docs": Path(__file__).parents[2] / "journal"}, vocab=VOCAB)
+    prepare_data(root)
     (root / "code").mkdir()
     (root / "code" / "model.py").write_text(COMMON + OWN + REPORTING)
     (root / "start").mkdir()
+    torch.manual_seed(0)
     save_file(import_code(root / "code").model(VOCAB).state_dict(), root / "start" / "model.safetensors")
     return root
 
