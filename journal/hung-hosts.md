@@ -1,5 +1,7 @@
 # A host that beats and does not work
 
+*This design was replaced: a job now runs in [a process that can be killed](job-process.md).*
+
 **The problem.** Heartbeats come from a thread that never computes, so that a long step is not taken for death. The price was that a
 compute thread blocked for ever, as on a dead NFS mount, stopped its job for ever. So did a panic in the saver of a one-host job, which
 has no peer to see its connections close.

@@ -7,6 +7,8 @@ be wrong somewhere too, so most of the work went into enforcement.
 
 ## Memory
 
+*A job now runs in [a process of its own](job-process.md#memory), which the allocator ends. Only the counting and the rule of the second overrun remain of this section.*
+
 The step runs inside the host's process, and network tasks allocate large buffers for it too.
 
 | Option | Verdict |

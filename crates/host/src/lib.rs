@@ -5,7 +5,7 @@
 //!   events while it is away, and rejoin without a special recovery.
 //! - It works for at most one generation, and abandons it as soon as it loses its connection to the leader.
 //! - It serves its files whether or not there is a leader.
-//! - Nothing that a job asks for runs in this process. That is all in [`job_process`], which the host can kill.
+//! - A job loads, trains and saves in [`job_process`], which the host can kill. Only bounded replays of logs run here.
 
 mod data_probe;
 mod disk_limit;

@@ -71,30 +71,40 @@ fn requests_that_hang_on_one_users_data_take_nobody_elses_turn() {
     assert!(threads() < before + 20, "every request has taken a thread");
 }
 
-#[test]
-fn one_users_checks_neither_use_up_anothers_tickets_nor_make_them_wait() {
+/// A pool in which ada and bo have each finished a tiny job, ada's on the data in `mount`. Returns ada's token. The
+/// workspace has bo's.
+fn pool_with_two_finished_jobs() -> (Workspace, String) {
     let mut workspace = Workspace::new();
     write_data(&workspace, "mount");
     workspace.run("cluster up --dir pool --hosts 2");
     let [ada, bo] = ["ada", "bo"].map(|name| add_user(&workspace, name));
-    let address = workspace.process("pool", "s0").address;
+    let tiny = "--set steps=1 --set tokens_per_step=64 --set model.layers=1";
     claim_id(&mut workspace, &ada);
-    let tiny = "--set steps=1 --set tokens_per_step=64";
-    workspace.run(&format!("submit job.toml --id quick {tiny} --set model.layers=1"));
-    workspace.run(&format!("submit job.toml --id endless {tiny} --set data.path=mount"));
+    workspace.run(&format!("submit job.toml --id adas {tiny} --set data.path=mount"));
     claim_id(&mut workspace, &bo);
     workspace.run(&format!("submit job.toml --id bos {tiny}"));
+    (workspace, ada)
+}
+
+#[test]
+fn one_users_checks_do_not_use_up_anothers_tickets() {
+    let (workspace, ada) = pool_with_two_finished_jobs();
+    let address = workspace.process("pool", "s0").address;
     let verify = |job: &str, token: &str, ticket: usize| {
         let path = format!("/v1/jobs/{job}/verify?ticket={ticket}");
         std::iter::repeat_with(|| status_of(&address, "POST", &path, token, "")).find(|&status| status != 202)
     };
+    assert!((0..1100).all(|ticket| verify("adas", &ada, ticket) == Some(200)));
+    assert_eq!(verify("bos", &workspace.environment["TRIMTAB_TOKEN"], 0), Some(200));
+}
 
-    assert!((0..1100).all(|ticket| verify("quick", &ada, ticket) == Some(200)));
-    assert_eq!(verify("bos", &bo, 0), Some(200));
-
+#[test]
+fn one_users_check_does_not_make_anothers_wait() {
+    let (workspace, ada) = pool_with_two_finished_jobs();
+    let address = workspace.process("pool", "s0").address;
     // This recomputation stands for one that takes hours.
     hang(&workspace.path("mount"));
-    let is_running = || status_of(&address, "POST", "/v1/jobs/endless/verify?ticket=0", &ada, "") == 202;
+    let is_running = || status_of(&address, "POST", "/v1/jobs/adas/verify?ticket=0", &ada, "") == 202;
     assert!(is_running());
     assert_eq!(workspace.run("verify bos")[0]["recomputed"], true);
     assert!(is_running(), "the other user's check had to wait for this one to end");

@@ -1,0 +1,55 @@
+# One user's requests must not hold up another's steps
+
+**The problem.** Requests ran on the two to four threads that also commit steps, and drew on quotas that all users shared. One `--dry-run` stopped another job's saves for 50 s. Eight dry
+runs on a hung mount took all eight permits for good, 1,024 quick checks took all tickets, and one long `verify` made another user's take 27 s instead of 0.1 s. A log that nobody read froze the leader.
+
+## Where costly work runs
+
+| Option | Verdict |
+|---|---|
+| Tokio's blocking pool | It has no share for each user, and a hung read never gives its thread back. |
+| A second runtime for the API | Connections to hosts are pooled, so a commit could wait for a socket that only the busy runtime polls. Users would still hold each other up. |
+| A process for each request | The only way to end a computation, but most requests need the leader's state. Built for the step that `verify` recomputes. |
+| **A thread for each costly request, and a few turns for each user** | Built. The thread only polls the request, and its sockets stay with the main runtime. It holds its turn until it ends, so a hung mount costs its own user four threads. |
+
+Three costs were not requests at all. A generation was planned under the leader's lock, a step's records were parsed on the thread that commits, and the scheduler tried every size of every queued
+job whenever a host came or went. The first two now run on threads of their own, and the third tries a few sizes.
+
+We wanted to send every `verify` to an idle host, as for PyTorch jobs. But a busy pool has none, and a host that took part in the step is a poor judge of it. So the server starts a child, and idle hosts take only what does not fit there.
+
+## What is refused
+
+A step may have 65,536 microbatches and 16,384 partitions, which is 64 and 128 times what the target job has. The limits apply to new jobs only, so that saved ones can still be read. They are loose,
+because a costly job now delays only itself.
+
+## The log
+
+Servers, hosts and job processes put their lines in a queue of 4 MiB, and one thread writes them. Lines that do not fit are counted, and the log says how many. Panics take the same way.
+
+## The sandbox
+
+A job's code could lower its `oom_score_adj` again. The score is now set before bubblewrap starts, and the sandbox's `/proc` is read-only.
+
+It could also compute in brief children with `SIGCHLD` ignored, whose time the kernel then adds to nobody's. A filter cannot see which handler is set, and refusing all would break compilers and shells.
+So each poll takes every process that it sees for the first time to stand for those that it missed. This is an estimate, and code that sleeps through every poll can still evade it.
+
+## Measured
+
+`one_user_holds_nobody_up` in the audit runs a job with short steps on two of five hosts, all on three busy cores, while another user tries each of these in turn.
+
+MEASURED
+
+Each of these tests fails on `e16754d`, which we checked by running them against that program.
+
+| Fault | Test |
+|---|---|
+| A dry run stalls the leader; a job with 2^20 partitions | `a_job_that_is_absurd_to_plan_or_to_route_is_refused_by_its_key` |
+| A job's data hangs on all hosts | `a_job_whose_data_hangs_stalls_alone_and_goes_on_when_that_has_healed` |
+| A cancelled job keeps its threads | `a_cancelled_job_that_never_yields_is_killed` |
+| A blocked log | `a_log_that_nobody_reads_stops_neither_a_server_nor_a_host` |
+| Dry runs on a hung mount | `requests_that_hang_on_one_users_data_take_nobody_elses_turn` |
+| One pool of tickets | `one_users_checks_do_not_use_up_anothers_tickets` |
+| One lock for `verify` | `one_users_check_does_not_make_anothers_wait` |
+
+Three more call code that `e16754d` does not have, so they could not be run against it: the sandbox's `it_sees_no_other_process_and_gains_no_privilege` and `brief_children_that_nobody_reaps_are_counted`, and the allocator's
+test of a request under a lock. That last deadlock was found by reading, and never provoked in a host.
