@@ -56,12 +56,12 @@ def attacks(cluster, token):
 
     # None of these can run, but the scheduler sizes each of them again whenever a host comes or goes.
     deep = job_file(data, model=TINY.replace("layers = 1", "layers = 256"), hosts=6)
-    statuses = flood(1000, lambda number: post("jobs", {"id": f"deep{number}", "job_file": deep}))
+    statuses = flood(1990, lambda number: post("jobs", {"id": f"deep{number}", "job_file": deep}))
     idle = next(host for host in HOSTS if host not in cluster("status", "calm")[1][0]["hosts"])
     cluster.kill(idle)
     cluster.start(idle)
     time.sleep(3)
-    yield f"a thousand queued jobs {statuses}"
+    yield f"1,990 queued jobs {statuses}"
 
     with file_server(cluster, data, at="root/hung") as (server, mount):
         server.send_signal(signal.SIGSTOP)

@@ -12,11 +12,15 @@ use trimtab_train::footprint;
 
 use trimtab_scheduler::{self as schedule, Room, Scheduler};
 
+/// Sizing a job takes time in proportion to its layers, under the leader's lock. So one decision sizes queued jobs with at
+/// most this many between them. The others keep their last size, or wait, until a later decision.
+const LAYERS_SIZED_MAX: usize = 4096;
+
 /// Fair share between users, with priorities, backfill and preemption.
 #[derive(Default)]
 pub struct FairShare {
     scheduler: Scheduler,
-    /// The hosts' memory sizes, largest first, for which `sizes` was computed.
+    /// The hosts' memory sizes, largest first.
     memories: Vec<u64>,
     sizes: BTreeMap<JobId, Size>,
 }
@@ -25,6 +29,8 @@ struct Size {
     job: Arc<Job>,
     min_hosts: usize,
     need: Room,
+    /// Whether the hosts have changed since it was worked out.
+    is_stale: bool,
 }
 
 /// The number of hosts that the job asks for, limited to the number among which its steps can be divided
@@ -48,7 +54,7 @@ impl Size {
     /// many small ones.
     fn of(job: &Arc<Job>, memories: &[u64]) -> Self {
         let most = hosts_wanted(job).min(memories.len()).max(job.min_hosts());
-        // This runs under the leader's lock for every queued job, so it tries few sizes. Fewer hosts seldom need less.
+        // Fewer hosts seldom need less, so most numbers of hosts need not be tried.
         let needed_bytes = |hosts: usize| footprint(job, hosts).memory_bytes;
         let mut widest = most.min(memories.len());
         while widest >= job.min_hosts() {
@@ -67,14 +73,15 @@ impl Size {
             memory_bytes: footprint(job, min_hosts).memory_bytes,
             disk_bytes: footprint(job, most).disk_bytes,
         };
-        Self { job: job.clone(), min_hosts, need }
+        Self { job: job.clone(), min_hosts, need, is_stale: false }
     }
 }
 
 impl Policy for FairShare {
     fn decide(&mut self, now: Duration, claims: &[Claim], offers: &[Offer]) -> BTreeMap<JobId, Grant> {
         self.update_sizes(claims, offers);
-        let mut claims: Vec<&Claim> = claims.iter().collect();
+        let mut claims: Vec<&Claim> =
+            claims.iter().filter(|claim| self.sizes.contains_key(&claim.id)).collect();
         claims.sort_by(|one, other| one.submitted_at.total_cmp(&other.submitted_at));
         let indices: BTreeMap<&HostId, usize> = offers.iter().map(|offer| &offer.id).zip(0..).collect();
         let indexed: Vec<_> =
@@ -112,11 +119,27 @@ impl FairShare {
         let mut known = std::mem::take(&mut self.sizes);
         for claim in claims {
             let size = known.remove(&claim.id).filter(|size| Arc::ptr_eq(&size.job, &claim.job));
-            let size =
-                size.filter(|_| memories == self.memories).unwrap_or_else(|| Size::of(&claim.job, &memories));
-            self.sizes.insert(claim.id.clone(), size);
+            let is_stale = memories != self.memories;
+            self.sizes.extend(
+                size.map(|size| (claim.id.clone(), Size { is_stale: size.is_stale || is_stale, ..size })),
+            );
         }
         self.memories = memories;
+
+        let layers = |claim: &Claim| if claim.held.is_empty() { claim.job.spec.model.layers } else { 0 };
+        let mut due = Vec::from_iter(
+            claims.iter().filter(|claim| self.sizes.get(&claim.id).is_none_or(|size| size.is_stale)),
+        );
+        // Running jobs come first, and then new ones.
+        due.sort_by_key(|claim| (claim.held.is_empty(), self.sizes.contains_key(&claim.id), layers(claim)));
+        let mut layers_sized = 0;
+        for claim in due {
+            if layers_sized >= LAYERS_SIZED_MAX {
+                break;
+            }
+            layers_sized += layers(claim);
+            self.sizes.insert(claim.id.clone(), Size::of(&claim.job, &self.memories));
+        }
     }
 }
 
@@ -166,6 +189,32 @@ mod tests {
         assert_eq!(size(&[&[large; 3], &[small; 229]]), (10, small));
         assert_eq!(size(&[&[large; 3], &[tiny; 229]]), (3, large));
         assert_eq!(size(&[&[large; 128], &[small; 229]]), (3, large));
+    }
+
+    #[test]
+    fn a_long_queue_is_sized_a_part_at_a_time_but_running_and_small_jobs_at_once() {
+        let (small, mut deep) = (job(1024, 2), job(1024, 2));
+        deep.spec.model.layers = 256;
+        let offer = |id: &str| Offer {
+            id: id.parse().unwrap(),
+            domain: id.into(),
+            memory_bytes: 1 << 40,
+            free_bytes: None,
+        };
+        let claim = |id: String, job: &Job, held| {
+            let (id, job) = (id.parse().unwrap(), Arc::new(job.clone()));
+            Claim { id, user: "ada".into(), job, submitted_at: 0.0, saved_step: 0, held, avoid: Vec::new() }
+        };
+        let offers = ["a", "b"].map(offer);
+        let mut claims =
+            Vec::from_iter((0..40).map(|number| claim(format!("deep{number}"), &deep, Vec::new())));
+        claims.push(claim("small".into(), &small, Vec::new()));
+        claims.push(claim("running".into(), &deep, offers.iter().map(|offer| offer.id.clone()).collect()));
+
+        let mut policy = FairShare::default();
+        let first = policy.decide(Duration::ZERO, &claims, &offers);
+        assert!(first.len() == 18 && claims[40..].iter().all(|claim| first.contains_key(&claim.id)));
+        assert_eq!([(); 2].map(|()| policy.decide(Duration::ZERO, &claims, &offers).len()), [34, 42]);
     }
 
     #[test]
