@@ -13,7 +13,7 @@ has no peer to see its connections close.
 | The process's processor time | Heartbeats and pings use some, the more the larger the job; and a starved thread uses none. |
 | **Ask the kernel about the compute threads** | A slow thread is runnable, or is woken now and then. A hung one is neither. |
 
-Only the last was built ([`watchdog.rs`](../crates/protocol/src/watchdog.rs)). It costs two atomic additions for each poll of the step, sends
+Only the last was built (`watchdog.rs`, until `0a5b89c`). It costs two atomic additions for each poll of the step, sends
 nothing, and reads `/proc` only once a single poll has lasted over a second. After 12 s the host reports itself. A thread cannot be killed, so
 the host refuses further epochs at once while that one lives, rather than leak a model's memory with each try.
 

@@ -1,8 +1,6 @@
 //! The socket to one Python process.
 //!
-//! Invariants:
-//! - A reply is bounded in size and in time, however it is cut up or delayed.
-//! - A waiting thread wakes every [`TICK`], so the host's watchdog does not take it for hung.
+//! Invariant: a reply is bounded in size and in time, however it is cut up or delayed.
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::mem::MaybeUninit;

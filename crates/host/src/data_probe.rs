@@ -5,8 +5,8 @@
 use bytes::Bytes;
 use trimtab_job::JobError;
 use trimtab_net::{Connection, ConnectionError};
+use trimtab_protocol::MESSAGE_BYTES_MAX;
 use trimtab_protocol::data_probe::Request;
-use trimtab_protocol::{Crashed, MESSAGE_BYTES_MAX};
 
 use crate::Host;
 use crate::job_process::{FromJob, Starter, ToJob};
@@ -44,7 +44,5 @@ pub(crate) async fn read(host: &Host, Request { job, step }: Request) {
         }
         Ok::<_, JobError>(())
     };
-    if let Err(Crashed::Hung) = host.config.platform.compute(read).await {
-        std::future::pending().await
-    }
+    let _ = host.config.platform.compute(read).await;
 }

@@ -5,11 +5,8 @@ use trimtab_collectives::{MeshError, MeshErrorKind};
 use trimtab_protocol::{Crashed, Fault};
 use trimtab_train::TrainError;
 
-pub(super) fn crash_fault(crash: Crashed) -> Fault {
-    match crash {
-        Crashed::Panicked => Fault::Panicked,
-        Crashed::Hung => Fault::Stuck(crash.to_string()),
-    }
+pub(super) fn crash_fault(_: Crashed) -> Fault {
+    Fault::Panicked
 }
 
 pub(super) fn train_fault(members: &[Peer], error: TrainError) -> Fault {

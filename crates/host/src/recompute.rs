@@ -3,9 +3,11 @@
 //! Invariant: a host does this only while it is idle, and one request at a time. A generation ends it at once.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::{Mutex, Notify, watch};
+use tokio::time::timeout;
 use trimtab_checkpoint::files::Peer;
 use trimtab_checkpoint::saved::state_digest;
 use trimtab_engine::Engine;
@@ -15,10 +17,13 @@ use trimtab_protocol::recompute::{Answer, Recomputer, Request};
 use trimtab_protocol::{Fault, HostInfo, MESSAGE_BYTES_MAX, Platform};
 use trimtab_train::{Checkpoint, Compute, TrainError, Trainer};
 
-use crate::Host;
 use crate::faults::train_fault;
 use crate::generation::load;
 use crate::job_process::{FromJob, JobConfig, JobProgram, Starter, ToJob};
+use crate::{Host, data_probe};
+
+/// Nothing says how long the steps may take, but a few sequences of their data must not take this long.
+const DATA_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Lends a host to `verify` while it has no generation.
 pub(crate) struct IdleTime {
@@ -96,6 +101,9 @@ async fn in_a_process(starter: &Starter, request: Request) -> Answer {
 
 /// The work itself, in the job's process.
 pub(crate) async fn compute(host: &Host, request: &Request) -> Answer {
+    let probe = trimtab_protocol::data_probe::Request { job: request.job.clone(), step: request.last_step };
+    let read = timeout(DATA_TIMEOUT, data_probe::read(host, probe)).await;
+    read.map_err(|_| "reading the job's data does not return; mend its file system")?;
     let model =
         host.engines.own_model(&host.config, &request.job).await.map_err(|fault| fault.to_string())?;
     let Some(model) = model else {

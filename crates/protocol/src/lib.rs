@@ -17,7 +17,6 @@ mod python;
 pub mod recompute;
 pub mod replay;
 pub mod vitals;
-pub mod watchdog;
 
 pub use messages::*;
 pub use platform::{Crashed, MemoryMeter, Platform};

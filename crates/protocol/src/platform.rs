@@ -1,17 +1,12 @@
 //! Compute threads and the wall clock. With the network, the disk and the metadata store, these are all that
 //! differs between a real process and a simulated one.
 
-use std::{
-    sync::Arc,
-    time::{SystemTime, UNIX_EPOCH},
-};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use tokio::{runtime::Handle, sync::oneshot};
 use trimtab_checkpoint::sabotage::{NO_TAMPERING, Tamper};
 
 use trimtab_train::{Clocks, Compute};
-
-use crate::watchdog::{THREAD_NAME, Watchdog};
 
 /// How this process computes and tells the date.
 #[derive(Clone, Copy, Debug)]
@@ -43,16 +38,10 @@ pub struct MemoryMeter {
     pub live_bytes: fn() -> u64,
 }
 
-/// Why work on a compute thread returned no result.
+/// Work on a compute thread panicked, or no thread could be started for it.
 #[derive(Debug, thiserror::Error)]
-pub enum Crashed {
-    /// The work panicked, or no thread could be started for it.
-    #[error("the computation crashed; see the process's log")]
-    Panicked,
-    /// The work hangs. Only killing its process can end it.
-    #[error("the computation is blocked, probably on the file system that has the data")]
-    Hung,
-}
+#[error("the computation crashed; see the process's log")]
+pub struct Crashed;
 
 impl Platform {
     /// A real process.
@@ -86,10 +75,8 @@ impl Platform {
             return Ok(work(Compute { clocks: self.clocks, ..Compute::default() }).await);
         }
         let (mut sender, receiver) = oneshot::channel();
-        let (runtime, watchdog) = (Handle::current(), Arc::new(Watchdog::default()));
-        let (watched, of_tasks) = (watchdog.clone(), watchdog.clone());
-        let run_task = Arc::new(move |task| of_tasks.watch_call(task));
-        let work = work(Compute { threads, clocks: self.clocks, run_task });
+        let runtime = Handle::current();
+        let work = work(Compute { threads, clocks: self.clocks, ..Compute::default() });
         let run = move || {
             // On Linux this holds for the calling thread and those that it starts, not for the process.
             if let Err(error) = rustix::process::nice(self.compute_nice.into()) {
@@ -99,15 +86,11 @@ impl Platform {
                 tokio::select! {
                     biased;
                     () = sender.closed() => {}
-                    value = watched.watch(work) => drop(sender.send(value)),
+                    value = work => drop(sender.send(value)),
                 }
             });
         };
-        std::thread::Builder::new().name(THREAD_NAME.into()).spawn(run).map_err(|_| Crashed::Panicked)?;
-        tokio::select! {
-            biased;
-            value = receiver => value.map_err(|_| Crashed::Panicked),
-            () = watchdog.hung() => Err(Crashed::Hung),
-        }
+        std::thread::Builder::new().name("compute".into()).spawn(run).map_err(|_| Crashed)?;
+        receiver.await.map_err(|_| Crashed)
     }
 }

@@ -16,8 +16,6 @@ use tokio::runtime::Runtime;
 
 use crate::DataError;
 
-/// A waiting thread wakes this often, which tells a host's watchdog that it has not hung.
-const WAKE_INTERVAL: Duration = Duration::from_secs(1);
 const BACKOFF_MAX: Duration = Duration::from_secs(2);
 
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -118,12 +116,8 @@ impl Bucket {
         // The client gives up by itself on a server that refuses. This is for one that says nothing.
         let limit = self.retry_timeout * 2 + BACKOFF_MAX;
         let started = Instant::now();
-        while started.elapsed() < limit {
-            match receiver.recv_timeout(WAKE_INTERVAL) {
-                Ok(answer) => return answer.map_err(|error| refusal(&self.url(key), &error)),
-                Err(mpsc::RecvTimeoutError::Timeout) => {}
-                Err(mpsc::RecvTimeoutError::Disconnected) => break,
-            }
+        if let Ok(answer) = receiver.recv_timeout(limit) {
+            return answer.map_err(|error| refusal(&self.url(key), &error));
         }
         task.abort();
         let problem = format!("no answer in {} s", started.elapsed().as_secs());

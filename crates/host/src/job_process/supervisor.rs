@@ -159,8 +159,6 @@ impl Supervisor {
                 None
             }
             FromJob::Report(id, _) if self.working().is_none_or(|working| working.generation != id) => None,
-            // Such a process would not stop either.
-            FromJob::Report(_, Report::Failed(fault @ Fault::Stuck(_))) => self.kill(fault),
             FromJob::Report(id, report) => Some((id, report)),
         }
     }

@@ -42,7 +42,7 @@ pub(crate) const URGENT: Priority = Priority::Urgent;
 /// How much less the kernel favours a compute thread than the thread that passes its messages.
 pub const COMPUTE_NICE: i32 = 5;
 
-/// Runs one task on a compute thread. A host passes each through its watchdog, to notice one that hangs.
+/// Runs one task on a compute thread. A host measures each, and knows by this when the last thread has ended.
 pub type TaskRunner = Arc<dyn Fn(Box<dyn FnOnce() + Send>) + Send + Sync>;
 
 /// How one process computes. It never changes a result.
