@@ -60,7 +60,8 @@ once by hand, on Linux 6.1 in QEMU with the mark set as systemd sets it. Of two 
 
 ## Whose fault is it?
 
-The watchdog is gone too. The leader finds a hang from the hosts' vitals and ends the generation, and the host kills a child that does not stop. `verify` has no such watcher, so it first reads a few
+The watchdog is gone too. The leader finds a hang from the hosts' vitals and ends the generation, and the host kills a child that does not stop. Removing it first left PyTorch jobs uncovered, since the leader cannot see their
+workers' processor time, so the vitals also say whether the thread that reads the data is blocked. `verify` has no such watcher, so it first reads a few
 sequences of the job's data, and gives up if that takes two minutes.
 
 A hang on one host is that host's, and the job does without it. A hang on most of the job's hosts, or on new ones three times in a row, is the job's, which then

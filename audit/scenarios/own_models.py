@@ -15,6 +15,7 @@ from machine import descendants
 from promises import BUSIEST_HOST, busiest_hosts
 
 from .cluster import HOSTS
+from .hosts import file_server, restart_seeing
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 MODEL = (REPOSITORY / "audit/jobs/fifth/model/model.py").read_text()
@@ -110,6 +111,19 @@ def goes_on(cluster, job, steps=6):
 
 def last_worker(cluster, host):
     return descendants(cluster.processes[host]["pid"])[-1]
+
+
+def torch_data_hangs_from_the_start(cluster):
+    """No host has a usual step time yet, and all of a job's own computing is in processes that the host does not time."""
+    with file_server(cluster, cluster.pool / "data") as (server, mount):
+        restart_seeing(cluster, "h2", mount, cluster.pool / "data")
+        time.sleep(3)
+        server.send_signal(signal.SIGSTOP)
+        submit(cluster, new_user(cluster, "ada"), write_job(cluster, "job"), "--hosts=5", "--set=steps=100000")
+        yield goes_on(cluster, "job"), "it trains"
+        yield "h2" not in hosts_of(cluster, "job"), "without the host whose data hangs"
+        causes = [recovery["cause"] for recovery in cluster("status", "job")[1][0]["recoveries"]]
+        yield len(causes) == 1 and "on h2" in causes[0], f"which was found once: {causes}"
 
 
 def torch_workers_die_and_hang(cluster):
@@ -264,6 +278,7 @@ def hostile_code_gives_nan(cluster):
 
 
 SCENARIOS = [
+    torch_data_hangs_from_the_start,
     torch_workers_die_and_hang,
     torch_fork_outlives_parent_and_store,
     torch_tiny_batch_is_level,

@@ -1,5 +1,6 @@
 //! Measures this host's disk and its work for a generation. The leader compares the results between hosts.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{collections::BTreeMap, convert::Infallible, io, ops::Range, pin::pin, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
@@ -21,17 +22,21 @@ pub(super) async fn report(
     disk: &Meter,
 ) -> Infallible {
     disk.take();
-    let (mut ticker, mut round) = (Ticker::new(VITALS_EVERY), 0);
+    let (mut ticker, mut round, mut last_sleep) = (Ticker::new(VITALS_EVERY), 0, None);
     loop {
         let (elapsed, stopped) = ticker.tick().await;
         round += 1;
         let (compute, processor) = (meter.calls.take(), meter.take_processor_time());
+        let sleep = meter.times_asleep_inside_a_poll();
+        let is_poll_blocked =
+            std::mem::replace(&mut last_sleep, sleep).is_some_and(|last| sleep == Some(last));
         let vitals = Vitals {
             elapsed,
             stopped,
             compute,
             processor,
             disk: disk.take(),
+            is_poll_blocked,
             round_trips: mesh.round_trips(round),
         };
         // If the leader is gone, this generation is about to be dropped.
@@ -45,6 +50,7 @@ pub(super) struct ComputeMeter {
     calls: Meter,
     /// The processor time of each thread when it was last read, by the kernel's id for it.
     threads: Arc<Mutex<BTreeMap<i32, Duration>>>,
+    is_polling: Arc<AtomicBool>,
 }
 
 impl ComputeMeter {
@@ -58,16 +64,27 @@ impl ComputeMeter {
         let (meter, run_task, has_threads) = (self.clone(), compute.run_task, compute.threads > 0);
         let run_task = Arc::new(move |task| meter.count(has_threads, || run_task(task)));
         let mut training = pin!(training(Compute { run_task, ..compute }));
-        std::future::poll_fn(|context| self.count(has_threads, || training.as_mut().poll(context))).await
+        std::future::poll_fn(|context| {
+            self.is_polling.store(has_threads, Relaxed);
+            let polled = self.count(has_threads, || training.as_mut().poll(context));
+            self.is_polling.store(false, Relaxed);
+            polled
+        })
+        .await
     }
 
     fn count<T>(&self, has_threads: bool, call: impl FnOnce() -> T) -> T {
-        thread_local!(static THREAD_ID: i32 = rustix::thread::gettid().as_raw_nonzero().get());
         if has_threads {
-            self.threads.lock().entry(THREAD_ID.with(|id| *id)).or_default();
+            self.threads.lock().entry(thread_id()).or_default();
         }
         let _call = self.calls.begin();
         call()
+    }
+
+    /// How often its threads have gone to sleep. `None` between polls, and while any of them runs.
+    fn times_asleep_inside_a_poll(&self) -> Option<u64> {
+        let ids = Vec::from_iter(self.threads.lock().keys().copied());
+        self.is_polling.load(Relaxed).then(|| ids.into_iter().map(times_asleep_of).sum())?
     }
 
     /// The kernel is asked, because a thread that is inside a long call cannot read its own clock.
@@ -79,6 +96,19 @@ impl ComputeMeter {
         };
         ids.into_iter().filter_map(since_last_time).sum()
     }
+}
+
+fn thread_id() -> i32 {
+    thread_local!(static THREAD_ID: i32 = rustix::thread::gettid().as_raw_nonzero().get());
+    THREAD_ID.with(|id| *id)
+}
+
+/// How often a thread has gone to sleep, unless it is running.
+fn times_asleep_of(thread_id: i32) -> Option<u64> {
+    let status = std::fs::read_to_string(format!("/proc/self/task/{thread_id}/status")).ok()?;
+    let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
+    field("State:").filter(|state| !state.starts_with('R'))?;
+    field("voluntary_ctxt_switches:")?.parse().ok()
 }
 
 fn processor_time_of(thread_id: i32) -> Option<Duration> {

@@ -50,6 +50,9 @@ pub struct Vitals {
     pub processor: Duration,
     /// That process's own use of the disk, which the host's [`Pulse`] does not see.
     pub disk: Usage,
+    /// Whether a poll, which is where data is read, has lasted all this time and no thread has woken. A thread that
+    /// waits for a job's own code does wake.
+    pub is_poll_blocked: bool,
     /// Round trips to a few other ranks, over the links that the job uses.
     pub round_trips: Vec<(usize, Duration)>,
 }

@@ -131,8 +131,11 @@ pub(super) fn stuck(hosts: &[Work], patience: &Patience) -> Vec<(usize, String)>
         Vec::from_iter(ranks.map(|rank| (rank, format!("{why} for {} s", limit.as_secs()))))
     };
     let why = "the computation is blocked, probably on the file system that has the data, and has not moved";
-    let blocked = past(BLOCKED_MAX * doubling, |work| work.blocked_for, why);
-    if patience.sees_processor_time && !blocked.is_empty() {
+    let blocked = match patience.sees_processor_time {
+        true => past(BLOCKED_MAX * doubling, |work| work.blocked_for, why),
+        false => past(BLOCKED_MAX * doubling, |work| work.poll_blocked_for, why),
+    };
+    if !blocked.is_empty() {
         return blocked;
     }
     let computing = hosts.iter().filter(|work| work.unfinished_for > TOGETHER).count();

@@ -93,11 +93,13 @@ pub(super) struct Work {
     pub unfinished_for: Duration,
     /// Likewise, and without using a processor.
     pub blocked_for: Duration,
+    /// For how long the thread that reads the data has been blocked.
+    pub poll_blocked_for: Duration,
 }
 
 impl Work {
     pub fn note(&mut self, now: Instant, vitals: Vitals) {
-        let Vitals { elapsed, stopped, compute, processor, .. } = vitals;
+        let Vitals { elapsed, stopped, compute, processor, is_poll_blocked, .. } = vitals;
         self.has_begun |= !compute.busy.is_zero() || compute.finished_calls > 0;
         let is_unfinished = compute.finished_calls == 0 && !compute.busy.is_zero();
         let is_blocked = is_unfinished && processor < elapsed.mul_f64(BLOCKED_BELOW);
@@ -105,6 +107,8 @@ impl Work {
         let ran_for = elapsed.saturating_sub(stopped);
         self.unfinished_for = if is_unfinished { self.unfinished_for + ran_for } else { Duration::ZERO };
         self.blocked_for = if is_blocked { self.blocked_for + ran_for } else { Duration::ZERO };
+        self.poll_blocked_for =
+            if is_poll_blocked { self.poll_blocked_for + ran_for } else { Duration::ZERO };
         self.recent.push(now, vitals);
     }
 
