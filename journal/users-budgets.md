@@ -13,7 +13,11 @@ runs on a hung mount took all eight permits for good, 1,024 quick checks took al
 | **A thread for each costly request, and a few turns for each user** | Built. The thread only polls the request, and its sockets stay with the main runtime. It holds its turn until it ends, so a hung mount costs its own user four threads. |
 
 Three costs were not requests at all. A generation was planned under the leader's lock, a step's records were parsed on the thread that commits, and the scheduler tried every size of every queued
-job whenever a host came or went. The first two now run on threads of their own, and the third tries a few sizes.
+job whenever a host came or went. The first two now run on threads of their own. Trying fewer sizes was not enough for the third, since describing a model of 256 layers takes
+over half a millisecond, so each decision now sizes only a part of a long queue.
+
+We missed one shared resource at first. Admission hashed the data on rayon's global threads, where one mount that hung in mid-file would have stopped every user's check. A test's count of the
+server's threads gave it away on a machine with 32 cores. Each check now has four threads of its own.
 
 We wanted to send every `verify` to an idle host, as for PyTorch jobs. But a busy pool has none, and a host that took part in the step is a poor judge of it. So the server starts a child, and idle hosts take only what does not fit there.
 
@@ -37,7 +41,14 @@ So each poll takes every process that it sees for the first time to stand for th
 
 `one_user_holds_nobody_up` in the audit runs a job with short steps on two of five hosts, all on three busy cores, while another user tries each of these in turn.
 
-MEASURED
+| The other user asks for | The longest gap between saved steps |
+|---|---|
+| Sixteen dry runs that are refused, or that take over 5 s each to plan | 0.33 s |
+| A job with 16,384 partitions, or with 65,536 experts, and cancels it | 0.16 s |
+| 32 checks of a job that saves every 1,000 steps, and 150 pages of its history | 0.14 s |
+| 32 dry runs on a hung FUSE mount | 0.07 s |
+| 1,000 queued jobs of 256 layers, while a host restarts | 1.44 s |
+| 1,990 of those, once the queue was sized a part at a time | QUEUE s |
 
 Each of these tests fails on `e16754d`, which we checked by running them against that program.
 

@@ -129,7 +129,16 @@ impl Dataset {
     /// What is worth checking before a job starts: all of a folder, but on S3 only the tokenizer, since a job need
     /// not wait for a download. Hosts check every page as they read it.
     pub fn verify_before_training(&self) -> Result<(), DataError> {
-        if is_s3(&self.path) { self.tokenizer_json().map(drop) } else { self.verify_all() }
+        /// Enough to hash faster than most disks read.
+        const THREADS: usize = 4;
+        if is_s3(&self.path) {
+            return self.tokenizer_json().map(drop);
+        }
+        // A server checks many users' data. On rayon's shared threads, one mount that hung would stop all those checks.
+        let threads = rayon::ThreadPoolBuilder::new().num_threads(THREADS).build();
+        threads
+            .map_err(|error| DataError::io(&self.path)(std::io::Error::other(error)))?
+            .install(|| self.verify_all())
     }
 
     /// Fills `out` with stored values from `position` of one part of a source, starting again whenever it runs out.
