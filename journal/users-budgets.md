@@ -48,7 +48,7 @@ So each poll takes every process that it sees for the first time to stand for th
 | 32 checks of a job that saves every 1,000 steps, and 150 pages of its history | 0.14 s |
 | 32 dry runs on a hung FUSE mount | 0.07 s |
 | 1,000 queued jobs of 256 layers, while a host restarts | 1.44 s |
-| 1,990 of those, once the queue was sized a part at a time | QUEUE s |
+| 1,990 of those, once the queue was sized a part at a time | 0.22 s |
 
 Each of these tests fails on `e16754d`, which we checked by running them against that program.
 
