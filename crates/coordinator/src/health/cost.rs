@@ -28,6 +28,8 @@ pub(super) struct Suspect {
     /// How far the job has fallen behind where it would be without the suspects. It includes the step under way.
     behind_s: f64,
     severe_s: f64,
+    /// The seconds that it is taken to have cost.
+    cost_s: f64,
 }
 
 impl Suspect {
@@ -76,6 +78,7 @@ pub(super) fn charge<Host: Ord>(
             commits: 0,
             behind_s: 0.0,
             severe_s: 0.0,
+            cost_s: 0.0,
         });
         let is_severe = look.tries_severe && symptoms.iter().any(|symptom| symptom.is_severe);
         suspect.severe_s = (suspect.severe_s + if is_severe { 1.0 } else { -1.0 } * look.elapsed_s).max(0.0);
@@ -84,10 +87,24 @@ pub(super) fn charge<Host: Ord>(
         suspect.choked_looks = if is_choked { earlier_looks + 1 } else { 0 };
         (suspect.symptoms, suspect.looks_missed) = (symptoms, 0);
         let measured_s = suspect.behind_s - step_s.unwrap_or(0.0);
-        most_s = most_s.max(measured_s).max(SEVERE_LOSS_SHARE * suspect.severe_s);
+        suspect.cost_s = measured_s.max(SEVERE_LOSS_SHARE * suspect.severe_s);
+        most_s = most_s.max(suspect.cost_s);
     }
     suspects.retain(|_, suspect| suspect.looks_missed <= LOOKS_MISSED_MAX);
     most_s
+}
+
+/// Keeps the suspects that should go with the costliest. The job's slowness is charged to all of them, but a healthy host has a
+/// mild symptom now and then, and the job would be slower without it.
+pub(super) fn acquit_bystanders<Host: Ord>(suspects: &mut BTreeMap<Host, Suspect>) {
+    let costliest = suspects.values().max_by(|left, right| left.cost_s.total_cmp(&right.cost_s));
+    let watched_s = costliest.map_or(0.0, |suspect| suspect.watched_s);
+    let is_severe = |suspect: &Suspect| suspect.severe_s > 0.0;
+    if suspects.values().any(is_severe) {
+        suspects.retain(|_, suspect| is_severe(suspect));
+    } else {
+        suspects.retain(|_, suspect| suspect.looks_missed <= 1 && 2.0 * suspect.watched_s >= watched_s);
+    }
 }
 
 #[cfg(test)]

@@ -146,6 +146,7 @@ fn look_at(state: &mut State, job: &JobId, now: Instant) {
     if !live.health.work.is_empty() {
         let cost_s = charge_suspects(state, job, now, VITALS_EVERY.as_secs_f64());
         if !end_if_stuck(state, job) && cost_s > regroup_s(&state.jobs[job]) {
+            cost::acquit_bystanders(&mut state.job(job).live.health.suspects);
             leave_out_suspects(state, job, now);
         }
     }

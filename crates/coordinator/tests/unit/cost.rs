@@ -43,3 +43,20 @@ fn a_job_that_has_never_been_faster_tries_only_a_severe_symptom() {
     assert_eq!(costly_at(5.0, None, true, |_| true), Some(11));
     assert_eq!(costly_at(5.0, Some(5.0), true, |_| true), Some(11));
 }
+
+#[test]
+fn a_host_with_a_passing_or_milder_symptom_does_not_go_with_the_costliest() {
+    let leaving = |hosts: &[(&'static str, u32, bool)]| {
+        let mut suspects = BTreeMap::new();
+        for second in 0..10 {
+            let symptom = |is_severe| vec![Symptom { part: Part::Link, is_severe, why: String::new() }];
+            let sick = hosts.iter().filter(|(_, since, _)| second >= *since);
+            let look = Look { elapsed_s: 1.0, commits: 0, step_without_s: Some(1.0), tries_severe: true };
+            charge(&mut suspects, sick.map(|&(host, _, is_severe)| (host, symptom(is_severe))), &look);
+        }
+        acquit_bystanders(&mut suspects);
+        Vec::from_iter(suspects.into_keys())
+    };
+    assert_eq!(leaving(&[("a", 0, false), ("b", 2, false), ("c", 7, false)]), ["a", "b"]);
+    assert_eq!(leaving(&[("a", 0, false), ("b", 2, true), ("c", 7, true)]), ["b", "c"]);
+}
