@@ -39,9 +39,9 @@ const SLACK_S: f64 = 0.03;
 const STARVED_MORE_MAX: f64 = 1.5;
 const CONTROLS_KEPT: usize = 16;
 const RESULTS_KEPT: usize = 4;
-/// How many of the job's timed runs of steps show that it is no faster without the hosts, and how many that it is.
-const RUNS_TO_REFUTE: usize = 4;
-const RUNS_TO_CONFIRM: usize = 12;
+/// The job's pace without the hosts is known after so many timed runs of steps, or after fewer that have taken long.
+const RUNS_COMPARED: usize = 12;
+const LONG_RUNS_COMPARED: (usize, Duration) = (4, Duration::from_secs(60));
 const GAIN_MIN: f64 = 1.05;
 
 /// Hosts of one machine that were left out together.
@@ -96,14 +96,13 @@ impl Case {
     fn has_gained(&self, state: &State, left_at: Instant) -> Option<bool> {
         let health = &state.jobs[&self.job].live.health;
         let runs = health.pace.since(left_at);
-        // A mean, as `step_with_s` is. Slow steps are part of the pace, and a median would hide them on this side only.
-        let step_s = (runs.len() >= RUNS_TO_REFUTE).then(|| runs.iter().sum::<f64>() / runs.len() as f64)?;
-        if GAIN_MIN * step_s < self.step_with_s {
-            (runs.len() >= RUNS_TO_CONFIRM).then_some(true)
-        } else {
-            // Another slow host may hide the gain.
-            health.suspects.is_empty().then_some(false)
-        }
+        let is_known = runs.len() >= RUNS_COMPARED
+            || runs.len() >= LONG_RUNS_COMPARED.0 && left_at.elapsed() >= LONG_RUNS_COMPARED.1;
+        // The first steps after a restart are slower, while copies are being made.
+        let settled = is_known.then(|| &runs[runs.len() / 2..])?;
+        let has_gained = GAIN_MIN * settled.iter().sum::<f64>() / (settled.len() as f64) < self.step_with_s;
+        // Another slow host may hide the gain.
+        (has_gained || health.suspects.is_empty()).then_some(has_gained)
     }
 }
 
@@ -128,7 +127,7 @@ pub(super) async fn follow(term: Arc<Term>, case: Case) {
         }
         gained = gained.or_else(|| case.has_gained(state, left_at));
         let why = if gained == Some(false) {
-            state.job(&case.job).live.health.tolerate(now, case.step_with_s);
+            state.job(&case.job).live.health.tolerate(now, &case.hosts, case.step_with_s);
             "the job is no faster without it"
         } else if now - unwell_at.unwrap_or(left_at) >= well_for && results.iter().all(Results::can_be_fast) {
             "it has passed its tests"

@@ -13,6 +13,7 @@ use super::symptoms::{Part, Symptom};
 const NOISE: f64 = 1.05;
 /// The share of its time that a job is taken to lose to a severe symptom, if it has never been faster.
 const SEVERE_LOSS_SHARE: f64 = 0.4;
+const STEPS_AVERAGED_MIN: u32 = 4;
 const CHOKED_LOOKS_MIN: u32 = 3;
 /// A symptom may be missing from this many looks in a row, and still be the same one.
 const LOOKS_MISSED_MAX: u32 = 3;
@@ -38,9 +39,9 @@ impl Suspect {
         self.choked_looks >= CHOKED_LOOKS_MIN
     }
 
-    /// The least seconds that a step has taken since it was first suspected.
+    /// The seconds that a step has taken since it was first suspected. After only a few, it is the least that they can be.
     pub fn step_s(&self) -> f64 {
-        self.watched_s / f64::from(self.commits + 1)
+        self.watched_s / f64::from(self.commits + u32::from(self.commits < STEPS_AVERAGED_MIN))
     }
 }
 
@@ -50,8 +51,6 @@ pub(super) struct Look {
     pub commits: u32,
     /// The seconds that a step would take without the hosts that have symptoms, if that is known.
     pub step_without_s: Option<f64>,
-    /// Whether a severe symptom counts even if the job is no slower than usual.
-    pub tries_severe: bool,
 }
 
 /// Brings `suspects` up to date with the `symptoms` of now. Returns the most seconds that one of them has cost.
@@ -80,7 +79,7 @@ pub(super) fn charge<Host: Ord>(
             severe_s: 0.0,
             cost_s: 0.0,
         });
-        let is_severe = look.tries_severe && symptoms.iter().any(|symptom| symptom.is_severe);
+        let is_severe = symptoms.iter().any(|symptom| symptom.is_severe);
         suspect.severe_s = (suspect.severe_s + if is_severe { 1.0 } else { -1.0 } * look.elapsed_s).max(0.0);
         let is_choked = matches!(symptoms[..], [Symptom { part: Part::Link, is_severe: true, .. }]);
         let earlier_looks = if suspect.looks_missed <= 1 { suspect.choked_looks } else { 0 };

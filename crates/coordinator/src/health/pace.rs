@@ -62,6 +62,10 @@ impl Pace {
         median(self.runs.iter().map(|run| -scaled_s(run))).map(|negated_s| -negated_s)
     }
 
+    pub fn latest_s(&self) -> Option<f64> {
+        self.runs.back().map(|run| run.step_s)
+    }
+
     /// The seconds of a step in each run that has ended since `start`.
     pub fn since(&self, start: Instant) -> Vec<f64> {
         self.runs.iter().filter(|run| run.ended_at > start).map(|run| run.step_s).collect()

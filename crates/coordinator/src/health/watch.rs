@@ -31,7 +31,7 @@ const REGROUP_MIN_S: f64 = 4.0;
 const STATE_BYTES_PER_S: f64 = 200e6;
 /// Weights and AdamW's two moments.
 const STATE_BYTES_PER_PARAMETER: u64 = 12;
-/// After a trial that gained nothing, a job must be this much slower again before the next.
+/// After a trial that gained nothing, a job must be this much slower again before it next suspects those hosts.
 const SLOWER_THAN_TOLERATED: f64 = 1.5;
 const TOLERATED_FOR: Duration = Duration::from_secs(300);
 const INHERITED_RUNS: usize = 12;
@@ -51,14 +51,21 @@ pub(crate) struct JobHealth {
     waited_s: f64,
     times_stuck: u32,
     pub(super) suspects: BTreeMap<HostId, Suspect>,
-    /// Until when it puts up with steps of so many seconds, and how many trials have gained nothing.
-    tolerated: Option<(Instant, f64, u32)>,
+    /// The hosts without which it was no faster.
+    tolerated: BTreeMap<HostId, Tolerated>,
     /// Hosts that have just been left out, whose checkups are yet to start.
     new_cases: Vec<Case>,
     /// The hosts that it has avoided: when last, and how often in a row.
     pub(super) avoided: BTreeMap<HostId, (Instant, u32)>,
     /// What it waits for, if its step is overdue.
     pub stall: Option<Stall>,
+}
+
+struct Tolerated {
+    until: Instant,
+    /// The seconds of a step with the host, and without it.
+    step_s: f64,
+    earlier_trials: u32,
 }
 
 impl JobHealth {
@@ -99,10 +106,20 @@ impl JobHealth {
         (0..INHERITED_RUNS).for_each(|_| self.pace.add_run(Instant::now(), step_s, hosts));
     }
 
-    /// Notes that steps took `step_s` with some hosts, and no less without them.
-    pub(super) fn tolerate(&mut self, now: Instant, step_s: f64) {
-        let trials = self.tolerated.map_or(0, |(until, _, trials)| trials + u32::from(until <= now));
-        self.tolerated = Some((now + TOLERATED_FOR * (1 << trials.min(6)), step_s, trials));
+    /// Notes that steps took `step_s` with `hosts`, and no less without them.
+    pub(super) fn tolerate(&mut self, now: Instant, hosts: &[HostId], step_s: f64) {
+        for host in hosts {
+            let earlier_trials = self.tolerated.get(host).map_or(0, |it| it.earlier_trials + 1);
+            let until = now + TOLERATED_FOR * (1 << earlier_trials.min(6));
+            self.tolerated.insert(host.clone(), Tolerated { until, step_s, earlier_trials });
+        }
+    }
+
+    fn tolerates(&self, now: Instant, host: &HostId) -> bool {
+        let step_s = self.pace.latest_s().unwrap_or(0.0).max(self.waited_s - VITALS_EVERY.as_secs_f64());
+        self.tolerated
+            .get(host)
+            .is_some_and(|it| now < it.until && step_s < SLOWER_THAN_TOLERATED * it.step_s)
     }
 }
 
@@ -183,19 +200,13 @@ fn readings(state: &State, job: &JobId, now: Instant) -> Vec<Reading> {
 
 /// Returns the seconds that the job's suspects have cost it.
 fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64) -> f64 {
-    let found = symptoms::find(&readings(state, job, now));
+    let mut found = symptoms::find(&readings(state, job, now));
+    let health = &state.jobs[job].live.health;
+    found.retain(|&rank, _| !health.tolerates(now, &health.members[rank].0));
     let spares = if found.is_empty() { 0 } else { spares(state, job, now) };
-    let JobHealth { pace, members, suspects, tolerated, commits_since_look, .. } =
-        &mut state.job(job).live.health;
-    let tolerated_s = tolerated.filter(|(until, ..)| now < *until).map(|(_, step_s, _)| step_s);
+    let JobHealth { pace, members, suspects, commits_since_look, .. } = &mut state.job(job).live.health;
     let usual_s = pace.usual_s(members.len() - found.len().saturating_sub(spares));
-    let look = Look {
-        elapsed_s,
-        commits: std::mem::take(commits_since_look),
-        step_without_s: usual_s
-            .map(|usual_s| usual_s.max(SLOWER_THAN_TOLERATED * tolerated_s.unwrap_or(0.0))),
-        tries_severe: tolerated_s.is_none(),
-    };
+    let look = Look { elapsed_s, commits: std::mem::take(commits_since_look), step_without_s: usual_s };
     let first = found.first_key_value().map(|(&rank, symptoms)| (&members[rank].0, symptoms.clone()));
     let cost_s =
         cost::charge(suspects, found.into_iter().map(|(rank, it)| (members[rank].0.clone(), it)), &look);

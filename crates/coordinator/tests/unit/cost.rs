@@ -14,7 +14,7 @@ fn costly_at(
         let commits_by = |second: u32| (f64::from(second) / step_s) as u32;
         let commits = commits_by(second) - commits_by(second - 1);
         let symptom = ("h", vec![Symptom { part: Part::Link, is_severe, why: String::new() }]);
-        let look = Look { elapsed_s: 1.0, commits, step_without_s, tries_severe: true };
+        let look = Look { elapsed_s: 1.0, commits, step_without_s };
         charge(&mut suspects, has_symptom(second).then_some(symptom).into_iter(), &look) > 4.0
     })
 }
@@ -51,7 +51,7 @@ fn a_host_with_a_passing_or_milder_symptom_does_not_go_with_the_costliest() {
         for second in 0..10 {
             let symptom = |is_severe| vec![Symptom { part: Part::Link, is_severe, why: String::new() }];
             let sick = hosts.iter().filter(|(_, since, _)| second >= *since);
-            let look = Look { elapsed_s: 1.0, commits: 0, step_without_s: Some(1.0), tries_severe: true };
+            let look = Look { elapsed_s: 1.0, commits: 0, step_without_s: Some(1.0) };
             charge(&mut suspects, sick.map(|&(host, _, is_severe)| (host, symptom(is_severe))), &look);
         }
         acquit_bystanders(&mut suspects);
