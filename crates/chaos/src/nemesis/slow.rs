@@ -3,7 +3,9 @@
 use serde::Serialize;
 
 use super::testbed::{Node, Testbed};
-use super::{Nemesis, Remedy};
+use super::{Nemesis, RECOVERY_LIMIT_MS, Remedy};
+
+const ENDURED_MIN_S: f64 = 6.0;
 
 /// Something that makes a machine slow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -51,7 +53,15 @@ impl Ailment {
 impl<T: Testbed> Nemesis<'_, T> {
     /// `None` if the testbed cannot do that to a machine.
     pub(super) fn sicken(&mut self, node: Node, ailment: Ailment) -> Option<Remedy> {
-        let remedy = Remedy { ailing: Some((node, ailment)), ..Remedy::default() };
-        self.testbed.set_ailing(node, ailment, true).then_some(remedy)
+        let mut remedy = Remedy { ailing: Some((node, ailment)), ..Remedy::default() };
+        self.testbed.set_ailing(node, ailment, true).then_some(())?;
+        // A fast job saves two steps before a slow part has held anything up, so it must keep saving them for a while.
+        let until_s = self.testbed.now_s() + ENDURED_MIN_S;
+        while self.calm && self.testbed.now_s() < until_s && !self.testbed.recorder().has_seen_the_end() {
+            if !self.two_steps_within(RECOVERY_LIMIT_MS) {
+                remedy.complaint = Some(format!("no progress for 30 s despite {ailment:?}"));
+            }
+        }
+        Some(remedy)
     }
 }
