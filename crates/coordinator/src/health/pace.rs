@@ -22,11 +22,17 @@ struct Run {
     hosts: usize,
 }
 
+/// The run that is being timed.
+struct OpenRun {
+    began_at: Instant,
+    steps: u32,
+    computed_s: f64,
+}
+
 #[derive(Default)]
 pub(super) struct Pace {
     runs: VecDeque<Run>,
-    /// When the run that is being timed began, and its steps so far.
-    open_run: Option<(Instant, u32)>,
+    open_run: Option<OpenRun>,
 }
 
 impl Pace {
@@ -35,16 +41,18 @@ impl Pace {
         self.open_run = None;
     }
 
-    pub fn note_commit(&mut self, now: Instant, hosts: usize) {
-        let Some((began_at, steps)) = &mut self.open_run else {
-            self.open_run = Some((now, 0));
+    /// Takes the seconds for which the hosts computed the steps that were committed.
+    pub fn note_commit(&mut self, now: Instant, computed_s: f64, hosts: usize) {
+        let Some(run) = &mut self.open_run else {
+            self.open_run = Some(OpenRun { began_at: now, steps: 0, computed_s: 0.0 });
             return;
         };
-        *steps += 1;
-        if now - *began_at >= RUN_MIN || self.runs.is_empty() {
-            let step_s = (now - *began_at).as_secs_f64() / f64::from(*steps);
+        (run.steps, run.computed_s) = (run.steps + 1, run.computed_s + computed_s);
+        if now - run.began_at >= RUN_MIN || self.runs.is_empty() {
+            // A commit that follows a late one comes sooner than any step can be computed.
+            let step_s = (now - run.began_at).as_secs_f64().max(run.computed_s) / f64::from(run.steps);
             self.add_run(now, step_s, hosts);
-            self.open_run = Some((now, 0));
+            self.open_run = Some(OpenRun { began_at: now, steps: 0, computed_s: 0.0 });
         }
     }
 
@@ -69,5 +77,18 @@ impl Pace {
     /// The seconds of a step in each run that has ended since `start`.
     pub fn since(&self, start: Instant) -> Vec<f64> {
         self.runs.iter().filter(|run| run.ended_at > start).map(|run| run.step_s).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_that_was_computed_during_a_late_save_does_not_make_the_next_look_slow() {
+        let (mut pace, now) = (Pace::default(), Instant::now());
+        pace.note_commit(now, 25.0, 16);
+        pace.note_commit(now + Duration::from_secs(5), 20.0, 16);
+        assert_eq!([16, 8, 32].map(|hosts| pace.usual_s(hosts)), [20.0, 40.0, 20.0].map(Some));
     }
 }

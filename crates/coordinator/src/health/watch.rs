@@ -14,6 +14,7 @@ use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
 use trimtab_protocol::vitals::{VITALS_EVERY, Vitals};
 use trimtab_protocol::{Assignment, Fault, Report};
+use trimtab_train::StepRecord;
 
 use super::checkups::{self, Case};
 use super::cost::{self, Look, Suspect};
@@ -89,8 +90,9 @@ impl JobHealth {
         }
     }
 
-    pub fn note_commit(&mut self, now: Instant) {
-        self.pace.note_commit(now, self.members.len());
+    pub fn note_commit(&mut self, now: Instant, records: &[Arc<StepRecord>]) {
+        let computed_s = records.iter().map(|record| record.seconds.total()).sum();
+        self.pace.note_commit(now, computed_s, self.members.len());
         self.commits_since_look += 1;
         (self.has_committed, self.waited_s, self.times_stuck, self.stall) = (true, 0.0, 0, None);
     }

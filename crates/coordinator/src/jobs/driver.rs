@@ -227,7 +227,7 @@ impl Driver {
             state.hosts.entry(id.clone()).and_modify(|host| host.backoff.served(now));
         }
         let entry = state.job(&self.job);
-        entry.live.health.note_commit(now);
+        entry.live.health.note_commit(now, &new_records);
         (entry.live.strikes.kills, entry.live.trail) = Default::default();
         if entry.live.struck_at.take_if(|at| now - *at > STRIKES_FORGIVEN_AFTER).is_some() {
             entry.live.strikes.hosts.clear();
