@@ -36,8 +36,7 @@ pub fn export(records: &[impl AsRef<[u8]>]) -> Result<Vec<u8>, FormatError> {
             "the steps have too many different names for one table; choose some with --fields",
         ));
     }
-    // DuckDB does not read integers that are split into bytes.
-    let mut file = begin(&columns, Encoding::DELTA_BINARY_PACKED)?;
+    let mut file = begin(&columns)?;
     add_row_group(&mut file, &columns)?;
     Ok(file.into_inner()?)
 }
@@ -47,8 +46,7 @@ pub(crate) fn write(records: &[Bytes], rows_per_group: usize) -> Result<Unfinish
     // The schema comes first, and a column may begin in any row.
     let mut splitter = Splitter::for_records(records);
     records.chunks(rows_per_group).try_for_each(|group| splitter.split(group).map(drop))?;
-    // The high bytes of counts hardly vary, and those of a bias repeat from step to step. Apart, zstd sees both.
-    let mut file = begin(&with_templates(&mut splitter, &[])?, Encoding::BYTE_STREAM_SPLIT)?;
+    let mut file = begin(&with_templates(&mut splitter, &[])?)?;
     for group in records.chunks(rows_per_group) {
         add_row_group(&mut file, &with_templates(&mut splitter, group)?)?;
     }
@@ -123,7 +121,7 @@ fn parse_each<'a>(
     Ok(parsed)
 }
 
-fn begin(columns: &[Column], list_encoding: Encoding) -> Result<Unfinished, FormatError> {
+fn begin(columns: &[Column]) -> Result<Unfinished, FormatError> {
     let mut properties = WriterProperties::builder()
         .set_compression(Compression::ZSTD(ZstdLevel::try_new(ZSTD_LEVEL)?))
         .set_statistics_enabled(EnabledStatistics::None)
@@ -132,7 +130,6 @@ fn begin(columns: &[Column], list_encoding: Encoding) -> Result<Unfinished, Form
     let mut fields = Vec::new();
     for Column { name, is_list, values, .. } in columns {
         let (physical, converted, encoding) = match values {
-            Values::Integers(_) if *is_list => (Physical::INT64, ConvertedType::NONE, list_encoding),
             Values::Integers(_) => (Physical::INT64, ConvertedType::NONE, Encoding::DELTA_BINARY_PACKED),
             Values::Floats(_) => (Physical::DOUBLE, ConvertedType::NONE, Encoding::PLAIN),
             Values::Texts(_) => (Physical::BYTE_ARRAY, ConvertedType::UTF8, Encoding::PLAIN),
