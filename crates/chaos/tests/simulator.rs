@@ -172,6 +172,11 @@ fn a_commit_before_the_second_copy_is_caught() {
 }
 
 #[test]
+fn a_move_of_history_that_copies_nothing_is_caught() {
+    assert_caught(Bug::MovesWithoutCopying, Promise::EnoughCopies);
+}
+
+#[test]
 fn a_missing_fsync_is_caught() {
     assert_caught(Bug::NoFsync, Promise::EnoughCopies);
     // Not only by the look at the disks: a loss of power really loses the step.

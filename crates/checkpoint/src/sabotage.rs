@@ -31,6 +31,8 @@ pub enum Bug {
     SweepsWithALapsedLease,
     /// Entries are added to a gradient log that one of its holders has lost.
     ContinuesAnIncompleteLog,
+    /// A sealed file leaves one disk without having reached another.
+    MovesWithoutCopying,
 }
 
 #[cfg(feature = "sabotage")]

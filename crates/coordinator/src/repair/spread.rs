@@ -10,6 +10,7 @@ use std::{collections::BTreeMap, future::poll_fn, pin::pin, task::Poll};
 
 use futures::{StreamExt, stream};
 use trimtab_checkpoint::files::FileId;
+use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::history;
 use trimtab_recovery::inventory::Inventory;
 use trimtab_recovery::spread::{Content, Move, Site, plan};
@@ -95,7 +96,7 @@ impl Spread {
         if is_in_use() {
             return false;
         }
-        for (index, name) in names.iter().enumerate() {
+        for (index, name) in names.iter().enumerate().filter(|_| !planted(Bug::MovesWithoutCopying)) {
             if let Some(target) = to.map(|to| &inventory.hosts[to]) {
                 let is_linked = inventory.link(target, names[..index].first(), name).await;
                 if !is_linked && !inventory.write(target, name, None).await {
