@@ -2,7 +2,7 @@
 """What a long history costs: 512 experts, 8 layers and 128 hosts, on a local pool of that many hosts.
 
 The job trains a few real steps. Its history is then extended to `--steps` through the code that saves real ones, and the
-pool is started again. This prints one JSON object. It needs 23 kB of disk for each step, and pandas.
+pool is started again. This prints one JSON object. It needs 33 kB of disk for each step, and pandas.
 
     cargo build --release -p trimtab-cli -p trimtab-host --bins --example long_history
     bench/pool/history.py --data data/reference --steps 200000
@@ -141,8 +141,9 @@ def measure(pool, job_file, options):
     for file in (file for disk in disks for file in disk.glob("long.*") if file.suffix != ".card"):
         if int(file.name.split(".")[1]) > paused_at:
             file.unlink()
-    extend = [options.programs / "examples/long_history", "long", str(options.steps), *disks]
-    figures = {"steps": options.steps, **json.loads(subprocess.run(extend, check=True, stdout=subprocess.PIPE).stdout)}
+    extend = [options.programs / "examples/long_history", "long", str(options.steps), str(options.steps_per_file), *disks]
+    figures = {"steps": options.steps, "steps_per_file": options.steps_per_file, "hosts": options.hosts}
+    figures |= json.loads(subprocess.check_output(extend))
 
     pool("cluster", "up", "--hosts", options.hosts)
     pool.until("jobs/long", lambda job: job["saved_step"] == options.steps)
@@ -177,6 +178,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--data", type=Path, required=True)
     parser.add_argument("--steps", type=int, default=200_000, help="few enough, such as 100, give the figures of a young job")
+    parser.add_argument("--steps-per-file", type=int, default=0, help="seal this often, to have as many files as a far longer job")
     parser.add_argument("--hosts", type=int, default=128)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--programs", type=Path, default=ROOT / "target/release")

@@ -1,6 +1,7 @@
 //! Extends a paused job's history on the disks of a stopped pool, through the code that saves real steps.
 //!
-//! `bench/pool/history.py` runs it as `long_history JOB LAST_STEP DISK DISK`, where the disks hold the job's manifest.
+//! `bench/pool/history.py` runs it as `long_history JOB LAST_STEP STEPS_PER_FILE DISK DISK`. The disks hold the job's
+//! manifest, and `STEPS_PER_FILE` is 0 for sealed files of the usual size.
 //! The records are made up, for 4 million tokens a step on 128 hosts. The state stays that of the newest real step.
 
 use std::{path::PathBuf, sync::Arc, time::Instant};
@@ -88,9 +89,13 @@ fn advance(record: &mut StepRecord, job: &Job, noise: &mut Noise) {
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments = Vec::from_iter(std::env::args().skip(1));
     let (id, last_step): (JobId, u64) = (arguments[0].parse()?, arguments[1].parse()?);
+    let (steps_per_save, platform) = match arguments[2].parse()? {
+        0 => (STEPS_PER_SAVE, Platform::REAL),
+        steps_per_file => (steps_per_file, Platform { seal_bytes: 0, ..Platform::REAL }),
+    };
     let own = Peer { id: "own".parse()?, address: "".into() };
     let open = |folder| BlobStore::new(own.id.clone(), Arc::new(LocalDisk::new(PathBuf::from(folder))));
-    let disks = Vec::from_iter(arguments[2..].iter().map(open));
+    let disks = Vec::from_iter(arguments[3..].iter().map(open));
     let endpoint = Endpoint::new(Arc::new(InMemory::default()), Secret::generate(), false);
     let (client, copyset) = (FileClient::new(endpoint, Some(disks[0].clone())), [own.clone()]);
     let put =
@@ -113,12 +118,11 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let generation = GenerationId { job: id, number: newest(Kind::Manifest)?.generation + 10 };
     let (mut saved_step, started) = (manifest.step, Instant::now());
     let head = Head { id: newest(Kind::Manifest)?.clone(), manifest, open_segments: Vec::new() };
-    let mut writer =
-        ManifestWriter::new(&job, &generation, Some(&head), &copyset, &client, Platform::REAL).await;
+    let mut writer = ManifestWriter::new(&job, &generation, Some(&head), &copyset, &client, platform).await;
     let (mut noise, mut manifests) = (Noise(blake3::Hasher::new().finalize_xof()), Vec::<FileId>::new());
     let (mut json_bytes, mut json_records, mut slowest_seconds) = (0, 0, 0.0_f64);
     while saved_step < last_step {
-        let step = last_step.min(saved_step + STEPS_PER_SAVE);
+        let step = last_step.min(saved_step + steps_per_save);
         while record.step < step {
             advance(&mut record, &job, &mut noise);
             let no_drops = StepDrops { inline: vec![0].into(), parts: Vec::new() };
@@ -129,7 +133,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             let mut name = file.clone();
             (name.step, name.generation) = (step, generation.number);
             renamed.push(Shard { file: name.after(saved_step), chunks: chunks.clone() });
-            for disk in disks.iter().filter(|_| step + 2 * STEPS_PER_SAVE > last_step) {
+            for disk in disks.iter().filter(|_| step + 2 * steps_per_save > last_step) {
                 disk.link(file, &renamed[renamed.len() - 1].file).await?;
             }
         }

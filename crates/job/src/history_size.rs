@@ -18,9 +18,9 @@ const RECORD_BYTES: u64 = 1024;
 const RECORD_BYTES_PER_EXPERT: u64 = 14;
 const RECORD_BYTES_PER_HOST: u64 = 24;
 /// A sealed record, as measured with 4 million tokens a step. Smaller batches have smaller counts, and take less.
-const SEALED_BYTES: u64 = 256;
+const SEALED_BYTES: u64 = 512;
 const SEALED_BYTES_PER_EXPERT: u64 = 3;
-const SEALED_BYTES_PER_HOST: u64 = 2;
+const SEALED_BYTES_PER_HOST: u64 = 3;
 const SEALED_BYTES_PER_SOURCE: u64 = 4;
 
 impl JobSpec {
