@@ -72,6 +72,7 @@ shows three things that it left out.
 A fourth came to light when a change of routing shifted that test's timing: a disk held four steps of the new generation, 1.12 times the estimate. A pinned step outlives its turn, and
 the repairer pins the job during each pass. The estimate had that step too for a while, and the next shift of timing then made it too large by the same test.
 So the repairer now removes the old generation's files before it copies anything, and lets go of a running job once it has read its manifest. The pinned step and the old ones no longer meet.
+Nor do the old generation's leftovers and the repaired copies, which the estimate still added up. The fullest disk then reached only 74% of it, so it now takes the larger of the two.
 
 Admission now asks for free space that holds the fullest host's files, as well as a quarter to spare on the usual host. A second figure has all three, and is about 48 GiB for b1 on five hosts.
 `the_disk_estimate_covers_the_loss_of_any_host` compares both with the fullest disk, which reached 81 to 95% of the second. At first we refused jobs by the second figure. That turned away

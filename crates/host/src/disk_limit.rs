@@ -45,20 +45,23 @@ impl<'a> DiskLimit<'a> {
         let (listings, mut credit_bytes) = (listings.await.map_err(file_fault)?, u64::MAX);
         for (peer, listing) in copyset.iter().zip(listings) {
             let used = listing.files.iter().map(|held| held.id.bytes).fold(0, u64::saturating_add);
-            let room =
-                room_after(bytes, used, listing.free_bytes, self.estimate_bytes).map_err(|missing| {
-                    let (used, free) = (ByteSize(used), ByteSize(listing.free_bytes));
-                    Fault::DiskFull {
-                        host: peer.id.clone(),
-                        // The reserve grows with the free space, and the job should save more than this one file.
-                        free_bytes_needed: free
-                            .0
-                            .saturating_add(missing.saturating_add(bytes).saturating_mul(2)),
-                        why: format!(
-                            "the job has {used} there, and the {free} that are free must stay for other jobs"
-                        ),
-                    }
-                })?;
+            let room = room_after(
+                bytes,
+                [used, listing.stored_bytes],
+                listing.free_bytes,
+                self.estimate_bytes,
+            )
+            .map_err(|missing| {
+                let (used, free) = (ByteSize(used), ByteSize(listing.free_bytes));
+                Fault::DiskFull {
+                    host: peer.id.clone(),
+                    // The reserve grows with the free space, and the job should save more than this one file.
+                    free_bytes_needed: free.0.saturating_add(missing.saturating_add(bytes).saturating_mul(2)),
+                    why: format!(
+                        "the job has {used} there, and the {free} that are free must stay for other jobs"
+                    ),
+                }
+            })?;
             credit_bytes = credit_bytes
                 .min(room / (CREDIT_SHARES_PER_HOST * members.len() as u64))
                 .min(used / CREDIT_SHARES_OF_USED);
@@ -74,10 +77,13 @@ impl<'a> DiskLimit<'a> {
 }
 
 /// What a job may still add to a disk once it has written `bytes` there, or else how much room it lacks for them.
-fn room_after(bytes: u64, used: u64, free: u64, estimate: u64) -> Result<u64, u64> {
+/// `used` is what it has there, and `stored` what all jobs have.
+fn room_after(bytes: u64, [used, stored]: [u64; 2], free: u64, estimate: u64) -> Result<u64, u64> {
+    // The job that has filled a disk leaves the whole disk's reserve, of which the others may then take most.
+    let reserve = disk_reserve(free.saturating_add(if used >= stored / 2 { stored } else { used }));
     let available = used.saturating_add(free);
     let (limit, needed) =
-        (estimate.clamp(available - disk_reserve(available), available), used.saturating_add(bytes));
+        (estimate.clamp(available.saturating_sub(reserve), available), used.saturating_add(bytes));
     limit.checked_sub(needed).ok_or_else(|| needed - limit)
 }
 
@@ -89,18 +95,24 @@ mod tests {
     fn a_job_that_keeps_growing_leaves_a_quarter_of_a_small_disk_and_less_of_a_large_one() {
         for (step_bytes, estimate) in [(1, 0), (7, 100), (240, 300), (2000, 100)] {
             let mut used = 0;
-            while room_after(step_bytes, used, 1000 - used, estimate).is_ok() {
+            while room_after(step_bytes, [used; 2], 1000 - used, estimate).is_ok() {
                 used += step_bytes;
             }
             assert!(used <= 750 && used + step_bytes > 750, "{used}");
         }
-        assert_eq!(room_after(0, 0, 400 << 20, 0), Ok(359 << 20));
+        assert_eq!(room_after(0, [0; 2], 400 << 20, 0), Ok(359 << 20));
+    }
+
+    #[test]
+    fn the_job_that_has_most_of_a_disk_stops_first() {
+        assert_eq!(room_after(10, [550, 750], 250, 0), Err(10));
+        assert_eq!(room_after(10, [150, 750], 250, 0), Ok(140));
     }
 
     #[test]
     fn within_its_estimate_a_job_may_take_the_reserve_but_never_more_than_is_free() {
-        assert_eq!(room_after(10, 80, 20, 100), Ok(10));
-        assert_eq!(room_after(10, 80, 4, 100), Err(6));
-        assert_eq!(room_after(4, 60, 20, 34), Err(4));
+        assert_eq!(room_after(10, [80; 2], 20, 100), Ok(10));
+        assert_eq!(room_after(10, [80; 2], 4, 100), Err(6));
+        assert_eq!(room_after(4, [60; 2], 20, 34), Err(4));
     }
 }

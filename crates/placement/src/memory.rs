@@ -265,13 +265,14 @@ impl MemoryModel {
         // Repair gives one host all that a lost one held, so that copysets stay few.
         let (repaired, next) = (step_bytes(hosts, save.copies), step_bytes(survivors, 0));
         let saved_steps = SAVED_STEPS_HELD + self.spec.steps.checked_div(save.keep_every).unwrap_or(0);
-        // The lost generation's files, its unfinished step among them, stay until the repairer's next pass. By then the
-        // survivors may have written all that they would hold anyway. That pass pins one step more, but removes those files first.
-        let unrepaired = step_bytes(hosts, 0) + (SAVED_STEPS_HELD + 1) * next;
+        // The survivors may write all that they would hold anyway before the repairer's next pass. Beside that lie either the
+        // lost generation's files with its unfinished step, or the steps that were repaired once those had been removed.
+        let written_since = (SAVED_STEPS_HELD + 1) * next;
         let [usual, fullest] =
             [save.copies.min(hosts) as u64 * self.state_bytes(hosts), step_bytes(hosts, 0)]
                 .map(|bytes| bytes.saturating_mul(saved_steps.saturating_add(1)));
-        [usual, fullest, repaired.max(next).saturating_mul(saved_steps).saturating_add(unrepaired)]
+        let earlier = fullest.max(repaired.max(next).saturating_mul(saved_steps));
+        [usual, fullest, earlier.saturating_add(written_since)]
     }
 
     fn experts_held(&self, share: Share) -> u64 {

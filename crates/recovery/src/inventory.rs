@@ -26,7 +26,7 @@ pub struct HostInventory {
     pub in_backoff: bool,
     /// The free space that it reported.
     pub free_bytes: u64,
-    /// The size of the files that it listed. What forks share counts once.
+    /// The size of the files of all jobs. What forks share counts once.
     pub listed_bytes: u64,
     pub gone: CancellationToken,
 }
@@ -80,8 +80,7 @@ impl Inventory {
                 continue;
             };
             host.free_bytes = listing.free_bytes;
-            let contents = listing.files.iter().map(|held| (*held.id.hash().as_bytes(), held.id.bytes));
-            host.listed_bytes = BTreeMap::from_iter(contents).into_values().fold(0, u64::saturating_add);
+            host.listed_bytes = listing.stored_bytes;
             for held in listing.files {
                 let holders =
                     inventory.jobs.entry(held.id.job.clone()).or_default().entry(held.id).or_default();

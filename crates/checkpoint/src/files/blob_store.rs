@@ -76,6 +76,8 @@ pub struct DiskListing {
     pub files: Vec<Held>,
     /// The space left.
     pub free_bytes: u64,
+    /// What the files of all jobs take, listed or not. What forks share counts once.
+    pub stored_bytes: u64,
 }
 
 /// A host's files. Cheap to clone.
@@ -225,6 +227,9 @@ impl BlobStore {
         // fails, as on a disk that has become read-only, the files can still be read but do not count as
         // copies.
         let durable = with_timeout(0, self.0.disk.sync_folder()).await.is_ok();
+        let contents =
+            names.iter().map(|(name, length)| (FileId::hash_in_name(name).unwrap_or(name), *length));
+        let stored_bytes = BTreeMap::from_iter(contents).into_values().fold(0, u64::saturating_add);
         let damaged = self.0.damaged.lock();
         let mut files: Vec<Held> = names
             .into_iter()
@@ -233,7 +238,7 @@ impl BlobStore {
             .map(|(id, length)| Held { damaged: !durable || length != id.bytes || damaged.contains(&id), id })
             .collect();
         files.sort_by(|left, right| left.id.cmp(&right.id));
-        Ok(DiskListing { files, free_bytes })
+        Ok(DiskListing { files, free_bytes, stored_bytes })
     }
 
     /// Rereads old files to detect bit rot, and removes partial files of interrupted writes. It never

@@ -106,6 +106,11 @@ impl FileId {
         (id.to_string() == name).then_some(id)
     }
 
+    /// The part of a name that tells its content, without the cost of checking the rest.
+    pub(super) fn hash_in_name(name: &str) -> Option<&str> {
+        name.split('.').nth(4)
+    }
+
     /// The step that was committed last when this file was written; 0 if none was.
     pub fn previous_saved_step(&self) -> u64 {
         self.step.saturating_sub(self.skipped_steps).saturating_sub(1)
