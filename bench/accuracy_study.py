@@ -2,9 +2,13 @@
 """Held-out loss and drops of `steer` against a dropless auxiliary loss, over paired seeds, with `trimtab run`.
 
     bench/accuracy_study.py --jobs reference mixtures --rules steer aux=0.03 --seeds 1 2 3
+    bench/accuracy_study.py --jobs wide --rules steer,balance.capacity_factor=1.05 aux=0.01 --seeds 1 2 3 4 5 6
+    bench/accuracy_study.py --jobs long --rules e16754d --program OTHER/target/release/trimtab --commit e16754d --threads 8
     bench/accuracy_study.py                    only prints the table of records/accuracy.jsonl
+    bench/accuracy_study.py --plot docs/balance/long.png        also draws the curves of `long`, with matplotlib
 
-A seed fixes the batches and the initial weights. A run's result does not depend on its cores.
+A seed fixes the batches and the initial weights. A run's result does not depend on its cores. A run of `wide` takes
+about 17 core-minutes, one of `long` 5 core-hours, and one of `sharp` or `top-1` 2 core-minutes.
 """
 
 import argparse
@@ -118,19 +122,26 @@ def train(options, data, job, rule, seed):
         print(json.dumps(record), file=records)
 
 
-def table(records):
-    """Each rule's loss is compared with steer's on the seeds that both have."""
+def read(records):
+    """For each job and rule, the newest record of each seed."""
     runs = defaultdict(dict)
     for record in map(json.loads, records.read_text().splitlines()):
         runs[record["job"], record["rule"]][record["seed"]] = record
-    print("| Job | Rule | Seeds | Held-out | Over capacity, % | Dropped, % | Hottest | Steer above it, % | Worst source |")
-    print("|---" * 9 + "|")
+    return runs
+
+
+def table(runs):
+    """Each rule's loss is compared with steer's on the seeds that both have."""
+    print("| Job | Rule | Seeds | Held-out | Over capacity, % | Dropped, % | Rerouted, % | Hottest | Steer above it, % | Worst source |")
+    print("|---" * 10 + "|")
     for (job, rule), seeds in sorted(runs.items()):
-        loss, over, dropped = (mean(r[key] for r in seeds.values()) for key in ("heldout_loss", "over_capacity", "dropped"))
+        loss = mean(record["heldout_loss"] for record in seeds.values())
+        keys = ("over_capacity", "dropped", "rerouted")
+        shares = " | ".join(f"{100 * mean(record.get(key, 0) for record in seeds.values()):.4f}" for key in keys)
         hottest = max(record["hottest_expert"] for record in seeds.values())
         pairs = [(ours, seeds[seed]) for seed, ours in runs.get((job, "steer"), {}).items() if seed in seeds]
         compared = comparison(pairs) if pairs and rule != "steer" else " | "
-        print(f"| {job} | {rule} | {len(seeds)} | {loss:.4f} | {100 * over:.4f} | {100 * dropped:.4f} | {hottest} | {compared} |")
+        print(f"| {job} | {rule} | {len(seeds)} | {loss:.4f} | {shares} | {hottest} | {compared} |")
 
 
 def comparison(pairs):
@@ -141,6 +152,26 @@ def comparison(pairs):
     error = f" ± {stdev(above) / len(above) ** 0.5:.2f}" if len(above) > 1 else ""
     worst = max(mean(percent_above(lambda run: run["heldout_by_source"][name])) for name in workspace.SOURCES)
     return f"{mean(above):+.2f}{error} | {worst:+.2f}"
+
+
+def plot(runs, file):
+    """The held-out loss of `long`, with one panel for each seed."""
+    from matplotlib.figure import Figure  # Only the plot needs it.
+
+    rules = sorted(rule for job, rule in runs if job == "long")
+    seeds = sorted({seed for rule in rules for seed in runs["long", rule]})
+    figure = Figure(figsize=(4 * len(seeds), 4), layout="constrained")
+    panels = figure.subplots(1, len(seeds), sharey=True, squeeze=False)[0]
+    for panel, seed in zip(panels, seeds):
+        for colour, rule in enumerate(rules):
+            if record := runs["long", rule].get(seed):
+                curve = record["curve"]
+                panel.plot([*map(int, curve)], [*curve.values()], f"C{colour}", label=rule)
+        panel.set(title=f"Seed {seed}", xlabel="Step", ylim=(1.5, 3.2))
+        panel.grid(alpha=0.3)
+    panels[0].set_ylabel("Held-out loss")
+    panels[0].legend(fontsize="small")
+    figure.savefig(file, dpi=100)
 
 
 def main():
@@ -156,6 +187,7 @@ def main():
     add("--data", type=Path, help="a folder that holds the prepared sets `reference`, `reference-bytes` and `reference-32k`")
     add("--scratch", type=Path, help="where runs save their steps")
     add("--records", type=Path, default=RECORDS)
+    add("--plot", type=Path, help=plot.__doc__)
     options = parser.parse_args()
     started = []
     with ThreadPoolExecutor(max(1, options.cores // options.threads)) as pool:
@@ -166,7 +198,10 @@ def main():
             started.append(pool.submit(train, options, data.resolve(), job, rule, seed))
     for run in started:
         run.result()
-    table(options.records)
+    runs = read(options.records)
+    table(runs)
+    if options.plot:
+        plot(runs, options.plot)
 
 
 if __name__ == "__main__":
