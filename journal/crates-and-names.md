@@ -76,7 +76,7 @@ serialize its compare-and-swaps; they are now one type, `TermStore`. Neither the
 | A lock for each | The same problem, plus a lock order. |
 | **One lock, with the decisions taken out of it** | Chosen. The tasks gather a snapshot, call a pure function and apply its answer. |
 
-The pure decisions are `register/staleness` (is the store current), `adoption.rs` (which step to restore), both in `recovery`, and `jobs/blame.rs`
+The pure decisions are `register/staleness` (is the store current), `jobs/adoption.rs` (which step to restore) and `jobs/blame.rs`
 (which host to leave out, and whether the job has failed). Their unit tests include the cases that
 [simulator seeds once found](an-old-store.md). Every write of a job's record now asserts that its step, generation and version do not go
 down, and that a saved step does not change.

@@ -10,7 +10,7 @@ resizing a job costs about one step. The danger moves from waiting to thrashing.
 
 ## Each rule, taken out
 
-On the model pool of `crates/scheduler/src/tests`, where a change costs 0.3 s and the unsaved step. *Busy day*: 200 jobs of 40 users on
+On the model pool of `crates/coordinator/src/scheduler/tests`, where a change costs 0.3 s and the unsaved step. *Busy day*: 200 jobs of 40 users on
 32 hosts, half of them one user's. *Large*: the share of an hour that goes to a 32-host job, among four users' streams of small jobs,
 its owner's included; even is 25%. *Turns*: starts and stops of one of two jobs that each need the whole pool, in an hour.
 

@@ -7,7 +7,7 @@ So there are two stores behind three calls, `get`, `list` and `swap`, and one se
 
 ## What a commit costs
 
-`crates/metastore/examples/commit_latency.rs`: swaps of one 2 KiB record, one after another for 5 s. Three etcd 3.4.23 members on loopback, without
+`crates/coordinator/examples/commit_latency.rs`: swaps of one 2 KiB record, one after another for 5 s. Three etcd 3.4.23 members on loopback, without
 TLS, sharing one disk. The 32-core machine had a load of about 220, so these are upper bounds; each row is one run.
 
 | | Median | 99th percentile | Worst |

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use trimtab_metastore::MetaStore;
 use trimtab_net::Endpoint;
 use trimtab_protocol::Platform;
 use trimtab_protocol::recompute::Recomputer;
 
+use crate::metastore::MetaStore;
 use crate::policy::Policy;
 
 /// What a coordinator is built from.

@@ -7,12 +7,15 @@
 //!   store and from an inventory of the hosts' disks.
 //! - Nothing of a step is shown before its swap has succeeded.
 //!
-//! Job records, inventories of the disks and the register are in `trimtab_recovery`. Each module here imports only
-//! those above it.
+//! Each module imports only those above it.
 //!
 //! | Module | Contents |
 //! |---|---|
-//! | `policy`, `config` | The scheduler's interface, and what a coordinator is built from. |
+//! | [`metastore`] | Compare-and-swap on etcd or SQLite. |
+//! | `record`, `inventory` | What the store says about a job, and what the hosts' disks hold. |
+//! | `register` | Decides whether the store is current. |
+//! | `policy`, `scheduler` | Which job runs on which hosts: the interface, and the fair-share policy. |
+//! | `config` | What a coordinator is built from. |
 //! | `election` | The leader's lease, and its compare-and-swap writes to the metadata store. |
 //! | `term` | What the leader knows of hosts and jobs, and the signals that wake its tasks. |
 //! | `register_sync` | Reads and writes the register, in the store and on the hosts. |
@@ -27,11 +30,16 @@ mod api;
 mod config;
 mod election;
 mod health;
+mod inventory;
 mod jobs;
 mod membership;
+pub mod metastore;
 mod policy;
+mod record;
+mod register;
 mod register_sync;
 mod repair;
+mod scheduler;
 mod server;
 mod term;
 
@@ -47,8 +55,9 @@ pub use health::Stall;
 pub use jobs::assign::host_shapes;
 pub use jobs::output::MODEL_OUTPUT;
 pub use policy::{Claim, Grant, Offer, Policy};
+pub use record::{DesiredState, Recovery, StopMarker, Submission};
+pub use register::accounts::Account;
+pub use register::quarantine::SuspectSteps;
+pub use scheduler::fair_share::{FairShare, hosts_wanted};
 pub use server::{Role, serve};
 pub use term::job::Copies;
-pub use trimtab_recovery::record::{DesiredState, Recovery, StopMarker, Submission};
-pub use trimtab_recovery::register::accounts::Account;
-pub use trimtab_recovery::register::quarantine::SuspectSteps;

@@ -3,19 +3,19 @@
 use std::sync::Arc;
 
 use tokio::sync::watch;
-use trimtab_metastore::MetaStoreError;
 use trimtab_net::Acceptor;
 
 use crate::api::leader::Leader;
 use crate::config::CoordinatorConfig;
 use crate::election::store::{Deposed, POLL, TermStore};
 use crate::election::{Stopped, Tenure};
+use crate::metastore::MetaStoreError;
+use crate::register::Memory;
 use crate::register_sync::upkeep;
 use crate::repair::Repairer;
 use crate::repair::sweep::ImportLock;
 use crate::term::{State, Term};
 use crate::{election, jobs, membership, register_sync};
-use trimtab_recovery::register::Memory;
 
 /// What this server is at the moment.
 #[derive(Clone, Default)]

@@ -22,8 +22,8 @@ use tracing_subscriber::filter::filter_fn;
 use tracing_subscriber::layer::{Context, Layer};
 use tracing_subscriber::registry::LookupSpan;
 use trimtab_checkpoint::JobId;
+use trimtab_coordinator::metastore::{MetaStore, MetaStoreError};
 use trimtab_coordinator::{JobState, JobView, Leader, LeaderError, MODEL_OUTPUT, Role};
-use trimtab_metastore::{MetaStore, MetaStoreError};
 
 use crate::api::LogLine;
 

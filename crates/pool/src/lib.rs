@@ -1,6 +1,5 @@
-//! The shared pool: users and permissions, the scheduler, and the HTTP API with its client.
+//! The shared pool: users and permissions, and the HTTP API with its client.
 //!
-//! - [`FairShare`] adapts `trimtab_scheduler`, which divides the hosts among jobs, to the coordinator.
 //! - `server` serves the API, the dashboard and the metrics. [`api`] has the request and response types, and
 //!   [`Client`] is the client.
 //! - `archive` copies jobs to a folder or to S3, and restores them.
@@ -12,7 +11,6 @@ pub mod api;
 mod archive;
 mod client;
 mod job_log;
-mod policy;
 mod printable;
 mod scalars;
 mod server;
@@ -21,7 +19,6 @@ mod token;
 
 pub use client::{Client, ClientConfig, ClientError};
 pub use job_log::collect_job_logs;
-pub use policy::FairShare;
 pub use printable::printable;
 pub use scalars::Scalars;
 pub use server::{ApiConfig, ServeError, TlsFiles, estimate, openapi, serve};

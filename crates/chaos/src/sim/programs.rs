@@ -78,7 +78,7 @@ pub async fn server(layout: Layout, network: SimNetwork, store: SimMetaStore, cl
         recomputer: host::recomputer(endpoint.clone(), PLATFORM, None),
         store: Arc::new(store),
         endpoint,
-        policy: Box::new(|| Box::new(trimtab_pool::FairShare::default())),
+        policy: Box::new(|| Box::new(trimtab_coordinator::FairShare::default())),
         platform: PLATFORM,
     };
     let (role, roles) = watch::channel(Role::default());

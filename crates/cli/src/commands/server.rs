@@ -7,9 +7,9 @@ use std::sync::Arc;
 use anyhow::Context;
 use tokio::sync::watch;
 use trimtab_coordinator as coordinator;
-use trimtab_coordinator::{CoordinatorConfig, Role};
-use trimtab_metastore::{Embedded, Etcd, EtcdMember, MetaStore};
-use trimtab_pool::{ApiConfig, FairShare, ServeError, TlsFiles, Token};
+use trimtab_coordinator::metastore::{Embedded, Etcd, EtcdMember, MetaStore};
+use trimtab_coordinator::{CoordinatorConfig, FairShare, Role};
+use trimtab_pool::{ApiConfig, ServeError, TlsFiles, Token};
 use trimtab_protocol::Platform;
 
 use super::daemon::{Daemon, await_port, check_reachable, host_and_port, listen};

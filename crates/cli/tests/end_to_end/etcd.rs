@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use rustix::process::Signal;
-use trimtab_metastore::{EtcdMember, EtcdTls, MemberInfo};
+use trimtab_coordinator::metastore::{EtcdMember, EtcdTls, MemberInfo};
 
 use crate::support::{Background, Process, Workspace, digests, signal, wait_for, wait_until};
 

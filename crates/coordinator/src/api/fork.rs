@@ -20,12 +20,12 @@ use trimtab_checkpoint::saved::{Manifest, SHARD_BYTES_TARGET, Shard, history, pa
 use trimtab_history::sealed;
 use trimtab_job::{ForkPoint, Job};
 use trimtab_protocol::replay::encode_job;
-use trimtab_recovery::record::Submission;
 use trimtab_train::{NUMERICS_VERSION, Recut};
 
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::reading::SavedStep;
 use crate::api::view::JobView;
+use crate::record::Submission;
 use crate::repair::whole_forms::replay_on_holders;
 
 const FILES_AT_ONCE: usize = 64;

@@ -9,8 +9,8 @@ use trimtab_checkpoint::saved::Manifest;
 
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::view::JobView;
+use crate::record::{JobRecord, Saved, Submission};
 use crate::register_sync;
-use trimtab_recovery::record::{JobRecord, Saved, Submission};
 
 /// While this lives, what an import has written so far stays on the disks.
 pub struct Importing(#[expect(dead_code, reason = "only its lifetime matters")] OwnedRwLockReadGuard<()>);

@@ -21,12 +21,12 @@ use crate::api::view;
 use crate::api::view::{HostView, JobView};
 use crate::election::store::Deposed;
 use crate::jobs::{records, schedule};
+use crate::record::{DesiredState, JobRecord, Submission};
+use crate::register::revision::register_id;
 use crate::repair::sweep::ImportLock;
 use crate::term::Term;
 use crate::term::job::Copies;
 use crate::{election, membership, register_sync};
-use trimtab_recovery::record::{DesiredState, JobRecord, Submission};
-use trimtab_recovery::register::revision::register_id;
 
 /// How long a client waits for a submission to reach the disks. The repairer makes any copies that are still
 /// missing.

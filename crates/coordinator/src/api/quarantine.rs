@@ -3,8 +3,8 @@
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::api::leader::{Leader, LeaderError, no_such_host};
+use crate::register::quarantine::{CachedSuspects, SuspectSteps};
 use crate::register_sync;
-use trimtab_recovery::register::quarantine::{CachedSuspects, SuspectSteps};
 
 impl Leader {
     /// The saved steps of a job that a host may have spoiled, the earliest first.

@@ -17,10 +17,10 @@ use trimtab_job::Job;
 use trimtab_protocol::replay::{ChunkReader, ReadError};
 
 use crate::api::leader::{Leader, LeaderError, no_such_job};
+use crate::inventory::Inventory;
 use crate::jobs::restore::{describe_chunks, describe_file, prefer_whole_forms, read_manifest};
+use crate::record::{DesiredState, Submission};
 use crate::term::job::Pin;
-use trimtab_recovery::inventory::Inventory;
-use trimtab_recovery::record::{DesiredState, Submission};
 
 const OPENED_STEPS_MAX: usize = 4;
 

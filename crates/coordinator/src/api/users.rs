@@ -1,8 +1,8 @@
 //! The users of the pool. They are kept in the register, so they survive the loss of the store as jobs do.
 
 use crate::api::leader::{Leader, LeaderError};
+use crate::register::accounts::{Account, Accounts};
 use crate::register_sync::publish;
-use trimtab_recovery::register::accounts::{Account, Accounts};
 
 impl Leader {
     /// Whose token has this hash, unless it is unknown or revoked.

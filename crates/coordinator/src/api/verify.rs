@@ -20,7 +20,7 @@ use crate::api::leader::{Leader, LeaderError};
 use crate::api::reading::{SavedStep, garbled};
 use crate::api::recompute::recompute;
 use crate::jobs::restore::{describe_chunks, read_manifest};
-use trimtab_recovery::register::quarantine::SuspectSteps;
+use crate::register::quarantine::SuspectSteps;
 
 const CHECKS_AT_ONCE: usize = 16;
 const PROBLEMS_MAX: usize = 100;

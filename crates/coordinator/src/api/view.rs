@@ -9,11 +9,11 @@ use trimtab_protocol::HostInfo;
 use trimtab_train::StepRecord;
 
 use crate::health::Stall;
+use crate::record::{DesiredState, Recovery, Submission};
+use crate::register::Register;
 use crate::term::State;
 use crate::term::host::HostEntry;
 use crate::term::job::{Copies, JobEntry};
-use trimtab_recovery::record::{DesiredState, Recovery, Submission};
-use trimtab_recovery::register::Register;
 
 const NOT_KNOWN_CURRENT: &str = "the hosts that could confirm its saved step are away, and it may have saved more; bring them \
                          back, or forget those that are gone for good";

@@ -15,11 +15,11 @@ use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
 };
-use trimtab_metastore::{MetaStore, MetaStoreError};
 
 use crate::config::CoordinatorConfig;
 use crate::election::store::{POLL, swap_surely};
 use crate::election::succession::{Renewals, Standby};
+use crate::metastore::{MetaStore, MetaStoreError};
 
 const KEY: &str = "leader";
 const RENEWAL: Duration = Duration::from_millis(500);

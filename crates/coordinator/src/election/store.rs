@@ -14,7 +14,8 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::sabotage::{Bug, planted};
-use trimtab_metastore::{MetaStore, MetaStoreError};
+
+use crate::metastore::{MetaStore, MetaStoreError};
 
 /// How long to wait before asking the store again.
 pub(crate) const POLL: Duration = Duration::from_millis(200);

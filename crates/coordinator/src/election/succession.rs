@@ -11,9 +11,9 @@ use std::{collections::VecDeque, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use trimtab_metastore::MetaStore;
 
 use super::{Lease, RENEWAL};
+use crate::metastore::MetaStore;
 
 const KEY: &str = "successor";
 const RENEWALS_JUDGED: usize = 4;

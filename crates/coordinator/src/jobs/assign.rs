@@ -9,8 +9,8 @@ use trimtab_checkpoint::saved::{drop_log, history, scattered_copysets};
 use trimtab_protocol::{Assignment, DropLogEnd, GenerationId, Head, HostInfo, LastRank};
 use trimtab_train::{HostShape, OwnerHint, Placement, SavePlan};
 
+use crate::inventory::HostInventory;
 use crate::jobs::restore::Restored;
-use trimtab_recovery::inventory::HostInventory;
 
 /// The assignments by rank. The first of `hosts` are the `trainers`, given with what they did last. The rest may be
 /// asked to keep copies.

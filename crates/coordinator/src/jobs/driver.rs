@@ -21,10 +21,10 @@ use crate::jobs::blame::Suspicion;
 use crate::jobs::generation::{Ending, Generation};
 use crate::jobs::schedule::reschedule;
 use crate::jobs::{blame, full_disks, hung_data, output, own_code, records, recoveries};
+use crate::record::{DesiredState, JobRecord, Saved};
 use crate::term::Term;
 use crate::term::job::{Interruption, JobEntry};
 use crate::{health, register_sync};
-use trimtab_recovery::record::{DesiredState, JobRecord, Saved};
 
 /// After the first report of a fault, how long to wait for others, or for the loss that explains it.
 const REPORT_WINDOW: Duration = Duration::from_millis(500);

@@ -17,13 +17,13 @@ use crate::election::store::Deposed;
 use crate::health::links;
 use crate::jobs::assign::assignments;
 use crate::jobs::blame::Verdict;
+use crate::jobs::ranks::in_rank_order;
 use crate::jobs::restore::{Restored, restore};
 use crate::jobs::schedule::offers;
 use crate::jobs::{records, recoveries};
+use crate::record::JobRecord;
 use crate::term::host::HostEntry;
 use crate::term::{State, Term};
-use trimtab_recovery::ranks::in_rank_order;
-use trimtab_recovery::record::JobRecord;
 
 const UNLISTED_PENALTY: Duration = Duration::from_secs(5);
 

@@ -9,9 +9,9 @@ use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_metastore::{MetaStore, MetaStoreError};
 
 use crate::election::store::Deposed;
+use crate::metastore::{MetaStore, MetaStoreError};
 use crate::term::job::Interruption;
 use crate::term::{State, Term};
 

@@ -7,6 +7,7 @@
 //! For a job with its own code, `own_code` is asked before `blame`, and `uploads` stores that code.
 //! `recoveries` notes what that cost, and `handover` passes the grants on to the next leader.
 
+mod adoption;
 pub(crate) mod assign;
 pub(crate) mod blame;
 mod driver;
@@ -17,6 +18,7 @@ pub(crate) mod handover;
 mod hung_data;
 pub(crate) mod output;
 pub(crate) mod own_code;
+mod ranks;
 pub(crate) mod records;
 mod recoveries;
 pub(crate) mod restore;

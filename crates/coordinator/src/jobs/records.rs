@@ -8,14 +8,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::sabotage::{Bug, planted};
-use trimtab_metastore::MetaStoreError;
 
 use crate::election::LAPSE;
 use crate::election::store::{Deposed, TermStore};
 use crate::jobs::uploads;
+use crate::metastore::MetaStoreError;
+use crate::record::JobRecord;
 use crate::term::Term;
 use crate::term::job::{JobEntry, Live};
-use trimtab_recovery::record::JobRecord;
 
 const KEY_PREFIX: &str = "jobs/";
 const READS_AT_ONCE: usize = 16;

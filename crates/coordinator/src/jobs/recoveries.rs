@@ -12,9 +12,9 @@ use trimtab_train::StepRecord;
 
 use crate::jobs::generation::Ending;
 use crate::jobs::restore::Restored;
+use crate::record::Recovery;
 use crate::term::Term;
 use crate::term::job::Interruption;
-use trimtab_recovery::record::Recovery;
 
 /// Every commit writes these again, so the store keeps fewer than a leader does.
 pub(super) const STORED_MAX: usize = 8;

@@ -16,14 +16,14 @@ use trimtab_job::Job;
 use trimtab_train::{Chunks, NUMERICS_VERSION};
 
 use crate::election::store::Deposed;
+use crate::inventory::Inventory;
+use crate::jobs::adoption;
+use crate::jobs::adoption::Adoption;
 use crate::jobs::records;
 use crate::membership;
+use crate::record::{DesiredState, JobRecord, Saved, Submission};
 use crate::register_sync;
 use crate::term::Term;
-use trimtab_recovery::adoption;
-use trimtab_recovery::adoption::Adoption;
-use trimtab_recovery::inventory::Inventory;
-use trimtab_recovery::record::{DesiredState, JobRecord, Saved, Submission};
 
 const NAMED_CHUNKS_MAX: usize = 12;
 

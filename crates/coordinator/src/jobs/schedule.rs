@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_recovery::record::JobRecord;
 
 use crate::policy::{Claim, Grant, Offer};
+use crate::record::JobRecord;
 use crate::term::host::HostEntry;
 use crate::term::job::Live;
 use crate::term::{State, Term};

@@ -12,10 +12,10 @@ use std::sync::Arc;
 use tokio::time::Instant;
 use trimtab_checkpoint::JobId;
 use trimtab_job::{Job, Upload};
-use trimtab_metastore::{MetaStore, MetaStoreError};
-use trimtab_recovery::record::{DesiredState, JobRecord};
 
 use crate::election::store::swap_surely;
+use crate::metastore::{MetaStore, MetaStoreError};
+use crate::record::{DesiredState, JobRecord};
 
 fn key(id: &JobId, job: &Job) -> Option<String> {
     Some(format!("code/{id}/{}", job.spec.model.digest.as_ref()?))

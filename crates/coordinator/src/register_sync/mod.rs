@@ -1,4 +1,4 @@
-//! Reads and writes the [`trimtab_recovery::register`], in the metadata store and on the hosts' disks.
+//! Reads and writes the [`crate::register`], in the metadata store and on the hosts' disks.
 //!
 //! Invariants:
 //! - A revision is written to the store before it is written anywhere else.
@@ -16,13 +16,13 @@ use tokio::{
     time::{sleep, timeout},
 };
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_metastore::{MetaStore, MetaStoreError};
 
 use crate::election::store::{Deposed, POLL, TermStore};
+use crate::metastore::{MetaStore, MetaStoreError};
+use crate::register::job_list::Run;
+use crate::register::revision::Revision;
+use crate::register::{Memory, Register};
 use crate::term::{State, Term};
-use trimtab_recovery::register::job_list::Run;
-use trimtab_recovery::register::revision::Revision;
-use trimtab_recovery::register::{Memory, Register};
 
 const KEY: &str = "register";
 /// The longest wait for most hosts to store a revision. It is longer than a frozen host stays connected, so

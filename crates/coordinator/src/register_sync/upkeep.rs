@@ -9,10 +9,10 @@ use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::FileId;
 
 use crate::election::store::Deposed;
+use crate::inventory::Inventory;
+use crate::register::revision::{Revision, register_id};
 use crate::register_sync::publish;
 use crate::term::Term;
-use trimtab_recovery::inventory::Inventory;
-use trimtab_recovery::register::revision::{Revision, register_id};
 
 /// Compares the store's revision with those on the disks. Where they agree, as is usual, nothing is read.
 pub(crate) async fn examine(term: &Term, inventory: &Inventory) {

@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::saved::{Manifest, Shard};
-use trimtab_recovery::inventory::Inventory;
-use trimtab_recovery::needs::{Manifests, Needs, Wanted};
 
 use super::{Snapshot, whole_forms};
+use crate::inventory::Inventory;
 use crate::jobs::restore::{describe_chunks, describe_file};
+use crate::repair::needs::{Manifests, Needs, Wanted};
 use crate::term::Term;
 use crate::term::job::Copies;
 

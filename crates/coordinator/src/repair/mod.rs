@@ -8,8 +8,10 @@
 //! - Steps are pinned before the inventory is taken, so a file that the inventory lacks is really missing.
 
 mod job;
+mod needs;
 mod queue;
 mod spread;
+mod spread_plan;
 pub(crate) mod sweep;
 pub(crate) mod whole_forms;
 
@@ -27,20 +29,20 @@ use trimtab_checkpoint::{HostId, JobId};
 use trimtab_train::SavePlan;
 
 use crate::election::store::Deposed;
+use crate::inventory::Inventory;
 use crate::jobs::records::confirm_last_writes;
 use crate::jobs::restore::{adopt_submission, read_manifest, restore};
+use crate::record::{DesiredState, JobRecord};
+use crate::register::revision::register_id;
 use crate::register_sync::upkeep;
 use crate::repair::job::{JobFiles, JobRepair};
+use crate::repair::needs::Manifests;
 use crate::repair::queue::RepairQueue;
 use crate::repair::spread::Spread;
 use crate::repair::sweep::ImportLock;
 use crate::repair::sweep::Sweep;
 use crate::term::Term;
 use crate::term::job::{JobEntry, Pin};
-use trimtab_recovery::inventory::Inventory;
-use trimtab_recovery::needs::Manifests;
-use trimtab_recovery::record::{DesiredState, JobRecord};
-use trimtab_recovery::register::revision::register_id;
 
 const PASS_EVERY: Duration = Duration::from_secs(10);
 const PASS_EVERY_WHILE_UNSAFE: Duration = Duration::from_secs(1);

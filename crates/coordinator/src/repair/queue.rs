@@ -12,9 +12,9 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use tokio::time::Instant;
 use trimtab_checkpoint::files::{FileId, Kind};
-use trimtab_recovery::inventory::Inventory;
 
 use super::job::JobRepair;
+use crate::inventory::Inventory;
 use crate::jobs::restore::salvage;
 use crate::term::Term;
 

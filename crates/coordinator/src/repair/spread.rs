@@ -1,4 +1,4 @@
-//! Moves closed history files to emptier disks, as [`trimtab_recovery::spread`] decides.
+//! Moves closed history files to emptier disks, as [`crate::repair::spread_plan`] decides.
 //!
 //! Invariants:
 //! - A copy is removed only after `save.copies` other hosts have each reread theirs.
@@ -12,11 +12,11 @@ use futures::{StreamExt, stream};
 use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::history;
-use trimtab_recovery::inventory::Inventory;
-use trimtab_recovery::spread::{Content, Move, Site, plan};
 
 use super::job::JobRepair;
 use crate::election;
+use crate::inventory::Inventory;
+use crate::repair::spread_plan::{Content, Move, Site, plan};
 use crate::term::Term;
 
 /// Training needs the links too, and the next pass should come soon.

@@ -14,9 +14,9 @@ use trimtab_checkpoint::sabotage::{Bug, planted};
 
 use crate::election;
 use crate::election::store::Deposed;
+use crate::inventory::Inventory;
 use crate::jobs::records;
 use crate::term::{State, Term};
-use trimtab_recovery::inventory::Inventory;
 
 /// Imports hold this for reading, and a sweep for writing.
 pub(crate) type ImportLock = Arc<RwLock<()>>;

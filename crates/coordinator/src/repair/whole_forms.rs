@@ -11,8 +11,8 @@ use trimtab_checkpoint::files::{FileId, Source};
 use trimtab_checkpoint::saved::{Manifest, Shard};
 use trimtab_job::Job;
 use trimtab_protocol::replay::encode_job;
-use trimtab_recovery::inventory::Inventory;
 
+use crate::inventory::Inventory;
 use crate::term::Term;
 
 const CHUNKS_AT_ONCE: usize = 16;

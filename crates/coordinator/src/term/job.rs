@@ -14,8 +14,8 @@ use crate::health::JobHealth;
 use crate::jobs::following::Trail;
 use crate::jobs::full_disks::FullDisks;
 use crate::jobs::own_code::Strikes;
-use trimtab_recovery::record::{JobRecord, Recovery};
-use trimtab_recovery::register::quarantine::CachedSuspects;
+use crate::record::{JobRecord, Recovery};
+use crate::register::quarantine::CachedSuspects;
 
 /// A job as the leader knows it.
 pub(crate) struct JobEntry {
@@ -71,7 +71,7 @@ pub(crate) struct Live {
     pub over_limit_at: Option<Instant>,
     /// The newest step that the disks have proved to be committed.
     pub proven_step: u64,
-    /// Whether the record is known not to have gone back. See [`trimtab_recovery::register`].
+    /// Whether the record is known not to have gone back. See [`crate::register`].
     pub is_current: bool,
     pub copies: Option<Copies>,
     /// For each set of hosts, how many of its files just those held at the last repair pass.

@@ -21,11 +21,11 @@ use trimtab_checkpoint::{HostId, JobId};
 use crate::config::CoordinatorConfig;
 use crate::election::Tenure;
 use crate::election::store::{Deposed, TermStore};
+use crate::inventory::{HostInventory, Inventory};
 use crate::policy::Policy;
+use crate::register::{Memory, Register};
 use crate::term::host::HostEntry;
 use crate::term::job::JobEntry;
-use trimtab_recovery::inventory::{HostInventory, Inventory};
-use trimtab_recovery::register::{Memory, Register};
 
 pub(crate) struct State {
     pub hosts: BTreeMap<HostId, HostEntry>,

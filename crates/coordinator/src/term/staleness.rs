@@ -1,16 +1,16 @@
-//! Applies the [`trimtab_recovery::register`]'s decisions to the hosts and jobs of a term.
+//! Applies the [`crate::register`]'s decisions to the hosts and jobs of a term.
 
 use std::collections::BTreeMap;
 
 use trimtab_checkpoint::{HostId, JobId};
 
+use crate::inventory::Inventory;
+use crate::register::revision::Revision;
+use crate::register::staleness::Snapshot;
+use crate::register::{Finding, JobRecords};
 use crate::term::State;
 use crate::term::host::HostEntry;
 use crate::term::job::JobEntry;
-use trimtab_recovery::inventory::Inventory;
-use trimtab_recovery::register::revision::Revision;
-use trimtab_recovery::register::staleness::Snapshot;
-use trimtab_recovery::register::{Finding, JobRecords};
 
 impl State {
     /// Adds the hosts that the head lists. A forgotten host comes back only if the head is later than the forgetting.

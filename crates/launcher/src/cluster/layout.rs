@@ -9,7 +9,7 @@ use std::path::Path;
 use std::{env, fs, io};
 
 use serde::{Deserialize, Serialize};
-use trimtab_metastore::EtcdMember;
+use trimtab_coordinator::metastore::EtcdMember;
 
 use super::folder::{Folder, write_private};
 use super::settings::{Backend, Settings, Store};

@@ -7,7 +7,7 @@ use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use trimtab_metastore::EtcdMember;
+use trimtab_coordinator::metastore::EtcdMember;
 
 use super::Config;
 use super::process::etcd_command;

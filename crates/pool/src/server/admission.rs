@@ -138,7 +138,7 @@ pub fn estimate(job: &Job, hosts: &[HostShape], speeds: MachineSpeeds) -> Estima
             disk_used_bytes: footprint.disk_used_bytes.saturating_add(records_bytes),
         }
     };
-    let wanted = needs(crate::policy::hosts_wanted(job));
+    let wanted = needs(trimtab_coordinator::hosts_wanted(job));
     let parameters = footprint(job, 1).parameters;
     let like = hosts.last().copied().unwrap_or(HostShape::uniform(1, 1, 1)[0]);
     let more = (hosts.len() as u32..).map(|number| HostShape { rack: number, machine: number, ..like });

@@ -36,7 +36,7 @@ const RECENT_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) fn steps_per_page(view: &JobView) -> usize {
     let (job, model) = (&view.submission.job, &view.submission.job.spec.model);
-    (FIGURES_PER_PAGE / (model.moe_layers() * (model.experts + crate::policy::hosts_wanted(job))))
+    (FIGURES_PER_PAGE / (model.moe_layers() * (model.experts + trimtab_coordinator::hosts_wanted(job))))
         .clamp(1, STEPS_PER_PAGE_MAX)
 }
 

@@ -36,7 +36,7 @@ impl From<&JobView> for JobStatus {
             digest: view.digest.clone(),
             steps: job.spec.steps,
             priority: job.spec.priority.into(),
-            hosts_wanted: crate::policy::hosts_wanted(job),
+            hosts_wanted: trimtab_coordinator::hosts_wanted(job),
             hosts: view.hosts.iter().map(ToString::to_string).collect(),
             submitted_at: view.submission.submitted_at,
             parent: job.spec.fork.clone().map(|fork| Parent { id: fork.job, step: fork.step }),

@@ -39,8 +39,8 @@ pub use routes::openapi;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
+use trimtab_coordinator::metastore::MetaStore;
 use trimtab_coordinator::{Leader, Role};
-use trimtab_metastore::MetaStore;
 
 use self::budget::Budgets;
 use self::data_roots::DataRoots;

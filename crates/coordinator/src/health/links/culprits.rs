@@ -9,8 +9,8 @@ use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use tokio::time::Instant;
 use trimtab_checkpoint::HostId;
-use trimtab_recovery::dead_links::{Cover, DeadLinks};
 
+use crate::health::links::cover::{Cover, DeadLinks};
 use crate::term::host::HostEntry;
 
 const PENALTY: Duration = Duration::from_secs(20);

@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
 use tokio::time::{Instant, sleep};
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_recovery::dead_links::{Cover, DeadLinks};
 
+use crate::health::links::cover::{Cover, DeadLinks};
 use crate::health::links::round::{ProbeRound, Timeout};
 use crate::health::links::{culprits, is_implausible, leave_out};
 use crate::term::job::{Interruption, Live};

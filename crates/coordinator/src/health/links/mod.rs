@@ -9,6 +9,7 @@
 //!   left out itself. Like any host in backoff, it still serves files, and trains if a job cannot run without it.
 //! - A wrong result costs time and nothing else. Results end with the term, and the next leader probes for itself.
 
+mod cover;
 mod culprits;
 mod investigation;
 mod round;
@@ -20,7 +21,8 @@ use tokio::time::{Instant, sleep};
 use trimtab_checkpoint::files::Peer;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol::Assignment;
-use trimtab_recovery::dead_links::{Cover, DeadLinks};
+
+use crate::health::links::cover::{Cover, DeadLinks};
 
 pub(crate) use self::investigation::{Investigation, probe_when_overdue};
 use self::round::{ProbeRound, Timeout};

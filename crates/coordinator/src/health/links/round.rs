@@ -9,8 +9,8 @@ use futures::future::join_all;
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::HostId;
 use trimtab_protocol::probe;
-use trimtab_recovery::dead_links::DeadLinks;
 
+use crate::health::links::cover::DeadLinks;
 use crate::term::Term;
 
 /// How long a probe may take, in heartbeat timeouts, which operators raise on crowded machines.

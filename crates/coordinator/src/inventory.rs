@@ -1,0 +1,310 @@
+//! A snapshot of which host holds which file, with the operations that read, copy and remove those files.
+//!
+//! This is the only source of file locations. A host that does not answer is left out, so an inventory may
+//! count too few copies, but never counts one that the disk did not list.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+use trimtab_checkpoint::files::{File, FileClient, FileError, FileId, Kind, Peer, disk_reserve};
+use trimtab_checkpoint::saved::repair_targets;
+use trimtab_checkpoint::{HostId, JobId};
+
+const TIMEOUT: Duration = Duration::from_secs(8);
+/// The timeout for a host that is already in backoff, which must not delay every recovery.
+const TIMEOUT_IN_BACKOFF: Duration = Duration::from_secs(2);
+/// A host that has been asked removes the files whether or not the answer is awaited.
+const REMOVAL_TIMEOUT_IN_BACKOFF: Duration = Duration::from_millis(500);
+
+pub(crate) struct HostInventory {
+    pub peer: Peer,
+    pub domain: String,
+    pub draining: bool,
+    pub in_backoff: bool,
+    /// The free space that it reported.
+    pub free_bytes: u64,
+    /// The size of the files of all jobs. What forks share counts once.
+    pub listed_bytes: u64,
+    pub gone: CancellationToken,
+}
+
+/// The hosts that have one file, as indices into `Inventory::hosts`.
+#[derive(Clone, Default)]
+pub(crate) struct Holders {
+    pub intact: Vec<usize>,
+    pub damaged: Vec<usize>,
+}
+
+pub(crate) struct Inventory {
+    /// The hosts that answered, sorted by id.
+    pub hosts: Vec<HostInventory>,
+    /// The hosts that are connected but did not answer.
+    pub unanswered: Vec<HostId>,
+    pub jobs: BTreeMap<JobId, BTreeMap<FileId, Holders>>,
+    /// How many hosts may hold files, present or not.
+    pub pool_size: usize,
+    /// What [`Inventory::write`] has added to each host since, or is adding.
+    added_bytes: Mutex<BTreeMap<HostId, u64>>,
+    client: FileClient,
+}
+
+impl Inventory {
+    /// An inventory of `hosts`, sorted by id, that lists no files yet.
+    pub fn of_hosts(hosts: Vec<HostInventory>, client: FileClient) -> Self {
+        Self {
+            hosts,
+            unanswered: Vec::new(),
+            jobs: BTreeMap::new(),
+            pool_size: usize::MAX,
+            added_bytes: Mutex::default(),
+            client,
+        }
+    }
+
+    /// Asks the hosts for the files of one job, or of all. Unless it `is_patient`, hosts in backoff get less time.
+    pub async fn fill(self, job: Option<&JobId>, is_patient: bool) -> Self {
+        let mut inventory = self;
+        let asked = std::mem::take(&mut inventory.hosts);
+        let answers = join_all(asked.iter().map(|host| {
+            let limit = if host.in_backoff && !is_patient { TIMEOUT_IN_BACKOFF } else { TIMEOUT };
+            host.gone.run_until_cancelled(timeout(limit, inventory.client.listing(&host.peer, job)))
+        }))
+        .await;
+
+        for (mut host, answer) in asked.into_iter().zip(answers) {
+            let Some(Ok(Ok(listing))) = answer else {
+                inventory.unanswered.extend(Some(host.peer.id).filter(|_| !host.gone.is_cancelled()));
+                continue;
+            };
+            host.free_bytes = listing.free_bytes;
+            host.listed_bytes = listing.stored_bytes;
+            for held in listing.files {
+                let holders =
+                    inventory.jobs.entry(held.id.job.clone()).or_default().entry(held.id).or_default();
+                if held.damaged { &mut holders.damaged } else { &mut holders.intact }
+                    .push(inventory.hosts.len());
+            }
+            inventory.hosts.push(host);
+        }
+        inventory
+    }
+
+    pub fn host(&self, id: &HostId) -> Option<&HostInventory> {
+        self.hosts.binary_search_by(|host| host.peer.id.cmp(id)).ok().map(|index| &self.hosts[index])
+    }
+
+    /// Whether the host answered, and has not been lost since.
+    pub fn still_has(&self, id: &HostId) -> bool {
+        self.host(id).is_some_and(|host| !host.gone.is_cancelled())
+    }
+
+    /// Whether every host of the pool has answered, and none has an intact copy of `file`.
+    pub fn is_lost(&self, file: &FileId) -> bool {
+        self.hosts.len() >= self.pool_size && self.holders(file).intact.is_empty()
+    }
+
+    /// Says that `what`, which lies in `file`, cannot be read, and whether hosts that are away may have it.
+    pub fn describe_missing(&self, file: &FileId, what: &str) -> String {
+        if self.is_lost(file) {
+            format!(
+                "data was lost: no host has a good copy of {what}; bring back a disk that has one, or `trimtab restore` \
+                 the job from the archive"
+            )
+        } else {
+            format!("no present host has a good copy of {what}; bring back a host that has one")
+        }
+    }
+
+    /// Every file of `job` that some disk lists, oldest first.
+    pub fn files(&self, job: &JobId) -> impl DoubleEndedIterator<Item = &FileId> + Clone + use<'_> {
+        self.jobs.get(job).into_iter().flat_map(BTreeMap::keys)
+    }
+
+    /// The submission files of `job` that are newer than `version`, newest first.
+    pub fn submissions_after(
+        &self,
+        job: &JobId,
+        version: Option<u64>,
+    ) -> impl Iterator<Item = &FileId> + use<'_> {
+        self.files(job).rev().filter(move |file| file.kind == Kind::Submission && Some(file.step) > version)
+    }
+
+    pub fn holders(&self, file: &FileId) -> Holders {
+        self.jobs.get(&file.job).and_then(|files| files.get(file)).cloned().unwrap_or_default()
+    }
+
+    /// The hosts from which `file` can be read, most reliable first.
+    pub fn sources(&self, file: &FileId) -> Vec<Peer> {
+        let Holders { mut intact, damaged } = self.holders(file);
+        intact.sort_by_key(|&host| self.hosts[host].in_backoff);
+        intact.iter().chain(&damaged).map(|&host| self.hosts[host].peer.clone()).collect()
+    }
+
+    pub async fn fetch(&self, file: &FileId) -> Result<File, FileError> {
+        self.client.fetch(file, &self.sources(file)).await
+    }
+
+    /// The hosts that have an intact copy of `file` and are not draining.
+    pub fn lasting_holders(&self, file: &FileId) -> Vec<usize> {
+        self.holders(file).intact.into_iter().filter(|&host| !self.hosts[host].draining).collect()
+    }
+
+    /// Replicates `file` until `copies` hosts that are not draining have it, if possible, and replaces
+    /// damaged copies. It is copied from host to host unless its `content` is given. Returns those holders.
+    pub async fn replicate(&self, file: &FileId, content: Option<&File>, copies: usize) -> Vec<usize> {
+        self.replicate_beside(file, content, copies, None).await
+    }
+
+    /// Like [`Self::replicate`], but prefers the hosts that have `twin`, which has the same content under another job's
+    /// name. They make a link, so nothing travels and no space is taken.
+    pub async fn replicate_beside(
+        &self,
+        file: &FileId,
+        content: Option<&File>,
+        copies: usize,
+        twin: Option<(&FileId, &[usize])>,
+    ) -> Vec<usize> {
+        let twin_on = |host: usize| twin.filter(|(_, holders)| holders.contains(&host)).map(|(twin, _)| twin);
+        let Holders { intact, damaged } = self.holders(file);
+        let mut holders = self.lasting_holders(file);
+        if intact.is_empty() && content.is_none() {
+            return holders;
+        }
+        let sites: Vec<&str> = self.hosts.iter().map(|host| host.domain.as_str()).collect();
+        let mut tried = Vec::new();
+        let mut targets: Vec<usize> =
+            damaged.into_iter().filter(|&host| !self.hosts[host].draining).collect();
+        loop {
+            for target in targets {
+                tried.push(target);
+                let host = &self.hosts[target];
+                if self.link(host, twin_on(target), file).await || self.write(host, file, content).await {
+                    holders.push(target);
+                }
+            }
+            let open = |host: usize| !self.hosts[host].draining && !tried.contains(&host);
+            let trusted = |host: usize| open(host) && !self.hosts[host].in_backoff;
+            targets =
+                repair_targets(&sites, &holders, |host| trusted(host) && twin_on(host).is_some(), copies);
+            if targets.is_empty() {
+                let has_room = |host: usize| trusted(host) && self.room_bytes(host) >= file.bytes;
+                targets = repair_targets(&sites, &holders, has_room, copies);
+            }
+            // A copy matters more than a disk's reserve, or than a host's reputation.
+            if targets.is_empty() && holders.len() < copies {
+                targets = repair_targets(&sites, &holders, trusted, copies);
+            }
+            if targets.is_empty() && holders.len() < copies {
+                targets = repair_targets(&sites, &holders, open, copies);
+            }
+            // The attempts are limited, because if the sources are at fault then every target would fail.
+            if targets.is_empty() || tried.len() > 2 * copies + 2 {
+                return holders;
+            }
+        }
+    }
+
+    /// What a host's disk has free beyond its reserve.
+    pub fn room_bytes(&self, host: usize) -> u64 {
+        let HostInventory { peer, free_bytes, listed_bytes, .. } = &self.hosts[host];
+        let added_bytes = self.added_bytes.lock().get(&peer.id).copied().unwrap_or(0);
+        free_bytes
+            .saturating_sub(disk_reserve(free_bytes.saturating_add(*listed_bytes)))
+            .saturating_sub(added_bytes)
+    }
+
+    /// Has `host` reread its copy of `file`, and says whether it is intact.
+    pub async fn check(&self, host: &HostInventory, file: &FileId) -> bool {
+        matches!(host.gone.run_until_cancelled(self.client.check(&host.peer, file)).await, Some(Ok(())))
+    }
+
+    /// Has `host` store its copy of `twin` as `file` too, and says whether that worked.
+    pub async fn link(&self, host: &HostInventory, twin: Option<&FileId>, file: &FileId) -> bool {
+        let Some(twin) = twin else { return false };
+        self.check(host, twin).await
+            && matches!(
+                host.gone.run_until_cancelled(self.client.link(&host.peer, twin, file)).await,
+                Some(Ok(()))
+            )
+    }
+
+    /// Stores `file` on `target`, and says whether that worked.
+    pub async fn write(&self, target: &HostInventory, file: &FileId, content: Option<&File>) -> bool {
+        *self.added_bytes.lock().entry(target.peer.id.clone()).or_default() += file.bytes;
+        let write = async {
+            match content {
+                Some(content) => self.client.put(&target.peer, content).await,
+                None => self.client.copy(&target.peer, file, &self.sources(file)).await,
+            }
+        };
+        let outcome = target.gone.run_until_cancelled(write).await;
+        if let Some(Err(error)) = &outcome {
+            tracing::debug!(%file, "a copy failed: {error}");
+        }
+        matches!(outcome, Some(Ok(())))
+    }
+
+    /// Removes `files` from every host. A failure is ignored, because the next repair pass tries again.
+    pub async fn remove(&self, files: Vec<&FileId>) {
+        self.remove_where(files, |_, _| true).await;
+    }
+
+    /// Removes each of `files` from those of its holders on which it `may_go`.
+    pub async fn remove_where(&self, files: Vec<&FileId>, may_go: impl Fn(usize, &FileId) -> bool) {
+        let mut by_host: BTreeMap<usize, Vec<FileId>> = BTreeMap::new();
+        for file in files {
+            let Holders { intact, damaged } = self.holders(file);
+            intact
+                .into_iter()
+                .chain(damaged)
+                .filter(|&host| may_go(host, file))
+                .for_each(|host| by_host.entry(host).or_default().push(file.clone()));
+        }
+        join_all(by_host.into_iter().map(|(host, files)| {
+            let host = &self.hosts[host];
+            let limit = if host.in_backoff { REMOVAL_TIMEOUT_IN_BACKOFF } else { Duration::MAX };
+            host.gone.run_until_cancelled(timeout(limit, self.client.remove(&host.peer, files)))
+        }))
+        .await;
+    }
+}
+
+#[cfg(test)]
+impl Inventory {
+    /// An inventory that the hosts named by the letters of `hosts` answered. Each file comes with the letters of its
+    /// holders, in capitals where the copy is damaged.
+    pub fn for_test(hosts: &str, files: &[(&FileId, &str)]) -> Self {
+        use trimtab_net::{Endpoint, InMemory, Secret};
+
+        let host = |name: char| HostInventory {
+            peer: Peer { id: name.to_string().parse().unwrap(), address: "".into() },
+            domain: name.to_string(),
+            draining: false,
+            in_backoff: false,
+            free_bytes: 0,
+            listed_bytes: 0,
+            gone: CancellationToken::new(),
+        };
+        let endpoint =
+            Endpoint::new(std::sync::Arc::new(InMemory::default()), Secret::from_bytes([0; 32]), false);
+        let mut inventory =
+            Self::of_hosts(hosts.chars().map(host).collect(), FileClient::new(endpoint, None));
+        for &(file, holders) in files {
+            let find = |letters: &str| {
+                letters
+                    .char_indices()
+                    .filter(|(_, name)| holders.contains(*name))
+                    .map(|(index, _)| index)
+                    .collect()
+            };
+            let holders = Holders { intact: find(hosts), damaged: find(&hosts.to_uppercase()) };
+            if !holders.intact.is_empty() || !holders.damaged.is_empty() {
+                inventory.jobs.entry(file.job.clone()).or_default().insert(file.clone(), holders);
+            }
+        }
+        inventory
+    }
+}

@@ -1,0 +1,170 @@
+//! A connection to one etcd member. Each call is sent once, and ends within its time limit.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use prost::Message;
+use tonic::codegen::http::uri::PathAndQuery;
+use tonic::metadata::MetadataValue;
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
+use tonic_prost::ProstCodec;
+
+use super::wire::{self, MemberInfo};
+use crate::metastore::MetaStoreError;
+
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A member that takes longer than this for an empty read is treated as down.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Raft silently drops a membership change while another is in progress, so the caller must retry.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(1);
+const ANSWER_BYTES_MAX: usize = 256 << 20;
+
+/// The PEM files for mutual TLS.
+#[derive(Clone, Debug)]
+pub struct EtcdTls {
+    /// The authority that signed the members' certificates.
+    pub authority: PathBuf,
+    /// Our own certificate.
+    pub certificate: PathBuf,
+    /// Its private key.
+    pub key: PathBuf,
+}
+
+/// An address or a certificate that cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use etcd at {url}: {why}")]
+pub struct EtcdSetupError {
+    url: String,
+    why: String,
+}
+
+/// One member of an etcd cluster. It connects on first use, and again after any failure.
+#[derive(Clone)]
+pub struct EtcdMember {
+    url: String,
+    channel: Channel,
+}
+
+impl EtcdMember {
+    /// `url` is the member's client URL: `https://` with `tls`, and `http://` or `unix://` without.
+    pub fn new(url: &str, tls: Option<&EtcdTls>) -> Result<Self, EtcdSetupError> {
+        let unusable = |why: String| EtcdSetupError { url: url.to_owned(), why };
+        let read =
+            |file: &Path| fs::read(file).map_err(|error| unusable(format!("{}: {error}", file.display())));
+        let endpoint = Endpoint::from_shared(url.to_owned())
+            .map_err(|error| unusable(with_causes(&error)))?
+            .connect_timeout(CALL_TIMEOUT)
+            .http2_keep_alive_interval(Duration::from_secs(10))
+            .keep_alive_timeout(CALL_TIMEOUT);
+        let endpoint = match (endpoint.uri().scheme_str(), tls) {
+            (Some("http"), None) => endpoint,
+            (Some("https"), Some(tls)) => {
+                let config = ClientTlsConfig::new()
+                    .ca_certificate(Certificate::from_pem(read(&tls.authority)?))
+                    .identity(Identity::from_pem(read(&tls.certificate)?, read(&tls.key)?))
+                    .timeout(CALL_TIMEOUT);
+                endpoint.tls_config(config).map_err(|error| unusable(with_causes(&error)))?
+            }
+            _ => {
+                return Err(unusable("give https:// URLs with certificates, or http:// URLs without".into()));
+            }
+        };
+        Ok(Self { url: url.to_owned(), channel: endpoint.connect_lazy() })
+    }
+
+    /// The current Raft term, if this member can reach a majority right now.
+    pub async fn probe(&self) -> Result<u64, MetaStoreError> {
+        let nothing = wire::Range { key: b"probe".to_vec(), range_end: Vec::new() };
+        let answer: wire::RangeResponse = self.call("/etcdserverpb.KV/Range", nothing, PROBE_TIMEOUT).await?;
+        Ok(answer.header.raft_term)
+    }
+
+    /// The cluster's members, as of this call or later.
+    pub async fn members(&self) -> Result<Vec<MemberInfo>, MetaStoreError> {
+        // etcd 3.4 lists them from its own memory, which a linearizable read brings up to date.
+        self.probe().await?;
+        let answer: wire::MemberListResponse =
+            self.call("/etcdserverpb.Cluster/MemberList", wire::Empty {}, PROBE_TIMEOUT).await?;
+        Ok(answer.members)
+    }
+
+    /// The index of the newest Raft entry that this member knows to be committed.
+    pub async fn raft_index(&self) -> Result<u64, MetaStoreError> {
+        let answer: wire::StatusResponse =
+            self.call("/etcdserverpb.Maintenance/Status", wire::Empty {}, PROBE_TIMEOUT).await?;
+        Ok(answer.raft_index)
+    }
+
+    /// Adds a member with no vote. Returns its id, and all the members.
+    pub async fn add_learner(&self, peer_url: &str) -> Result<(u64, Vec<MemberInfo>), MetaStoreError> {
+        let request = wire::MemberAdd { peer_urls: vec![peer_url.to_owned()], is_learner: true };
+        let answer: wire::MemberAddResponse =
+            self.call("/etcdserverpb.Cluster/MemberAdd", request, CHANGE_TIMEOUT).await?;
+        Ok((answer.member.id, answer.members))
+    }
+
+    /// Gives a learner its vote. etcd refuses while the learner is behind.
+    pub async fn promote(&self, id: u64) -> Result<(), MetaStoreError> {
+        self.change("/etcdserverpb.Cluster/MemberPromote", id).await
+    }
+
+    /// Removes a member for good.
+    pub async fn remove(&self, id: u64) -> Result<(), MetaStoreError> {
+        self.change("/etcdserverpb.Cluster/MemberRemove", id).await
+    }
+
+    pub(super) async fn range(&self, range: wire::Range) -> Result<wire::RangeResponse, MetaStoreError> {
+        self.call("/etcdserverpb.KV/Range", range, CALL_TIMEOUT).await
+    }
+
+    pub(super) async fn txn(&self, txn: wire::Txn) -> Result<wire::TxnResponse, MetaStoreError> {
+        self.call("/etcdserverpb.KV/Txn", txn, CALL_TIMEOUT).await
+    }
+
+    /// Adds an entry to the Raft log that changes no key.
+    pub async fn write_nothing(&self) -> Result<(), MetaStoreError> {
+        let nothing = wire::Range { key: b"probe".to_vec(), range_end: Vec::new() };
+        self.call("/etcdserverpb.KV/DeleteRange", nothing, CALL_TIMEOUT).await.map(|wire::Empty {}| ())
+    }
+
+    async fn change(&self, method: &'static str, id: u64) -> Result<(), MetaStoreError> {
+        let request = wire::MemberChange { id };
+        self.call(method, request, CHANGE_TIMEOUT).await.map(|wire::Empty {}| ())
+    }
+
+    async fn call<Answer: Message + Default + 'static>(
+        &self,
+        method: &'static str,
+        message: impl Message + 'static,
+        limit: Duration,
+    ) -> Result<Answer, MetaStoreError> {
+        let mut request = tonic::Request::new(message);
+        // With this header, a member that has no leader fails the call at once instead of waiting for one.
+        request.metadata_mut().insert("hasleader", MetadataValue::from_static("true"));
+        let mut client =
+            tonic::client::Grpc::new(self.channel.clone()).max_decoding_message_size(ANSWER_BYTES_MAX);
+        let call = async {
+            client.ready().await.map_err(|error| with_causes(&error))?;
+            let answer =
+                client.unary(request, PathAndQuery::from_static(method), ProstCodec::default()).await;
+            answer.map(tonic::Response::into_inner).map_err(|status| {
+                match std::error::Error::source(&status) {
+                    Some(cause) => with_causes(cause),
+                    None => status.message().to_owned(),
+                }
+            })
+        };
+        let answer =
+            tokio::time::timeout(limit, call).await.unwrap_or_else(|_| Err(format!("silent for {limit:?}")));
+        answer.map_err(|why| MetaStoreError(format!("etcd at {}: {why}", self.url)))
+    }
+}
+
+/// tonic's own messages say no more than "transport error".
+fn with_causes(error: &dyn std::error::Error) -> String {
+    let mut messages: Vec<_> =
+        std::iter::successors(Some(error), |error| error.source()).map(ToString::to_string).collect();
+    messages.dedup();
+    messages.join(": ")
+}

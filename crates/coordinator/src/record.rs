@@ -1,0 +1,245 @@
+//! A job's record in the metadata store. Swapping this record is what commits a step.
+//!
+//! Invariants:
+//! - The generation, the saved step and the submission's version never go down.
+//! - Every change is one compare-and-swap and includes the writer's term, so no two leaders ever write the
+//!   same value.
+//! - A change of desired state raises the generation, so no step is committed after a pause or a cancel has
+//!   returned.
+//!
+//! The `serde` renames keep the field names that earlier versions stored.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::files::{File, FileId, Kind};
+use trimtab_job::{Job, SelfTest};
+
+/// The state that a job should be in.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DesiredState {
+    /// Train it to its last step.
+    Run,
+    /// Keep it, and give it no hosts.
+    Pause,
+    /// Keep its saved steps, and never train it again.
+    Cancel,
+    /// It cannot go on, for this reason.
+    Fail(String),
+    /// Free its space. Only the submission stays, without its code, so that an old disk cannot bring the job back.
+    Delete,
+}
+
+/// A submitted job, with its owner and its desired state. The hosts' disks hold copies, from which a lost
+/// metadata store is rebuilt.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Submission {
+    /// Who owns the job.
+    pub user: String,
+    /// The job file, bound to its data.
+    pub job: Arc<Job>,
+    /// Unix time in seconds.
+    pub submitted_at: f64,
+    /// The state that it should be in.
+    #[serde(rename = "wish")]
+    pub desired_state: DesiredState,
+    /// Counts its changes.
+    pub version: u64,
+    /// Where it stood when it was stopped; `None` while it should run.
+    #[serde(default)]
+    #[serde(rename = "halt")]
+    pub stop_marker: Option<StopMarker>,
+    /// The saved step that it had when it was forked or imported. A rebuilt record never starts below it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub initial_step: Option<Saved>,
+    /// For a job with its own code, what its first hosts computed. Every later host must compute the same.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reference: Option<SelfTest>,
+}
+
+/// The generation and saved step at which a job was stopped. A later step may have been durable but not
+/// committed at that moment, and without this marker a rebuilt store would adopt it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StopMarker {
+    #[serde(rename = "epoch")]
+    generation: u64,
+    saved: Option<Saved>,
+}
+
+impl Submission {
+    /// The first version of a submission, for a job that should run.
+    pub fn new(user: &str, job: Arc<Job>, submitted_at: f64) -> Self {
+        Self {
+            user: user.to_owned(),
+            job,
+            submitted_at,
+            desired_state: DesiredState::Run,
+            version: 1,
+            stop_marker: None,
+            initial_step: None,
+            reference: None,
+        }
+    }
+
+    pub(crate) fn to_file(&self, id: &JobId) -> File {
+        let bytes = serde_json::to_vec(self).expect("plain data always encodes");
+        File::new(id.clone(), self.version, 0, Kind::Submission, bytes.into())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Saved {
+    pub manifest: FileId,
+    pub digest: String,
+}
+
+/// One interruption of a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Recovery {
+    /// The first step saved after it.
+    pub step: u64,
+    /// When that was, in Unix seconds.
+    pub at: f64,
+    /// What went wrong.
+    pub cause: String,
+    /// From the saved step before it to that step.
+    pub seconds: f64,
+    /// From the fault until every expert had processed tokens again. Earlier versions did not measure it.
+    #[serde(default)]
+    pub serving_seconds: Option<f64>,
+    /// The hosts that the job went on with.
+    pub hosts: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct JobRecord {
+    #[serde(rename = "card")]
+    pub submission: Submission,
+    #[serde(rename = "epoch")]
+    pub generation: u64,
+    pub saved: Option<Saved>,
+    #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
+    pub recoveries: VecDeque<Recovery>,
+    pub term_id: u128,
+}
+
+impl JobRecord {
+    pub fn new(submission: Submission) -> Self {
+        let saved = submission.initial_step.clone();
+        // A fork's first files have generation 0, as have those that an interrupted attempt left behind.
+        let generation = saved.as_ref().map_or(0, |saved| saved.manifest.generation.max(1));
+        Self { submission, generation, saved, recoveries: VecDeque::new(), term_id: 0 }
+    }
+
+    pub fn saved_step(&self) -> u64 {
+        self.saved.as_ref().map_or(0, |saved| saved.manifest.step)
+    }
+
+    /// Panics unless this record may replace `old`. The panic comes before any write, so the store keeps `old`.
+    pub fn assert_follows(&self, old: &Self) {
+        assert!(self.generation >= old.generation, "the generation went down");
+        assert!(self.saved_step() >= old.saved_step(), "the saved step went down");
+        assert!(self.submission.version >= old.submission.version, "the submission's version went down");
+        assert!(self.saved_step() > old.saved_step() || self.saved == old.saved, "a saved step changed");
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.saved_step() >= self.submission.job.spec.steps
+    }
+
+    pub fn wants_hosts(&self) -> bool {
+        self.submission.desired_state == DesiredState::Run && !self.is_done()
+    }
+
+    pub fn with_desired_state(&self, desired_state: DesiredState) -> Self {
+        let generation = self.generation + 1;
+        let stop_marker = (desired_state != DesiredState::Run)
+            .then(|| StopMarker { generation, saved: self.saved.clone() });
+        let mut job = self.submission.job.clone();
+        if desired_state == DesiredState::Delete && job.upload.is_some() {
+            Arc::make_mut(&mut job).upload = None;
+        }
+        let submission = Submission {
+            job,
+            desired_state,
+            version: self.submission.version + 1,
+            stop_marker,
+            ..self.submission.clone()
+        };
+        Self { submission, generation, ..self.clone() }
+    }
+
+    /// Replaces the submission with one from the disks, and moves forward to its stop marker.
+    pub fn with_submission(mut self, submission: Submission) -> Self {
+        if let Some(StopMarker { generation, saved }) = submission.stop_marker.clone() {
+            self.generation = self.generation.max(generation);
+            self.saved = saved.filter(|saved| saved.manifest.step > self.saved_step()).or(self.saved);
+        }
+        Self { submission, ..self }
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use trimtab_checkpoint::saved::adoptable;
+    use trimtab_job::JobSpec;
+
+    use super::*;
+
+    /// The submission of a job of 99 steps, with these further settings.
+    pub fn submission(settings: &str) -> Submission {
+        let folder = tempfile::tempdir().unwrap();
+        let data =
+            trimtab_data::write_synthetic(&folder.path().join("data"), 256, &[("text", 40_000)]).unwrap();
+        let job = Job::bind(
+            JobSpec::parse(&format!("steps = 99\ndata.path = 'data'\n{settings}"), &[]).unwrap(),
+            &data,
+        )
+        .unwrap();
+        Submission::new("ada", job.into(), 0.0)
+    }
+
+    /// An empty file of the job `j`.
+    pub fn file(step: u64, generation: u64, kind: Kind) -> FileId {
+        File::new("j".parse().unwrap(), step, generation, kind, "".into()).id().clone()
+    }
+
+    /// The record of the job `j`, whose first generation has saved `step`.
+    pub fn record_at(step: u64) -> JobRecord {
+        let saved = Some(Saved { manifest: file(step, 1, Kind::Manifest), digest: String::new() });
+        JobRecord { generation: 1, saved, ..JobRecord::new(submission("")) }
+    }
+
+    #[test]
+    #[should_panic(expected = "the saved step went down")]
+    fn a_record_cannot_go_back() {
+        record_at(6).assert_follows(&record_at(7));
+    }
+
+    #[test]
+    fn a_rebuilt_fork_starts_at_its_own_step_and_adopts_no_other_attempts() {
+        let manifest = |step| file(step, 0, Kind::Manifest).after(0);
+        let initial_step = Some(Saved { manifest: manifest(5), digest: "five".into() });
+        let on_disk = Submission { initial_step, ..submission("") }.to_file(&"j".parse().unwrap());
+
+        let rebuilt = JobRecord::new(serde_json::from_slice(on_disk.bytes()).unwrap());
+        assert_eq!(rebuilt.saved_step(), 5);
+        let disks = [manifest(5), manifest(9)];
+        assert!(adoptable(disks.iter(), rebuilt.saved_step(), rebuilt.generation).is_empty());
+    }
+
+    #[test]
+    fn a_rebuilt_record_stops_where_the_pause_did() {
+        let submission = submission("");
+        let disks = [16, 17]
+            .map(|step| File::new("j".parse().unwrap(), step, 3, Kind::Manifest, "".into()).id().clone());
+        let saved = Some(Saved { manifest: disks[0].clone(), digest: "sixteen".into() });
+        let paused = JobRecord { generation: 3, saved, ..JobRecord::new(submission.clone()) }
+            .with_desired_state(DesiredState::Pause);
+
+        let rebuilt = JobRecord::new(submission).with_submission(paused.submission.clone());
+        assert_eq!(rebuilt, paused);
+        assert!(adoptable(disks.iter(), rebuilt.saved_step(), rebuilt.generation).is_empty());
+    }
+}

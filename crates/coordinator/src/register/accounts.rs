@@ -1,0 +1,69 @@
+//! The users of the pool and the hashes of their tokens.
+//!
+//! Invariant: tokens are only added and revoked, and a revocation is never undone. Two copies therefore merge
+//! in any order, and an old copy cannot bring a token back.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// What one token stands for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    /// Whose it is.
+    pub user: String,
+    /// Whether it may do everything.
+    pub is_admin: bool,
+}
+
+/// Every token that was ever issued, by its hash; `None` once it is revoked.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Accounts(BTreeMap<String, Option<Account>>);
+
+impl Accounts {
+    pub fn find(&self, token_hash: blake3::Hash) -> Option<&Account> {
+        self.0.get(token_hash.to_hex().as_str())?.as_ref()
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Account> {
+        self.0.values().flatten()
+    }
+
+    /// Says whether the token now stands for `account`. It does not if the user has another, or it was revoked.
+    pub fn add(&mut self, token_hash: blake3::Hash, account: &Account) -> bool {
+        if self.all().all(|other| other.user != account.user) {
+            self.0.entry(token_hash.to_string()).or_insert_with(|| Some(account.clone()));
+        }
+        self.find(token_hash) == Some(account)
+    }
+
+    /// Says whether the user had a token.
+    pub fn revoke(&mut self, user: &str) -> bool {
+        self.0.values_mut().filter_map(|entry| entry.take_if(|account| account.user == user)).count() > 0
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        for (hash, theirs) in &other.0 {
+            let ours = self.0.entry(hash.clone()).or_insert_with(|| theirs.clone());
+            ours.take_if(|_| theirs.is_none());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_revocation_wins_whichever_copy_has_it() {
+        let (token, ada) = (blake3::hash(b"token"), Account { user: "ada".into(), is_admin: false });
+        let mut old = Accounts::default();
+        assert!(old.add(token, &ada) && old.add(token, &ada) && !old.add(blake3::hash(b"other"), &ada));
+        let mut new = old.clone();
+        assert!(new.revoke("ada") && !new.add(token, &ada));
+
+        new.merge(&old);
+        old.merge(&new);
+        assert_eq!((old.find(token), new.find(token)), (None, None));
+    }
+}

@@ -1,0 +1,184 @@
+//! The register, which lets a leader detect a metadata store that was lost or rolled back.
+//!
+//! **The rule.** Every change that a client may rely on, except a further step of a running generation, creates a new
+//! numbered [`Revision`]. It is written to the store and then to every connected host, so a later revision on any
+//! host proves that the store has lost changes. A new leader answers nothing until half of the hosts have reported
+//! their revisions. If none is later, the store is current. Otherwise the leader first rebuilds the job records from
+//! the disks. Running jobs are checked one by one, by asking the hosts that store their manifests.
+//!
+//! **The limit.** A leader is deceived if every server and host that it hears has missed all that the store lost, and
+//! those hosts are at least half of the pool. That looks exactly as if the other half had died, so no rule can avoid it
+//! and still continue without half of the hosts. journal/an-old-store.md has the cases.
+//!
+//! This module does no I/O. `staleness` makes the decisions, and `register_sync` does the reading and writing.
+
+pub(crate) mod accounts;
+pub(crate) mod job_list;
+pub(crate) mod quarantine;
+pub(crate) mod revision;
+pub(crate) mod staleness;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use parking_lot::Mutex;
+use trimtab_checkpoint::files::FileId;
+use trimtab_checkpoint::sabotage::{Bug, planted};
+use trimtab_checkpoint::{HostId, JobId};
+
+use crate::record::JobRecord;
+use crate::register::accounts::Accounts;
+use crate::register::job_list::{JobList, Run, step_to_list};
+use crate::register::quarantine::Quarantine;
+use crate::register::revision::Revision;
+
+/// The newest revision that this process has seen, whether or not it was the leader then.
+pub(crate) type Memory = Arc<Mutex<Revision>>;
+
+/// The record of every job.
+pub(crate) type JobRecords<'a> = BTreeMap<&'a JobId, &'a JobRecord>;
+
+/// What one term knows of the register.
+#[derive(Default)]
+pub(crate) struct Register {
+    /// The newest known revision.
+    pub head: Revision,
+    pub memory: Memory,
+    /// The running jobs that the next revision will list.
+    pub runs: BTreeMap<JobId, Run>,
+    pub accounts: Accounts,
+    pub quarantine: Quarantine,
+    pub imports: BTreeSet<JobId>,
+    /// Whether enough hosts have reported to be sure that `head` is the newest revision.
+    pub has_quorum: bool,
+    /// Whether the store has lost changes, and the records of the jobs at rest may not be rebuilt yet.
+    pub is_rewound: bool,
+    /// The number of lapses of the lease after which the hosts have confirmed that no other server led.
+    pub cleared_lapses: u64,
+    /// Whether `head` is known to be on the hosts' disks.
+    pub is_spread: bool,
+    /// The known hosts that this term has found without any revision, and which have thus lost their disks.
+    emptied: BTreeSet<HostId>,
+    /// The latest step of each job in the revisions that did not come from the store. One of those can have a lower
+    /// number than the head and still know more, if the numbers began again when the store was lost.
+    heard: JobList,
+    /// Counts the changes of records that clients must not see before a revision lists them.
+    pub news: u64,
+    /// How many of those are on the hosts' disks.
+    pub news_spread: u64,
+    /// The revision files that have been read already.
+    pub read: BTreeSet<FileId>,
+}
+
+/// What a revision from outside the store shows about the store.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Finding {
+    Consistent,
+    /// The revision is later than the store's, and is now the head.
+    Behind,
+    /// It has the same number as the store's and other content, so neither says what the jobs should be.
+    Forked,
+}
+
+impl Register {
+    pub fn new(memory: Memory) -> Self {
+        Self { memory, ..Self::default() }
+    }
+
+    /// Whether the store is known to have every job.
+    pub fn is_settled(&self) -> bool {
+        self.has_quorum && !self.is_rewound
+    }
+
+    /// Whether the newest revision may name this host.
+    pub fn may_list(&self, id: &HostId) -> bool {
+        !self.has_quorum || self.head.hosts().any(|host| host == id)
+    }
+
+    /// Call this whenever a job's record changes.
+    pub fn note_change(&mut self, old: Option<&JobRecord>, new: &JobRecord) {
+        self.news += u64::from(step_to_list(new) > old.map_or(0, step_to_list));
+    }
+
+    /// Whether a revision must be published before a client is answered.
+    pub fn has_news(&self) -> bool {
+        self.news > self.news_spread
+    }
+
+    /// The step that this job is known to have saved, if its `record` no longer reaches it.
+    pub fn lost_step(&self, id: &JobId, record: &JobRecord) -> Option<u64> {
+        self.head.jobs.lost_step(id, record).max(self.heard.lost_step(id, record))
+    }
+
+    /// Makes `revision` the head.
+    pub fn adopt(&mut self, revision: Revision) {
+        assert!(revision.number >= self.head.number, "revision numbers only rise");
+        self.merge(&revision);
+        self.read.insert(revision.to_file().id().clone());
+        (self.runs, self.imports) = (revision.running.clone(), revision.imports.clone());
+        (self.head, self.has_quorum, self.is_spread) = (revision, false, false);
+    }
+
+    /// Takes in a revision from a disk or from this process's memory.
+    pub fn learn_from(&mut self, revision: Revision) -> Finding {
+        self.merge(&revision);
+        self.heard.merge(&revision.jobs);
+        if planted(Bug::TrustsAnOldStore) || revision.number < self.head.number || revision == self.head {
+            return Finding::Consistent;
+        }
+        self.is_rewound = true;
+        if revision.number == self.head.number {
+            self.head.resting = None;
+            return Finding::Forked;
+        }
+        tracing::warn!(
+            "the metadata store was lost or has gone back, from revision {} to {}",
+            revision.number,
+            self.head.number
+        );
+        self.adopt(revision);
+        Finding::Behind
+    }
+
+    /// Takes in the parts that only grow. Any revision may add to those, however old it is.
+    fn merge(&mut self, revision: &Revision) {
+        self.accounts.merge(&revision.accounts);
+        self.quarantine.merge(&revision.quarantine);
+    }
+
+    /// The next revision, without its lists of hosts, and still under the number of the head.
+    pub fn draft(&self, term_id: u128, records: &JobRecords<'_>) -> Revision {
+        let mut running = self.runs.clone();
+        for (id, run) in &mut running {
+            let version = records.get(id).map_or(0, |record| record.submission.version);
+            run.submission_version = run.submission_version.max(version);
+        }
+        Revision {
+            number: self.head.number,
+            term_id,
+            running,
+            // Records that may be out of date must not replace the hash that will show when they are rebuilt.
+            resting: if self.is_rewound { self.head.resting } else { Some(self.hash_of_resting(records)) },
+            jobs: if self.is_rewound {
+                self.head.jobs.clone()
+            } else {
+                self.head.jobs.next(records, &self.runs, &self.heard)
+            },
+            accounts: self.accounts.clone(),
+            quarantine: self.quarantine.clone(),
+            imports: self.imports.clone(),
+            ..Revision::default()
+        }
+    }
+
+    /// Two hashes are equal exactly when the same jobs are at rest, with the same submissions and saved steps.
+    fn hash_of_resting(&self, records: &JobRecords<'_>) -> blake3::Hash {
+        let mut hasher = blake3::Hasher::new();
+        for (id, record) in records.iter().filter(|(id, _)| !self.runs.contains_key(id)) {
+            hasher.update(format!("{id} {} {}\n", record.submission.version, record.saved_step()).as_bytes());
+        }
+        hasher.finalize()
+    }
+}

@@ -1,0 +1,55 @@
+//! One revision of the register, as it is kept in the store and on every host's disk.
+//!
+//! Its size grows with the hosts, the users and the running jobs. Of the other jobs it lists a bounded number.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use trimtab_checkpoint::files::{File, Kind};
+use trimtab_checkpoint::{HostId, JobId};
+
+use crate::register::accounts::Accounts;
+use crate::register::job_list::{JobList, Run};
+use crate::register::quarantine::Quarantine;
+
+/// The id that revisions are filed under, which no job may have.
+pub(crate) fn register_id() -> JobId {
+    "_pool".parse().expect("a valid id")
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Revision {
+    /// 0 before the first.
+    pub number: u64,
+    /// The term that wrote it. Including this makes every term write at least one revision.
+    pub term_id: u128,
+    /// The hosts that were present, and so were sent this revision.
+    pub present: BTreeSet<HostId>,
+    pub away: BTreeSet<HostId>,
+    /// The hosts in either list that are draining, and so train nothing.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub draining: BTreeSet<HostId>,
+    /// The jobs that may save steps without a new revision.
+    pub running: BTreeMap<JobId, Run>,
+    /// A hash of the records of all other jobs, which are *at rest*. `None` if it is not known.
+    pub resting: Option<blake3::Hash>,
+    #[serde(default, skip_serializing_if = "JobList::is_empty")]
+    pub jobs: JobList,
+    pub accounts: Accounts,
+    #[serde(default, skip_serializing_if = "Quarantine::is_empty")]
+    pub quarantine: Quarantine,
+    /// The ids under which a restore from the archive has begun and not ended.
+    pub imports: BTreeSet<JobId>,
+}
+
+impl Revision {
+    /// Every host that it lists.
+    pub fn hosts(&self) -> impl Iterator<Item = &HostId> {
+        self.present.iter().chain(&self.away)
+    }
+
+    pub fn to_file(&self) -> File {
+        let bytes = serde_json::to_vec(self).expect("plain data always encodes");
+        File::new(register_id(), self.number, 0, Kind::Register, bytes.into())
+    }
+}

@@ -1,0 +1,157 @@
+//! Decides whether the metadata store is current, from a snapshot of the pool. No I/O and no clock.
+//!
+//! Three questions are answered in order: whether the head is the newest revision, whether the jobs at rest have been
+//! rebuilt after a loss, and whether each job's record is current.
+
+use std::collections::BTreeSet;
+
+use trimtab_checkpoint::files::Kind;
+use trimtab_checkpoint::sabotage::{Bug, planted};
+use trimtab_checkpoint::saved::{adoptable, proven_step};
+use trimtab_checkpoint::{HostId, JobId};
+
+use crate::inventory::Inventory;
+use crate::record::JobRecord;
+use crate::register::job_list::Run;
+use crate::register::revision::register_id;
+use crate::register::{JobRecords, Register};
+
+/// The pool at one moment, after the records have been moved forward to what `inventory` shows.
+pub(crate) struct Snapshot<'a> {
+    /// The files of all jobs.
+    pub inventory: &'a Inventory,
+    pub records: JobRecords<'a>,
+    /// Every known host. Forgotten hosts are not among them.
+    pub hosts: BTreeSet<&'a HostId>,
+    /// The known hosts that are not in the inventory, or have been lost since it was taken.
+    pub absent: BTreeSet<&'a HostId>,
+    pub expected_hosts: usize,
+}
+
+impl Snapshot<'_> {
+    /// The hosts that hold an intact revision. A host with an empty disk has no vote.
+    fn voters(&self) -> BTreeSet<&HostId> {
+        let inventory = self.inventory;
+        let holders = inventory.files(&register_id()).flat_map(|file| inventory.holders(file).intact);
+        holders.map(|host| &inventory.hosts[host].peer.id).collect()
+    }
+
+    /// Whether a disk lists a newer submission of the job, of which a good copy may still be read.
+    fn lacks_a_submission(&self, id: &JobId) -> bool {
+        let version = self.records.get(id).map(|record| record.submission.version);
+        let mut newer = self.inventory.submissions_after(id, version);
+        newer.any(|file| !self.absent.is_empty() || !self.inventory.holders(file).intact.is_empty())
+    }
+}
+
+impl Register {
+    /// The number of a later revision of which every copy is damaged, so that nothing else can be known of it.
+    pub fn lost_revision(&self, pool: &Snapshot<'_>) -> Option<u64> {
+        let newest = pool.inventory.files(&register_id()).next_back()?;
+        let is_lost = pool.absent.is_empty() && pool.inventory.holders(newest).intact.is_empty();
+        (!self.has_quorum && self.is_behind(pool) && is_lost).then_some(newest.step)
+    }
+
+    /// Updates `has_quorum` and `is_rewound`.
+    pub fn review(&mut self, pool: &Snapshot<'_>) {
+        let voters = pool.voters();
+        let is_empty = |id: &&HostId| pool.inventory.host(id).is_some() && !voters.contains(id);
+        self.emptied.extend(self.head.hosts().filter(is_empty).cloned());
+        if !self.has_quorum && !self.is_behind(pool) {
+            self.has_quorum = self.head_is_newest(pool, &voters);
+            self.is_spread =
+                2 * pool.inventory.holders(self.head.to_file().id()).intact.len() > pool.hosts.len();
+        }
+        if self.has_quorum && self.is_rewound {
+            self.is_rewound = !self.resting_jobs_are_rebuilt(pool);
+        }
+    }
+
+    /// Whether no later step or change of the job can have been confirmed. Call [`Register::review`] first.
+    pub fn job_is_current(&self, id: &JobId, pool: &Snapshot<'_>) -> bool {
+        if !self.has_quorum || pool.lacks_a_submission(id) {
+            return false;
+        }
+        match self.runs.get(id) {
+            Some(run) => self.run_is_current(id, pool.records[id], run, pool),
+            None => !self.is_rewound,
+        }
+    }
+
+    /// Whether a disk lists a revision after the head.
+    fn is_behind(&self, pool: &Snapshot<'_>) -> bool {
+        pool.inventory.files(&register_id()).any(|file| file.step > self.head.number)
+            && !planted(Bug::TrustsAnOldStore)
+    }
+
+    /// Whether enough hosts have voted to rule out a later revision. One would have gone to most of the head's hosts,
+    /// so half of them are enough.
+    fn head_is_newest(&self, pool: &Snapshot<'_>, voters: &BTreeSet<&HostId>) -> bool {
+        if self.head.number == 0 {
+            if !pool.records.is_empty() {
+                // The store may have been halfway through a rebuild, and the hosts heard so far have no vote.
+                return !pool.inventory.hosts.is_empty() && pool.absent.is_empty();
+            }
+            // An empty store names no hosts, so any answer has to be enough.
+            return !pool.inventory.hosts.is_empty() || pool.hosts.len().max(pool.expected_hosts) == 0;
+        }
+        let is_half = |group: &BTreeSet<&HostId>, counts: &dyn Fn(&HostId) -> bool| {
+            let count = group.iter().filter(|id| counts(id)).count();
+            count > 0 && 2 * count >= group.len()
+        };
+        let voted = |id: &HostId| voters.contains(id);
+        let may_know_more =
+            |id: &HostId| pool.inventory.host(id).is_none() && !self.head.draining.contains(id);
+        let present_then: BTreeSet<&HostId> =
+            self.head.present.iter().filter(|id| pool.hosts.contains(id)).collect();
+        let is_quorum = |group: &BTreeSet<&HostId>| {
+            // After a known loss exactly half is too few, because the other half may have continued without them.
+            let other_half_is_away = is_half(group, &may_know_more) || is_half(&present_then, &may_know_more);
+            is_half(group, &voted) && !(self.is_rewound && other_half_is_away)
+        };
+        pool.absent.is_empty() || is_quorum(&present_then) || is_quorum(&pool.hosts)
+    }
+
+    /// Whether the absent hosts are too few to have every copy of a file. A host that lost its disk counts as absent.
+    fn nothing_is_hidden(&self, pool: &Snapshot<'_>) -> bool {
+        let emptied = self.emptied.iter().filter(|id| !pool.absent.contains(id)).count();
+        pool.absent.is_empty() || pool.absent.len() + emptied < 2
+    }
+
+    fn resting_jobs_are_rebuilt(&self, pool: &Snapshot<'_>) -> bool {
+        let has_every_run = self.runs.keys().all(|id| pool.records.contains_key(id));
+        if has_every_run && self.head.resting == Some(self.hash_of_resting(&pool.records)) {
+            return true;
+        }
+        // A hash that differs shows that something is missing, so even a single absent host may have it.
+        if self.head.resting.is_some() && !pool.absent.is_empty() {
+            return false;
+        }
+        let is_missing = |id: &JobId| !pool.records.contains_key(id) && pool.lacks_a_submission(id);
+        self.nothing_is_hidden(pool) && !pool.inventory.jobs.keys().any(is_missing)
+    }
+
+    /// Whether a job that the head lists as running can have saved no step after that of `record`.
+    fn run_is_current(&self, id: &JobId, record: &JobRecord, run: &Run, pool: &Snapshot<'_>) -> bool {
+        let (inventory, step) = (pool.inventory, record.saved_step());
+        if record.submission.version < run.submission_version || step < run.saved_step {
+            return pool.absent.is_empty();
+        }
+        let manifests = inventory.files(id).filter(|file| file.kind == Kind::Manifest && file.step >= step);
+        let holders: Vec<usize> = manifests.flat_map(|file| inventory.holders(file).intact).collect();
+        // A listed holder that has no manifest may have lost its disk, so its answer counts only with all the others.
+        let holders_answered =
+            holders.iter().any(|&host| run.manifest_holders.contains(&inventory.hosts[host].peer.id))
+                || run.manifest_holders.iter().all(|holder| !pool.absent.contains(holder));
+        let has_later_manifest = !adoptable(inventory.files(id), step, record.generation).is_empty();
+        if self.nothing_is_hidden(pool) {
+            // A later manifest that was not adopted may be damaged here, and intact on the one absent host.
+            let may_be_adopted_later = has_later_manifest && !pool.absent.is_empty();
+            return !may_be_adopted_later && (holders_answered || !holders.is_empty() || step == 0);
+        }
+        holders_answered && proven_step(inventory.files(id)) <= step && !has_later_manifest
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,183 @@
+//! Decides which copies of closed history files move to which disks. No I/O.
+//!
+//! A disk's *load* is its history over the room that it has left. So equal disks end with equal shares, a large disk takes
+//! more, and a disk that runs out of room gives its history away for as long as any other has some.
+//!
+//! Invariants:
+//! - A move never leaves a file with fewer copies than it should have, or in fewer failure domains than it needs.
+//! - At most one copy of a file moves in one plan, so a reader with a list of its holders still finds the others.
+//! - Each move lowers the higher of two loads, so moving ends.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use trimtab_checkpoint::saved::copysets;
+
+/// A move must leave its target's load this far below the source's, or the shards that come and go would push history about.
+const LOAD_RATIO_MIN: f64 = 1.1;
+
+/// A host's disk.
+#[derive(Clone, Debug)]
+pub(crate) struct Site<'a> {
+    pub domain: &'a str,
+    /// Whether it may be given a copy.
+    pub is_open: bool,
+    pub history_bytes: u64,
+    /// What it has free beyond its reserve.
+    pub room_bytes: u64,
+}
+
+/// The content of a closed file, which forks may share.
+pub(crate) struct Content {
+    pub bytes: u64,
+    /// The sites with an intact copy.
+    pub holders: Vec<usize>,
+    pub copies: usize,
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) struct Move {
+    pub content: usize,
+    pub from: usize,
+    /// `None` if the copy is one too many.
+    pub to: Option<usize>,
+}
+
+impl Site<'_> {
+    fn load_with(&self, bytes: u64) -> f64 {
+        match self.room_bytes.saturating_sub(bytes) {
+            0 => f64::INFINITY,
+            room_bytes => (self.history_bytes + bytes) as f64 / room_bytes as f64,
+        }
+    }
+}
+
+/// Moves that copy little more than `bytes_max` in all.
+pub(crate) fn plan(mut sites: Vec<Site<'_>>, contents: &[Content], bytes_max: u64) -> Vec<Move> {
+    let domains = Vec::from_iter(sites.iter().map(|site| site.domain));
+    let (mut moves, mut moved_bytes, mut partners) = (Vec::new(), 0, BTreeMap::new());
+    let emptiest = |sites: &[Site<'_>]| {
+        sites.iter().filter(|site| site.is_open).map(|site| site.load_with(0)).fold(f64::INFINITY, f64::min)
+    };
+    let mut load_min = emptiest(&sites);
+    for (content, Content { bytes, holders, copies }) in contents.iter().enumerate().rev() {
+        let domains_of = |holders: &mut dyn Iterator<Item = &usize>| {
+            BTreeSet::from_iter(holders.map(|&site| domains[site])).len().min(*copies)
+        };
+        let stays_apart = |from: usize, to: Option<usize>| {
+            domains_of(&mut holders.iter().filter(|&&site| site != from).chain(&to))
+                >= domains_of(&mut holders.iter())
+        };
+        let by_load =
+            |one: &usize, other: &usize| sites[*one].load_with(0).total_cmp(&sites[*other].load_with(0));
+        let found = if holders.len() > *copies {
+            holders
+                .iter()
+                .copied()
+                .filter(|&from| stays_apart(from, None))
+                .max_by(by_load)
+                .map(|from| (from, None))
+        } else {
+            let mut sources = holders.clone();
+            sources.retain(|&from| {
+                holders.len() == *copies && load_min * LOAD_RATIO_MIN < sites[from].load_with(0)
+            });
+            sources.sort_by(|one, other| by_load(other, one));
+            sources.into_iter().find_map(|from| {
+                let suits = |to: &usize| {
+                    sites[*to].is_open
+                        && !holders.contains(to)
+                        && sites[*to].load_with(*bytes) * LOAD_RATIO_MIN < sites[from].load_with(0)
+                        && stays_apart(from, Some(*to))
+                };
+                let emptiest = (0..sites.len()).filter(suits).min_by(by_load)?;
+                // The fewer sets of hosts share files, the fewer double failures lose one.
+                let sets =
+                    partners.entry(*copies).or_insert_with(|| copysets(&domains, domains.len(), *copies));
+                let mut partners = holders.iter().filter(|&&site| site != from).flat_map(|&site| &sets[site]);
+                Some((from, Some(partners.find(|to| suits(to)).copied().unwrap_or(emptiest))))
+            })
+        };
+        let Some((from, to)) = found else { continue };
+        sites[from].history_bytes = sites[from].history_bytes.saturating_sub(*bytes);
+        sites[from].room_bytes = sites[from].room_bytes.saturating_add(*bytes);
+        if let Some(to) = to {
+            sites[to].history_bytes += bytes;
+            sites[to].room_bytes -= bytes;
+        }
+        moves.push(Move { content, from, to });
+        (moved_bytes, load_min) = (moved_bytes + bytes, emptiest(&sites));
+        if moved_bytes >= bytes_max {
+            break;
+        }
+    }
+    moves
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Carries out one plan after another until there is none, and returns each site's history.
+    fn settle(domains: &[String], capacities: &[u64], contents: &mut [Content]) -> Vec<u64> {
+        let spanned =
+            |holders: &[usize]| BTreeSet::from_iter(holders.iter().map(|&it| &domains[it])).len().min(2);
+        for _ in 0..200 {
+            let held =
+                |site| contents.iter().filter(|it| it.holders.contains(&site)).map(|it| it.bytes).sum();
+            let held = Vec::from_iter((0..domains.len()).map(held));
+            let site = |((domain, &capacity), &history_bytes): ((_, &u64), &u64)| Site {
+                domain: String::as_str(domain),
+                is_open: true,
+                history_bytes,
+                room_bytes: capacity.saturating_sub(history_bytes),
+            };
+            let moves =
+                plan(domains.iter().zip(capacities).zip(&held).map(site).collect(), contents, u64::MAX);
+            if moves.is_empty() {
+                return held;
+            }
+            for Move { content, from, to } in moves {
+                let holders = &mut contents[content].holders;
+                let before = spanned(holders);
+                holders.retain(|&site| site != from);
+                holders.extend(to);
+                assert!(BTreeSet::from_iter(holders.iter()).len() >= 2 && spanned(holders) >= before);
+            }
+        }
+        panic!("moving never ends");
+    }
+
+    fn on(holders: &[usize], count: usize) -> Vec<Content> {
+        (0..count).map(|_| Content { bytes: 7, holders: holders.to_vec(), copies: 2 }).collect()
+    }
+
+    #[test]
+    fn the_history_of_two_hosts_spreads_over_128() {
+        let domains = Vec::from_iter((0..128).map(|machine| machine.to_string()));
+        let held = settle(&domains, &[1 << 20; 128], &mut on(&[0, 64], 3000));
+        assert!(held.iter().all(|&bytes| bytes * 128 <= 2 * 3000 * 7 * 5 / 4), "{held:?}");
+    }
+
+    #[test]
+    fn one_new_host_makes_room_on_every_full_one() {
+        let mut contents = Vec::from_iter([[0, 1], [2, 3], [4, 5]].iter().flat_map(|pair| on(pair, 50)));
+        let held = settle(&vec!["rack".to_owned(); 7], &[350; 7], &mut contents);
+        assert!(held.iter().all(|&bytes| bytes <= 315), "{held:?}");
+    }
+
+    proptest! {
+        #[test]
+        fn moving_ends_and_keeps_the_copies_apart(
+            sites in prop::collection::vec(("[a-c]", 0..400_u64), 3..9),
+            files in prop::collection::vec((1..40_u64, prop::collection::btree_set(0..3_usize, 2..=3)), 0..40),
+        ) {
+            let (domains, capacities): (Vec<_>, Vec<_>) = sites.into_iter().unzip();
+            let content = |(bytes, holders): (_, BTreeSet<_>)| Content { bytes, holders: Vec::from_iter(holders), copies: 2 };
+            let mut contents = Vec::from_iter(files.into_iter().map(content));
+            settle(&domains, &capacities, &mut contents);
+            prop_assert!(contents.iter().all(|content| content.holders.len() == 2));
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! Adapts the scheduler to the coordinator's `Policy`: it turns ids into indices, and works out what each job
+//! needs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use trimtab_checkpoint::{HostId, JobId};
+use trimtab_job::Job;
+use trimtab_train::footprint;
+
+use crate::policy::{Claim, Grant, Offer, Policy};
+use crate::scheduler::{self as schedule, Room, Scheduler};
+
+/// Sizing a job takes time in proportion to its layers, under the leader's lock. So one decision sizes queued jobs with at
+/// most this many between them. The others keep their last size, or wait, until a later decision.
+const LAYERS_SIZED_MAX: usize = 4096;
+
+/// Fair share between users, with priorities, backfill and preemption.
+#[derive(Default)]
+pub struct FairShare {
+    scheduler: Scheduler,
+    /// The hosts' memory sizes, largest first.
+    memories: Vec<u64>,
+    sizes: BTreeMap<JobId, Size>,
+}
+
+struct Size {
+    job: Arc<Job>,
+    min_hosts: usize,
+    need: Room,
+    /// Whether the hosts have changed since it was worked out.
+    is_stale: bool,
+}
+
+/// The number of hosts that the job asks for, limited to the number among which its steps can be divided
+/// evenly.
+pub fn hosts_wanted(job: &Job) -> usize {
+    job.spec.hosts.unwrap_or(0).min(trimtab_train::hosts_max(job)).max(job.min_hosts())
+}
+
+fn too_small_for_its_hosts(job: &Job) -> Option<String> {
+    let usable = hosts_wanted(job);
+    (job.spec.hosts? > usable).then(|| {
+        format!(
+            "its steps can be shared evenly among {usable} hosts at most; raise `tokens_per_step` to use more"
+        )
+    })
+}
+
+impl Size {
+    /// A job may not shrink so far that its share no longer fits in a host's memory. The memory that counts
+    /// is that of the smallest host in the job's widest run. Otherwise a few large hosts would keep it off
+    /// many small ones.
+    fn of(job: &Arc<Job>, memories: &[u64]) -> Self {
+        let most = hosts_wanted(job).min(memories.len()).max(job.min_hosts());
+        // Fewer hosts seldom need less, so most numbers of hosts need not be tried.
+        let needed_bytes = |hosts: usize| footprint(job, hosts).memory_bytes;
+        let mut widest = most.min(memories.len());
+        while widest >= job.min_hosts() {
+            let needed_bytes = needed_bytes(widest);
+            match memories.partition_point(|&memory| memory >= needed_bytes) {
+                large_enough if large_enough < widest => widest = large_enough,
+                _ => break,
+            }
+        }
+        let sizes = Vec::from_iter(job.min_hosts()..=widest);
+        let fits = |&hosts: &usize| needed_bytes(hosts) <= memories[widest - 1];
+        let too_few =
+            if sizes.first().is_some_and(fits) { 0 } else { sizes.partition_point(|hosts| !fits(hosts)) };
+        let min_hosts = sizes.get(too_few).copied().unwrap_or(most);
+        let need = Room {
+            memory_bytes: footprint(job, min_hosts).memory_bytes,
+            disk_bytes: footprint(job, most).disk_bytes,
+        };
+        Self { job: job.clone(), min_hosts, need, is_stale: false }
+    }
+}
+
+impl Policy for FairShare {
+    fn decide(&mut self, now: Duration, claims: &[Claim], offers: &[Offer]) -> BTreeMap<JobId, Grant> {
+        self.update_sizes(claims, offers);
+        let mut claims: Vec<&Claim> =
+            claims.iter().filter(|claim| self.sizes.contains_key(&claim.id)).collect();
+        claims.sort_by(|one, other| one.submitted_at.total_cmp(&other.submitted_at));
+        let indices: BTreeMap<&HostId, usize> = offers.iter().map(|offer| &offer.id).zip(0..).collect();
+        let indexed: Vec<_> =
+            claims.iter().map(|claim| index(claim, &self.sizes[&claim.id], &indices)).collect();
+        let hosts: Vec<_> = offers.iter().map(host).collect();
+
+        let grants = claims.iter().zip(self.scheduler.decide(now, &indexed, &hosts)).map(|(claim, grant)| {
+            let hosts = grant.hosts.iter().map(|&host| offers[host].id.clone()).collect();
+            let reason = grant.reason.map(|reason| reason.to_string());
+            (
+                claim.id.clone(),
+                Grant {
+                    hosts,
+                    min_hosts: self.sizes[&claim.id].min_hosts,
+                    reason: reason.or_else(|| too_small_for_its_hosts(&claim.job)),
+                },
+            )
+        });
+        grants.collect()
+    }
+
+    fn snapshot(&self) -> serde_json::Value {
+        serde_json::to_value(self.scheduler.usage()).expect("plain data always encodes")
+    }
+
+    fn restore(&mut self, snapshot: serde_json::Value) {
+        self.scheduler = Scheduler::resuming(serde_json::from_value(snapshot).unwrap_or_default());
+    }
+}
+
+impl FairShare {
+    fn update_sizes(&mut self, claims: &[Claim], offers: &[Offer]) {
+        let mut memories: Vec<u64> = offers.iter().map(|offer| offer.memory_bytes).collect();
+        memories.sort_unstable_by(|one, other| other.cmp(one));
+        let mut known = std::mem::take(&mut self.sizes);
+        for claim in claims {
+            let size = known.remove(&claim.id).filter(|size| Arc::ptr_eq(&size.job, &claim.job));
+            let is_stale = memories != self.memories;
+            self.sizes.extend(
+                size.map(|size| (claim.id.clone(), Size { is_stale: size.is_stale || is_stale, ..size })),
+            );
+        }
+        self.memories = memories;
+
+        let layers = |claim: &Claim| if claim.held.is_empty() { claim.job.spec.model.layers } else { 0 };
+        let mut due = Vec::from_iter(
+            claims.iter().filter(|claim| self.sizes.get(&claim.id).is_none_or(|size| size.is_stale)),
+        );
+        // Running jobs come first, and then new ones.
+        due.sort_by_key(|claim| (claim.held.is_empty(), self.sizes.contains_key(&claim.id), layers(claim)));
+        let mut layers_sized = 0;
+        for claim in due {
+            if layers_sized >= LAYERS_SIZED_MAX {
+                break;
+            }
+            layers_sized += layers(claim);
+            self.sizes.insert(claim.id.clone(), Size::of(&claim.job, &self.memories));
+        }
+    }
+}
+
+fn index(claim: &Claim, size: &Size, indices: &BTreeMap<&HostId, usize>) -> schedule::Claim {
+    let indexed = |hosts: &[HostId]| hosts.iter().filter_map(|host| indices.get(host).copied()).collect();
+    schedule::Claim {
+        id: claim.id.to_string(),
+        user: claim.user.clone(),
+        priority: claim.job.spec.priority.into(),
+        hosts_wanted: hosts_wanted(&claim.job),
+        min_hosts: size.min_hosts,
+        // Once a job has begun, its own files are part of what fills the disks.
+        need: Room { disk_bytes: if claim.saved_step == 0 { size.need.disk_bytes } else { 0 }, ..size.need },
+        held: indexed(&claim.held),
+        avoid: indexed(&claim.avoid),
+        saved_step: claim.saved_step,
+    }
+}
+
+fn host(offer: &Offer) -> schedule::Host {
+    let room = Room { memory_bytes: offer.memory_bytes, disk_bytes: offer.free_bytes.unwrap_or(u64::MAX) };
+    schedule::Host { failure_domain: offer.domain.clone(), room }
+}
+
+#[cfg(test)]
+mod tests {
+    use trimtab_job::JobSpec;
+
+    use super::*;
+
+    fn job(tokens: usize, hosts: usize) -> Job {
+        let folder = tempfile::tempdir().unwrap();
+        let data =
+            trimtab_data::write_synthetic(&folder.path().join("data"), 256, &[("text", 40_000)]).unwrap();
+        let file = format!("steps = 1\ntokens_per_step = {tokens}\nhosts = {hosts}\ndata.path = \"data\"");
+        Job::bind(JobSpec::parse(&file, &[]).unwrap(), &data).unwrap()
+    }
+
+    #[test]
+    fn a_few_large_hosts_do_not_keep_a_job_off_many_small_ones() {
+        let job = Arc::new(job(4_194_304, 128));
+        let [large, small, tiny] = [3, 10, 500].map(|hosts| footprint(&job, hosts).memory_bytes);
+        let size = |memories: &[&[u64]]| {
+            let size = Size::of(&job, &memories.concat());
+            (size.min_hosts, size.need.memory_bytes)
+        };
+        assert_eq!(size(&[&[large; 3], &[small; 229]]), (10, small));
+        assert_eq!(size(&[&[large; 3], &[tiny; 229]]), (3, large));
+        assert_eq!(size(&[&[large; 128], &[small; 229]]), (3, large));
+    }
+
+    #[test]
+    fn a_long_queue_is_sized_a_part_at_a_time_but_running_and_small_jobs_at_once() {
+        let (small, mut deep) = (job(1024, 2), job(1024, 2));
+        deep.spec.model.layers = 256;
+        let offer = |id: &str| Offer {
+            id: id.parse().unwrap(),
+            domain: id.into(),
+            memory_bytes: 1 << 40,
+            free_bytes: None,
+        };
+        let claim = |id: String, job: &Job, held| {
+            let (id, job) = (id.parse().unwrap(), Arc::new(job.clone()));
+            Claim { id, user: "ada".into(), job, submitted_at: 0.0, saved_step: 0, held, avoid: Vec::new() }
+        };
+        let offers = ["a", "b"].map(offer);
+        let mut claims =
+            Vec::from_iter((0..40).map(|number| claim(format!("deep{number}"), &deep, Vec::new())));
+        claims.push(claim("small".into(), &small, Vec::new()));
+        claims.push(claim("running".into(), &deep, offers.iter().map(|offer| offer.id.clone()).collect()));
+
+        let mut policy = FairShare::default();
+        let first = policy.decide(Duration::ZERO, &claims, &offers);
+        assert!(first.len() == 18 && claims[40..].iter().all(|claim| first.contains_key(&claim.id)));
+        assert_eq!([(); 2].map(|()| policy.decide(Duration::ZERO, &claims, &offers).len()), [34, 42]);
+    }
+
+    #[test]
+    fn a_job_gets_no_more_hosts_than_it_can_keep_even() {
+        assert_eq!(hosts_wanted(&job(131_072, 300)), 128);
+        assert!(too_small_for_its_hosts(&job(131_072, 300)).is_some());
+        assert_eq!(hosts_wanted(&job(4_194_304, 1000)), 1000);
+        assert_eq!(too_small_for_its_hosts(&job(4_194_304, 1000)), None);
+    }
+}

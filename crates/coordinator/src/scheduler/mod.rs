@@ -1,0 +1,116 @@
+//! Which job runs on which hosts. No clock and no I/O: time is an argument.
+//!
+//! A round has three parts: `history` notes what happened since the last, `shares` works out how many
+//! hosts each job deserves, and `moves` goes as far toward that as is worth its cost.
+//!
+//! Invariants of every round:
+//! - A host is in at most one job, and only in a job that it suits.
+//! - A job has no hosts, or between `min_hosts` and `hosts_wanted`. One with fewer than it wants has a reason.
+//! - A job loses a host only to another job, and only once it has settled since its last change.
+//! - History only tunes fairness. A new leader takes up the users' recent use, and nothing but fairness suffers if that is lost.
+
+pub(crate) mod fair_share;
+mod history;
+mod moves;
+mod reason;
+mod shares;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use self::history::History;
+pub(crate) use self::history::Usage;
+pub(crate) use self::reason::Reason;
+
+/// A host that can take work.
+#[derive(Clone, Debug)]
+pub(crate) struct Host {
+    /// Its machine or rack.
+    pub failure_domain: String,
+    /// The memory and disk space that a job may use.
+    pub room: Room,
+}
+
+/// Memory and disk on one host.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Room {
+    /// Memory.
+    pub memory_bytes: u64,
+    /// Disk.
+    pub disk_bytes: u64,
+}
+
+impl Room {
+    /// Whether there is room for `need`.
+    pub fn holds(self, need: Room) -> bool {
+        self.memory_bytes >= need.memory_bytes && self.disk_bytes >= need.disk_bytes
+    }
+}
+
+/// A job that wants to run. Hosts are named by their index in the round's list.
+#[derive(Clone, Debug)]
+pub(crate) struct Claim {
+    /// The job's id.
+    pub id: String,
+    /// The user whose fair share it counts against.
+    pub user: String,
+    /// Orders the jobs of one user; higher goes first.
+    pub priority: i64,
+    /// The most hosts that it can use.
+    pub hosts_wanted: usize,
+    /// The fewest that it can run on; at least one.
+    pub min_hosts: usize,
+    /// What it needs of each host.
+    pub need: Room,
+    /// The hosts that it has now.
+    pub held: Vec<usize>,
+    /// Hosts that it must not get.
+    pub avoid: Vec<usize>,
+    /// Its newest saved step, which shows whether it is making progress.
+    pub saved_step: u64,
+}
+
+impl Claim {
+    fn suits(&self, index: usize, host: &Host) -> bool {
+        // A host that the job already has needs no free room, because the job's own files may be what fills
+        // its disk.
+        (host.room.holds(self.need) || self.held.contains(&index)) && !self.avoid.contains(&index)
+    }
+}
+
+/// What one job gets.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Grant {
+    /// Its hosts. Those that it keeps come first, in their old order.
+    pub hosts: Vec<usize>,
+    /// Why that is fewer than it wants.
+    pub reason: Option<Reason>,
+}
+
+/// The scheduler, with the history that it carries from one round to the next.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Scheduler {
+    history: History,
+}
+
+impl Scheduler {
+    /// A scheduler that carries on from another's [`Scheduler::usage`].
+    pub fn resuming(usage: Usage) -> Self {
+        Self { history: History::resuming(usage) }
+    }
+
+    /// Each user's recent use, which decides whose turn it is.
+    pub fn usage(&self) -> Usage {
+        self.history.usage()
+    }
+
+    /// Returns one grant for each claim. `claims` must be oldest first, and `now` must never decrease.
+    pub fn decide(&mut self, now: Duration, claims: &[Claim], hosts: &[Host]) -> Vec<Grant> {
+        self.history.observe(now, claims);
+        let shares = shares::divide(claims, hosts, &self.history);
+        let grants = moves::toward(&shares, claims, hosts, &self.history);
+        self.history.record(claims, &shares, &grants, hosts.len());
+        grants
+    }
+}
