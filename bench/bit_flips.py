@@ -32,7 +32,7 @@ from pathlib import Path
 
 PATTERN_BYTES = 32
 SEARCHES_MAX = 12
-# As in crates/wire/src/working_copy.rs: each block of weights is rounded to integers with one exponent.
+# As in crates/numerics/src/wire/working_copy.rs: each block of weights is rounded to integers with one exponent.
 BLOCK_VALUES = 64
 BLOCK_BYTES = 4 * BLOCK_VALUES
 WORKING_COPY_BITS = 11

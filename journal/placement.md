@@ -10,7 +10,7 @@ reef-16 was therefore one group, and each host sent 6,029 MB in a step. All of r
 |---|---|
 | A size in the job file, as in Megatron | It exists as `parallelism.expert_parallel_size`. It cannot be the default, because the right size changes whenever the pool does. |
 | Time a few sizes while the job runs | Every trial would move the replicas, and these machines drift by more than most sizes differ. Not built. |
-| **Estimate each candidate's step time** | Built, as a pure function (`crates/placement/src/cost.rs`). `--dry-run` prints its choice. |
+| **Estimate each candidate's step time** | Built, as a pure function (`crates/job/src/placement/cost.rs`). `--dry-run` prints its choice. |
 
 The estimate counts the bytes and messages that cross each machine's and each rack's link, the cost of unpacking a replica, and
 the cost of recomputing activations where memory is short. Its constants are round figures for ordinary virtual machines: 250 MB/s
@@ -53,7 +53,7 @@ The load promise, that no host processes more than 1.3 times the mean, was broke
 | Spill between groups | It would hold whatever is dropped, but makes every group wait for all others' counts. Not built. |
 | One group for every job that drops | It holds too, but a job on 1,000 hosts would then send every token across the pool. Not built. |
 | Plan by the drops of the last saved step | A job has none at its start, when it drops most. Not built. |
-| **Assume a share of drops from the job file** | Built (`crates/placement/src/load.rs`). A job without steering is assumed to keep half, and so gets about ten microbatches a group, or one group. |
+| **Assume a share of drops from the job file** | Built (`crates/job/src/placement/load.rs`). A job without steering is assumed to keep half, and so gets about ten microbatches a group, or one group. |
 
 Steered jobs with a capacity factor of 1.1 or more are planned as before. A job that drops more than was assumed is still level only over several steps.
 The test of the step has its old bound again: 1.25 times the mean after drops, in every single step.

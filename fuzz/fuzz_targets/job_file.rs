@@ -2,8 +2,8 @@
 #![no_main]
 
 use trimtab_fuzz::{DATA, train};
+use trimtab_job::placement::footprint;
 use trimtab_job::{Job, JobSpec};
-use trimtab_train::footprint;
 
 const TRAINED_WORK_MAX: u64 = 4 << 20;
 const TRAINED_MEMORY_BYTES_MAX: u64 = 40 << 20;

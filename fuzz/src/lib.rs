@@ -4,6 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use trimtab_data::Dataset;
+use trimtab_engine_native::NativeEngine;
 use trimtab_job::Job;
 use trimtab_train::{Checkpoint, Compute, StepOutput, TrainError, Trainer};
 
@@ -29,8 +30,14 @@ pub fn block_on<T>(work: impl Future<Output = T>) -> T {
 pub fn train(job: &Job, saved: Option<(u64, SavedChunks)>, steps: u64) -> Result<StepOutput, TrainError> {
     block_on(async {
         let saved = saved.map(|(step, chunks)| Checkpoint::unguarded(step, chunks.into_iter().collect()));
-        let mut trainer =
-            Trainer::alone(Arc::new(job.clone()), DATA.clone(), Compute::default(), saved).await?;
+        let mut trainer = Trainer::alone(
+            Arc::new(NativeEngine::new(job.native())),
+            Arc::new(job.clone()),
+            DATA.clone(),
+            Compute::default(),
+            saved,
+        )
+        .await?;
         for _ in 1..steps {
             trainer.step().await?;
         }

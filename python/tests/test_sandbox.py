@@ -1,4 +1,4 @@
-"""Jobs whose code is hostile or broken, on real pools. crates/sandbox/tests attacks the sandbox itself in more ways."""
+"""Jobs whose code is hostile or broken, on real pools. crates/engine-torch/tests attacks the sandbox itself in more ways."""
 
 import base64
 import contextlib

@@ -6,7 +6,7 @@ use rayon::prelude::*;
 use trimtab_chaos::nemesis::{Disruption, Layout, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 use trimtab_checkpoint::sabotage::{Bug, plant};
-use trimtab_train::footprint;
+use trimtab_job::placement::footprint;
 
 const DISK_BYTES: u64 = 2 << 20;
 

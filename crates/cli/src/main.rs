@@ -1,11 +1,12 @@
 //! The `trimtab` program: parses the command line, runs one command and turns its outcome into an exit status.
 //!
-//! `commands` has one file for each command.
+//! `commands` has one file for each command, and `launcher` starts and supervises a cluster's processes.
 //!
 //! Results go to stdout and all else to stderr. Bad input ends with status 2, before anything saved is touched.
 //! However a command ends, it leaves nothing running unless it was asked to.
 
 mod commands;
+mod launcher;
 mod log_queue;
 mod output;
 mod timeline;
@@ -15,9 +16,9 @@ use std::process::ExitCode;
 use clap::Parser;
 
 use crate::commands::Command;
+use crate::launcher::failure::BadInput;
 use crate::log_queue::LogQueue;
 use crate::output::Output;
-use trimtab_launcher::failure::BadInput;
 
 /// Trains sparse mixture-of-experts models on many hosts, and keeps their work even.
 #[derive(Parser)]
@@ -32,7 +33,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    trimtab_launcher::process::parent_watch::accept();
+    crate::launcher::process::parent_watch::accept();
     let cli = Cli::parse();
     // Other commands keep their log lines in order with what else they print.
     let queue = cli.command.is_daemon().then(|| LogQueue::start(std::io::stderr()).ok()).flatten();

@@ -12,8 +12,8 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::prelude::*;
 
+use crate::launcher::failure::{Outcome, StdoutClosed};
 use crate::log_queue::LogQueue;
-use trimtab_launcher::failure::{Outcome, StdoutClosed};
 use trimtab_pool::printable;
 
 /// The command's way to stdout and stderr.

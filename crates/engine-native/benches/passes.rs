@@ -7,9 +7,10 @@
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
-use trimtab_engine::*;
-use trimtab_engine_native::{ModelConfig, NativeEngine, NativeJob, Precision};
-use trimtab_numerics::{Path, Random};
+use trimtab_engine_native::NativeEngine;
+use trimtab_model::*;
+use trimtab_model::{ModelConfig, NativeJob};
+use trimtab_numerics::{Path, Precision, Random};
 
 /// The program's own allocator, since huge pages and the reuse of freed memory both show in the times.
 #[global_allocator]
@@ -158,7 +159,7 @@ fn token_chunk(engine: &dyn Engine, held: &Held, vocab: usize, options: PassOpti
                 (0..).step_by(ROUTED_TOGETHER).zip(experts_tk.chunks(ROUTED_TOGETHER * top_k))
             {
                 pass.score(stages, &Vec::from_iter(tokens..tokens + ROUTED_TOGETHER as u32), &mut scores_te);
-                scores_tk.extend(trimtab_engine::chosen_scores(&scores_te, chosen, top_k));
+                scores_tk.extend(trimtab_model::chosen_scores(&scores_te, chosen, top_k));
             }
             pass.set_choices(&experts_tk, &scores_tk).unwrap();
             pass.gates().unwrap()

@@ -1,20 +1,16 @@
-//! The native [`Engine`](trimtab_engine::Engine): transformers' `Ernie4_5_MoeForCausalLM` (softmax gates) and
+//! The native [`Engine`](trimtab_model::Engine): transformers' `Ernie4_5_MoeForCausalLM` (softmax gates) and
 //! `Glm4MoeForCausalLM` (sigmoid gates), forward and backward, with AdamW or Muon.
 //!
 //! - [`NativeEngine`] and [`NativePass`] implement the traits, and only put the layers in order.
 //! - `layers/` holds the mathematics, each layer with its backward pass.
-//! - [`ModelLayout`] says where each tensor lies in the stages, the experts and their checkpoint chunks.
+//! - [`ModelLayout`](trimtab_model::ModelLayout) says where each tensor lies in the stages, the experts and their checkpoint chunks.
 //!
 //! Working memory belongs to the calling thread, and its earlier contents never reach a result. A token's forward
 //! result depends only on the earlier tokens of its own sequence. A run that diverges gives a loss or a gradient that
 //! is not finite, which the step detects.
 
-mod config;
-mod description;
 mod engine;
-pub mod hugging_face;
 mod layers;
-mod layout;
 mod model;
 mod optimizer;
 mod pass;
@@ -22,8 +18,5 @@ mod pass;
 mod tests;
 mod weights;
 
-pub use config::{ConfigError, Gate, ModelConfig, OptimizerConfig, OptimizerKind, Schedule};
-pub use engine::{NativeEngine, NativeJob};
-pub use layout::{Layout, ModelLayout, Role, Tensor, TensorPart};
+pub use engine::NativeEngine;
 pub use pass::NativePass;
-pub use trimtab_numerics::Precision;

@@ -1,9 +1,9 @@
 //! What all layers share.
 
+use trimtab_model::{ModelConfig, ModelLayout, NativeJob};
 use trimtab_numerics::{Path, Precision, Products};
 
 use crate::layers::Rope;
-use crate::{ModelConfig, ModelLayout, NativeJob};
 
 /// A model's sizes and tables. It holds no weights, never changes, and is shared by threads.
 pub(crate) struct Model {

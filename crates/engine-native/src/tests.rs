@@ -3,10 +3,10 @@
 
 use std::sync::Arc;
 
-use trimtab_engine::*;
+use trimtab_model::*;
+use trimtab_numerics::Precision::{self, Bf16, F32, Int16};
 use trimtab_numerics::{Path, Random};
 
-use crate::Precision::{Bf16, F32, Int16};
 use crate::*;
 
 const VOCAB: usize = 203;
@@ -16,7 +16,7 @@ const EXPONENT: i16 = -20;
 
 fn odd_sizes() -> ModelConfig {
     ModelConfig {
-        gate: crate::Gate::Sigmoid,
+        gate: Gate::Sigmoid,
         layers: 2,
         hidden: 69,
         heads: 3,
@@ -31,7 +31,7 @@ fn odd_sizes() -> ModelConfig {
 }
 
 /// All that GLM-4.5 has, with tied embeddings and a document mask.
-pub(crate) fn every_option() -> ModelConfig {
+fn every_option() -> ModelConfig {
     ModelConfig {
         layers: 4,
         heads: 6,
@@ -164,7 +164,7 @@ impl Rig {
             }
             let experts_tk =
                 Vec::from_iter((0..tokens * top_k).map(|at| ((at + at / top_k + layer) % experts) as u32));
-            let scores_tk = Vec::from_iter(trimtab_engine::chosen_scores(&scores_te, &experts_tk, top_k));
+            let scores_tk = Vec::from_iter(trimtab_model::chosen_scores(&scores_te, &experts_tk, top_k));
             pass.set_choices(&experts_tk, &scores_tk).unwrap();
             // A token's first choice is kept, and the others are dropped.
             let gates_t: Vec<f32> = pass.gates().unwrap().into_iter().step_by(top_k).collect();
@@ -210,7 +210,7 @@ impl Rig {
 }
 
 fn softmax_sizes() -> ModelConfig {
-    ModelConfig { gate: crate::Gate::Softmax, hidden: 66, ..odd_sizes() }
+    ModelConfig { gate: trimtab_model::Gate::Softmax, hidden: 66, ..odd_sizes() }
 }
 
 /// Long enough for several tiles of queries, keys and words.

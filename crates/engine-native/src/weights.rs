@@ -4,11 +4,10 @@ use std::any::Any;
 use std::array::from_fn;
 use std::sync::Arc;
 
-use trimtab_engine::Weights;
 use trimtab_numerics::{Checksum, Products, Right, View};
 
-use crate::layout::LayerOffsets;
 use crate::model::Model;
+use trimtab_model::{LayerOffsets, Weights};
 
 /// A linear layer `y = x W^T`, packed for both directions.
 #[derive(Default)]
@@ -26,10 +25,6 @@ impl Linear {
         linear.forward.pack_transposed(products, matrix);
         linear.backward.pack(products, matrix);
         linear
-    }
-
-    pub fn bytes(products: Products, outputs: usize, inputs: usize) -> usize {
-        Right::bytes(products, inputs, outputs) + Right::bytes(products, outputs, inputs)
     }
 
     fn add_to(&self, checksum: &mut Checksum) {
@@ -66,10 +61,6 @@ impl ExpertWeights {
             up: Linear::load(products, &parameters[width * hidden..], width, hidden),
             down: Linear::load(products, &parameters[2 * width * hidden..], hidden, width),
         }
-    }
-
-    pub fn bytes(products: Products, hidden: usize, width: usize) -> usize {
-        if width == 0 { 0 } else { 3 * Linear::bytes(products, width, hidden) }
     }
 
     fn add_to(&self, checksum: &mut Checksum) {

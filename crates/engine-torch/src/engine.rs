@@ -4,90 +4,56 @@
 
 use std::sync::{Arc, OnceLock};
 
-use trimtab_engine::{
-    ChunkId, Engine, EngineError, ModelDescription, Pass, PassOptions, SCALE_BLOCK, UnitGradient, Weights,
+use crate::sandbox::Sandbox;
+use trimtab_model::torch::{Report, TorchJob};
+use trimtab_model::{
+    ChunkId, Engine, EngineError, ModelConfig, ModelDescription, OptimizerConfig, Pass, PassOptions,
+    SCALE_BLOCK, UnitGradient, Weights,
 };
-use trimtab_engine_native::{ModelConfig, OptimizerConfig};
-use trimtab_sandbox::Sandbox;
 
 use crate::connection::Failure;
 use crate::memory::{SharedWeights, WeightsMemory};
 use crate::pass::TorchPass;
-use crate::protocol::{ALIGNMENT_VALUES, Build, Report, Request, Stop};
+use crate::protocol::{ALIGNMENT_VALUES, Build, Request, Stop};
 use crate::workers::{Call, Ended, Parent, Runs, Wanted, Workers, cannot_start};
-use crate::{Probe, TorchConfig};
 
 /// The step's weights, a second load that checks them, those of a generation that is still stopping, and borrowed experts.
 const COPIES_OF_WEIGHTS_MAX: usize = 8;
 /// The decay of the mean square of the gradients, which sets the scale of their integer sums.
 const MEAN_SQUARE_DECAY: f32 = 0.95;
 
-/// What this engine needs to know of a job.
-#[derive(Clone, Debug)]
-pub struct TorchJob {
-    /// The `[model]` section.
-    pub model: ModelConfig,
-    /// The `[torch]` section.
-    pub torch: TorchConfig,
-    /// The `[optimizer]` section.
-    pub optimizer: OptimizerConfig,
-    /// What `model` is called with.
-    pub vocab: usize,
-    /// The job's last step.
-    pub steps: u64,
-    /// The job's seed.
-    pub seed: u64,
-    /// The most sequences in a token chunk.
-    pub chunk_sequences: usize,
-    /// The most rows in an expert chunk.
-    pub expert_chunk_rows: usize,
-    /// Whether the balance controller adds a term to the loss.
-    pub has_aux_loss: bool,
+/// Builds the model in `sandbox`, and checks that the hosts would train it as plain PyTorch does.
+pub fn probe(job: &TorchJob, sandbox: &Sandbox) -> Result<Report, EngineError> {
+    let build = Build {
+        compile: false,
+        is_trial: true,
+        memory_bytes: sandbox.limits().memory_bytes,
+        predates_check: false,
+        trial_seq_len: job.model.seq_len,
+        ..build_request(job)
+    };
+    let weights = WeightsMemory::new(ALIGNMENT_VALUES).map_err(cannot_start)?;
+    Parent::start(sandbox, &job.torch, &build, &weights)
+        .map(|(_, report)| report)
+        .map_err(|ended| ended.error)
 }
 
-impl TorchJob {
-    /// Builds the model in `sandbox`, and checks that the hosts would train it as plain PyTorch does.
-    pub fn probe(&self, sandbox: &Sandbox) -> Result<Report, EngineError> {
-        let build = Build {
-            compile: false,
-            is_trial: true,
-            memory_bytes: sandbox.limits().memory_bytes,
-            predates_check: false,
-            trial_seq_len: self.model.seq_len,
-            ..self.build()
-        };
-        let weights = WeightsMemory::new(ALIGNMENT_VALUES).map_err(cannot_start)?;
-        Parent::start(sandbox, &self.torch, &build, &weights)
-            .map(|(_, report)| report)
-            .map_err(|ended| ended.error)
-    }
-
-    fn build(&self) -> Build<'_> {
-        Build {
-            vocab: self.vocab,
-            seed: self.seed,
-            steps: self.steps,
-            seq_len: self.model.seq_len,
-            trial_seq_len: self.trial_seq_len(),
-            kernels: self.torch.kernels,
-            compile: self.torch.compile,
-            has_aux_loss: self.has_aux_loss,
-            is_trial: false,
-            memory_bytes: 0,
-            chunk_sequences: self.chunk_sequences,
-            predates_check: self.torch.probe.as_ref().is_some_and(|probe| probe.notes.is_none()),
-            args: &self.model.args,
-            optimizer: &self.optimizer,
-        }
-    }
-
-    pub(crate) fn trial_seq_len(&self) -> usize {
-        let found = self.torch.probe.as_ref().map(|probe| probe.costs.trial_seq_len);
-        found.unwrap_or(usize::MAX).clamp(1, self.model.seq_len)
-    }
-
-    fn probed(&self) -> &Probe {
-        self.torch.probe.as_ref().expect("a bound job has its probe")
+fn build_request(job: &TorchJob) -> Build<'_> {
+    Build {
+        vocab: job.vocab,
+        seed: job.seed,
+        steps: job.steps,
+        seq_len: job.model.seq_len,
+        trial_seq_len: job.trial_seq_len(),
+        kernels: job.torch.kernels,
+        compile: job.torch.compile,
+        has_aux_loss: job.has_aux_loss,
+        is_trial: false,
+        memory_bytes: 0,
+        chunk_sequences: job.chunk_sequences,
+        predates_check: job.torch.probe.as_ref().is_some_and(|probe| probe.notes.is_none()),
+        args: &job.model.args,
+        optimizer: &job.optimizer,
     }
 }
 
@@ -168,7 +134,7 @@ impl Shared {
 
     fn start(&self) -> Result<Arc<Workers>, Ended> {
         let (job, model) = (&self.job, &self.description);
-        let (parent, found) = Parent::start(&self.sandbox, &job.torch, &job.build(), &self.weights)?;
+        let (parent, found) = Parent::start(&self.sandbox, &job.torch, &build_request(&job), &self.weights)?;
         let ModelConfig { layers, hidden, experts, top_k, .. } = job.model;
         if (found.layers, found.hidden, found.experts, found.top_k) != (layers, hidden, experts, top_k)
             || !found.probe.has_layout_of(job.probed())

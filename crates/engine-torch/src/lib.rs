@@ -7,21 +7,17 @@
 //! - After any failure all the processes are killed, and every call returns that first error.
 //! - The Python side is `python/trimtab/torch/_worker`. journal/pytorch-engine.md gives the reasons for this design.
 
-mod config;
 mod connection;
 mod engine;
 mod memory;
 mod output;
 mod pass;
-mod probe;
 mod protocol;
+pub mod sandbox;
 mod self_test;
 mod workers;
 
-pub use config::{Device, Kernels, TorchConfig};
-pub use engine::{TorchEngine, TorchJob};
-pub use probe::{Costs, Probe, TensorShape};
-pub use protocol::Report;
+pub use engine::{TorchEngine, probe};
 
 /// The Python files that a job's sandbox must have on its import path.
 pub fn support_files() -> Vec<(String, Vec<u8>)> {

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use memmap2::MmapRaw;
 use parking_lot::Mutex;
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
-use trimtab_engine::Weights;
+use trimtab_model::Weights;
 use trimtab_numerics::Checksum;
 
 use crate::protocol::ALIGNMENT_VALUES;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytemuck::cast_slice;
-use trimtab_engine::{EngineError, MetricSums, MoeGradient, Pass, PassOptions, UnitGradient, Weights};
+use trimtab_model::{EngineError, MetricSums, MoeGradient, Pass, PassOptions, UnitGradient, Weights};
 
 use crate::connection::Failure;
 use crate::engine::Shared;

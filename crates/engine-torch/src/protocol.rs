@@ -7,9 +7,8 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use trimtab_engine_native::OptimizerConfig;
-
-use crate::{Kernels, Probe};
+use trimtab_model::OptimizerConfig;
+use trimtab_model::torch::Kernels;
 
 /// Small enough to stay in the cache between the worker's write and the host's read.
 pub const WINDOW_VALUES: usize = 1 << 18;
@@ -36,21 +35,6 @@ pub struct Build<'a> {
     pub predates_check: bool,
     pub args: &'a toml::Table,
     pub optimizer: &'a OptimizerConfig,
-}
-
-/// What building a model found.
-#[derive(Clone, Debug, PartialEq, Deserialize)]
-pub struct Report {
-    /// Layers that have routed experts.
-    pub layers: usize,
-    /// The width of the experts' rows.
-    pub hidden: usize,
-    /// Routed experts in each layer.
-    pub experts: usize,
-    /// Experts that each token chooses.
-    pub top_k: usize,
-    /// Its tensors and chunks.
-    pub probe: Probe,
 }
 
 /// A request to a worker. `weights` is a place in the host's [`WeightsMemory`](crate::memory::WeightsMemory). A chunk

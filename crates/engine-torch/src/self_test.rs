@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytemuck::cast_slice;
-use trimtab_engine::{
+use trimtab_model::{
     ChunkId, Engine, EngineError, MoeGradient, PassOptions, UnitGradient, Weights, chosen_scores,
 };
 use trimtab_numerics::Random;

@@ -13,16 +13,16 @@ use std::os::fd::AsFd;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use crate::sandbox::{Cause, Ending, Process, Sandbox};
 use parking_lot::{Condvar, Mutex};
-use trimtab_engine::{EngineError, MetricSums, UnitGradient, note_worker_time};
+use trimtab_model::torch::{Kernels, Report, TorchConfig};
+use trimtab_model::{EngineError, MetricSums, UnitGradient, note_worker_time};
 use trimtab_numerics::View;
-use trimtab_sandbox::{Cause, Ending, Process, Sandbox};
 
 use crate::connection::{Connection, Failure, malformed};
 use crate::memory::{Buffer, WeightsMemory};
 use crate::output::Rationing;
-use crate::protocol::{ALIGNMENT_VALUES, Build, Reply, Report, Request, Stop, WINDOW_VALUES};
-use crate::{Kernels, TorchConfig};
+use crate::protocol::{ALIGNMENT_VALUES, Build, Reply, Request, Stop, WINDOW_VALUES};
 
 /// The memory plan keeps up to two token chunks in flight for each thread, and experts need workers too.
 const WORKERS_PER_THREAD_MAX: usize = 3;

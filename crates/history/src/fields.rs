@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
-use trimtab_train::StepRecord;
+use trimtab_job::StepRecord;
 
 use crate::FormatError;
 

@@ -14,7 +14,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::saved::history::Section;
-use trimtab_train::StepRecord;
+use trimtab_job::StepRecord;
 
 use crate::FormatError::{self, Inconsistent};
 use crate::timeline::Span;

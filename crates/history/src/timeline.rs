@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trimtab_engine::METRICS_MAX;
-use trimtab_train::StepRecord;
+use trimtab_job::StepRecord;
+use trimtab_model::METRICS_MAX;
 use utoipa::ToSchema;
 
 /// About the width of a plot in pixels.
@@ -400,7 +400,7 @@ fn recovery_between(before: &Edge, after: &Edge) -> Option<Interruption> {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use trimtab_train::{Breakdown, LayerRecord};
+    use trimtab_job::{Breakdown, LayerRecord};
 
     use super::*;
 

@@ -11,10 +11,9 @@ use trimtab_checkpoint::files::{BlobStore, File, FileClient, FileId, Kind, Local
 use trimtab_checkpoint::saved::drop_log::StepDrops;
 use trimtab_checkpoint::saved::{Manifest, Shard, history};
 use trimtab_host::ManifestWriter;
-use trimtab_job::Job;
+use trimtab_job::{Job, LayerRecord, StepRecord};
 use trimtab_net::{Endpoint, InMemory, Secret};
 use trimtab_protocol::{GenerationId, Head, Platform};
-use trimtab_train::{LayerRecord, StepRecord};
 
 const TOKENS: u64 = 1 << 22;
 const HOSTS: usize = 128;

@@ -28,8 +28,8 @@ pub(super) struct DiskLimit<'a> {
 
 impl<'a> DiskLimit<'a> {
     pub fn new(assignment: &'a Assignment) -> Self {
-        let estimate_bytes =
-            trimtab_train::footprint(&assignment.job, assignment.members.len()).disk_after_loss_bytes;
+        let estimate_bytes = trimtab_job::placement::footprint(&assignment.job, assignment.members.len())
+            .disk_after_loss_bytes;
         let estimate_bytes = if planted(Bug::DiskNotEstimated) { 0 } else { estimate_bytes };
         Self { assignment, estimate_bytes, credit_bytes: 0 }
     }

@@ -10,11 +10,12 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
-use trimtab_engine::Engine;
-use trimtab_engine_torch::{Device, Kernels, TorchEngine, support_files};
+use trimtab_engine_torch::sandbox::{Contents, Limits, Sandbox};
+use trimtab_engine_torch::{TorchEngine, support_files};
 use trimtab_job::{Job, SelfTest};
+use trimtab_model::Engine;
+use trimtab_model::torch::{Device, Kernels};
 use trimtab_protocol::{Fault, Platform};
-use trimtab_sandbox::{Contents, Limits, Sandbox};
 
 use crate::job_process::JobConfig;
 
@@ -75,7 +76,7 @@ impl Engines {
         if let Some(meter) = meter {
             sandbox.share_memory_with(meter.live_bytes);
         }
-        let engine = job.torch_engine(sandbox.clone(), threads);
+        let engine = TorchEngine::new(job.spec.torch_job(job.vocab), sandbox.clone(), threads);
         let engine = Arc::new(engine.map_err(|error| Fault::Model(error.0))?);
         let processes = Arc::new(Processes {
             platform: format!("{versions} on {}", kind_of_processor(torch.kernels)),

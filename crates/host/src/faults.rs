@@ -1,7 +1,7 @@
 //! Turns the errors of a host's parts into the [`Fault`] that it reports to the leader.
 
 use trimtab_checkpoint::files::{BlobStoreError, FileError, Peer};
-use trimtab_collectives::{MeshError, MeshErrorKind};
+use trimtab_net::collectives::{MeshError, MeshErrorKind};
 use trimtab_protocol::{Crashed, Fault};
 use trimtab_train::TrainError;
 

@@ -16,17 +16,19 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 use trimtab_checkpoint::files::{FileError, Source};
 use trimtab_checkpoint::saved::HashedChunk;
-use trimtab_collectives::{Communicator, Mesh};
-use trimtab_engine::Engine;
+use trimtab_engine_native::NativeEngine;
 use trimtab_job::Job;
+use trimtab_model::Engine;
+use trimtab_net::collectives::{Communicator, Mesh};
 
 use super::faults::{crash_fault, train_fault};
 use super::leader_link::LeaderLink;
 use super::vitals::{self, ComputeMeter};
 use super::{Host, saver::Saver};
+use trimtab_job::placement::SavePlan;
 use trimtab_protocol::replay::{ChunkReader, ReadError};
 use trimtab_protocol::{Assignment, Fault, Report};
-use trimtab_train::{Checkpoint, Checks, Compute, Resident, SavePlan, StepOutput, Trainer};
+use trimtab_train::{Checkpoint, Checks, Compute, Resident, StepOutput, Trainer};
 
 const TRAIN_CHANNEL: u8 = 0;
 const SAVE_CHANNEL: u8 = 1;
@@ -99,7 +101,15 @@ async fn test_and_train(
     leader: &mut LeaderLink,
 ) -> Result<(), Fault> {
     let Some(model) = host.engines.own_model(&host.config, &assignment.job).await? else {
-        return train_and_save(host, assignment.job.engine(), assignment, mesh, meter, leader).await;
+        return train_and_save(
+            host,
+            Arc::new(NativeEngine::new(assignment.job.native())),
+            assignment,
+            mesh,
+            meter,
+            leader,
+        )
+        .await;
     };
     let work = async {
         let Some(reference) = &assignment.reference else {
@@ -207,8 +217,7 @@ async fn train(
     let data = job.open_data().map_err(|error| Fault::Data(error.to_string()))?;
     let hashes: BTreeMap<_, _> = sources.iter().map(|source| (source.index, source.hash)).collect();
     let saved = (*saved_step > 0).then_some(Checkpoint { step: *saved_step, chunks, hashes: hashes.clone() });
-    let starting =
-        Trainer::start_with(engine, job.clone(), data, communicator, placement.clone(), compute, saved);
+    let starting = Trainer::start(engine, job.clone(), data, communicator, placement.clone(), compute, saved);
     let mut trainer = starting.await.map_err(fault)?;
     trainer.set_checks(checks);
     trainer.leave_state_in(resident);

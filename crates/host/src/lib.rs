@@ -35,16 +35,16 @@ use tokio::{
     time::{sleep, timeout},
 };
 use trimtab_checkpoint::files::{self, BlobStore, Disk, FileClient};
-use trimtab_collectives::MeshListener;
 use trimtab_net::ConnectionError::{NotTrimtab, Version, WrongSecret};
+use trimtab_net::collectives::MeshListener;
 use trimtab_net::{Acceptor, Endpoint, Purpose, Receiver, Sender};
 
+use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::vitals::{Meter, send_with_pulses};
 use trimtab_protocol::{
     GenerationId, Greeting, Hello, HostInfo, LastRank, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Platform,
     Report, checkup,
 };
-use trimtab_train::NUMERICS_VERSION;
 
 use job_process::{Host, JobConfig, JobProgram, Starter, Supervisor};
 /// For the benchmark that writes a long history.

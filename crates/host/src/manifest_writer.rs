@@ -10,10 +10,11 @@ use blake3::Hash;
 use bytes::Bytes;
 use trimtab_checkpoint::files::{File, FileClient, FileId, Kind, Peer};
 use trimtab_checkpoint::saved::{Contribution, Manifest, Shard, drop_log::StepDrops, history, state_digest};
-use trimtab_job::Job;
 
+use trimtab_job::placement::Chunks;
+use trimtab_job::{Job, StepRecord};
+use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::{Assignment, Fault, GenerationId, Head, Platform};
-use trimtab_train::{Chunks, NUMERICS_VERSION, StepRecord};
 
 use crate::drop_log::Appended;
 use crate::segments::Segments;

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
+use trimtab_engine_torch::sandbox::{Environment, Isolation};
 use trimtab_protocol::{CodeRefusal, PythonInfo};
-use trimtab_sandbox::{Environment, Isolation};
 
 /// A host that fails here is left out of the job until it restarts, so one killed process must not decide that.
 const ATTEMPTS: usize = 3;

@@ -10,8 +10,9 @@ use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::timeout;
 use trimtab_checkpoint::files::Peer;
 use trimtab_checkpoint::saved::state_digest;
-use trimtab_engine::Engine;
+use trimtab_engine_native::NativeEngine;
 use trimtab_job::Job;
+use trimtab_model::Engine;
 use trimtab_net::{Connection, ConnectionError, Endpoint};
 use trimtab_protocol::recompute::{Answer, Recomputer, Request};
 use trimtab_protocol::{Fault, HostInfo, MESSAGE_BYTES_MAX, Platform};
@@ -107,7 +108,9 @@ pub(crate) async fn compute(host: &Host, request: &Request) -> Answer {
     let model =
         host.engines.own_model(&host.config, &request.job).await.map_err(|fault| fault.to_string())?;
     let Some(model) = model else {
-        return compute_with(host, request.job.engine(), request).await.map_err(|fault| fault.to_string());
+        return compute_with(host, Arc::new(NativeEngine::new(request.job.native())), request)
+            .await
+            .map_err(|fault| fault.to_string());
     };
     let reference = request.reference.as_ref().ok_or("the job has no reference for a host's self-test")?;
     let work = async {
@@ -138,7 +141,7 @@ async fn steps_alone(
     last: u64,
 ) -> Result<blake3::Hash, TrainError> {
     let data = job.open_data()?;
-    let mut trainer = Trainer::alone_with(engine, job, data, compute, before).await?;
+    let mut trainer = Trainer::alone(engine, job, data, compute, before).await?;
     while trainer.last_step() + 1 < last {
         trainer.step().await?;
     }

@@ -19,7 +19,7 @@ use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::drop_log::{Part, StepDrops};
 use trimtab_checkpoint::saved::{HashedChunk, Shard};
-use trimtab_collectives::Communicator;
+use trimtab_net::collectives::Communicator;
 
 use super::{
     Host,

@@ -21,8 +21,8 @@ use futures::{TryStreamExt, stream::FuturesOrdered};
 use trimtab_checkpoint::files::{BlobStoreError, Extent, File, FileError, FileId, Kind, Peer, Source};
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::{ChangedChunk, Chunk, HashedChunk, Shard, pack_shards};
+use trimtab_job::placement::{Chunks, SavePlan};
 use trimtab_protocol::{Assignment, Fault, replay::encode_job};
-use trimtab_train::{Chunks, SavePlan};
 
 use crate::Host;
 use crate::faults::file_fault;

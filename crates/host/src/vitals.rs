@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use trimtab_checkpoint::files::Disk;
-use trimtab_collectives::Mesh;
+use trimtab_net::collectives::Mesh;
 use trimtab_protocol::vitals::{Meter, Ticker, VITALS_EVERY, Vitals};
 use trimtab_protocol::{GenerationId, Report};
 use trimtab_train::Compute;

@@ -43,7 +43,7 @@ pub enum JobError {
     Data(#[from] DataError),
     /// The folder of initial weights cannot be read.
     #[error("`init.path`: {0}")]
-    Init(trimtab_weights::FolderError),
+    Init(trimtab_model::weights::FolderError),
 }
 
 impl JobError {
@@ -52,14 +52,14 @@ impl JobError {
     }
 }
 
-impl From<trimtab_weights::FolderError> for JobError {
-    fn from(error: trimtab_weights::FolderError) -> Self {
+impl From<trimtab_model::weights::FolderError> for JobError {
+    fn from(error: trimtab_model::weights::FolderError) -> Self {
         Self::Init(error)
     }
 }
 
-impl From<trimtab_engine_native::ConfigError> for JobError {
-    fn from(error: trimtab_engine_native::ConfigError) -> Self {
+impl From<trimtab_model::ConfigError> for JobError {
+    fn from(error: trimtab_model::ConfigError) -> Self {
         Self::key(error.key, error.remedy)
     }
 }

@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 use trimtab_data::Dataset;
-use trimtab_engine_native::ModelConfig;
-use trimtab_weights::{ModelFolder, TensorPart};
+use trimtab_model::ModelConfig;
+use trimtab_model::weights::{ModelFolder, TensorPart};
 
 use crate::{Job, JobError, JobSpec};
 

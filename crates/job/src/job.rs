@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trimtab_data::{BatchShape, Batches, Dataset, Heldout};
-use trimtab_engine_native::ModelConfig;
+use trimtab_model::ModelConfig;
 
 use crate::{BatchLayout, JobError, JobSpec, Upload};
 

@@ -4,19 +4,25 @@
 //! - [`Job::fingerprint`] covers all that the result depends on, and nothing else.
 //! - Nothing about hosts reaches the [`BatchLayout`], so nothing about them reaches the arithmetic.
 //!
+//! [`placement`] spreads a job over hosts, a [`StepRecord`] is what a step reports, and [`export`] reads a saved step's
+//! weights. Nothing here computes a model.
+//!
 //! docs/job-file.md is the reference for its keys.
 
 mod batch_layout;
-mod engine;
 mod error;
+pub mod export;
 mod fingerprint;
 mod fork;
 mod history_size;
 mod init;
 mod job;
 mod limits;
+mod model;
 mod own_model;
 mod parse;
+pub mod placement;
+mod record;
 mod self_test;
 mod spec;
 mod tensors;
@@ -27,9 +33,8 @@ pub use error::JobError;
 pub use fork::{Change, ForkPoint};
 pub use init::InitConfig;
 pub use job::Job;
+pub use record::{Breakdown, LayerRecord, SourceRecord, StepRecord};
 pub use self_test::SelfTest;
 pub use spec::{EvalConfig, ExchangeConfig, JobSpec, NumericsConfig, ParallelismConfig, SaveConfig};
 pub use tensors::{Import, ImportSum};
-pub use trimtab_engine_native::OptimizerKind;
-pub use trimtab_sandbox::Code;
 pub use upload::Upload;

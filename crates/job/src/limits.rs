@@ -5,7 +5,7 @@
 
 use std::ops::RangeInclusive;
 
-use trimtab_engine_native::{ModelConfig, ModelLayout, OptimizerKind};
+use trimtab_model::{ModelConfig, ModelLayout, OptimizerKind};
 
 use crate::{BatchLayout, InitConfig, JobError, JobSpec};
 

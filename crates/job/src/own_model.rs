@@ -5,16 +5,12 @@
 //! - A bound job has its probe, and `model.layers`, `hidden`, `experts` and `top_k` are then the model's own. All that
 //!   plans or checks a job therefore reads the same keys for both engines.
 
-use std::sync::Arc;
-
 use trimtab_balance::{ControllerKind, GroupLimit};
-use trimtab_engine::EngineError;
-use trimtab_engine_native::{Gate, ModelConfig};
-use trimtab_engine_torch::{Probe, Report, TorchEngine, TorchJob};
-use trimtab_sandbox::Sandbox;
-use trimtab_weights::{OwnModel, OwnModelSizes};
+use trimtab_model::torch::{Probe, Report, TorchJob};
+use trimtab_model::weights::{OwnModel, OwnModelSizes};
+use trimtab_model::{EngineError, Gate, ModelConfig};
 
-use crate::{Job, JobError, JobSpec};
+use crate::{JobError, JobSpec};
 
 impl JobSpec {
     /// The shape of the job's own model, once the client has found it.
@@ -43,8 +39,12 @@ impl JobSpec {
             .ok_or_else(|| JobError::key("model.code", problem))
     }
 
-    /// Builds the job's own model in `sandbox`, for data with `vocab` tokens, and records its shape.
-    pub fn probe_model(&mut self, vocab: usize, sandbox: &Sandbox) -> Result<(), JobError> {
+    /// Has `probe` build the job's own model, for data with `vocab` tokens, and records its shape.
+    pub fn probe_model(
+        &mut self,
+        vocab: usize,
+        probe: impl FnOnce(&TorchJob) -> Result<Report, EngineError>,
+    ) -> Result<(), JobError> {
         let ModelConfig { seq_len, vocab: rows, code, args, digest, .. } = self.model.clone();
         let own = ModelConfig { seq_len, vocab: rows, code, args, digest, ..ModelConfig::default() };
         let unused = Self { model: own.clone(), ..self.clone() }.changes(self).into_iter().next();
@@ -53,7 +53,7 @@ impl JobSpec {
                 "is for the built-in model: leave it out, and give your model its sizes in model.args";
             return Err(JobError::key(change.key, problem));
         }
-        let found = self.torch_job(vocab).probe(sandbox);
+        let found = probe(&self.torch_job(vocab));
         let Report { layers, hidden, experts, top_k, probe } =
             found.map_err(|error| JobError::key("model.code", format!("cannot be trained: {error}")))?;
         // One head and the sigmoid gate pass the built-in model's checks at every width.
@@ -63,7 +63,8 @@ impl JobSpec {
         self.validate()
     }
 
-    fn torch_job(&self, vocab: usize) -> TorchJob {
+    /// What the PyTorch engine needs to know of this job, on data with `vocab` tokens.
+    pub fn torch_job(&self, vocab: usize) -> TorchJob {
         let layout = self.batch_layout();
         TorchJob {
             model: self.model.clone(),
@@ -126,12 +127,5 @@ impl JobSpec {
             )),
             _ => Ok(()),
         }
-    }
-}
-
-impl Job {
-    /// The engine of the job's own model, for a host with so many compute threads.
-    pub fn torch_engine(&self, sandbox: Arc<Sandbox>, threads: usize) -> Result<TorchEngine, EngineError> {
-        TorchEngine::new(self.spec.torch_job(self.vocab), sandbox, threads)
     }
 }

@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use toml::{Table, Value};
-use trimtab_engine_native::{Gate, ModelConfig};
+use trimtab_model::{Gate, ModelConfig};
 
 use crate::limits::router_fits_one_chunk;
 use crate::{ExchangeConfig, ForkPoint, JobError, JobSpec};

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use trimtab_balance::BalanceConfig;
 use trimtab_data::DataConfig;
-use trimtab_engine_native::{ModelConfig, OptimizerConfig};
-use trimtab_engine_torch::TorchConfig;
+use trimtab_model::torch::TorchConfig;
+use trimtab_model::{ModelConfig, OptimizerConfig};
 use trimtab_numerics::{Precision, RowPrecision};
 
 use crate::{ForkPoint, InitConfig};

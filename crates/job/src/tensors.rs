@@ -1,8 +1,7 @@
 //! A job's weights as the tensors of a model folder, and reading those that its `[init]` section names.
 
-use trimtab_engine::{ChunkId, ModelDescription};
-use trimtab_engine_native::{ModelConfig, ModelLayout, Role, hugging_face};
-use trimtab_weights::{ModelFolder, OwnModel, TensorList, TensorSum, Vector};
+use trimtab_model::weights::{ModelFolder, OwnModel, TensorList, TensorSum, Vector};
+use trimtab_model::{ChunkId, ModelConfig, ModelDescription, ModelLayout, Role, hugging_face};
 
 use crate::{InitConfig, Job, JobError, JobSpec};
 
@@ -12,7 +11,9 @@ pub type ImportSum = [i64; 2];
 impl JobSpec {
     /// The tensors of an export, in order, for data with `vocab` tokens.
     pub fn tensors(&self, vocab: usize) -> Result<TensorList, JobError> {
-        Ok(self.own_model()?.map_or_else(|| trimtab_weights::tensors(&self.model, vocab), |it| it.tensors()))
+        Ok(self
+            .own_model()?
+            .map_or_else(|| trimtab_model::weights::tensors(&self.model, vocab), |it| it.tensors()))
     }
 }
 
@@ -20,7 +21,7 @@ impl Job {
     /// The contents of an export's `config.json`.
     pub fn config_json(&self, end_of_text: Option<u32>) -> Result<Vec<u8>, JobError> {
         let native = || hugging_face::config_json(&self.spec.model, self.vocab);
-        Ok(trimtab_weights::config_json(
+        Ok(trimtab_model::weights::config_json(
             self.spec.own_model()?.map_or_else(native, |it| it.config()),
             end_of_text,
         ))

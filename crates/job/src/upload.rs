@@ -3,7 +3,7 @@
 //! Invariant: a job holds only the code that its `model.digest` names, so its fingerprint covers every byte of it.
 
 use serde::{Deserialize, Serialize};
-use trimtab_sandbox::Code;
+use trimtab_model::torch::Code;
 
 use crate::{Job, JobError, JobSpec};
 

@@ -2,9 +2,9 @@
 
 use std::fs;
 
-use trimtab_engine::ChunkId;
 use trimtab_job::{ImportSum, InitConfig, Job, JobSpec};
-use trimtab_weights::{ExportFile, ModelFolder, safetensors_header};
+use trimtab_model::ChunkId;
+use trimtab_model::weights::{ExportFile, ModelFolder, safetensors_header};
 
 /// The weights and biases in the order of an export, and the sum of their shares of the digest.
 fn read_all(job: &Job) -> (Vec<f32>, ImportSum) {

@@ -5,6 +5,7 @@
 //! [`Connection`] splits into a [`Sender`] and a [`Receiver`] of checksummed frames, each of which holds a
 //! typed message and a binary payload.
 
+pub mod collectives;
 mod connection;
 mod encryption;
 mod endpoint;

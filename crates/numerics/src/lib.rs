@@ -4,6 +4,7 @@
 //! - [`Products`]: matrix products with one order of addition.
 //! - [`add_rounded`]: values as integers, whose sums do not depend on their order.
 //! - [`Random`] and [`math`]: draws and elementary functions that are the same everywhere.
+//! - [`wire`]: the forms in which values travel between hosts.
 
 mod checksum;
 mod exact_sum;
@@ -19,6 +20,7 @@ mod rounding;
 mod row_precision;
 mod saved;
 mod vector;
+pub mod wire;
 
 pub use checksum::Checksum;
 pub use exact_sum::ExactSum;
@@ -32,3 +34,6 @@ pub use rounding::{SCALE_BLOCK, add_rounded, power_of_two};
 pub use row_precision::RowPrecision;
 pub use saved::SavedMatrix;
 pub use vector::{LANES, Vector, add_scaled, dot, scale};
+
+/// Goes up whenever the same job would give other bits. State saved under another version is not resumed.
+pub const NUMERICS_VERSION: u32 = 5;

@@ -6,12 +6,13 @@ use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+pub use trimtab_balance::{DropRecord, RerouteRecord};
 pub use trimtab_coordinator::{
     Copies, HostState, JobState, Recovering, Recovery, SuspectSteps, Verification,
 };
-use trimtab_job::Code;
-use trimtab_train::MachineSpeeds;
-pub use trimtab_train::{DropRecord, RerouteRecord, StepRecord};
+pub use trimtab_job::StepRecord;
+use trimtab_job::placement::MachineSpeeds;
+use trimtab_model::torch::Code;
 use utoipa::{IntoParams, ToSchema};
 
 /// One line of the queue. Every user of the pool may see it.

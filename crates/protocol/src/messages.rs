@@ -15,10 +15,10 @@ use tokio::sync::mpsc;
 use trimtab_checkpoint::files::{FileId, Peer, Source};
 use trimtab_checkpoint::saved::Manifest;
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_collectives::MeshOptions;
+use trimtab_job::placement::Placement;
 use trimtab_job::{Job, SelfTest};
 use trimtab_net::Sender;
-use trimtab_train::Placement;
+use trimtab_net::collectives::MeshOptions;
 
 use crate::PythonInfo;
 use crate::vitals::Vitals;

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use trimtab_checkpoint::files::{Extent, FileClient, FileError, FileId, Source};
+use trimtab_engine_native::NativeEngine;
 use trimtab_job::Job;
 use trimtab_train::Replayer;
 
@@ -64,8 +65,9 @@ impl ChunkReader {
         let snapshot =
             if source.snapshot.range.is_empty() { None } else { Some(fetch(&source.snapshot).await?) };
         let diverges = || ReadError::Diverges(source.index);
+        let make = || Replayer::new(&self.job, Arc::new(NativeEngine::new(self.job.native())));
         let replayer =
-            self.replayer.get_or_init(|| Replayer::new(&self.job)).as_ref().ok_or_else(diverges)?;
+            self.replayer.get_or_init(|| (!self.job.runs_code()).then(make)).as_ref().ok_or_else(diverges)?;
         let mut chunk = replayer.begin(source.index, snapshot.as_deref()).ok_or_else(diverges)?;
         drop(snapshot);
         for entry in &source.log {

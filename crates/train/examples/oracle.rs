@@ -14,14 +14,14 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use safetensors::tensor::{Dtype, TensorView};
 use trimtab_balance::{Controller, Shape, top_k};
-use trimtab_collectives::Communicator;
 use trimtab_data::{Dataset, write_synthetic};
-use trimtab_engine::{Engine, Pass, PassOptions, chosen_scores};
-use trimtab_engine_native::{Layout, ModelLayout, NativeEngine, Role, hugging_face};
-use trimtab_job::{Job, JobSpec};
-use trimtab_train::{
-    Checkpoint, Compute, HostShape, NamedTensor, Placement, StepRecord, Trainer, check_step, named_tensors,
-};
+use trimtab_engine_native::NativeEngine;
+use trimtab_job::export::{NamedTensor, named_tensors};
+use trimtab_job::placement::{HostShape, Placement};
+use trimtab_job::{Job, JobSpec, StepRecord};
+use trimtab_model::{Engine, Layout, ModelLayout, Pass, PassOptions, Role, chosen_scores, hugging_face};
+use trimtab_net::collectives::Communicator;
+use trimtab_train::{Checkpoint, Compute, Trainer, check_step};
 
 const VOCAB: usize = 301;
 
@@ -67,8 +67,16 @@ async fn take_step(
     let placement = Arc::new(Placement::fresh(job, HostShape::uniform(hosts, 1, 1)));
     let on_host = async |communicator| {
         let (job, data, placement) = (job.clone(), data.clone(), placement.clone());
-        let mut trainer =
-            Trainer::start(job, data, communicator, placement, Compute::default(), saved.clone()).await?;
+        let mut trainer = Trainer::start(
+            Arc::new(NativeEngine::new(job.native())),
+            job,
+            data,
+            communicator,
+            placement,
+            Compute::default(),
+            saved.clone(),
+        )
+        .await?;
         trainer.step().await.map(|output| (output, trainer))
     };
     let (outputs, _trainers): (Vec<_>, Vec<_>) =

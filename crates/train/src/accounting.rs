@@ -4,12 +4,12 @@
 //! added. What cannot be added, such as a speed, goes in a word of its host's own.
 
 use trimtab_balance::{Controller, LayerAssignments, LogRecord};
-use trimtab_collectives::Communicator;
-use trimtab_engine::MetricSums;
+use trimtab_job::SourceRecord;
+use trimtab_model::MetricSums;
+use trimtab_net::collectives::Communicator;
 use trimtab_numerics::ExactSum;
 
 use crate::TrainError;
-use crate::record::SourceRecord;
 
 #[derive(Default)]
 pub(crate) struct Accounts {

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use trimtab_engine::{Engine, ModelDescription};
 use trimtab_job::Job;
-use trimtab_placement::Holders;
-use trimtab_wire::RowFormat;
+use trimtab_job::placement::{Chunks, Holders, Placement};
+use trimtab_model::{Engine, ModelDescription};
+use trimtab_numerics::wire::RowFormat;
 
+use crate::Checks;
 use crate::exec::ComputePool;
 use crate::serving::Serving;
-use crate::{Checks, Chunks, Placement};
 
 pub(crate) struct Context {
     pub job: Arc<Job>,

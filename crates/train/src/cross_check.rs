@@ -17,8 +17,8 @@ use futures::future::{try_join, try_join4};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::{Semaphore, mpsc};
-use trimtab_engine::Weights;
-use trimtab_wire::{CopyShape, WorkingCopy};
+use trimtab_model::Weights;
+use trimtab_numerics::wire::{CopyShape, WorkingCopy};
 
 use crate::TrainError;
 use crate::batch::Batch;

@@ -1,10 +1,10 @@
 //! Why a step failed. After any error the trainer is spent: start a new one from the last saved step.
 
-use trimtab_collectives::MeshError;
 use trimtab_data::DataError;
-use trimtab_engine::EngineError;
 use trimtab_job::JobError;
-use trimtab_wire::Damaged;
+use trimtab_model::EngineError;
+use trimtab_net::collectives::MeshError;
+use trimtab_numerics::wire::Damaged;
 
 /// Why a trainer could not start, or a step could not be completed.
 #[derive(Debug, thiserror::Error)]

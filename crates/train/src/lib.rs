@@ -13,10 +13,10 @@
 //! | `sampling/` | a sample of the units, which `cross_check.rs` computes again on other hosts |
 //! | `exec/` | compute threads, messages and timing |
 //!
-//! `trimtab_placement` decides which host does what, and `trimtab_wire` has the forms in which values travel.
+//! `trimtab_job::placement` decides which host does what, and `trimtab_numerics::wire` has the forms in which values travel.
 //!
-//! Nothing here knows of a model's layers, which belong to an [`Engine`](trimtab_engine::Engine), nor of disks or the
-//! coordinator. A [`Trainer`] hands out the [`Chunks`] of each step's state, and starts again from them on any hosts.
+//! Nothing here knows of a model's layers, which belong to an [`Engine`](trimtab_model::Engine), nor of disks or the
+//! coordinator. A [`Trainer`] hands out the [`Chunks`](trimtab_job::placement::Chunks) of each step's state, and starts again from them on any hosts.
 
 mod accounting;
 mod batch;
@@ -26,7 +26,6 @@ mod dispatch;
 mod error;
 mod exec;
 mod microbatch;
-mod record;
 mod replicas;
 mod report;
 mod routing;
@@ -43,19 +42,8 @@ mod trainer;
 
 pub use error::TrainError;
 pub use exec::{COMPUTE_NICE, Clocks, Compute, TIMELINE_TARGET, TaskRunner};
-pub use record::{Breakdown, LayerRecord, SourceRecord, StepRecord};
 pub use report::{HostReport, StepSummary, check_step, read_drop_log};
 pub use sampling::Checks;
-pub use state::{
-    Checkpoint, NamedTensor, Recut, Replayer, Replaying, Resident, export_runs, exported_bytes, named_tensors,
-};
+pub use state::{Checkpoint, Recut, Replayer, Replaying, Resident};
 pub use step::StepOutput;
 pub use trainer::Trainer;
-pub use trimtab_balance::{DropReason, DropRecord, LogRecord, RerouteRecord};
-pub use trimtab_placement::{
-    Chunks, Footprint, HostShape, MachineSpeeds, MemoryPlan, OwnerHint, Parallelism, Placement, SavePlan,
-    footprint, hosts_max,
-};
-
-/// Goes up whenever the same job would give other bits. State saved under another version is not resumed.
-pub const NUMERICS_VERSION: u32 = 5;

@@ -9,11 +9,10 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trimtab_balance::{LayerAssignments, LogRecord, decode_log, encode_log, visit_log};
-use trimtab_engine::MetricSums;
-use trimtab_job::Job;
+use trimtab_job::{Breakdown, Job, LayerRecord, SourceRecord, StepRecord};
+use trimtab_model::MetricSums;
 
 use super::TrainError;
-use super::record::{Breakdown, LayerRecord, SourceRecord, StepRecord};
 
 /// What all hosts know of a step, and know alike.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

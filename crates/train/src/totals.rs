@@ -2,8 +2,8 @@
 //!
 //! It is short: the gradients themselves have already gone to their owners.
 
+use trimtab_job::placement::Bucket;
 use trimtab_numerics::ExactSum;
-use trimtab_placement::Bucket;
 
 use crate::accounting::Accounts;
 use crate::state::Gradients;
@@ -82,7 +82,7 @@ impl Trainer {
 
     /// The greatest word is the first in the backward pass, so it names the cause and not a consequence.
     fn first_not_finite(&self, gradients: &Gradients) -> Option<i64> {
-        let word = |(&chunk, gradient): (&u32, &trimtab_engine::ChunkGradient)| {
+        let word = |(&chunk, gradient): (&u32, &trimtab_model::ChunkGradient)| {
             let bucket = Bucket::of(self.context.chunks.id(chunk)).index().min(BUCKET_MAX) as i64 + 1;
             Some(
                 (bucket << CHUNK_BITS | i64::from(chunk)) << OFFSET_BITS | i64::from(gradient.not_finite_at?),

@@ -6,21 +6,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::Notify;
-use trimtab_collectives::Communicator;
 use trimtab_data::{Batches, Dataset, Heldout};
-use trimtab_engine::Engine;
+use trimtab_job::placement::{Chunks, Holders, Placement, Speeds};
 use trimtab_job::{BatchLayout, Job};
-use trimtab_placement::{Holders, Speeds};
-use trimtab_wire::RowFormat;
+use trimtab_model::Engine;
+use trimtab_net::collectives::Communicator;
+use trimtab_numerics::wire::RowFormat;
 
 use crate::context::Context;
-use crate::cross_check;
 use crate::exec::{Compute, ComputePool, Peers};
 use crate::replicas::Replicas;
 use crate::routing::Speculation;
 use crate::serving::Serving;
 use crate::state::{GradientScales, State};
-use crate::{Checkpoint, Checks, Chunks, Placement, Resident, TrainError};
+use crate::{Checkpoint, Checks, Resident, TrainError, cross_check};
 
 /// One rank of a job's training. All ranks of a mesh start together and take each step together.
 ///
@@ -43,18 +42,6 @@ pub struct Trainer {
 impl Trainer {
     /// Goes on from `saved`, or else starts from `[init]` or the seed.
     pub async fn start(
-        job: Arc<Job>,
-        data: Arc<Dataset>,
-        communicator: Communicator,
-        placement: Arc<Placement>,
-        compute: Compute,
-        saved: Option<Checkpoint>,
-    ) -> Result<Self, TrainError> {
-        Self::start_with(job.engine(), job, data, communicator, placement, compute, saved).await
-    }
-
-    /// Like [`Self::start`], with an engine that the caller has made, as it must for a job's own model.
-    pub async fn start_with(
         engine: Arc<dyn Engine>,
         job: Arc<Job>,
         data: Arc<Dataset>,
@@ -104,16 +91,6 @@ impl Trainer {
 
     /// A trainer that needs no other host.
     pub async fn alone(
-        job: Arc<Job>,
-        data: Arc<Dataset>,
-        compute: Compute,
-        saved: Option<Checkpoint>,
-    ) -> Result<Self, TrainError> {
-        Self::alone_with(job.engine(), job, data, compute, saved).await
-    }
-
-    /// Like [`Self::alone`], with an engine that the caller has made.
-    pub async fn alone_with(
         engine: Arc<dyn Engine>,
         job: Arc<Job>,
         data: Arc<Dataset>,
@@ -121,9 +98,14 @@ impl Trainer {
         saved: Option<Checkpoint>,
     ) -> Result<Self, TrainError> {
         // It does not know its memory, so it takes the leanest plan.
-        let host = crate::HostShape { rack: 0, machine: 0, threads: compute.threads as u32, memory_bytes: 0 };
+        let host = trimtab_job::placement::HostShape {
+            rack: 0,
+            machine: 0,
+            threads: compute.threads as u32,
+            memory_bytes: 0,
+        };
         let placement = Arc::new(Placement::fresh(&job, vec![host]));
-        Self::start_with(engine, job, data, Communicator::solo(), placement, compute, saved).await
+        Self::start(engine, job, data, Communicator::solo(), placement, compute, saved).await
     }
 
     /// Call it before the first step.

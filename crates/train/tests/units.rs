@@ -2,7 +2,7 @@
 //! digest shows a change of those only for one small job; this shows it for jobs of every size.
 
 use trimtab_job::JobSpec;
-use trimtab_train::NUMERICS_VERSION;
+use trimtab_numerics::NUMERICS_VERSION;
 
 #[test]
 fn the_units_of_a_job_change_only_with_the_numerics_version() {

@@ -1,4 +1,4 @@
-"""How a model's flat weights map to the tensors of a model folder. crates/weights/src/own_model.rs reads this.
+"""How a model's flat weights map to the tensors of a model folder. crates/model/src/weights/own_model.rs reads this.
 
 A model of transformers gets the names that its `save_pretrained` writes, if each of those tensors is a run of the flat
 weights. Any other model gets the names of its `state_dict`.

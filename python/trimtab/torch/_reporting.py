@@ -18,7 +18,7 @@ from torch import Tensor
 
 from ._experts import UnsupportedModel
 
-# As in crates/engine/src/metrics.rs.
+# As in crates/model/src/metrics.rs.
 _METRICS_MAX = 128
 _NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_./-]{0,63}")
 

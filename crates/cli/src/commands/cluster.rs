@@ -4,9 +4,9 @@ use std::path::PathBuf;
 
 use serde_json::json;
 
+use crate::launcher::cluster::{ClusterLock, Folder, Layout, Lifetime, Settings, supervisor};
+use crate::launcher::failure::{Failure, Outcome};
 use crate::output::Output;
-use trimtab_launcher::cluster::{ClusterLock, Folder, Layout, Lifetime, Settings, supervisor};
-use trimtab_launcher::failure::{Failure, Outcome};
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -4,8 +4,8 @@ use clap::CommandFactory;
 use clap_complete::Shell;
 
 use crate::Cli;
+use crate::launcher::failure::Outcome;
 use crate::output::Output;
-use trimtab_launcher::failure::Outcome;
 
 #[derive(clap::Args)]
 #[command(after_help = "For bash, add to ~/.bashrc:  source <(trimtab completions bash)")]

@@ -11,9 +11,9 @@ use anyhow::Context;
 use trimtab_checkpoint::HostId;
 use trimtab_net::{Acceptor, Endpoint, Network, Secret, Tcp};
 
-use trimtab_launcher::failure::{BadInput, Failure, Outcome};
-use trimtab_launcher::process::presence::Claim;
-use trimtab_launcher::process::{machine_name, raise_open_file_limit};
+use crate::launcher::failure::{BadInput, Failure, Outcome};
+use crate::launcher::process::presence::Claim;
+use crate::launcher::process::{machine_name, raise_open_file_limit};
 
 const PORT_TIMEOUT: Duration = Duration::from_secs(5);
 const PORT_POLL: Duration = Duration::from_millis(10);

@@ -9,8 +9,8 @@ use serde_json::json;
 use trimtab_data::prepare::{Progress, Recipe, Vocabulary, prepare};
 use trimtab_data::{DataError, Dataset};
 
+use crate::launcher::failure::{Failure, Outcome};
 use crate::output::Output;
-use trimtab_launcher::failure::{Failure, Outcome};
 
 const SKIPPED_NAMED_MAX: usize = 5;
 

@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
-use trimtab_launcher::failure::{Failure, Outcome};
+use crate::launcher::failure::{Failure, Outcome};
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -14,9 +14,9 @@ use trimtab_protocol::{HostInfo, Platform};
 
 use super::daemon::{Daemon, check_reachable, host_and_port, listen};
 use super::{block_on, job_process};
-use trimtab_launcher::cluster::{NamedPython, find_program};
-use trimtab_launcher::failure::{BadInput, Failure, Outcome};
-use trimtab_launcher::process::{cgroup, machine_name, memory};
+use crate::launcher::cluster::{NamedPython, find_program};
+use crate::launcher::failure::{BadInput, Failure, Outcome};
+use crate::launcher::process::{cgroup, machine_name, memory};
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -4,10 +4,10 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
 
+use crate::launcher::failure::Outcome;
+use crate::launcher::process::{allocator, cgroup, memory, parent_watch};
 use anyhow::Context;
 use trimtab_host::job_process::{JobProgram, Settings, end_over_limit, serve_parent};
-use trimtab_launcher::failure::Outcome;
-use trimtab_launcher::process::{allocator, cgroup, memory, parent_watch};
 use trimtab_protocol::Platform;
 
 use crate::timeline;

@@ -15,8 +15,8 @@ mod server;
 
 use clap::Subcommand;
 
+use crate::launcher::failure::Outcome;
 use crate::output::Output;
-use trimtab_launcher::failure::Outcome;
 
 #[derive(Subcommand)]
 pub enum Command {

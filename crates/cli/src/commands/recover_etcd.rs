@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 
+use crate::launcher::etcd::RECOVERY_REQUEST;
+use crate::launcher::failure::{BadInput, Failure, Outcome};
 use crate::output::Output;
-use trimtab_launcher::etcd::RECOVERY_REQUEST;
-use trimtab_launcher::failure::{BadInput, Failure, Outcome};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(100);

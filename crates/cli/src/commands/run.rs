@@ -12,17 +12,17 @@ use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
 use trimtab_data::Dataset;
 use trimtab_job::{Change, Job, JobSpec, Upload};
+use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_pool::Client;
 use trimtab_pool::api::{JobState, JobStatus, LogsQuery, Submission};
-use trimtab_train::NUMERICS_VERSION;
 
 use super::client::{DryRun, JobFile, default_folder, describe_estimate, until_done};
-use crate::output::Output;
-use trimtab_launcher::cluster::{
+use crate::launcher::cluster::{
     ClusterLock, Folder, Layout, Lifetime, LocalSettings, Running, Settings, write_private,
 };
-use trimtab_launcher::failure::{BadInput, Failure, Outcome};
-use trimtab_train::HostShape;
+use crate::launcher::failure::{BadInput, Failure, Outcome};
+use crate::output::Output;
+use trimtab_job::placement::HostShape;
 
 /// For a job that does not say.
 const DEFAULT_HOSTS: usize = 4;

@@ -14,9 +14,9 @@ use trimtab_protocol::Platform;
 
 use super::daemon::{Daemon, await_port, check_reachable, host_and_port, listen};
 use super::job_process;
-use trimtab_launcher::cluster::{ApiTlsArgs, EtcdTlsArgs, Store};
-use trimtab_launcher::failure::{BadInput, Failure, Outcome};
-use trimtab_launcher::process::memory;
+use crate::launcher::cluster::{ApiTlsArgs, EtcdTlsArgs, Store};
+use crate::launcher::failure::{BadInput, Failure, Outcome};
+use crate::launcher::process::memory;
 
 /// A server carries no training traffic. A few threads keep a large answer from delaying a commit.
 const THREADS_MAX: usize = 4;

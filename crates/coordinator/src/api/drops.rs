@@ -9,9 +9,10 @@
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use trimtab_balance::{DropRecord, LogRecord, RerouteRecord};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::saved::drop_log::{Part, StepDrops};
-use trimtab_train::{DropRecord, LogRecord, RerouteRecord, read_drop_log};
+use trimtab_train::read_drop_log;
 
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::reading::{SavedStep, garbled};

@@ -19,8 +19,9 @@ use trimtab_checkpoint::saved::fork::{Names, Share, inherit};
 use trimtab_checkpoint::saved::{Manifest, SHARD_BYTES_TARGET, Shard, history, pack_shards};
 use trimtab_history::sealed;
 use trimtab_job::{ForkPoint, Job};
+use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::replay::encode_job;
-use trimtab_train::{NUMERICS_VERSION, Recut};
+use trimtab_train::Recut;
 
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::reading::SavedStep;

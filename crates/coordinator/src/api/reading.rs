@@ -77,7 +77,7 @@ impl SavedStep {
         unreadable(&self.inventory, file, self.inventory.describe_missing(file, what))
     }
 
-    /// One chunk of the state, numbered as in [`trimtab_train::Chunks`].
+    /// One chunk of the state, numbered as in [`trimtab_job::placement::Chunks`].
     pub async fn chunk(&self, index: u32) -> Result<Bytes, LeaderError> {
         let sources = self.sources.get_or_init(|| self.sources_of(&self.id, &self.manifest));
         let missing = || format!("there is no {}", describe_chunks(self.job(), self.id.step, vec![index]));

@@ -9,8 +9,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use trimtab_job::placement::footprint;
+use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::recompute::{Answer, Request, ask};
-use trimtab_train::{NUMERICS_VERSION, footprint};
 
 use crate::api::reading::SavedStep;
 use crate::api::verify::is_inherited;

@@ -14,7 +14,7 @@ use trimtab_checkpoint::saved::Segment;
 use trimtab_history::sealed::{self, Index};
 use trimtab_history::timeline::Span;
 use trimtab_history::{Fields, FormatError};
-use trimtab_train::StepRecord;
+use trimtab_job::StepRecord;
 
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::reading::{SavedStep, garbled};

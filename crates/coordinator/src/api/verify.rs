@@ -7,13 +7,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
+use trimtab_balance::LogRecord;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{BlobStoreError, FileError, FileId, Source};
 use trimtab_checkpoint::saved::{Manifest, drop_log::StepDrops, history};
-use trimtab_job::Job;
+use trimtab_job::{Job, LayerRecord, StepRecord};
+use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::replay::encode_job;
-use trimtab_train as train;
-use trimtab_train::{NUMERICS_VERSION, StepRecord};
 
 use crate::api::drops;
 use crate::api::leader::{Leader, LeaderError};
@@ -214,7 +214,7 @@ async fn logged_assignments(
     entry: Bytes,
 ) -> Result<Vec<[u32; 4]>, LeaderError> {
     let StepDrops { inline, parts } = StepDrops::decode(entry).map_err(|error| garbled(step, error))?;
-    let assignment = |record: train::LogRecord| {
+    let assignment = |record: LogRecord| {
         let (layer, token, expert) = record.assignment();
         [layer, token as u32, expert, record.rerouted().map_or(DROPPED, |it| it.to)]
     };
@@ -230,7 +230,7 @@ async fn logged_assignments(
 fn tokens_add_up(job: &Job, record: &StepRecord, logged: &[[u32; 4]]) -> bool {
     let routed = record.tokens * job.spec.model.top_k as u64;
     let in_layers_before = |layer: u32| logged.partition_point(|it| it[0] < layer);
-    let layer_balances = |(index, layer): (u32, &train::LayerRecord)| {
+    let layer_balances = |(index, layer): (u32, &LayerRecord)| {
         let of_layer = &logged[in_layers_before(index)..in_layers_before(index + 1)];
         let dropped = of_layer.iter().filter(|[.., to]| *to == DROPPED).count() as u64;
         layer.demand.iter().sum::<u64>() == routed

@@ -5,8 +5,8 @@ use std::{collections::BTreeSet, sync::Arc};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
+use trimtab_job::StepRecord;
 use trimtab_protocol::HostInfo;
-use trimtab_train::StepRecord;
 
 use crate::health::Stall;
 use crate::record::{DesiredState, Recovery, Submission};

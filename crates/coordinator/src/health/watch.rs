@@ -11,10 +11,9 @@ use tokio::{
     time::{Instant, sleep},
 };
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_job::Job;
+use trimtab_job::{Job, StepRecord};
 use trimtab_protocol::vitals::{VITALS_EVERY, Vitals};
 use trimtab_protocol::{Assignment, Fault, Report};
-use trimtab_train::StepRecord;
 
 use super::checkups::{self, Case};
 use super::cost::{self, Look, Suspect};

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{Peer, Source};
 use trimtab_checkpoint::saved::{drop_log, history, scattered_copysets};
+use trimtab_job::placement::{HostShape, OwnerHint, Placement, SavePlan};
 use trimtab_protocol::{Assignment, DropLogEnd, GenerationId, Head, HostInfo, LastRank};
-use trimtab_train::{HostShape, OwnerHint, Placement, SavePlan};
 
 use crate::inventory::HostInventory;
 use crate::jobs::restore::Restored;

@@ -10,9 +10,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_job::SelfTest;
+use trimtab_job::{SelfTest, StepRecord};
 use trimtab_protocol::{CommitAck, Fault, Order, Report};
-use trimtab_train::StepRecord;
 
 use crate::api::view;
 use crate::election::store::Deposed;

@@ -8,7 +8,7 @@
 use tokio::time::Instant;
 use trimtab_checkpoint::{JobId, saved::history};
 use trimtab_history::sealed;
-use trimtab_train::StepRecord;
+use trimtab_job::StepRecord;
 
 use crate::jobs::generation::Ending;
 use crate::jobs::restore::Restored;

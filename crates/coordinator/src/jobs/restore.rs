@@ -13,17 +13,16 @@ use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::saved::{Manifest, Shard, adoptable, proven_step};
 use trimtab_job::Job;
-use trimtab_train::{Chunks, NUMERICS_VERSION};
+use trimtab_job::placement::Chunks;
+use trimtab_numerics::NUMERICS_VERSION;
 
 use crate::election::store::Deposed;
 use crate::inventory::Inventory;
-use crate::jobs::adoption;
 use crate::jobs::adoption::Adoption;
-use crate::jobs::records;
-use crate::membership;
+use crate::jobs::{adoption, records};
 use crate::record::{DesiredState, JobRecord, Saved, Submission};
-use crate::register_sync;
 use crate::term::Term;
+use crate::{membership, register_sync};
 
 const NAMED_CHUNKS_MAX: usize = 12;
 

@@ -20,9 +20,9 @@ use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::Peer;
 use trimtab_net::{Acceptor, Connection, Purpose, Receiver};
+use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::vitals::FromHost;
 use trimtab_protocol::{Greeting, Hello, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Report, send_with_beats};
-use trimtab_train::NUMERICS_VERSION;
 
 use crate::election::store::{Deposed, TermStore};
 use crate::metastore::MetaStoreError;

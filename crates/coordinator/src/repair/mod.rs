@@ -26,7 +26,7 @@ use tokio::time::{Instant, sleep, timeout};
 use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::saved::{Manifest, adoptable, proven_step};
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_train::SavePlan;
+use trimtab_job::placement::SavePlan;
 
 use crate::election::store::Deposed;
 use crate::inventory::Inventory;
@@ -39,8 +39,7 @@ use crate::repair::job::{JobFiles, JobRepair};
 use crate::repair::needs::Manifests;
 use crate::repair::queue::RepairQueue;
 use crate::repair::spread::Spread;
-use crate::repair::sweep::ImportLock;
-use crate::repair::sweep::Sweep;
+use crate::repair::sweep::{ImportLock, Sweep};
 use crate::term::Term;
 use crate::term::job::{JobEntry, Pin};
 

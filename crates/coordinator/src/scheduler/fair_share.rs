@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
-use trimtab_train::footprint;
+use trimtab_job::placement::footprint;
 
 use crate::policy::{Claim, Grant, Offer, Policy};
 use crate::scheduler::{self as schedule, Room, Scheduler};
@@ -36,7 +36,7 @@ struct Size {
 /// The number of hosts that the job asks for, limited to the number among which its steps can be divided
 /// evenly.
 pub fn hosts_wanted(job: &Job) -> usize {
-    job.spec.hosts.unwrap_or(0).min(trimtab_train::hosts_max(job)).max(job.min_hosts())
+    job.spec.hosts.unwrap_or(0).min(trimtab_job::placement::hosts_max(job)).max(job.min_hosts())
 }
 
 fn too_small_for_its_hosts(job: &Job) -> Option<String> {

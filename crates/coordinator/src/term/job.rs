@@ -8,7 +8,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use trimtab_checkpoint::HostId;
-use trimtab_train::StepRecord;
+use trimtab_job::StepRecord;
 
 use crate::health::JobHealth;
 use crate::jobs::following::Trail;

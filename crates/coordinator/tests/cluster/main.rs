@@ -20,8 +20,8 @@ use trimtab_coordinator::{
 use trimtab_host::HostConfig;
 use trimtab_job::{Job, JobSpec};
 use trimtab_net::{Endpoint, Purpose, Receiver, Secret, Sender, Tcp};
+use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::{HostInfo, Platform};
-use trimtab_train::NUMERICS_VERSION;
 
 const STEPS: u64 = 12;
 /// Only so that a hang fails.

@@ -6,15 +6,14 @@
 
 use std::ops::Range;
 
-use trimtab_engine::{UnitGradient, preemption_point};
+use trimtab_model::{ModelConfig, UnitGradient, preemption_point};
 use trimtab_numerics::{
-    Left, LeftView, Matrix, Precision, Right, SavedMatrix, View, ViewMut, add_scaled, dispatch, tiles,
+    Left, LeftView, Matrix, Right, SavedMatrix, View, ViewMut, add_scaled, dispatch, tiles,
 };
 
 use super::attention_head::{HeadScratch, Softmax};
 use super::linear::{Place, Run, TILE_ROWS, add_weight_gradient};
 use super::{norm, rope};
-use crate::ModelConfig;
 use crate::model::Model;
 use crate::weights::LayerWeights;
 
@@ -95,13 +94,7 @@ pub(crate) struct SavedAttention {
     first_keys: Vec<u32>,
 }
 
-impl SavedAttention {
-    pub fn bytes_per_token(config: &ModelConfig, precision: Precision) -> usize {
-        Heads::count(config) * SavedMatrix::row_bytes(precision, config.head_dim())
-            + config.heads * size_of::<Softmax>()
-            + if config.document_mask { size_of::<u32>() } else { 0 }
-    }
-}
+impl SavedAttention {}
 
 #[derive(Default)]
 pub(super) struct Scratch {

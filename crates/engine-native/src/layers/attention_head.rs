@@ -12,7 +12,7 @@
 use std::f32::consts::LOG2_E;
 use std::ops::Range;
 
-use trimtab_engine::preemption_point;
+use trimtab_model::preemption_point;
 use trimtab_numerics::{LANES, Left, Matrix, Products, Right, Vector, ViewMut, dispatch, for_lanes, tiles};
 
 use super::attention::{Heads, Part};

@@ -1,6 +1,6 @@
 //! The token embedding. A token chunk adds to the gradient of only those rows that it uses.
 
-use trimtab_engine::UnitGradient;
+use trimtab_model::UnitGradient;
 use trimtab_numerics::{View, add_scaled, dispatch};
 
 use crate::model::Model;

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use trimtab_engine::{UnitGradient, preemption_point};
+use trimtab_model::{UnitGradient, preemption_point};
 use trimtab_numerics::{LANES, Left, LeftView, Matrix, Right, SPAN, Vector, View, ViewMut, dispatch, tiles};
 
 use super::linear::{Place, Run, TILE_ROWS, add_weight_gradient};
@@ -66,7 +66,7 @@ impl Model {
         }
     }
 
-    /// As [`trimtab_engine::Engine::expert_backward`]. The gates scale the inner activations rather than the outputs,
+    /// As [`trimtab_model::Engine::expert_backward`]. The gates scale the inner activations rather than the outputs,
     /// so their gradient needs no output.
     pub fn expert_backward(
         &self,

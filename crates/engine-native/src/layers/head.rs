@@ -7,10 +7,9 @@
 use std::f32::consts::LOG2_E;
 use std::ops::Range;
 
-use trimtab_engine::{IGNORED_TARGET, UnitGradient, preemption_point};
+use trimtab_model::{BAND_LOGITS_MAX, IGNORED_TARGET, UnitGradient, preemption_point};
 use trimtab_numerics::{
-    Left, Matrix, Precision, Right, SPAN, SavedMatrix, Vector, View, ViewMut, dispatch, for_lanes, math,
-    tiles,
+    Left, Matrix, Right, SPAN, SavedMatrix, Vector, View, ViewMut, dispatch, for_lanes, math, tiles,
 };
 
 use super::linear::{Place, Run, TILE_ROWS, add_weight_gradient};
@@ -22,8 +21,6 @@ use crate::weights::HeadWeights;
 const BLOCK_WORDS: usize = 2 * SPAN;
 /// A head of at most this many weights stays in the cache.
 const CACHED_WEIGHTS: usize = 1 << 18;
-/// 128 MB of bfloat16, give or take a tile.
-const BAND_LOGITS_MAX: usize = 64 << 20;
 
 #[derive(Default)]
 pub(crate) struct Scratch {
@@ -52,13 +49,6 @@ struct Band {
     totals: Matrix,
     /// Each target's logit, and then its gradient.
     targets_t: Vec<f32>,
-}
-
-/// The exponentials and, if they take several bands, the head's gradient, for a token chunk of about a thousand tokens.
-pub(crate) fn head_scratch_bytes_per_token(precision: Precision, vocab: usize, hidden: usize) -> usize {
-    const TOKENS: usize = 1024;
-    let d_weight_bytes = if vocab * TOKENS > BAND_LOGITS_MAX { vocab * hidden * size_of::<f32>() } else { 0 };
-    SavedMatrix::row_bytes(precision, vocab.min(BAND_LOGITS_MAX / TOKENS)) + d_weight_bytes / TOKENS
 }
 
 impl Model {

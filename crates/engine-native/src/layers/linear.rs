@@ -1,6 +1,6 @@
 //! What the layers' products with weights have in common: their tiles, and how a weight's gradient is made.
 
-use trimtab_engine::{UnitGradient, preemption_point};
+use trimtab_model::{UnitGradient, preemption_point};
 use trimtab_numerics::{Left, Matrix, Products, Right, SPAN, View, ViewMut, tiles};
 
 use crate::weights::Linear;

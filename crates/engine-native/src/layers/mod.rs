@@ -18,11 +18,10 @@ use std::cell::RefCell;
 
 pub(crate) use attention::SavedAttention;
 pub(crate) use expert::ExpertPlace;
-pub(crate) use head::head_scratch_bytes_per_token;
 use linear::Run;
 pub(crate) use rope::Rope;
 pub(crate) use router::Choices;
-use trimtab_engine::{MoeGradient, PassOptions, UnitGradient};
+use trimtab_model::{MoeGradient, PassOptions, UnitGradient};
 use trimtab_numerics::{Matrix, SavedMatrix, View, ViewMut, add_scaled, dispatch};
 
 use crate::model::Model;

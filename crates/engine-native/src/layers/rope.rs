@@ -2,9 +2,8 @@
 //!
 //! Glm4Moe pairs each value of a head's first half with one of its second half. Ernie4_5_Moe pairs neighbours.
 
+use trimtab_model::{Gate, ModelConfig};
 use trimtab_numerics::{Vector, ViewMut, for_lanes, math};
-
-use crate::{Gate, ModelConfig};
 
 pub(crate) struct Rope {
     head_dim: usize,

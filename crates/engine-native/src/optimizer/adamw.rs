@@ -2,11 +2,10 @@
 //!
 //! Each parameter is updated by itself, so it does not matter how a vector is cut into chunks.
 
-use trimtab_engine::SCALE_BLOCK;
+use trimtab_model::{OptimizerConfig, SCALE_BLOCK};
 use trimtab_numerics::{Path, Vector, dispatch, for_lanes, math};
 
 use super::{STATE_VALUES_PER_PARAMETER, flush};
-use crate::OptimizerConfig;
 
 /// The constants of one step of AdamW.
 #[derive(Clone, Copy, Debug)]

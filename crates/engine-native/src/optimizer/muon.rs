@@ -4,10 +4,10 @@
 //! The Newton-Schulz iteration uses the model's own matrix products, where PyTorch uses bfloat16. All else is scalar
 //! code in a fixed order, so every vector path gives the same bits.
 
+use trimtab_model::OptimizerConfig;
 use trimtab_numerics::{Left, Products, Right, View, ViewMut};
 
 use super::flush;
-use crate::OptimizerConfig;
 
 const NEWTON_SCHULZ_STEPS: usize = 5;
 /// Each step takes a singular value `s` to `a s + b s^3 + c s^5`.

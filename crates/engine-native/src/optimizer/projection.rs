@@ -19,7 +19,7 @@ use crate::model::Model;
 const INPUT_SCALE: f32 = 1.0 / (1 << 15) as f32;
 
 impl Model {
-    /// What a token chunk adds to the gradient at [`Role::RouterInput`](crate::Role::RouterInput).
+    /// What a token chunk adds to the gradient at [`Role::RouterInput`](trimtab_model::Role::RouterInput).
     pub(crate) fn router_input_sum(&self, normed_td: &[f32]) -> Vec<f32> {
         let mut sum_d = vec![0.0; self.config.hidden];
         for normed_d in normed_td.chunks_exact(self.config.hidden) {

@@ -14,8 +14,8 @@ use tokio::time::{Interval, MissedTickBehavior, interval};
 use tokio_util::task::AbortOnDropHandle;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{BlobStore, JobWrites};
-use trimtab_collectives::MeshListener;
 use trimtab_job::Job;
+use trimtab_net::collectives::MeshListener;
 use trimtab_protocol::{Assignment, BEATS_PER_TIMEOUT, Fault, GenerationId, Order, Report};
 
 use super::{FromJob, JobProcess, MeshCall, Starter, ToJob};
@@ -132,7 +132,7 @@ impl Supervisor {
                     Err(death) => {
                         tracing::warn!("{death}");
                         let (job, hosts) = (self.resident.as_ref().map(|it| &it.job.1), self.working().map(|it| it.hosts));
-                        let estimate = job.zip(hosts).map(|(job, hosts)| trimtab_train::footprint(job, hosts).memory_bytes);
+                        let estimate = job.zip(hosts).map(|(job, hosts)| trimtab_job::placement::footprint(job, hosts).memory_bytes);
                         self.kill(death.into_fault(&self.starter.config.info, estimate.unwrap_or(0)))
                     }
                 },

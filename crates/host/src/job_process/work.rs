@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use trimtab_checkpoint::files::{BlobStore, FileClient};
-use trimtab_collectives::MeshListener;
+use trimtab_net::collectives::MeshListener;
 use trimtab_protocol::vitals::Meter;
 use trimtab_protocol::{BEATS_PER_TIMEOUT, CommitAck, Fault, GenerationId, OUTBOX_MESSAGES, Order};
 use trimtab_train::{Compute, Resident};

@@ -11,7 +11,7 @@ use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use transport::{ClientConfig, ClientError};
-use trimtab_weights::ExportFile;
+use trimtab_model::weights::ExportFile;
 
 use self::transport::{Call, Transport};
 use crate::api::{

@@ -4,11 +4,11 @@ use std::path::Path;
 
 use bytesize::ByteSize;
 use trimtab_checkpoint::saved::history::SEAL_BYTES;
-use trimtab_coordinator::host_shapes;
-use trimtab_coordinator::{HostView, Leader};
+use trimtab_coordinator::{HostView, Leader, host_shapes};
 use trimtab_data::Dataset;
-use trimtab_job::{Code, Job, JobSpec, Upload};
-use trimtab_train::{HostShape, MachineSpeeds, Parallelism, footprint};
+use trimtab_job::placement::{HostShape, MachineSpeeds, Parallelism, footprint};
+use trimtab_job::{Job, JobSpec, Upload};
+use trimtab_model::torch::Code;
 
 use super::Server;
 use super::error::ApiError;

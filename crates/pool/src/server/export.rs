@@ -20,8 +20,9 @@ use tokio_util::task::AbortOnDropHandle;
 use trimtab_coordinator::SavedStep;
 use trimtab_data::{DataError, Dataset};
 use trimtab_job::Job;
-use trimtab_train::{Chunks, export_runs, exported_bytes};
-use trimtab_weights::{ExportFile, safetensors_header, tokenizer_config_json};
+use trimtab_job::export::{export_runs, exported_bytes};
+use trimtab_job::placement::Chunks;
+use trimtab_model::weights::{ExportFile, safetensors_header, tokenizer_config_json};
 
 use super::Server;
 use super::budget::Work;

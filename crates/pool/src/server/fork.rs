@@ -4,7 +4,7 @@ use axum::extract::State;
 use axum::response::Response;
 use trimtab_checkpoint::JobId;
 use trimtab_coordinator::{JobView, Leader};
-use trimtab_train::MachineSpeeds;
+use trimtab_job::placement::MachineSpeeds;
 
 use super::Server;
 use super::admission::{check_fits, check_may_submit, open_checked};

@@ -25,7 +25,7 @@ use trimtab_checkpoint::JobId;
 use trimtab_coordinator::{JobView, Leader, SavedStep};
 use trimtab_data::{Dataset, StagedFolder, is_s3};
 use trimtab_job::{InitConfig, Job, JobSpec};
-use trimtab_weights::ExportFile;
+use trimtab_model::weights::ExportFile;
 
 use super::Server;
 use super::error::ApiError;

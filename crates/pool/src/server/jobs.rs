@@ -6,7 +6,7 @@ use axum::http::StatusCode;
 use trimtab_checkpoint::JobId;
 use trimtab_coordinator::{DesiredState, JobView, Leader};
 use trimtab_job::Job;
-use trimtab_train::MachineSpeeds;
+use trimtab_job::placement::MachineSpeeds;
 
 use super::Server;
 use super::admission::{Admitted, admit};

@@ -112,7 +112,7 @@ fn busiest_host<'a>(steps: impl Iterator<Item = &'a BTreeMap<String, u64>>) -> f
 
 #[cfg(test)]
 mod tests {
-    use trimtab_train::{LayerRecord, SourceRecord};
+    use trimtab_job::{LayerRecord, SourceRecord};
 
     use super::*;
 

@@ -4,7 +4,7 @@
 //! that outlasts a step stalls the job for the difference. `journal/save-interval.md` has the measurements.
 
 use trimtab_job::Job;
-use trimtab_train::SavePlan;
+use trimtab_job::placement::SavePlan;
 
 use crate::api::SaveCost;
 

@@ -8,8 +8,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use trimtab_balance::{AssignmentSum, CapacityScope, DropReason, DropRecord, LogRecord};
 use trimtab_numerics::prefetch;
-use trimtab_wire::RowFormat;
-use trimtab_wire::pack;
+use trimtab_numerics::wire::{RowFormat, pack};
 
 use super::permutation::{Destination, Permutation, Slot};
 use super::{GATE_BYTES, Header};

@@ -15,19 +15,17 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use trimtab_balance::AssignmentSum;
 use trimtab_checkpoint::sabotage::{Bug, planted};
-use trimtab_engine::{Engine, Weights};
+use trimtab_job::placement::Bucket;
+use trimtab_model::{Engine, Weights};
+use trimtab_numerics::wire::{CopyShape, RowFormat, WorkingCopy, unpack};
 use trimtab_numerics::{Random, prefetch};
-use trimtab_placement::Bucket;
-use trimtab_wire::RowFormat;
-use trimtab_wire::unpack;
-use trimtab_wire::{CopyShape, WorkingCopy, add_packed_gradient, pack_gradient};
 
 use super::{GATE_BYTES, Header};
 use crate::TrainError;
 use crate::batch::{Batch, Direction, Microbatch};
 use crate::error::{TaskError, garbled};
 use crate::exec::{Kind, Phase};
-use crate::replicas::LoadedExpert;
+use crate::replicas::{LoadedExpert, add_packed_gradient, pack_gradient};
 use crate::routing::Shadow;
 use crate::sampling::{ExpertChunk, Sampling};
 
@@ -404,7 +402,7 @@ impl Work {
     fn chunk<'a>(&'a self, segment: &'a Segment, weights: &'a dyn Weights, rows: &[Row]) -> ExpertChunk<'a> {
         let (Self { engine, sampling, layer, .. }, Segment { number, expert, .. }) = (self, segment);
         // An expert chunk is named by its expert and its first token.
-        let unit = self.unit_keys.map_or(trimtab_engine::EVALUATION_UNIT, |keys| {
+        let unit = self.unit_keys.map_or(trimtab_model::EVALUATION_UNIT, |keys| {
             keys.fork(u64::from(*number)).bits(u64::from(rows[0].token))
         });
         ExpertChunk { engine: &**engine, sampling, layer: *layer, number: *number, expert, weights, unit }

@@ -7,7 +7,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
-use trimtab_collectives::{Communicator, Tag};
+use trimtab_net::collectives::{Communicator, Tag};
 
 use super::TIMELINE_TARGET;
 use crate::TrainError;

@@ -217,7 +217,7 @@ impl Queue {
         }
         let in_long_task = Rc::new(Cell::new(false));
         let (queue, may_be_preempted) = (self.clone(), in_long_task.clone());
-        trimtab_engine::set_preemption_handler(move || {
+        trimtab_model::set_preemption_handler(move || {
             if may_be_preempted.get() {
                 queue.run_preempting();
             }
@@ -259,7 +259,7 @@ mod tests {
         let note = |name| {
             let order = order.clone();
             move || {
-                trimtab_engine::preemption_point();
+                trimtab_model::preemption_point();
                 order.lock().push(name);
             }
         };
@@ -267,7 +267,7 @@ mod tests {
         let long = pool.run(task(Priority::Dense(9)), move || {
             let (since, _) = (Instant::now(), begin.send(()));
             while seen.lock().is_empty() && since.elapsed() < Duration::from_secs(60) {
-                trimtab_engine::preemption_point();
+                trimtab_model::preemption_point();
             }
             end();
         });

@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
+use trimtab_job::Breakdown;
+
 use super::Priority;
-use crate::record::Breakdown;
 
 /// The `tracing` target of the trace's events.
 ///
@@ -116,7 +117,7 @@ impl Timer {
     }
 
     pub fn time<Output>(&self, task: Task, work: impl FnOnce() -> Output) -> Output {
-        let processor_time = || (self.clocks.thread)() + trimtab_engine::worker_time();
+        let processor_time = || (self.clocks.thread)() + trimtab_model::worker_time();
         let (began, charged_before) = ([self.now(), processor_time()], CHARGED.get());
         let output = work();
         let lasted = [self.now() - began[0], processor_time() - began[1]];

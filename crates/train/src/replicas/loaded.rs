@@ -11,9 +11,9 @@ use std::sync::{Arc, OnceLock};
 
 use futures::future::join_all;
 use tokio::sync::SetOnce;
-use trimtab_engine::{Engine, GradientSums, Weights};
-use trimtab_placement::Bucket;
-use trimtab_wire::WorkingCopy;
+use trimtab_job::placement::Bucket;
+use trimtab_model::{Engine, GradientSums, Weights};
+use trimtab_numerics::wire::WorkingCopy;
 
 use crate::error::TaskError;
 

@@ -7,6 +7,7 @@
 //! Invariant: gradients are integers, so an owner ends with the same sum as if it had computed every unit itself.
 
 mod loaded;
+mod packed;
 mod tree;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,18 +17,20 @@ use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
-use trimtab_engine::ChunkGradient;
-use trimtab_wire::{CopyShape, WorkingCopy, add_packed_gradient, pack_gradient};
+use trimtab_model::ChunkGradient;
+use trimtab_numerics::wire::{CopyShape, WorkingCopy};
 
 pub(crate) use loaded::{LoadedExpert, LoadedModel, Stages};
 
 use self::loaded::LoadedStage;
 use self::tree::{Edge, LEVELS, Routes};
+pub(crate) use packed::{add_packed_gradient, pack_gradient};
+
 use crate::TrainError;
 use crate::context::Context;
 use crate::error::{TaskError, garbled};
 use crate::exec::{Kind, Peers, Phase, Priority, Task, URGENT};
-use trimtab_placement::Bucket;
+use trimtab_job::placement::Bucket;
 
 /// No host can compute until the first stage and the first experts have arrived, so each of them has the links to itself.
 const URGENT_BUCKETS: usize = 2;
@@ -220,7 +223,7 @@ impl Replicas {
             let sums = sums_of(edge).await;
             let add = move || {
                 let add = |(((sums, index), parameters), part): (
-                    &((Arc<trimtab_engine::GradientSums>, usize), usize),
+                    &((Arc<trimtab_model::GradientSums>, usize), usize),
                     &Bytes,
                 )| {
                     sums.with(*index, |sum| add_packed_gradient(sum, *parameters, part)).is_some()

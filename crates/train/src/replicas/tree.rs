@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use trimtab_placement::Bucket;
+use trimtab_job::placement::Bucket;
 
 use crate::context::Context;
 

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trimtab_balance::{GroupLimit, LayerAssignments, LogRecord, RerouteRecord, reroute};
-use trimtab_engine::{Pass, Weights, chosen_scores};
 use trimtab_job::BatchLayout;
+use trimtab_model::{Pass, Weights, chosen_scores};
 
 use super::tokens_of_round;
 use crate::batch::TokenChunk;

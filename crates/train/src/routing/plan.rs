@@ -16,7 +16,7 @@ pub(crate) struct DispatchPlan {
     pub quotas: Vec<Quota>,
     /// In the first holder's plan alone, which passes them on to the lenders.
     pub shadows: Vec<Shadow>,
-    /// See [`MoeGradient`](trimtab_engine::MoeGradient).
+    /// See [`MoeGradient`](trimtab_model::MoeGradient).
     pub aux_e: Option<Vec<f32>>,
 }
 

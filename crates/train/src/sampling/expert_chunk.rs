@@ -8,8 +8,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::sabotage::{Tamper, TamperSite};
-use trimtab_engine::{Engine, EngineError, UnitGradient, Weights};
-use trimtab_wire::RowFormat;
+use trimtab_model::{Engine, EngineError, UnitGradient, Weights};
+use trimtab_numerics::wire::RowFormat;
 
 use super::{ResultChecksum, Results, Sample, Sampling, Unit, UnitKind, from_bytes, to_bytes};
 use crate::exec::encode;

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
 use trimtab_checkpoint::sabotage::{NO_TAMPERING, Tamper};
-use trimtab_placement::UNSETTLED_BYTES_MAX;
+use trimtab_job::placement::UNSETTLED_BYTES_MAX;
 
 pub(crate) use expert_chunk::ExpertChunk;
 pub(crate) use sampler::Sampler;
@@ -159,7 +159,7 @@ impl ResultChecksum {
             block
                 .iter_mut()
                 .zip(values)
-                .for_each(|(bits, &value)| *bits = trimtab_engine::comparable_bits(value));
+                .for_each(|(bits, &value)| *bits = trimtab_model::comparable_bits(value));
             self.0.update(bytemuck::cast_slice(&block[..values.len()]));
         }
     }

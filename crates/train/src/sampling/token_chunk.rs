@@ -11,9 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::sabotage::{Tamper, TamperSite};
-use trimtab_engine::{
-    Engine, EngineError, MetricSums, MoeGradient, Pass, PassOptions, UnitGradient, Weights,
-};
+use trimtab_model::{Engine, EngineError, MetricSums, MoeGradient, Pass, PassOptions, UnitGradient, Weights};
 
 use super::{ResultChecksum, Results, Sample, Sampling, Unit, UnitKind, from_bytes, to_bytes};
 use crate::exec::encode;

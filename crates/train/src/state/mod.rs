@@ -2,7 +2,6 @@
 //!
 //! Every host has the same controllers. A chunk's weights and optimizer state exist at its owner alone.
 
-mod export;
 mod owned;
 mod recut;
 mod replay;
@@ -15,11 +14,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::sync::mpsc;
-use trimtab_balance::{Controller, Shape};
-use trimtab_engine::ChunkGradient;
-use trimtab_job::Job;
+use trimtab_balance::Controller;
+use trimtab_model::ChunkGradient;
 
-pub use export::{NamedTensor, export_runs, exported_bytes, named_tensors};
 pub use recut::Recut;
 pub use replay::{Replayer, Replaying};
 pub use resident::Resident;
@@ -185,15 +182,5 @@ impl State {
             hasher.update(&controller.to_bytes());
         }
         hasher.finalize()
-    }
-}
-
-fn controller_shape(job: &Job, layer: usize) -> Shape {
-    Shape {
-        experts: job.spec.model.experts,
-        top_k: job.spec.model.top_k,
-        group_limit: job.spec.group_limit(),
-        seed: job.spec.seed,
-        layer,
     }
 }

@@ -9,9 +9,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use trimtab_checkpoint::sabotage::{Tamper, TamperSite};
-use trimtab_engine::{ChunkGradient, ChunkId, Engine, SCALE_BLOCK};
+use trimtab_model::{ChunkGradient, ChunkId, Engine, SCALE_BLOCK};
+use trimtab_numerics::wire::{LoggedGradient, WorkingCopy};
 use trimtab_numerics::{LANES, Path, power_of_two};
-use trimtab_wire::{LoggedGradient, WorkingCopy};
 
 use super::scales::GradientScales;
 use crate::error::TaskError;

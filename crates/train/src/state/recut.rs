@@ -5,9 +5,9 @@
 
 use bytes::Bytes;
 use trimtab_job::Job;
-use trimtab_placement::Content;
+use trimtab_job::placement::{Chunks, Content};
 
-use crate::{Chunks, TrainError};
+use crate::TrainError;
 
 /// The weights and their two moments.
 const VECTORS: usize = 3;
@@ -103,7 +103,7 @@ mod tests {
             data_digest: blake3::hash(b""),
             upload: None,
         };
-        assert!(Recut::from_version(&job, crate::NUMERICS_VERSION).is_none());
+        assert!(Recut::from_version(&job, trimtab_numerics::NUMERICS_VERSION).is_none());
 
         let (old, mut recut) =
             (numbered_state(&Chunks::saved_under(&job, 3)), Recut::from_version(&job, 3).unwrap());

@@ -5,10 +5,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use trimtab_engine::{ChunkId, Engine};
 use trimtab_job::Job;
-use trimtab_placement::{Chunks, Content};
-use trimtab_wire::LoggedGradient;
+use trimtab_job::placement::{Chunks, Content};
+use trimtab_model::{ChunkId, Engine};
+use trimtab_numerics::wire::LoggedGradient;
 
 use super::owned::{mean_gradient, share};
 
@@ -26,9 +26,9 @@ pub struct Replaying<'a> {
 }
 
 impl Replayer {
-    /// `None` for a job with its own code, which keeps no log.
-    pub fn new(job: &Job) -> Option<Self> {
-        (!job.runs_code()).then(|| Self { engine: job.engine(), chunks: Chunks::of(job) })
+    /// `engine` is the built-in one. A job with its own code keeps no log.
+    pub fn new(job: &Job, engine: Arc<dyn Engine>) -> Self {
+        Self { engine, chunks: Chunks::of(job) }
     }
 
     /// Begins at `snapshot`, or else at the seed. `None` unless that fits a chunk of the model.

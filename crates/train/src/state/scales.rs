@@ -7,8 +7,8 @@
 //!
 //! Invariant: scales follow from the saved state and from the units' gradients, never from the hosts.
 
-use trimtab_engine::{ChunkGradient, ChunkId};
 use trimtab_job::Job;
+use trimtab_model::{ChunkGradient, ChunkId};
 
 /// One step of the integers, times the square root of the number of units, is at most this part of the gradient's root
 /// mean square. Stochastic rounding then adds at most 1% to its variance.

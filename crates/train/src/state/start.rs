@@ -8,12 +8,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use trimtab_balance::Controller;
 use trimtab_checkpoint::sabotage::{Bug, planted};
-use trimtab_collectives::Communicator;
 use trimtab_job::ImportSum;
-use trimtab_placement::Content;
+use trimtab_job::placement::Content;
+use trimtab_net::collectives::Communicator;
 
 use super::owned::OwnedChunk;
-use super::{GradientScales, Resident, State, controller_shape};
+use super::{GradientScales, Resident, State};
 use crate::TrainError;
 use crate::context::Context;
 use crate::error::TaskError;
@@ -122,7 +122,7 @@ async fn initialize(
             of_model.push((chunk, context.chunks.id(chunk)));
             continue;
         };
-        let mut controller = Controller::new(&job.spec.balance, controller_shape(job, layer));
+        let mut controller = Controller::new(&job.spec.balance, job.controller_shape(layer));
         if let Some(import) = &import {
             let (bias, part) = import.bias(layer)?;
             controller.set_bias(&bias);
@@ -165,7 +165,7 @@ async fn share_controllers(
     }
     let (job, first) = (&context.job, context.chunks.controllers().start);
     let restore = |layer| {
-        let shape = controller_shape(job, layer);
+        let shape = job.controller_shape(layer);
         if planted(Bug::ControllerNotRestored) {
             return Ok(Controller::new(&job.spec.balance, shape));
         }

@@ -36,8 +36,13 @@ async fn a_flip_between_reading_a_chunk_and_restoring_it_is_caught() {
         let (mut checkpoint, mut bytes) = (Checkpoint::unguarded(1, saved.chunks.clone()), bytes.to_vec());
         *bytes.last_mut().unwrap() ^= 1;
         checkpoint.chunks.insert(chunk, bytes.into());
-        let started =
-            Trainer::alone(fixture.job.clone(), fixture.data.clone(), Compute::default(), Some(checkpoint));
+        let started = Trainer::alone(
+            Arc::new(NativeEngine::new(fixture.job.native())),
+            fixture.job.clone(),
+            fixture.data.clone(),
+            Compute::default(),
+            Some(checkpoint),
+        );
         assert!(matches!(started.await.err(), Some(TrainError::Corrupt { rank: 0, .. })), "chunk {chunk}");
     }
 }

@@ -3,7 +3,8 @@
 use std::any::Any;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
-use trimtab_engine::{
+use trimtab_engine_native::NativeEngine;
+use trimtab_model::{
     ChunkId, Engine, EngineError, ModelDescription, MoeGradient, Pass, PassOptions, UnitGradient, Weights,
 };
 
@@ -141,7 +142,8 @@ async fn flip_each_load_in_turn(flips_while_loading: bool) {
         // A host's first pass always has a sampled unit, whose cross-check would also find the flip.
         let mut cluster = fixture.start(3, 0, None).await;
         cluster.step().await.unwrap();
-        let (inner, (loads, has_flipped)) = (fixture.job.engine(), Default::default());
+        let (inner, (loads, has_flipped)) =
+            (Arc::new(NativeEngine::new(fixture.job.native())), Default::default());
         let engine = Arc::new(FlippingEngine { inner, victim, flips_while_loading, loads, has_flipped });
         cluster.trainers[1].context.engine = engine.clone();
         let outcome = cluster.step().await;

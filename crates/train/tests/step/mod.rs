@@ -16,9 +16,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use tempfile::TempDir;
-use trimtab_collectives::Communicator;
+use trimtab_balance::{DropReason, DropRecord, LogRecord, RerouteRecord};
 use trimtab_data::{Dataset, write_synthetic};
-use trimtab_job::{Job, JobSpec};
+use trimtab_engine_native::NativeEngine;
+use trimtab_job::export::{ExportError, named_tensors};
+use trimtab_job::placement::{Chunks, HostShape, MemoryPlan, Placement, footprint};
+use trimtab_job::{Breakdown, Job, JobSpec, LayerRecord, StepRecord};
+use trimtab_net::collectives::Communicator;
+use trimtab_numerics::NUMERICS_VERSION;
 
 use super::*;
 
@@ -89,6 +94,7 @@ impl Fixture {
             let saved = from.map(|saved| Checkpoint::unguarded(saved.record.step, saved.chunks.clone()));
             let compute = Compute { threads, ..Compute::default() };
             Trainer::start(
+                Arc::new(NativeEngine::new(self.job.native())),
                 self.job.clone(),
                 self.data.clone(),
                 communicator,
@@ -234,7 +240,7 @@ async fn saved_chunks_decode_to_named_tensors_unless_one_is_missing_or_short() {
         without.remove(&victim);
         short.insert(victim, chunks[&victim].slice(4..));
         for damaged in [without, short] {
-            assert!(matches!(named_tensors(&fixture.job, &damaged), Err(TrainError::BadChunk(_))));
+            assert!(matches!(named_tensors(&fixture.job, &damaged), Err(ExportError::BadChunk(_))));
         }
     }
 }

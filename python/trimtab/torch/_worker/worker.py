@@ -34,7 +34,7 @@ from .own_optimizer import Rate
 from .passes import HostRuntime, Pass, Stop
 from .vocabulary import loss_in_blocks, use_sparse_embedding
 
-# As in crates/engine/src/engine.rs.
+# As in crates/model/src/engine.rs.
 _EVALUATION_UNIT = 0
 # As in crates/engine-torch/src/self_test.rs. What it prints would pass for that of step 1.
 _SELF_TEST_STEP = 0

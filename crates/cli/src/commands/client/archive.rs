@@ -4,8 +4,8 @@ use indicatif::HumanBytes;
 use trimtab_pool::api::{Archived, JobState};
 
 use super::{Pool, Target};
+use crate::launcher::failure::Outcome;
 use crate::output::Output;
-use trimtab_launcher::failure::Outcome;
 
 pub async fn store(target: Target, output: Output) -> Outcome {
     let archived = target.connect().await?.client.archive(&target.job).await?;

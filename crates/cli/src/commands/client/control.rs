@@ -5,8 +5,8 @@ use trimtab_pool::api::JobStatus;
 use trimtab_pool::{Client, ClientError};
 
 use super::{Target, note_if_stopped};
+use crate::launcher::failure::Outcome;
 use crate::output::Output;
-use trimtab_launcher::failure::Outcome;
 
 /// `change` is the client's method for the command.
 pub async fn run(

@@ -8,8 +8,8 @@ use trimtab_pool::api::{DropRecord, DropsQuery, RerouteRecord};
 
 use super::Target;
 use super::long_read::{ParquetFolder, ReadingBar, StepRange};
+use crate::launcher::failure::Outcome;
 use crate::output::Output;
-use trimtab_launcher::failure::Outcome;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -5,13 +5,13 @@ use std::path::PathBuf;
 
 use serde_json::{Value, json};
 use trimtab_data::StagedFolder;
-use trimtab_job::Code;
+use trimtab_model::torch::Code;
+use trimtab_model::weights::ExportFile;
 use trimtab_pool::ClientError;
-use trimtab_weights::ExportFile;
 
 use super::Target;
+use crate::launcher::failure::{BadInput, Outcome};
 use crate::output::Output;
-use trimtab_launcher::failure::{BadInput, Outcome};
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -11,8 +11,8 @@ use trimtab_pool::Client;
 use trimtab_pool::api::{FieldsPage, JobState, JobStatus, StepRecord, StepsPage, StepsQuery};
 
 use super::table::percent;
+use crate::launcher::failure::{Failure, Outcome};
 use crate::output::Output;
-use trimtab_launcher::failure::{Failure, Outcome};
 
 /// A job that runs for weeks should not lose its watcher to a pool's restart.
 pub const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(3600);

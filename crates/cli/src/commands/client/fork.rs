@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use trimtab_launcher::cluster::{self, ClusterLock, Folder, Layout, Lifetime, Running};
-use trimtab_launcher::failure::Outcome;
+use crate::launcher::cluster::{self, ClusterLock, Folder, Layout, Lifetime, Running};
+use crate::launcher::failure::Outcome;
 use trimtab_pool::Client;
 use trimtab_pool::api::{ForkRequest, JobState, JobStatus, LogsQuery, QueueEntry};
 

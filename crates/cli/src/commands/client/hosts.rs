@@ -9,8 +9,8 @@ use trimtab_pool::api::{HostState, HostStatus};
 
 use super::Pool;
 use super::table::columns;
+use crate::launcher::failure::{Failure, Outcome};
 use crate::output::Output;
-use trimtab_launcher::failure::{Failure, Outcome};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 

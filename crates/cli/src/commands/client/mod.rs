@@ -26,9 +26,9 @@ use trimtab_pool::api::JobStatus;
 
 pub use self::follow::until_done;
 pub use self::submit::{DryRun, JobFile, describe_estimate};
+use crate::launcher::cluster::{self, Session};
+use crate::launcher::failure::{Failure, Outcome};
 use crate::output::Output;
-use trimtab_launcher::cluster::{self, Session};
-use trimtab_launcher::failure::{Failure, Outcome};
 
 #[derive(Subcommand)]
 pub enum Command {

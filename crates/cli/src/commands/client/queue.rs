@@ -5,8 +5,8 @@ use trimtab_pool::api::{JobStatus, UnconfirmedJob};
 
 use super::table::columns;
 use super::{Pool, note_if_stopped};
+use crate::launcher::failure::Outcome;
 use crate::output::Output;
-use trimtab_launcher::failure::Outcome;
 
 /// The table shows only this many of the jobs that have ended, unless asked for all.
 const ENDED_SHOWN: usize = 10;

@@ -9,8 +9,8 @@ use trimtab_pool::api::{Copies, JobReport, JobStatus, Recent};
 
 use super::table::percent;
 use super::{Target, note_if_stopped};
+use crate::launcher::failure::Outcome;
 use crate::output::Output;
-use trimtab_launcher::failure::Outcome;
 
 #[derive(Serialize)]
 struct Status {

@@ -14,8 +14,8 @@ use super::Target;
 use super::follow::{Feed, unfinished};
 use super::long_read::{ParquetFolder, ReadingBar, StepRange};
 use super::table::percent;
+use crate::launcher::failure::{BadInput, Outcome};
 use crate::output::Output;
-use trimtab_launcher::failure::{BadInput, Outcome};
 
 const HEADING: &str =
     "   step     loss  held-out  dropped  rerouted  busiest host  hottest expert  hosts  digest";

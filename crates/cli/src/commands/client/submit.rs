@@ -4,16 +4,17 @@ use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use indicatif::{HumanBytes, HumanCount};
+use trimtab_engine_torch::sandbox::{Contents, Environment, Isolation, Limits, Sandbox};
 use trimtab_job::JobSpec;
+use trimtab_model::torch::Code;
 use trimtab_pool::api::{Estimate, JobStatus, SpeedsQuery, Submission};
-use trimtab_sandbox::{Code, Contents, Environment, Isolation, Limits, Sandbox};
 
 use super::follow::until_done;
 use super::{Pool, note_if_stopped};
+use crate::launcher::cluster::{NamedPython, Session};
+use crate::launcher::failure::{BadInput, Failure, Outcome};
+use crate::launcher::process::memory;
 use crate::output::Output;
-use trimtab_launcher::cluster::{NamedPython, Session};
-use trimtab_launcher::failure::{BadInput, Failure, Outcome};
-use trimtab_launcher::process::memory;
 
 /// A job file, and changes to it.
 #[derive(clap::Args)]
@@ -63,7 +64,7 @@ fn probe_own_model(spec: &mut JobSpec, code: &Code, pythons: &[NamedPython]) -> 
     let limits = Limits { memory_bytes, cores: 1, cuda: false };
     let sandbox =
         Sandbox::new(environment.clone(), Isolation::best(&environment), contents, limits).bad_input()?;
-    spec.probe_model(vocab, &sandbox).bad_input()
+    spec.probe_model(vocab, |job| trimtab_engine_torch::probe(job, &sandbox)).bad_input()
 }
 
 #[derive(clap::Args)]

@@ -12,8 +12,8 @@ use trimtab_pool::tensorboard;
 
 use super::Target;
 use super::follow::Feed;
+use crate::launcher::failure::{BadInput, Outcome};
 use crate::output::Output;
-use trimtab_launcher::failure::{BadInput, Outcome};
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -5,8 +5,8 @@ use trimtab_pool::api::Role;
 
 use super::Pool;
 use super::table::columns;
+use crate::launcher::failure::Outcome;
 use crate::output::Output;
-use trimtab_launcher::failure::Outcome;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -6,8 +6,8 @@ use trimtab_pool::api::{Verification, VerifyQuery};
 
 use super::Target;
 use super::long_read::{ReadingBar, StepRange};
+use crate::launcher::failure::{Failure, Outcome};
 use crate::output::Output;
-use trimtab_launcher::failure::{Failure, Outcome};
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(2);
 

@@ -1,0 +1,166 @@
+//! The settings that a cluster's folder remembers from one start to the next.
+//!
+//! A restart never loses access to saved data. Every host that the cluster ever had is started again, if only
+//! to serve its disk, and neither the metadata store nor the hosts' disks can be moved.
+
+use std::collections::BTreeMap;
+use std::mem::discriminant;
+use std::path::Path;
+use std::{env, fs, io};
+
+use serde::{Deserialize, Serialize};
+use trimtab_coordinator::metastore::EtcdMember;
+
+use super::folder::{Folder, write_private};
+use super::settings::{Backend, Settings, Store};
+use crate::launcher::failure::{BadInput, Failure, Outcome};
+
+/// How long a cluster runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Lifetime {
+    /// Until `cluster down`, even if its supervisor dies.
+    #[default]
+    UntilDown,
+    /// As long as the `trimtab run` that started it.
+    Run,
+    /// As long as any client command uses it. It trains nothing.
+    Visit,
+}
+
+/// A cluster, as it was last started.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Layout {
+    /// Tells this cluster's keys from others' in a shared etcd, and its jobs from others' in Slurm.
+    pub name: String,
+    pub lifetime: Lifetime,
+    pub settings: Settings,
+    /// The most hosts that it ever had.
+    pub disks: usize,
+    /// Each process's first port, so that addresses outlast a restart.
+    pub ports: BTreeMap<String, u16>,
+}
+
+impl Layout {
+    /// The saved layout, or one that fits whatever disks the folder holds.
+    pub fn read(folder: &Folder) -> Outcome<Self> {
+        let mut layout = match fs::read(folder.layout()) {
+            Ok(text) => serde_json::from_slice(&text).map_err(|error| {
+                let file = folder.layout();
+                Failure::bad_input(format!(
+                    "{} is damaged ({error}); delete it, and give the same flags",
+                    file.display()
+                ))
+            })?,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                Self { name: format!("trimtab-{:08x}", getrandom::u32()?), ..Self::default() }
+            }
+            Err(error) => {
+                return Err(Failure::bad_input(format!(
+                    "cannot read {}: {error}; give another --dir",
+                    folder.layout().display()
+                )));
+            }
+        };
+        layout.disks = layout.disks.max(disks_in(&folder.hosts()));
+        Ok(layout)
+    }
+
+    pub fn write(&self, folder: &Folder) -> io::Result<()> {
+        write_private(&folder.layout(), serde_json::to_vec_pretty(self)?)
+    }
+
+    /// The layout for the next start, or why these settings will not do. Changes nothing on disk.
+    pub fn next(&self, mut settings: Settings, lifetime: Lifetime) -> Outcome<Self> {
+        for (flag, path) in settings.inputs_mut().into_iter().filter(|(_, path)| !path.starts_with("s3://")) {
+            *path = path.canonicalize().map_err(|error| {
+                Failure::bad_input(format!("{flag} {}: {error}; give one that exists", path.display()))
+            })?;
+        }
+        settings.host_disks = settings.host_disks.map(std::path::absolute).transpose().bad_input()?;
+        let before = &self.settings;
+        if settings.local.store.is_none() {
+            settings.local.store = Some(self.store());
+            if settings.local.etcd_tls.files().is_none() {
+                settings.local.etcd_tls = before.local.etcd_tls.clone();
+            }
+        }
+        settings.host_disks = settings.host_disks.or_else(|| before.host_disks.clone());
+        let next = Self { lifetime, disks: self.disks.max(settings.hosts), settings, ..self.clone() };
+
+        if before.local.store.is_some() && discriminant(&self.store()) != discriminant(&next.store()) {
+            return Err(Failure::bad_input(format!(
+                "this folder's cluster keeps its records with --store {}; leave --store out, or give another --dir",
+                self.store()
+            )));
+        }
+        if before.hosts > 0 && before.host_disks != next.settings.host_disks {
+            return Err(Failure::bad_input(
+                "this folder's hosts keep their disks elsewhere; leave --host-disks out, or give another --dir",
+            ));
+        }
+        next.check_needs()?;
+        Ok(next)
+    }
+
+    /// The layout for a client command that finds the cluster stopped.
+    pub fn for_visit(&self) -> Outcome<Self> {
+        let mut visit = Self { lifetime: Lifetime::Visit, ..self.clone() };
+        visit.settings.local.no_restart = false;
+        if visit.settings.host_disks.is_none() {
+            // Every disk can be read from here, so there is no need to queue for machines.
+            visit.settings.on = Backend::Local;
+        }
+        visit.check_needs()?;
+        Ok(visit)
+    }
+
+    /// Whether `next` is this cluster with more hosts, or with nothing changed.
+    pub fn grows_into(&self, next: &Self) -> bool {
+        let adds_hosts = next.settings.hosts > self.settings.hosts && self.disks == self.settings.hosts;
+        let same_otherwise =
+            Settings { hosts: self.settings.hosts, ..next.settings.clone() } == self.settings;
+        same_otherwise
+            && self.lifetime == next.lifetime
+            && (adds_hosts || next.settings.hosts == self.settings.hosts)
+    }
+
+    pub fn store(&self) -> Store {
+        self.settings.local.store.clone().unwrap_or_default()
+    }
+
+    fn check_needs(&self) -> Outcome {
+        match self.store() {
+            Store::Embedded => {}
+            Store::Etcd => require_program("etcd", "--store etcd", "apt-get install etcd-server")?,
+            Store::Urls(urls) => {
+                for url in urls {
+                    EtcdMember::new(&url, self.settings.local.etcd_tls.files().as_ref()).bad_input()?;
+                }
+            }
+        }
+        match self.settings.on {
+            Backend::Local => Ok(()),
+            _ if self.settings.local.pin => Err(Failure::bad_input("--pin is for --on local; leave it out")),
+            Backend::Slurm => require_program("srun", "--on slurm", "apt-get install slurm-wlm"),
+            Backend::Ray => require_program("ray", "--on ray", "pip install ray"),
+        }
+    }
+}
+
+/// One more than the highest number among the hosts' folders.
+fn disks_in(hosts: &Path) -> usize {
+    let number = |entry: fs::DirEntry| entry.file_name().to_str()?.strip_prefix('h')?.parse::<u16>().ok();
+    let numbers = fs::read_dir(hosts).into_iter().flatten().flatten().filter_map(number);
+    numbers.max().map_or(0, |highest| usize::from(highest) + 1)
+}
+
+/// Where a program is on PATH.
+pub fn find_program(name: &str) -> Option<std::path::PathBuf> {
+    env::split_paths(&env::var_os("PATH")?).map(|folder| folder.join(name)).find(|file| file.is_file())
+}
+
+pub(crate) fn require_program(name: &str, flag: &str, remedy: &str) -> Outcome {
+    let missing = || Failure::bad_input(format!("{flag} needs `{name}` on PATH; install it with `{remedy}`"));
+    find_program(name).map(drop).ok_or_else(missing)
+}

@@ -1,0 +1,148 @@
+//! Waits for a cluster that has just been started, and reports what delays it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use trimtab_coordinator::metastore::EtcdMember;
+use trimtab_pool::api::HostState;
+use trimtab_pool::{Client, ClientConfig, ClientError, Token};
+
+use super::certificates;
+use super::control::Running;
+use super::layout::{Layout, Lifetime};
+use super::listing::Listing;
+use super::processes::Role;
+use super::settings::Backend;
+use crate::launcher::failure::{BadInput, Failure, Outcome};
+use crate::launcher::process::exists;
+
+const POLL: Duration = Duration::from_millis(20);
+/// The list of hosts grows with the pool, so a large one is asked less often.
+const HOSTS_PER_POLL: u32 = 50;
+/// The wait ends when nothing has come up for this long.
+const TIMEOUT: Duration = Duration::from_secs(60);
+const TIMEOUT_WITH_A_QUEUE: Duration = Duration::from_secs(600);
+/// After this long without progress, the wait checks whether the missing processes are running at all.
+const LOOK_INTERVAL: Duration = Duration::from_secs(5);
+
+impl Running {
+    /// A client with the administrator's token.
+    pub fn client(&self) -> Outcome<Client> {
+        let token = Token::read(&self.folder.token())?;
+        let authority = self.layout.settings.tls.tls_ca.clone();
+        Client::new(ClientConfig { urls: self.layout.api_urls(), token, authority }).bad_input()
+    }
+
+    /// Where the dashboard is, and how to sign in. The token itself is never printed.
+    pub fn dashboard_hint(&self) -> String {
+        format!("{} (the token is in {})", self.layout.api_urls()[0], self.folder.token().display())
+    }
+
+    /// Waits until every process has joined. Fails if no server answers; if others do not, says which and why.
+    pub async fn ready(&mut self) -> Outcome<Option<String>> {
+        let (mut fewest, mut progress, mut last_look) = (usize::MAX, Instant::now(), Instant::now());
+        let mut has_explained = false;
+        loop {
+            self.check_supervisor()?;
+            self.layout = Layout::read(&self.folder)?;
+            let (missing, unanswered) = match self.joined_hosts().await? {
+                Ok(hosts) => (self.missing(hosts).await, None),
+                Err(unanswered) => (self.absent(Role::Server, []), Some(unanswered)),
+            };
+            if unanswered.is_none() {
+                self.is_untried = false;
+                if missing.is_empty() {
+                    return Ok(None);
+                } else if missing.len() < fewest {
+                    (fewest, progress) = (missing.len(), Instant::now());
+                }
+            }
+            let is_queued = self.layout.settings.on != Backend::Local && unanswered.is_none();
+            let mut is_hopeless = progress.elapsed() > if is_queued { TIMEOUT_WITH_A_QUEUE } else { TIMEOUT };
+            if last_look.max(progress).elapsed() > LOOK_INTERVAL {
+                last_look = Instant::now();
+                is_hopeless |= !is_queued && self.are_all_dead(&missing);
+                if is_queued && !std::mem::replace(&mut has_explained, true) {
+                    tracing::info!("waiting for {}; {}", missing.join(", "), self.log_tail(&missing[0]));
+                }
+            }
+            if is_hopeless {
+                let log = self.log_tail(&missing[0]);
+                return match unanswered {
+                    Some(unanswered) => {
+                        Err(Failure::other(format!("no server is ready ({unanswered}); {log}")))
+                    }
+                    None => Ok(Some(format!("{} did not come up; {log}", missing.join(", ")))),
+                };
+            }
+            sleep(POLL * (1 + self.layout.disks as u32 / HOSTS_PER_POLL)).await;
+        }
+    }
+
+    /// The hosts that have joined the leader, or the reason that no server answers. Fails if waiting cannot
+    /// help.
+    async fn joined_hosts(&self) -> Outcome<Result<Vec<String>, String>> {
+        let client = self.client()?.with_timeout(Duration::ZERO);
+        let mut unanswered = String::new();
+        for _ in 0..self.layout.count(Role::Server) {
+            match client.hosts().await {
+                Ok(hosts) => {
+                    let joined = hosts.into_iter().filter(|host| host.state != HostState::Down);
+                    return Ok(Ok(joined.map(|host| host.id).collect()));
+                }
+                Err(ClientError::Unavailable { last, .. }) => unanswered = last,
+                Err(error @ ClientError::Settings(_)) => return Err(error).bad_input(),
+                Err(error) => unanswered = error.to_string(),
+            }
+        }
+        Ok(Err(unanswered))
+    }
+
+    /// Hosts and etcd members that have not joined, or that `cluster.json` does not show yet.
+    async fn missing(&self, joined_hosts: Vec<String>) -> Vec<String> {
+        let mut missing = self.absent(Role::Host, joined_hosts);
+        if self.layout.lifetime != Lifetime::Visit {
+            missing.extend(self.absent(Role::Etcd, self.voting_members().await));
+        }
+        if !missing.is_empty() {
+            return missing;
+        }
+        let listed = Listing::read(&self.folder).map(|listing| listing.processes).unwrap_or_default();
+        self.absent(Role::Host, listed.into_iter().map(|process| process.id))
+    }
+
+    fn absent(&self, role: Role, present: impl IntoIterator<Item = String>) -> Vec<String> {
+        let present = BTreeSet::from_iter(present);
+        (0..self.layout.count(role)).map(|index| role.id(index)).filter(|id| !present.contains(id)).collect()
+    }
+
+    async fn voting_members(&self) -> Vec<String> {
+        let tls = certificates::files(&self.folder);
+        let mut voters = Vec::new();
+        for (index, url) in self.layout.etcd_urls().iter().enumerate() {
+            // Only a member with a vote, and a majority behind it, answers a probe.
+            if let Ok(member) = EtcdMember::new(url, Some(&tls))
+                && member.probe().await.is_ok()
+            {
+                voters.push(Role::Etcd.id(index));
+            }
+        }
+        voters
+    }
+
+    /// Whether these are failing, rather than slow to start.
+    fn are_all_dead(&self, ids: &[String]) -> bool {
+        let Some(listing) = Listing::read(&self.folder) else { return false };
+        let is_dead = |id: &String| {
+            listing.processes.iter().any(|process| process.id == *id && !process.pid.is_some_and(exists))
+        };
+        ids.iter().all(is_dead)
+    }
+
+    /// A host that Ray never started has no log, but Ray's driver has.
+    fn log_tail(&self, id: &str) -> String {
+        let is_unstarted = self.layout.settings.on == Backend::Ray && !self.folder.log(id).exists();
+        self.folder.log_tail(if is_unstarted { "ray" } else { id })
+    }
+}

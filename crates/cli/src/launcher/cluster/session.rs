@@ -1,0 +1,64 @@
+//! Connects a client command to its pool.
+//!
+//! A stopped local cluster is started for the duration of the command, with training disabled. Concurrent
+//! commands share it, and the last one to finish stops it.
+
+use std::fs::File;
+use std::path::Path;
+
+use trimtab_pool::Client;
+
+use super::control::{ClusterLock, Running};
+use super::folder::Folder;
+use super::layout::{Layout, Lifetime};
+use crate::launcher::failure::Outcome;
+
+/// A command's use of a pool.
+pub struct Session {
+    pub client: Client,
+    /// The cluster runs only for client commands, so no job in it will make progress.
+    pub stopped: bool,
+    local: Option<(Running, File)>,
+}
+
+/// Reaches the cluster in `dir`, or without one the pool that the environment names.
+pub async fn connect(dir: Option<&Path>) -> Outcome<Session> {
+    let Some(dir) = dir else {
+        return Ok(Session { client: Client::from_env()?, stopped: false, local: None });
+    };
+    let folder = Folder::existing(dir)?;
+    let lock = ClusterLock::open(&folder)?;
+    let running = match lock.running()? {
+        Some(running) => running,
+        None => {
+            let mut running = lock.start(Layout::read(&folder)?.for_visit()?)?;
+            if let Some(missing) = running.ready().await? {
+                tracing::warn!("{missing}");
+            }
+            running
+        }
+    };
+    let share = folder.clients()?;
+    share.lock_shared()?;
+    let stopped = running.layout.lifetime == Lifetime::Visit;
+    Ok(Session { client: running.client()?, stopped, local: Some((running, share)) })
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        if let Some((running, share)) = self.local.take().filter(|_| self.stopped) {
+            drop(share);
+            // If this fails, or the command is killed, the supervisor does the same a moment later.
+            let _ = stop_unless_shared(running);
+        }
+    }
+}
+
+fn stop_unless_shared(running: Running) -> Outcome {
+    let lock = ClusterLock::open(&running.folder)?;
+    let is_visit = Layout::read(&running.folder)?.lifetime == Lifetime::Visit;
+    if is_visit && running.folder.clients()?.try_lock().is_ok() {
+        running.stop(&lock)?;
+    }
+    Ok(())
+}

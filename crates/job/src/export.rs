@@ -1,0 +1,101 @@
+//! Saved chunks on their way out to a Hugging Face folder. The optimizer's state stays behind.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use crate::placement::{Bucket, Chunks, Content};
+use crate::{Job, JobError};
+use bytes::Bytes;
+use trimtab_balance::Controller;
+use trimtab_model::weights::Vector;
+
+/// Why a saved step cannot be exported.
+#[derive(Debug, thiserror::Error)]
+pub enum ExportError {
+    /// Saved bytes do not fit the job.
+    #[error("the saved state cannot be used: {0}")]
+    BadChunk(String),
+    /// The job's tensors cannot be named.
+    #[error(transparent)]
+    Job(#[from] JobError),
+}
+
+/// The body of an export, as chunks with ranges of their [`exported_bytes`]. A chunk comes several times if its values
+/// belong to tensors that stack all experts of a layer.
+pub fn export_runs(job: &Job, chunks: &Chunks) -> Result<Vec<(u32, Range<usize>)>, JobError> {
+    let (experts, controllers) = (chunks.description().experts, chunks.controllers());
+    let values = |chunk| if controllers.contains(&chunk) { experts } else { chunks.parameters(chunk) };
+    let bytes = |values: Range<usize>| values.start * size_of::<f32>()..values.end * size_of::<f32>();
+    let Some(model) = job.spec.own_model()? else {
+        let layout = job.spec.model.router_projection.then(|| job.native().layout());
+        let exported = |chunk| match (&layout, chunks.get(chunk)) {
+            (Some(layout), Some(Content::Model(id))) => values(chunk) - layout.unexported_in(id),
+            _ => values(chunk),
+        };
+        return Ok((0..chunks.count()).map(|chunk| (chunk, bytes(0..exported(chunk)))).collect());
+    };
+    let mut runs: Vec<(u32, Range<usize>)> = Vec::new();
+    let mut add = |chunk, range: Range<usize>| match runs.last_mut() {
+        Some((last, run)) if *last == chunk && run.end == range.start => run.end = range.end,
+        _ => runs.push((chunk, range)),
+    };
+    let mut dense = chunks.of_bucket(Bucket::Stage(0));
+    for (vector, part) in model.parts() {
+        match vector {
+            Vector::Expert(layer, expert) => {
+                add(chunks.of_bucket(Bucket::Experts(layer)).start + expert as u32, bytes(part.in_vector));
+            }
+            // The dense vector is exported whole, in its own order.
+            Vector::Dense => dense.by_ref().for_each(|chunk| add(chunk, bytes(0..values(chunk)))),
+            Vector::Bias(layer) => add(controllers.start + layer as u32, bytes(part.in_vector)),
+        }
+    }
+    Ok(runs)
+}
+
+/// The weights or the bias in a saved chunk.
+pub fn exported_bytes(job: &Job, chunks: &Chunks, number: u32, saved: Bytes) -> Result<Bytes, ExportError> {
+    let exported = chunks.get(number).and_then(|content| match content {
+        Content::Model(id) => {
+            let size = chunks.description().size_of(id);
+            let fits = saved.len() == size.state_values * size_of::<f32>();
+            fits.then(|| saved.slice(..size.parameters * size_of::<f32>()))
+        }
+        Content::Controller { layer } => {
+            let controller =
+                Controller::from_bytes(&job.spec.balance, job.controller_shape(layer), &saved).ok()?;
+            Some(Bytes::copy_from_slice(bytemuck::cast_slice(controller.bias())))
+        }
+    });
+    exported.ok_or_else(|| ExportError::BadChunk(format!("{} does not fit the job", chunks.describe(number))))
+}
+
+/// One tensor of a model, as transformers names and shapes it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct NamedTensor {
+    /// Its full name.
+    pub name: String,
+    /// `[out, in]`, or `[width]`.
+    pub shape: Vec<usize>,
+    /// Row-major.
+    pub values: Vec<f32>,
+}
+
+/// Decodes all the chunks of a saved step into the model's weights and biases.
+pub fn named_tensors(job: &Job, saved: &BTreeMap<u32, Bytes>) -> Result<Vec<NamedTensor>, ExportError> {
+    let (chunks, mut bytes) = (Chunks::of(job), Vec::new());
+    for (number, range) in export_runs(job, &chunks)? {
+        let missing = || ExportError::BadChunk(format!("{} is missing", chunks.describe(number)));
+        bytes.extend(
+            exported_bytes(job, &chunks, number, saved.get(&number).ok_or_else(missing)?.clone())?
+                .slice(range),
+        );
+    }
+    let mut values = bytes.as_chunks().0.iter().map(|value| f32::from_le_bytes(*value));
+    let cut = |(name, shape): (String, Vec<usize>)| NamedTensor {
+        name,
+        values: values.by_ref().take(shape.iter().product()).collect(),
+        shape,
+    };
+    Ok(job.spec.tensors(job.vocab)?.into_iter().map(cut).collect())
+}

@@ -1,0 +1,35 @@
+//! What a job tells the engine that computes it.
+
+use trimtab_balance::Shape;
+use trimtab_model::{ModelDescription, NativeJob};
+
+use crate::Job;
+
+impl Job {
+    /// The model's shape and costs. This is much cheaper than making the engine.
+    pub fn description(&self) -> ModelDescription {
+        match self.spec.probe() {
+            Some(probe) => probe.description(&self.spec.model),
+            None => self.native().description(),
+        }
+    }
+
+    /// What the native engine needs to know of this job.
+    pub fn native(&self) -> NativeJob<'_> {
+        let (spec, vocab) = (&self.spec, self.vocab);
+        let (model, optimizer, precision) = (&spec.model, &spec.optimizer, spec.factors());
+        NativeJob { model, vocab, precision, optimizer, steps: spec.steps, seed: spec.seed }
+    }
+
+    /// What the balance controller of an MoE layer needs to know of this job.
+    pub fn controller_shape(&self, layer: usize) -> Shape {
+        let (model, seed) = (&self.spec.model, self.spec.seed);
+        Shape {
+            experts: model.experts,
+            top_k: model.top_k,
+            group_limit: self.spec.group_limit(),
+            seed,
+            layer,
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! How a job's state is cut into checkpoint chunks.
+//!
+//! The cut depends on the job alone. Chunks are numbered experts first, layer by layer, then the dense stages' chunks
+//! in order, then each MoE layer's controller.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::Job;
+use trimtab_model::{ChunkId, ChunkSize, ModelDescription};
+
+/// Up to this version all dense weights were one vector, cut into chunks of one size, each with AdamW's two moments.
+const LAST_VERSION_WITHOUT_STAGES: u32 = 3;
+const FLAT_CHUNK_PARAMETERS: usize = 1 << 14;
+
+/// The checkpoint chunks of one job.
+#[derive(Clone, Debug)]
+pub struct Chunks {
+    description: Arc<ModelDescription>,
+    /// The number of each stage's first chunk, and then that of the first controller.
+    stage_starts: Vec<u32>,
+}
+
+/// What a checkpoint chunk holds.
+#[derive(Clone, Copy)]
+pub enum Content {
+    /// Weights, and the optimizer's state for them.
+    Model(ChunkId),
+    /// An MoE layer's bias and controller state.
+    Controller {
+        /// Counts MoE layers only.
+        layer: usize,
+    },
+}
+
+/// The chunks that are needed at one point of the forward pass, and whose gradients are complete at one point of the
+/// backward pass. They travel together.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Bucket {
+    /// A dense stage.
+    Stage(usize),
+    /// The routed experts of an MoE layer.
+    Experts(usize),
+}
+
+impl Bucket {
+    /// Its place in the forward pass.
+    pub fn index(self) -> usize {
+        match self {
+            Self::Stage(stage) => 2 * stage,
+            Self::Experts(layer) => 2 * layer + 1,
+        }
+    }
+
+    /// The bucket that holds `chunk`.
+    pub fn of(chunk: ChunkId) -> Self {
+        match chunk {
+            ChunkId::Expert { layer, .. } => Self::Experts(layer),
+            ChunkId::Dense { stage, .. } => Self::Stage(stage),
+        }
+    }
+}
+
+impl Chunks {
+    /// The cut of `job`'s state.
+    pub fn of(job: &Job) -> Self {
+        Self::new(job.description())
+    }
+
+    /// The cut of a step that was saved under `numerics`, which may be an earlier version of the arithmetic.
+    pub fn saved_under(job: &Job, numerics: u32) -> Self {
+        let mut description = job.description();
+        if numerics <= LAST_VERSION_WITHOUT_STAGES {
+            let dense = description.dense_parameters() as usize;
+            let sizes = (0..dense)
+                .step_by(FLAT_CHUNK_PARAMETERS)
+                .map(|start| FLAT_CHUNK_PARAMETERS.min(dense - start));
+            description.stages.iter_mut().for_each(|stage| stage.chunks.clear());
+            description.stages[0].chunks =
+                sizes.map(|parameters| ChunkSize { parameters, state_values: 3 * parameters }).collect();
+        }
+        Self::new(description)
+    }
+
+    fn new(description: ModelDescription) -> Self {
+        let mut stage_starts = vec![(description.moe_layers() * description.experts) as u32];
+        for (stage, chunks) in description.stages.iter().map(|stage| stage.chunks.len()).enumerate() {
+            stage_starts.push(stage_starts[stage] + chunks as u32);
+        }
+        Self { description: Arc::new(description), stage_starts }
+    }
+
+    /// Chunks are numbered from 0 up to this.
+    pub fn count(&self) -> u32 {
+        self.controllers().end
+    }
+
+    /// A name for messages.
+    pub fn describe(&self, chunk: u32) -> String {
+        match self.get(chunk) {
+            Some(Content::Model(ChunkId::Expert { layer, expert })) => {
+                format!("expert {expert} of layer {layer}")
+            }
+            Some(Content::Model(ChunkId::Dense { stage, index })) => {
+                format!("dense chunk {index} of stage {stage}")
+            }
+            Some(Content::Controller { layer }) => format!("the controller of layer {layer}"),
+            None => format!("chunk {chunk}, which the job does not have"),
+        }
+    }
+
+    /// The model that is cut.
+    pub fn description(&self) -> &ModelDescription {
+        &self.description
+    }
+
+    /// `None` if the job has no such chunk.
+    pub fn get(&self, chunk: u32) -> Option<Content> {
+        let experts = self.description.experts;
+        match self.stage_starts.partition_point(|&start| start <= chunk).checked_sub(1) {
+            None => Some(Content::Model(ChunkId::Expert {
+                layer: chunk as usize / experts,
+                expert: chunk as usize % experts,
+            })),
+            Some(stage) => {
+                let index = (chunk - self.stage_starts[stage]) as usize;
+                let is_dense = stage < self.description.stages.len();
+                let content = if is_dense {
+                    Content::Model(ChunkId::Dense { stage, index })
+                } else {
+                    Content::Controller { layer: index }
+                };
+                (chunk < self.count()).then_some(content)
+            }
+        }
+    }
+
+    /// The part of the model in a chunk that is known to hold one.
+    pub fn id(&self, chunk: u32) -> ChunkId {
+        match self.get(chunk) {
+            Some(Content::Model(id)) => id,
+            _ => panic!("{} holds no weights", self.describe(chunk)),
+        }
+    }
+
+    /// The weights in a chunk that is known to hold some.
+    pub fn parameters(&self, chunk: u32) -> usize {
+        self.description.size_of(self.id(chunk)).parameters
+    }
+
+    /// All buckets, in the order of the forward pass.
+    pub fn buckets(&self) -> impl DoubleEndedIterator<Item = Bucket> + use<> {
+        let bucket = |index: usize| {
+            if index.is_multiple_of(2) { Bucket::Stage(index / 2) } else { Bucket::Experts(index / 2) }
+        };
+        (0..=2 * self.description.moe_layers()).map(bucket)
+    }
+
+    /// The numbers of a bucket's chunks.
+    pub fn of_bucket(&self, bucket: Bucket) -> Range<u32> {
+        let experts = self.description.experts;
+        match bucket {
+            Bucket::Stage(stage) => self.stage_starts[stage]..self.stage_starts[stage + 1],
+            Bucket::Experts(layer) => (layer * experts) as u32..((layer + 1) * experts) as u32,
+        }
+    }
+
+    /// The numbers of the controllers' chunks.
+    pub fn controllers(&self) -> Range<u32> {
+        let first = self.stage_starts[self.stage_starts.len() - 1];
+        first..first + self.description.moe_layers() as u32
+    }
+
+    /// The runs of chunks that are each spread evenly over the owners: each layer's experts, and then all the rest.
+    pub fn classes(&self) -> impl Iterator<Item = Range<u32>> {
+        let layers = (0..self.description.moe_layers()).map(|layer| self.of_bucket(Bucket::Experts(layer)));
+        layers.chain(std::iter::once(self.stage_starts[0]..self.count()))
+    }
+}

@@ -1,0 +1,126 @@
+//! Which host does what. Everything here is a pure function, and nothing here can change a bit of the result.
+//!
+//! The hosts are divided into *expert-parallel groups*. Each group holds a replica of every expert and computes its
+//! own microbatches, so tokens never leave their group. With one group only tokens travel; with a group for each host
+//! only weights and gradients do. Apart from that, each checkpoint chunk has one *owner*, which keeps its optimizer
+//! state, updates it and saves it.
+
+mod chunks;
+mod cost;
+mod holders;
+mod load;
+mod memory;
+mod owners;
+mod saving;
+mod schedule;
+mod step_time;
+mod stragglers;
+
+use crate::Job;
+use serde::{Deserialize, Serialize};
+
+pub use chunks::{Bucket, Chunks, Content};
+pub use holders::{Coordinates, Holders};
+pub use load::LoadModel;
+pub use memory::{Footprint, UNSETTLED_BYTES_MAX, footprint};
+pub use owners::OwnerHint;
+pub use saving::SavePlan;
+pub use schedule::{Schedule, TokenHolder};
+pub use step_time::{MachineSpeeds, StepWork};
+pub use stragglers::Speeds;
+
+/// What placement needs to know about one host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostShape {
+    /// Hosts with equal numbers share a rack's uplink.
+    pub rack: u32,
+    /// Hosts with equal numbers share a machine and its network link.
+    pub machine: u32,
+    /// Its compute threads.
+    pub threads: u32,
+    /// The memory that the job may use on it.
+    pub memory_bytes: u64,
+}
+
+impl HostShape {
+    /// `count` equal hosts with memory to spare, `per_machine` on each machine.
+    pub fn uniform(count: usize, per_machine: usize, threads: u32) -> Vec<Self> {
+        let host =
+            |rank| Self { rack: 0, machine: (rank / per_machine) as u32, threads, memory_bytes: u64::MAX };
+        (0..count).map(host).collect()
+    }
+}
+
+/// How a job runs on some hosts, apart from who owns what.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Parallelism {
+    /// The ranks of each expert-parallel group.
+    pub groups: Vec<Vec<u32>>,
+    /// How a host trades memory for speed.
+    pub memory: MemoryPlan,
+    /// The estimated peak memory of the fullest host.
+    pub memory_bytes: u64,
+    /// The estimated bytes of tokens that a host sends in a step.
+    pub token_bytes: u64,
+    /// The estimated bytes of weights and gradients that a host sends in a step.
+    pub weight_bytes: u64,
+    /// What a step's duration is estimated from.
+    pub work: StepWork,
+}
+
+/// The choices that trade memory for speed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemoryPlan {
+    /// Microbatches that a group works on at once.
+    pub microbatches_in_flight: usize,
+    /// Whether activations are recomputed in the backward pass.
+    pub recompute: bool,
+    /// Whether experts stay arranged for the kernels throughout a step, or are arranged for each use.
+    pub keep_experts_loaded: bool,
+}
+
+/// Who does what in one generation. The coordinator makes it, and gives the same to every host.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Placement {
+    /// By rank.
+    pub hosts: Vec<HostShape>,
+    /// The groups.
+    pub parallelism: Parallelism,
+    /// The rank that owns each checkpoint chunk.
+    pub owners: Vec<u32>,
+}
+
+impl Parallelism {
+    /// The cheapest way to run `job` on `hosts` that fits their memory and keeps their loads even.
+    pub fn choose(job: &Job, hosts: &[HostShape]) -> Self {
+        cost::cheapest(job, hosts)
+    }
+}
+
+impl Placement {
+    /// `hint` says where each chunk has been until now. Chunks stay there as far as an even share allows.
+    pub fn new(job: &Job, hosts: Vec<HostShape>, hint: impl Fn(u32) -> OwnerHint) -> Self {
+        let parallelism = Parallelism::choose(job, &hosts);
+        let owners = owners::assign(&Chunks::of(job), &parallelism.groups.concat(), hint);
+        Self { hosts, parallelism, owners }
+    }
+
+    /// The placement of a job that has saved nothing, or whose chunks can be read equally well anywhere.
+    pub fn fresh(job: &Job, hosts: Vec<HostShape>) -> Self {
+        Self::new(job, hosts, |_| OwnerHint::default())
+    }
+
+    /// The chunks that `rank` owns, in order.
+    pub fn owned_by(&self, rank: usize) -> impl Iterator<Item = u32> {
+        (0..).zip(&self.owners).filter(move |&(_, &owner)| owner as usize == rank).map(|(chunk, _)| chunk)
+    }
+}
+
+/// The most hosts among which `job`'s expert work can be levelled to within the promised 1.3 times the mean.
+pub fn hosts_max(job: &Job) -> usize {
+    /// Spill moves whole expert chunks, so a host may end one chunk above the mean.
+    const EXPERT_CHUNKS_PER_HOST_MIN: usize = 4;
+    let layout = job.batch_layout();
+    let rows = layout.tokens() * job.spec.model.top_k / layout.microbatches;
+    layout.microbatches * (rows / layout.expert_chunk_rows / EXPERT_CHUNKS_PER_HOST_MIN).max(1)
+}

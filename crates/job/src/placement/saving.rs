@@ -1,0 +1,95 @@
+//! How a job's state is saved: whole, or as a gradient log after rotating snapshots, and on how many partners.
+//!
+//! `journal/gradient-log.md` has the measurements behind the constants.
+
+use crate::Job;
+use trimtab_model::OptimizerKind;
+
+/// A host with less state saves it whole. That takes fewer files and requests, and its trainer never waits for it.
+const LOGGED_STATE_BYTES_MIN: u64 = 64 << 20;
+/// A longer log writes less, and takes more room and longer to replay.
+const STEPS_BETWEEN_SNAPSHOTS: u64 = 8;
+/// Muon's update is about thirty times as slow as AdamW's, and so is its replay.
+const STEPS_BETWEEN_SNAPSHOTS_MUON: u64 = 4;
+/// The most that one partner should have to send for a lost host. It takes a few seconds on a link of 2 Gbit/s.
+const BYTES_PER_PARTNER_MAX: u64 = 640 << 20;
+/// Each further copyset is one more combination of simultaneous failures that loses data.
+const COPYSETS_MAX: u64 = 8;
+/// The length of a packed gradient sum, in a job that rounds and in one that rounds nothing.
+const LOGGED_BYTES_PER_PARAMETER: f64 = 1.25;
+const LOGGED_BYTES_PER_PARAMETER_EXACT: f64 = 3.25;
+
+/// How the hosts of one generation save their chunks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SavePlan {
+    /// Saves from one snapshot of a chunk to the next. With 1 there is no log.
+    pub snapshot_every: u64,
+    /// The copysets that each host spreads its chunks over.
+    pub copysets: usize,
+    /// The state that one host owns, on average.
+    pub state_bytes: u64,
+    /// What one save adds to that host's log.
+    pub logged_bytes: u64,
+}
+
+impl SavePlan {
+    /// The plan for `job` on so many hosts.
+    pub fn new(job: &Job, hosts: usize) -> Self {
+        Self::for_interval(job, hosts, job.spec.save.every)
+    }
+
+    /// The plan that it would have with another `save.every`.
+    pub fn for_interval(job: &Job, hosts: usize, every: u64) -> Self {
+        let (spec, model, hosts) = (&job.spec, job.description(), hosts.max(1) as u64);
+        let dense =
+            model.stages.iter().flat_map(|stage| &stage.chunks).map(|chunk| chunk.state_values as u64);
+        let experts = (model.moe_layers() * model.experts) as u64 * model.expert.state_values as u64;
+        let state_bytes = (size_of::<f32>() as u64 * (dense.sum::<u64>() + experts)).div_ceil(hosts);
+        let steps = match spec.optimizer.kind {
+            _ if spec.torch.is_some() || state_bytes < LOGGED_STATE_BYTES_MIN => 1,
+            OptimizerKind::Muon => STEPS_BETWEEN_SNAPSHOTS_MUON,
+            _ => STEPS_BETWEEN_SNAPSHOTS,
+        };
+        let snapshot_every = spec.save.snapshot_every.unwrap_or(steps / every).max(1);
+        if snapshot_every == 1 {
+            return Self { snapshot_every, copysets: 1, state_bytes, logged_bytes: 0 };
+        }
+        let parameters = (model.dense_parameters() + model.expert_parameters()).div_ceil(hosts);
+        let each =
+            if spec.rounds_nothing() { LOGGED_BYTES_PER_PARAMETER_EXACT } else { LOGGED_BYTES_PER_PARAMETER };
+        let copysets = state_bytes.div_ceil(BYTES_PER_PARTNER_MAX).clamp(1, COPYSETS_MAX) as usize;
+        Self {
+            snapshot_every,
+            copysets,
+            state_bytes,
+            logged_bytes: (parameters as f64 * each) as u64 * every,
+        }
+    }
+
+    /// Whether gradients are logged.
+    pub fn has_log(self) -> bool {
+        self.snapshot_every > 1
+    }
+
+    /// What one save writes for one copy of a host's state.
+    pub fn written_bytes(self) -> u64 {
+        self.state_bytes / self.snapshot_every + self.logged_bytes
+    }
+
+    /// The most that one copy of a host's state takes on a disk, beside kept steps. With a log, that is while a step is
+    /// being stored whole, and the two steps before it still need their snapshots and entries.
+    pub fn held_bytes(self) -> u64 {
+        2 * self.state_bytes
+            + self.state_bytes / self.snapshot_every
+            + self.logged_bytes * (self.snapshot_every + 3) / 2
+    }
+
+    /// A chunk gets a snapshot in the saves whose number leaves this remainder. It does not depend on the chunk's owner, so
+    /// the chunks that share a file are superseded together.
+    pub fn turn_of(self, chunk: u32) -> u64 {
+        // Owners are dealt their chunks in strides, so the remainder of the number itself would give a host only a few turns.
+        const GOLDEN_RATIO: u32 = 0x9e37_79b9;
+        let mixed = (chunk ^ chunk >> 3).wrapping_mul(GOLDEN_RATIO);
+        (u64::from(mixed) * self.snapshot_every) >> u32::BITS
+    }
+}

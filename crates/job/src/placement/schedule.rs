@@ -1,0 +1,157 @@
+//! Who computes which part of one batch. Every host derives the same schedule from the same speeds.
+//!
+//! Invariants:
+//! - Each group takes its microbatches in ascending order. The first unfinished microbatch is therefore always in
+//!   flight, and it depends only on earlier ones, so the step cannot deadlock.
+//! - A microbatch's token holders have consecutive runs of its token chunks.
+//! - No group gets more expert work for each host than the load promise allows, unless the job is too small.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::ops::Range;
+
+use crate::BatchLayout;
+
+use super::{LoadModel, Speeds};
+
+/// The most expert work that a host is given, over the mean. The promise is 1.3.
+const LOAD_MAX: f64 = 1.25;
+
+/// A host that computes some of a microbatch's tokens.
+#[derive(Clone, Debug)]
+pub struct TokenHolder {
+    /// The host.
+    pub rank: usize,
+    /// Indices among the microbatch's token chunks. Never empty.
+    pub chunks: Range<usize>,
+}
+
+/// The group and the token holders of each microbatch of one batch.
+pub struct Schedule {
+    /// By group, ascending.
+    pub microbatches_of: Vec<Vec<usize>>,
+    /// By microbatch.
+    pub group_of: Vec<usize>,
+    /// By microbatch.
+    pub token_holders: Vec<Vec<TokenHolder>>,
+    partitions: usize,
+}
+
+impl Schedule {
+    /// Shares out the batch of `step` by the hosts' speeds.
+    pub fn new(
+        layout: &BatchLayout,
+        load: LoadModel,
+        groups: &[Vec<u32>],
+        speeds: &Speeds,
+        step: u64,
+    ) -> Self {
+        let sizes: Vec<usize> = groups.iter().map(Vec::len).collect();
+        let group_speeds: Vec<f64> = groups.iter().map(|ranks| speeds.of_group(ranks)).collect();
+        let counts = microbatch_counts(layout, load, &sizes, &group_speeds);
+        let microbatches_of = deal_microbatches(layout.microbatches, &counts, step);
+
+        let mut group_of = vec![0; layout.microbatches];
+        let mut token_holders = vec![Vec::new(); layout.microbatches];
+        for (group, (ranks, microbatches)) in groups.iter().zip(&microbatches_of).enumerate() {
+            let mut dealer = Dealer::new(&speeds.token_shares(ranks));
+            for &microbatch in microbatches {
+                let mut counts = vec![0; ranks.len()];
+                (0..layout.chunks_in(microbatch)).for_each(|_| counts[dealer.deal(|_, _| true)] += 1);
+                let runs = ranks.iter().zip(counts).filter(|&(_, count)| count > 0).scan(
+                    0,
+                    |end, (&rank, count)| {
+                        *end += count;
+                        Some(TokenHolder { rank: rank as usize, chunks: *end - count..*end })
+                    },
+                );
+                (group_of[microbatch], token_holders[microbatch]) = (group, runs.collect());
+            }
+        }
+        Self { microbatches_of, group_of, token_holders, partitions: layout.partitions }
+    }
+
+    /// The rank that steers a partition in one layer. It holds tokens of the partition's first microbatch.
+    pub fn routing_leader(&self, partition: usize, layer: usize) -> usize {
+        let holders = &self.token_holders[partition];
+        holders[(partition + layer) % holders.len()].rank
+    }
+
+    /// The rank that counts a layer's demand over the whole batch, where capacity has that scope.
+    pub fn capacity_leader(&self, layer: usize) -> usize {
+        self.routing_leader(layer % self.partitions, layer)
+    }
+}
+
+/// How many microbatches each group takes, so that the last finishes as early as the load promise allows.
+pub(super) fn microbatch_counts(
+    layout: &BatchLayout,
+    model: LoadModel,
+    sizes: &[usize],
+    speeds: &[f64],
+) -> Vec<usize> {
+    let hosts = sizes.iter().sum();
+    let loads: Vec<f64> = sizes.iter().map(|&size| model.per_microbatch(layout, size, hosts)).collect();
+    // If the promise cannot be kept, the limit is the least load at which all microbatches find a group.
+    let mut by_load = Dealer::new(&Vec::from_iter(loads.iter().map(|load| 1.0 / load)));
+    let mut limits = vec![0; sizes.len()];
+    (0..layout.microbatches).for_each(|_| limits[by_load.deal(|_, _| true)] += 1);
+    for (limit, load) in limits.iter_mut().zip(loads) {
+        *limit = usize::max(*limit, model.count_within(LOAD_MAX / load));
+    }
+    let (mut by_speed, mut counts) = (Dealer::new(speeds), vec![0; sizes.len()]);
+    (0..layout.microbatches).for_each(|_| counts[by_speed.deal(|group, count| count < limits[group])] += 1);
+    counts
+}
+
+/// Deals microbatches round the groups, and moves the last ones of groups that take fewer. Where the groups divide
+/// the partitions, most of a partition then stays in one group, together with its routing leaders.
+///
+/// Late microbatches lose more to capacity than early ones, so each step starts the deal at another microbatch.
+fn deal_microbatches(microbatches: usize, counts: &[usize], step: u64) -> Vec<Vec<usize>> {
+    let (mut dealt, mut moved) = (vec![Vec::new(); counts.len()], Vec::new());
+    for (microbatch, group) in (0..microbatches).zip((0..counts.len()).cycle()) {
+        if dealt[group].len() < counts[group] { &mut dealt[group] } else { &mut moved }.push(microbatch);
+    }
+    let mut takers = (0..counts.len()).cycle();
+    for microbatch in moved {
+        let group = takers.find(|&group| dealt[group].len() < counts[group]).expect("the counts add up");
+        dealt[group].push(microbatch);
+    }
+    // Multiples of the golden ratio are spread evenly over any run of steps, however many microbatches there are.
+    let first = (((step.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) * microbatches as u64) >> 32) as usize;
+    for of_group in &mut dealt {
+        of_group.iter_mut().for_each(|microbatch| *microbatch = (*microbatch + first) % microbatches);
+        of_group.sort_unstable();
+    }
+    dealt
+}
+
+/// Gives equal pieces of work, one at a time, to whoever would finish the next one first.
+struct Dealer {
+    /// The bits of each taker's next finishing time, which sort as the times do; the taker; and its count so far.
+    next: BinaryHeap<Reverse<(u64, usize, usize)>>,
+    speeds: Vec<f64>,
+}
+
+impl Dealer {
+    fn new(speeds: &[f64]) -> Self {
+        let first = |(taker, speed): (usize, &f64)| Reverse(((1.0 / speed).to_bits(), taker, 0));
+        Self { next: speeds.iter().enumerate().map(first).collect(), speeds: speeds.to_vec() }
+    }
+
+    /// A taker that `may_take` refuses, given its count so far, is never asked again.
+    fn deal(&mut self, may_take: impl Fn(usize, usize) -> bool) -> usize {
+        loop {
+            let Reverse((_, taker, count)) = self.next.pop().expect("the limits leave room for all the work");
+            if may_take(taker, count) {
+                self.next.push(Reverse((
+                    ((count + 2) as f64 / self.speeds[taker]).to_bits(),
+                    taker,
+                    count + 1,
+                )));
+                return taker;
+            }
+        }
+    }
+}

@@ -1,0 +1,312 @@
+//! Where each tensor lies in the flat parameter vectors, and how those are cut into checkpoint chunks.
+//!
+//! There is one vector for each dense stage and one for each routed expert. Tensors lie in them under transformers'
+//! names and in its row-major `[out, in]` order, so export is a copy. Gradients and AdamW's moments have the same
+//! layout. Only [`Role::RouterInput`] is no tensor of transformers, and it always ends its router's chunk.
+
+use std::array::from_fn;
+use std::ops::Range;
+
+use trimtab_numerics::tiles;
+
+use crate::hugging_face::expert_prefix;
+use crate::{ChunkId, ModelConfig};
+
+/// Small enough that every host owns a similar share of a small model's dense parameters.
+const CHUNK_PARAMETERS: usize = 1 << 14;
+/// A model with this many dense parameters has enough chunks even if they are larger.
+const LARGE_MODEL_PARAMETERS: usize = 1 << 24;
+const LARGE_CHUNK_PARAMETERS: usize = 1 << 16;
+
+/// One named tensor of a flat vector.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tensor {
+    /// The Hugging Face name. An expert's lacks the prefix that [`expert_prefix`] gives.
+    pub name: String,
+    /// `[out, in]`, or `[width]` for a norm or a bias.
+    pub shape: Vec<usize>,
+    /// Its place in the vector.
+    pub range: Range<usize>,
+    /// What it is for.
+    pub role: Role,
+}
+
+/// What a tensor is for, which decides how it is initialised and updated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// The embedding, or the projection to the vocabulary.
+    Vocabulary,
+    /// The `down_proj` of a routed expert.
+    ExpertOutput,
+    /// Any other projection of attention, of an MLP or of an expert.
+    Projection,
+    /// A router's matrix.
+    Router,
+    /// No weights, but the place in the gradient where hosts add up a router's inputs, in its last `hidden` values.
+    RouterInput,
+    /// The weight of an RMSNorm.
+    Norm,
+    /// The bias of a projection.
+    Bias,
+}
+
+impl Role {
+    /// Whether Muon updates such a tensor. The others keep AdamW.
+    pub fn suits_muon(self) -> bool {
+        matches!(self, Self::Projection | Self::ExpertOutput | Self::Router)
+    }
+}
+
+/// The tensors of a flat vector, in order and without gaps.
+#[derive(Clone, Debug, Default)]
+pub struct Layout {
+    tensors: Vec<Tensor>,
+}
+
+impl Layout {
+    /// The tensors, in order.
+    pub fn tensors(&self) -> &[Tensor] {
+        &self.tensors
+    }
+
+    /// The length of the vector.
+    pub fn parameters(&self) -> usize {
+        self.tensors.last().map_or(0, |tensor| tensor.range.end)
+    }
+
+    fn push(&mut self, name: &str, role: Role, shape: &[usize]) -> usize {
+        let start = self.parameters();
+        let range = start..start + shape.iter().product::<usize>();
+        let name = format!("{name}.{}", if role == Role::Bias { "bias" } else { "weight" });
+        self.tensors.push(Tensor { name, shape: shape.to_vec(), range, role });
+        start
+    }
+
+    fn push_swiglu(&mut self, prefix: &str, hidden: usize, width: usize, output: Role) -> usize {
+        let start = self.push(&format!("{prefix}gate_proj"), Role::Projection, &[width, hidden]);
+        self.push(&format!("{prefix}up_proj"), Role::Projection, &[width, hidden]);
+        self.push(&format!("{prefix}down_proj"), output, &[hidden, width]);
+        start
+    }
+
+    fn push_layer(&mut self, config: &ModelConfig, layer: usize) -> LayerOffsets {
+        let (hidden, name) = (config.hidden, |part: &str| format!("model.layers.{layer}.{part}"));
+        let (widths, is_dense) = (config.qkv_widths(), layer < config.dense_layers);
+        let projection = |index: usize| name(&format!("self_attn.{}_proj", ["q", "k", "v"][index]));
+        let mlp_prefix = name(if is_dense { "mlp." } else { "mlp.shared_experts." });
+        // The order of these fields is the order of the tensors.
+        LayerOffsets {
+            stage: layer.saturating_sub(config.dense_layers),
+            attention_norm: self.push(&name("input_layernorm"), Role::Norm, &[hidden]),
+            qkv: from_fn(|index| self.push(&projection(index), Role::Projection, &[widths[index], hidden])),
+            out: self.push(&name("self_attn.o_proj"), Role::Projection, &[hidden, widths[0]]),
+            qkv_biases: from_fn(|index| {
+                config.attention_bias.then(|| self.push(&projection(index), Role::Bias, &[widths[index]]))
+            }),
+            qkv_norms: [Some("self_attn.q_norm"), Some("self_attn.k_norm"), None].map(|part| {
+                part.filter(|_| config.qk_norm)
+                    .map(|part| self.push(&name(part), Role::Norm, &[config.head_dim()]))
+            }),
+            expert_norm: self.push(&name("post_attention_layernorm"), Role::Norm, &[hidden]),
+            router: if is_dense {
+                self.parameters()
+            } else {
+                self.push(&name("mlp.gate"), Role::Router, &[config.experts, hidden])
+            },
+            router_input: (config.router_projection && !is_dense).then(|| {
+                self.push(&name("mlp.gate.input"), Role::RouterInput, &[config.router_input_values()]);
+                self.parameters() - hidden
+            }),
+            shared: self.push_swiglu(&mlp_prefix, hidden, config.mlp_width(layer), Role::Projection),
+        }
+    }
+
+    /// Chunks of which each is a whole matrix that Muon updates, or a run of one other tensor.
+    fn cut_between_matrices(&self, chunk_parameters: usize) -> Vec<Range<usize>> {
+        let mut chunks: Vec<Range<usize>> = Vec::new();
+        for Tensor { range, role, .. } in &self.tensors {
+            match chunks.last_mut() {
+                Some(router) if *role == Role::RouterInput => router.end = range.end,
+                _ if role.suits_muon() => chunks.extend(runs(range.clone(), range.len().max(1))),
+                _ => chunks.extend(runs(range.clone(), chunk_parameters)),
+            }
+        }
+        chunks
+    }
+
+    /// Chunks of one size, except that a router with its [`Role::RouterInput`] is one by itself.
+    fn cut_around_router(&self, chunk_parameters: usize) -> Vec<Range<usize>> {
+        let Some([router, input]) = self.tensors.windows(2).find(|pair| pair[1].role == Role::RouterInput)
+        else {
+            return runs(0..self.parameters(), chunk_parameters).collect();
+        };
+        runs(0..router.range.start, chunk_parameters)
+            .chain(std::iter::once(router.range.start..input.range.end))
+            .chain(runs(input.range.end..self.parameters(), chunk_parameters))
+            .collect()
+    }
+}
+
+fn runs(range: Range<usize>, size: usize) -> impl Iterator<Item = Range<usize>> {
+    tiles(range.len(), size).map(move |run| range.start + run.start..range.start + run.end)
+}
+
+/// The layouts of all of a model's vectors.
+#[derive(Clone, Debug)]
+pub struct ModelLayout {
+    /// Stage `s` holds MoE layer `s`, which in stage 0 follows the embedding and the dense layers. The last holds the
+    /// final norm, and the head unless that is tied to the embedding.
+    pub stages: Vec<Layout>,
+    /// Any one routed expert.
+    pub expert: Layout,
+    /// Where the embedding starts in stage 0.
+    pub embedding: usize,
+    /// Every layer, the dense ones included.
+    pub layers: Vec<LayerOffsets>,
+    /// Where the final norm starts in the last stage.
+    pub head_norm: usize,
+    /// The head's stage, and where it starts there.
+    pub head: (usize, usize),
+    dense_layers: usize,
+    chunk_parameters: usize,
+    /// Each stage's chunks, if they are not all of one size.
+    uneven_chunks: Option<Vec<Vec<Range<usize>>>>,
+}
+
+/// Where a layer's tensors start in its stage.
+#[derive(Clone, Copy, Debug)]
+pub struct LayerOffsets {
+    /// The stage that holds the layer.
+    pub stage: usize,
+    /// The norm before attention.
+    pub attention_norm: usize,
+    /// The query, key and value projections.
+    pub qkv: [usize; 3],
+    /// Attention's output projection.
+    pub out: usize,
+    /// With `model.attention_bias`.
+    pub qkv_biases: [Option<usize>; 3],
+    /// Values have no norm.
+    pub qkv_norms: [Option<usize>; 3],
+    /// The norm before the router and the experts.
+    pub expert_norm: usize,
+    /// Empty in a dense layer.
+    pub router: usize,
+    /// Where the router's inputs are added up, with `model.router_projection`.
+    pub router_input: Option<usize>,
+    /// The shared experts or a dense layer's MLP, laid out as one routed expert is.
+    pub shared: usize,
+}
+
+/// The values of one tensor that lie in one checkpoint chunk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TensorPart<'a> {
+    /// The tensor's full Hugging Face name.
+    pub name: String,
+    /// The shape of the whole tensor.
+    pub shape: &'a [usize],
+    /// What the tensor is for.
+    pub role: Role,
+    /// The index of the part's first value in the tensor.
+    pub first: usize,
+    /// The part's place in the chunk's weights.
+    pub in_chunk: Range<usize>,
+}
+
+impl ModelLayout {
+    /// `config` must be valid, and `vocab` is the data's. The chunks are those of AdamW: see [`crate::NativeJob::layout`].
+    pub fn new(config: &ModelConfig, vocab: usize) -> Self {
+        let (last, dense_layers, table) =
+            (config.moe_layers(), config.dense_layers, [config.padded_vocab(vocab), config.hidden]);
+        let (mut stages, mut expert) = (vec![Layout::default(); last + 1], Layout::default());
+        expert.push_swiglu("", config.hidden, config.expert_width, Role::ExpertOutput);
+        let embedding = stages[0].push("model.embed_tokens", Role::Vocabulary, &table);
+        let layers = (0..config.layers)
+            .map(|layer| stages[layer.saturating_sub(dense_layers)].push_layer(config, layer))
+            .collect();
+        let head_norm = stages[last].push("model.norm", Role::Norm, &[config.hidden]);
+        let head = if config.tie_embeddings {
+            (0, embedding)
+        } else {
+            (last, stages[last].push("lm_head", Role::Vocabulary, &table))
+        };
+        let large = stages.iter().map(Layout::parameters).sum::<usize>() >= LARGE_MODEL_PARAMETERS;
+        let chunk_parameters = if large { LARGE_CHUNK_PARAMETERS } else { CHUNK_PARAMETERS };
+        let uneven_chunks = config
+            .router_projection
+            .then(|| stages.iter().map(|stage| stage.cut_around_router(chunk_parameters)).collect());
+        Self {
+            stages,
+            expert,
+            embedding,
+            layers,
+            head_norm,
+            head,
+            dense_layers,
+            chunk_parameters,
+            uneven_chunks,
+        }
+    }
+
+    /// The same vectors, cut so that each of Muon's matrices lies whole in one chunk.
+    pub fn with_whole_matrices(self) -> Self {
+        let chunks =
+            self.stages.iter().map(|stage| stage.cut_between_matrices(self.chunk_parameters)).collect();
+        Self { uneven_chunks: Some(chunks), ..self }
+    }
+
+    /// The parameters of the largest matrix outside the routed experts that Muon would update.
+    pub fn largest_muon_matrix(&self) -> usize {
+        let matrices = self.stages.iter().flat_map(Layout::tensors).filter(|tensor| tensor.role.suits_muon());
+        matrices.map(|tensor| tensor.range.len()).max().unwrap_or(0)
+    }
+
+    /// The checkpoint chunks of a stage, as ranges of its vector.
+    pub fn chunks_of(&self, stage: usize) -> Vec<Range<usize>> {
+        match &self.uneven_chunks {
+            Some(chunks) => chunks[stage].clone(),
+            None => tiles(self.stages[stage].parameters(), self.chunk_parameters).collect(),
+        }
+    }
+
+    /// The values at the end of a chunk that are no weights, and so are not exported.
+    pub fn unexported_in(&self, chunk: ChunkId) -> usize {
+        self.places_in(chunk)
+            .filter(|(tensor, ..)| tensor.role == Role::RouterInput)
+            .map(|it| it.1.len())
+            .sum()
+    }
+
+    /// What a chunk holds, in order. No part is empty.
+    pub fn parts_of(&self, chunk: ChunkId) -> impl Iterator<Item = TensorPart<'_>> {
+        let prefix = match chunk {
+            ChunkId::Expert { layer, expert } => expert_prefix(self.dense_layers + layer, expert),
+            ChunkId::Dense { .. } => String::new(),
+        };
+        self.places_in(chunk).map(move |(tensor, in_chunk, first)| TensorPart {
+            name: format!("{prefix}{}", tensor.name),
+            shape: &tensor.shape,
+            role: tensor.role,
+            first,
+            in_chunk,
+        })
+    }
+
+    /// Each tensor with values in a chunk, their place in the chunk, and the index of the first of them in the tensor.
+    pub fn places_in(&self, chunk: ChunkId) -> impl Iterator<Item = (&Tensor, Range<usize>, usize)> {
+        let (layout, range) = match (chunk, &self.uneven_chunks) {
+            (ChunkId::Expert { .. }, _) => (&self.expert, 0..self.expert.parameters()),
+            (ChunkId::Dense { stage, index }, Some(chunks)) => {
+                (&self.stages[stage], chunks[stage][index].clone())
+            }
+            (ChunkId::Dense { stage, index }, None) => {
+                (&self.stages[stage], index * self.chunk_parameters..(index + 1) * self.chunk_parameters)
+            }
+        };
+        layout.tensors.iter().filter_map(move |tensor| {
+            let (start, end) = (tensor.range.start.max(range.start), tensor.range.end.min(range.end));
+            (start < end)
+                .then(|| (tensor, start - range.start..end - range.start, start - tensor.range.start))
+        })
+    }
+}

@@ -1,0 +1,40 @@
+//! What a model is, without computing one: its keys, its tensors, and the interface between the training step and it.
+//!
+//! [`ModelLayout`] and [`NativeJob`] describe the built-in model, and [`torch`] a user's own. [`weights`] reads and writes either
+//! as a Hugging Face folder.
+//!
+//! An [`Engine`] owns a model's layers, activations and optimizer. The step owns everything else: routing control,
+//! capacity, dispatch, gradient sums, saving and recovery. It knows a model only by its [`ModelDescription`].
+//!
+//! The step cuts a model at its MoE layers. With `L` of them there are `L + 1` dense *stages*: stage 0 runs from the
+//! embedding to the first router, stage `s` from the output of MoE layer `s - 1` to router `s`, and stage `L` ends in
+//! the loss. Layers without experts are simply part of a stage.
+//!
+//! Tensors are row-major `f32`, and their names end in their dimensions, as in torchtitan: `t` tokens, `d` hidden
+//! size, `e` experts, `k` choices of a token, `r` rows of one expert.
+
+mod config;
+mod description;
+mod engine;
+mod gradient;
+pub mod hugging_face;
+mod layout;
+mod metrics;
+mod native;
+mod preemption;
+pub mod torch;
+pub mod weights;
+mod worker_time;
+
+pub use config::{ConfigError, Gate, ModelConfig, OptimizerConfig, OptimizerKind, Schedule};
+pub use description::{ChunkId, ChunkSize, ModelDescription, Stage};
+pub use engine::{
+    EVALUATION_UNIT, Engine, EngineError, IGNORED_TARGET, MoeGradient, Pass, PassOptions, Weights,
+    chosen_scores,
+};
+pub use gradient::{ChunkGradient, GradientSums, SCALE_BLOCK, UnitGradient, comparable_bits};
+pub use layout::{LayerOffsets, Layout, ModelLayout, Role, Tensor, TensorPart};
+pub use metrics::{METRICS_MAX, MetricSums};
+pub use native::{BAND_LOGITS_MAX, NativeJob, STATE_VALUES_PER_PARAMETER};
+pub use preemption::{preemption_point, set_preemption_handler};
+pub use worker_time::{note_worker_time, worker_time};

@@ -1,0 +1,101 @@
+//! The `[torch]` section of the job file.
+
+use crate::ConfigError;
+use serde::{Deserialize, Serialize};
+
+use super::Probe;
+
+/// How a job's own model is run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TorchConfig {
+    /// Which of the hosts' Python environments to use.
+    pub environment: String,
+    /// Where the model computes.
+    pub device: Device,
+    /// Which of PyTorch's CPU kernels may be used.
+    pub kernels: Kernels,
+    /// Whether the dense layers and the loss go through `torch.compile`.
+    pub compile: bool,
+    /// About how many tokens go through the dense layers together.
+    pub chunk_tokens: usize,
+    /// The longest that one call into the model's code may take.
+    pub timeout_seconds: u64,
+    /// The most memory that the job may use on a host, if that is less than the host allows.
+    pub memory_mib: Option<u64>,
+    /// What the client found when it built the model.
+    pub probe: Option<Probe>,
+}
+
+/// Where the model computes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Device {
+    /// The host's cores.
+    Cpu,
+    /// An NVIDIA GPU.
+    Cuda,
+}
+
+/// PyTorch's bits depend on the kernels that it picks for the processor. Fewer kernels let more processors agree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Kernels {
+    /// The fastest that the processor has.
+    Native,
+    /// Those for AVX2.
+    Avx2,
+    /// Those for AVX2, with the matrix products that MKL keeps equal between Intel and AMD.
+    Portable,
+}
+
+impl Default for TorchConfig {
+    fn default() -> Self {
+        Self {
+            environment: "default".into(),
+            device: Device::Cpu,
+            kernels: Kernels::Native,
+            compile: false,
+            chunk_tokens: 1024,
+            timeout_seconds: 600,
+            memory_mib: None,
+            probe: None,
+        }
+    }
+}
+
+impl TorchConfig {
+    /// Checks every key.
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        if self.device == Device::Cuda {
+            let remedy = "is cuda, which this version does not support: set it to cpu".into();
+            return Err(ConfigError { key: "torch.device", remedy });
+        }
+        for (key, value, most) in [
+            ("torch.chunk_tokens", self.chunk_tokens as u64, 1 << 20),
+            ("torch.timeout_seconds", self.timeout_seconds, 3600),
+            ("torch.memory_mib", self.memory_mib.unwrap_or(1), 1 << 30),
+        ] {
+            if !(1..=most).contains(&value) {
+                return Err(ConfigError { key, remedy: format!("is {value}: set it from 1 to {most}") });
+            }
+        }
+        self.probe.as_ref().map_or(Ok(()), Probe::validate)
+    }
+
+    /// What the job may use on a machine that allows `allowed_bytes`.
+    pub fn memory_limit_bytes(&self, allowed_bytes: u64) -> u64 {
+        self.memory_mib.map_or(allowed_bytes, |mib| allowed_bytes.min(mib << 20))
+    }
+
+    /// This section with the keys that cannot change the result set to fixed values.
+    pub fn result_keys(&self) -> Self {
+        let blank = |probe: Probe| Probe {
+            costs: Default::default(),
+            notes: probe.notes.map(|_| Vec::new()),
+            ..probe
+        };
+        let probe = self.probe.clone().map(blank);
+        Self { environment: String::new(), timeout_seconds: 0, memory_mib: None, probe, ..self.clone() }
+    }
+}

@@ -1,0 +1,64 @@
+//! A user's own PyTorch model, as a job holds it: its code, its keys and its shape. Nothing here runs that code.
+
+mod code;
+mod config;
+mod probe;
+
+use serde::Deserialize;
+
+pub use code::{Code, CodeError, Files, write_files};
+pub use config::{Device, Kernels, TorchConfig};
+pub use probe::{Costs, Probe, TensorShape};
+
+use crate::{ModelConfig, OptimizerConfig};
+
+/// What the PyTorch engine needs to know of a job.
+#[derive(Clone, Debug)]
+pub struct TorchJob {
+    /// The `[model]` section.
+    pub model: ModelConfig,
+    /// The `[torch]` section.
+    pub torch: TorchConfig,
+    /// The `[optimizer]` section.
+    pub optimizer: OptimizerConfig,
+    /// What `model` is called with.
+    pub vocab: usize,
+    /// The job's last step.
+    pub steps: u64,
+    /// The job's seed.
+    pub seed: u64,
+    /// The most sequences in a token chunk.
+    pub chunk_sequences: usize,
+    /// The most rows in an expert chunk.
+    pub expert_chunk_rows: usize,
+    /// Whether the balance controller adds a term to the loss.
+    pub has_aux_loss: bool,
+}
+
+impl TorchJob {
+    /// The length of sequence with which hosts check and test the model.
+    pub fn trial_seq_len(&self) -> usize {
+        let found = self.torch.probe.as_ref().map(|probe| probe.costs.trial_seq_len);
+        found.unwrap_or(usize::MAX).clamp(1, self.model.seq_len)
+    }
+
+    /// The shape that the client found.
+    pub fn probed(&self) -> &Probe {
+        self.torch.probe.as_ref().expect("a bound job has its probe")
+    }
+}
+
+/// What building a model found.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct Report {
+    /// Layers that have routed experts.
+    pub layers: usize,
+    /// The width of the experts' rows.
+    pub hidden: usize,
+    /// Routed experts in each layer.
+    pub experts: usize,
+    /// Experts that each token chooses.
+    pub top_k: usize,
+    /// Its tensors and chunks.
+    pub probe: Probe,
+}

@@ -1,0 +1,168 @@
+//! A model's shape, as the client found it by building the model. It travels in the job file.
+//!
+//! Invariants:
+//! - Servers plan a job from this alone, and never run its code. Each host builds the model again, and refuses to
+//!   train unless it finds the same.
+//! - It comes from a user, so a probe that passes [`Probe::validate`] must be safe to compute with.
+//! - All dense parameters belong to stage 0. A compiled model yields its gradients only when its backward pass ends,
+//!   and only that stage's sums are open by then.
+
+use crate::{ChunkSize, ConfigError, ModelConfig, ModelDescription, SCALE_BLOCK, Stage};
+use serde::{Deserialize, Serialize};
+
+/// A chunk travels whole, with its optimizer state.
+const CHUNK_PARAMETERS_MAX: usize = 1 << 26;
+const OPTIMIZER_VALUES_MAX: usize = 1 << 28;
+/// Every host holds all dense weights.
+const DENSE_PARAMETERS_MAX: usize = 1 << 31;
+const NOTES_MAX: usize = 8;
+const NOTE_BYTES_MAX: usize = 1000;
+const COST_MAX: u64 = 1 << 36;
+const F32_BYTES: u64 = size_of::<f32>() as u64;
+/// The backward pass of a product is two more of the same size.
+const PRODUCTS_BOTH_WAYS: u64 = 3;
+
+/// The parameters of a model, and how they are cut into checkpoint chunks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Probe {
+    /// What `model` was called with.
+    pub vocab: usize,
+    /// The equal groups that a layer's experts form, for group-limited routing.
+    pub groups: usize,
+    /// How many of them a token may use.
+    pub top_groups: usize,
+    /// The parameters outside the routed experts, in the order of their flat vector.
+    pub dense: Vec<TensorShape>,
+    /// The parameters of one routed expert, in the order of its flat vector.
+    pub expert: Vec<TensorShape>,
+    /// For each consecutive run of the dense vector, its parameters and the `f32` values of its optimizer's state.
+    pub chunks: Vec<[usize; 2]>,
+    /// The `f32` values of one expert's optimizer's state.
+    pub expert_optimizer_values: usize,
+    /// JSON that tells import and export the model's tensors.
+    pub checkpoint: String,
+    /// Estimates for planning.
+    pub costs: Costs,
+    /// What `status` tells the job's owner, such as what was too large to check against plain PyTorch. A job from before
+    /// that check has `None`. Its forks still save no buffers, and give every optimizer group the job's rate.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub notes: Option<Vec<String>>,
+}
+
+/// One parameter of a module.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TensorShape {
+    /// Its name in `named_parameters()`.
+    pub name: String,
+    /// Its sizes. Its values are in row-major order.
+    pub shape: Vec<usize>,
+}
+
+/// What the model costs outside the routed experts. It never changes the result.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Costs {
+    /// Multiply-adds in the forward pass.
+    pub dense_macs_per_token: u64,
+    /// What autograd keeps for the backward pass.
+    pub activation_bytes_per_token: u64,
+    /// A short length of sequence that the model accepts. Hosts check and test the model with it, to start sooner.
+    pub trial_seq_len: usize,
+}
+
+impl TensorShape {
+    /// How many values it has, or `usize::MAX` if that is more.
+    pub fn values(&self) -> usize {
+        self.shape.iter().fold(1, |product, &size| product.saturating_mul(size))
+    }
+}
+
+fn values_in(tensors: &[TensorShape]) -> usize {
+    tensors.iter().map(TensorShape::values).fold(0, usize::saturating_add)
+}
+
+fn are_short_lines(notes: &[String]) -> bool {
+    notes.len() <= NOTES_MAX
+        && notes.iter().all(|it| it.len() <= NOTE_BYTES_MAX && !it.contains(char::is_control))
+}
+
+impl Probe {
+    /// Whether the two have the same flat vectors. Names, estimates and texts may differ between versions and machines.
+    pub fn has_layout_of(&self, other: &Self) -> bool {
+        let sizes = |it: &Self| {
+            let expert: Vec<_> = it.expert.iter().map(|tensor| tensor.shape.clone()).collect();
+            (it.vocab, it.groups, it.top_groups, expert, it.expert_optimizer_values)
+        };
+        sizes(self) == sizes(other) && (&self.dense, &self.chunks) == (&other.dense, &other.chunks)
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), ConfigError> {
+        let refuse = |remedy: String| Err(ConfigError { key: "model.code", remedy });
+        let (dense, expert) = (values_in(&self.dense), values_in(&self.expert));
+        if !(1..=DENSE_PARAMETERS_MAX).contains(&dense) {
+            return refuse(format!(
+                "makes {dense} parameters outside the routed experts. Every host holds all of those, so more hosts do not \
+                 help: make from 1 to {DENSE_PARAMETERS_MAX}, with fewer layers or smaller sizes in model.args"
+            ));
+        }
+        for &[parameters, optimizer_values] in
+            self.chunks.iter().chain([&[expert, self.expert_optimizer_values]])
+        {
+            if !(1..=CHUNK_PARAMETERS_MAX).contains(&parameters) || optimizer_values > OPTIMIZER_VALUES_MAX {
+                return refuse(format!(
+                    "makes an expert or a tensor of {parameters} parameters and {optimizer_values} values of optimizer \
+                     state, which one host must update whole: make from 1 to {CHUNK_PARAMETERS_MAX} parameters, and at \
+                     most {OPTIMIZER_VALUES_MAX} such values"
+                ));
+            }
+        }
+        let Costs { dense_macs_per_token, activation_bytes_per_token, .. } = self.costs;
+        if self.chunks.iter().map(|[parameters, _]| parameters).sum::<usize>() != dense
+            || self.notes.as_deref().is_some_and(|notes| !are_short_lines(notes))
+            || dense_macs_per_token.max(activation_bytes_per_token) > COST_MAX
+        {
+            let remedy = "does not describe a model: leave it out, since `trimtab submit` fills it in".into();
+            return Err(ConfigError { key: "torch.probe", remedy });
+        }
+        Ok(())
+    }
+
+    /// The parameters of one routed expert.
+    pub fn expert_parameters(&self) -> usize {
+        values_in(&self.expert)
+    }
+
+    /// The model's shape and costs. `model` holds the sizes that the probe found.
+    pub fn description(&self, model: &ModelConfig) -> ModelDescription {
+        let (dense, expert) = (values_in(&self.dense) as u64, self.expert_parameters());
+        let mut stages = vec![Stage { chunks: Vec::new(), weights_bytes: 0 }; model.layers + 1];
+        stages[0] = Stage {
+            chunks: self.chunks.iter().copied().map(chunk_size).collect(),
+            weights_bytes: F32_BYTES * dense,
+        };
+        let activation_bytes_per_token = self.costs.activation_bytes_per_token;
+        ModelDescription {
+            hidden: model.hidden,
+            experts: model.experts,
+            top_k: model.top_k,
+            stages,
+            expert: chunk_size([expert, self.expert_optimizer_values]),
+            expert_weights_bytes: F32_BYTES * expert as u64,
+            dense_macs_per_token: PRODUCTS_BOTH_WAYS * self.costs.dense_macs_per_token.max(1),
+            // An expert's forward pass is repeated before its backward pass.
+            expert_macs_per_row: (PRODUCTS_BOTH_WAYS + 1) * expert as u64,
+            activation_bytes_per_token,
+            // Activation checkpointing is the model's own choice.
+            recomputed_activation_bytes_per_token: activation_bytes_per_token,
+            // The logits, and their gradient.
+            scratch_bytes_per_token: 2 * F32_BYTES * self.vocab as u64,
+        }
+    }
+}
+
+/// A chunk's state is its weights, the optimizer's values, and the mean square of each block's recent gradients.
+fn chunk_size([parameters, optimizer_values]: [usize; 2]) -> ChunkSize {
+    ChunkSize { parameters, state_values: parameters + optimizer_values + parameters.div_ceil(SCALE_BLOCK) }
+}

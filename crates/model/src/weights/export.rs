@@ -1,0 +1,82 @@
+//! The files of an export.
+//!
+//! They depend on the weights, the model's sizes and the tokenizer alone: no step, time or job is
+//! written into them.
+
+use safetensors::Dtype;
+use safetensors::tensor::{Metadata, TensorInfo};
+use serde_json::{Value, json};
+
+use crate::weights::TensorList;
+
+/// A file of an export.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ExportFile {
+    /// The weights and biases, in f32.
+    Weights,
+    /// The model's sizes.
+    Config,
+    /// The data set's tokenizer.
+    Tokenizer,
+    /// What `AutoTokenizer` needs beside it.
+    TokenizerConfig,
+    /// The code of a job's own model, packed as it was uploaded. The client unpacks it into a folder of this name.
+    Code,
+}
+
+impl ExportFile {
+    /// The files that every export has.
+    pub const ALL: [Self; 4] = [Self::Weights, Self::Config, Self::Tokenizer, Self::TokenizerConfig];
+
+    /// The file with this [`name`](Self::name).
+    pub fn named(name: &str) -> Option<Self> {
+        Self::ALL.into_iter().chain([Self::Code]).find(|file| file.name() == name)
+    }
+
+    /// The name under which transformers looks for it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Weights => "model.safetensors",
+            Self::Config => "config.json",
+            Self::Tokenizer => "tokenizer.json",
+            Self::TokenizerConfig => "tokenizer_config.json",
+            Self::Code => "code",
+        }
+    }
+}
+
+/// The start of [`ExportFile::Weights`], and the size of the whole file. The values of
+/// `tensors` follow it, end to end, so the file can be streamed.
+pub fn safetensors_header(tensors: TensorList) -> (Vec<u8>, u64) {
+    let mut end = 0;
+    let describe = |(name, shape): (String, Vec<usize>)| {
+        let start = end;
+        end += shape.iter().product::<usize>() * size_of::<f32>();
+        (name, TensorInfo { dtype: Dtype::F32, shape, data_offsets: (start, end) })
+    };
+    let tensors = tensors.into_iter().map(describe).collect();
+    let metadata = Metadata::new(Some([("format".into(), "pt".into())].into()), tensors);
+    let mut json = serde_json::to_vec(&metadata.expect("the offsets are contiguous")).expect("plain data");
+    json.resize(json.len().next_multiple_of(8), b' ');
+    let header = [&(json.len() as u64).to_le_bytes(), &json[..]].concat();
+    let file_bytes = (header.len() + end) as u64;
+    (header, file_bytes)
+}
+
+/// The contents of [`ExportFile::Config`], given the model's keys.
+pub fn config_json(mut json: Value, end_of_text: Option<u32>) -> Vec<u8> {
+    json["eos_token_id"] = json!(end_of_text);
+    pretty(&json)
+}
+
+/// The contents of [`ExportFile::TokenizerConfig`], given the keys that name special tokens.
+pub fn tokenizer_config_json(mut special_tokens: Value) -> Vec<u8> {
+    special_tokens["tokenizer_class"] = json!("PreTrainedTokenizerFast");
+    special_tokens["clean_up_tokenization_spaces"] = json!(false);
+    special_tokens["model_input_names"] = json!(["input_ids", "attention_mask"]);
+    pretty(&special_tokens)
+}
+
+fn pretty(json: &Value) -> Vec<u8> {
+    format!("{json:#}\n").into_bytes()
+}

@@ -1,0 +1,214 @@
+//! Reads a model folder, in parts of tensors: an export, a published model, or what transformers'
+//! `save_pretrained` wrote, in one file or several, in f32, bf16 or f16.
+//!
+//! Nothing in the folder is trusted. Every size is checked before it is used, and no name in it
+//! leads out of it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::{self, BufReader, Read};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use crate::{ModelConfig, hugging_face};
+use half::{bf16, f16};
+use safetensors::Dtype;
+use safetensors::tensor::{Metadata, TensorInfo};
+use serde_json::Value;
+
+use crate::weights::{ExportFile, FolderError, TensorList, TensorSum};
+
+const INDEX_FILE: &str = "model.safetensors.index.json";
+/// As in the safetensors library.
+const JSON_BYTES_MAX: u64 = 100_000_000;
+/// Bounds the memory that taking a digest needs.
+const READ_VALUES: usize = 1 << 18;
+
+/// A Hugging Face folder, open for reading.
+#[derive(Debug)]
+pub struct ModelFolder {
+    path: PathBuf,
+    shards: Vec<Shard>,
+    /// Each tensor's shard, and its place there.
+    tensors: BTreeMap<String, (usize, TensorInfo)>,
+}
+
+#[derive(Debug)]
+struct Shard {
+    path: PathBuf,
+    file: File,
+    data_offset: u64,
+}
+
+impl ModelFolder {
+    /// Reads the files' headers, but no weights.
+    pub fn open(path: &Path) -> Result<Self, FolderError> {
+        let (mut shards, mut tensors) = (Vec::new(), BTreeMap::new());
+        for name in shard_names(path)? {
+            let path = path.join(name);
+            let (file, data_offset, metadata) = read_header(&path).map_err(unreadable(&path))?;
+            tensors
+                .extend(metadata.tensors().into_iter().map(|(name, it)| (name, (shards.len(), it.clone()))));
+            shards.push(Shard { path, file, data_offset });
+        }
+        Ok(Self { path: path.to_owned(), shards, tensors })
+    }
+
+    /// Reads only `config.json`, as that of a native model: its sizes and its vocabulary.
+    pub fn read_config(path: &Path) -> Result<(ModelConfig, usize), FolderError> {
+        hugging_face::parse_config(&read_json(&path.join(ExportFile::Config.name()))?)
+            .map_err(|error| FolderError::new(path, format!("cannot be used: {error}")))
+    }
+
+    /// Whether the folder has a tensor of this name.
+    pub fn has(&self, name: &str) -> bool {
+        self.tensors.contains_key(name)
+    }
+
+    /// Fails if the folder has a tensor that is not in `used`, since the job would then train another model. Those
+    /// that its own class would ignore too are allowed.
+    pub fn check_has_only(&self, used: &BTreeSet<String>) -> Result<(), FolderError> {
+        let config = self.config()?;
+        let count = |key: &str| config[key].as_u64().unwrap_or(0);
+        let (layers, predicting) = (count("num_hidden_layers"), count("num_nextn_predict_layers"));
+        let predicts_further_tokens = |name: &str| {
+            let layer =
+                name.strip_prefix("model.layers.").and_then(|it| it.split('.').next()?.parse::<u64>().ok());
+            layer.is_some_and(|layer| layer >= layers && layer - layers < predicting)
+                || name.trim_start_matches("model.").starts_with("mtp")
+                    && predicting + count("mtp_num_hidden_layers") > 0
+        };
+        let mut unused = self.tensors.iter().filter(|(name, (_, info))| {
+            // Of what `steer` saves, a job takes only the bias.
+            let is_steering = name.contains(".steering.") && !name.ends_with(".steering.bias");
+            let is_ignored = is_steering || name.ends_with("rotary_emb.inv_freq") || info.shape.contains(&0);
+            !(used.contains(*name) || is_ignored || predicts_further_tokens(name))
+        });
+        let Some((name, _)) = unused.next() else { return Ok(()) };
+        Err(self.error(format!(
+            "has {name} and {} other tensors that the job's model does not use, so it holds another model; give the \
+             job that model's sizes, or save the folder without them",
+            unused.count()
+        )))
+    }
+
+    /// Its `config.json`, or null if it has none.
+    pub(crate) fn config(&self) -> Result<Value, FolderError> {
+        let path = self.path.join(ExportFile::Config.name());
+        if path.exists() { read_json(&path) } else { Ok(Value::Null) }
+    }
+
+    /// The CRC-32 of the bytes of a tensor that the folder has.
+    pub fn checksum(&self, name: &str) -> Result<u32, FolderError> {
+        let (shard, TensorInfo { data_offsets: (start, end), .. }) = &self.tensors[name];
+        let Shard { path, file, data_offset } = &self.shards[*shard];
+        let (mut hasher, mut buffer) = (crc32fast::Hasher::new(), vec![0; READ_VALUES]);
+        for at in (*start..*end).step_by(READ_VALUES) {
+            let bytes = &mut buffer[..READ_VALUES.min(end - at)];
+            file.read_exact_at(bytes, data_offset + at as u64).map_err(unreadable(path))?;
+            hasher.update(bytes);
+        }
+        Ok(hasher.finalize())
+    }
+
+    pub(crate) fn error(&self, problem: String) -> FolderError {
+        FolderError::new(&self.path, problem)
+    }
+
+    /// Whether the folder has a tokenizer that numbers tokens differently from `tokenizer_json`.
+    pub fn has_other_tokenizer(&self, tokenizer_json: &[u8]) -> Result<bool, FolderError> {
+        let path = self.path.join(ExportFile::Tokenizer.name());
+        let theirs: Value = serde_json::from_slice(tokenizer_json).unwrap_or_default();
+        Ok(path.exists() && read_json(&path)?["model"]["vocab"] != theirs["model"]["vocab"])
+    }
+
+    /// Fills `values` with those of a tensor from index `first` on, and returns their share of the digest.
+    pub fn read(
+        &self,
+        name: &str,
+        shape: &[usize],
+        first: usize,
+        values: &mut [f32],
+    ) -> Result<TensorSum, FolderError> {
+        assert!(first + values.len() <= shape.iter().product());
+        let Some((shard, info)) = self.tensors.get(name).filter(|(_, info)| info.shape == shape) else {
+            let problem = format!(
+                "has no tensor {name} of shape {shape:?}, which the job's model has; use a whole folder of the same model"
+            );
+            return Err(FolderError::new(&self.path, problem));
+        };
+        let Shard { path, file, data_offset } = &self.shards[*shard];
+        let (value_bytes, decode): (usize, Decode) = match info.dtype {
+            Dtype::F32 => (4, |bytes, values| decode(bytes, values, f32::from_le_bytes)),
+            Dtype::BF16 => (2, |bytes, values| decode(bytes, values, |it| bf16::from_le_bytes(it).to_f32())),
+            Dtype::F16 => (2, |bytes, values| decode(bytes, values, |it| f16::from_le_bytes(it).to_f32())),
+            other => return Err(FolderError::new(path, format!("holds {name} as {other}; save it as F32"))),
+        };
+        let (mut bytes, start) =
+            (vec![0; values.len() * value_bytes], info.data_offsets.0 + first * value_bytes);
+        file.read_exact_at(&mut bytes, data_offset + start as u64).map_err(unreadable(path))?;
+        decode(&bytes, values);
+        if !values.iter().all(|value| value.is_finite()) {
+            return Err(FolderError::new(
+                path,
+                format!("has values in {name} that are not finite; use another"),
+            ));
+        }
+        Ok(TensorSum::of(name, first, values))
+    }
+
+    /// Reads all of `tensors`, and gives their digest.
+    pub fn digest(&self, tensors: TensorList) -> Result<String, FolderError> {
+        let (mut sum, mut values) = (TensorSum::default(), vec![0.0; READ_VALUES]);
+        for (name, shape) in tensors {
+            let len: usize = shape.iter().product();
+            for first in (0..len).step_by(READ_VALUES) {
+                sum += self.read(&name, &shape, first, &mut values[..READ_VALUES.min(len - first)])?;
+            }
+        }
+        Ok(sum.digest())
+    }
+}
+
+type Decode = fn(&[u8], &mut [f32]);
+
+fn decode<const BYTES: usize>(bytes: &[u8], values: &mut [f32], one: impl Fn([u8; BYTES]) -> f32) {
+    values.iter_mut().zip(bytes.as_chunks().0).for_each(|(value, bytes)| *value = one(*bytes));
+}
+
+fn shard_names(folder: &Path) -> Result<BTreeSet<String>, FolderError> {
+    let index = folder.join(INDEX_FILE);
+    if !index.exists() {
+        return Ok([ExportFile::Weights.name().to_owned()].into());
+    }
+    let json = read_json(&index)?;
+    let names = json["weight_map"].as_object().into_iter().flatten().map(|(_, name)| {
+        let name = name.as_str().filter(|name| !name.contains('/')).map(str::to_owned);
+        name.ok_or_else(|| FolderError::new(&index, "must name only files in its own folder"))
+    });
+    names.collect()
+}
+
+/// The file, where its data starts, and what lies there.
+fn read_header(path: &Path) -> io::Result<(File, u64, Metadata)> {
+    let (mut file, mut length) = (File::open(path)?, [0; 8]);
+    file.read_exact(&mut length)?;
+    let json_bytes = u64::from_le_bytes(length).min(JSON_BYTES_MAX);
+    let metadata: Metadata = serde_json::from_reader(BufReader::new((&file).take(json_bytes)))?;
+    let data_offset = length.len() as u64 + json_bytes;
+    if file.metadata()?.len().checked_sub(data_offset) != Some(metadata.data_len() as u64) {
+        return Err(io::Error::other("its size is not what its header says"));
+    }
+    Ok((file, data_offset, metadata))
+}
+
+fn read_json(path: &Path) -> Result<Value, FolderError> {
+    let read = || Ok(serde_json::from_reader(BufReader::new(File::open(path)?.take(JSON_BYTES_MAX)))?);
+    read().map_err(unreadable(path))
+}
+
+fn unreadable(path: &Path) -> impl Fn(io::Error) -> FolderError {
+    move |error| {
+        FolderError::new(path, format!("cannot be read ({error}); use a folder from `trimtab export`"))
+    }
+}

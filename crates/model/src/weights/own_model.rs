@@ -1,0 +1,283 @@
+//! The tensors of a user's own PyTorch model, and where their values lie in the job's flat vectors.
+//!
+//! `python/trimtab/torch/_checkpoint.py` writes this description when the job is submitted, so import
+//! and export run none of the user's code. It is not trusted: once parsed, it covers every weight exactly once.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use serde::Deserialize;
+use serde_json::{Map, Value};
+
+use crate::weights::same_config::first_difference;
+use crate::weights::{FolderError, ModelFolder, TensorList};
+
+/// In the name of an expert's tensor, stands for its number. Without it, a layer's experts are stacked in one tensor.
+const EXPERT_NUMBER: &str = "{expert}";
+/// Keeps the header of an export within what the safetensors library reads.
+const NAME_BYTES_MAX: usize = 50_000_000;
+/// What a tensor takes in that header besides its name, at most.
+const HEADER_BYTES_PER_TENSOR: usize = 64;
+const DIMENSIONS_MAX: usize = 8;
+
+/// The sizes that the rest of the job gives the model.
+#[derive(Clone, Copy, Debug)]
+pub struct OwnModelSizes {
+    /// MoE layers.
+    pub layers: usize,
+    /// Routed experts in each.
+    pub experts: usize,
+    /// The length of the dense vector.
+    pub dense_parameters: usize,
+    /// The length of one expert's vector.
+    pub expert_parameters: usize,
+}
+
+/// A flat vector of the model.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Vector {
+    /// All weights outside the routed experts.
+    Dense,
+    /// A routed expert, by its layer and its number.
+    Expert(usize, usize),
+    /// A layer's selection bias.
+    Bias(usize),
+}
+
+/// Consecutive values of a tensor that are also consecutive in a vector.
+#[derive(Clone, Debug, PartialEq)]
+pub struct TensorPart {
+    /// The tensor's name in a model folder.
+    pub name: String,
+    /// The whole tensor's shape.
+    pub shape: Vec<usize>,
+    /// The index of the first value in the tensor.
+    pub first: usize,
+    /// Where the values lie in the vector.
+    pub in_vector: Range<usize>,
+    /// Whether the model's class has no such tensor. A folder that lacks it then means zeros.
+    pub is_added: bool,
+}
+
+/// The tensors of one job's model.
+#[derive(Clone, Debug, Deserialize)]
+pub struct OwnModel {
+    config: Map<String, Value>,
+    dense: Vec<Tensor>,
+    layers: Vec<Layer>,
+    /// What the class assumes for the keys that a `config.json` leaves out.
+    #[serde(default)]
+    config_defaults: Map<String, Value>,
+    /// Other names of its keys.
+    #[serde(default)]
+    config_aliases: Map<String, Value>,
+    /// Whether the class's `save_pretrained` reorders values, so that these are the tensors of its `state_dict` instead.
+    #[serde(default)]
+    is_saved_rearranged: bool,
+    /// Further names of dense tensors, each with the name under which the tensor is saved.
+    #[serde(default)]
+    tied: BTreeMap<String, String>,
+    /// The buffers that a job does not save, because `model()` always builds them, with the CRC-32 of their bytes.
+    #[serde(default)]
+    constants: BTreeMap<String, u32>,
+    #[serde(skip)]
+    experts: usize,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+struct Layer {
+    expert: Vec<Tensor>,
+    bias: Tensor,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+struct Tensor {
+    name: String,
+    shape: Vec<usize>,
+    #[serde(default)]
+    is_added: bool,
+}
+
+impl Tensor {
+    /// Whether its sizes can be multiplied in any order, even if one of them is zero.
+    fn has_plain_shape(&self) -> bool {
+        let product = self.shape.iter().fold(1, |product: usize, &size| product.saturating_mul(size.max(1)));
+        self.shape.len() <= DIMENSIONS_MAX && product <= u32::MAX as usize
+    }
+
+    fn values(&self) -> usize {
+        self.shape.iter().fold(1, |product, &size| product.saturating_mul(size))
+    }
+}
+
+impl OwnModel {
+    /// `None` unless `json` describes a model of these sizes, whose tensors all have different names.
+    pub fn parse(json: &str, sizes: OwnModelSizes) -> Option<Self> {
+        let model = Self { experts: sizes.experts, ..serde_json::from_str(json).ok()? };
+        let fills = |tensors: &[Tensor], values| {
+            tensors.iter().all(|tensor| tensor.has_plain_shape())
+                && tensors.iter().map(Tensor::values).fold(0, usize::saturating_add) == values
+        };
+        let of_experts = model.layers.iter().flat_map(|layer| &layer.expert);
+        let name_bytes: usize = of_experts.map(|it| it.name.len() + HEADER_BYTES_PER_TENSOR).sum();
+        let fits = model.layers.len() == sizes.layers
+            && name_bytes.saturating_mul(sizes.experts) <= NAME_BYTES_MAX
+            && fills(&model.dense, sizes.dense_parameters)
+            && model.layers.iter().all(|layer| {
+                fills(&layer.expert, sizes.expert_parameters)
+                    && fills(std::slice::from_ref(&layer.bias), sizes.experts)
+            });
+        let mut names = BTreeSet::from(["__metadata__".to_owned()]);
+        (fits && model.tensors().into_iter().all(|(name, _)| names.insert(name))).then_some(model)
+    }
+
+    /// The keys of an export's `config.json`.
+    pub fn config(&self) -> Value {
+        self.config.clone().into()
+    }
+
+    /// Fails, with the remedy, if `folder` seems to be in an order that only the model's class can read.
+    pub fn check_format_of(&self, folder: &ModelFolder) -> Result<(), FolderError> {
+        let missing =
+            self.parts().find(|(_, it)| self.is_saved_rearranged && !it.is_added && !folder.has(&it.name));
+        missing.map_or(Ok(()), |(_, TensorPart { name, .. })| {
+            Err(folder.error(format!(
+                "has no tensor {name}. This class rearranges its weights when it saves them, so load the folder with \
+                 transformers, and save it again with `save_pretrained(folder, save_original_format=False)`"
+            )))
+        })
+    }
+
+    /// Fails if `folder` has a tensor that this model would ignore, and that makes a difference.
+    pub fn check_tensors_of(&self, folder: &ModelFolder) -> Result<(), FolderError> {
+        let mut known: BTreeSet<String> = self.tensors().into_iter().map(|(name, _)| name).collect();
+        for (name, saved_as) in self.tied.iter().filter(|(name, _)| folder.has(name)) {
+            if folder.has(saved_as) && folder.checksum(name)? != folder.checksum(saved_as)? {
+                let problem = format!(
+                    "has other values in {name} than in {saved_as}, and the job's model ties the two; untie them there"
+                );
+                return Err(folder.error(problem));
+            }
+            known.insert(name.clone());
+        }
+        for (name, &checksum) in self.constants.iter().filter(|(name, _)| folder.has(name)) {
+            if folder.checksum(name)? != checksum {
+                return Err(folder.error(format!(
+                    "has other values in the buffer {name} than model() builds. A job loads only finite float32 buffers \
+                     outside the experts, so let model() build these values"
+                )));
+            }
+            known.insert(name.clone());
+        }
+        folder.check_has_only(&known)
+    }
+
+    /// Fails if `folder` has a `config.json` that computes something else.
+    pub fn check_config_of(&self, folder: &ModelFolder) -> Result<(), FolderError> {
+        let Value::Object(theirs) = folder.config()? else { return Ok(()) };
+        let differing = if self.config.contains_key("model_type") && theirs.contains_key("model_type") {
+            first_difference(&theirs, &self.config, &self.config_defaults, &self.config_aliases)
+        } else {
+            // All that is known of a hand-written model is what `model()` was called with.
+            let args = |config: &Map<String, Value>| config.get("trimtab")?["args"].as_object().cloned();
+            let Some((mut theirs, mut ours)) = args(&theirs).zip(args(&self.config)) else { return Ok(()) };
+            for key in Vec::from_iter(theirs.keys().chain(ours.keys()).cloned()) {
+                theirs.entry(&key).or_insert("its default".into());
+                ours.entry(key).or_insert("its default".into());
+            }
+            first_difference(&theirs, &ours, &Map::new(), &Map::new())
+        };
+        differing.map_or(Ok(()), |(key, their, our)| {
+            Err(folder.error(format!(
+                "has {key} = {their} in its config.json, and the job's model has {our}, so it would compute something \
+                 else with these weights; give your model that value, or edit config.json if you mean to change it"
+            )))
+        })
+    }
+
+    /// The parts of one vector, in order.
+    pub fn parts_of(&self, vector: Vector) -> impl Iterator<Item = TensorPart> {
+        let tensors = match vector {
+            Vector::Dense => &self.dense,
+            Vector::Expert(layer, _) => &self.layers[layer].expert,
+            Vector::Bias(layer) => std::slice::from_ref(&self.layers[layer].bias),
+        };
+        let mut end = 0;
+        tensors.iter().map(move |tensor| {
+            let Tensor { mut name, mut shape, is_added } = tensor.clone();
+            let (mut first, values) = (0, tensor.values());
+            match vector {
+                Vector::Expert(_, expert) if name.contains(EXPERT_NUMBER) => {
+                    name = name.replace(EXPERT_NUMBER, &expert.to_string());
+                }
+                Vector::Expert(_, expert) => {
+                    shape.insert(0, self.experts);
+                    first = expert * values;
+                }
+                _ => {}
+            }
+            end += values;
+            TensorPart { name, shape, first, in_vector: end - values..end, is_added }
+        })
+    }
+
+    /// All parts in the order of an export, in which each tensor's values are consecutive.
+    pub fn parts(&self) -> impl Iterator<Item = (Vector, TensorPart)> {
+        let of = |vector| self.parts_of(vector).map(move |part| (vector, part));
+        let experts =
+            self.layers.iter().enumerate().flat_map(move |(layer, Layer { expert: tensors, .. })| {
+                let all = (0..self.experts).flat_map(|expert| of(Vector::Expert(layer, expert)).enumerate());
+                let mut parts: Vec<_> = all.collect();
+                parts.sort_by_key(|&(index, _)| {
+                    (!tensors[index].name.contains(EXPERT_NUMBER)).then_some(index)
+                });
+                parts.into_iter().map(|(_, part)| part)
+            });
+        experts.chain(of(Vector::Dense)).chain((0..self.layers.len()).map(Vector::Bias).flat_map(of))
+    }
+
+    /// The name and shape of every tensor, in the order of an export.
+    pub fn tensors(&self) -> TensorList {
+        self.parts().filter(|(_, part)| part.first == 0).map(|(_, part)| (part.name, part.shape)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SIZES: OwnModelSizes =
+        OwnModelSizes { layers: 1, experts: 2, dense_parameters: 6, expert_parameters: 5 };
+    const JSON: &str = r#"{"config": {}, "dense": [{"name": "d", "shape": [2, 3]}], "layers": [{
+        "expert": [{"name": "stacked", "shape": [2]}, {"name": "e{expert}", "shape": [3]}],
+        "bias": {"name": "b", "shape": [2]}}]}"#;
+
+    #[test]
+    fn a_stacked_tensor_takes_its_values_from_every_expert() {
+        let model = OwnModel::parse(JSON, SIZES).unwrap();
+        let found = model
+            .parts()
+            .map(|(vector, it)| format!("{}+{} {vector:?} {:?}", it.name, it.first, it.in_vector));
+        let expected = [
+            "e0+0 Expert(0, 0) 2..5",
+            "e1+0 Expert(0, 1) 2..5",
+            "stacked+0 Expert(0, 0) 0..2",
+            "stacked+2 Expert(0, 1) 0..2",
+            "d+0 Dense 0..6",
+            "b+0 Bias(0) 0..2",
+        ];
+        assert_eq!(found.collect::<Vec<_>>(), expected);
+        assert_eq!(model.tensors()[2], ("stacked".into(), vec![2, 2]));
+    }
+
+    #[test]
+    fn a_description_that_does_not_fit_the_job_is_refused() {
+        let huge = "[4294967296, 4294967296, 6]";
+        for (old, new) in
+            [("[2, 3]", "[2, 4]"), ("[2, 3]", huge), ("[3]", "[0]"), ("\"d\"", "\"e1\""), ("{}", "1")]
+        {
+            assert!(OwnModel::parse(&JSON.replace(old, new), SIZES).is_none(), "{new}");
+        }
+        assert!(OwnModel::parse(JSON, OwnModelSizes { layers: 2, ..SIZES }).is_none());
+    }
+}

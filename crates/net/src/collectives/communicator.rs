@@ -1,0 +1,96 @@
+//! Tagged messages between the members of a mesh.
+//!
+//! Invariants:
+//! - Sending never waits, and messages may be received in any order. The caller's own protocol must bound how far one
+//!   member runs ahead of another. A member that passes the link's limit all the same fails the mesh.
+//! - A tag is used once between two members, in each direction.
+//! - Waiting for a message ends with it, or with an error that names a peer.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::collectives::mesh::{Envelope, Member};
+use crate::collectives::{Mesh, MeshError, MeshErrorKind, MeshOptions, Tag};
+
+/// One member's end of a channel of a mesh. Clones share it, and keep the mesh's links open.
+#[derive(Clone)]
+pub struct Communicator {
+    member: Arc<Member>,
+    channel: u8,
+    pub(crate) counters: Arc<Counters>,
+    _supervisor: Option<Arc<AbortOnDropHandle<()>>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    bytes_sent: AtomicU64,
+    /// Collectives begun, and whether the last has yet to end.
+    pub collectives: AtomicU64,
+    pub in_collective: AtomicBool,
+}
+
+impl Communicator {
+    pub(crate) fn new(
+        member: Arc<Member>,
+        channel: u8,
+        supervisor: Option<Arc<AbortOnDropHandle<()>>>,
+    ) -> Self {
+        Self { member, channel, counters: Arc::default(), _supervisor: supervisor }
+    }
+
+    /// The communicator of a mesh of one. It needs no network and no runtime.
+    pub fn solo() -> Self {
+        Self::new(Arc::new(Member::new(0, 1, MeshOptions::default())), 0, None)
+    }
+
+    /// One communicator for each member of a mesh inside this process, in order of rank.
+    pub async fn in_process(size: usize) -> Vec<Self> {
+        Mesh::in_process(size).await.iter().map(|mesh| mesh.communicator(0)).collect()
+    }
+
+    /// This member's place, from 0.
+    pub fn rank(&self) -> usize {
+        self.member.rank
+    }
+
+    /// How many members there are.
+    pub fn size(&self) -> usize {
+        self.member.size
+    }
+
+    /// The payload sent to other members on this channel so far.
+    pub fn bytes_sent(&self) -> u64 {
+        self.counters.bytes_sent.load(Relaxed)
+    }
+
+    /// Starts to open the links to `peers`, as [`Mesh::open_links`] does for those of the collectives.
+    pub fn open_links(&self, peers: impl IntoIterator<Item = usize>) {
+        self.member.open_links(peers);
+    }
+
+    /// Queues a message for `peer`, which may be this member. Its parts arrive as they are, without being joined.
+    pub fn send(&self, peer: usize, tag: Tag, parts: Vec<Bytes>) -> Result<(), MeshError> {
+        let (link, envelope) = (self.member.link(peer)?, Envelope { channel: self.channel, tag });
+        let outcome = if peer == self.rank() {
+            link.deliver(envelope, parts)
+        } else {
+            self.counters.bytes_sent.fetch_add(parts.iter().map(|part| part.len() as u64).sum(), Relaxed);
+            link.send(envelope, parts)
+        };
+        outcome.map_err(|kind| self.member.fail(MeshError { peer, kind }))
+    }
+
+    /// Waits for the message from `peer` that has `tag`.
+    pub async fn receive(&self, peer: usize, tag: Tag) -> Result<Vec<Bytes>, MeshError> {
+        let outcome = self.member.link(peer)?.receive(Envelope { channel: self.channel, tag }).await;
+        outcome.map_err(|kind| self.member.fail(MeshError { peer, kind }))
+    }
+
+    /// Fails the mesh because `peer` broke the protocol.
+    pub(crate) fn blame(&self, peer: usize) -> MeshError {
+        self.member.fail(MeshError { peer, kind: MeshErrorKind::Protocol })
+    }
+}

@@ -1,0 +1,78 @@
+//! A token's activations, or their gradient, on the wire.
+//!
+//! A row is one byte of its token's index, then `hidden` values in the job's precision. Rows that stay on their host
+//! take the same form, so where an expert runs cannot change a bit. The first byte lets the receiver notice a row
+//! that is in the place of another.
+
+use crate::RowPrecision;
+
+/// How one job's rows are encoded.
+#[derive(Clone, Copy)]
+pub struct RowFormat {
+    precision: RowPrecision,
+    /// Values in a row.
+    pub hidden: usize,
+}
+
+/// A row belongs to another token than its place says.
+pub struct Misplaced;
+
+impl RowFormat {
+    /// Rows of `hidden` values, rounded to `precision`.
+    pub fn new(precision: RowPrecision, hidden: usize) -> Self {
+        Self { precision, hidden }
+    }
+
+    /// The size of one row.
+    pub fn bytes(self) -> usize {
+        1 + self.precision.bytes(self.hidden)
+    }
+
+    /// Writes the row of `token` to the start of `row`.
+    #[inline]
+    pub fn encode(self, token: u32, values_d: &[f32], row: &mut [u8]) {
+        row[0] = token as u8;
+        self.precision.encode(values_d, &mut row[1..self.bytes()]);
+    }
+
+    /// Encodes the rows of consecutive tokens.
+    pub fn encode_all(self, first_token: u32, values_td: &[f32]) -> Vec<u8> {
+        let mut rows = vec![0; values_td.len() / self.hidden * self.bytes()];
+        let by_token = values_td.chunks_exact(self.hidden).zip(rows.chunks_exact_mut(self.bytes()));
+        (first_token..).zip(by_token).for_each(|(token, (values_d, row))| self.encode(token, values_d, row));
+        rows
+    }
+
+    /// Reads the row that should be that of `token`.
+    #[inline]
+    pub fn decode(self, token: u32, row: &[u8], values_d: &mut [f32]) -> Result<(), Misplaced> {
+        self.precision.decode(self.values(token, row)?, values_d);
+        Ok(())
+    }
+
+    /// Decodes rows end to end, whichever tokens they belong to.
+    pub fn decode_all(self, rows: &[u8]) -> Vec<f32> {
+        let mut values_rd = vec![0.0; rows.len() / self.bytes() * self.hidden];
+        let by_row = rows.chunks_exact(self.bytes()).zip(values_rd.chunks_exact_mut(self.hidden));
+        by_row.for_each(|(row, values_d)| self.precision.decode(&row[1..], values_d));
+        values_rd
+    }
+
+    /// Adds `factor` times a row to `sums_d`.
+    #[inline]
+    pub fn add_scaled(
+        self,
+        token: u32,
+        row: &[u8],
+        factor: f32,
+        sums_d: &mut [f32],
+    ) -> Result<(), Misplaced> {
+        self.precision.add_scaled(self.values(token, row)?, factor, sums_d);
+        Ok(())
+    }
+
+    #[inline]
+    fn values(self, token: u32, row: &[u8]) -> Result<&[u8], Misplaced> {
+        if row[0] == token as u8 { Ok(&row[1..self.bytes()]) } else { Err(Misplaced) }
+    }
+}

@@ -1,0 +1,225 @@
+//! The form in which a chunk's weights are replicated, together with the scales of its gradient.
+//!
+//! ```text
+//! a 12-bit integer for each weight | an exponent for each block of weights | a gradient exponent for each block
+//! ```
+//!
+//! Every host computes with this form, the owner included, so where an expert runs cannot change a bit. A replica
+//! keeps its copy, and from step to step only the differences travel. A job that rounds nothing has each weight's
+//! `f32` in place of the integers.
+//!
+//! Invariant: every use of a copy ends by checking it against the checksum that its owner made.
+
+use crate::{Path, SCALE_BLOCK, power_of_two};
+use bytes::{Buf, Bytes};
+
+use crate::wire::packing::{pack_into, unpack_with};
+
+/// The largest weight of a block becomes an integer of at most two to the power of one more than this.
+const FRACTION_BITS: i16 = 10;
+/// Stands for a block that holds a value that is not finite.
+const NOT_FINITE: i16 = i16::MAX;
+/// Adding it rounds to an integer, and leaves that in the low bits.
+const SHIFTER: f32 = 12_582_912.0;
+
+/// What the receiver of a copy must know beforehand.
+#[derive(Clone, Copy)]
+pub struct CopyShape {
+    /// Weights in the chunk.
+    pub parameters: usize,
+    /// Whether the weights are left as they are.
+    pub is_exact: bool,
+}
+
+/// One chunk's rounded weights and gradient scales, with their checksum.
+#[derive(Clone)]
+pub struct WorkingCopy {
+    shape: CopyShape,
+    words: Vec<i16>,
+    checksum: u32,
+}
+
+/// A copy does not match its checksum.
+pub struct Damaged;
+
+impl CopyShape {
+    fn blocks(self) -> usize {
+        self.parameters.div_ceil(SCALE_BLOCK)
+    }
+
+    fn words(self) -> usize {
+        self.blocks() + if self.is_exact { 2 * self.parameters } else { self.parameters + self.blocks() }
+    }
+}
+
+impl WorkingCopy {
+    /// Rounds `weights`, unless `is_exact`.
+    pub fn new(weights: &[f32], gradient_exponents: &[i16], is_exact: bool) -> Self {
+        let shape = CopyShape { parameters: weights.len(), is_exact };
+        // A checksum of the words themselves would vouch for a bit that flipped while they were being written.
+        let checksum = checksum_of(&Self::words_of(shape, weights, gradient_exponents));
+        Self { shape, words: Self::words_of(shape, weights, gradient_exponents), checksum }
+    }
+
+    fn words_of(shape: CopyShape, weights: &[f32], gradient_exponents: &[i16]) -> Vec<i16> {
+        let mut words = vec![0; shape.words()];
+        let (of_weights, of_gradient) = words.split_at_mut(shape.words() - shape.blocks());
+        of_gradient.copy_from_slice(gradient_exponents);
+        if shape.is_exact {
+            of_weights.copy_from_slice(bytemuck::cast_slice(weights));
+        } else {
+            let (integers, exponents) = of_weights.split_at_mut(weights.len());
+            Path::chosen().run(
+                #[inline(always)]
+                || round_blocks(weights, integers, exponents),
+            );
+        }
+        words
+    }
+
+    /// Weights in the chunk.
+    pub fn parameters(&self) -> usize {
+        self.shape.parameters
+    }
+
+    /// For each block, the exponent of what an integer of 1 means in the gradient sums.
+    pub fn gradient_exponents(&self) -> &[i16] {
+        &self.words[self.words.len() - self.shape.blocks()..]
+    }
+
+    /// The same weights, with every gradient scale multiplied by two to the power of `shift`.
+    pub fn with_gradient_shift(&self, shift: i16) -> Result<Self, Damaged> {
+        let mut copy = self.clone();
+        copy.check()?;
+        let first = copy.words.len() - self.shape.blocks();
+        copy.words[first..].iter_mut().for_each(|exponent| *exponent = (*exponent + shift).clamp(-126, 126));
+        Ok(Self { checksum: checksum_of(&copy.words), ..copy })
+    }
+
+    /// Writes the rounded weights.
+    pub fn read_weights(&self, weights: &mut [f32]) -> Result<(), Damaged> {
+        if self.shape.is_exact {
+            let halves = &self.words[..2 * weights.len()];
+            bytemuck::cast_slice_mut(weights).copy_from_slice(halves);
+        } else {
+            let (integers, exponents) = self.words.split_at(self.shape.parameters);
+            Path::chosen().run(
+                #[inline(always)]
+                || scale_blocks(integers, exponents, weights),
+            );
+        }
+        self.check()
+    }
+
+    /// Reads the whole copy from memory, and compares it with its checksum.
+    pub fn check(&self) -> Result<(), Damaged> {
+        if checksum_of(&self.words) == self.checksum { Ok(()) } else { Err(Damaged) }
+    }
+
+    /// What turns `old`, or nothing, into this copy.
+    pub fn difference_from(&self, old: Option<&Self>) -> Result<Bytes, Damaged> {
+        let mut packed = self.checksum.to_le_bytes().to_vec();
+        pack_into(
+            &mut packed,
+            self.words.len(),
+            #[inline(always)]
+            |start, run| {
+                run.iter_mut().zip(&self.words[start..]).for_each(|(value, &new)| *value = i32::from(new));
+                let old = old.map_or(&[][..], |old| &old.words[start..]);
+                run.iter_mut()
+                    .zip(old)
+                    .for_each(|(value, &old)| *value = i32::from((*value as i16).wrapping_sub(old)));
+            },
+        );
+        self.check().and(old.map_or(Ok(()), Self::check)).map(|()| packed.into())
+    }
+
+    /// Applies what [`Self::difference_from`] made. The result is unchecked until it is used.
+    pub fn after(old: Option<Self>, shape: CopyShape, mut difference: &[u8]) -> Option<Self> {
+        let checksum = difference.try_get_u32_le().ok()?;
+        let mut words = old.map_or_else(|| vec![0; shape.words()], |old| old.words);
+        unpack_with(
+            difference,
+            words.len(),
+            #[inline(always)]
+            |start, run| {
+                words[start..]
+                    .iter_mut()
+                    .zip(run)
+                    .for_each(|(word, &change)| *word = word.wrapping_add(change as i16));
+            },
+        )?;
+        Some(Self { shape, words, checksum })
+    }
+}
+
+fn checksum_of(words: &[i16]) -> u32 {
+    crc32fast::hash(bytemuck::cast_slice(words))
+}
+
+#[inline(always)]
+fn round_blocks(weights: &[f32], integers: &mut [i16], exponents: &mut [i16]) {
+    for ((weights, integers), exponent) in
+        weights.chunks(SCALE_BLOCK).zip(integers.chunks_mut(SCALE_BLOCK)).zip(exponents)
+    {
+        // Comparing bits keeps a NaN.
+        let biased =
+            (weights.iter().fold(0, |largest, weight| weight.abs().to_bits().max(largest)) >> 23) as i16;
+        *exponent = if biased == 255 { NOT_FINITE } else { (biased - 127 - FRACTION_BITS).max(-126) };
+        let factor = power_of_two(-*exponent);
+        for (integer, weight) in integers.iter_mut().zip(weights) {
+            *integer = if biased == 255 { 0 } else { weight.mul_add(factor, SHIFTER).to_bits() as i16 };
+        }
+    }
+}
+
+#[inline(always)]
+fn scale_blocks(integers: &[i16], exponents: &[i16], weights: &mut [f32]) {
+    for ((weights, integers), &exponent) in
+        weights.chunks_mut(SCALE_BLOCK).zip(integers.chunks(SCALE_BLOCK)).zip(exponents)
+    {
+        let scale = if exponent == NOT_FINITE { f32::NAN } else { power_of_two(exponent) };
+        weights.iter_mut().zip(integers).for_each(|(weight, &integer)| *weight = f32::from(integer) * scale);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn weights(shift: f32) -> Vec<f32> {
+        (0..1000).map(|at| ((at * 37 % 101) as f32 - 50.3) * 1e-3 * (1 + at / 64) as f32 + shift).collect()
+    }
+
+    fn read(copy: &WorkingCopy) -> Result<Vec<f32>, Damaged> {
+        let mut weights = vec![0.0; copy.parameters()];
+        copy.read_weights(&mut weights).map(|()| weights)
+    }
+
+    #[test]
+    fn a_weight_is_within_a_2048th_of_its_blocks_largest_and_a_nan_stays() {
+        let mut weights = weights(0.0);
+        let rounded = read(&WorkingCopy::new(&weights, &[0; 16], false)).ok().unwrap();
+        for (block, rounded) in weights.chunks(SCALE_BLOCK).zip(rounded.chunks(SCALE_BLOCK)) {
+            let bound = block.iter().fold(0.0, |largest, weight| weight.abs().max(largest)) / 2048.0;
+            assert!(block.iter().zip(rounded).all(|(weight, rounded)| (weight - rounded).abs() <= bound));
+        }
+        assert_eq!(read(&WorkingCopy::new(&weights, &[0; 16], true)).ok(), Some(weights.clone()));
+        weights[70] = f32::INFINITY;
+        assert!(read(&WorkingCopy::new(&weights, &[0; 16], false)).ok().unwrap()[70].is_nan());
+    }
+
+    #[test]
+    fn a_small_update_takes_few_bytes_and_damage_at_either_end_is_noticed() {
+        let [old, new] = [0.0, 1e-4].map(|shift| WorkingCopy::new(&weights(shift), &[-20; 16], false));
+        let difference = new.difference_from(Some(&old)).ok().unwrap();
+        assert!(difference.len() < 600, "{} bytes", difference.len());
+        let replica = WorkingCopy::after(Some(old.clone()), old.shape, &difference).unwrap();
+        assert_eq!(read(&replica).ok(), read(&new).ok());
+
+        let mut damaged = old;
+        damaged.words[500] ^= 4;
+        assert!(new.difference_from(Some(&damaged)).is_err());
+        assert!(read(&WorkingCopy::after(Some(damaged), new.shape, &difference).unwrap()).is_err());
+    }
+}
