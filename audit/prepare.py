@@ -59,9 +59,9 @@ def install(folder, program, servers, hosts, members, racks):
     )
 
 
-def prepare(folder, program, controls, hosts, data=None):
-    """Each of `controls` runs a server and an etcd member. Each of `hosts` runs a host."""
-    install(folder, program, controls, hosts, controls, RACKS)
+def prepare(folder, program, controls, hosts, data=None, members=None):
+    """Each of `controls` runs a server, and an etcd member unless `members` run those. Each of `hosts` runs a host."""
+    install(folder, program, controls, hosts, members or controls, RACKS)
     if data:
         return (folder / "data").symlink_to(data)
     sources = [f"--source={source}" for source in SOURCES]

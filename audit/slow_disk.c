@@ -1,7 +1,7 @@
 // Preloaded into a host, this makes its disk slow while a control file exists.
 //
 // $SLOW_DISK names a folder. Its file `sync_ms` delays every sync, and its file `reads_hang` holds up every attempt to open
-// a checkpoint file for reading. A tmpfs has no device that the kernel could slow.
+// a checkpoint file for reading. Its file `data_hangs` does that to token files. A tmpfs has no device that the kernel could slow.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -42,5 +42,6 @@ int open64(const char *path, int flags, ...) {
     // A file that is being written is opened for reading too, to sync it.
     int is_read = (flags & O_ACCMODE) == O_RDONLY && strstr(path, "/host/") && !strstr(path, ".partial");
     while (is_read && strchr(strrchr(path, '/'), '.') && setting("reads_hang")) usleep(50000);
+    while (strstr(path, ".tokens") && setting("data_hangs")) usleep(50000);
     return ((int (*)(const char *, int, ...))dlsym(RTLD_NEXT, "open64"))(path, flags, mode);
 }
