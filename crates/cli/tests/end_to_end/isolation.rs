@@ -152,6 +152,16 @@ fn a_job_that_drops_more_than_estimated_stalls_before_it_fills_a_disk() {
                 --set tokens_per_step=65536 --set steps=300 --set balance.overflow=drop";
     let reason = stops_alone(&workspace, &mut hosts, keys, "stalled");
     assert!(reason.contains("waits for disk space: the disk of host h"), "{reason}");
+
+    // It takes the neighbour's disks too, and must still leave room on each.
+    workspace.try_run("cancel neighbour --dir pool");
+    wait_until("the greedy job to fill the pool", || {
+        let status = workspace.ask("status greedy");
+        let says = |words| status["reason"].as_str().is_some_and(|reason| reason.contains(words));
+        status["state"] == "stalled" && (says("2 more are full") || says("3 more are full"))
+    });
+    workspace.ask("submit job.toml --no-wait --id last --hosts 4 --set min_hosts=4");
+    wait_until("a job to end in the full pool", || workspace.ask("status last")["state"] == "done");
     assert_eq!(workspace.ask("verify greedy")["problems"], serde_json::json!([]));
 }
 

@@ -39,7 +39,7 @@ pub enum JobState {
     Queued,
     /// It has hosts.
     Running,
-    /// Its step is overdue, or it cannot run even if every other job gave up its hosts.
+    /// Its step is overdue, it lacks disk space, or it cannot run even if every other job gave up its hosts.
     Stalled,
     /// Its owner has paused it.
     Paused,
@@ -243,12 +243,12 @@ fn state_of_a_runnable_job(entry: &JobEntry, trainers: &BTreeSet<&HostId>) -> (J
     let with_room = trainers.iter().filter(|host| !live.full_disks.has(host)).count();
     let could_run = usable >= job.min_hosts() && with_room >= job.spec.save.copies;
     if let Some(why) = live.full_disks.describe() {
-        let note =
-            live.note.iter().filter(|_| could_run).map(|note| format!("; or it waits its turn: {note}"));
-        return (
-            if could_run { JobState::Queued } else { JobState::Stalled },
-            Some(why + &note.collect::<String>()),
-        );
+        // The scheduler counts idle hosts towards its share though they are full, so it gets no others before a job ends.
+        if !could_run || live.full_disks.keep_it_from_idle_hosts {
+            return (JobState::Stalled, Some(why));
+        }
+        let note = live.note.iter().map(|note| format!("; or it waits its turn: {note}"));
+        return (JobState::Queued, Some(why + &note.collect::<String>()));
     }
     if could_run {
         return (JobState::Queued, Some(live.note.clone().unwrap_or("it is about to be scheduled".into())));

@@ -3,7 +3,8 @@
 //! Invariant: a full disk never fails a job. The job goes on without that host, or stalls and says why, until an inventory
 //! shows the room that it asked for. Meanwhile the repairer moves history to whichever disks have more.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
@@ -17,7 +18,11 @@ const LEFT_OUT_FOR_MIN: Duration = Duration::from_secs(3);
 
 /// The hosts on which one job may neither train nor keep copies.
 #[derive(Default)]
-pub(crate) struct FullDisks(BTreeMap<HostId, Shortage>);
+pub(crate) struct FullDisks {
+    shortages: BTreeMap<HostId, Shortage>,
+    /// Whether the hosts that no job has would be enough for it, if only they had room.
+    pub keep_it_from_idle_hosts: bool,
+}
 
 struct Shortage {
     free_bytes_needed: u64,
@@ -34,7 +39,7 @@ pub(crate) fn leave_out(term: &Term, job: &JobId, faults: &[(HostId, Fault)]) ->
                 since: Instant::now(),
                 why: fault.to_string(),
             };
-            term.with_job(job, |entry| entry.live.full_disks.0.insert(host.clone(), shortage));
+            term.with_job(job, |entry| entry.live.full_disks.shortages.insert(host.clone(), shortage));
             term.repair.notify_one();
         }
     }
@@ -50,25 +55,31 @@ pub(crate) fn cause(fault: &Fault) -> Option<String> {
 impl FullDisks {
     /// Forgets the hosts that have room again, or have left the pool.
     pub fn review(&mut self, hosts: &BTreeMap<HostId, HostEntry>) {
-        self.0.retain(|id, Shortage { free_bytes_needed, since, .. }| {
+        self.shortages.retain(|id, Shortage { free_bytes_needed, since, .. }| {
             hosts.get(id).is_some_and(|host| {
                 host.free_bytes < Some(*free_bytes_needed) || since.elapsed() < LEFT_OUT_FOR_MIN
             })
         });
     }
 
+    /// Takes in which hosts a decision has left to no job.
+    pub fn note_idle_hosts(&mut self, idle: &BTreeSet<&HostId>, hosts_needed: usize) {
+        self.keep_it_from_idle_hosts =
+            idle.len() >= hosts_needed && self.shortages.keys().any(|host| idle.contains(host));
+    }
+
     pub fn has(&self, host: &HostId) -> bool {
-        self.0.contains_key(host)
+        self.shortages.contains_key(host)
     }
 
     /// Each host, and what is wrong with it.
     pub fn reasons(&self) -> impl Iterator<Item = (&HostId, &str)> {
-        self.0.iter().map(|(host, shortage)| (host, shortage.why.as_str()))
+        self.shortages.iter().map(|(host, shortage)| (host, shortage.why.as_str()))
     }
 
     /// What to tell the owner of a job that has no hosts, if any disk is full.
     pub fn describe(&self) -> Option<String> {
-        let others = match self.0.len() {
+        let others = match self.shortages.len() {
             0 | 1 => String::new(),
             count => format!(", and {} more are full", count - 1),
         };

@@ -15,7 +15,7 @@ use trimtab_checkpoint::{HostId, JobId};
 use crate::policy::{Claim, Grant, Offer};
 use crate::record::JobRecord;
 use crate::term::host::HostEntry;
-use crate::term::job::Live;
+use crate::term::job::{JobEntry, Live};
 use crate::term::{State, Term};
 
 /// How long a new leader keeps a job's hosts for it while some of them are yet to report.
@@ -56,6 +56,9 @@ pub(crate) fn reschedule(term: &Term) {
         if entry.live.inherited.first().is_some_and(|host| reserved.get(host) != Some(id)) {
             entry.live.inherited.clear();
         }
+    }
+    for JobEntry { live, .. } in state.jobs.values_mut() {
+        live.full_disks.note_idle_hosts(&free, live.hosts_needed);
     }
     if changed {
         term.announce();
