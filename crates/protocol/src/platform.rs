@@ -21,6 +21,8 @@ pub struct Platform {
     pub clocks: Clocks,
     /// Called after each step, with its number, so that the allocator can keep or give back free memory.
     pub tune_allocator: fn(u64, &MemoryMeter),
+    /// Called by a thread that has read or written a file, and may now be idle for long.
+    pub release_thread_memory: fn(),
     /// How a fault test makes this host's hardware faulty.
     pub tamper: Tamper,
     /// Records are sealed once they take this much. Tests lower it, so that a short job has sealed files.
@@ -51,6 +53,7 @@ impl Platform {
         unix_time_s: || SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64(),
         clocks: Clocks::REAL,
         tune_allocator: |_, _| (),
+        release_thread_memory: || (),
         tamper: NO_TAMPERING,
         seal_bytes: trimtab_checkpoint::saved::history::SEAL_BYTES,
         memory_meter: None,

@@ -25,6 +25,7 @@ const PLATFORM: Platform = Platform {
     unix_time_s: || running().map_or(0.0, |life| life.world.now_s()),
     clocks: trimtab_train::Clocks::STOPPED,
     tune_allocator: |_, _| (),
+    release_thread_memory: || (),
     tamper: super::hardware::tamper,
     // About every ten steps.
     seal_bytes: 12 << 10,

@@ -73,17 +73,28 @@ pub struct LocalDisk {
     /// Refers to the last write that timed out, for as long as its system call has not returned.
     hung: Mutex<Weak<Progress>>,
     capacity_bytes: Option<u64>,
+    release_thread_memory: fn(),
 }
 
 impl LocalDisk {
     /// Uses `folder`, which need not exist yet.
     pub fn new(folder: PathBuf) -> Self {
-        Self { folder: folder.into(), hung: Mutex::default(), capacity_bytes: None }
+        Self {
+            folder: folder.into(),
+            hung: Mutex::default(),
+            capacity_bytes: None,
+            release_thread_memory: || (),
+        }
     }
 
     /// Counts no more space as free than the files leave of `capacity_bytes`. Writes are not refused.
     pub fn with_capacity(self, capacity_bytes: Option<u64>) -> Self {
         Self { capacity_bytes, ..self }
+    }
+
+    /// Has each thread call `release_thread_memory` when it has done an operation.
+    pub fn with_release(self, release_thread_memory: fn()) -> Self {
+        Self { release_thread_memory, ..self }
     }
 
     /// Runs `work`, which only reads.
@@ -116,9 +127,11 @@ impl LocalDisk {
         progress: Arc<Progress>,
         work: impl FnOnce(&Path, &Progress) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let (folder, counted) = (self.folder.clone(), progress.clone());
+        let (folder, counted, release) = (self.folder.clone(), progress.clone(), self.release_thread_memory);
         let task = tokio::task::spawn_blocking(move || {
-            create_durably(&folder).and_then(|()| work(&folder, &counted))
+            let outcome = create_durably(&folder).and_then(|()| work(&folder, &counted));
+            release();
+            outcome
         });
         while_it_advances(&progress, async { task.await? }).await
     }

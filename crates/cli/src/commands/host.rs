@@ -120,7 +120,8 @@ async fn serve(args: Args) -> Outcome {
     tracing::info!(threads = info.threads, "host {} listens on {address}", info.peer.id);
     let job_program = Some(job_process::program(args.memory_bytes(), Some(args.daemon.dir.clone())));
     let capacity_bytes = args.disk_mib.map(|mib| mib.saturating_mul(1 << 20));
-    let disk = Arc::new(LocalDisk::new(args.daemon.dir).with_capacity(capacity_bytes));
+    let disk = LocalDisk::new(args.daemon.dir).with_capacity(capacity_bytes);
+    let disk = Arc::new(disk.with_release(memory::release_thread_memory));
     let platform = Platform { compute_nice: args.nice, ..Platform::REAL };
     let config = HostConfig { info, servers: args.servers, endpoint, disk, platform, python, job_program };
     host::serve(config, acceptor).await;

@@ -37,6 +37,7 @@ pub async fn run() -> Outcome {
         Platform {
             compute_nice: settings.compute_nice,
             tune_allocator: memory::after_step,
+            release_thread_memory: memory::release_thread_memory,
             memory_meter: Some(allocator::enforce(settings.memory_limit_bytes, end_over_limit)),
             ..Platform::REAL
         }

@@ -124,7 +124,8 @@ pub async fn serve_parent(prepare: impl FnOnce(&Settings) -> Platform) -> io::Re
     let platform = prepare(&settings);
     let Settings { info, folder, secret, encrypt, python, .. } = settings;
     let endpoint = Endpoint::new(Arc::new(Tcp), secret.parse().map_err(io::Error::other)?, encrypt);
-    let disk = folder.map(|folder| Arc::new(LocalDisk::new(folder)) as Arc<dyn Disk>);
+    let disk = folder.map(|folder| LocalDisk::new(folder).with_release(platform.release_thread_memory));
+    let disk = disk.map(|disk| Arc::new(disk) as Arc<dyn Disk>);
     let config = JobConfig { info, endpoint: endpoint.clone(), disk, platform, python };
 
     let (HostEnds { orders, calls, messages }, channels) = channels();

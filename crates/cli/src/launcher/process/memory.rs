@@ -34,6 +34,14 @@ pub fn after_step(step: u64, meter: &MemoryMeter) {
     }
 }
 
+/// Lets other threads use what this one's heap has free. Only a heap's own thread can, and one that reads and writes files
+/// allocates too seldom to do it by itself. Each of those would keep over ten megabytes.
+#[allow(unsafe_code)]
+pub fn release_thread_memory() {
+    // SAFETY: this takes no pointer, touches only memory that is free, and may be called from any thread.
+    unsafe { libmimalloc_sys::mi_collect(false) }
+}
+
 #[allow(unsafe_code)]
 fn set_purge_delay(delay_ms: std::ffi::c_long) {
     // SAFETY: this stores one aligned integer in the allocator's table of options, whose bounds it checks. A thread
