@@ -1,9 +1,7 @@
 #!/usr/bin/env python3
-"""A job with records of 53 kB on six disks of 400 MiB, which other files then fill one after another.
+"""A job with records of 53 kB trains on six disks of 400 MiB until it stalls. Then a seventh host is added.
 
-Its 600 data sources pad the records. Sealed, they would take millions of steps to fill the disks, so it first trains `--steps`
-and then a file takes the rest of one disk that it trains on, again and again. When the job stalls, a seventh host is added.
-This prints one JSON object for each event. Each disk is a tmpfs, so run it as
+The counts and held-out losses of 600 data sources pad the records. This prints one JSON object twice a minute. Each disk is a tmpfs, so run it as
 
     unshare --map-root-user --mount bench/pool/full_disks.py
 """
@@ -20,92 +18,88 @@ from pathlib import Path
 
 from history import ROOT, Pool
 
-HOSTS, DISK_MIB, SOURCES = 6, 400, 600
-# Less than a disk's reserve, which is 41 MiB.
-LEFT_FREE_MIB = 20
+HOSTS, SOURCES = 6, 600
+REPORT_SECONDS = 30
 JOB = """
 name = "padded"
 steps = 10_000_000
-tokens_per_step = 256
+tokens_per_step = 64
 hosts = 2
 model = { layers = 1, hidden = 8, heads = 1, seq_len = 8, experts = 4, top_k = 2, expert_width = 4 }
-eval = { tokens = 4800, every = 0 }
-save.every = 10
+eval = { tokens = 4800, every = 1 }
+save.every = 50
 data.path = "data"
 """
 
 
-def prepare_data(program, scratch):
+def prepare_data(program, scratch, prefix):
     sources, letters = [], random.Random(0)
     for index in range(SOURCES):
         (text := scratch / f"{index}.txt").write_text("".join(letters.choices("abc def\n", k=4000)))
-        sources.append(f"--source={'source-with-a-long-name-' * 2}padded-more-{index:03}={text}")
+        sources.append(f"--source={prefix}{index:04}={text}")
     subprocess.run([program, "data", "prepare", scratch / "data", *sources], check=True, capture_output=True)
+
+
+def give_disk(scratch, host, disk_mib):
+    """Mounts a small disk where the pool will keep that host's files."""
+    (folder := scratch / "pool/hosts" / host).mkdir(parents=True, exist_ok=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={disk_mib}m", "disk", folder], check=True)
 
 
 def measure(pool, scratch, options):
     pool("cluster", "up", "--hosts", HOSTS)
-    folders = {host: Path(process["dir"]) for host, process in pool.hosts().items()}
     pool("cluster", "down")
-    folders[f"h{HOSTS}"] = Path(str(folders["h0"]).replace("/h0", f"/h{HOSTS}"))
-    for host, folder in folders.items():
-        (disk := scratch / host).mkdir()
-        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={DISK_MIB}m", "disk", disk], check=True)
-        shutil.move(folder, disk / "host") if folder.exists() else (disk / "host").mkdir()
-        folder.symlink_to(disk / "host")
+    for host in range(HOSTS):
+        give_disk(scratch, f"h{host}", options.disk_mib)
     pool("cluster", "up", "--hosts", HOSTS)
     pool("submit", scratch / "job.toml", "--id=padded", "--no-wait")
+    started = time.monotonic()
 
-    def note(event, seconds):
+    def note(event):
         job = pool.get("jobs/padded")
-        figures = {"event": event, "seconds": seconds} | {key: job[key] for key in ("state", "saved_step", "hosts", "reason")}
-        megabytes = {host: round(held / 1e6, 1) for host, held in pool.history_bytes().items()}
-        print(json.dumps(figures | {"history_mb": megabytes}), flush=True)
+        assert job["state"] != "failed", job["reason"]
+        figures = {"event": event, "seconds": round(time.monotonic() - started, 1)}
+        figures |= {key: job[key] for key in ("state", "saved_step", "hosts", "reason")}
+        used = {host: shutil.disk_usage(process["dir"]).used >> 20 for host, process in pool.hosts().items()}
+        print(json.dumps(figures | {"used_mib": used}), flush=True)
         return job
 
-    def goes_on_or_stalls(job, steps, may_stall=True):
-        def holds(now):
-            assert now["state"] != "failed", now["reason"]
-            is_waiting = now["state"] == "stalled" and "disk space" in now["reason"]
-            return now["saved_step"] >= job["saved_step"] + steps and now["hosts"] or may_stall and is_waiting
+    def train_until_it_stays_stalled():
+        last, job = None, note("training")
+        while last is None or job["state"] != "stalled" or job["saved_step"] != last["saved_step"]:
+            time.sleep(REPORT_SECONDS)
+            last, job = job, note("training")
+        return job
 
-        return pool.until("jobs/padded", holds)
-
-    job = note("trained", goes_on_or_stalls({"saved_step": 0}, options.steps))
-    record = pool("steps", "padded", "--from", options.steps, "--to", options.steps)
-    sealed = max((file for folder in folders.values() for file in folder.glob("padded.*.records")), key=lambda it: -int(it.name.split(".")[1]))
-    print(json.dumps({"json_bytes": len(record), "first_sealed_file": sealed.name}), flush=True)
-    with_room = [f"h{host}" for host in range(HOSTS)]
-    while job["state"] != "stalled":
-        with_room.remove(victim := next(host for host in job["hosts"] + with_room if host in with_room))
-        with open(scratch / victim / "filler", "wb") as filler:
-            os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(scratch / victim).free - (LEFT_FREE_MIB << 20))
-        job = note(f"{victim} filled, {len(with_room)} left", goes_on_or_stalls(job, 1000))
-    time.sleep(20)
-    job = note("waited", 20)
+    stalled = train_until_it_stays_stalled()
+    print(json.dumps({"json_bytes": len(pool("steps", "padded", "--from", 5830, "--to", 5830))}), flush=True)
+    give_disk(scratch, f"h{HOSTS}", options.disk_mib)
     pool("cluster", "up", "--hosts", HOSTS + 1)
-    note("host added, one step", goes_on_or_stalls(job, 1, may_stall=False))
-    note("host added, 1,000 steps", goes_on_or_stalls(job, 1000))
+    note("host added")
+    for steps in (1, 5000):
+        pool.until("jobs/padded", lambda job: job["saved_step"] >= stalled["saved_step"] + steps)
+        note(f"{steps} more saved")
     pool("pause", "padded")
     print(json.dumps({"problems": json.loads(pool("verify", "padded"))["problems"]}))
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--steps", type=int, default=12_000)
+    parser.add_argument("--disk-mib", type=int, default=400)
+    parser.add_argument("--no-evaluation", action="store_true", help="pad with longer names instead, which fills the disks three times as fast")
     parser.add_argument("--program", type=Path, default=ROOT / "target/release/trimtab")
     options = parser.parse_args()
     os.environ["TRIMTAB_THREADS"] = "1"
     with tempfile.TemporaryDirectory(dir=os.environ.get("BENCH_SCRATCH")) as scratch:
         scratch = Path(scratch)
         pool = Pool(options.program, scratch / "pool")
-        prepare_data(options.program, scratch)
-        (scratch / "job.toml").write_text(JOB)
+        prepare_data(options.program, scratch, "padding-source-" * (4 if options.no_evaluation else 1))
+        (scratch / "job.toml").write_text(JOB.replace("every = 1 ", "every = 0 ") if options.no_evaluation else JOB)
         try:
             measure(pool, scratch, options)
         finally:
             pool("cluster", "down")
-            subprocess.run(["umount", "--lazy", *scratch.glob("h[0-9]")])
+            subprocess.run(["umount", "--lazy", *scratch.glob("pool/hosts/*")])
 
 
 if __name__ == "__main__":
