@@ -1,16 +1,23 @@
-"""What makes a machine of `nemesis.py` slow. Each ailment is a context manager."""
+"""What makes a machine slow. Each ailment is a context manager."""
 
 import os
 import shutil
 import signal
 import threading
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 from testbed import shell
 
 STUTTER_STOPPED_SECONDS, STUTTER_PERIOD_SECONDS = 2.5, 2.8
 # So short that no timer notices a single stop.
 THROTTLE_PERIOD_SECONDS = 0.2
+
+
+def build_slow_disk(folder):
+    """Returns the library to preload."""
+    shell(f"cc -O2 -shared -fPIC -o {folder}/slow_disk.so {Path(__file__).with_name('slow_disk.c')}")
+    return folder / "slow_disk.so"
 
 
 @contextmanager

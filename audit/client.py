@@ -44,7 +44,7 @@ class Client:
         finally:
             connection.close()
         request = {"user": user, "method": method, "path": path, "server": server, "sent": sent, **labels}
-        self.log.note("call", **request, code=code, **self.summary(answer))
+        self.log.note("call", **request, code=code, **({} if "flood" in labels else self.summary(answer)))
         return code, answer
 
     def insist(self, *request, **labels):
@@ -87,6 +87,8 @@ class Client:
                 }
             case {"drops": list(drops), "next": None}:
                 return {"drop_log": summarize_drops(drops)}
+            case {"rerouted": list(rerouted), "next": None}:
+                return {"rerouting": summarize_rerouting(rerouted)}
             case {"token": _}:
                 return {}
         return {"answer": answer}
@@ -127,6 +129,16 @@ def summarize_drops(drops):
         "repeats": len(drops) - len(assignments),
         "reasons": sorted({drop["reason"] for drop in drops}),
         "mark": fingerprint(sorted(assignments)),
+    }
+
+
+def summarize_rerouting(rerouted):
+    ends = [(it["layer"], it["token"], it[end]) for it in rerouted for end in ("expert", "to")]
+    return {
+        "refused": Counter(f"{it['layer']}/{it['expert']}" for it in rerouted),
+        "received": Counter(f"{it['layer']}/{it['to']}" for it in rerouted),
+        "repeats": len(ends) - len(set(ends)),
+        "mark": fingerprint(sorted(ends)),
     }
 
 

@@ -20,11 +20,13 @@ HOST_COUNT, RACKS = {
     "third": (24, None),
     "fourth": (14, 7),
     "fifth": (15, 5),
+    "sixth": (12, 6),
     "large": (141, 9),
     "tide": (128, 8),
 }.get(WORKLOAD, (12, None))
-TARGETED = WORKLOAD in ("third", "fourth", "fifth", "large")
-FORKS = WORKLOAD in ("fourth", "fifth")
+TARGETED = WORKLOAD in ("third", "fourth", "fifth", "sixth", "large")
+FORKS = WORKLOAD in ("fourth", "fifth", "sixth")
+REBUILDS = FLOODS = WORKLOAD == "sixth"
 THREADS = {"fourth": [2, 3, 1], "fifth": [1, 2, 1, 4]}.get(WORKLOAD, [1])
 
 
@@ -43,7 +45,7 @@ def result(step):
     layers = [
         [layer["demand"], layer["dropped"], layer["rerouted"], layer["bias_e4"]] for layer in step["layers"]
     ]
-    return fingerprint([step["digest"], step["loss"], step["heldout_loss"], layers])
+    return fingerprint([step["digest"], step["loss"], step["heldout_loss"], step["metrics"], layers])
 
 
 class Log:

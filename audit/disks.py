@@ -1,9 +1,10 @@
-"""Reads a host's disk without the program's help.
+"""Reads and harms a host's disk without the program's help.
 
 A file is named `JOB.STEP.GENERATION.SIZE.HASH.KIND`. A manifest names a file by the same fields: the job's id after
 its length, four variable-length integers, and 32 bytes of hash. Nothing else of its format is assumed.
 """
 
+import os
 import re
 from contextlib import suppress
 
@@ -33,3 +34,23 @@ def inventory(folder):
                 if kind == "manifest":
                     manifests[fingerprint(content)] = named_by(content, job)
     return {"files": files, "manifests": manifests}
+
+
+def remove(path):
+    path.unlink()
+
+
+def tear(path):
+    os.truncate(path, path.stat().st_size // 2)
+
+
+def flip(path):
+    """One bit, which leaves the file's size and times as they were."""
+    before = path.stat()
+    with path.open("r+b") as file:
+        middle = before.st_size // 2
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, middle)[0] ^ 1]), middle)
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+HARMS = (remove, tear, flip)

@@ -5,6 +5,7 @@ Everything that it does is noted in the record.
 """
 
 import argparse
+import itertools
 import json
 import os
 import shutil
@@ -17,7 +18,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from common import THREADS, Log
-from disks import inventory
+from disks import HARMS, inventory
 
 
 def descendants(pid):
@@ -141,7 +142,7 @@ class Machine:
 
     def kill_worker(self, role, index=-1):
         """Kills the last of the processes that run a job's own model, and notes whether there was one."""
-        workers = descendants(self.pid(role))
+        workers = descendants(self.pid(role))[1:]
         self.log.note("worker-killed", machine=self.address, among=len(workers))
         if workers:
             with suppress(ProcessLookupError):
@@ -149,6 +150,15 @@ class Machine:
 
     def kill_sandbox(self, role):
         self.kill_worker(role, 0)
+
+    def kill_job_process(self, role, is_fatal=True):
+        children = descendants(self.pid(role))
+        self.log.note("job-process-signalled", machine=self.address, among=len(children))
+        with suppress(ProcessLookupError, IndexError):
+            os.kill(children[0], signal.SIGKILL if is_fatal else signal.SIGSTOP)
+
+    def freeze_job_process(self, role):
+        self.kill_job_process(role, is_fatal=False)
 
     def freeze(self, role):
         self.signal(role, signal.SIGSTOP)
@@ -183,6 +193,12 @@ class Machine:
             with suppress(OSError, IndexError), path.open("r+b") as file:
                 middle = path.stat().st_size // 2
                 os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, middle)[0] ^ 1]), middle)
+
+    def spoil_log(self, role):
+        """Of the gradient log's files, a third each are removed, torn and flipped."""
+        for path, harm in zip(sorted((self.disk / role).glob("*.gradients")), itertools.cycle(HARMS)):
+            with suppress(FileNotFoundError):
+                harm(path)
 
     def fill(self, _role):
         with open(self.disk / "filler", "ab", buffering=0) as filler, suppress(OSError):

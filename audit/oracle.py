@@ -51,6 +51,8 @@ def answer(pool, folder, records, threads=2):
     for line in load(*records):
         if line["kind"] == "step":
             last[shape(line["job"])] = max(last.get(shape(line["job"]), 0), line["record"]["step"])
+        for step, _ in line["results"] if line["kind"] == "rebuilt" else []:
+            last[shape(line["job"])] = max(last[shape(line["job"])], step)
     with ThreadPoolExecutor() as workers:
         list(workers.map(lambda name: run(pool, folder, name, last[name], threads), last))
 

@@ -7,6 +7,7 @@ views of this disk would keep it alive.
 
 import fcntl
 import os
+import shutil
 import struct
 import subprocess
 import time
@@ -69,6 +70,30 @@ class PoweredMachine(LocalMachine):
     def replace_disk(self):
         shell(f"umount {self.disk}")
         self.format()
+
+
+class AilingMachine(PoweredMachine):
+    """It can also have the ailments of ailments.py. `build_slow_disk` must have been called for its folder."""
+
+    def __init__(self, folder, address, disk_mib):
+        super().__init__(folder, address, disk_mib)
+        self.slow_disk, self.disk_settings = folder / "slow_disk.so", folder / "settings" / address
+        self.disk_settings.mkdir(parents=True)
+
+    def spawn(self, command, environment, log):
+        if self.roles == ["host"]:
+            environment |= {"LD_PRELOAD": str(self.slow_disk), "SLOW_DISK": str(self.disk_settings)}
+        return super().spawn(command, environment, log)
+
+    def send(self, number):
+        """To its host or its server, and never to its etcd member."""
+        self.signal(self.roles[-1], number)
+
+
+def keep_disks(hosts, folder):
+    """Copies the disks of hosts that are off, for rebuild.py."""
+    for host in hosts:
+        shutil.copytree(host.disk / "host", folder / host.name)
 
 
 def at_once(action, machines):

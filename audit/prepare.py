@@ -13,7 +13,7 @@ from pathlib import Path
 from common import RACKS, WORKLOAD
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-VOCABULARY = 256 if WORKLOAD == "first" else 320
+VOCABULARY = {"first": 256, "sixth": 347}.get(WORKLOAD, 320)
 SOURCES = {
     "first": [
         "charmap=/usr/share/i18n/charmaps/GB18030.gz",
@@ -39,7 +39,13 @@ SOURCES = {
         "countries=/usr/share/xml/iso-codes",
         "catalogs=/usr/share/tcltk",
     ],
-}[WORKLOAD if WORKLOAD in ("first", "short", "fourth", "fifth") else "second"]
+    "sixth": [
+        "zones=/usr/share/zoneinfo/tzdata.zi",
+        "grammars=/usr/share/source-highlight",
+        "fonts=/usr/share/groff/current/font",
+        "schemas=/usr/share/glib-2.0/schemas",
+    ],
+}[WORKLOAD if WORKLOAD in ("first", "short", "fourth", "fifth", "sixth") else "second"]
 
 
 def install(folder, program, servers, hosts, members, racks):

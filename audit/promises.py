@@ -10,7 +10,7 @@ from collections import Counter, defaultdict
 from fractions import Fraction
 
 from client import NO_ANSWER
-from common import TARGETED, FORKS, LONG_JOBS, SPECS, fingerprint, result, shape
+from common import TARGETED, FLOODS, FORKS, LONG_JOBS, REBUILDS, SPECS, fingerprint, result, shape
 
 BUSIEST_HOST, WINDOW, RECOVERY_SECONDS = 1.3, 100, 30
 # The documents' heartbeat timeout of 4 s, and 2 s for a loaded machine to act on it.
@@ -146,16 +146,19 @@ def partitions(job):
     return SPECS[shape(job)]["tokens_per_step"] // SPECS[shape(job)]["parallelism"]["partition_tokens"]
 
 
+def capacity_of(job, record, layer):
+    share = Fraction(record["tokens"] * setting(job, "model", "top_k", 2), len(layer["demand"]))
+    factor = setting(job, "balance", "capacity_factor", 1.25)
+    return factor if factor == math.inf else math.ceil(Fraction(str(factor)) * share)
+
+
 def excess(job, record, layer):
     """The least and the most that each expert may drop, from the job file alone.
 
     With one capacity, both are its demand beyond that. With allowances, an expert that drops has taken at least one of them in full.
     """
-    share = Fraction(record["tokens"] * setting(job, "model", "top_k", 2), len(layer["demand"]))
-    factor = setting(job, "balance", "capacity_factor", 1.25)
-    if factor == math.inf:
+    if (capacity := capacity_of(job, record, layer)) == math.inf:
         return [(0, 0)] * len(layer["demand"])
-    capacity = math.ceil(Fraction(str(factor)) * share)
     return [
         (max(0, demand - capacity), max(0, demand - capacity // partitions(job)))
         for demand in layer["demand"]
@@ -200,6 +203,33 @@ def drops_match_log(history):
             same = marks.setdefault(call["path"], drop_log["mark"]) == drop_log["mark"]
             explained = set(drop_log["reasons"]) <= {"allowance" if partitions(job) > 1 else "capacity"}
             yield same and due and not listed and explained and drop_log["repeats"] == 0, call["path"]
+
+
+def rerouting_is_exact(history):
+    """With the assignments that it received, each expert refuses just what `excess` demands. None is dropped while `top_k` experts have room."""
+    drop_logs = {
+        (call["job"], call["step"]): call["drop_log"] for call in history.calls if "drop_log" in call
+    }
+    marks = {}
+    for call in history.calls:
+        if (moved := call.get("rerouting")) and (drop_log := drop_logs.get((call["job"], call["step"]))):
+            job, record = call["job"], history.steps[call["job"]][call["step"]]
+            due = marks.setdefault(call["path"], moved["mark"]) == moved["mark"] and moved["repeats"] == 0
+            due &= sum(moved["refused"].values()) == sum(layer["rerouted"] for layer in record["layers"])
+            for index, layer in enumerate(record["layers"]):
+                sent, received, dropped = (
+                    [counts.get(f"{index}/{expert}", 0) for expert in range(len(layer["demand"]))]
+                    for counts in (moved["refused"], moved["received"], drop_log["by_expert"])
+                )
+                offered = [own + more for own, more in zip(layer["demand"], received)]
+                refused = [one + other for one, other in zip(sent, dropped)]
+                bounds = excess(job, record, {"demand": offered})
+                due &= sum(sent) == sum(received) == layer["rerouted"]
+                due &= all(least <= count <= most for count, (least, most) in zip(refused, bounds))
+                if reroutes(job) and layer["dropped"] and partitions(job) == 1:
+                    with_room = sum(count < capacity_of(job, record, layer) for count in offered)
+                    due &= with_room < setting(job, "model", "top_k", 2)
+            yield due, call["path"]
 
 
 def mixtures_are_quotas(history):
@@ -330,6 +360,34 @@ def enough_copies(history):
                 yield found >= due, f"{job} kept step {kept} had {found} of {due} copies at {at:.1f}"
 
 
+def any_one_disk_may_go(history):
+    """A new pool, with no store and all but one of the disks that a power cut left, has every step that had been shown, and goes on."""
+    answers = {(line["job"], line["step"]): line["result"] for line in history.lines["oracle"]}
+    for line in history.lines["rebuilt"]:
+        job, known = line["job"], history.known(line["job"], history.lines["disks-kept"][0]["at"])
+        shown = [fingerprint(record) for record in history.records(job)[:known]]
+        same = all(answers.get((shape(job), step)) == found for step, found in line["results"])
+        yield (
+            line["marks"][:known] == shown and same and not line["problems"],
+            f"without {line['away']}, {job} has {len(line['marks'])} of {known} steps: {line['problems']}",
+        )
+
+
+def floods_are_answered(history):
+    """A user who passes a budget or sends nonsense is told so. The other promises say whether anybody else suffered."""
+    for call in history.calls:
+        if call.get("flood"):
+            unsaved = (
+                call["code"] == 404
+                and "to_step=8" in call["path"]
+                and history.known("triple", call["sent"]) < 8
+            )
+            yield (
+                unsaved or call["code"] in (200, 202, 400, 422, *NO_ANSWER),
+                f"{call['path']} gave {call['code']}",
+            )
+
+
 def pause_and_cancel_hold(history):
     """A `resume` that got no answer may yet arrive, so a pause within a request's 60 s of one proves nothing.
 
@@ -372,7 +430,7 @@ def pause_and_cancel_hold(history):
 
 def requests_repeat_safely(history):
     for call in history.calls:
-        if call["method"] != "GET" and not call.get("forbidden"):
+        if call["method"] != "GET" and not call.get("forbidden") and not call.get("flood"):
             gone = call["method"] == "DELETE" and call["code"] == 404
             cancelled = call["code"] == 409 and call["at"] > history.lines["load-ended"][0]["at"]
             forking = "fork" in call and call["code"] == 202
@@ -457,6 +515,7 @@ PROMISES = [
     followers_see_each_step_once,
     tokens_add_up,
     drops_match_log,
+    rerouting_is_exact,
     mixtures_are_quotas,
     same_as_one_host,
     hosts_level,
@@ -469,5 +528,7 @@ PROMISES = [
     finishes,
     unconfirmed_shows_nothing,
     *([only_due_steps_are_saved] if FORKS else []),
+    *([any_one_disk_may_go] if REBUILDS else []),
+    *([floods_are_answered] if FLOODS else []),
     *([healthy_hosts_stay_up, silence_is_noticed, power_cuts_are_real] if TARGETED else []),
 ]

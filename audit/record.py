@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 
 from client import Client
-from common import TARGETED, FORKS, JOB_FILES, LONG_JOBS, SPECS, fingerprint, shape
+from common import TARGETED, FLOODS, FORKS, JOB_FILES, LONG_JOBS, SPECS, fingerprint, shape
 
 OWNERS = {"wide": "ada", "lossy": "bo", "triple": "cy", "short": "di"}
 
@@ -87,7 +87,9 @@ class Load(Client):
         self.log.note("follower-ended", job=job, code=process.wait())
 
     def read_drop_log(self, ask, job, step):
-        return ask("admin", "GET", f"jobs/{job}/drops?from_step={step}&to_step={step}", job=job, step=step)
+        steps = f"from_step={step}&to_step={step}"
+        ask("admin", "GET", f"jobs/{job}/rerouted?{steps}", job=job, step=step)
+        return ask("admin", "GET", f"jobs/{job}/drops?{steps}", job=job, step=step)
 
     def read_drop_logs(self):
         while not self.stop.wait(0.3):
@@ -134,6 +136,21 @@ class Load(Client):
             for user in self.revoked[-8:]:
                 self.call(user, "GET", "jobs", forbidden=True)
 
+    def flood(self):
+        """One user asks for what is costly, from several threads, and so past their budget."""
+        text = JOB_FILES["wide"].read_text().replace('"data"', f'"{self.pool}/data"')
+        while not self.stop.wait(1.5):
+            request = random.choice(
+                [
+                    ("POST", "estimates", {"job_file": text.replace("hosts = 4", "hosts = 300")}),
+                    ("POST", "estimates", {"job_file": text[: random.randrange(len(text))]}),
+                    ("POST", f"jobs/triple/verify?ticket={secrets.token_hex(8)}"),
+                    ("GET", "jobs/triple/timeline"),
+                    ("GET", "jobs/triple/drops?from_step=1&to_step=8"),
+                ]
+            )
+            self.call(OWNERS["triple"], *request, flood=True)
+
     def read_metrics(self):
         while not self.stop.wait(1):
             self.scrape()
@@ -153,6 +170,8 @@ class Load(Client):
         steps = map(json.loads, self.command("steps", job).stdout)
         self.log.note("listing", job=job, steps=[self.sighting(job, step) for step in steps])
         if shape(job) == "short":
+            for step in random.sample(range(1, SPECS["short"]["steps"] + 1), 3):
+                self.read_drop_log(self.insist, job, step)
             with tempfile.TemporaryDirectory() as model:
                 exported = self.command("export", job, model).wait() == 0
                 weights = Path(model, "model.safetensors").read_bytes() if exported else b""
@@ -177,6 +196,7 @@ class Load(Client):
         tasks += [spawn(self.try_old_tokens), spawn(self.read_metrics)]
         tasks += [spawn(self.read, server) for server in self.servers]
         tasks += [spawn(self.watch_hosts)] if TARGETED else []
+        tasks += [spawn(self.flood) for _ in range(6 * FLOODS)]
         self.stop.wait()
         self.log.note("load-ended")
         for job in LONG_JOBS:

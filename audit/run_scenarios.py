@@ -11,8 +11,13 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from scenarios import commands, forks, hostile_user, hosts, limits, own_models, shares, size, store
+from scenarios import commands, forks, full_disks, hostile_user, hosts, limits, long_history
+from scenarios import model_checks, own_models, saves, shares, sick_hosts, size, store
 from scenarios.cluster import Cluster
+
+
+def full_name(scenario):
+    return f"{scenario.__module__.removeprefix('scenarios.')}.{scenario.__name__}"
 
 
 def run(pool, scenario):
@@ -39,13 +44,18 @@ def run(pool, scenario):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("pool", type=Path, help="the folder from prepare.py")
-    parser.add_argument("--only", default="", help="a pattern for the scenarios' names")
+    parser.add_argument("--only", default="", help="a pattern for FILE.SCENARIO, as in hosts.disk_hangs")
     parser.add_argument("--parallel", type=int, default=1)
     options = parser.parse_args()
     kept = []
     for scenarios, parallel in (
         (
             own_models.SCENARIOS
+            + long_history.SCENARIOS
+            + sick_hosts.SCENARIOS
+            + model_checks.SCENARIOS
+            + saves.SCENARIOS
+            + full_disks.SCENARIOS
             + forks.SCENARIOS
             + limits.SCENARIOS
             + store.SCENARIOS
@@ -60,6 +70,6 @@ if __name__ == "__main__":
         with ThreadPoolExecutor(parallel) as workers:
             kept += workers.map(
                 lambda scenario: run(options.pool.resolve(), scenario),
-                [scenario for scenario in scenarios if re.search(options.only, scenario.__name__)],
+                [scenario for scenario in scenarios if re.search(options.only, full_name(scenario))],
             )
     sys.exit(not all(kept))

@@ -9,7 +9,7 @@ import pickle
 import sys
 
 import promises
-from common import TARGETED, FORKS, load
+from common import TARGETED, FLOODS, FORKS, REBUILDS, load
 from history import History
 
 
@@ -82,7 +82,20 @@ def obey_a_refused_cancel(lines):
         )
 
 
+def last_rerouting(lines):
+    """Of a finished job, whose drop log was read too."""
+    return next(line for line in reversed(lines) if "rerouting" in line and line["job"].startswith("short"))
+
+
+def move_a_refusal(lines):
+    """The totals stay right, but the wrong expert is said to have refused an assignment."""
+    refused = last_rerouting(lines)["rerouting"]["refused"]
+    refused["0/0"], refused["0/1"] = refused.get("0/0", 0) + 1, refused.get("0/1", 0) - 1
+
+
 LIES = [
+    ("rerouting_is_exact", move_a_refusal),
+    ("rerouting_is_exact", lambda lines: add(last_rerouting(lines)["rerouting"], "repeats", 1)),
     ("enough_copies", lambda lines: lose_a_copy(lines, "shard")),
     ("enough_copies", lambda lines: lose_a_copy(lines, "records")),
     (
@@ -151,6 +164,13 @@ if FORKS:
             ),
         )
     ]
+if REBUILDS:
+    LIES += [
+        ("any_one_disk_may_go", lambda lines: add(last(lines, "rebuilt", job="wide")["marks"], 0, "0")),
+        ("any_one_disk_may_go", lambda lines: add(last(lines, "rebuilt", job="wide")["results"][-1], 1, "0")),
+    ]
+if FLOODS:
+    LIES += [("floods_are_answered", lambda lines: last(lines, "call", flood=True).update(code=500))]
 if TARGETED:
     LIES += [
         ("healthy_hosts_stay_up", lambda lines: misreport(lines, "spared", state="down")),

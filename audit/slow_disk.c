@@ -40,7 +40,8 @@ int open64(const char *path, int flags, ...) {
     mode_t mode = va_arg(rest, mode_t);
     va_end(rest);
     // A file that is being written is opened for reading too, to sync it.
-    int is_read = (flags & O_ACCMODE) == O_RDONLY && strstr(path, "/host/") && !strstr(path, ".partial");
+    int is_checkpoint = strstr(path, "/host/") || strstr(path, "/hosts/");
+    int is_read = (flags & O_ACCMODE) == O_RDONLY && is_checkpoint && !strstr(path, ".partial");
     while (is_read && strchr(strrchr(path, '/'), '.') && setting("reads_hang")) usleep(50000);
     while (strstr(path, ".tokens") && setting("data_hangs")) usleep(50000);
     return ((int (*)(const char *, int, ...))dlsym(RTLD_NEXT, "open64"))(path, flags, mode);

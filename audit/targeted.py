@@ -5,9 +5,11 @@ must be found `silent`, and those that must be `spared`. As in local.py, what ma
 """
 
 import time
+from contextlib import ExitStack
 
+import ailments
 from client import Client
-from power import at_once, power_off, power_on
+from power import at_once, keep_disks, power_off, power_on
 from testbed import cut, cut_both_ways, shell
 
 
@@ -29,6 +31,14 @@ class Injector:
         host = self.host()
         others = [self.named[other["id"]] for other in self.live_hosts() if other["id"] != host.name]
         return host, others[len(others) // 5 :: len(others) // 5][:4]
+
+    def hosts_in(self, job):
+        """Waits up to 10 s for a paused job to be resumed. Other live hosts follow those of the job."""
+        deadline = time.time() + 10
+        while time.time() < deadline and job not in (host["job"] for host in self.live_hosts()):
+            time.sleep(0.3)
+        live = sorted(self.live_hosts(), key=lambda host: host["job"] != job)
+        return [self.named[host["id"]] for host in live]
 
     def leader(self):
         self.live_hosts()
@@ -153,15 +163,7 @@ def fourth(controls, hosts, log):
 def fifth(controls, hosts, log):
     """Packets are lost, links stay partly dead, and a PyTorch job loses workers and hosts."""
     injector, pool = Injector(controls, hosts, log), controls + hosts
-    each, fault = injector.each, injector.fault
-
-    def hosts_in(job):
-        """Waits up to 10 s for a paused job to be resumed. Other live hosts follow those of the job."""
-        deadline = time.time() + 10
-        while time.time() < deadline and job not in (host["job"] for host in injector.live_hosts()):
-            time.sleep(0.3)
-        live = sorted(injector.live_hosts(), key=lambda host: host["job"] != job)
-        return [injector.named[host["id"]] for host in live]
+    each, fault, hosts_in = injector.each, injector.fault, injector.hosts_in
 
     def lose_packets(machines, share):
         at_once(lambda machine: machine.lose_packets(share), machines)
@@ -191,6 +193,40 @@ def fifth(controls, hosts, log):
     # fmt: on
 
 
+def sixth(controls, hosts, log):
+    """Slow faults overlap with crashes, and gradient logs are harmed. No two disks lose files within 25 s of each other."""
+    injector, pool, ailing = Injector(controls, hosts, log), controls + hosts, ExitStack()
+    each, fault, hosts_in = injector.each, injector.fault, injector.hosts_in
+
+    def sicken(machine, ailment):
+        ailing.enter_context(ailments.begin(machine, ailment))
+
+    # One line for each moment of the timetable.
+    # fmt: off
+    yield 36; each(hosts, "freeze", "census", "thaw")
+    yield 41; dark, peers = injector.host_and_peers(); power_off([dark]); fault("a host loses power", [dark], peers)
+    yield 53; slow, other, *_ = hosts_in("wide"); sicken(slow, {"SlowDisk": {"sync_ms": 2000}}); fault("a disk takes 2 s to sync")
+    yield 57; each([other], "kill_job_process"); power_on([dark])
+    yield 68; sicken(injector.leader(), "Stutter"); fault("the leader stutters as well")
+    yield 90; ailing.close(); narrow, old, *_ = hosts_in("wide"); each([old], "snapshot"); sicken(narrow, {"NarrowLink": {"kbit_per_s": 400}}); fault("a link narrows to 400 kbit/s")
+    yield 98; dark = hosts_in("triple")[0]; power_off([dark]); fault("and another job's host loses power")
+    yield 123; ailing.close(); power_on([dark])
+    yield 130; spoiled, other, *_ = hosts_in("wide"); each([spoiled], "spoil_log"); each([other], "freeze_job_process"); fault("a log is spoiled, a job's process freezes")
+    yield 156; leader = injector.leader(); each([old], "roll_back", "start"); each([leader], "kill:server"); fault("an old disk, and the leader dies")
+    yield 170; each(controls, "start")
+    yield 180; slow, other, *_ = hosts_in("lossy"); sicken(slow, {"SlowProcessor": {"times": 10}}); each([other], "kill_sandbox"); fault("a PyTorch host is throttled, a sandbox dies")
+    yield 190; sicken(hosts_in("wide")[0], {"LossyLink": {"percent": 20}}); fault("a host also loses a fifth of its packets")
+    yield 223; ailing.close()
+    yield 230; full, hung, *_ = hosts_in("wide"); each([full], "fill"); sicken(hung, "HungReads"); fault("one disk is full, another's reads hang")
+    yield 262; ailing.close(); each([full], "unfill")
+    yield 274; injector.black_out("the whole pool loses power", pool); keep_disks(hosts, hosts[0].record.with_name("kept-disks")); log.note("disks-kept")
+    yield 279; injector.restore(pool)
+    yield 305; dark, other, *_ = hosts_in("wide"); sicken(other, "Stutter"); power_off([dark]); dark.replace_disk(); fault("a host is destroyed, another stutters")
+    yield 337; ailing.close(); power_on([dark])
+    yield 345
+    # fmt: on
+
+
 def large(controls, hosts, log):
     injector, pool = Injector(controls, hosts, log), controls + hosts
     each, fault = injector.each, injector.fault
@@ -212,4 +248,4 @@ def large(controls, hosts, log):
     # fmt: on
 
 
-TIMETABLES = {"third": third, "fourth": fourth, "fifth": fifth, "large": large}
+TIMETABLES = {"third": third, "fourth": fourth, "fifth": fifth, "sixth": sixth, "large": large}

@@ -154,14 +154,17 @@ class Trial:
             for victim, delay_ms in self.victims(self.options.losses or 20):
                 time.sleep(delay_ms / 1000)
                 lost_at = time.time()
-                cluster.signal(signal.SIGSTOP if silently else signal.SIGKILL, victim)
+                if silently:
+                    cluster.signal_whole(signal.SIGSTOP, victim)
+                else:
+                    cluster.signal(signal.SIGKILL, victim)
                 without = wait_for(
                     "a step without the host",
                     lambda: [step for step in job.saved_after(lost_at) if victim not in hosts_of(step)],
                 )
                 seconds.append(without[0]["saved_at"] - lost_at)
                 if silently:
-                    cluster.signal(signal.SIGCONT, victim)
+                    cluster.signal_whole(signal.SIGCONT, victim)
                 else:
                     restart(cluster, victim)
                 job.await_steps(time.time(), self.hosts, 2)

@@ -15,6 +15,7 @@ from contextlib import suppress
 
 from client import steps_in_metrics
 from common import JOB_FILES
+from machine import descendants
 
 
 class Cluster:
@@ -100,6 +101,18 @@ class Cluster:
     def signal(self, number, *names):
         for name in names:
             os.kill(self.processes[name]["pid"], number)
+
+    def pids(self, name):
+        """The process, and then the children that do a host's work."""
+        return [pid := self.processes[name]["pid"], *descendants(pid)]
+
+    def signal_whole(self, number, *names):
+        """As when a whole machine stops or goes on."""
+        for name in names:
+            self.signal(number, name)
+            for child in self.pids(name)[1:]:
+                with suppress(ProcessLookupError):
+                    os.kill(child, number)
 
     def kill(self, *names):
         self.signal(signal.SIGKILL, *names)

@@ -10,6 +10,7 @@ import time
 from pathlib import Path
 
 from common import JOB_FILES
+from machine import descendants
 
 from .cluster import one_host
 
@@ -33,9 +34,10 @@ def bad_input(cluster):
         path.read_text() for path in (cluster.dir / "logs").iterdir()
     )
     yield json.loads(layout.read_text())["token"] not in public, "the token is in no log or argument"
+    pids = [pid for name in cluster.processes for pid in cluster.pids(name)]
     cluster("cluster", "down")
     yield (
-        not any(Path(f"/proc/{process['pid']}/exe").exists() for process in cluster.processes.values()),
+        not any(Path(f"/proc/{pid}/exe").exists() for pid in pids),
         "`down` leaves no process",
     )
     yield len(cluster("steps", "job")[1]) == 2, "a stopped cluster answers"
@@ -60,10 +62,11 @@ def same_bits(cluster):
     first = run("mixed", "--hosts=3", "--threads=1", TRIMTAB_SIMD="portable")
     shown = [json.loads(first.stdout.readline()) for _ in range(8)]
     processes = json.loads((cluster.folder / "mixed/cluster.json").read_text())["processes"]
+    pids = [pid for process in processes for pid in (process["pid"], *descendants(process["pid"]))]
     first.kill()
     time.sleep(3)
     yield (
-        not any(Path(f"/proc/{process['pid']}/exe").exists() for process in processes),
+        not any(Path(f"/proc/{pid}/exe").exists() for pid in pids),
         "a killed `run` leaves no process",
     )
     second = run("mixed", "--hosts=5", "--threads=2", "--set=balance.spill=false", TRIMTAB_SIMD="avx2")

@@ -1,7 +1,9 @@
 """Bits flip in a host's memory, and jobs meet the limits on memory and disk."""
 
 import json
+import mmap
 import os
+import re
 import shutil
 import signal
 import struct
@@ -40,6 +42,14 @@ def fragments(model):
     return [content[middle : middle + 16] for middle in middles]
 
 
+def resident(pid, low, high):
+    """The runs of pages that are in memory. Searching the rest would keep the host stopped until it was declared dead."""
+    with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as pagemap:
+        flags = os.pread(pagemap.fileno(), (high - low) // mmap.PAGESIZE * 8, low // mmap.PAGESIZE * 8)[7::8]
+    runs = re.finditer(rb"[\x80-\xff]+", flags)
+    return [(low + run.start() * mmap.PAGESIZE, low + run.end() * mmap.PAGESIZE) for run in runs]
+
+
 def flip(pid, wanted):
     """Flips the lowest bit of the fragment that the process holds most often, wherever it holds it. Returns how many places that was."""
     with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
@@ -52,9 +62,10 @@ def flip(pid, wanted):
                     fields[1] == "rw-p",
                 )
             elif fields[0] == "Rss:" and int(fields[1]) and writable:
-                with suppress(OSError):
-                    memory.seek(low)
-                    regions[low] = memory.read(min(high - low, 2**27))
+                for begin, end in resident(pid, low, high):
+                    with suppress(OSError):
+                        memory.seek(begin)
+                        regions[begin] = memory.read(end - begin)
 
         def places_of(fragment):
             for low, content in regions.items():

@@ -80,13 +80,13 @@ def four_hosts_freeze_together(cluster, *more):
         "job", *settings, "hosts=16", "parallelism.expert_parallel_size=4", f"save.copies={len(group) + 1}"
     )
     yield until_hosts(cluster, live, 30), "all sixteen train"
-    cluster.signal(signal.SIGSTOP, *group)
+    cluster.signal_whole(signal.SIGSTOP, *group)
     began = time.time()
     yield (
         until_hosts(cluster, set(live) - set(group), RECOVERY_SECONDS),
         f"the job goes on without {group}, after {time.time() - began:.1f} s",
     )
-    cluster.signal(signal.SIGCONT, *group)
+    cluster.signal_whole(signal.SIGCONT, *group)
     yield until_hosts(cluster, live, 60), "they are taken back"
     yield from unharmed(cluster, *settings)
 
@@ -98,7 +98,7 @@ def one_host_of_each_group_freezes(cluster):
 
 def bytes_between(cluster):
     """What each process has sent to each other, as the kernel counts it."""
-    names = {str(process["pid"]): name for name, process in cluster.processes.items()}
+    names = {str(pid): name for name in cluster.processes for pid in cluster.pids(name)}
     table = subprocess.check_output(["ss", "-tinpHO", "state", "established"], text=True)
     sockets = [
         row
