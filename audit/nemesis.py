@@ -40,12 +40,6 @@ REJOIN_SECONDS = 30
 PHASE = re.compile(rb'phase="(\w+)"')
 
 
-def build_slow_disk(top):
-    """For the nodes of every folder in `top`."""
-    source = Path(__file__).with_name("slow_disk.c")
-    subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", top / "slow_disk.so", source], check=True)
-
-
 class Node(testbed.LocalMachine):
     """A machine with one process, whose log is read as it is written."""
 
@@ -308,7 +302,7 @@ def campaign(top, program, seeds, only, parallel):
     top.mkdir(parents=True)
     for name in ("trimtab", "trimtab-chaos"):
         shutil.copy(program if name == "trimtab" else program.with_name(name), top / name)
-    build_slow_disk(top)
+    ailments.build_slow_disk(top)
 
     def run(seed):
         if subprocess.run([sys.executable, __file__, top, f"--round={seed}", f"--only={only}"]).returncode:

@@ -11,5 +11,7 @@ audit=$(dirname "$0") folder=$(realpath -m "$2")
 python3 "$audit/local.py" "$folder" --program "${3:-target/release/trimtab}"
 [[ $1 != sixth ]] || python3 "$audit/rebuild.py" "$folder"
 python3 "$audit/oracle.py" "$folder/pool" "$folder/one-host" "$folder/record"
-python3 "$audit/check.py" "$folder/record" "$folder/one-host"
+status=0
+python3 "$audit/check.py" "$folder/record" "$folder/one-host" || status=$?
 python3 "$audit/selftest.py" "$folder/record" "$folder/one-host"
+exit $status

@@ -14,7 +14,7 @@ from pathlib import Path
 import ailments
 import testbed
 from client import Client
-from nemesis import Node, build_slow_disk
+from nemesis import Node
 from prepare import prepare
 
 SERVERS, MEMBERS, HOSTS = testbed.addresses(10, 3), testbed.addresses(20, 3), testbed.addresses(100, 6)
@@ -39,7 +39,7 @@ SICK_SECONDS, LEFT_OUT_AFTER_SECONDS, GAP_SECONDS_MAX, BACK_AFTER_SECONDS = 60, 
 def run(folder, program, ailment):
     """Yields `(held, what)`."""
     prepare(folder / "pool", program, SERVERS, HOSTS, members=MEMBERS)
-    build_slow_disk(folder.parent)
+    ailments.build_slow_disk(folder.parent)
     nodes = [Node(folder, it, 1300, lambda *_: None) for it in MEMBERS + SERVERS + HOSTS]
     for node in nodes:
         node.do("start")

@@ -1,5 +1,6 @@
 """Hosts are alive but slow, a job's process dies or freezes, and a hang follows a job from host to host."""
 
+import itertools
 import os
 import signal
 import time
@@ -20,13 +21,14 @@ from .shares import add_users
 RETURN_SECONDS = 90
 
 
-def with_slow_disks(cluster):
+def with_slow_disks(cluster, racks=""):
     """Restarts the hosts so that `ailments.begin` can be given what this returns for each."""
     library, nodes = ailments.build_slow_disk(cluster.folder), {}
     cluster.kill(*HOSTS)
-    for host in HOSTS:
+    for host, rack in itertools.zip_longest(HOSTS, racks):
         (settings := cluster.folder / f"settings-{host}").mkdir()
-        cluster.start(host, enter=["env", f"LD_PRELOAD={library}", f"SLOW_DISK={settings}"])
+        enter = ["env", f"LD_PRELOAD={library}", f"SLOW_DISK={settings}"]
+        cluster.start(host, enter=enter, flags=[f"--rack={rack}"] if rack else [])
         nodes[host] = SimpleNamespace(
             disk_settings=settings, send=lambda number, host=host: cluster.signal_whole(number, host)
         )
@@ -59,6 +61,28 @@ def host_with_a_slow_disk_is_left_out(cluster):
 
 def host_that_stutters_is_left_out(cluster):
     return sick_host_is_left_out(cluster, "Stutter")
+
+
+def slow_disk_outside_the_job_is_given_up(cluster):
+    """The job's two hosts share a rack, so its copies go to a host that does not train it. Another such host is idle and healthy."""
+    nodes = with_slow_disks(cluster, racks="aaabc")
+    time.sleep(3)
+    cluster.submit("job", *LOGGED, "hosts=2")
+    saves(cluster, 30)
+    members = cluster("status", "job")[1][0]["hosts"]
+    outsiders = [host for host in HOSTS if host not in members and files(cluster, host, "gradients")]
+    yield bool(outsiders), f"it runs on {members}, with copies on {outsiders}"
+    with ailments.begin(nodes[outsiders[0]], {"SlowDisk": {"sync_ms": 2000}}):
+        time.sleep(RECOVERY_SECONDS)
+        before = cluster("status", "job")[1][0]["saved_step"]
+        time.sleep(10)
+        status = cluster("status", "job")[1][0]
+        # No step that waits for that disk can take less than one sync.
+        yield (
+            (count := status["saved_step"] - before) > 6,
+            f"30 s later it saves {count} steps in 10 s: {status['state']}, {status['reason']}",
+        )
+    yield from unharmed(cluster, *LOGGED)
 
 
 def overdue_step_names_the_host_that_the_job_needs(cluster):
@@ -196,6 +220,7 @@ SCENARIOS = [
     job_process_dies_and_freezes,
     host_with_a_slow_disk_is_left_out,
     host_that_stutters_is_left_out,
+    slow_disk_outside_the_job_is_given_up,
     hang_follows_a_job,
     overdue_step_names_the_host_that_the_job_needs,
     reads_hang_while_the_job_recovers,
