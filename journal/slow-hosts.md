@@ -46,3 +46,9 @@ A standby could simply take the lease from a leader whose renewals are late. But
 [An earlier entry](hung-hosts.md) rejected a limit on a step, because steps last from milliseconds to minutes. That is still true of ending a step: one with an evaluation may take
 a hundred times the usual. So the deadline only changes what `status` says. A generation is ended only for a host that is inside one computation, and either uses no processor or keeps most others waiting.
 The old watchdog trusted any thread that woke, so a read that retried for ever passed it.
+
+## A recovery beside a disk whose reads hang
+
+The audit hung one disk's reads while a job recovered from another fault, and the job saved nothing for 32.5 s. Holders of a file were asked one after another, so the
+leader waited out the disk's timeout for the manifest, although a second copy could be read. A shorter timeout would give up a slow host that has the only copy.
+Reads are now [hedged](../crates/checkpoint/src/files/hedging.rs). In the audit's small reproducer the job goes on after 8.9 and 10.5 s, where it took 25.7 and 10.7 s.

@@ -13,6 +13,7 @@ use trimtab_net::{Endpoint, Purpose, Receiver, Sender};
 
 use super::{
     BlobStore, BlobStoreError, DiskListing, Extent, File, FileId, Source,
+    hedging::Hedging,
     messages::{FILE_BYTES_MAX, Peer, Reply, Request},
 };
 use crate::{HostId, JobId};
@@ -49,12 +50,13 @@ pub struct FileClient {
     endpoint: Endpoint,
     own: Option<BlobStore>,
     idle: Arc<Mutex<BTreeMap<Peer, Vec<Link>>>>,
+    hedging: Arc<Hedging>,
 }
 
 impl FileClient {
     /// Creates a client. Requests for the local host go directly to `own`, without the network.
     pub fn new(endpoint: Endpoint, own: Option<BlobStore>) -> Self {
-        Self { endpoint, own, idle: Arc::default() }
+        Self { endpoint, own, idle: Arc::default(), hedging: Arc::default() }
     }
 
     /// Stores a file durably on `peer`.
@@ -141,30 +143,27 @@ impl FileClient {
         holders: &[Peer],
         accept: impl Fn(Bytes) -> Option<T>,
     ) -> Result<T, FileError> {
-        let mut failure = FileError::NoCopy;
-        for peer in holders {
-            let read = match self.own(peer) {
-                Some(blob_store) => blob_store.read(id, range.clone()).await.map_err(refused_by(peer)),
-                None => {
-                    let request = Request::Read(id.clone(), range.clone());
-                    self.call(peer, request, Bytes::new()).await.map(|(_, bytes)| bytes)
-                }
-            };
-            let error = match read.map(&accept) {
-                Ok(Some(value)) => return Ok(value),
-                Ok(None) => {
-                    // The check makes the holder mark its copy as damaged, so that the repairer replaces it.
-                    let _ = self.check(peer, id).await;
-                    FileError::Refused(peer.id.clone(), BlobStoreError::Damaged)
-                }
-                Err(error) => error,
-            };
-            // An unreachable holder may still have the data, so that error is the more useful one to report.
-            if !matches!(failure, FileError::Unreachable(..)) {
-                failure = error;
-            }
+        let read = |peer| self.read_from(peer, id, range.clone(), &accept);
+        self.hedging.first_good(holders, range.end.saturating_sub(range.start), read).await
+    }
+
+    async fn read_from<T>(
+        &self,
+        peer: &Peer,
+        id: &FileId,
+        range: Range<u64>,
+        accept: impl Fn(Bytes) -> Option<T>,
+    ) -> Result<T, FileError> {
+        let bytes = match self.own(peer) {
+            Some(blob_store) => blob_store.read(id, range).await.map_err(refused_by(peer))?,
+            None => self.call(peer, Request::Read(id.clone(), range), Bytes::new()).await?.1,
+        };
+        if let Some(value) = accept(bytes) {
+            return Ok(value);
         }
-        Err(failure)
+        // The check makes the holder mark its copy as damaged, so that the repairer replaces it.
+        let _ = self.check(peer, id).await;
+        Err(FileError::Refused(peer.id.clone(), BlobStoreError::Damaged))
     }
 
     async fn order(&self, peer: &Peer, request: Request) -> Result<(), FileError> {

@@ -7,6 +7,7 @@ mod blob_store;
 mod client;
 mod disk;
 mod file;
+mod hedging;
 mod messages;
 mod service;
 mod source;
