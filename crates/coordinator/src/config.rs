@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use trimtab_net::Endpoint;
-use trimtab_protocol::Platform;
+use trimtab_net::{Endpoint, Platform};
 use trimtab_protocol::recompute::Recomputer;
 
 use crate::metastore::MetaStore;
@@ -34,4 +33,6 @@ pub struct CoordinatorConfig {
     pub policy: Box<dyn Fn() -> Box<dyn Policy> + Send + Sync>,
     /// Its compute threads and clock.
     pub platform: Platform,
+    /// The size at which hosts seal their records, for which their disks need room.
+    pub seal_bytes: u64,
 }

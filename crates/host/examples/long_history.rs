@@ -10,10 +10,11 @@ use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{BlobStore, File, FileClient, FileId, Kind, LocalDisk, Peer};
 use trimtab_checkpoint::saved::drop_log::StepDrops;
 use trimtab_checkpoint::saved::{Manifest, Shard, history};
+use trimtab_host::Machine;
 use trimtab_host::ManifestWriter;
 use trimtab_job::{Job, LayerRecord, StepRecord};
 use trimtab_net::{Endpoint, InMemory, Secret};
-use trimtab_protocol::{GenerationId, Head, Platform};
+use trimtab_protocol::{GenerationId, Head};
 
 const TOKENS: u64 = 1 << 22;
 const HOSTS: usize = 128;
@@ -88,9 +89,9 @@ fn advance(record: &mut StepRecord, job: &Job, noise: &mut Noise) {
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments = Vec::from_iter(std::env::args().skip(1));
     let (id, last_step): (JobId, u64) = (arguments[0].parse()?, arguments[1].parse()?);
-    let (steps_per_save, platform) = match arguments[2].parse()? {
-        0 => (STEPS_PER_SAVE, Platform::REAL),
-        steps_per_file => (steps_per_file, Platform { seal_bytes: 0, ..Platform::REAL }),
+    let (steps_per_save, machine) = match arguments[2].parse()? {
+        0 => (STEPS_PER_SAVE, Machine::REAL),
+        steps_per_file => (steps_per_file, Machine { seal_bytes: 0, ..Machine::REAL }),
     };
     let own = Peer { id: "own".parse()?, address: "".into() };
     let open = |folder| BlobStore::new(own.id.clone(), Arc::new(LocalDisk::new(PathBuf::from(folder))));
@@ -117,7 +118,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let generation = GenerationId { job: id, number: newest(Kind::Manifest)?.generation + 10 };
     let (mut saved_step, started) = (manifest.step, Instant::now());
     let head = Head { id: newest(Kind::Manifest)?.clone(), manifest, open_segments: Vec::new() };
-    let mut writer = ManifestWriter::new(&job, &generation, Some(&head), &copyset, &client, platform).await;
+    let mut writer = ManifestWriter::new(&job, &generation, Some(&head), &copyset, &client, machine).await;
     let (mut noise, mut manifests) = (Noise(blake3::Hasher::new().finalize_xof()), Vec::<FileId>::new());
     let (mut json_bytes, mut json_records, mut slowest_seconds) = (0, 0, 0.0_f64);
     while saved_step < last_step {

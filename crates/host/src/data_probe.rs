@@ -44,5 +44,5 @@ pub(crate) async fn read(host: &Host, Request { job, step }: Request) {
         }
         Ok::<_, JobError>(())
     };
-    let _ = host.config.platform.compute(read).await;
+    let _ = host.config.machine.platform.compute(read).await;
 }

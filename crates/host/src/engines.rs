@@ -15,7 +15,8 @@ use trimtab_engine_torch::{TorchEngine, support_files};
 use trimtab_job::{Job, SelfTest};
 use trimtab_model::Engine;
 use trimtab_model::torch::{Device, Kernels};
-use trimtab_protocol::{Fault, Platform};
+use trimtab_net::Platform;
+use trimtab_protocol::Fault;
 
 use crate::job_process::JobConfig;
 
@@ -66,7 +67,7 @@ impl Engines {
         let inspected = tokio::task::spawn_blocking(inspect).await.map_err(|_| Fault::Panicked)?;
         let (versions, environment, isolation) = inspected.map_err(Fault::Unsuitable)?;
 
-        let (threads, meter) = (config.info.threads, config.platform.memory_meter);
+        let (threads, meter) = (config.info.threads, config.machine.memory_meter);
         let host_limit_bytes = meter.map_or(config.info.memory_bytes, |meter| meter.limit_bytes);
         let memory_bytes = torch.memory_limit_bytes(host_limit_bytes);
         let limits = Limits { memory_bytes, cores: threads, cuda: torch.device == Device::Cuda };
@@ -80,7 +81,7 @@ impl Engines {
         let engine = Arc::new(engine.map_err(|error| Fault::Model(error.0))?);
         let processes = Arc::new(Processes {
             platform: format!("{versions} on {}", kind_of_processor(torch.kernels)),
-            digest: test_twice(config.platform, engine.clone()).boxed().shared(),
+            digest: test_twice(config.machine.platform, engine.clone()).boxed().shared(),
             sandbox,
             engine,
         });

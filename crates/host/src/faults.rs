@@ -1,8 +1,9 @@
 //! Turns the errors of a host's parts into the [`Fault`] that it reports to the leader.
 
 use trimtab_checkpoint::files::{BlobStoreError, FileError, Peer};
+use trimtab_net::Crashed;
 use trimtab_net::collectives::{MeshError, MeshErrorKind};
-use trimtab_protocol::{Crashed, Fault};
+use trimtab_protocol::Fault;
 use trimtab_train::TrainError;
 
 pub(super) fn crash_fault(_: Crashed) -> Fault {

@@ -25,8 +25,8 @@ use super::faults::{crash_fault, train_fault};
 use super::leader_link::LeaderLink;
 use super::vitals::{self, ComputeMeter};
 use super::{Host, saver::Saver};
+use crate::chunk_reader::{ChunkReader, ReadError};
 use trimtab_job::placement::SavePlan;
-use trimtab_protocol::replay::{ChunkReader, ReadError};
 use trimtab_protocol::{Assignment, Fault, Report};
 use trimtab_train::{Checkpoint, Checks, Compute, Resident, StepOutput, Trainer};
 
@@ -153,7 +153,7 @@ async fn train_and_save(
         checks: Checks {
             seed: assignment.mesh_id,
             confirm_step: assignment.confirm_step,
-            tamper: host.config.platform.tamper,
+            tamper: host.config.machine.tamper,
         },
     };
 
@@ -189,7 +189,7 @@ pub(super) async fn load(
     sources: &[Source],
     mut in_memory: BTreeMap<u32, Bytes>,
 ) -> Result<BTreeMap<u32, Bytes>, Fault> {
-    let reader = &ChunkReader::new(host.files.clone(), host.config.platform, job.clone());
+    let reader = &ChunkReader::new(host.files.clone(), host.config.machine.platform, job.clone());
     let mut reads = Vec::new();
     for source in sources {
         let candidate = in_memory.remove(&source.index);

@@ -7,6 +7,8 @@
 //! - It serves its files whether or not there is a leader.
 //! - A job loads, trains and saves in [`job_process`], which the host can kill. Only bounded replays of logs run here.
 
+mod checkup;
+mod chunk_reader;
 mod data_probe;
 mod disk_limit;
 mod drop_log;
@@ -15,7 +17,9 @@ mod faults;
 mod generation;
 pub mod job_process;
 mod leader_link;
+mod machine;
 mod manifest_writer;
+mod meter;
 mod python;
 mod recompute;
 mod replay_service;
@@ -40,13 +44,13 @@ use trimtab_net::collectives::MeshListener;
 use trimtab_net::{Acceptor, Endpoint, Purpose, Receiver, Sender};
 
 use trimtab_numerics::NUMERICS_VERSION;
-use trimtab_protocol::vitals::{Meter, send_with_pulses};
 use trimtab_protocol::{
-    GenerationId, Greeting, Hello, HostInfo, LastRank, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Platform,
-    Report, checkup,
+    GenerationId, Greeting, Hello, HostInfo, LastRank, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Report,
 };
 
+use crate::meter::{Meter, send_with_pulses};
 use job_process::{Host, JobConfig, JobProgram, Starter, Supervisor};
+pub use machine::{Machine, MemoryMeter};
 /// For the benchmark that writes a long history.
 #[doc(hidden)]
 pub use manifest_writer::ManifestWriter;
@@ -68,7 +72,7 @@ pub struct HostConfig {
     /// Its disk.
     pub disk: Arc<dyn Disk>,
     /// Its compute threads and clock.
-    pub platform: Platform,
+    pub machine: Machine,
     /// What it runs jobs' own code with.
     pub python: PythonConfig,
     /// What starts a job's process. Without it, as in the simulator, jobs run as tasks of this process.
@@ -77,13 +81,13 @@ pub struct HostConfig {
 
 /// Runs a host on `acceptor`, which `config.info` advertises, until the future is dropped.
 pub async fn serve(config: HostConfig, acceptor: Acceptor) {
-    let HostConfig { info, servers, endpoint, disk, platform, python, job_program } = config;
+    let HostConfig { info, servers, endpoint, disk, machine, python, job_program } = config;
     assert!(!servers.is_empty(), "a host needs the address of a server");
     let disk_meter = Meter::default();
     let metered = vitals::MeteredDisk { disk: disk.clone(), meter: disk_meter.clone() };
     let blob_store = BlobStore::new(info.peer.id.clone(), Arc::new(metered));
     let config =
-        JobConfig { info: info.clone(), endpoint: endpoint.clone(), disk: Some(disk), platform, python };
+        JobConfig { info: info.clone(), endpoint: endpoint.clone(), disk: Some(disk), machine, python };
     let (starter, mesh_listener) = (Starter { config, program: job_program }, MeshListener::default());
     let idle_time = Arc::new(recompute::IdleTime::new(starter.clone()));
     let mut supervisor =
@@ -127,8 +131,8 @@ async fn accept(
     starter: &Starter,
 ) {
     let files = FileClient::new(endpoint.clone(), Some(blob_store.clone()));
-    let JobConfig { platform, info, .. } = &starter.config;
-    let replay = Arc::new(replay_service::ReplayService::new(files.clone(), *platform, info.threads));
+    let JobConfig { machine, info, .. } = &starter.config;
+    let replay = Arc::new(replay_service::ReplayService::new(files.clone(), machine.platform, info.threads));
     let mut services = JoinSet::new();
     for number in 0.. {
         let call = acceptor.next().await;
@@ -139,10 +143,10 @@ async fn accept(
                 services.spawn(async { drop(serving.await) });
             }
             (Purpose::Checkup, connection) => {
-                let JobConfig { disk: Some(disk), platform, .. } = &starter.config else { continue };
-                let (endpoint, disk, platform) = (endpoint.clone(), disk.clone(), *platform);
+                let JobConfig { disk: Some(disk), machine, .. } = &starter.config else { continue };
+                let (endpoint, disk, machine) = (endpoint.clone(), disk.clone(), *machine);
                 services.spawn(async move {
-                    drop(checkup::serve(connection, number, &endpoint, &*disk, platform).await)
+                    drop(checkup::serve(connection, number, &endpoint, &*disk, machine).await)
                 });
             }
             (Purpose::Files, connection) => {

@@ -14,8 +14,9 @@ use trimtab_checkpoint::saved::{Contribution, Manifest, Shard, drop_log::StepDro
 use trimtab_job::placement::Chunks;
 use trimtab_job::{Job, StepRecord};
 use trimtab_numerics::NUMERICS_VERSION;
-use trimtab_protocol::{Assignment, Fault, GenerationId, Head, Platform};
+use trimtab_protocol::{Assignment, Fault, GenerationId, Head};
 
+use crate::Machine;
 use crate::drop_log::Appended;
 use crate::segments::Segments;
 
@@ -46,9 +47,9 @@ pub struct ManifestWriter {
 
 impl ManifestWriter {
     /// Continues the history from the saved step, with the hosts of `assignment` among its contributors.
-    pub async fn resume(assignment: &Assignment, files: &FileClient, platform: Platform) -> Self {
+    pub async fn resume(assignment: &Assignment, files: &FileClient, machine: Machine) -> Self {
         let Assignment { job, generation, head, copyset, .. } = assignment;
-        let mut writer = Self::new(job, generation, head.as_ref(), copyset, files, platform).await;
+        let mut writer = Self::new(job, generation, head.as_ref(), copyset, files, machine).await;
         for (member, &times_quarantined) in assignment.members.iter().zip(&assignment.times_quarantined) {
             let joined = Contribution { after_step: writer.manifest.step, times_quarantined };
             writer.manifest.contributors.entry(member.id.clone()).or_insert(joined);
@@ -63,13 +64,13 @@ impl ManifestWriter {
         head: Option<&Head>,
         copyset: &[Peer],
         files: &FileClient,
-        platform: Platform,
+        machine: Machine,
     ) -> Self {
         let fresh = || Manifest::before_first_step(NUMERICS_VERSION, job.fingerprint());
         let manifest = head.map_or_else(fresh, |head| head.manifest.clone());
         let inherited = head.iter().flat_map(|head| head.open_segments.clone()).collect();
         Self {
-            segments: Segments::resume(&manifest, inherited, copyset.to_vec(), files.clone(), platform).await,
+            segments: Segments::resume(&manifest, inherited, copyset.to_vec(), files.clone(), machine).await,
             job: job.clone(),
             generation: generation.clone(),
             manifest,

@@ -15,9 +15,10 @@ use trimtab_job::Job;
 use trimtab_model::Engine;
 use trimtab_net::{Connection, ConnectionError, Endpoint};
 use trimtab_protocol::recompute::{Answer, Recomputer, Request};
-use trimtab_protocol::{Fault, HostInfo, MESSAGE_BYTES_MAX, Platform};
+use trimtab_protocol::{Fault, HostInfo, MESSAGE_BYTES_MAX};
 use trimtab_train::{Checkpoint, Compute, TrainError, Trainer};
 
+use crate::Machine;
 use crate::faults::train_fault;
 use crate::generation::load;
 use crate::job_process::{FromJob, JobConfig, JobProgram, Starter, ToJob};
@@ -72,7 +73,7 @@ impl IdleTime {
 }
 
 /// What a server recomputes with. Its processes have one thread and no Python, so they run no job's own code.
-pub fn recomputer(endpoint: Endpoint, platform: Platform, program: Option<JobProgram>) -> Recomputer {
+pub fn recomputer(endpoint: Endpoint, machine: Machine, program: Option<JobProgram>) -> Recomputer {
     Arc::new(move |request, memory_bytes| {
         let info = HostInfo {
             peer: Peer { id: "verify".parse().expect("a valid id"), address: "".into() },
@@ -83,7 +84,7 @@ pub fn recomputer(endpoint: Endpoint, platform: Platform, program: Option<JobPro
             python: Default::default(),
         };
         let config =
-            JobConfig { info, endpoint: endpoint.clone(), disk: None, platform, python: Default::default() };
+            JobConfig { info, endpoint: endpoint.clone(), disk: None, machine, python: Default::default() };
         let program =
             program.clone().map(|program| JobProgram { memory_limit_bytes: memory_bytes, ..program });
         Box::pin(async move { in_a_process(&Starter { config, program }, request).await })

@@ -9,8 +9,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use trimtab_checkpoint::files::{BlobStoreError, FileClient, FileError, Replay, Source};
-use trimtab_protocol::Platform;
-use trimtab_protocol::replay::{ChunkReader, ReadError, decode_job};
+use trimtab_net::Platform;
+use trimtab_protocol::replay::decode_job;
+
+use crate::chunk_reader::{ChunkReader, ReadError};
 
 const REPLAYS_AT_ONCE_MAX: usize = 4;
 

@@ -70,7 +70,7 @@ pub(super) struct Saver<'a> {
 impl<'a> Saver<'a> {
     pub async fn start(host: &'a Host, assignment: &'a Assignment, communicator: Communicator) -> Self {
         let manifest_writer = match assignment.rank {
-            0 => Some(ManifestWriter::resume(assignment, &host.files, host.config.platform).await),
+            0 => Some(ManifestWriter::resume(assignment, &host.files, host.config.machine).await),
             _ => None,
         };
         Self {
@@ -103,9 +103,9 @@ impl<'a> Saver<'a> {
         let members = &self.assignment.members;
         let link_fault = |error| link_fault(members, &error);
         let StepOutput { step, chunks, gradients, summary, report } = output;
-        let platform = &self.host.config.platform;
-        if let Some(meter) = &platform.memory_meter {
-            (platform.tune_allocator)(step, meter);
+        let machine = &self.host.config.machine;
+        if let Some(meter) = &machine.memory_meter {
+            (machine.tune_allocator)(step, meter);
         }
         let is_saved = step == self.next_saved_after(self.saved_step);
         let (report, drops) = self.log_drops(report).await?;
@@ -223,7 +223,7 @@ impl<'a> Saver<'a> {
             (job.clone(), members.iter().map(|member| member.id.to_string()).collect());
         let closed = self.compute(async move { train::check_step(&job, summary, &ids, reports) }).await?;
         let (mut record, inline) = closed.map_err(|error| train_fault(members, error))?;
-        record.saved_at = (self.host.config.platform.unix_time_s)();
+        record.saved_at = (self.host.config.machine.platform.unix_time_s)();
         let writer = self.manifest_writer.as_mut().expect("only rank 0 gathers");
         writer.add_step(record, StepDrops { inline, parts }, chunk_hashes)?;
         Ok((shards, drop_logs))
@@ -274,7 +274,7 @@ impl<'a> Saver<'a> {
         &self,
         work: impl Future<Output = T> + Send + 'static,
     ) -> Result<T, Fault> {
-        self.host.config.platform.compute(work).await.map_err(crash_fault)
+        self.host.config.machine.platform.compute(work).await.map_err(crash_fault)
     }
 
     /// Gives up a file that the saved step `next` no longer needs. It stays until the one after that, so that `verify` can

@@ -12,7 +12,8 @@ use trimtab_checkpoint::files::{File, FileClient, FileId, Peer};
 use trimtab_checkpoint::saved::history::{self, Section};
 use trimtab_checkpoint::saved::{Manifest, Segment};
 use trimtab_history::sealed::{Sealed, seal};
-use trimtab_protocol::Platform;
+
+use crate::Machine;
 
 /// Sealing takes up to about three times the records' size, and the step beside it may need more than it has now.
 const SPARE_MEMORY_PER_SEALED_BYTE: u64 = 8;
@@ -22,7 +23,7 @@ const SEAL_BYTES_MIN: u64 = 1 << 20;
 /// The newest segments of one job.
 pub(super) struct Segments {
     client: FileClient,
-    platform: Platform,
+    machine: Machine,
     /// Where this generation's segments are.
     copyset: Vec<Peer>,
     /// Where those of earlier generations are.
@@ -40,11 +41,11 @@ impl Segments {
         inherited: BTreeMap<FileId, Vec<Peer>>,
         copyset: Vec<Peer>,
         client: FileClient,
-        platform: Platform,
+        machine: Machine,
     ) -> Self {
         let (open, absorbed) = (BTreeMap::new(), Vec::new());
         let mut this =
-            Self { client, platform, copyset, inherited, open, has_failed_to_seal: false, absorbed };
+            Self { client, machine, copyset, inherited, open, has_failed_to_seal: false, absorbed };
         let open = history::still_open(&manifest.records).iter().chain(history::still_open(&manifest.drops));
         let read = async |segment: &Segment| Some((segment.file.clone(), this.read(&segment.file).await?));
         this.open = join_all(Vec::from_iter(open.map(read))).await.into_iter().flatten().collect();
@@ -109,7 +110,7 @@ impl Segments {
         let replaced = contents.len();
         let earlier = contents.into_iter().rev().flat_map(history::entries);
         let records = Vec::from_iter(earlier.chain(records.iter().cloned()));
-        let why = match self.platform.compute(async move { seal(&records) }).await {
+        let why = match self.machine.platform.compute(async move { seal(&records) }).await {
             Ok(Ok(sealed)) => return Some((replaced, sealed)),
             Ok(Err(error)) => error.to_string(),
             Err(crash) => crash.to_string(),
@@ -121,10 +122,10 @@ impl Segments {
 
     fn seal_bytes(&self) -> u64 {
         let spare_bytes = self
-            .platform
+            .machine
             .memory_meter
             .map_or(u64::MAX, |meter| meter.limit_bytes.saturating_sub((meter.live_bytes)()));
-        (spare_bytes / SPARE_MEMORY_PER_SEALED_BYTE).max(SEAL_BYTES_MIN).min(self.platform.seal_bytes)
+        (spare_bytes / SPARE_MEMORY_PER_SEALED_BYTE).max(SEAL_BYTES_MIN).min(self.machine.seal_bytes)
     }
 
     fn replace(&mut self, segments: &mut Vec<Segment>, count: usize, file: &FileId, index: Option<Section>) {

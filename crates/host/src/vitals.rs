@@ -9,9 +9,11 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use trimtab_checkpoint::files::Disk;
 use trimtab_net::collectives::Mesh;
-use trimtab_protocol::vitals::{Meter, Ticker, VITALS_EVERY, Vitals};
+use trimtab_protocol::vitals::{VITALS_EVERY, Vitals};
 use trimtab_protocol::{GenerationId, Report};
 use trimtab_train::Compute;
+
+use crate::meter::{Meter, Ticker};
 
 /// Reports how a generation's work goes, for as long as it is polled.
 pub(super) async fn report(

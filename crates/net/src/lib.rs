@@ -3,7 +3,8 @@
 //! An [`Endpoint`] dials and listens on a [`Network`], which is [`Tcp`] in production and simulated in tests.
 //! Both ends of a new stream prove that they know the pool's [`Secret`], optionally inside TLS. The resulting
 //! [`Connection`] splits into a [`Sender`] and a [`Receiver`] of checksummed frames, each of which holds a
-//! typed message and a binary payload.
+//! typed message and a binary payload. [`collectives`] joins a job's hosts in a mesh, and a [`Platform`] keeps long work
+//! away from the threads that serve connections.
 
 pub mod collectives;
 mod connection;
@@ -14,6 +15,7 @@ mod frame;
 mod handshake;
 mod in_memory;
 mod network;
+mod platform;
 mod secret;
 
 pub use connection::Activity;
@@ -24,4 +26,5 @@ pub use frame::PAYLOAD_ALIGNMENT;
 pub use handshake::{PROTOCOL_VERSION, Purpose};
 pub use in_memory::InMemory;
 pub use network::{Listener, Network, Stream, Tcp};
+pub use platform::{Crashed, Platform};
 pub use secret::{BadSecret, Secret};

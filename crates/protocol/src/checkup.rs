@@ -3,23 +3,15 @@
 //!
 //! Invariant: a test only measures. The asker bounds how long it waits, and hanging up ends the test.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
-use trimtab_checkpoint::files::Disk;
-use trimtab_net::{Connection, ConnectionError, Endpoint, Purpose};
-
-use crate::Platform;
+use trimtab_net::{Endpoint, Purpose};
 
 /// The most that a test writes or sends. A disk's cache may take a few megabytes at any speed.
 pub const TEST_BYTES_MAX: usize = 16 << 20;
-const MESSAGE_BYTES_MAX: usize = 2 * TEST_BYTES_MAX;
-/// Long enough that the kernel's favour for a thread that has just woken does not count.
-const SPIN_FOR: Duration = Duration::from_millis(200);
-/// The scrubber removes a file with this ending, if a test leaves it behind.
-const SCRATCH_SUFFIX: &str = "checkup.partial";
+pub const MESSAGE_BYTES_MAX: usize = 2 * TEST_BYTES_MAX;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Test {
@@ -32,7 +24,7 @@ pub enum Test {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Request {
+pub enum Request {
     Run(Test),
     /// Send the payload back.
     Echo,
@@ -43,79 +35,4 @@ pub async fn ask(endpoint: &Endpoint, address: &str, test: Test) -> Option<f64> 
     let (mut sender, mut receiver) = endpoint.dial(address, Purpose::Checkup).await.ok()?.split();
     sender.send(&Request::Run(test), Bytes::new()).await.ok()?;
     receiver.receive(MESSAGE_BYTES_MAX).await.ok()?.0
-}
-
-/// Serves a connection that was made for [`Purpose::Checkup`]. Tests that overlap need different `number`s.
-pub async fn serve(
-    connection: Connection,
-    number: u64,
-    endpoint: &Endpoint,
-    disk: &dyn Disk,
-    platform: Platform,
-) -> Result<(), ConnectionError> {
-    let (mut sender, mut receiver) = connection.split();
-    let test = loop {
-        match receiver.receive(MESSAGE_BYTES_MAX).await? {
-            (Request::Echo, payload) => sender.send(&(), payload).await?,
-            (Request::Run(test), _) => break test,
-        }
-    };
-    let run = async {
-        match test {
-            Test::Link { peer, round_trips, bytes } => time_link(endpoint, &peer, round_trips, bytes).await,
-            Test::Disk { bytes } => time_disk(disk, &format!("{number}.{SCRATCH_SUFFIX}"), bytes).await,
-            Test::Processor { threads } => time_processor(platform, threads).await,
-        }
-    };
-    tokio::select! {
-        biased;
-        seconds = run => sender.send(&seconds, Bytes::new()).await,
-        hung_up = receiver.receive::<()>(0) => hung_up.map(drop),
-    }
-}
-
-/// Bytes that no file system or tunnel can compress.
-fn filler(length: usize) -> Bytes {
-    let mut bytes = vec![0; length.min(TEST_BYTES_MAX)];
-    blake3::Hasher::new().finalize_xof().fill(&mut bytes);
-    bytes.into()
-}
-
-async fn time_link(endpoint: &Endpoint, peer: &str, round_trips: usize, bytes: usize) -> Option<f64> {
-    let (mut sender, mut receiver) = endpoint.dial(peer, Purpose::Checkup).await.ok()?.split();
-    let (payload, began) = (filler(bytes), Instant::now());
-    for payload in std::iter::repeat_n(payload, round_trips) {
-        sender.send(&Request::Echo, payload).await.ok()?;
-        receiver.receive::<()>(MESSAGE_BYTES_MAX).await.ok()?;
-    }
-    Some(began.elapsed().as_secs_f64())
-}
-
-async fn time_disk(disk: &dyn Disk, name: &str, bytes: usize) -> Option<f64> {
-    let (content, began) = (filler(bytes), Instant::now());
-    let write = async {
-        disk.write(name, content).await?;
-        disk.sync(name).await?;
-        disk.sync_folder().await
-    };
-    let seconds = write.await.ok().map(|()| began.elapsed().as_secs_f64());
-    let _ = disk.remove(name).await;
-    seconds
-}
-
-async fn time_processor(platform: Platform, threads: usize) -> Option<f64> {
-    if !platform.compute_thread {
-        return Some(1.0);
-    }
-    let (clocks, compute_nice) = (platform.clocks, platform.compute_nice + trimtab_train::COMPUTE_NICE as u8);
-    let spin = move || async move {
-        let (wall, processor) = ((clocks.wall)(), (clocks.thread)());
-        while (clocks.wall)() < wall + SPIN_FOR {
-            std::hint::spin_loop();
-        }
-        ((clocks.thread)() - processor).div_duration_f64((clocks.wall)() - wall)
-    };
-    let spinners = (0..threads.max(1)).map(|_| Platform { compute_nice, ..platform }.compute(spin()));
-    let shares = futures::future::try_join_all(spinners).await.ok()?;
-    Some(shares.len() as f64 / shares.iter().sum::<f64>())
 }

@@ -1,7 +1,6 @@
-//! What hosts and the coordinator share: their messages, their heartbeats and the [`Platform`].
+//! The messages between hosts and the coordinator, and the calls that send a request and await its answer.
 //!
-//! Both reach the world only through a network, a disk, a metadata store and a [`Platform`], so that a
-//! simulator can run all of their code.
+//! It lets each of the two be built without the other.
 
 #![allow(
     missing_docs,
@@ -11,7 +10,6 @@
 pub mod checkup;
 pub mod data_probe;
 mod messages;
-mod platform;
 pub mod probe;
 mod python;
 pub mod recompute;
@@ -19,5 +17,4 @@ pub mod replay;
 pub mod vitals;
 
 pub use messages::*;
-pub use platform::{Crashed, MemoryMeter, Platform};
 pub use python::{CodeRefusal, PythonInfo};

@@ -1,83 +1,9 @@
-//! Reading the chunks of a saved step, by replay where they have a gradient log. Hosts and the leader both do it here.
-//!
-//! Invariant: it returns only bytes that have the hash which the manifest names.
-
-use std::sync::{Arc, OnceLock};
+//! The job that goes with a request to replay a gradient log. The file service passes it on as bytes.
 
 use bytes::Bytes;
-use trimtab_checkpoint::files::{Extent, FileClient, FileError, FileId, Source};
-use trimtab_engine_native::NativeEngine;
 use trimtab_job::Job;
-use trimtab_train::Replayer;
 
-use crate::{Crashed, Platform};
-
-/// Checking a smaller chunk takes less time than starting a thread for it.
-const BYTES_CHECKED_IN_PLACE: u64 = 1 << 20;
-
-/// Why a chunk could not be read.
-#[derive(Debug, thiserror::Error)]
-pub enum ReadError {
-    #[error("{1}")]
-    File(FileId, FileError),
-    #[error("the gradient log of chunk {0} does not replay to the hash that was saved")]
-    Diverges(u32),
-    #[error(transparent)]
-    Crashed(#[from] Crashed),
-}
-
-/// Reads one job's chunks. Cheap to clone.
-#[derive(Clone)]
-pub struct ChunkReader {
-    files: FileClient,
-    platform: Platform,
-    job: Arc<Job>,
-    /// Made on first use, since most jobs have no log.
-    replayer: Arc<OnceLock<Option<Replayer>>>,
-}
-
-impl ChunkReader {
-    pub fn new(files: FileClient, platform: Platform, job: Arc<Job>) -> Self {
-        Self { files, platform, job, replayer: Arc::default() }
-    }
-
-    /// Reads a chunk from the disks, unless `in_memory` is that very chunk.
-    pub async fn read(&self, source: Source, in_memory: Option<Bytes>) -> Result<Bytes, ReadError> {
-        let range = &source.snapshot.range;
-        let is_quick = source.log.is_empty() && range.end - range.start <= BYTES_CHECKED_IN_PLACE;
-        let reader = self.clone();
-        let read = async move {
-            match in_memory.filter(|bytes| blake3::hash(bytes) == source.hash) {
-                Some(bytes) => Ok(bytes),
-                None => reader.read_from_disks(&source).await,
-            }
-        };
-        if is_quick { read.await } else { self.platform.compute(read).await? }
-    }
-
-    async fn read_from_disks(&self, source: &Source) -> Result<Bytes, ReadError> {
-        let fetch = async |extent: &Extent| {
-            self.files.fetch_extent(extent).await.map_err(|error| ReadError::File(extent.file.clone(), error))
-        };
-        if source.log.is_empty() {
-            return fetch(&source.snapshot).await;
-        }
-        let snapshot =
-            if source.snapshot.range.is_empty() { None } else { Some(fetch(&source.snapshot).await?) };
-        let diverges = || ReadError::Diverges(source.index);
-        let make = || Replayer::new(&self.job, Arc::new(NativeEngine::new(self.job.native())));
-        let replayer =
-            self.replayer.get_or_init(|| (!self.job.runs_code()).then(make)).as_ref().ok_or_else(diverges)?;
-        let mut chunk = replayer.begin(source.index, snapshot.as_deref()).ok_or_else(diverges)?;
-        drop(snapshot);
-        for entry in &source.log {
-            chunk.apply(&fetch(entry).await?).ok_or_else(diverges)?;
-        }
-        Some(chunk.finish()).filter(|bytes| blake3::hash(bytes) == source.hash).ok_or_else(diverges)
-    }
-}
-
-/// A job as [`FileClient::replay`] takes it.
+/// A job as [`FileClient::replay`](trimtab_checkpoint::files::FileClient::replay) takes it.
 pub fn encode_job(job: &Job) -> Bytes {
     postcard::to_stdvec(job).expect("plain data always encodes").into()
 }

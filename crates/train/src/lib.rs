@@ -44,6 +44,6 @@ pub use error::TrainError;
 pub use exec::{COMPUTE_NICE, Clocks, Compute, TIMELINE_TARGET, TaskRunner};
 pub use report::{HostReport, StepSummary, check_step, read_drop_log};
 pub use sampling::Checks;
-pub use state::{Checkpoint, Recut, Replayer, Replaying, Resident};
+pub use state::{Checkpoint, Replayer, Replaying, Resident};
 pub use step::StepOutput;
 pub use trainer::Trainer;

@@ -7,9 +7,9 @@ use trimtab_checkpoint::files::Peer;
 use trimtab_coordinator as coordinator;
 use trimtab_coordinator::{CoordinatorConfig, Role};
 use trimtab_host as host;
-use trimtab_host::HostConfig;
-use trimtab_net::{Endpoint, Secret};
-use trimtab_protocol::{HostInfo, Platform};
+use trimtab_host::{HostConfig, Machine};
+use trimtab_net::{Endpoint, Platform, Secret};
+use trimtab_protocol::HostInfo;
 
 use super::client::Client;
 use super::disk::SimDisk;
@@ -23,6 +23,9 @@ const PLATFORM: Platform = Platform {
     compute_thread: false,
     compute_nice: 0,
     unix_time_s: || running().map_or(0.0, |life| life.world.now_s()),
+};
+const MACHINE: Machine = Machine {
+    platform: PLATFORM,
     clocks: trimtab_train::Clocks::STOPPED,
     tune_allocator: |_, _| (),
     release_thread_memory: || (),
@@ -56,7 +59,7 @@ pub async fn host(layout: Layout, network: SimNetwork, disk: SimDisk) {
             servers,
             endpoint,
             disk: Arc::new(disk),
-            platform: PLATFORM,
+            machine: MACHINE,
             python: Default::default(),
             job_program: None,
         },
@@ -76,11 +79,12 @@ pub async fn server(layout: Layout, network: SimNetwork, store: SimMetaStore, cl
         expected_hosts: life.world.roll(|rng| rng.pick(&[0, layout.host_count])),
         trains: true,
         memory_bytes: MEMORY_BYTES,
-        recomputer: host::recomputer(endpoint.clone(), PLATFORM, None),
+        recomputer: host::recomputer(endpoint.clone(), MACHINE, None),
         store: Arc::new(store),
         endpoint,
         policy: Box::new(|| Box::new(trimtab_coordinator::FairShare::default())),
         platform: PLATFORM,
+        seal_bytes: MACHINE.seal_bytes,
     };
     let (role, roles) = watch::channel(Role::default());
     futures::join!(coordinator::serve(config, acceptor, role), client.run(roles));

@@ -100,6 +100,23 @@ impl FileClient {
         self.call(peer, Request::Replay(sources, name.cloned()), job.clone()).await.map(drop)
     }
 
+    /// Reads a chunk of the encoded `job`. If it has a gradient log, the first of its holders that can replays it.
+    pub async fn fetch_chunk(&self, job: &Bytes, source: &Source) -> Result<Bytes, FileError> {
+        if source.log.is_empty() {
+            return self.fetch_extent(&source.snapshot).await;
+        }
+        let mut failure = FileError::NoCopy;
+        for peer in &source.snapshot.holders {
+            let request = Request::ReadReplayed(source.clone().nearest_first(peer));
+            failure = match self.call(peer, request, job.clone()).await {
+                Ok((_, bytes)) if blake3::hash(&bytes) == source.hash => return Ok(bytes),
+                Ok(_) => FileError::Refused(peer.id.clone(), BlobStoreError::Damaged),
+                Err(error) => error,
+            };
+        }
+        Err(failure)
+    }
+
     /// Has `peer` reread a file from its disk.
     pub async fn check(&self, peer: &Peer, id: &FileId) -> Result<(), FileError> {
         self.order(peer, Request::Check(id.clone())).await

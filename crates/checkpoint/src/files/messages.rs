@@ -33,6 +33,8 @@ pub(super) enum Request {
     Link(FileId, FileId),
     /// Replay these chunks of the job in the payload, and store them under the name, if there is one.
     Replay(Vec<Source>, Option<FileId>),
+    /// Replay this chunk of the job in the payload, and send it.
+    ReadReplayed(Source),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -15,7 +15,6 @@ mod source;
 pub use blob_store::{BlobStore, BlobStoreError, DiskListing, Held, JobWrites};
 pub use client::{FileClient, FileError};
 pub use disk::{Disk, LocalDisk, disk_reserve};
-pub(crate) use file::FileIdV2;
 pub use file::{File, FileId, Kind};
 pub use messages::Peer;
 pub use service::serve;

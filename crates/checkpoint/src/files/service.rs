@@ -75,6 +75,9 @@ async fn answer(
                 blob_store.put(&File::checked(&name, content).ok_or(BlobStoreError::Diverges)?).await?;
             }
         }
+        Request::ReadReplayed(source) => {
+            return Ok((Reply::Done, replay.replay(payload, vec![source]).await?));
+        }
         Request::Copy(id, holders) => {
             let file = client.fetch(&id, &holders).await.map_err(|_| BlobStoreError::Absent)?;
             blob_store.put(&file).await?;

@@ -59,6 +59,12 @@ impl Source {
         self.snapshot.holders.iter().filter(|peer| self.log.iter().all(|entry| entry.holders.contains(peer)))
     }
 
+    /// The same, for `reader` to try its own disk first.
+    pub fn nearest_first(mut self, reader: &Peer) -> Self {
+        self.extents_mut().for_each(|extent| extent.holders.sort_by_key(|holder| holder != reader));
+        self
+    }
+
     /// The same, to be read from one disk alone.
     pub fn only_from(&self, holder: &Peer) -> Self {
         let mut source = self.clone();

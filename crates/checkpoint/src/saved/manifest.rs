@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     GradientLog, Segment, drop_log,
-    format_2::ManifestV2,
     format_3::ManifestV3,
     history::{self, CHAIN_START},
 };
@@ -86,8 +85,18 @@ pub struct Manifest {
 
 /// A manifest that this version cannot read.
 #[derive(Debug, thiserror::Error)]
-#[error("{0} was saved in a format that this version of trimtab cannot read; use the version that wrote it")]
-pub struct ManifestError(String);
+pub enum ManifestError {
+    /// Its format is that of commit `ea8e7e9`.
+    #[error(
+        "{0} was saved in a format that is no longer read; trimtab at commit e16754d can export or fork it"
+    )]
+    TooOld(String),
+    /// A later version may have written it.
+    #[error(
+        "{0} was saved in a format that this version of trimtab cannot read; use the version that wrote it"
+    )]
+    Unknown(String),
+}
 
 impl Manifest {
     /// The empty manifest that precedes step 1.
@@ -118,12 +127,14 @@ impl Manifest {
     /// Reads what `to_file` wrote.
     pub fn from_file(file: &File) -> Result<Self, ManifestError> {
         let manifest = match postcard::take_from_bytes(file.bytes()) {
+            Ok((2, _)) => return Err(ManifestError::TooOld(file.id().to_string())),
             Ok((FORMAT, rest)) => postcard::from_bytes::<Self>(rest).ok(),
             Ok((3, rest)) => postcard::from_bytes::<ManifestV3>(rest).ok().map(Self::from),
-            Ok((2, rest)) => postcard::from_bytes::<ManifestV2>(rest).ok().map(Self::from),
             _ => None,
         };
-        manifest.filter(|it| it.step == file.id().step).ok_or_else(|| ManifestError(file.id().to_string()))
+        manifest
+            .filter(|it| it.step == file.id().step)
+            .ok_or_else(|| ManifestError::Unknown(file.id().to_string()))
     }
 
     /// The digest of the state.

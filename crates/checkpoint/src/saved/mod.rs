@@ -6,7 +6,6 @@ mod copies;
 pub mod drop_log;
 mod evidence;
 pub mod fork;
-mod format_2;
 mod format_3;
 mod gradient_log;
 pub mod history;

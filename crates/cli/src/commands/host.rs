@@ -9,8 +9,8 @@ use anyhow::Context;
 use rustix::thread::{CpuSet, sched_setaffinity};
 use trimtab_checkpoint::files::{LocalDisk, Peer};
 use trimtab_host as host;
-use trimtab_host::{HostConfig, PythonConfig};
-use trimtab_protocol::{HostInfo, Platform};
+use trimtab_host::{HostConfig, Machine, PythonConfig};
+use trimtab_protocol::HostInfo;
 
 use super::daemon::{Daemon, check_reachable, host_and_port, listen};
 use super::{block_on, job_process};
@@ -122,8 +122,8 @@ async fn serve(args: Args) -> Outcome {
     let capacity_bytes = args.disk_mib.map(|mib| mib.saturating_mul(1 << 20));
     let disk = LocalDisk::new(args.daemon.dir).with_capacity(capacity_bytes);
     let disk = Arc::new(disk.with_release(memory::release_thread_memory));
-    let platform = Platform { compute_nice: args.nice, ..Platform::REAL };
-    let config = HostConfig { info, servers: args.servers, endpoint, disk, platform, python, job_program };
+    let machine = Machine::REAL.with_nice(args.nice);
+    let config = HostConfig { info, servers: args.servers, endpoint, disk, machine, python, job_program };
     host::serve(config, acceptor).await;
     Ok(())
 }

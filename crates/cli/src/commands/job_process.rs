@@ -7,8 +7,8 @@ use std::process::Command;
 use crate::launcher::failure::Outcome;
 use crate::launcher::process::{allocator, cgroup, memory, parent_watch};
 use anyhow::Context;
+use trimtab_host::Machine;
 use trimtab_host::job_process::{JobProgram, Settings, end_over_limit, serve_parent};
-use trimtab_protocol::Platform;
 
 use crate::timeline;
 
@@ -34,12 +34,11 @@ pub async fn run() -> Outcome {
     memory::keep_between_steps();
     let prepare = |settings: &Settings| {
         timeline::name_process(settings.info.peer.id.as_str());
-        Platform {
-            compute_nice: settings.compute_nice,
+        Machine {
             tune_allocator: memory::after_step,
             release_thread_memory: memory::release_thread_memory,
             memory_meter: Some(allocator::enforce(settings.memory_limit_bytes, end_over_limit)),
-            ..Platform::REAL
+            ..Machine::REAL.with_nice(settings.compute_nice)
         }
     };
     Ok(serve_parent(prepare).await.context("only a host or a server can start this command")?)

@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use tokio::sync::watch;
+use trimtab_checkpoint::saved::history::SEAL_BYTES;
 use trimtab_coordinator as coordinator;
 use trimtab_coordinator::metastore::{Embedded, Etcd, EtcdMember, MetaStore};
 use trimtab_coordinator::{CoordinatorConfig, FairShare, Role};
+use trimtab_net::Platform;
 use trimtab_pool::{ApiConfig, ServeError, TlsFiles, Token};
-use trimtab_protocol::Platform;
 
 use super::daemon::{Daemon, await_port, check_reachable, host_and_port, listen};
 use super::job_process;
@@ -98,13 +99,14 @@ async fn serve(args: Args) -> Outcome {
         memory_bytes,
         recomputer: trimtab_host::recomputer(
             endpoint.clone(),
-            Platform { compute_nice: RECOMPUTE_NICE, ..Platform::REAL },
+            trimtab_host::Machine::REAL.with_nice(RECOMPUTE_NICE),
             Some(job_process::program(memory_bytes, None)),
         ),
         store: store.clone(),
         endpoint,
         policy: Box::new(|| Box::new(FairShare::default())),
         platform: Platform::REAL,
+        seal_bytes: SEAL_BYTES,
     };
     tracing::info!(
         "server {} serves {}, and hosts on {}",

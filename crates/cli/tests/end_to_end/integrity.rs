@@ -8,9 +8,9 @@ use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 use trimtab_checkpoint::files::{LocalDisk, Peer};
 use trimtab_checkpoint::sabotage::{NO_TAMPERING, Tamper, TamperSite};
-use trimtab_host::HostConfig;
+use trimtab_host::{HostConfig, Machine};
 use trimtab_net::{Endpoint, Tcp};
-use trimtab_protocol::{HostInfo, Platform};
+use trimtab_protocol::HostInfo;
 
 use crate::support::{PROGRAM, Workspace, digests, wait_for, wait_until};
 
@@ -35,7 +35,7 @@ fn start_faulty_host(workspace: &Workspace, tamper: Tamper) -> Runtime {
         servers: flag("--servers").split(',').map(str::to_owned).collect(),
         endpoint,
         disk: Arc::new(LocalDisk::new(workspace.path(FAULTY))),
-        platform: Platform { tamper, ..Platform::REAL },
+        machine: Machine { tamper, ..Machine::REAL },
         job_program: None,
         python: Default::default(),
     };

@@ -8,7 +8,6 @@ use serde_json::json;
 use crate::fork::suggested_fork;
 use crate::support::{Workspace, wait_until};
 
-const COMMITS: [&str; 2] = ["ea8e7e9", "e16754d"];
 /// The saved files name this folder, and their hashes cover the name.
 const DATA: &str = "/tmp/trimtab-ea8e7e9-data";
 
@@ -31,7 +30,7 @@ fn copy_folder(from: &Path, to: &Path) {
 /// Returns the workspace, whose `run` folder has the job, and the job's saved step.
 fn with_the_old_job(commit: &str) -> (Workspace, u64) {
     let staged = tempfile::tempdir_in("/tmp").unwrap();
-    copy_folder(&fixture(COMMITS[0]).join("data"), &staged.path().join("data"));
+    copy_folder(&fixture("ea8e7e9").join("data"), &staged.path().join("data"));
     // This fails if another test has put the same data there.
     let _ = fs::rename(staged.path().join("data"), DATA);
     let workspace = Workspace::new();
@@ -53,11 +52,7 @@ fn assert_exports_the_old_weights(workspace: &Workspace, job: &str, step: u64) {
 
 #[test]
 fn it_is_listed_verified_and_exported_but_never_resumed() {
-    COMMITS.into_iter().for_each(read_without_resuming);
-}
-
-fn read_without_resuming(commit: &str) {
-    let (workspace, step) = with_the_old_job(commit);
+    let (workspace, step) = with_the_old_job("e16754d");
     assert_eq!(workspace.run("steps old --dir run").len() as u64, step);
     let verified = &workspace.run("verify old --dir run")[0];
     assert_eq!((&verified["problems"], &verified["recomputed"]), (&json!([]), &json!(false)));
@@ -75,11 +70,7 @@ fn read_without_resuming(commit: &str) {
 
 #[test]
 fn a_fork_carries_it_over_to_this_version() {
-    COMMITS.into_iter().for_each(fork_to_this_version);
-}
-
-fn fork_to_this_version(commit: &str) {
-    let (workspace, step) = with_the_old_job(commit);
+    let (workspace, step) = with_the_old_job("e16754d");
     let last = step + 4;
     let command = suggested_fork(&workspace, &format!("run old/job.toml --dir run --set steps={last}"));
     let records = workspace.run(&format!("{command} --set save.keep_every=1"));
@@ -89,4 +80,27 @@ fn fork_to_this_version(commit: &str) {
     assert_exports_the_old_weights(&workspace, "old-fork1", step);
     let verified = &workspace.run("verify old-fork1 --dir run")[0];
     assert_eq!((&verified["problems"], &verified["recomputed"]), (&json!([]), &json!(true)));
+}
+
+#[test]
+fn a_format_that_is_no_longer_read_names_the_commit_that_reads_it_and_keeps_its_files() {
+    let (workspace, _) = with_the_old_job("ea8e7e9");
+    workspace.run("cluster up --dir run --hosts 1");
+    let names_the_commit = |text: &str| text.contains("commit e16754d can export");
+    for command in ["export old exported", "fork old"] {
+        let ended = workspace.try_run(&format!("{command} --dir run"));
+        assert!(names_the_commit(&ended.stderr), "{ended:?}");
+    }
+    wait_until("it to stall", || {
+        workspace.run("status old --dir run")[0]["reason"].as_str().is_some_and(names_the_commit)
+    });
+    workspace.run("submit job.toml --hosts 1 --set save.copies=1 --dir run");
+    workspace.run("cluster down --dir run");
+    for file in fs::read_dir(fixture("ea8e7e9").join("run/hosts/h0")).unwrap().flatten() {
+        let name = file.file_name().into_string().unwrap();
+        assert!(
+            name.starts_with("_pool") || workspace.path("run/hosts/h0").join(&name).exists(),
+            "{name} is gone"
+        );
+    }
 }

@@ -9,10 +9,9 @@
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use trimtab_balance::{DropRecord, LogRecord, RerouteRecord};
+use trimtab_balance::{DropRecord, LogRecord, RerouteRecord, decode_log};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::saved::drop_log::{Part, StepDrops};
-use trimtab_train::read_drop_log;
 
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::reading::{SavedStep, garbled};
@@ -160,5 +159,5 @@ impl SavedStep {
 }
 
 pub(super) fn decode(step: u64, bytes: &[u8]) -> Result<Vec<LogRecord>, LeaderError> {
-    read_drop_log(step, bytes).map_err(|error| garbled(step, error))
+    decode_log(step, bytes).map_err(|error| garbled(step, error))
 }

@@ -7,21 +7,20 @@
 //! - A request may be repeated, even after the parent has saved more steps, and makes one fork.
 //!
 //! The hosts that hold the parent's files link them under the fork's id, or replay its gradient log, so no
-//! state passes through the server. The exception is a step whose chunks an earlier version cut differently.
+//! state passes through the server.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::{FileId, Kind};
+use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::saved::fork::{Names, Share, inherit};
-use trimtab_checkpoint::saved::{Manifest, SHARD_BYTES_TARGET, Shard, history, pack_shards};
+use trimtab_checkpoint::saved::{Manifest, history};
 use trimtab_history::sealed;
 use trimtab_job::{ForkPoint, Job};
 use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::replay::encode_job;
-use trimtab_train::Recut;
 
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::reading::SavedStep;
@@ -128,13 +127,8 @@ impl Copier<'_> {
             let new = self.names.rename(file);
             links.push((std::mem::replace(file, new.clone()), new));
         };
-        match Recut::from_version(self.saved.job(), step.numerics) {
-            Some(recut) => manifest.shards = self.recut(recut).await?,
-            None => {
-                self.replay_logs().await;
-                manifest.shards.iter_mut().for_each(|shard| rename(&mut shard.file));
-            }
-        }
+        self.replay_logs().await;
+        manifest.shards.iter_mut().for_each(|shard| rename(&mut shard.file));
         let files: Vec<&mut FileId> = manifest.history_files_mut().collect();
         for (file, share) in files.into_iter().zip(shares) {
             if share == Share::Whole {
@@ -202,30 +196,5 @@ impl Copier<'_> {
                 ))),
             };
         stream::iter(Vec::from_iter(links.iter().map(complete))).buffered(FILES_AT_ONCE).try_collect().await
-    }
-
-    /// Stores the state in today's chunks, one shard at a time.
-    async fn recut(&self, mut recut: Recut) -> Result<Vec<Shard>, LeaderError> {
-        let (mut shards, mut chunks, mut chunk_bytes) = (Vec::new(), Vec::new(), 0);
-        while let Some(number) = recut.wanted() {
-            let complete = recut.push(self.saved.chunk(number).await?);
-            for (index, bytes) in complete.map_err(|error| LeaderError::Conflict(error.to_string()))? {
-                let hash = blake3::hash(&bytes);
-                chunk_bytes += bytes.len();
-                chunks.push((index, bytes, hash));
-            }
-            if chunk_bytes >= SHARD_BYTES_TARGET / 2 || recut.wanted().is_none() {
-                let to_file = |content| self.names.file(Kind::Shard, content);
-                for packed in Vec::from_iter(pack_shards(std::mem::take(&mut chunks), to_file)) {
-                    let changed =
-                        |_| LeaderError::Unavailable("a chunk changed in the server's memory".into());
-                    let (shard, file) = packed.map_err(changed)?;
-                    self.saved.leader.import_file(&file, self.copies).await?;
-                    shards.push(shard);
-                }
-                chunk_bytes = 0;
-            }
-        }
-        Ok(shards)
     }
 }

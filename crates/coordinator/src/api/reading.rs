@@ -9,12 +9,12 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::{File, FileId, Source};
+use trimtab_checkpoint::files::{BlobStoreError, File, FileError, FileId, Source};
 use trimtab_checkpoint::saved::history::Section;
 use trimtab_checkpoint::saved::{Manifest, Segment, history};
 use trimtab_history::{FormatError, sealed};
 use trimtab_job::Job;
-use trimtab_protocol::replay::{ChunkReader, ReadError};
+use trimtab_protocol::replay::encode_job;
 
 use crate::api::leader::{Leader, LeaderError, no_such_job};
 use crate::inventory::Inventory;
@@ -33,7 +33,8 @@ pub struct SavedStep {
     manifest: Arc<Manifest>,
     /// The job's newest manifest, if that is another.
     pub(super) newest: Option<Arc<Manifest>>,
-    reader: ChunkReader,
+    /// For the hosts that replay its gradient log, once a chunk has been asked for.
+    encoded_job: OnceLock<Bytes>,
     /// Of its chunks, once one has been asked for.
     sources: OnceLock<Vec<Source>>,
     _pin: Option<Pin>,
@@ -102,13 +103,16 @@ impl SavedStep {
     /// One chunk as it was after `step`.
     pub async fn read(&self, source: &Source, step: u64) -> Result<Bytes, LeaderError> {
         let what = || describe_chunks(self.job(), step, vec![source.index]);
-        self.reader.read(source.clone(), None).await.map_err(|error| match error {
-            ReadError::File(file, _) => self.missing(&file, &what()),
-            ReadError::Diverges(_) => LeaderError::Conflict(format!(
+        let job = self.encoded_job.get_or_init(|| encode_job(self.job()));
+        self.leader.term.files.fetch_chunk(job, source).await.map_err(|error| match error {
+            FileError::Refused(_, BlobStoreError::Diverges) => LeaderError::Conflict(format!(
                 "this version cannot replay the gradient log of {}; pause the job under the version that saved it",
                 what()
             )),
-            ReadError::Crashed(crash) => LeaderError::Unavailable(crash.to_string()),
+            _ => {
+                let scarcest = source.extents().min_by_key(|extent| extent.holders.len());
+                self.missing(&scarcest.unwrap_or(&source.snapshot).file, &what())
+            }
         })
     }
 
@@ -221,11 +225,7 @@ impl Leader {
         Ok(SavedStep {
             leader: self.clone(),
             inventory: inventory.into(),
-            reader: ChunkReader::new(
-                self.term.files.clone(),
-                self.term.config.platform,
-                record.submission.job.clone(),
-            ),
+            encoded_job: OnceLock::new(),
             sources: OnceLock::new(),
             submission: record.submission,
             id,
@@ -269,11 +269,7 @@ impl Leader {
         inventory.hosts.iter().all(|host| !host.gone.is_cancelled()).then(|| SavedStep {
             leader: self.clone(),
             inventory: inventory.clone(),
-            reader: ChunkReader::new(
-                self.term.files.clone(),
-                self.term.config.platform,
-                submission.job.clone(),
-            ),
+            encoded_job: OnceLock::new(),
             sources: OnceLock::new(),
             submission,
             id: id.clone(),

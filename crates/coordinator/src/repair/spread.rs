@@ -63,7 +63,7 @@ impl Spread {
             let unsealed = history::still_unsealed(&manifest.records);
             let bytes: u64 = unsealed.iter().map(|segment| segment.file.bytes).sum();
             let will_seal = files.snapshot.record.wants_hosts() && unsealed.len() < manifest.records.len();
-            let peak_bytes = if will_seal { bytes.max(term.config.platform.seal_bytes) } else { bytes };
+            let peak_bytes = if will_seal { bytes.max(term.config.seal_bytes) } else { bytes };
             for host in
                 manifest.records.last().map(|last| inventory.lasting_holders(&last.file)).unwrap_or_default()
             {

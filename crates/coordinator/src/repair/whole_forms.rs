@@ -55,8 +55,7 @@ pub(crate) async fn replay_on_holders(
 ) {
     let holders = source.snapshot.holders.iter().filter_map(|peer| inventory.host(&peer.id)).take(copies);
     join_all(holders.map(|host| async move {
-        let mut source = source.clone();
-        source.extents_mut().for_each(|extent| extent.holders.sort_by_key(|holder| *holder != host.peer));
+        let source = source.clone().nearest_first(&host.peer);
         let replay = term.files.replay(&host.peer, encoded_job, vec![source], Some(name));
         if let Some(Err(error)) = host.gone.run_until_cancelled(replay).await {
             tracing::debug!(file = %name, "a replay failed: {error}");

@@ -16,7 +16,7 @@ const SEAL_BYTES: u64 = 24 << 10;
 impl Cluster {
     async fn start_sealing_host(&mut self, index: usize, change: impl FnOnce(&mut HostConfig)) {
         self.start_odd_host(index, |config| {
-            config.platform.seal_bytes = SEAL_BYTES;
+            config.machine.seal_bytes = SEAL_BYTES;
             change(config);
         })
         .await;

@@ -17,11 +17,11 @@ use trimtab_coordinator::metastore::{Embedded, MetaStore};
 use trimtab_coordinator::{
     Claim, CoordinatorConfig, DesiredState, Grant, HostState, JobState, JobView, Leader, Offer, Policy, Role,
 };
-use trimtab_host::HostConfig;
+use trimtab_host::{HostConfig, Machine};
 use trimtab_job::{Job, JobSpec};
-use trimtab_net::{Endpoint, Purpose, Receiver, Secret, Sender, Tcp};
+use trimtab_net::{Endpoint, Platform, Purpose, Receiver, Secret, Sender, Tcp};
 use trimtab_numerics::NUMERICS_VERSION;
-use trimtab_protocol::{HostInfo, Platform};
+use trimtab_protocol::HostInfo;
 
 const STEPS: u64 = 12;
 /// Only so that a hang fails.
@@ -86,11 +86,12 @@ impl Cluster {
             expected_hosts: hosts.len(),
             trains: true,
             memory_bytes: u64::MAX,
-            recomputer: trimtab_host::recomputer(self.endpoint.clone(), Platform::REAL, None),
+            recomputer: trimtab_host::recomputer(self.endpoint.clone(), Machine::REAL, None),
             store,
             endpoint: self.endpoint.clone(),
             policy: Box::new(|| Box::new(EveryHost)),
             platform: Platform::REAL,
+            seal_bytes: Machine::REAL.seal_bytes,
         };
         let (role, mut roles) = watch::channel(Role::Electing);
         self.processes.push(AbortOnDropHandle::new(tokio::spawn(coordinator::serve(config, acceptor, role))));
@@ -131,7 +132,7 @@ impl Cluster {
             disk: Arc::new(LocalDisk::new(self.disk(index))),
             python: Default::default(),
             job_program: None,
-            platform: Platform::REAL,
+            machine: Machine::REAL,
         };
         change(&mut config);
         self.processes.push(AbortOnDropHandle::new(tokio::spawn(trimtab_host::serve(config, acceptor))));

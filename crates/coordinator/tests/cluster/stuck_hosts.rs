@@ -19,7 +19,7 @@ async fn a_job_goes_on_without_a_host_whose_computation_hangs() {
     let never = || loop {
         std::thread::park();
     };
-    cluster.start_odd_host(2, |config| config.platform.clocks.process = never).await;
+    cluster.start_odd_host(2, |config| config.machine.clocks.process = never).await;
     until(async || leader.hosts().len() == 3).await;
     leader.submit(&id(), "ada", cluster.job(0)).await.unwrap();
 

@@ -23,9 +23,10 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 use trimtab_checkpoint::files::{Disk, LocalDisk};
 use trimtab_net::{Connection, Endpoint, Receiver, Sender, Tcp};
-use trimtab_protocol::{HostInfo, MESSAGE_BYTES_MAX, Platform};
+use trimtab_protocol::{HostInfo, MESSAGE_BYTES_MAX};
 
 use super::{Channels, Death, HostEnds, JobConfig, channels, mesh_calls, work};
+use crate::Machine;
 use crate::PythonConfig;
 
 /// After either end has hung up, the process has this long to remove its temporary files and exit. It waits for no thread.
@@ -49,7 +50,7 @@ pub struct Settings {
     pub info: HostInfo,
     /// See [`JobProgram::memory_limit_bytes`].
     pub memory_limit_bytes: u64,
-    /// See [`Platform::compute_nice`].
+    /// See [`Machine::with_nice`].
     pub compute_nice: u8,
     folder: Option<PathBuf>,
     secret: String,
@@ -73,7 +74,7 @@ async fn start_and_relay(program: JobProgram, config: JobConfig, channels: Chann
     drop(command);
 
     let (secret, encrypt) = config.endpoint.credentials();
-    let (secret, compute_nice) = (secret.expose(), config.platform.compute_nice);
+    let (secret, compute_nice) = (secret.expose(), config.machine.platform.compute_nice);
     let JobConfig { info, python, .. } = config;
     let settings = Settings { info, memory_limit_bytes, compute_nice, folder, secret, encrypt, python };
     let (mut sender, receiver) = halves(stream);
@@ -115,18 +116,18 @@ fn death_by(status: ExitStatus) -> Death {
 }
 
 /// In the child: works for the host until that hangs up. `prepare` applies the settings to the process.
-pub async fn serve_parent(prepare: impl FnOnce(&Settings) -> Platform) -> io::Result<()> {
+pub async fn serve_parent(prepare: impl FnOnce(&Settings) -> Machine) -> io::Result<()> {
     let stream = UnixStream::from_std(net::UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?))?;
     let datagrams =
         UnixDatagram::from_std(net::UnixDatagram::from(io::stdout().as_fd().try_clone_to_owned()?))?;
     let (sender, mut receiver) = halves(stream);
     let (settings, _) = receiver.receive::<Settings>(MESSAGE_BYTES_MAX).await.map_err(io::Error::other)?;
-    let platform = prepare(&settings);
+    let machine = prepare(&settings);
     let Settings { info, folder, secret, encrypt, python, .. } = settings;
     let endpoint = Endpoint::new(Arc::new(Tcp), secret.parse().map_err(io::Error::other)?, encrypt);
-    let disk = folder.map(|folder| LocalDisk::new(folder).with_release(platform.release_thread_memory));
+    let disk = folder.map(|folder| LocalDisk::new(folder).with_release(machine.release_thread_memory));
     let disk = disk.map(|disk| Arc::new(disk) as Arc<dyn Disk>);
-    let config = JobConfig { info, endpoint: endpoint.clone(), disk, platform, python };
+    let config = JobConfig { info, endpoint: endpoint.clone(), disk, machine, python };
 
     let (HostEnds { orders, calls, messages }, channels) = channels();
     let take_calls = async {

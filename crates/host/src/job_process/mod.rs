@@ -23,12 +23,13 @@ use tokio::task::JoinHandle;
 use trimtab_checkpoint::files::Disk;
 use trimtab_net::{Connection, Endpoint};
 use trimtab_protocol::recompute::{Answer, Request};
-use trimtab_protocol::{Fault, GenerationId, HostInfo, OUTBOX_MESSAGES, Order, Platform, Report};
+use trimtab_protocol::{Fault, GenerationId, HostInfo, OUTBOX_MESSAGES, Order, Report};
 
 pub use child::{JobProgram, Settings, end_over_limit, serve_parent};
 pub(crate) use supervisor::Supervisor;
 pub(crate) use work::Host;
 
+use crate::Machine;
 use crate::PythonConfig;
 
 /// What a job's process works with.
@@ -38,7 +39,7 @@ pub(crate) struct JobConfig {
     pub endpoint: Endpoint,
     /// The host's disk. A process that a server starts has none.
     pub disk: Option<Arc<dyn Disk>>,
-    pub platform: Platform,
+    pub machine: Machine,
     pub python: PythonConfig,
 }
 

@@ -12,7 +12,6 @@ use tokio::time::{MissedTickBehavior, interval};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use trimtab_checkpoint::files::{BlobStore, FileClient};
 use trimtab_net::collectives::MeshListener;
-use trimtab_protocol::vitals::Meter;
 use trimtab_protocol::{BEATS_PER_TIMEOUT, CommitAck, Fault, GenerationId, OUTBOX_MESSAGES, Order};
 use trimtab_train::{Compute, Resident};
 
@@ -20,6 +19,7 @@ use super::{Channels, FromJob, JobConfig, MeshCall, ToJob};
 use crate::engines::Engines;
 use crate::faults::crash_fault;
 use crate::leader_link::LeaderLink;
+use crate::meter::Meter;
 use crate::vitals::MeteredDisk;
 use crate::{data_probe, generation, recompute};
 
@@ -50,7 +50,7 @@ impl Host {
             });
             self.threads.track_future(work(Compute { run_task, ..compute }))
         };
-        self.config.platform.train(self.config.info.threads, tracked).await.map_err(crash_fault)
+        self.config.machine.train(self.config.info.threads, tracked).await.map_err(crash_fault)
     }
 }
 

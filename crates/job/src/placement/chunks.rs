@@ -7,11 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crate::Job;
-use trimtab_model::{ChunkId, ChunkSize, ModelDescription};
-
-/// Up to this version all dense weights were one vector, cut into chunks of one size, each with AdamW's two moments.
-const LAST_VERSION_WITHOUT_STAGES: u32 = 3;
-const FLAT_CHUNK_PARAMETERS: usize = 1 << 14;
+use trimtab_model::{ChunkId, ModelDescription};
 
 /// The checkpoint chunks of one job.
 #[derive(Clone, Debug)]
@@ -64,25 +60,7 @@ impl Bucket {
 impl Chunks {
     /// The cut of `job`'s state.
     pub fn of(job: &Job) -> Self {
-        Self::new(job.description())
-    }
-
-    /// The cut of a step that was saved under `numerics`, which may be an earlier version of the arithmetic.
-    pub fn saved_under(job: &Job, numerics: u32) -> Self {
-        let mut description = job.description();
-        if numerics <= LAST_VERSION_WITHOUT_STAGES {
-            let dense = description.dense_parameters() as usize;
-            let sizes = (0..dense)
-                .step_by(FLAT_CHUNK_PARAMETERS)
-                .map(|start| FLAT_CHUNK_PARAMETERS.min(dense - start));
-            description.stages.iter_mut().for_each(|stage| stage.chunks.clear());
-            description.stages[0].chunks =
-                sizes.map(|parameters| ChunkSize { parameters, state_values: 3 * parameters }).collect();
-        }
-        Self::new(description)
-    }
-
-    fn new(description: ModelDescription) -> Self {
+        let description = job.description();
         let mut stage_starts = vec![(description.moe_layers() * description.experts) as u32];
         for (stage, chunks) in description.stages.iter().map(|stage| stage.chunks.len()).enumerate() {
             stage_starts.push(stage_starts[stage] + chunks as u32);

@@ -12,7 +12,7 @@ use std::sync::{Arc, Weak};
 use axum::http::StatusCode;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use trimtab_protocol::Platform;
+use trimtab_net::Platform;
 
 use super::error::ApiError;
 use crate::api::User;

@@ -120,7 +120,7 @@ pub(super) async fn contents(saved: &Arc<SavedStep>, file: ExportFile) -> Result
 }
 
 fn weights(saved: Arc<SavedStep>) -> Result<Contents, ApiError> {
-    let chunks = Chunks::saved_under(saved.job(), saved.manifest().numerics);
+    let chunks = Chunks::of(saved.job());
     let runs = export_runs(saved.job(), &chunks).map_err(ApiError::internal)?;
     let read = move |(number, range)| {
         let (saved, chunks) = (saved.clone(), chunks.clone());

@@ -3,7 +3,6 @@
 //! Every host has the same controllers. A chunk's weights and optimizer state exist at its owner alone.
 
 mod owned;
-mod recut;
 mod replay;
 mod resident;
 mod scales;
@@ -17,7 +16,6 @@ use tokio::sync::mpsc;
 use trimtab_balance::Controller;
 use trimtab_model::ChunkGradient;
 
-pub use recut::Recut;
 pub use replay::{Replayer, Replaying};
 pub use resident::Resident;
 pub(crate) use scales::GradientScales;

@@ -8,7 +8,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use mimalloc::MiMalloc;
-use trimtab_protocol::MemoryMeter;
+use trimtab_host::MemoryMeter;
 
 /// Smaller changes are collected in a counter that few threads share, so that threads do not contend for one.
 const LARGE_BYTES: i64 = 64 << 10;

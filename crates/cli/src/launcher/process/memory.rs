@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use trimtab_protocol::MemoryMeter;
+use trimtab_host::MemoryMeter;
 
 /// `mi_option_purge_delay`, which the bindings do not name. Cargo.toml pins the version that numbers it so.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;

@@ -1,0 +1,62 @@
+//! What a host's work needs of its machine, apart from the network and the disk. The simulator supplies its own.
+
+use trimtab_checkpoint::sabotage::{NO_TAMPERING, Tamper};
+use trimtab_checkpoint::saved::history::SEAL_BYTES;
+use trimtab_net::{Crashed, Platform};
+use trimtab_train::{Clocks, Compute};
+
+/// A host's threads, clocks and memory.
+#[derive(Clone, Copy, Debug)]
+pub struct Machine {
+    /// Its compute threads and the date.
+    pub platform: Platform,
+    /// What the step measures its time and this host's speed with. They never reach a result.
+    pub clocks: Clocks,
+    /// Called after each step, with its number, so that the allocator can keep or give back free memory.
+    pub tune_allocator: fn(u64, &MemoryMeter),
+    /// Called by a thread that has read or written a file, and may now be idle for long.
+    pub release_thread_memory: fn(),
+    /// How a fault test makes this host's hardware faulty.
+    pub tamper: Tamper,
+    /// Records are sealed once they take this much. Tests lower it, so that a short job has sealed files.
+    pub seal_bytes: u64,
+    /// Only a job's own process has one.
+    pub memory_meter: Option<MemoryMeter>,
+}
+
+/// Reads what this process's allocator has counted.
+#[derive(Clone, Copy, Debug)]
+pub struct MemoryMeter {
+    /// The most that the process may hold. The allocator ends it if it asks for more.
+    pub limit_bytes: u64,
+    /// What it holds now.
+    pub live_bytes: fn() -> u64,
+}
+
+impl Machine {
+    /// A real one.
+    pub const REAL: Self = Self {
+        platform: Platform::REAL,
+        clocks: Clocks::REAL,
+        tune_allocator: |_, _| (),
+        release_thread_memory: || (),
+        tamper: NO_TAMPERING,
+        seal_bytes: SEAL_BYTES,
+        memory_meter: None,
+    };
+
+    /// This machine, with compute threads of that nice value.
+    pub fn with_nice(self, compute_nice: u8) -> Self {
+        Self { platform: Platform { compute_nice, ..self.platform }, ..self }
+    }
+
+    /// [`Platform::compute`], for a trainer with so many compute threads.
+    pub(crate) async fn train<T: Send + 'static, Work: Future<Output = T> + Send + 'static>(
+        self,
+        threads: usize,
+        work: impl FnOnce(Compute) -> Work,
+    ) -> Result<T, Crashed> {
+        let threads = if self.platform.compute_thread { threads } else { 0 };
+        self.platform.compute(work(Compute { threads, clocks: self.clocks, ..Compute::default() })).await
+    }
+}
