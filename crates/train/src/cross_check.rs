@@ -23,19 +23,16 @@ use trimtab_numerics::wire::{CopyShape, WorkingCopy};
 use crate::TrainError;
 use crate::batch::Batch;
 use crate::error::{TaskError, garbled};
-use crate::exec::{Kind, Phase, Priority, Task, URGENT, decode, encode};
+use crate::exec::{Address, Phase, Priority, SamplePiece, Task, URGENT, decode, encode};
 use crate::replicas::LoadedExpert;
 use crate::sampling::token_chunk::Replay;
 use crate::sampling::{Results, Sample, Taken, TakenSamples, Unit, expert_chunk};
 
 /// One thread can keep up with the samples of this many.
 const THREADS_PER_REVIEW: usize = 32;
-/// The first index of a message says which host it is for: the one that checks, or the one that decides.
+/// A message's `hop` says which host it is for: the one that checks, or the one that decides.
 const TO_SECOND: usize = 0;
 const TO_THIRD: usize = 1;
-/// The others are the sample's number, and that of the piece of its input.
-const NUMBER: usize = 1;
-const PIECE: usize = 2;
 
 /// A sample's unit and results, which come with the last piece of its input.
 type Header = Option<(Unit, Results)>;
@@ -61,8 +58,8 @@ pub(crate) async fn run(batch: &Batch<'_>, TakenSamples(mut taken): TakenSamples
             match taken.recv().await.unwrap_or(Taken::End) {
                 Taken::Piece { first_token, input } => {
                     let message = under_way.entry(first_token).or_insert_with(|| ring.begin(TO_SECOND));
-                    peers.send(next, Kind::Sample, *message, vec![encode(&Header::None), input])?;
-                    message[PIECE] += 1;
+                    peers.send(next, Address::Sample(*message), vec![encode(&Header::None), input])?;
+                    message.piece += 1;
                 }
                 Taken::Sample(sample) => {
                     let begun = match sample.unit {
@@ -70,7 +67,7 @@ pub(crate) async fn run(batch: &Batch<'_>, TakenSamples(mut taken): TakenSamples
                         Unit::ExpertChunk { .. } => None,
                     };
                     let message = begun.unwrap_or_else(|| ring.begin(TO_SECOND));
-                    let _ = sizes.send((message[NUMBER], sample.bytes()));
+                    let _ = sizes.send((message.number, sample.bytes()));
                     ring.send(message, sample).await?;
                 }
                 Taken::End => break,
@@ -79,7 +76,7 @@ pub(crate) async fn run(batch: &Batch<'_>, TakenSamples(mut taken): TakenSamples
         ring.end(TO_SECOND)
     };
     let note_one_settled = move |(number, size)| async move {
-        peers.receive(next, Kind::SampleSettled, [TO_SECOND, number, 0]).await?;
+        peers.receive(next, Address::SampleSettled { number }).await?;
         batch.sampling.unsettled_bytes.send_modify(|bytes| *bytes -= size);
         Ok::<_, TrainError>(())
     };
@@ -105,12 +102,12 @@ struct Ring<'a> {
 }
 
 impl Ring<'_> {
-    /// The indices of the next sample's first message.
-    fn begin(&self, hop: usize) -> [usize; 3] {
-        [hop, self.sent[hop].fetch_add(1, Relaxed), 0]
+    /// The address of the next sample's first message.
+    fn begin(&self, hop: usize) -> SamplePiece {
+        SamplePiece { hop, number: self.sent[hop].fetch_add(1, Relaxed), piece: 0 }
     }
 
-    async fn send(&self, message: [usize; 3], sample: Sample) -> Result<(), TrainError> {
+    async fn send(&self, message: SamplePiece, sample: Sample) -> Result<(), TrainError> {
         let Sample { unit, input, expert, results, .. } = sample;
         let context = self.batch.context;
         self.verify_weights(expert.clone()).await?;
@@ -119,11 +116,11 @@ impl Ring<'_> {
             let pack = move || expert.copy.difference_from(None).map_err(TaskError::from);
             parts.push(context.pool.run(task(URGENT), pack).await.map_err(|error| error.on(context.rank))?);
         }
-        self.batch.peers.send(self.next, Kind::Sample, message, parts)
+        self.batch.peers.send(self.next, Address::Sample(message), parts)
     }
 
     fn end(&self, hop: usize) -> Result<(), TrainError> {
-        self.batch.peers.send(self.next, Kind::Sample, self.begin(hop), Vec::new())
+        self.batch.peers.send(self.next, Address::Sample(self.begin(hop)), Vec::new())
     }
 
     fn holds_weights(&self, rank: usize, unit: Unit) -> bool {
@@ -150,15 +147,17 @@ impl Ring<'_> {
             threads.div_ceil(THREADS_PER_REVIEW)
         });
         let receive = move |number| async move {
-            let parts = peers.receive(self.previous, Kind::Sample, [hop, number, 0]).await?;
+            let parts =
+                peers.receive(self.previous, Address::Sample(SamplePiece { hop, number, piece: 0 })).await?;
             Ok((!parts.is_empty()).then_some(((number, parts), number + 1)))
         };
         let settle = move |(number, parts)| async move {
-            if let Some(disputed) = self.review([hop, number, 0], parts, reviews).await? {
+            if let Some(disputed) = self.review(SamplePiece { hop, number, piece: 0 }, parts, reviews).await?
+            {
                 self.send(self.begin(TO_THIRD), disputed).await?;
             }
             if hop == TO_SECOND {
-                peers.send(self.previous, Kind::SampleSettled, [hop, number, 0], Vec::new())?;
+                peers.send(self.previous, Address::SampleSettled { number }, Vec::new())?;
             }
             Ok(())
         };
@@ -168,7 +167,7 @@ impl Ring<'_> {
     /// Computes a sample again, given its first message. Returns it if the next rank must decide.
     async fn review(
         &self,
-        message: [usize; 3],
+        message: SamplePiece,
         parts: Vec<Bytes>,
         reviews: &Semaphore,
     ) -> Result<Option<Sample>, TrainError> {
@@ -204,7 +203,7 @@ impl Ring<'_> {
     /// Plays a token chunk's pieces as they come. It takes no turn, since it waits for the first host most of the time.
     async fn keep_pace(
         &self,
-        mut message: [usize; 3],
+        mut message: SamplePiece,
         first: Bytes,
     ) -> Result<((Unit, Results), Vec<Bytes>, u32), TrainError> {
         let (arrived, mut to_play) = mpsc::unbounded_channel();
@@ -216,9 +215,9 @@ impl Ring<'_> {
                 if let Some(header) = header {
                     return Ok((header, pieces));
                 }
-                message[PIECE] += 1;
+                message.piece += 1;
                 (header, piece) =
-                    self.open(&self.batch.peers.receive(self.previous, Kind::Sample, message).await?)?;
+                    self.open(&self.batch.peers.receive(self.previous, Address::Sample(message)).await?)?;
             }
         };
         let play = self.play(stream::poll_fn(move |context| to_play.poll_recv(context)).boxed());

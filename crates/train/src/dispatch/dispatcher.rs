@@ -15,7 +15,7 @@ use super::{GATE_BYTES, Header};
 use crate::TrainError;
 use crate::batch::{Batch, TokenChunk};
 use crate::error::{TaskError, garbled};
-use crate::exec::{Kind, Phase, encode};
+use crate::exec::{Address, Phase, Place, encode};
 use crate::routing::DispatchPlan;
 
 /// Rows lie scattered over buffers far larger than the cache, so they are fetched this many assignments ahead.
@@ -23,7 +23,7 @@ const ROWS_AHEAD: usize = 16;
 
 /// It lives from a layer's forward pass to its backward pass.
 pub(crate) struct Dispatcher {
-    indices: [usize; 3],
+    at: Place,
     routes: Arc<Routes>,
 }
 
@@ -77,8 +77,8 @@ impl Dispatcher {
         let misfit = || garbled(batch.schedule.routing_leader(layout.partition_of(microbatch), layer));
         let (routes, messages, routed, chunks) = permuted.ok_or_else(misfit)?;
 
-        let dispatcher = Self { indices: [microbatch, layer, 0], routes: Arc::new(routes) };
-        dispatcher.send(batch, Kind::Dispatch, messages.into_iter().map(Some).collect())?;
+        let dispatcher = Self { at: Place { microbatch, layer }, routes: Arc::new(routes) };
+        dispatcher.send(batch, Address::Dispatch(dispatcher.at), messages.into_iter().map(Some).collect())?;
         dispatcher.account(batch, &chunks, routed);
         Ok((dispatcher, chunks))
     }
@@ -103,29 +103,39 @@ impl Dispatcher {
             chunks.iter_mut().for_each(|chunk| chunk.rows = Vec::new());
             (messages, chunks)
         };
-        let task = batch.urgent(self.indices[0], Phase::Exchange, "permute");
+        let task = batch.urgent(self.at.microbatch, Phase::Exchange, "permute");
         let (messages, chunks) = batch.context.pool.run(task, permute).await;
-        self.send(batch, Kind::OutputGradients, messages).map(|()| chunks)
+        self.send(batch, Address::OutputGradients(self.at), messages).map(|()| chunks)
     }
 
     pub async fn outputs(&self, batch: &Batch<'_>) -> Result<Returned, TrainError> {
-        self.receive(batch, Kind::Combine, self.routes.format.bytes()).await
+        self.receive(batch, Address::Combine(self.at), self.routes.format.bytes()).await
     }
 
     pub async fn input_gradients(&self, batch: &Batch<'_>) -> Result<Returned, TrainError> {
-        self.receive(batch, Kind::InputGradients, self.routes.format.bytes() + GATE_BYTES).await
+        self.receive(batch, Address::InputGradients(self.at), self.routes.format.bytes() + GATE_BYTES).await
     }
 
     /// `messages` is by `ep_rank`.
-    fn send(&self, batch: &Batch, kind: Kind, messages: Vec<Option<Vec<Bytes>>>) -> Result<(), TrainError> {
+    fn send(
+        &self,
+        batch: &Batch,
+        address: Address,
+        messages: Vec<Option<Vec<Bytes>>>,
+    ) -> Result<(), TrainError> {
         let mut addressed: Vec<_> = self.routes.ranks.iter().zip(messages).collect();
         // Everyone starts with the host after themselves, so that no host is everyone's first.
         addressed.rotate_left(batch.context.holders.coordinates[batch.context.rank].ep_rank + 1);
         let mut addressed = addressed.into_iter().filter_map(|(&rank, parts)| Some((rank as usize, parts?)));
-        addressed.try_for_each(|(rank, parts)| batch.peers.send(rank, kind, self.indices, parts))
+        addressed.try_for_each(|(rank, parts)| batch.peers.send(rank, address, parts))
     }
 
-    async fn receive(&self, batch: &Batch<'_>, kind: Kind, row_bytes: usize) -> Result<Returned, TrainError> {
+    async fn receive(
+        &self,
+        batch: &Batch<'_>,
+        address: Address,
+        row_bytes: usize,
+    ) -> Result<Returned, TrainError> {
         let Routes { plan, permutation, ranks, .. } = &*self.routes;
         let used = || {
             ranks
@@ -134,8 +144,7 @@ impl Dispatcher {
                 .zip(&permutation.destinations)
                 .filter(|(_, it)| !it.runs.is_empty())
         };
-        let receiving: Vec<_> =
-            used().map(|(rank, _)| batch.peers.receive(rank, kind, self.indices)).collect();
+        let receiving: Vec<_> = used().map(|(rank, _)| batch.peers.receive(rank, address)).collect();
         let messages = try_join_all(receiving).await?;
         let mut by_run = vec![Bytes::new(); plan.runs.len()];
         for ((rank, destination), parts) in used().zip(messages) {
@@ -150,7 +159,7 @@ impl Dispatcher {
     }
 
     fn account(&self, batch: &Batch, chunks: &[TokenChunk], routed: AssignmentSum) {
-        let (Routes { permutation, top_k, chunk_tokens, .. }, layer) = (&*self.routes, self.indices[1]);
+        let (Routes { permutation, top_k, chunk_tokens, .. }, layer) = (&*self.routes, self.at.layer);
         let has_allowance = batch.layout.partitions > 1
             && batch.context.job.spec.balance.capacity_scope == CapacityScope::Partition;
         let reason = if has_allowance { DropReason::Allowance } else { DropReason::Capacity };

@@ -24,7 +24,7 @@ use super::{GATE_BYTES, Header};
 use crate::TrainError;
 use crate::batch::{Batch, Direction, Microbatch};
 use crate::error::{TaskError, garbled};
-use crate::exec::{Kind, Phase};
+use crate::exec::{Address, Phase, Place};
 use crate::replicas::{LoadedExpert, add_packed_gradient, pack_gradient};
 use crate::routing::Shadow;
 use crate::sampling::{ExpertChunk, Sampling};
@@ -100,16 +100,16 @@ impl Experts {
         microbatch: Microbatch,
         layer: usize,
     ) -> Result<Self, TrainError> {
-        let (context, indices) = (batch.context, [microbatch.number, layer, 0]);
+        let (context, at) = (batch.context, Place { microbatch: microbatch.number, layer });
         let receive = async |rank| {
-            let parts = batch.peers.receive(rank, Kind::Dispatch, indices).await?;
+            let parts = batch.peers.receive(rank, Address::Dispatch(at)).await?;
             Inbound::open(rank, parts, context.format, context.model().experts).ok_or_else(|| garbled(rank))
         };
         let holders = &batch.schedule.token_holders[microbatch.number];
         let mut inbound = try_join_all(holders.iter().map(|holder| receive(holder.rank))).await?;
         let shadows = std::mem::take(&mut inbound[0].header.shadows);
-        lend(batch, indices, &shadows).await?;
-        let segments = segments(batch, indices, &inbound).await?;
+        lend(batch, at, &shadows).await?;
+        let segments = segments(batch, at, &inbound).await?;
 
         let work = Arc::new(Work {
             engine: context.engine.clone(),
@@ -134,13 +134,13 @@ impl Experts {
     /// Receives the output gradients, and sends the input gradients back. Afterwards the sums of the experts that this
     /// host holds include all of this microbatch, wherever it was computed.
     pub async fn backward(self, batch: &Batch<'_>) -> Result<(), TrainError> {
-        let (work, indices) = (self.work.clone(), [self.microbatch.number, self.layer, 0]);
+        let (work, at) = (self.work.clone(), self.place());
         let receive = async |inbound: &Inbound| {
             if inbound.header.runs.is_empty() {
                 return Ok(InboundGradients::default());
             }
             match <[Bytes; 2]>::try_from(
-                batch.peers.receive(inbound.rank, Kind::OutputGradients, indices).await?,
+                batch.peers.receive(inbound.rank, Address::OutputGradients(at)).await?,
             ) {
                 Ok([d_outputs, gates])
                     if d_outputs.len() == inbound.inputs.len()
@@ -181,11 +181,16 @@ impl Experts {
                 .for_each(|(holder, run)| replies[*holder].push(rows.split_to(run.len() * row_bytes)));
             processed.merge(sum);
         }
-        let kind = if matches!(direction, Direction::Forward) { Kind::Combine } else { Kind::InputGradients };
+        let reply =
+            if matches!(direction, Direction::Forward) { Address::Combine } else { Address::InputGradients };
         for (inbound, parts) in self.work.inbound.iter().zip(replies).filter(|(_, parts)| !parts.is_empty()) {
-            batch.peers.send(inbound.rank, kind, [self.microbatch.number, self.layer, 0], parts)?;
+            batch.peers.send(inbound.rank, reply(self.place()), parts)?;
         }
         Ok(processed)
+    }
+
+    fn place(&self) -> Place {
+        Place { microbatch: self.microbatch.number, layer: self.layer }
     }
 
     /// Returns the gradients of the shadows to their lenders, and takes in those of the experts that this host lent.
@@ -197,8 +202,7 @@ impl Experts {
             let packed = context.pool.run(task, move || pack_gradient(&sums.take(0))).await;
             batch.peers.send(
                 lender,
-                Kind::ShadowGradient,
-                [microbatch, self.layer, segment.number as usize],
+                Address::ShadowGradient { at: self.place(), expert: segment.number },
                 vec![packed],
             )?;
         }
@@ -206,7 +210,7 @@ impl Experts {
             let borrower = context.ranks_of(context.group())[shadow.borrower_ep_rank as usize] as usize;
             let parts = batch
                 .peers
-                .receive(borrower, Kind::ShadowGradient, [microbatch, self.layer, shadow.expert as usize])
+                .receive(borrower, Address::ShadowGradient { at: self.place(), expert: shadow.expert })
                 .await?;
             let expert = batch.model.experts(self.layer).await[&shadow.expert].clone();
             let add = move || {
@@ -220,7 +224,7 @@ impl Experts {
 
 async fn lend(
     batch: &Batch<'_>,
-    [microbatch, layer, _]: [usize; 3],
+    at @ Place { microbatch, layer }: Place,
     shadows: &[Shadow],
 ) -> Result<(), TrainError> {
     let (context, held) = (batch.context, batch.model.experts(layer).await);
@@ -234,8 +238,7 @@ async fn lend(
         let weights = weights.map_err(|error| error.on(context.rank))?;
         batch.peers.send(
             borrower as usize,
-            Kind::ShadowWeights,
-            [microbatch, layer, shadow.expert as usize],
+            Address::ShadowWeights { at, expert: shadow.expert },
             vec![weights],
         )?;
     }
@@ -245,7 +248,7 @@ async fn lend(
 /// The segments that the dispatch messages make up, by expert, each with its weights.
 async fn segments(
     batch: &Batch<'_>,
-    [microbatch, layer, _]: [usize; 3],
+    at @ Place { microbatch, layer }: Place,
     inbound: &[Inbound],
 ) -> Result<Vec<Arc<Segment>>, TrainError> {
     let mut runs: BTreeMap<u32, Vec<(usize, Range<usize>)>> = BTreeMap::new();
@@ -262,10 +265,8 @@ async fn segments(
             Some(expert) => (expert.clone(), None),
             None => {
                 let lender = context.holder(context.group(), layer, number as usize);
-                let parts = batch
-                    .peers
-                    .receive(lender, Kind::ShadowWeights, [microbatch, layer, number as usize])
-                    .await?;
+                let parts =
+                    batch.peers.receive(lender, Address::ShadowWeights { at, expert: number }).await?;
                 let shape = CopyShape {
                     parameters: context.model().expert.parameters,
                     is_exact: context.job.spec.rounds_nothing(),

@@ -1,6 +1,6 @@
 //! The messages of one pass over a batch.
 //!
-//! Invariant: a message is named by its pass, its kind and its indices, and between two hosts no name is used twice.
+//! Invariant: a message is named by its pass and its [`Address`], and between two hosts no name is used twice.
 //! So a host may wait for any message at any time, whatever else has arrived. Messages to itself take the same form.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -9,36 +9,9 @@ use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 use trimtab_net::collectives::{Communicator, Tag};
 
-use super::TIMELINE_TARGET;
+use super::{Address, TIMELINE_TARGET};
 use crate::TrainError;
 use crate::error::garbled;
-
-/// What a message is. The comments give its indices.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Kind {
-    /// Bucket, level of the tree, batch.
-    Weights,
-    Gradients,
-    /// Microbatch, layer, round.
-    Bias,
-    Counts,
-    /// Microbatch, layer, and how many such messages came before.
-    Demand,
-    Plan,
-    Rerouted,
-    /// Microbatch, layer.
-    Room,
-    Dispatch,
-    Combine,
-    OutputGradients,
-    InputGradients,
-    /// Microbatch, layer, expert.
-    ShadowWeights,
-    ShadowGradient,
-    /// Whether it is for the second host or the third, its number, and the piece of it.
-    Sample,
-    SampleSettled,
-}
 
 #[derive(Clone)]
 pub(crate) struct Peers {
@@ -49,9 +22,9 @@ pub(crate) struct Peers {
     pub tamper: Option<Tamper>,
 }
 
-/// Damages a message before it is sent. It is given the receiver, the kind and the indices.
+/// Damages a message before it is sent. It is given the receiver and the address.
 #[cfg(test)]
-pub(crate) type Tamper = std::sync::Arc<dyn Fn(usize, Kind, [usize; 3], &mut Vec<Bytes>) + Send + Sync>;
+pub(crate) type Tamper = std::sync::Arc<dyn Fn(usize, Address, &mut Vec<Bytes>) + Send + Sync>;
 
 impl Peers {
     pub fn new(communicator: Communicator) -> Self {
@@ -83,35 +56,24 @@ impl Peers {
     }
 
     /// Queues a message, and returns at once.
-    pub fn send(
-        &self,
-        to: usize,
-        kind: Kind,
-        indices: [usize; 3],
-        parts: Vec<Bytes>,
-    ) -> Result<(), TrainError> {
+    pub fn send(&self, to: usize, address: Address, parts: Vec<Bytes>) -> Result<(), TrainError> {
         #[cfg(test)]
         let parts = self.tamper.iter().fold(parts, |mut parts, tamper| {
-            tamper(to, kind, indices, &mut parts);
+            tamper(to, address, &mut parts);
             parts
         });
-        let tag = self.tag(kind, indices);
+        let tag = address.tag(self.pass);
         if to != self.rank() {
-            tracing::trace!(target: TIMELINE_TARGET, name = ?kind, sent = flow_id(self.rank(), to, tag));
+            tracing::trace!(target: TIMELINE_TARGET, name = <&str>::from(address), sent = flow_id(self.rank(), to, tag));
         }
         Ok(self.communicator.send(to, tag, parts)?)
     }
 
-    pub async fn receive(
-        &self,
-        from: usize,
-        kind: Kind,
-        indices: [usize; 3],
-    ) -> Result<Vec<Bytes>, TrainError> {
-        let tag = self.tag(kind, indices);
+    pub async fn receive(&self, from: usize, address: Address) -> Result<Vec<Bytes>, TrainError> {
+        let tag = address.tag(self.pass);
         let parts = self.communicator.receive(from, tag).await?;
         if from != self.rank() {
-            tracing::trace!(target: TIMELINE_TARGET, name = ?kind, received = flow_id(from, self.rank(), tag));
+            tracing::trace!(target: TIMELINE_TARGET, name = <&str>::from(address), received = flow_id(from, self.rank(), tag));
         }
         Ok(parts)
     }
@@ -120,17 +82,12 @@ impl Peers {
     pub async fn receive_value<Value: DeserializeOwned>(
         &self,
         from: usize,
-        kind: Kind,
-        indices: [usize; 3],
+        address: Address,
     ) -> Result<Value, TrainError> {
-        match &self.receive(from, kind, indices).await?[..] {
+        match &self.receive(from, address).await?[..] {
             [part] => decode(from, part),
             _ => Err(garbled(from)),
         }
-    }
-
-    fn tag(&self, kind: Kind, indices: [usize; 3]) -> Tag {
-        Tag { sequence: self.pass, kind: kind as u8, indices: indices.map(|index| index as u32) }
     }
 }
 

@@ -29,7 +29,7 @@ pub(crate) use packed::{add_packed_gradient, pack_gradient};
 use crate::TrainError;
 use crate::context::Context;
 use crate::error::{TaskError, garbled};
-use crate::exec::{Kind, Peers, Phase, Priority, Task, URGENT};
+use crate::exec::{Address, Peers, Phase, Priority, Task, TreeEdge, URGENT};
 use trimtab_job::placement::Bucket;
 
 /// No host can compute until the first stage and the first experts have arrived, so each of them has the links to itself.
@@ -122,13 +122,13 @@ impl Replicas {
     ) -> Result<Vec<Source>, TrainError> {
         let routes = &self.routes[bucket.index()];
         for level in (0..LEVELS).rev() {
-            let indices = |edge: &Edge| [bucket.index(), level, edge.number];
+            let address = |edge: &Edge| Address::Weights(on_tree(bucket, level, edge));
             for edge in &routes.children[level] {
                 let parts = edge.chunks.iter().map(|chunk| differences[chunk].1.clone()).collect();
-                peers.send(edge.peer, Kind::Weights, indices(edge), parts)?;
+                peers.send(edge.peer, address(edge), parts)?;
             }
             for edge in &routes.parents[level] {
-                let parts = peers.receive(edge.peer, Kind::Weights, indices(edge)).await?;
+                let parts = peers.receive(edge.peer, address(edge)).await?;
                 if parts.len() != edge.chunks.len() {
                     return Err(garbled(edge.peer));
                 }
@@ -215,11 +215,10 @@ impl Replicas {
             let pack =
                 move || sums.iter().map(|((sums, index), _)| pack_gradient(&sums.take(*index))).collect();
             let parts = context.pool.run(task("pack gradients"), pack).await;
-            peers.send(edge.peer, Kind::Gradients, [bucket.index(), level, edge.number], parts)
+            peers.send(edge.peer, Address::Gradients(on_tree(bucket, level, edge)), parts)
         };
         let receive = async |level, edge: &Edge| {
-            let parts =
-                peers.receive(edge.peer, Kind::Gradients, [bucket.index(), level, edge.number]).await?;
+            let parts = peers.receive(edge.peer, Address::Gradients(on_tree(bucket, level, edge))).await?;
             let sums = sums_of(edge).await;
             let add = move || {
                 let add = |(((sums, index), parameters), part): (
@@ -299,4 +298,8 @@ impl Source {
             }
         }
     }
+}
+
+fn on_tree(bucket: Bucket, level: usize, edge: &Edge) -> TreeEdge {
+    TreeEdge { bucket: bucket.index(), level, batch: edge.number }
 }

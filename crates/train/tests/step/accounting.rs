@@ -1,7 +1,7 @@
 //! Each assignment is processed exactly once or logged as dropped, or else the step is refused.
 
 use super::*;
-use crate::exec::Kind;
+use crate::exec::{Address, Place};
 
 /// A row of [`JOB`] on the wire: a byte of its token's index, a scale, and 20 values of 8 bits.
 const ROW_BYTES: usize = 23;
@@ -15,20 +15,19 @@ async fn a_row_lost_or_repeated_in_any_exchange_gets_the_step_refused() {
     ];
     // Each message, with its part that holds rows and their size.
     let messages = [
-        (Kind::Dispatch, 3, ROW_BYTES),
-        (Kind::Combine, 0, ROW_BYTES),
-        (Kind::OutputGradients, 0, ROW_BYTES),
-        (Kind::InputGradients, 0, ROW_BYTES + 4),
+        (Address::Dispatch as fn(Place) -> Address, 3, ROW_BYTES),
+        (Address::Combine, 0, ROW_BYTES),
+        (Address::OutputGradients, 0, ROW_BYTES),
+        (Address::InputGradients, 0, ROW_BYTES + 4),
     ];
     let fixture = Fixture::new(&["parallelism.expert_parallel_size=3"]);
-    for ((kind, part, row_bytes), place) in messages
-        .into_iter()
-        .flat_map(|it| [[0, 0, 0], [0, 1, 0], [1, 0, 0], [1, 1, 0]].map(|place| (it, place)))
-    {
+    for ((kind, part, row_bytes), place) in messages.into_iter().flat_map(|it| {
+        [(0, 0), (0, 1), (1, 0), (1, 1)].map(|(microbatch, layer)| (it, Place { microbatch, layer }))
+    }) {
         for (number, damage) in damages.into_iter().enumerate() {
             let mut cluster = fixture.start(3, 0, None).await;
-            cluster.trainers[1].peers.tamper = Some(Arc::new(move |to, sent, indices, parts| {
-                if (to, sent, indices) == (0, kind, place) {
+            cluster.trainers[1].peers.tamper = Some(Arc::new(move |to, sent, parts| {
+                if (to, sent) == (0, kind(place)) {
                     let mut rows = parts[part].to_vec();
                     damage(&mut rows, row_bytes);
                     parts[part] = rows.into();
@@ -37,7 +36,8 @@ async fn a_row_lost_or_repeated_in_any_exchange_gets_the_step_refused() {
             let error = cluster.step().await.err();
             assert!(
                 matches!(error, Some(TrainError::Refused(_))),
-                "damage {number} in {kind:?} {place:?} gave {error:?}"
+                "damage {number} in {:?} gave {error:?}",
+                kind(place)
             );
         }
     }

@@ -28,8 +28,10 @@ async fn a_step_that_is_redone_finds_the_gradient_that_fine_scales_do() {
         let mut cluster = fixture.start(2, 0, None).await;
         let passes = Arc::new(parking_lot::Mutex::new(0));
         let counted = passes.clone();
-        cluster.trainers[0].peers.tamper = Some(Arc::new(move |to, kind, indices, _| {
-            *counted.lock() += usize::from((to, kind, indices) == (0, exec::Kind::Dispatch, [0; 3]));
+        cluster.trainers[0].peers.tamper = Some(Arc::new(move |to, address, _| {
+            *counted.lock() += usize::from(
+                (to, address) == (0, exec::Address::Dispatch(exec::Place { microbatch: 0, layer: 0 })),
+            );
         }));
         norms.push(cluster.step().await.unwrap().record.gradient_norm);
         assert_eq!(*passes.lock(), 2, "{precision}");

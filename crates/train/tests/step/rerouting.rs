@@ -88,7 +88,8 @@ async fn a_step_that_fills_no_expert_is_the_same_as_if_it_could_drop() {
         [&[][..], &[REROUTE]].map(|more| Fixture::new(&[&["balance.capacity_factor=2.0"], more].concat()));
     let mut cluster = rerouting.start(3, 0, None).await;
     for trainer in &mut cluster.trainers {
-        trainer.peers.tamper = Some(Arc::new(|_, kind, _, _| assert_ne!(kind, crate::exec::Kind::Rerouted)));
+        trainer.peers.tamper =
+            Some(Arc::new(|_, address, _| assert!(!matches!(address, exec::Address::Rerouted { .. }))));
     }
     assert_eq!(cluster.finish().await, dropping.digests(3).await);
 }

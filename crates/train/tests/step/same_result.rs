@@ -192,8 +192,8 @@ async fn tokens_stay_in_their_group() {
         let mut cluster = Fixture::new(&[PARTITIONS[0], PARTITIONS[1], &size]).start(4, 0, None).await;
         let reached = Arc::new(parking_lot::Mutex::new(std::collections::BTreeSet::new()));
         let noted = reached.clone();
-        cluster.trainers[1].peers.tamper = Some(Arc::new(move |to, kind, _, _| {
-            noted.lock().extend((kind == exec::Kind::Dispatch).then_some(to));
+        cluster.trainers[1].peers.tamper = Some(Arc::new(move |to, address, _| {
+            noted.lock().extend(matches!(address, exec::Address::Dispatch(_)).then_some(to));
         }));
         cluster.step().await.unwrap();
         assert_eq!(reached.lock().len(), hosts_reached);

@@ -1,0 +1,101 @@
+//! The name of each message of a pass.
+//!
+//! Invariant: different addresses have different tags.
+
+use trimtab_net::collectives::Tag;
+
+/// One microbatch at one MoE layer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Place {
+    pub microbatch: usize,
+    pub layer: usize,
+}
+
+/// One batch of a bucket's chunks, on one level of the tree between their owners and their replicas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct TreeEdge {
+    pub bucket: usize,
+    pub level: usize,
+    pub batch: usize,
+}
+
+/// One piece of a sampled unit's input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct SamplePiece {
+    /// Whether it is for the second host or the third.
+    pub hop: usize,
+    pub number: usize,
+    pub piece: usize,
+}
+
+/// What a message is, and which one of its kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
+pub(crate) enum Address {
+    Weights(TreeEdge),
+    Gradients(TreeEdge),
+    Bias {
+        at: Place,
+        round: usize,
+    },
+    Counts {
+        at: Place,
+        round: usize,
+    },
+    Demand {
+        at: Place,
+        is_rerouted: bool,
+    },
+    /// `order` counts the routing leader's earlier orders to this token holder.
+    Plan {
+        at: Place,
+        order: usize,
+    },
+    /// The answer to that order.
+    Rerouted {
+        at: Place,
+        order: usize,
+    },
+    Room(Place),
+    Dispatch(Place),
+    Combine(Place),
+    OutputGradients(Place),
+    InputGradients(Place),
+    ShadowWeights {
+        at: Place,
+        expert: u32,
+    },
+    ShadowGradient {
+        at: Place,
+        expert: u32,
+    },
+    Sample(SamplePiece),
+    SampleSettled {
+        number: usize,
+    },
+}
+
+impl Address {
+    pub(super) fn tag(self, pass: u64) -> Tag {
+        let on_tree = |edge: TreeEdge| [edge.bucket, edge.level, edge.batch];
+        let within = |at: Place, index| [at.microbatch, at.layer, index];
+        let (kind, indices) = match self {
+            Self::Weights(edge) => (0, on_tree(edge)),
+            Self::Gradients(edge) => (1, on_tree(edge)),
+            Self::Bias { at, round } => (2, within(at, round)),
+            Self::Counts { at, round } => (3, within(at, round)),
+            Self::Demand { at, is_rerouted } => (4, within(at, is_rerouted.into())),
+            Self::Plan { at, order } => (5, within(at, order)),
+            Self::Rerouted { at, order } => (6, within(at, order)),
+            Self::Room(at) => (7, within(at, 0)),
+            Self::Dispatch(at) => (8, within(at, 0)),
+            Self::Combine(at) => (9, within(at, 0)),
+            Self::OutputGradients(at) => (10, within(at, 0)),
+            Self::InputGradients(at) => (11, within(at, 0)),
+            Self::ShadowWeights { at, expert } => (12, within(at, expert as usize)),
+            Self::ShadowGradient { at, expert } => (13, within(at, expert as usize)),
+            Self::Sample(SamplePiece { hop, number, piece }) => (14, [hop, number, piece]),
+            Self::SampleSettled { number } => (15, [0, number, 0]),
+        };
+        Tag { sequence: pass, kind, indices: indices.map(|index| index as u32) }
+    }
+}
