@@ -139,13 +139,6 @@ def same_as_one_host(history):
         )
 
 
-def partitions(job):
-    """How many equal parts of the batch have an allowance of their own. A job with several names its `capacity_scope`."""
-    if setting(job, "balance", "capacity_scope", None) != "partition":
-        return 1
-    return SPECS[shape(job)]["tokens_per_step"] // SPECS[shape(job)]["parallelism"]["partition_tokens"]
-
-
 def capacity_of(job, record, layer):
     share = Fraction(record["tokens"] * setting(job, "model", "top_k", 2), len(layer["demand"]))
     factor = setting(job, "balance", "capacity_factor", 1.25)
@@ -153,16 +146,9 @@ def capacity_of(job, record, layer):
 
 
 def excess(job, record, layer):
-    """The least and the most that each expert may drop, from the job file alone.
-
-    With one capacity, both are its demand beyond that. With allowances, an expert that drops has taken at least one of them in full.
-    """
-    if (capacity := capacity_of(job, record, layer)) == math.inf:
-        return [(0, 0)] * len(layer["demand"])
-    return [
-        (max(0, demand - capacity), max(0, demand - capacity // partitions(job)))
-        for demand in layer["demand"]
-    ]
+    """Each expert's demand beyond its capacity, from the job file alone."""
+    capacity = capacity_of(job, record, layer)
+    return [max(0, demand - capacity) for demand in layer["demand"]]
 
 
 def reroutes(job):
@@ -171,10 +157,10 @@ def reroutes(job):
 
 def overflow_is_due(job, record, layer):
     """An expert that takes rerouted assignments may fill up and refuse its own, so only the least is known of those."""
-    least, most = map(sum, zip(*excess(job, record, layer)))
-    if reroutes(job) and most > 0:
-        return least <= layer["dropped"] + layer["rerouted"]
-    return least <= layer["dropped"] <= most and layer["rerouted"] == 0
+    due = sum(excess(job, record, layer))
+    if reroutes(job) and due > 0:
+        return due <= layer["dropped"] + layer["rerouted"]
+    return layer["dropped"] == due and layer["rerouted"] == 0
 
 
 def tokens_add_up(history):
@@ -197,11 +183,9 @@ def drops_match_log(history):
             for index, layer in enumerate(record["layers"]):
                 counts = [listed.pop(f"{index}/{expert}", 0) for expert in range(len(layer["demand"]))]
                 due &= sum(counts) == layer["dropped"]
-                due &= reroutes(job) or all(
-                    least <= count <= most for count, (least, most) in zip(counts, excess(job, record, layer))
-                )
+                due &= reroutes(job) or counts == excess(job, record, layer)
             same = marks.setdefault(call["path"], drop_log["mark"]) == drop_log["mark"]
-            explained = set(drop_log["reasons"]) <= {"allowance" if partitions(job) > 1 else "capacity"}
+            explained = set(drop_log["reasons"]) <= {"capacity"}
             yield same and due and not listed and explained and drop_log["repeats"] == 0, call["path"]
 
 
@@ -223,10 +207,9 @@ def rerouting_is_exact(history):
                 )
                 offered = [own + more for own, more in zip(layer["demand"], received)]
                 refused = [one + other for one, other in zip(sent, dropped)]
-                bounds = excess(job, record, {"demand": offered})
                 due &= sum(sent) == sum(received) == layer["rerouted"]
-                due &= all(least <= count <= most for count, (least, most) in zip(refused, bounds))
-                if reroutes(job) and layer["dropped"] and partitions(job) == 1:
+                due &= refused == excess(job, record, {"demand": offered})
+                if reroutes(job) and layer["dropped"]:
                     with_room = sum(count < capacity_of(job, record, layer) for count in offered)
                     due &= with_room < setting(job, "model", "top_k", 2)
             yield due, call["path"]

@@ -196,7 +196,6 @@ def heavy_drops_in_unequal_groups(cluster):
         "balance.count_lag=0",
         "balance.capacity_factor=0.8",
         "balance.overflow=drop",
-        "balance.capacity_scope=batch",
     ]
     cluster.submit("job", *settings, "parallelism.expert_parallel_size=2")
     cluster.until("job", lambda status: status["saved_step"] >= 110)
@@ -247,7 +246,6 @@ def drops_come_and_go(cluster, *more):
         "balance.count_lag=0",
         "balance.capacity_factor=1.6",
         "balance.overflow=drop",
-        "balance.capacity_scope=batch",
         *more,
     ]
     cluster.submit("job", *settings, "parallelism.expert_parallel_size=2")

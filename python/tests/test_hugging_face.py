@@ -137,10 +137,11 @@ def test_a_published_model_trains_alike_on_1_and_5_hosts_and_exports(cluster, ro
 
 def test_a_job_starts_from_another_jobs_kept_step_on_any_number_of_hosts(cluster, spec, trained, root):
     trained.export(root / "step-20", step=20)
-    by_job = cluster.submit(spec, hosts=2, set={"steps": 3, "init": {"job": "trained", "step": 20}})
-    by_path = cluster.submit(spec, hosts=3, set={"steps": 3, "init.path": root / "step-20"})
-    assert by_job.wait(timeout=600).status().digest == by_path.wait(timeout=600).status().digest
-    assert by_job.steps().loss[1] < trained.steps().loss[1] - 0.3
+    on_two, on_three = (
+        cluster.submit(spec, hosts=hosts, set={"steps": 3, "init.path": root / "step-20"}) for hosts in (2, 3)
+    )
+    assert on_two.wait(timeout=600).status().digest == on_three.wait(timeout=600).status().digest
+    assert on_two.steps().loss[1] < trained.steps().loss[1] - 0.3
 
 
 def test_a_running_job_exports_a_whole_step(cluster, spec, tmp_path):
@@ -192,7 +193,7 @@ def test_bad_input_names_the_key_or_file(cluster, spec, trained, root, tmp_path)
         ({"init.path": root / "trained", "data.path": root / "other"}, "another tokenizer"),
         ({"init.path": root / "cut"}, "model.safetensors cannot be read"),
         ({"init.path": shutil.copytree(root / "trained", tmp_path / "outside")}, "--data-root"),
-        ({"init": {"job": "trained", "step": 11}}, "step 11 is not kept"),
+        ({"init": {"job": "trained", "step": 11}}, "`init.job` no longer exists"),
     ]:
         with pytest.raises(trimtab.BadInput, match=complaint):
             cluster.submit(spec, set=keys)

@@ -15,6 +15,7 @@ import sys
 import sysconfig
 import textwrap
 import time
+import tomllib
 import urllib.error
 import urllib.request
 import venv
@@ -207,19 +208,17 @@ def test_hostile_code_reaches_nothing_and_fails_alone(make_lab):
 
     # The others go through the HTTP API with this one's job file, so that no client has to build them.
     honest = mallory.submit(lab.job_with(MODEL, "honest", **{"torch.memory_mib": 1500}))
-    job_file = lab.request(mallory, f"/v1/jobs/{honest.id}/report")[1]["job_file"]
+    saved = tomllib.loads(lab.request(mallory, f"/v1/jobs/{honest.id}/report")[1]["job_file"])
     assert lab.request(bo, f"/v1/jobs/{honest.id}/report")[0] == 403
+    probe, digest = saved["torch"].pop("probe"), saved["model"].pop("digest")
     for name, (source, _) in sources.items():
-        body = {"id": name, "job_file": job_file, "code": pack(source)}
-        status, refusal = lab.request(mallory, "/v1/jobs", body)
+        saved["torch"]["timeout_seconds"] = 30 if name == "loops" else 600
+        job_file = "\n".join(trimtab._job_file.settings(saved | {"steps": 1000}))
+        body = {"id": name, "job_file": job_file, "code": pack(source), "probe": probe}
+        forged = body | {"job_file": f'{job_file}\nmodel.digest = "{digest}"'}
+        status, refusal = lab.request(mallory, "/v1/jobs", forged)
         assert status == 422 and "model.digest" in str(refusal)
-        digest = re.search("[0-9a-f]{64}", str(refusal))[0]
-        edited = re.sub('\ndigest = ".*"', f'\ndigest = "{digest}"', job_file).replace(
-            "\nsteps = 6\n", "\nsteps = 1000\n"
-        )
-        if name == "loops":
-            edited = edited.replace("timeout_seconds = 600", "timeout_seconds = 30")
-        assert lab.request(mallory, "/v1/jobs", body | {"job_file": edited})[0] == 200
+        assert lab.request(mallory, "/v1/jobs", body)[0] == 200
 
     for name, (_, words) in sources.items():
         reason, log = failure_of(mallory.job(name)), str(mallory.job(name)._run("logs"))

@@ -1,9 +1,7 @@
 //! How many assignments an expert takes in a step.
 //!
-//! An expert takes assignments in canonical order, until its capacity or the batch partition's allowance is used up.
+//! An expert takes assignments in canonical order, until its capacity is used up.
 //! Neither the number of hosts nor a later token can therefore change who is rerouted or dropped.
-
-use std::ops::Range;
 
 use crate::{BalanceConfig, ControllerKind, Overflow};
 
@@ -30,13 +28,6 @@ fn shortest_decimal(value: f64) -> Option<(u128, i32)> {
     let (mantissa, exponent) = text.split_once('e')?;
     let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
     Some((format!("{whole}{fraction}").parse().ok()?, exponent.parse::<i32>().ok()? - fraction.len() as i32))
-}
-
-/// The part of `capacity` that belongs to a run of the batch's `tokens`. The parts of runs that tile the batch add up
-/// to `capacity` exactly.
-pub fn allowance(capacity: u64, run: Range<u64>, tokens: u64) -> u64 {
-    let up_to = |end: u64| (u128::from(capacity) * u128::from(end) / u128::from(tokens)) as u64;
-    up_to(run.end) - up_to(run.start)
 }
 
 /// Says what to change if more than 1% of assignments were dropped.

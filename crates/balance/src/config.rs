@@ -24,8 +24,6 @@ pub struct BalanceConfig {
     pub capacity_factor: f64,
     /// What happens to an assignment whose expert is full.
     pub overflow: Overflow,
-    /// Whether each batch partition is held to its own part of that capacity, or the whole batch to all of it.
-    pub capacity_scope: CapacityScope,
     /// Steps by which global counts reach the controller late.
     pub count_lag: CountLag,
     /// Routing rounds in each batch partition; see [`BalanceConfig::rounds_wanted`].
@@ -56,16 +54,6 @@ pub enum Overflow {
     Reroute,
     /// It is dropped.
     Drop,
-}
-
-/// How an expert's capacity is shared among the partitions of the batch. With one partition the two are the same.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum CapacityScope {
-    /// Each partition has an allowance in proportion to its tokens, and never waits for another's counts.
-    Partition,
-    /// An expert refuses nothing until it has reached its capacity. Each microbatch waits for the counts of all earlier ones.
-    Batch,
 }
 
 /// The rule that sets the router's bias. All but `Steer` are there for comparison.
@@ -100,26 +88,8 @@ pub enum CountLag {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct SteerConfig {
-    /// What a round's correction is computed from.
-    pub nudge: UpdateRule,
-    /// Proportional gain of the `counts` rule, on the log of the load.
-    pub kp: f64,
-    /// Integral gain of the `counts` rule.
-    pub ki: f64,
-    /// Derivative gain of the `counts` rule.
-    pub kd: f64,
     /// Scales the noise that shares out equal scores; 0 turns it off.
     pub dither: f64,
-}
-
-/// What `steer` computes a round's correction from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum UpdateRule {
-    /// Counts binned by how far each score lay from being chosen. Has no gain.
-    Margins,
-    /// PID on plain counts. Sends less, but its gains must suit the scores' scale.
-    Counts,
 }
 
 /// Gains of the `pid` controller, on the error `1 - load / share`.
@@ -130,8 +100,6 @@ pub struct PidGains {
     pub kp: f64,
     /// Integral gain.
     pub ki: f64,
-    /// Derivative gain.
-    pub kd: f64,
 }
 
 /// Settings of the `sign` controller.
@@ -199,13 +167,9 @@ impl BalanceConfig {
             return refuse("group_tokens", "must be at least 1; leave it out for the default".into());
         }
         let gains = [
-            ("steer.kp", self.steer.kp, 1.0),
-            ("steer.ki", self.steer.ki, 1.0),
-            ("steer.kd", self.steer.kd, 1.0),
             ("steer.dither", self.steer.dither, 100.0),
             ("pid.kp", self.pid.kp, 1.0),
             ("pid.ki", self.pid.ki, 1.0),
-            ("pid.kd", self.pid.kd, 1.0),
             ("sign.rate", self.sign.rate, 1.0),
             ("quantile.gain", self.quantile.gain, 2.0),
             ("aux.weight", self.aux.weight, 100.0),
@@ -268,7 +232,6 @@ impl Default for BalanceConfig {
             controller: ControllerKind::Steer,
             capacity_factor: 1.25,
             overflow: Overflow::Reroute,
-            capacity_scope: CapacityScope::Batch,
             count_lag: CountLag::Fixed(0),
             slices: None,
             group_tokens: None,
@@ -284,13 +247,13 @@ impl Default for BalanceConfig {
 
 impl Default for SteerConfig {
     fn default() -> Self {
-        Self { nudge: UpdateRule::Margins, kp: 0.0, ki: 0.005, kd: 0.0, dither: 1.0 }
+        Self { dither: 1.0 }
     }
 }
 
 impl Default for PidGains {
     fn default() -> Self {
-        Self { kp: 0.0, ki: 0.012, kd: 0.0 }
+        Self { kp: 0.0, ki: 0.012 }
     }
 }
 

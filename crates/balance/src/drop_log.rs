@@ -12,7 +12,7 @@ use crate::AccountingError;
 pub enum DropReason {
     /// The expert's queue was full.
     Capacity,
-    /// The token's batch partition had used up its part of the expert's capacity.
+    /// The token's batch partition had used up its part of the expert's capacity. Only logs of earlier versions have it.
     Allowance,
 }
 

@@ -1,4 +1,4 @@
-//! Allowances, and token accounting, which must notice every wrong row.
+//! Token accounting, which must notice every wrong row.
 
 use proptest::prelude::*;
 use trimtab_balance::*;
@@ -10,16 +10,6 @@ fn sum_of(assignments: &[(u64, u32)]) -> AssignmentSum {
 }
 
 proptest! {
-    #[test]
-    fn allowances_add_up_to_the_capacity(capacity: u64, runs in prop::collection::vec(1..100_000u64, 1..20)) {
-        let (tokens, mut end, mut total) = (runs.iter().sum(), 0, 0);
-        for run in runs {
-            total += allowance(capacity, end..end + run, tokens);
-            end += run;
-        }
-        prop_assert_eq!(total, capacity);
-    }
-
     #[test]
     fn the_check_passes_only_when_every_row_is_handled_once(
         assignments in prop::collection::btree_set((0..1000u64, 0..8u32), 4..60),

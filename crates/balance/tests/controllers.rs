@@ -90,7 +90,7 @@ fn a_moving_router_defeats_once_a_step_rules_and_not_steer() {
         layer.dropped(20, moving);
         layer.dropped(10, moving)
     };
-    for steer in ["", "count_lag = 2", "steer.nudge = 'counts'"] {
+    for steer in ["", "count_lag = 2"] {
         assert!(dropped(steer) < 0.005, "{steer}");
     }
     for baseline in ["quantile", "pid", "sign"] {
@@ -144,7 +144,7 @@ fn a_layer_that_overflows_gets_more_dither_and_keeps_it_when_restored() {
 
 #[test]
 fn no_controller_winds_up_against_scores_that_it_cannot_balance() {
-    for config in ["", "steer.nudge = 'counts'", "controller = 'pid'", "controller = 'quantile'"] {
+    for config in ["", "controller = 'pid'", "controller = 'quantile'"] {
         for hopeless in [1e9, f64::NAN] {
             let mut layer = Layer::new(config, 8, 1, 64);
             layer.dropped(500, |_, _, expert| if expert == 0 { hopeless } else { 0.5 });
@@ -172,8 +172,7 @@ fn counts_reach_every_controller_exactly_as_late_as_asked() {
 #[test]
 fn a_restored_controller_goes_on_as_if_never_stopped() {
     for controller in ["steer", "quantile", "pid", "sign", "aux", "none"] {
-        let config =
-            format!("controller = '{controller}'\ncount_lag = [2, 0, 1]\npid = {{ kp = 0.01, kd = 0.01 }}");
+        let config = format!("controller = '{controller}'\ncount_lag = [2, 0, 1]\npid = {{ kp = 0.01 }}");
         let [mut steady, mut restored] = [(); 2].map(|()| Layer::new(&config, 8, 2, 256));
         for _ in 0..10 {
             assert_eq!(steady.route(moving), restored.route(moving), "{controller}");

@@ -15,7 +15,7 @@ use trimtab_engine_torch::sandbox::{
 use trimtab_model::torch::Code;
 
 const PATIENCE: Duration = Duration::from_secs(300);
-const LIMITS: Limits = Limits { memory_bytes: 256 << 20, cores: 1, cuda: false };
+const LIMITS: Limits = Limits { memory_bytes: 256 << 20, cores: 1 };
 
 fn python() -> Environment {
     Environment::inspect("python3").unwrap()

@@ -14,7 +14,7 @@ use trimtab_engine_torch::sandbox::{Contents, Limits, Sandbox};
 use trimtab_engine_torch::{TorchEngine, support_files};
 use trimtab_job::{Job, SelfTest};
 use trimtab_model::Engine;
-use trimtab_model::torch::{Device, Kernels};
+use trimtab_model::torch::Kernels;
 use trimtab_net::Platform;
 use trimtab_protocol::Fault;
 
@@ -70,7 +70,7 @@ impl Engines {
         let (threads, meter) = (config.info.threads, config.machine.memory_meter);
         let host_limit_bytes = meter.map_or(config.info.memory_bytes, |meter| meter.limit_bytes);
         let memory_bytes = torch.memory_limit_bytes(host_limit_bytes);
-        let limits = Limits { memory_bytes, cores: threads, cuda: torch.device == Device::Cuda };
+        let limits = Limits { memory_bytes, cores: threads };
         let contents = Contents { code: upload.code, support: support_files() };
         let sandbox = Sandbox::new(environment, isolation, contents, limits);
         let sandbox = Arc::new(sandbox.map_err(|error| Fault::Unsuitable(error.to_string()))?);

@@ -48,11 +48,8 @@ fn hash(keys: &Keys, defaults: &Keys, data_digest: blake3::Hash) -> blake3::Hash
 
 fn keys_of(spec: &JobSpec) -> Keys {
     let mut keys = Keys::new();
-    flatten(
-        "",
-        &Value::try_from(spec.result_keys()).expect("a checked spec holds only values that TOML has"),
-        &mut keys,
-    );
+    flatten("", &spec.result_keys().to_current_table().into(), &mut keys);
+    keys.extend(spec.retired_values().map(|(key, value)| (key.to_owned(), text(&value))));
     keys
 }
 

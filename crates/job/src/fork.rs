@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 use trimtab_data::{Dataset, Phase};
 
-use crate::parse::{apply_override, explain};
-use crate::{ExchangeConfig, Job, JobError, JobSpec};
+use crate::parse::{apply_override, explain, parse_table};
+use crate::{Job, JobError, JobSpec, retired};
 
 /// Of the keys and sections that change the result, those that a fork may change.
 const CHANGEABLE: [&str; 8] = [
@@ -73,10 +73,10 @@ impl JobSpec {
         changes
     }
 
-    fn to_current_table(&self) -> Table {
-        let exchange =
-            ExchangeConfig { waves: None, zones: None, district_hosts: None, ..self.exchange.clone() };
-        Table::try_from(Self { exchange, ..self.clone() }).expect("a spec holds only values that TOML has")
+    /// Without the keys that no longer exist.
+    pub(crate) fn to_current_table(&self) -> Table {
+        Table::try_from(Self { retired: Table::new(), ..self.clone() })
+            .expect("a spec holds only values that TOML has")
     }
 
     pub(crate) fn check_fork(&self) -> Result<(), JobError> {
@@ -124,6 +124,7 @@ impl Job {
             apply_override(&mut table, argument)
                 .map_err(|problem| JobError::Override { argument: argument.clone(), problem })?;
         }
+        retired::refuse_in(&mut parse_table("", overrides)?)?;
         let mut spec: JobSpec = serde_path_to_error::deserialize(table).map_err(explain)?;
         if let Some(change) = parent.changes(&spec).into_iter().find(|change| !change.suits_a_fork()) {
             return Err(refusal(change, &point).into());
@@ -150,7 +151,7 @@ fn refusal(Change { key, old, .. }: Change, ForkPoint { job, step }: &ForkPoint)
         "leave it out, or submit a new job".to_owned()
     } else {
         format!(
-            "leave it out, or submit a new job that takes the weights alone: init = {{ job = \"{job}\", step = {step} }}"
+            "leave it out, or take the weights alone: `trimtab export {job} OUT --step {step}`, and a new job with init.path"
         )
     };
     let old = old.map_or("unset".into(), |old| old.to_string());

@@ -3,7 +3,7 @@
 //! A bound job names a folder and the digest of its weights, and the digest is part of the job's
 //! fingerprint. Optimizer moments, the schedule and the data all start afresh.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -11,69 +11,31 @@ use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 use trimtab_data::Dataset;
 use trimtab_model::ModelConfig;
-use trimtab_model::weights::{ModelFolder, TensorPart};
+use trimtab_model::weights::ModelFolder;
 
-use crate::{Job, JobError, JobSpec};
+use crate::{JobError, JobSpec};
 
 const HEAD: &str = "lm_head.weight";
 const EMBEDDING: &str = "model.embed_tokens.weight";
 
-/// Where a job's initial weights and biases come from: either `path`, or `job` with `step`.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// Where a job's initial weights and biases come from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct InitConfig {
     /// A Hugging Face folder, such as `trimtab export` writes.
-    pub path: Option<PathBuf>,
-    /// The id or name of a job in the same pool. Submission turns it into a `path`.
-    pub job: Option<String>,
-    /// That job's newest step, or one that `save.keep_every` kept.
-    pub step: Option<u64>,
+    pub path: PathBuf,
     /// The digest that the weights must have. Binding fills it in.
     pub digest: Option<String>,
-    /// Set until binding if `path` is the pool's export of `job`. Its `config.json` may then differ, as no user can edit it.
-    #[serde(skip)]
-    pub is_export_of_job: bool,
 }
 
 impl InitConfig {
-    pub(crate) fn validate(&self) -> Result<(), JobError> {
-        match (&self.path, &self.job, self.step) {
-            (Some(_), None, None) | (None, Some(_), Some(1..)) => Ok(()),
-            (None, Some(_), _) => {
-                Err(JobError::key("init.step", "must say which step of init.job to start from"))
-            }
-            _ => Err(JobError::key("init", "needs either `path`, or `job` and `step`")),
-        }
-    }
-
     /// Opens the folder. For the native model, also checks that its `config.json` gives the job's sizes.
     pub(crate) fn open(&self, spec: &JobSpec, vocab: usize) -> Result<ModelFolder, JobError> {
         if spec.torch.is_none() {
-            let (theirs, their_vocab) = ModelFolder::read_config(self.folder()?)?;
+            let (theirs, their_vocab) = ModelFolder::read_config(&self.path)?;
             Self::check_sizes((&spec.model, vocab), (&theirs, their_vocab))?;
         }
-        Ok(ModelFolder::open(self.folder()?)?)
-    }
-
-    /// Fails unless `job` can start from an export of `source`.
-    pub fn check_source(job: &Job, source: &Job) -> Result<(), JobError> {
-        let Some(model) = job.spec.own_model()? else {
-            if source.spec.torch.is_some() {
-                return Err(JobError::key("init.job", "trains a model of its own; set the same model.code"));
-            }
-            return Self::check_sizes((&job.spec.model, job.vocab), (&source.spec.model, source.vocab));
-        };
-        let theirs: BTreeMap<_, _> = source.spec.tensors(source.vocab)?.into_iter().collect();
-        let is_missing = |it: &TensorPart| theirs.get(&it.name).map_or(!it.is_added, |its| *its != it.shape);
-        model.parts().map(|(_, part)| part).find(is_missing).map_or(
-            Ok(()),
-            |TensorPart { name, shape, .. }| {
-                Err(JobError::key(
-                    "init.job",
-                    format!("has no tensor {name} of shape {shape:?}; use the same model.args"),
-                ))
-            },
-        )
+        Ok(ModelFolder::open(&self.path)?)
     }
 
     /// Fails unless a job's model can start from the weights of another. Each comes with its vocabulary's size.
@@ -117,7 +79,7 @@ impl InitConfig {
         };
         let problem = format!(
             "({}) holds weights with digest {found:.12}, and the job's have {expected:.12}; put those back",
-            self.folder()?.display()
+            self.path.display()
         );
         Err(JobError::key("init.path", problem))
     }
@@ -129,11 +91,9 @@ impl InitConfig {
         }
         let mut tensors = spec.tensors(data.vocab())?;
         let own_model = spec.own_model()?;
-        if !self.is_export_of_job {
-            match &own_model {
-                Some(model) => model.check_config_of(&folder)?,
-                None => self.check_native_config(&spec.model)?,
-            }
+        match &own_model {
+            Some(model) => model.check_config_of(&folder)?,
+            None => self.check_native_config(&spec.model)?,
         }
         if let Some(model) = &own_model {
             model.check_format_of(&folder)?;
@@ -154,14 +114,14 @@ impl InitConfig {
             }
         }
         self.check_digest(&digest)?;
-        let path = fs::canonicalize(self.folder()?).ok().filter(|path| path.to_str().is_some());
+        let path = fs::canonicalize(&self.path).ok().filter(|path| path.to_str().is_some());
         let path = path.ok_or_else(|| JobError::key("init.path", "must be a folder with a UTF-8 path"))?;
-        Ok(Self { path: Some(path), digest: Some(digest), is_export_of_job: false, ..self.clone() })
+        Ok(Self { path, digest: Some(digest) })
     }
 
     /// Compares the keys that change what the weights compute, and no tensor's shape.
     fn check_native_config(&self, ours: &ModelConfig) -> Result<(), JobError> {
-        let (theirs, _) = ModelFolder::read_config(self.folder()?)?;
+        let (theirs, _) = ModelFolder::read_config(&self.path)?;
         let keys = [
             ("top_k", theirs.top_k as f64, ours.top_k as f64),
             ("rope_theta", theirs.rope_theta, ours.rope_theta),
@@ -175,13 +135,8 @@ impl InitConfig {
         })
     }
 
-    fn folder(&self) -> Result<&PathBuf, JobError> {
-        let problem = "names a job in a pool, so use `trimtab submit`; or export that job, and set init.path";
-        self.path.as_ref().ok_or_else(|| JobError::key("init.job", problem))
-    }
-
     /// The error for data whose tokenizer is not that of the initial weights.
-    pub fn other_tokenizer() -> JobError {
+    fn other_tokenizer() -> JobError {
         let problem = "was prepared with another tokenizer than the model in `init`; prepare it again, with \
                    --tokenizer and that model's tokenizer.json";
         JobError::key("data.path", problem)

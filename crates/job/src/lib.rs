@@ -23,6 +23,7 @@ mod own_model;
 mod parse;
 pub mod placement;
 mod record;
+mod retired;
 mod self_test;
 mod spec;
 mod tensors;

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use trimtab_model::{ModelConfig, ModelLayout, OptimizerKind};
 
-use crate::{BatchLayout, InitConfig, JobError, JobSpec};
+use crate::{BatchLayout, JobError, JobSpec};
 
 /// The records and drops of unsaved steps wait in memory.
 const SAVE_EVERY_MAX: u64 = 1000;
@@ -88,7 +88,6 @@ impl JobSpec {
         self.check_own_model()?;
         self.balance.validate()?;
         self.data.validate()?;
-        self.init.as_ref().map_or(Ok(()), InitConfig::validate)?;
         self.check_name()?;
         within("steps", self.steps, 1..=STEPS_MAX)?;
         // `trimtab run --hosts 1` has nowhere to put a second copy.

@@ -48,7 +48,7 @@ impl JobSpec {
         let ModelConfig { seq_len, vocab: rows, code, args, digest, .. } = self.model.clone();
         let own = ModelConfig { seq_len, vocab: rows, code, args, digest, ..ModelConfig::default() };
         let unused = Self { model: own.clone(), ..self.clone() }.changes(self).into_iter().next();
-        if let Some(change) = unused.filter(|_| self.probe().is_none()) {
+        if let Some(change) = unused {
             let problem =
                 "is for the built-in model: leave it out, and give your model its sizes in model.args";
             return Err(JobError::key(change.key, problem));
@@ -81,30 +81,25 @@ impl JobSpec {
 
     pub(crate) fn check_own_model(&self) -> Result<(), JobError> {
         let (model, optimizer) = (&self.model, &self.optimizer);
-        let first_set = |keys: [(&'static str, bool); 3]| keys.into_iter().find(|key| key.1).map(|key| key.0);
+        let first_set = |keys: &[(&'static str, bool)]| keys.iter().find(|key| key.1).map(|key| key.0);
         let Some(torch) = self.torch.as_ref().filter(|_| model.code.is_some()) else {
-            let keys = [
-                ("torch", self.torch.is_some()),
-                ("model.args", !model.args.is_empty()),
-                ("model.digest", model.digest.is_some()),
-            ];
+            let keys = [("torch", self.torch.is_some()), ("model.args", !model.args.is_empty())];
             let problem = "is for a model of your own: set model.code, or leave it out";
-            return first_set(keys).map_or(Ok(()), |key| Err(JobError::key(key, problem)));
+            return first_set(&keys).map_or(Ok(()), |key| Err(JobError::key(key, problem)));
         };
         let keys = [
             ("optimizer.z_loss", optimizer.z_loss != 0.0),
             ("model.document_mask", model.document_mask),
             ("model.dense_layers", model.dense_layers != 0),
         ];
-        if let Some(key) = first_set(keys) {
+        if let Some(key) = first_set(&keys) {
             return Err(JobError::key(
                 key,
                 "is for the built-in model: leave it out, and do the same in model.py",
             ));
         }
         if self.group_limit().is_some_and(|limit| !limit.suits(model.experts, model.top_k)) {
-            let problem =
-                "has groups that do not suit the experts: leave it out, since `trimtab submit` fills it in";
+            let problem = "has groups that do not suit the experts; submit the job with `trimtab submit`";
             return Err(JobError::key("torch.probe", problem));
         }
         Ok(torch.validate()?)

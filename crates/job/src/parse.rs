@@ -8,17 +8,11 @@ use toml::{Table, Value};
 use trimtab_model::{Gate, ModelConfig};
 
 use crate::limits::router_fits_one_chunk;
-use crate::{ExchangeConfig, ForkPoint, JobError, JobSpec};
+use crate::{ForkPoint, JobError, JobSpec, retired};
 
 const FILE_BYTES_MAX: usize = 256 << 10;
 /// The default batch is as many whole sequences as fit in this.
 const DEFAULT_TOKENS_PER_STEP: i64 = 16_384;
-/// Keys of `[exchange]` that no longer exist, each with the key of `[parallelism]` that took its place.
-const RETIRED_KEYS: [(&str, &str); 3] = [
-    ("waves", "microbatch_tokens"),
-    ("zones", "partition_tokens"),
-    ("district_hosts", "expert_parallel_size"),
-];
 
 /// Whether the job file sets a key of `[model]`.
 type IsNamed<'a> = &'a dyn Fn(&str) -> bool;
@@ -27,18 +21,14 @@ impl JobSpec {
     /// Parses a job file, applies `KEY=VALUE` overrides in order, and checks the result.
     pub fn parse(text: &str, overrides: &[String]) -> Result<Self, JobError> {
         check_length(text)?;
-        let (spec, retired) = Self::parse_any_version(text, overrides, best_defaults)?;
+        let mut table = parse_table(text, overrides)?;
+        retired::refuse_in(&mut table)?;
+        let spec = Self::from_table(table, best_defaults)?;
         if let Some(ForkPoint { job, step }) = &spec.fork {
             let problem = format!("cannot be set in a job file; use `trimtab fork {job} --step {step}`");
             return Err(JobError::key("fork", problem));
         }
-        match retired.iter().zip(RETIRED_KEYS).find(|(value, _)| value.is_some()) {
-            Some((_, (old, new))) => Err(JobError::key(
-                format!("exchange.{old}"),
-                format!("has been replaced by parallelism.{new}; set that, or leave it out"),
-            )),
-            None => Ok(spec),
-        }
+        Ok(spec)
     }
 
     /// Parses what [`JobSpec::to_toml`] wrote, in this version or an earlier one. Its length is not limited, because
@@ -50,10 +40,11 @@ impl JobSpec {
                 spec.model.gate = Gate::Sigmoid;
             }
         };
-        let (mut spec, [waves, zones, district_hosts]) = Self::parse_any_version(text, &[], old_defaults)?;
-        spec.exchange = ExchangeConfig { waves, zones, district_hosts, ..spec.exchange };
-        // The same goes for versions that could only drop.
-        if parse_table(text, &[])?.get("balance").is_none_or(|balance| balance.get("overflow").is_none()) {
+        let mut table = parse_table(text, &[])?;
+        let retired = retired::take_from(&mut table);
+        let could_only_drop = table.get("balance").is_none_or(|balance| balance.get("overflow").is_none());
+        let mut spec = Self { retired, ..Self::from_table(table, old_defaults)? };
+        if could_only_drop {
             spec.balance.overflow = trimtab_balance::Overflow::Drop;
         }
         Ok(spec)
@@ -79,18 +70,10 @@ impl JobSpec {
         }
     }
 
-    /// Also returns the values of [`RETIRED_KEYS`].
-    fn parse_any_version(
-        text: &str,
-        overrides: &[String],
-        fill_in_model: fn(&mut Self, IsNamed),
-    ) -> Result<(Self, [Option<i64>; 3]), JobError> {
-        let mut table = parse_table(text, overrides)?;
+    fn from_table(mut table: Table, fill_in_model: fn(&mut Self, IsNamed)) -> Result<Self, JobError> {
         table.entry("data").or_insert_with(|| Table::new().into());
         let tokens_per_step = default_tokens_per_step(&table);
         table.entry("tokens_per_step").or_insert(tokens_per_step.into());
-        let retired = RETIRED_KEYS
-            .map(|(old, _)| table.get_mut("exchange")?.as_table_mut()?.remove(old)?.as_integer().or(Some(0)));
         let model = table.get("model").cloned();
         let mut spec: Self = serde_path_to_error::deserialize(table).map_err(explain)?;
         fill_in_model(&mut spec, &|key| model.as_ref().is_some_and(|model| model.get(key).is_some()));
@@ -98,7 +81,7 @@ impl JobSpec {
             spec.torch.get_or_insert_default();
         }
         spec.validate()?;
-        Ok((spec, retired))
+        Ok(spec)
     }
 
     /// [`JobSpec::parse`] on a file. A relative path in it is taken from the working directory, or,
@@ -123,7 +106,7 @@ fn check_length(text: &str) -> Result<(), JobError> {
     Ok(())
 }
 
-fn parse_table(text: &str, overrides: &[String]) -> Result<Table, JobError> {
+pub(crate) fn parse_table(text: &str, overrides: &[String]) -> Result<Table, JobError> {
     let mut table: Table = text.parse().map_err(|error| JobError::Syntax(format!("{error}")))?;
     for argument in overrides {
         apply_override(&mut table, argument)

@@ -64,6 +64,9 @@ pub struct JobSpec {
     pub init: Option<InitConfig>,
     /// The saved step that this job goes on from. Only [`Job::fork`](crate::Job::fork) sets it.
     pub fork: Option<ForkPoint>,
+    /// By dotted key, what an earlier version saved this job with and this one no longer offers.
+    #[serde(skip_deserializing, skip_serializing_if = "toml::Table::is_empty")]
+    pub retired: toml::Table,
 }
 
 fn default_name() -> String {
@@ -94,7 +97,6 @@ impl JobSpec {
             ..self.clone()
         };
         spec.balance.spill = true;
-        spec.exchange.district_hosts = None;
         let ParallelismConfig { microbatch_tokens, partition_tokens, .. } = self.parallelism;
         spec.parallelism = ParallelismConfig { microbatch_tokens, partition_tokens, ..Default::default() };
         spec.paths_mut().for_each(|(_, path)| path.clear());
@@ -115,11 +117,11 @@ impl JobSpec {
 
     /// The folders that the job reads, each with its key.
     pub fn paths_mut(&mut self) -> impl Iterator<Item = (&'static str, &mut PathBuf)> {
-        let init = self.init.as_mut().and_then(|init| init.path.as_mut());
+        let init = self.init.as_mut().map(|init| &mut init.path);
         [("data.path", &mut self.data.path)].into_iter().chain(init.map(|path| ("init.path", path)))
     }
 
-    /// The job file with every default written out. Parsing it gives this spec again.
+    /// The spec as it is saved. [`JobSpec::parse_saved`] gives it back.
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("a checked spec holds only values that TOML has")
     }
@@ -131,13 +133,6 @@ impl JobSpec {
 pub struct ExchangeConfig {
     /// What rows are rounded to on their way to and from experts, whether they travel or stay.
     pub precision: RowPrecision,
-    // Only jobs that an earlier version saved have these. They are part of such a job's fingerprint.
-    #[serde(skip_deserializing)]
-    pub(crate) waves: Option<i64>,
-    #[serde(skip_deserializing)]
-    pub(crate) zones: Option<i64>,
-    #[serde(skip_deserializing)]
-    pub(crate) district_hosts: Option<i64>,
 }
 
 /// The `[parallelism]` section. Whatever is left out is chosen by cost. Only the first two keys change the result.

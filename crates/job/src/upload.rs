@@ -3,7 +3,7 @@
 //! Invariant: a job holds only the code that its `model.digest` names, so its fingerprint covers every byte of it.
 
 use serde::{Deserialize, Serialize};
-use trimtab_model::torch::Code;
+use trimtab_model::torch::{Code, Probe};
 
 use crate::{Job, JobError, JobSpec};
 
@@ -17,7 +17,7 @@ pub struct Upload {
 }
 
 impl JobSpec {
-    /// Reads the folder that `model.code` names, if there is one, and fills in or checks `model.digest`.
+    /// Reads the folder that `model.code` names, if there is one, and fills in `model.digest`.
     pub fn pack_code(&mut self) -> Result<Option<Code>, JobError> {
         let Some(folder) = &self.model.code else { return Ok(None) };
         let refuse = |why: String| JobError::key("model.code", format!("({}) {why}", folder.display()));
@@ -25,9 +25,16 @@ impl JobSpec {
             return Err(refuse("is not a folder with a model.py; name one".into()));
         }
         let code = Code::pack(folder).map_err(|error| refuse(format!("cannot be uploaded: {error}")))?;
-        self.model.digest.get_or_insert_with(|| code.digest().to_string());
-        self.check_code(Some(&code))?;
+        self.model.digest = Some(code.digest().to_string());
         Ok(Some(code))
+    }
+
+    /// Fills in what a client sends beside a job file.
+    pub fn attach(&mut self, code: Option<&Code>, probe: Option<Probe>) -> Result<(), JobError> {
+        if let Some(torch) = &mut self.torch {
+            (self.model.digest, torch.probe) = (code.map(|code| code.digest().to_string()), probe);
+        }
+        self.check_code(code)
     }
 
     /// Fails unless `code` is what this job file names.
@@ -38,12 +45,7 @@ impl JobSpec {
                 Err(JobError::key("model.code", "was not uploaded; submit the job with `trimtab submit`"))
             }
             (digest, _) if digest == self.model.digest => Ok(()),
-            (Some(digest), _) => Err(JobError::key(
-                "model.digest",
-                format!(
-                    "is not {digest}, the digest of the code; put the code back as it was, or leave the key out"
-                ),
-            )),
+            (Some(_), _) => Err(JobError::key("model.code", "does not name the code that was uploaded")),
         }
     }
 }

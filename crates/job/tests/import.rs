@@ -50,8 +50,7 @@ fn the_chunks_are_an_exports_body_and_their_sum_shows_any_change() {
     fs::write(folder.path().join(ExportFile::Config.name()), job.config_json(None).unwrap()).unwrap();
     let digest =
         ModelFolder::open(folder.path()).unwrap().digest(job.spec.tensors(job.vocab).unwrap()).unwrap();
-    job.spec.init =
-        Some(InitConfig { path: Some(folder.path().into()), digest: Some(digest), ..InitConfig::default() });
+    job.spec.init = Some(InitConfig { path: folder.path().into(), digest: Some(digest) });
 
     let (import, (read, sum)) = (job.import().unwrap().unwrap(), read_all(&job));
     assert!(read == values);

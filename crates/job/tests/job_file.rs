@@ -112,7 +112,15 @@ fn errors_name_the_key_and_the_remedy() {
         (LEAST, "model=3", "`model` is a section: write its keys under [model]"),
         (LEAST, "priority=high", "expected a whole number"),
         (LEAST, "exchange.precision=fp16", "expected one of `int8`, `bf16`, `f32`"),
-        ("steps = 1\ndata.path = 'x'\nmodel.code = 'x'", "torch.device=cuda", "`torch.device` is cuda"),
+        (
+            "steps = 1\ndata.path = 'x'\nmodel.code = 'x'",
+            "torch.device=cuda",
+            "`torch.device` no longer exists",
+        ),
+        (LEAST, "exchange.waves=2", "use parallelism.microbatch_tokens"),
+        (LEAST, "init={job='a', step=1}", "`init.job` no longer exists: use `trimtab fork`"),
+        (LEAST, "init={path='a', digest='b'}", "`init.digest` is filled in"),
+        (LEAST, "retired.x=1", "`retired` is not a key"),
         (LEAST, "steps.x=1", "`steps` is not a section"),
         (LEAST, "steps", "write KEY=VALUE"),
         (LEAST, "data.mixture=[{from_step=2, weights={a=1}}]", "must be 1 in the first phase"),
@@ -190,5 +198,22 @@ fn the_reference_has_every_key_with_its_default_and_its_examples_parse() {
     }
     for example in REFERENCE.split("```toml\n").skip(1) {
         parse(example.split("```").next().unwrap(), &[]).unwrap();
+    }
+}
+
+/// The fingerprints are those that a3b4286 computed, which still had the keys.
+#[test]
+fn a_saved_job_with_a_retired_key_keeps_its_fingerprint_and_is_trained_only_as_it_asked() {
+    for (keys, fingerprint, is_trainable) in [
+        ("balance = { capacity_scope = 'batch', steer.nudge = 'margins' }", "d5cec5179285166f", true),
+        ("model.code = 'model'\ntorch.device = 'cpu'", "2ad50a64a879546e", true),
+        ("balance.capacity_scope = 'partition'", "7018d024c63bfd30", false),
+        ("balance = { steer.nudge = 'counts', pid.kd = 0.5 }", "016d95e71853c75b", false),
+    ] {
+        let spec = JobSpec::parse_saved(&format!("steps = 1\ndata.path = 'data'\n{keys}")).unwrap();
+        assert_eq!(JobSpec::parse_saved(&spec.to_toml()).unwrap(), spec);
+        assert_eq!(spec.check_trainable().is_ok(), is_trainable, "{keys}");
+        let job = Job { spec, vocab: 256, data_digest: [7; 32].into(), upload: None };
+        assert_eq!(&job.fingerprint().to_hex()[..16], fingerprint, "{keys}");
     }
 }

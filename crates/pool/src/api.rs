@@ -10,9 +10,10 @@ pub use trimtab_balance::{DropRecord, RerouteRecord};
 pub use trimtab_coordinator::{
     Copies, HostState, JobState, Recovering, Recovery, SuspectSteps, Verification,
 };
+use trimtab_job::JobSpec;
 pub use trimtab_job::StepRecord;
 use trimtab_job::placement::MachineSpeeds;
-use trimtab_model::torch::Code;
+use trimtab_model::torch::{Code, Probe};
 use utoipa::{IntoParams, ToSchema};
 
 /// One line of the queue. Every user of the pool may see it.
@@ -164,6 +165,17 @@ pub struct Submission {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub code: Option<Code>,
+    /// The shape of the model in that code, as `trimtab submit` finds it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub probe: Option<Probe>,
+}
+
+impl Submission {
+    /// What queues `spec`, whose model has been probed if it has `code`.
+    pub fn new(id: Option<String>, spec: &JobSpec, code: Option<Code>) -> Self {
+        Self { id, job_file: spec.to_job_file(), code, probe: spec.probe().cloned() }
+    }
 }
 
 /// A fork to queue.

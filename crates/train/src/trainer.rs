@@ -50,6 +50,7 @@ impl Trainer {
         compute: Compute,
         saved: Option<Checkpoint>,
     ) -> Result<Self, TrainError> {
+        job.spec.check_trainable()?;
         let (chunks, batches) = (Chunks::of(&job), job.batches(data.clone())?);
         let holders = Holders::new(&placement, &chunks);
         let context = Context {

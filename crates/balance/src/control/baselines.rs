@@ -9,22 +9,15 @@ pub(super) fn sign(bias: &mut [f32], loads: &[f32], rate: f64) {
     shift(bias, loads.iter().map(|&load| rate * f64::from(i8::from(load < 1.0) - i8::from(load > 1.0))));
 }
 
-/// PID on `1 - load`.
+/// PI control of `1 - load`, in velocity form. The bias is itself the integral, so its bound stops wind-up.
 pub(super) fn pid(bias: &mut [f32], past_errors: &mut [Vec<f32>; 2], loads: &[f32], gains: PidGains) {
-    let errors = loads.iter().map(|load| 1.0 - load).collect();
-    shift(bias, pid_shifts(past_errors, errors, gains).into_iter());
-}
-
-/// One step of PID in velocity form. The bias is itself the integral, so its bound stops wind-up.
-pub(super) fn pid_shifts(past_errors: &mut [Vec<f32>; 2], errors: Vec<f32>, gains: PidGains) -> Vec<f64> {
-    let change = |expert: usize| {
-        let [now, last, before] = [&errors, &past_errors[0], &past_errors[1]].map(|e| f64::from(e[expert]));
-        gains.ki * now + gains.kp * (now - last) + gains.kd * (now - 2.0 * last + before)
+    let errors: Vec<f32> = loads.iter().map(|load| 1.0 - load).collect();
+    let change = |(&now, &last): (&f32, &f32)| {
+        gains.ki * f64::from(now) + gains.kp * (f64::from(now) - f64::from(last))
     };
-    let shifts = (0..errors.len()).map(change).collect();
+    shift(bias, errors.iter().zip(&past_errors[0]).map(change));
     past_errors.swap(0, 1);
     past_errors[0] = errors;
-    shifts
 }
 
 /// Quantile balancing: the bias at which each expert would have drawn its share of the step.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use steering::{RoundSetting, Steering};
 
-use crate::{BalanceConfig, ControllerKind, GroupLimit, UpdateRule, margins};
+use crate::{BalanceConfig, ControllerKind, GroupLimit, margins};
 
 /// No bias goes beyond this. Scores lie in 0..1, so more could only be wind-up.
 const BIAS_MAX: f64 = 1.0;
@@ -58,7 +58,7 @@ struct State {
     /// Multiplies `steer`'s dither. The gains are saved after all else, since earlier versions had none.
     #[serde(skip)]
     dither_gain: f32,
-    /// The last two errors that `pid` saw, newest first.
+    /// The last two errors that `pid` saw, newest first. It uses only one, but both are part of a step's digest.
     errors: [Vec<f32>; 2],
     /// The step of the newest reading that has arrived.
     newest_step: u64,
@@ -147,11 +147,7 @@ impl Controller {
 
     /// The length of a round's statistics; 0 for a controller that acts once a step.
     pub fn round_words(&self) -> usize {
-        match (self.config.controller, self.config.steer.nudge) {
-            (ControllerKind::Steer, UpdateRule::Margins) => self.shape.experts * margins::BINS,
-            (ControllerKind::Steer, UpdateRule::Counts) => self.shape.experts,
-            _ => 0,
-        }
+        if self.config.steers() { self.shape.experts * margins::BINS } else { 0 }
     }
 
     /// The length of a step's statistics. The first word counts overridden assignments.

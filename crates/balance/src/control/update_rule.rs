@@ -1,17 +1,11 @@
-//! The two ways in which `steer` turns a round's statistics into a move of each bias.
+//! How `steer` turns a round's statistics into a move of each bias.
 
-use trimtab_numerics::math::ln;
-
-use super::baselines::pid_shifts;
 use crate::margins::Margins;
-use crate::{PidGains, SteerConfig, UpdateRule};
 
 /// Text comes in bursts, so a round's load varies by this much of a share squared however large it is.
 const BURST_VARIANCE: f64 = 0.05;
 /// Earlier rounds count half when loads miss their aim by this many variances.
 const SURPRISE_THAT_HALVES: f64 = 12.0;
-/// Keeps the log of an idle expert's load finite, in shares.
-const LOAD_FLOOR: f64 = 0.05;
 
 /// What is known of one round. Loads are assignments; aims are in shares of a round.
 pub(super) struct Round<'a> {
@@ -34,56 +28,13 @@ pub(super) struct Shifts {
     pub to_wanted: f64,
 }
 
-/// An update rule, with its memory of the step so far.
-#[derive(Clone, Debug)]
-pub(super) enum BiasUpdater {
-    Margins {
-        /// For each expert, all rounds pooled, and how far its bias has moved since.
-        pooled: Vec<(Margins, f64)>,
-    },
-    Counts {
-        gains: PidGains,
-        past_errors: [Vec<f32>; 2],
-    },
-}
-
-impl BiasUpdater {
-    pub fn new(config: &SteerConfig, experts: usize) -> Self {
-        match config.nudge {
-            UpdateRule::Margins => Self::Margins { pooled: Vec::new() },
-            UpdateRule::Counts => Self::Counts {
-                gains: PidGains { kp: config.kp, ki: config.ki, kd: config.kd },
-                past_errors: [vec![0.0; experts], vec![0.0; experts]],
-            },
-        }
-    }
-
-    /// Each expert's assignments in a round.
-    pub fn loads(&self, stats: &[i64]) -> Vec<f64> {
-        match self {
-            Self::Margins { .. } => Margins::of_experts(stats).map(|margins| margins.load()).collect(),
-            Self::Counts { .. } => stats.iter().map(|&count| count as f64).collect(),
-        }
-    }
-
-    pub fn shifts(&mut self, round: &Round, share_per_token: f64) -> Vec<Shifts> {
-        match self {
-            Self::Margins { pooled } => by_margins(pooled, round, share_per_token),
-            Self::Counts { gains, past_errors } => {
-                let error =
-                    |(load, wanted)| ln((wanted + LOAD_FLOOR) / (load / round.share + LOAD_FLOOR)) as f32;
-                let errors = round.loads.iter().zip(round.wanted).map(error).collect();
-                let shifts = pid_shifts(past_errors, errors, *gains);
-                shifts.into_iter().map(|shift| Shifts { to_share: shift, to_wanted: shift }).collect()
-            }
-        }
-    }
-}
+/// For each expert, the margins of all of a step's rounds so far, and how far its bias has moved since.
+pub(super) type Pooled = Vec<(Margins, f64)>;
 
 /// Reads each shift off the margins of all rounds so far. One round alone is too noisy, but margins
 /// are measured against other experts' biases and go stale when those move far. So the past is
 /// trusted for as long as it predicts the present.
-fn by_margins(pooled: &mut Vec<(Margins, f64)>, round: &Round, share_per_token: f64) -> Vec<Shifts> {
+pub(super) fn by_margins(pooled: &mut Pooled, round: &Round, share_per_token: f64) -> Vec<Shifts> {
     let misses = round.loads.iter().zip(round.aimed).map(|(load, aimed)| load - aimed * round.share);
     let mean_square_miss = misses.map(|miss| miss * miss).sum::<f64>() / round.loads.len() as f64;
     let surprise = mean_square_miss / (round.share + BURST_VARIANCE * round.share * round.share);

@@ -1,8 +1,6 @@
 //! The promises about tokens: each assignment is processed once or is in the drop log.
 //!
-//! An expert drops exactly its demand beyond capacity. If batch partitions have allowances, that holds within each
-//! partition, but records give only the whole batch's demand. We then check all that follows from it: no expert takes more
-//! than its capacity, and each takes the whole allowance of every partition in which it dropped something.
+//! An expert drops exactly its demand beyond capacity.
 //!
 //! If the job reroutes, the same holds for what an expert refused, with the rerouted assignments that it received added
 //! to its demand. An assignment is then dropped only if the token's other choices are all the experts that have room.
@@ -12,18 +10,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::promise::{Expected, Promise, Sightings, Violation};
 use super::{Dropped, Observation, Rerouted, Seen, Step};
 
-/// What one expert may take from each partition. If there are no allowances, the batch is one partition.
-fn allowances(step: &Step, experts: usize, expected: &Expected) -> Vec<u64> {
+/// What one expert may take.
+fn capacity(step: &Step, experts: usize, expected: &Expected) -> u64 {
     // In integers, because a float's 1.1 is a little more than 1.1. Test jobs give at most nine decimals.
     let billionths = (expected.capacity_factor * 1e9).round() as u128;
     let capacity = billionths.saturating_mul((step.tokens * expected.top_k).into());
-    let capacity = u64::try_from(capacity.div_ceil(experts as u128 * 1_000_000_000)).unwrap_or(u64::MAX);
-    let Some(layout) = expected.allowances else { return vec![capacity] };
-    let up_to = |end: usize| {
-        let tokens: usize = (0..end).map(|partition| layout.partition_tokens(partition)).sum();
-        (u128::from(capacity) * tokens as u128 / u128::from(step.tokens)) as u64
-    };
-    (0..layout.partitions).map(|partition| up_to(partition + 1) - up_to(partition)).collect()
+    u64::try_from(capacity.div_ceil(experts as u128 * 1_000_000_000)).unwrap_or(u64::MAX)
 }
 
 /// `sum(demand) = tokens * top_k = sum(host_load) + dropped`, and `dropped` is the demand past capacity.
@@ -35,18 +27,17 @@ pub(super) fn balance(step: &Step, expected: &Expected) -> Result<(), Violation>
     for (index, layer) in step.layers.iter().enumerate() {
         let demand: u64 = layer.demand.iter().sum();
         let processed: u64 = layer.host_load.values().sum();
-        let allowances = allowances(step, layer.demand.len(), expected);
-        let past = |limit: u64| layer.demand.iter().map(|demand| demand.saturating_sub(limit)).sum::<u64>();
-        let due = past(allowances.iter().sum())..=past(allowances.iter().copied().min().unwrap_or(0));
+        let capacity = capacity(step, layer.demand.len(), expected);
+        let due: u64 = layer.demand.iter().map(|demand| demand.saturating_sub(capacity)).sum();
         let is_due = match expected.reroutes {
             // An expert that takes rerouted assignments may fill up, and then refuses its own.
-            true if *due.end() > 0 => (*due.start()..=routed).contains(&(layer.dropped + layer.rerouted)),
-            _ => due.contains(&layer.dropped) && layer.rerouted == 0,
+            true if due > 0 => (due..=routed).contains(&(layer.dropped + layer.rerouted)),
+            _ => layer.dropped == due && layer.rerouted == 0,
         };
         if demand != routed || processed + layer.dropped != routed || !is_due {
             return Err(Promise::TokensAddUp.broken(format!(
                 "step {} layer {index}: {routed} routed, {demand} demanded, {processed} processed, \
-                 {} dropped, {} rerouted, {due:?} past capacity",
+                 {} dropped, {} rerouted, {due} past capacity",
                 step.step, layer.dropped, layer.rerouted
             )));
         }
@@ -141,38 +132,28 @@ fn drops_are_due(
     steps: &Sightings,
     expected: &Expected,
 ) -> Result<(), String> {
-    let reason = if expected.allowances.is_some() { "allowance" } else { "capacity" };
-    if let Some(dropped) = drop_log.iter().find(|dropped| dropped.reason != reason) {
-        return Err(format!("{dropped:?} should have the reason {reason}"));
+    if let Some(dropped) = drop_log.iter().find(|dropped| dropped.reason != "capacity") {
+        return Err(format!("{dropped:?} should have the reason capacity"));
     }
-    let mut refused: BTreeMap<(u64, usize, usize), (u64, BTreeSet<usize>)> = BTreeMap::new();
-    let dropped = drop_log.iter().map(|it| ((it.step, it.layer, it.expert), it.token));
-    for (key, token) in dropped.chain(rerouted.iter().map(|it| ((it.step, it.layer, it.expert), it.token))) {
-        let (count, partitions) = refused.entry(key).or_default();
-        *count += 1;
-        partitions.insert(
-            expected.allowances.map_or(0, |layout| {
-                layout.partition_of(layout.microbatch_of(token as usize / layout.seq_len))
-            }),
-        );
+    let mut refused: BTreeMap<(u64, usize, usize), u64> = BTreeMap::new();
+    let dropped = drop_log.iter().map(|it| (it.step, it.layer, it.expert));
+    for key in dropped.chain(rerouted.iter().map(|it| (it.step, it.layer, it.expert))) {
+        *refused.entry(key).or_default() += 1;
     }
     let mut received: BTreeMap<(u64, usize, usize), u64> = BTreeMap::new();
     rerouted.iter().for_each(|it| *received.entry((it.step, it.layer, it.to)).or_default() += 1);
     for (&number, step) in steps.range(..=through_step) {
         for (index, layer) in step.layers.iter().enumerate() {
-            let (allowances, mut with_room) = (allowances(step, layer.demand.len(), expected), 0);
+            let (capacity, mut with_room) = (capacity(step, layer.demand.len(), expected), 0);
             for (expert, demand) in layer.demand.iter().enumerate() {
-                let (count, partitions) = refused.remove(&(number, index, expert)).unwrap_or_default();
+                let count = refused.remove(&(number, index, expert)).unwrap_or_default();
                 let demand = demand + received.get(&(number, index, expert)).unwrap_or(&0);
-                let due =
-                    partitions.iter().map(|&full| allowances[full]).sum::<u64>()..=allowances.iter().sum();
-                if !demand.checked_sub(count).is_some_and(|taken| due.contains(&taken)) {
+                if count != demand.saturating_sub(capacity) {
                     return Err(format!(
-                        "step {number} layer {index}: expert {expert} refused {count} of {demand}, and should have taken {due:?}"
+                        "step {number} layer {index}: expert {expert} refused {count} of {demand}, and its capacity is {capacity}"
                     ));
                 }
-                // With allowances, only an expert that took less than the least of them surely has room everywhere.
-                with_room += u64::from(allowances.iter().all(|&allowance| demand - count < allowance));
+                with_room += u64::from(demand < capacity);
             }
             if expected.reroutes
                 && !expected.limits_groups

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use trimtab_balance::{CapacityScope, Overflow};
-use trimtab_job::{BatchLayout, JobSpec};
+use trimtab_balance::Overflow;
+use trimtab_job::JobSpec;
 
 use super::{Dropped, Rerouted, Step};
 
@@ -17,7 +17,7 @@ pub enum Promise {
     NeverChanges,
     /// Every file of an announced step is on `save.copies` disks, and lost copies are made again.
     EnoughCopies,
-    /// Every assignment is processed once or dropped, and exactly those past capacity, or past an allowance, are rerouted or dropped.
+    /// Every assignment is processed once or dropped, and exactly those past capacity are rerouted or dropped.
     TokensAddUp,
     /// The drop log names each dropped assignment once, with a reason, and each rerouted one.
     DropsMatchLog,
@@ -65,8 +65,6 @@ pub struct Expected {
     pub reroutes: bool,
     /// Whether a token may use only some groups of experts, and so be dropped while others have room.
     pub limits_groups: bool,
-    /// The batch's layout, if its partitions each have an allowance instead of sharing the capacity.
-    pub allowances: Option<BatchLayout>,
     /// `save.copies`.
     pub copies: usize,
     /// The clean run's records, from step 1 to the newest in the history; `None` skips the comparison.
@@ -84,9 +82,6 @@ impl Expected {
             capacity_factor: spec.balance.capacity_factor,
             reroutes: spec.balance.overflow == Overflow::Reroute,
             limits_groups: spec.group_limit().is_some(),
-            allowances: Some(spec.batch_layout()).filter(|layout| {
-                layout.partitions > 1 && spec.balance.capacity_scope == CapacityScope::Partition
-            }),
             copies: spec.save.copies,
             clean_steps: None,
             clean_drops: None,

@@ -42,7 +42,6 @@ struct Run {
 fn broken(spoil: impl FnOnce(&mut Run)) -> Vec<Promise> {
     let mut run = Run { steps: (1..=STEPS).map(step).collect(), drop_log: drop_log(), more: Vec::new() };
     let expected = Expected {
-        allowances: None,
         reroutes: false,
         limits_groups: false,
         last_step: STEPS,
@@ -179,19 +178,11 @@ fn a_history_survives_its_file() {
     assert_eq!(read_lines::<Observation>(&path).unwrap(), history);
 }
 
-/// Whether the checks accept a step in which the first expert drops `tokens`. Even tokens have an allowance of 31, odd ones of 32.
-fn allowances_permit(tokens: impl Iterator<Item = u64>, reason: &str) -> bool {
+/// Whether the checks accept a step in which the first expert drops `tokens`.
+fn drops_pass(tokens: impl Iterator<Item = u64>, reason: &str) -> bool {
     let settings =
         ["steps=1", "data.path=data", "model.top_k=2", "balance.capacity_factor=1.25"].map(String::from);
     let spec = trimtab_job::JobSpec::parse("", &settings).unwrap();
-    let layout = trimtab_job::BatchLayout {
-        sequences: 100,
-        seq_len: 1,
-        chunk_sequences: 1,
-        microbatches: 2,
-        partitions: 2,
-        ..spec.batch_layout()
-    };
     let dropped: Vec<_> =
         tokens.map(|token| Dropped { step: 1, layer: 0, token, expert: 0, reason: reason.into() }).collect();
     let mut record = step(1);
@@ -202,19 +193,16 @@ fn allowances_permit(tokens: impl Iterator<Item = u64>, reason: &str) -> bool {
         at(0.0, 1.0, Seen::Steps(vec![record])),
         at(0.0, 1.0, Seen::Drops { through_step: 1, dropped, rerouted: Vec::new() }),
     ];
-    check(&history, &Expected { allowances: Some(layout), reroutes: false, ..Expected::of(&spec) }).is_empty()
+    check(&history, &Expected { reroutes: false, ..Expected::of(&spec) }).is_empty()
 }
 
 /// The expert's demand is 65, and its capacity 63.
 #[test]
-fn a_partition_drops_only_beyond_its_allowance() {
-    let even = |count| (0..100).step_by(2).take(count);
-    assert!(allowances_permit(0..2, "allowance"));
-    assert!(allowances_permit(even(10), "allowance"));
-    assert!(!allowances_permit(0..2, "capacity"));
-    assert!(!allowances_permit(0..1, "allowance"), "it took more than its capacity");
-    assert!(!allowances_permit(0..3, "allowance"), "both partitions dropped, but one was not full");
-    assert!(!allowances_permit(even(35), "allowance"), "it took less than one allowance");
+fn an_expert_drops_exactly_its_demand_beyond_capacity() {
+    assert!(drops_pass(0..2, "capacity"));
+    assert!(!drops_pass(0..2, "allowance"));
+    assert!(!drops_pass(0..1, "capacity"), "it took more than its capacity");
+    assert!(!drops_pass(0..3, "capacity"), "it dropped while it had room");
 }
 
 /// Whether the checks accept a step with these `dropped` tokens of the first expert, and these (token, expert, to).

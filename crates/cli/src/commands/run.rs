@@ -152,6 +152,7 @@ fn check_same_job(folder: &Folder, job: &Job) -> Outcome {
              with this one:\n  {fork}"
         )));
     }
+    saved.spec.check_trainable().map_err(|why| Failure::bad_input(format!("in {dir}, {why}:\n  {fork}")))?;
     if saved.fingerprint() == job.fingerprint() {
         return Ok(());
     }
@@ -246,7 +247,7 @@ async fn submit(client: &Client, folder: &Folder, job: &Job) -> Outcome<JobStatu
     write_private(&folder.job(), serde_json::to_vec(&recorded)?)?;
     let id = format!("run-{:.10}", job.fingerprint().to_hex());
     let code = job.upload.clone().map(|upload| upload.code);
-    match client.submit(Submission { id: Some(id), job_file: job.spec.to_toml(), code }).await {
+    match client.submit(Submission::new(Some(id), &job.spec, code)).await {
         Ok(status) if status.state == JobState::Paused => Ok(client.resume(&status.id).await?),
         Err(refusal) if is_first && refusal.is_bad_input() => {
             fs::remove_file(folder.job())?;

@@ -1,7 +1,7 @@
 //! What one user leaves in a pool cannot mislead or expose another.
 
 use std::fs;
-use std::os::unix::fs::{PermissionsExt, chown, symlink};
+use std::os::unix::fs::symlink;
 
 use crate::security::{add_user, claim_id};
 use crate::support::{Workspace, wait_for};
@@ -22,31 +22,16 @@ fn a_name_stays_its_owners_when_another_user_takes_it_as_an_id() {
 }
 
 #[test]
-fn initial_weights_go_into_no_folder_that_another_has_prepared() {
+fn weights_that_an_earlier_version_exported_for_one_job_are_not_for_another() {
     let workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 2");
     workspace.run("submit job.toml --id first --dir pool");
-    let from_first = "submit job.toml --set init.job=first --set init.step=12 --dir pool";
-    let (private, trap) = (workspace.path("data/.trimtab-init"), workspace.path("trap"));
-    fs::create_dir(&trap).unwrap();
-    symlink(&trap, &private).unwrap();
-    assert_eq!(workspace.try_run(from_first).status, Some(2));
-    assert_eq!(fs::read_dir(&trap).unwrap().count(), 0);
-
-    fs::remove_file(&private).unwrap();
-    fs::create_dir(&private).unwrap();
-    // Only root can give a folder away, and only a server that is root could have written to it.
-    if rustix::process::geteuid().is_root() {
-        chown(&private, Some(65_534), None).unwrap();
-        assert!(workspace.try_run(from_first).stderr.contains("another account"));
-        assert_eq!(fs::read_dir(&private).unwrap().count(), 0);
+    workspace.run("export first data/.trimtab-init/first --dir pool");
+    symlink(workspace.path("data/.trimtab-init/first"), workspace.path("link")).unwrap();
+    for path in ["data/.trimtab-init/first", "link"] {
+        let theft = workspace.try_run(&format!("submit job.toml --set init.path={path} --dir pool"));
+        assert!(theft.stderr.contains("weights of another job"), "{theft:?}");
     }
-
-    fs::remove_dir(&private).unwrap();
-    workspace.run(from_first);
-    let mut files = walkdir::WalkDir::new(&private).min_depth(2).into_iter().map(Result::unwrap).peekable();
-    assert!(files.peek().is_some());
-    assert!(files.all(|file| file.metadata().unwrap().permissions().mode() & 0o077 == 0));
 }
 
 #[test]

@@ -172,26 +172,6 @@ fn a_job_goes_on_in_a_new_pool_from_its_archive() {
 }
 
 #[test]
-fn a_job_starts_from_the_very_step_that_it_names() {
-    let workspace = Workspace::new();
-    workspace.run("cluster up --dir pool --hosts 2");
-    workspace.run("submit job.toml --id first --set save.keep_every=6 --dir pool");
-    workspace.run("export first halfway --step 6 --dir pool");
-    // Other weights of the same job file and step, as an older arithmetic would have left them.
-    let data = trimtab_data::Dataset::open(workspace.path("data")).unwrap();
-    let spec = trimtab_job::JobSpec::read(&workspace.path("job.toml"), &[]).unwrap();
-    let fingerprint = trimtab_job::Job::bind(spec, &data).unwrap().fingerprint();
-    workspace.run(&format!("export first data/init/{:.16}-step-6 --dir pool", fingerprint.to_hex()));
-
-    let from = |step| format!("submit job.toml --set init.job=first --set init.step={step} --dir pool");
-    assert_eq!(digests(&workspace.run(&from(6))), workspace.solo_digests("--set init.path=halfway"));
-    for (step, why) in [(5, "not kept"), (13, "not saved")] {
-        let ended = workspace.try_run(&from(step));
-        assert!(ended.status == Some(2) && ended.stderr.contains(why), "{ended:?}");
-    }
-}
-
-#[test]
 fn a_job_is_not_taken_for_archived_because_another_of_its_id_is() {
     let workspace = Workspace::new();
     workspace.run("cluster up --dir old --hosts 2 --archive archive");

@@ -26,8 +26,6 @@ pub(crate) const FIRST_DESCRIPTOR: RawFd = 3;
 /// Shared libraries, the compiler that `torch.compile` calls, and what PyTorch reads to learn the kind of processor.
 const SYSTEM: &str = "/bin /lib /lib64 /sbin /usr/bin /usr/include /usr/lib /usr/lib64 /usr/libexec /usr/sbin
     /usr/local/lib /etc/alternatives /etc/ld.so.cache /sys/devices/system/cpu /sys/devices/system/node";
-const SYSTEM_FOR_CUDA: &str =
-    "/usr/local/cuda /usr/local/nvidia /sys/bus/pci /sys/module/nvidia /sys/module/nvidia_uvm";
 /// If the machine runs out of memory, the kernel kills the job's code first. A process may lower its own score again, so
 /// this happens outside the sandbox, whose `/proc` is read-only.
 const RAISE_OOM_SCORE: &str = r#"echo 1000 >/proc/self/oom_score_adj && exec "$@""#;
@@ -99,14 +97,11 @@ pub(crate) fn command(
     for folder in WRITABLE_FOLDERS {
         command.args(["--perms", "1777", "--size", &limits.memory_bytes.to_string(), "--tmpfs", folder]);
     }
-    if limits.cuda {
-        let devices = std::fs::read_dir("/dev")?.flatten();
-        for device in devices.filter(|device| device.file_name().as_encoded_bytes().starts_with(b"nvidia")) {
-            command.arg("--dev-bind").args([device.path(), device.path()]);
-        }
-    }
-    let system = SYSTEM.split_whitespace().chain(SYSTEM_FOR_CUDA.split_whitespace().filter(|_| limits.cuda));
-    show(&mut command, system.map(PathBuf::from).chain(environment.paths()), environment.hidden());
+    show(
+        &mut command,
+        SYSTEM.split_whitespace().map(PathBuf::from).chain(environment.paths()),
+        environment.hidden(),
+    );
 
     for (folder, files) in folders {
         command.args(["--dir", folder]);

@@ -24,8 +24,6 @@ use trimtab_model::torch::{Code, Files, write_files};
 /// In this time one thread can touch about 200 MB.
 const POLL: Duration = Duration::from_millis(100);
 const TRIAL_TIMEOUT: Duration = Duration::from_secs(60);
-/// What an administrator sets to tell a host which GPUs are its own, and where their driver is.
-const CUDA_VARIABLES: [&str; 3] = ["CUDA_VISIBLE_DEVICES", "CUDA_DEVICE_ORDER", "LD_LIBRARY_PATH"];
 
 /// Why a job's code cannot be run on this machine.
 #[derive(Debug, thiserror::Error)]
@@ -70,7 +68,7 @@ impl Isolation {
         let isolation = Self::find_bubblewrap()?;
         let code = Code::from_files(&Files::new()).expect("no files are within every limit");
         let contents = Contents { code, support: Vec::new() };
-        let limits = Limits { memory_bytes: 1 << 30, cores: 1, cuda: false };
+        let limits = Limits { memory_bytes: 1 << 30, cores: 1 };
         let sandbox = Sandbox::new(environment.clone(), isolation.clone(), contents, limits)?;
         match sandbox.spawn(&["-c", ""], &[], Vec::new())?.ending(TRIAL_TIMEOUT) {
             Some(ending) if ending.cause == Cause::Exited(0) => Ok(isolation),
@@ -232,9 +230,6 @@ impl Sandbox {
         command.env("PYTHONUSERBASE", &self.environment.user_base);
         let flags = ["DONTWRITEBYTECODE", "FAULTHANDLER", "SAFEPATH", "UNBUFFERED"];
         command.envs(flags.map(|flag| (format!("PYTHON{flag}"), "1")));
-        if self.limits.cuda {
-            command.envs(CUDA_VARIABLES.iter().filter_map(|name| Some((name, std::env::var_os(name)?))));
-        }
     }
 
     fn watch(&self, process: &Process) -> std::io::Result<()> {

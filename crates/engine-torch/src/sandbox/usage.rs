@@ -26,8 +26,6 @@ pub struct Limits {
     pub memory_bytes: u64,
     /// The cores that they are meant to keep busy. They are killed if they keep using more than twice as many and two.
     pub cores: usize,
-    /// Whether they may use the machine's NVIDIA GPUs.
-    pub cuda: bool,
 }
 
 impl Limits {
@@ -221,7 +219,7 @@ mod tests {
 
     #[test]
     fn processor_time_is_limited_only_when_it_stays_above_the_rate() {
-        let limits = Limits { memory_bytes: 0, cores: 0, cuda: false };
+        let limits = Limits { memory_bytes: 0, cores: 0 };
         let seconds_until_killed = |cores: f64| {
             let mut meter = Meter::default();
             (1..1000).find(|_| meter.charge(cores, Duration::from_secs(1), &limits).is_err())

@@ -11,8 +11,6 @@ use super::Probe;
 pub struct TorchConfig {
     /// Which of the hosts' Python environments to use.
     pub environment: String,
-    /// Where the model computes.
-    pub device: Device,
     /// Which of PyTorch's CPU kernels may be used.
     pub kernels: Kernels,
     /// Whether the dense layers and the loss go through `torch.compile`.
@@ -25,16 +23,6 @@ pub struct TorchConfig {
     pub memory_mib: Option<u64>,
     /// What the client found when it built the model.
     pub probe: Option<Probe>,
-}
-
-/// Where the model computes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Device {
-    /// The host's cores.
-    Cpu,
-    /// An NVIDIA GPU.
-    Cuda,
 }
 
 /// PyTorch's bits depend on the kernels that it picks for the processor. Fewer kernels let more processors agree.
@@ -53,7 +41,6 @@ impl Default for TorchConfig {
     fn default() -> Self {
         Self {
             environment: "default".into(),
-            device: Device::Cpu,
             kernels: Kernels::Native,
             compile: false,
             chunk_tokens: 1024,
@@ -67,10 +54,6 @@ impl Default for TorchConfig {
 impl TorchConfig {
     /// Checks every key.
     pub fn validate(&self) -> Result<(), ConfigError> {
-        if self.device == Device::Cuda {
-            let remedy = "is cuda, which this version does not support: set it to cpu".into();
-            return Err(ConfigError { key: "torch.device", remedy });
-        }
         for (key, value, most) in [
             ("torch.chunk_tokens", self.chunk_tokens as u64, 1 << 20),
             ("torch.timeout_seconds", self.timeout_seconds, 3600),

@@ -7,7 +7,7 @@ mod probe;
 use serde::Deserialize;
 
 pub use code::{Code, CodeError, Files, write_files};
-pub use config::{Device, Kernels, TorchConfig};
+pub use config::{Kernels, TorchConfig};
 pub use probe::{Costs, Probe, TensorShape};
 
 use crate::{ModelConfig, OptimizerConfig};

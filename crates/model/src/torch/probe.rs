@@ -1,4 +1,4 @@
-//! A model's shape, as the client found it by building the model. It travels in the job file.
+//! A model's shape, as the client found it by building the model. It is submitted and saved with the job.
 //!
 //! Invariants:
 //! - Servers plan a job from this alone, and never run its code. Each host builds the model again, and refuses to
@@ -123,7 +123,7 @@ impl Probe {
             || self.notes.as_deref().is_some_and(|notes| !are_short_lines(notes))
             || dense_macs_per_token.max(activation_bytes_per_token) > COST_MAX
         {
-            let remedy = "does not describe a model: leave it out, since `trimtab submit` fills it in".into();
+            let remedy = "does not describe a model; submit the job with `trimtab submit`".into();
             return Err(ConfigError { key: "torch.probe", remedy });
         }
         Ok(())

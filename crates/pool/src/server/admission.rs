@@ -8,28 +8,19 @@ use trimtab_coordinator::{HostView, Leader, host_shapes};
 use trimtab_data::Dataset;
 use trimtab_job::placement::{HostShape, MachineSpeeds, Parallelism, footprint};
 use trimtab_job::{Job, JobSpec, Upload};
-use trimtab_model::torch::Code;
 
 use super::Server;
 use super::error::ApiError;
-use super::init_weights::{InitSource, check_may_read};
 use super::save_cost::save_cost;
-use crate::api::{Estimate, HostNeeds, ParallelPlan, Role, User};
+use crate::api::{Estimate, HostNeeds, ParallelPlan, Role, Submission, User};
 
 /// A job that does not say how many hosts it wants gets the pool, up to this many.
 const DEFAULT_HOSTS_MAX: usize = 8;
 /// Admission checks at most this many tokens, so as not to keep the client waiting. Hosts check every page
 /// that they read in any case.
 const CHECKED_TOKENS_MAX: u64 = 1 << 30;
-
-/// A job that may be queued.
-pub(super) struct Admitted {
-    /// Without its `[init]` section, if that is `init_source`.
-    pub job: Job,
-    pub init_source: Option<InitSource>,
-    pub data: Dataset,
-    pub estimate: Estimate,
-}
+/// Where earlier versions exported users' weights for `init.job`. Only the pool's own account can read it.
+const PRIVATE_EXPORTS: &str = ".trimtab-init";
 
 /// Parses a job file, binds it to its data, and refuses it if it could never run here. Writes nothing.
 ///
@@ -38,24 +29,24 @@ pub(super) fn admit(
     server: &Server,
     leader: &Leader,
     caller: &User,
-    job_file: String,
-    code: Option<Code>,
+    Submission { job_file, code, probe, .. }: Submission,
     speeds: MachineSpeeds,
-) -> Result<Admitted, ApiError> {
+) -> Result<(Job, Estimate), ApiError> {
     check_may_submit(server, caller)?;
     let mut spec = JobSpec::parse(&job_file, &[]).map_err(ApiError::invalid)?;
-    spec.check_code(code.as_ref()).map_err(ApiError::invalid)?;
+    spec.attach(code.as_ref(), probe).map_err(ApiError::invalid)?;
     let upload = code.map(|code| Upload { code, is_trusted: caller.role == Role::Admin });
     spec.hosts.get_or_insert(trainers(leader).len().min(DEFAULT_HOSTS_MAX).max(spec.min_hosts()));
     let data = open_checked(&server.data_roots.resolve("data.path", &spec.data.path)?)?;
-    let init_source = InitSource::take(leader, caller, &mut spec)?;
-    if let Some(path) = spec.init.as_mut().and_then(|init| init.path.as_mut()) {
+    if let Some(path) = spec.init.as_mut().map(|init| &mut init.path) {
         *path = server.data_roots.resolve("init.path", path)?;
-        check_may_read(leader, caller, &path.canonicalize().unwrap_or_default())?;
+        if path.canonicalize().unwrap_or_default().iter().any(|part| part == PRIVATE_EXPORTS) {
+            return Err(ApiError::forbidden("`init.path` holds the initial weights of another job"));
+        }
     }
     let job = Job { upload, ..Job::bind(spec, &data).map_err(ApiError::invalid)? };
     let estimate = check_fits(leader, &job, speeds)?;
-    Ok(Admitted { job, init_source, data, estimate })
+    Ok((job, estimate))
 }
 
 pub(super) fn check_may_submit(server: &Server, caller: &User) -> Result<(), ApiError> {

@@ -91,7 +91,7 @@ pub(super) async fn export(
 }
 
 /// A file's size, and its bytes. This reads the job's data, so it must run within the user's budget.
-pub(super) async fn contents(saved: &Arc<SavedStep>, file: ExportFile) -> Result<(u64, Contents), ApiError> {
+async fn contents(saved: &Arc<SavedStep>, file: ExportFile) -> Result<(u64, Contents), ApiError> {
     let job = saved.job();
     let once = |bytes: Vec<u8>| stream::once(future::ok(bytes.into()));
     let whole = match file {
@@ -135,7 +135,7 @@ fn weights(saved: Arc<SavedStep>) -> Result<Contents, ApiError> {
 }
 
 /// This may block for as long as the data's file system does.
-pub(super) fn from_data<T>(job: &Job, read: fn(&Dataset) -> Result<T, DataError>) -> Result<T, ApiError> {
+fn from_data<T>(job: &Job, read: fn(&Dataset) -> Result<T, DataError>) -> Result<T, ApiError> {
     let read = job.open_data().and_then(|data| Ok(read(&data)?));
     read.map_err(|error| {
         ApiError::conflict(format!("the tokenizer is kept with the job's data, and {error}"))

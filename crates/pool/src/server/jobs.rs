@@ -5,14 +5,12 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use trimtab_checkpoint::JobId;
 use trimtab_coordinator::{DesiredState, JobView, Leader};
-use trimtab_job::Job;
 use trimtab_job::placement::MachineSpeeds;
 
 use super::Server;
-use super::admission::{Admitted, admit};
+use super::admission::admit;
 use super::budget::Work;
 use super::error::{ApiError, Body, Path, Query, Reply};
-use super::init_weights::{folder_of, remove_if_unused};
 use super::lookup::{OwnJob, find};
 use crate::api::{
     Estimate, JobState, JobStatus, Parent, QueueEntry, SpeedsQuery, Submission, UnconfirmedJob,
@@ -88,26 +86,20 @@ pub(super) async fn submit(
     Body(submission): Body<Submission>,
 ) -> Reply<JobStatus> {
     let leader = server.leader()?;
-    let id: JobId = submission.id.unwrap_or_else(fresh_job_id).try_into().map_err(ApiError::invalid)?;
+    let id: JobId =
+        submission.id.clone().unwrap_or_else(fresh_job_id).try_into().map_err(ApiError::invalid)?;
     let admission = {
         let (server, leader, caller) = (server.clone(), leader.clone(), caller.clone());
-        async move {
-            admit(&server, &leader, &caller, submission.job_file, submission.code, MachineSpeeds::ORDINARY)
-        }
+        async move { admit(&server, &leader, &caller, submission, MachineSpeeds::ORDINARY) }
     };
-    let admitted = server.budgets.run(&caller, Work::Admission, admission).await?;
-    let turn = match admitted.init_source {
-        Some(_) => Some(server.budgets.wait_for_turn(&caller, Work::Admission).await?),
-        None => None,
-    };
+    let (job, _) = server.budgets.run(&caller, Work::Admission, admission).await?;
     check_quota(&leader, &caller, &id)?;
-    // The task is detached, so a request that times out leaves either a queued job or no exported weights.
-    let queueing = queue(server, leader.clone(), caller.clone(), id.clone(), admitted);
-    let queued = match turn {
-        Some(turn) => tokio::spawn(turn.run(queueing)),
-        None => tokio::spawn(queueing),
+    // The task is detached, so that a request which times out does not stop halfway.
+    let queueing = {
+        let (leader, id, user) = (leader.clone(), id.clone(), caller.user.clone());
+        tokio::spawn(async move { leader.submit(&id, &user, job).await })
     };
-    let view = queued.await.map_err(ApiError::internal)??;
+    let view = queueing.await.map_err(ApiError::internal)??;
     tracing::info!(by = caller.user, job = %id, "submitted");
     leader.check_current(&view)?;
     Ok(Json((&view).into()))
@@ -125,28 +117,6 @@ pub(super) fn check_quota(leader: &Leader, caller: &User, id: &JobId) -> Result<
     Ok(())
 }
 
-async fn queue(
-    server: Server,
-    leader: Leader,
-    caller: User,
-    id: JobId,
-    Admitted { mut job, init_source, data, .. }: Admitted,
-) -> Result<JobView, ApiError> {
-    let Some(source) = init_source else { return Ok(leader.submit(&id, &caller.user, job).await?) };
-    let folder = source.folder(&server, &caller, &id, &data);
-    let queued = async {
-        job.spec.init = Some(source.export(&leader, &job, &folder).await?);
-        let job = Job { upload: job.upload, ..Job::bind(job.spec, &data).map_err(ApiError::invalid)? };
-        Ok::<_, ApiError>(leader.submit(&id, &caller.user, job).await?)
-    };
-    let queued = queued.await;
-    // After a server error the job may have been queued nevertheless, so its folder must stay.
-    if queued.as_ref().is_err_and(|error| error.status.is_client_error()) {
-        remove_if_unused(&leader, &folder, None).await;
-    }
-    queued
-}
-
 /// Check a job and say what it needs, without queueing it
 #[utoipa::path(
     post, path = "/v1/estimates", params(SpeedsQuery), request_body = Submission,
@@ -158,17 +128,10 @@ pub(super) async fn estimate(
     Query(speeds): Query<SpeedsQuery>,
     Body(submission): Body<Submission>,
 ) -> Reply<Estimate> {
-    submission.id.map(JobId::try_from).transpose().map_err(ApiError::invalid)?;
+    submission.id.clone().map(JobId::try_from).transpose().map_err(ApiError::invalid)?;
     let leader = server.leader()?;
     let turn = server.budgets.wait_for_turn(&caller, Work::Admission).await?;
-    turn.run(async move {
-        let admitted = admit(&server, &leader, &caller, submission.job_file, submission.code, speeds.into())?;
-        if let Some(source) = &admitted.init_source {
-            source.open_for(&leader, &admitted.job).await?;
-        }
-        Ok(Json(admitted.estimate))
-    })
-    .await
+    turn.run(async move { Ok(Json(admit(&server, &leader, &caller, submission, speeds.into())?.1)) }).await
 }
 
 /// Show one job, by id or by name
@@ -215,28 +178,10 @@ async fn change(OwnJob { leader, caller, view }: OwnJob, desired_state: DesiredS
     delete, path = "/v1/jobs/{job}", params(("job" = String, Path)),
     responses((status = NO_CONTENT, description = "Deleted")),
 )]
-pub(super) async fn delete(
-    State(server): State<Server>,
-    OwnJob { leader, caller, view }: OwnJob,
-) -> Result<StatusCode, ApiError> {
+pub(super) async fn delete(OwnJob { leader, caller, view }: OwnJob) -> Result<StatusCode, ApiError> {
     let (id, state) = (view.id.clone(), view.state);
     if !state.has_ended() {
         return Err(ApiError::conflict(format!("job {id} is {state}; run `trimtab cancel {id}` first")));
-    }
-    // This comes first, because a retry after the deletion would no longer find the job.
-    if let Some(folder) = folder_of(&view) {
-        let (turn, leader, folder, id) = (
-            server.budgets.wait_for_turn(&caller, Work::Admission).await?,
-            leader.clone(),
-            folder.to_owned(),
-            id.clone(),
-        );
-        // Detached, so that a folder on a hung mount keeps its turn.
-        let removal = tokio::spawn(turn.run(async move {
-            remove_if_unused(&leader, &folder, Some(&id)).await;
-            Ok(())
-        }));
-        removal.await.map_err(ApiError::internal)??;
     }
     leader.set_desired_state(&id, DesiredState::Delete).await?;
     tracing::info!(by = caller.user, job = %id, "deleted");

@@ -17,7 +17,6 @@ mod fork;
 mod forward;
 mod history;
 mod hosts;
-mod init_weights;
 mod jobs;
 mod listener;
 mod long_tasks;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use trimtab_balance::{AssignmentSum, CapacityScope, DropReason, DropRecord, LogRecord};
+use trimtab_balance::{AssignmentSum, DropReason, DropRecord, LogRecord};
 use trimtab_numerics::prefetch;
 use trimtab_numerics::wire::{RowFormat, pack};
 
@@ -160,9 +160,6 @@ impl Dispatcher {
 
     fn account(&self, batch: &Batch, chunks: &[TokenChunk], routed: AssignmentSum) {
         let (Routes { permutation, top_k, chunk_tokens, .. }, layer) = (&*self.routes, self.at.layer);
-        let has_allowance = batch.layout.partitions > 1
-            && batch.context.job.spec.balance.capacity_scope == CapacityScope::Partition;
-        let reason = if has_allowance { DropReason::Allowance } else { DropReason::Capacity };
         let mut accounts = batch.accounts.lock();
         accounts.layers[layer].assignments.routed.merge(routed);
         for &(assignment, expert) in &permutation.dropped {
@@ -172,7 +169,13 @@ impl Dispatcher {
             );
             accounts.sources[chunk.sources[offset / batch.layout.seq_len]].dropped += 1;
             let token = u64::from(chunk.tokens.start) + offset as u64;
-            let drop = DropRecord { step: batch.step, layer: layer as u32, token, expert, reason };
+            let drop = DropRecord {
+                step: batch.step,
+                layer: layer as u32,
+                token,
+                expert,
+                reason: DropReason::Capacity,
+            };
             accounts.drop_log.push(LogRecord::Dropped(drop));
         }
     }

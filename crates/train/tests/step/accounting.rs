@@ -45,25 +45,15 @@ async fn a_row_lost_or_repeated_in_any_exchange_gets_the_step_refused() {
 
 #[tokio::test]
 async fn drops_equal_an_independent_recount() {
-    let jobs: [(&[&str], usize, DropReason); 3] = [
-        (&[], 1, DropReason::Capacity),
-        (&[PARTITIONS[0], PARTITIONS[1], "balance.capacity_scope='partition'"], 4, DropReason::Allowance),
-        (&PARTITIONS, 1, DropReason::Capacity),
-    ];
-    for (overrides, scopes, reason) in jobs {
+    for overrides in [&[][..], &PARTITIONS] {
         let fixture =
             Fixture::new(&[overrides, &["eval.every=100", "parallelism.expert_parallel_size=2"]].concat());
-        recount_drops(&fixture, scopes, reason).await;
+        recount_drops(&fixture).await;
     }
 }
 
-/// Capacity is divided among so many `scopes`: the partitions, or the whole batch.
-async fn recount_drops(fixture: &Fixture, scopes: usize, reason: DropReason) {
-    let (layout, capacity, order) =
-        (fixture.job.batch_layout(), (1800 * 2usize).div_ceil(7), canonical_order(&fixture.job));
-    let scope_of = |token: usize| layout.microbatch_of(token / layout.seq_len) % scopes;
-    let capacity_before =
-        |scope| capacity * (0..1800).filter(|&token| scope_of(token) < scope).count() / 1800;
+async fn recount_drops(fixture: &Fixture) {
+    let (capacity, order) = ((1800 * 2usize).div_ceil(7), canonical_order(&fixture.job));
     let mut cluster = fixture.start(5, 0, None).await;
     for step in 1..=3 {
         let routes: BTreeMap<_, _> =
@@ -75,20 +65,19 @@ async fn recount_drops(fixture: &Fixture, scopes: usize, reason: DropReason) {
                 .flat_map(|(_, (experts, _))| experts)
                 .copied()
                 .collect();
-            let mut room: Vec<_> =
-                (0..scopes).map(|scope| [capacity_before(scope + 1) - capacity_before(scope); 7]).collect();
+            let mut room = [capacity; 7];
             let (mut demand, before) = ([0; 7], expected.len());
             for (token, &expert) in
                 order.iter().flat_map(|&token| choices[2 * token..][..2].iter().map(move |it| (token, it)))
             {
                 demand[expert as usize] += 1;
-                match &mut room[scope_of(token)][expert as usize] {
+                match &mut room[expert as usize] {
                     0 => expected.push(DropRecord {
                         step,
                         layer: layer as u32,
                         token: token as u64,
                         expert,
-                        reason,
+                        reason: DropReason::Capacity,
                     }),
                     room => *room -= 1,
                 }

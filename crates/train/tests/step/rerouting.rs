@@ -2,14 +2,13 @@
 
 use super::*;
 
-const JOBS: [&[&str]; 7] = [
+const JOBS: [&[&str]; 6] = [
     &[],
     &["balance.slices=8"],
     &["model.experts=37", "model.top_k=8", "balance.capacity_factor=0.9"],
     &["model.top_k=1", "balance.controller='none'", "balance.capacity_factor=1.1"],
     &["balance.count_lag=1", "balance.group_tokens=100"],
     &[PARTITIONS[0], PARTITIONS[1], "parallelism.expert_parallel_size=2"],
-    &[PARTITIONS[0], PARTITIONS[1], "balance.capacity_scope='partition'"],
 ];
 
 #[tokio::test]
@@ -29,7 +28,7 @@ async fn it_is_the_same_on_any_number_of_hosts() {
 /// The first layer's choices before rerouting are those of the same job if it drops.
 #[tokio::test]
 async fn the_log_equals_an_independent_recount() {
-    for overrides in &JOBS[..6] {
+    for overrides in &JOBS {
         let mut choices = Vec::new();
         let fixtures = [&[][..], &[REROUTE]].map(|more| Fixture::new(&[*overrides, more].concat()));
         for fixture in &fixtures {

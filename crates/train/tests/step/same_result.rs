@@ -60,7 +60,7 @@ async fn on_any_number_of_hosts() {
 async fn with_every_controller_and_lag_across_restarts_on_other_hosts() {
     let steer: [&[&str]; 3] = [
         &["balance.count_lag=2", "balance.group_tokens=400"],
-        &["balance.count_lag=1", "balance.group_tokens=100", "balance.steer.nudge='counts'"],
+        &["balance.count_lag=1", "balance.group_tokens=100"],
         &["balance.group_tokens=900", "balance.slices=3"],
     ];
     let baselines =
@@ -87,7 +87,7 @@ async fn with_every_controller_and_lag_across_restarts_on_other_hosts() {
 async fn in_any_groups_across_restarts_on_other_hosts() {
     let jobs: [&[&str]; 5] = [
         &["balance.capacity_factor=1.25"],
-        &["balance.capacity_scope='partition'"],
+        &[],
         &["model.experts=37", "balance.count_lag=1", "balance.group_tokens=100"],
         &["balance.controller='none'", "balance.capacity_factor=0.6"],
         &[

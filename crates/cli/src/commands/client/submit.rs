@@ -61,7 +61,7 @@ fn probe_own_model(spec: &mut JobSpec, code: &Code, pythons: &[NamedPython]) -> 
         pythons.iter().find(|it| it.name == torch.environment).map_or("python3".as_ref(), |it| &*it.path);
     let environment = Environment::inspect(python).bad_input()?;
     let memory_bytes = torch.memory_limit_bytes(memory::job_limit_bytes());
-    let limits = Limits { memory_bytes, cores: 1, cuda: false };
+    let limits = Limits { memory_bytes, cores: 1 };
     let sandbox =
         Sandbox::new(environment.clone(), Isolation::best(&environment), contents, limits).bad_input()?;
     spec.probe_model(vocab, |job| trimtab_engine_torch::probe(job, &sandbox)).bad_input()
@@ -117,7 +117,7 @@ pub async fn run(args: Args, output: Output) -> Outcome {
             )));
         }
     }
-    let submission = Submission { id: args.id, job_file: spec.to_toml(), code };
+    let submission = Submission::new(args.id, &spec, code);
     let session = args.pool.connect().await?;
     if let Some(speeds) = args.dry_run.speeds() {
         let estimate = session.client.estimate(&submission, speeds).await?;
