@@ -195,3 +195,17 @@ Three tests demanded that a job which outgrows its disks *fails*. It now must no
 | The audit's `disk_limit` | It is `stalled` with that reason, and its saved steps equal one host's. |
 
 The unit tests of `disk_limit.rs` lost the two cases about whom to blame, with the rule that they tested. The simulator's hosts now seal their records about every ten steps, so every seed also seals, moves and repairs such files.
+
+## Tests that went with removed keys and formats
+
+[Twelve job keys and one saved format were removed](fewer-parts.md). `730b42a` is the last commit with these tests.
+
+| Old test | What covers its promise now |
+|---|---|
+| The audit's `short/wide` and `fourth/lossy` had `capacity_scope = "partition"`, so their drops were checked between two bounds. | The same jobs, partitions, seeds and timetables with one capacity. Each expert's drops must now equal its demand beyond capacity exactly. |
+| The history checker's `a_partition_drops_only_beyond_its_allowance` | `an_expert_drops_exactly_its_demand_beyond_capacity` plants one drop too few, one too many and a wrong reason. The checker has one exact rule in place of two. |
+| The cases with `partition` or `counts` in `drops_equal_an_independent_recount`, `a_token_affects_nothing_before_it`, `it_is_the_same_on_any_number_of_hosts` and two tests of restarts | Each has the same case with the rule that remains. |
+| `initial_weights_go_into_no_folder_that_another_has_prepared`, and the second half of `a_dry_run_writes_nothing_and_initial_weights_stay_their_owners` | The server no longer writes into a data folder. `weights_that_an_earlier_version_exported_for_one_job_are_not_for_another` refuses such a folder to everyone, also through a link, and `a_dry_run_writes_nothing` remains. |
+| `a_job_starts_from_the_very_step_that_it_names`, for `init.job` | Python's `test_a_job_starts_from_another_jobs_kept_step_on_any_number_of_hosts` uses `export` and `init.path`, and `test_bad_input_names_the_key_or_file` has the step that is not kept. |
+| The hostile jobs of `test_sandbox.py` were first sent with another job's `model.digest`, which had to be refused. | That request is still sent and still refused, since no job file may set the key. The server now computes the digest. The attacks are unchanged. |
+| The two tests of `old_version.rs`, for the job that `ea8e7e9` saved | That promise is withdrawn. They still run for `e16754d`. `a_format_that_is_no_longer_read_names_the_commit_that_reads_it_and_keeps_its_files` checks the error, and that no file of the job is deleted. |

@@ -26,7 +26,6 @@ HOST_COLUMNS = {
 }
 HEADINGS = {
     "steer": "Steer: lags and vocabularies",
-    "update-rules": "Steer: its two update rules",
     "failures": "The baselines with 512 experts",
     "gentler": "Lower gains do not rescue the baselines from late counts",
     "equal-hosts": "Host load, when the hosts share one core and so are equally fast",

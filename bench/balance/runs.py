@@ -75,7 +75,6 @@ TUNING = SMALL.but(settings={"steps": 300}, shift=200)
 LONG = SMALL.but(settings={"steps": 1000}, shift=667)
 
 STEER = ("steer", {})
-COUNTS = ("steer on counts", {"balance.steer.nudge": "counts"})
 DENSE = ("dense", {"model.experts": 2})
 # Each baseline with the gains that did best in the part "tuning". The first set are the defaults.
 FEWEST_DROPS = [
@@ -141,7 +140,6 @@ WITH_DEFAULT_GATES = {
 }
 # The baselines' gains were tuned for sigmoid scores, so every comparison with them has sigmoid gates.
 WITH_SIGMOID_GATES = {
-    "update-rules": [WIDE.but(*rule).late(lag) for lag in (0, 2) for rule in (STEER, COUNTS)],
     "failures": [
         *(WIDE.but(*controller).late(2) for controller in [STEER, *FEWEST_DROPS[:3]]),
         *(WIDE.but(*controller) for controller in [STEER, *FEWEST_DROPS]),
