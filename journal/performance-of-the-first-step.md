@@ -166,7 +166,7 @@ A large job's rows now stay within districts of a few dozen hosts. tide-128, bef
 | | Before | After | Gain, worst and best round |
 |---|---|---|---|
 | Bytes that a host sends in a step | 101 MB | 67 MB | |
-| A step on emulated machines (`bench/emulate.py` at `730b42a`) that stall at random | 3.80–4.03 s | 3.00–3.25 s | 1.20–1.27x |
+| A step on emulated machines (`bench/emulate.py` at `a3b4286`) that stall at random | 3.80–4.03 s | 3.00–3.25 s | 1.20–1.27x |
 | The same, with no stalls and fast links | 2.15–2.35 s | 2.03–2.08 s | 1.04–1.14x |
 | 128 processes on loopback, tokens/s | 515,000–653,000 | 631,000–702,000 | 0.97–1.36x, within the machine's drift |
 

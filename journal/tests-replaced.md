@@ -198,7 +198,7 @@ The unit tests of `disk_limit.rs` lost the two cases about whom to blame, with t
 
 ## Tests that went with removed keys and formats
 
-[Twelve job keys and one saved format were removed](fewer-parts.md). `730b42a` is the last commit with these tests.
+[Twelve job keys and one saved format were removed](fewer-parts.md). `a3b4286` still has these tests.
 
 | Old test | What covers its promise now |
 |---|---|

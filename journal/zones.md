@@ -72,7 +72,7 @@ All 160 steps of tide-128, on 128 processes at `546537c`, dropped 0.026% with th
 ## Not measured, and one warning
 
 **Districts have not run on 128 real machines, or on more.** The race was scripted, but the machines failed to start, and the attempt used up
-the machine time that was left. `bench/emulate.py`, which `730b42a` still has, was written in their place. Its stalls are my guess, its links have no
+the machine time that was left. `bench/emulate.py`, which `a3b4286` still has, was written in their place. Its stalls are my guess, its links have no
 delay, and it waits about twice as long as the real machines did, so it ranks designs and no more.
 
 The one trial on real machines went the other way. In a rehearsal on four, forced into two districts of two, a step took **0.85 and 0.81 s

@@ -75,8 +75,7 @@ impl JobSpec {
 
     /// Without the keys that no longer exist.
     pub(crate) fn to_current_table(&self) -> Table {
-        Table::try_from(Self { retired: Table::new(), ..self.clone() })
-            .expect("a spec holds only values that TOML has")
+        Table::try_from(self).expect("a spec holds only values that TOML has")
     }
 
     pub(crate) fn check_fork(&self) -> Result<(), JobError> {

@@ -42,7 +42,7 @@ pub(crate) fn refuse_in(job_file: &mut Table) -> Result<(), JobError> {
 
 /// Takes the retired keys out of a saved job, and returns its [`JobSpec::retired`].
 pub(crate) fn take_from(saved: &mut Table) -> Table {
-    let mut retired = saved.remove("retired").and_then(|it| it.try_into().ok()).unwrap_or_else(Table::new);
+    let mut retired = Table::new();
     for (key, usual, _) in RETIRED {
         let value =
             take(saved, key).filter(|value| key != NEVER_COUNTED && Some(value) != usual.map(parse).as_ref());

@@ -9,6 +9,7 @@ use trimtab_model::torch::TorchConfig;
 use trimtab_model::{ModelConfig, OptimizerConfig};
 use trimtab_numerics::{Precision, RowPrecision};
 
+use crate::parse::apply_override;
 use crate::{ForkPoint, InitConfig};
 
 /// A job file. Make one with [`JobSpec::parse`], which also checks it.
@@ -65,7 +66,7 @@ pub struct JobSpec {
     /// The saved step that this job goes on from. Only [`Job::fork`](crate::Job::fork) sets it.
     pub fork: Option<ForkPoint>,
     /// By dotted key, what an earlier version saved this job with and this one no longer offers.
-    #[serde(skip_deserializing, skip_serializing_if = "toml::Table::is_empty")]
+    #[serde(skip)]
     pub retired: toml::Table,
 }
 
@@ -123,7 +124,15 @@ impl JobSpec {
 
     /// The spec as it is saved. [`JobSpec::parse_saved`] gives it back.
     pub fn to_toml(&self) -> String {
-        toml::to_string(self).expect("a checked spec holds only values that TOML has")
+        if self.retired.is_empty() {
+            return toml::to_string(self).expect("a checked spec holds only values that TOML has");
+        }
+        // They go back to their places, where the version that had them still finds them.
+        let mut table = self.to_current_table();
+        for (key, value) in &self.retired {
+            apply_override(&mut table, &format!("{key}={value}")).expect("it was read from there");
+        }
+        table.to_string()
     }
 }
 

@@ -88,7 +88,7 @@ pub struct Manifest {
 pub enum ManifestError {
     /// Its format is that of commit `ea8e7e9`.
     #[error(
-        "{0} was saved in a format that is no longer read; trimtab at commit e16754d can export or fork it"
+        "{0} was saved in a format that is no longer read; trimtab at commit a3b4286 can export or fork it"
     )]
     TooOld(String),
     /// A later version may have written it.

@@ -86,7 +86,7 @@ fn a_fork_carries_it_over_to_this_version() {
 fn a_format_that_is_no_longer_read_names_the_commit_that_reads_it_and_keeps_its_files() {
     let (workspace, _) = with_the_old_job("ea8e7e9");
     workspace.run("cluster up --dir run --hosts 1");
-    let names_the_commit = |text: &str| text.contains("commit e16754d can export");
+    let names_the_commit = |text: &str| text.contains("commit a3b4286 can export");
     for command in ["export old exported", "fork old"] {
         let ended = workspace.try_run(&format!("{command} --dir run"));
         assert!(names_the_commit(&ended.stderr), "{ended:?}");
@@ -96,11 +96,19 @@ fn a_format_that_is_no_longer_read_names_the_commit_that_reads_it_and_keeps_its_
     });
     workspace.run("submit job.toml --hosts 1 --set save.copies=1 --dir run");
     workspace.run("cluster down --dir run");
-    for file in fs::read_dir(fixture("ea8e7e9").join("run/hosts/h0")).unwrap().flatten() {
-        let name = file.file_name().into_string().unwrap();
+    let names = |run: PathBuf| -> Vec<String> {
+        let files = fs::read_dir(run.join("hosts/h0")).unwrap().flatten();
+        files.map(|file| file.file_name().into_string().unwrap()).collect()
+    };
+    let now = names(workspace.path("run"));
+    // The register and the submission are written again, as for any job.
+    for name in names(fixture("ea8e7e9").join("run")) {
         assert!(
-            name.starts_with("_pool") || workspace.path("run/hosts/h0").join(&name).exists(),
+            name.ends_with(".register") || name.ends_with(".card") || now.contains(&name),
             "{name} is gone"
         );
     }
+    let is_its_submission = |name: &&String| name.starts_with("run-") && name.ends_with(".card");
+    let submission = workspace.path("run/hosts/h0").join(now.iter().find(is_its_submission).unwrap());
+    assert!(fs::read_to_string(submission).unwrap().contains(r"\nwaves = 2\n"));
 }
