@@ -18,7 +18,7 @@ use trimtab_protocol::replay::encode_job;
 
 use crate::api::leader::{Leader, LeaderError, no_such_job};
 use crate::inventory::Inventory;
-use crate::jobs::restore::{describe_chunks, describe_file, prefer_whole_forms, read_manifest};
+use crate::jobs::restore::{describe_chunks, describe_file, fetch_manifest, prefer_whole_forms};
 use crate::record::{DesiredState, Submission};
 use crate::term::job::Pin;
 
@@ -168,6 +168,12 @@ impl SavedStep {
     }
 }
 
+/// A format that this version cannot read is a conflict, so that the client does not try again.
+async fn read_manifest(inventory: &Inventory, id: &FileId) -> Result<Manifest, LeaderError> {
+    let file = fetch_manifest(inventory, id).await.map_err(|why| unreadable(inventory, id, why))?;
+    Manifest::from_file(&file).map_err(|error| LeaderError::Conflict(error.to_string()))
+}
+
 /// Trying again is of no use if the file is on no host at all.
 fn unreadable(inventory: &Inventory, file: &FileId, why: String) -> LeaderError {
     let is_on_no_host = inventory.is_lost(file) && inventory.sources(file).is_empty();
@@ -203,8 +209,7 @@ impl Leader {
             record.saved.ok_or_else(|| LeaderError::NotFound(format!("job {id} has saved no step yet")))?;
         let inventory = self.term.inventory(Some(id)).await;
         let mut id = saved.manifest;
-        let mut manifest =
-            read_manifest(&inventory, &id).await.map_err(|why| unreadable(&inventory, &id, why))?;
+        let mut manifest = read_manifest(&inventory, &id).await?;
         let mut newest = None;
         if let Some(step) = step.filter(|&step| step != id.step) {
             id = manifest.earlier().find(|earlier| earlier.step == step).cloned().ok_or_else(|| {
@@ -218,8 +223,7 @@ impl Leader {
                     manifest.step
                 ))
             })?;
-            let earlier =
-                read_manifest(&inventory, &id).await.map_err(|why| unreadable(&inventory, &id, why))?;
+            let earlier = read_manifest(&inventory, &id).await?;
             newest = Some(Arc::new(std::mem::replace(&mut manifest, earlier)));
         }
         Ok(SavedStep {

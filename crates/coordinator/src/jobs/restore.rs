@@ -164,11 +164,14 @@ async fn newest_step<'a>(
 }
 
 pub(crate) async fn read_manifest(inventory: &Inventory, id: &FileId) -> Result<Manifest, String> {
-    let file = inventory.fetch(id).await.map_err(|error| match inventory.holders(id).intact.is_empty() {
+    Manifest::from_file(&fetch_manifest(inventory, id).await?).map_err(|error| error.to_string())
+}
+
+pub(crate) async fn fetch_manifest(inventory: &Inventory, id: &FileId) -> Result<File, String> {
+    inventory.fetch(id).await.map_err(|error| match inventory.holders(id).intact.is_empty() {
         true => inventory.describe_missing(id, &describe_file(id)),
         false => format!("the manifest of step {}, and so every expert, is out of reach ({error})", id.step),
-    })?;
-    Manifest::from_file(&file).map_err(|error| error.to_string())
+    })
 }
 
 async fn loadable(term: &Term, job: &Job, id: &FileId, inventory: &Inventory) -> Result<Manifest, String> {
