@@ -134,7 +134,7 @@ impl Shared {
 
     fn start(&self) -> Result<Arc<Workers>, Ended> {
         let (job, model) = (&self.job, &self.description);
-        let (parent, found) = Parent::start(&self.sandbox, &job.torch, &build_request(&job), &self.weights)?;
+        let (parent, found) = Parent::start(&self.sandbox, &job.torch, &build_request(job), &self.weights)?;
         let ModelConfig { layers, hidden, experts, top_k, .. } = job.model;
         if (found.layers, found.hidden, found.experts, found.top_k) != (layers, hidden, experts, top_k)
             || !found.probe.has_layout_of(job.probed())
