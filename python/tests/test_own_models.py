@@ -161,7 +161,7 @@ def test_a_fork_on_more_hosts_that_saves_less_often_has_its_parents_bits(parent)
 def test_a_job_starts_from_another_jobs_weights_and_bias(pool, lossy, parent, root):
     parent.export(root / "parent")
     start = {"steps": 1, "init.path": root / "parent"}
-    with pytest.raises(trimtab.BadInput, match="has no tensor blocks.0.experts.0.up.weight"):
+    with pytest.raises(trimtab.BadInput, match="has width = 48 in its config.json"):
         pool.submit(lossy, set=start | {"model.args.width": 8})
     at_rest = {"optimizer.lr": 1e-30, "balance.controller": "none"}
     child = pool.submit(lossy, set=start | at_rest).wait()
