@@ -105,16 +105,14 @@ impl FileClient {
         if source.log.is_empty() {
             return self.fetch_extent(&source.snapshot).await;
         }
-        let mut failure = FileError::NoCopy;
-        for peer in &source.snapshot.holders {
+        let replay = |peer| async move {
             let request = Request::ReadReplayed(source.clone().nearest_first(peer));
-            failure = match self.call(peer, request, job.clone()).await {
-                Ok((_, bytes)) if blake3::hash(&bytes) == source.hash => return Ok(bytes),
-                Ok(_) => FileError::Refused(peer.id.clone(), BlobStoreError::Damaged),
-                Err(error) => error,
-            };
-        }
-        Err(failure)
+            let (_, bytes) = self.call(peer, request, job.clone()).await?;
+            let is_right = blake3::hash(&bytes) == source.hash;
+            is_right.then_some(bytes).ok_or_else(|| refused_by(peer)(BlobStoreError::Damaged))
+        };
+        let bytes = source.extents().map(|extent| extent.range.end.saturating_sub(extent.range.start)).sum();
+        self.hedging.first_good(&source.snapshot.holders, bytes, replay).await
     }
 
     /// Has `peer` reread a file from its disk.
