@@ -6,6 +6,7 @@ import shutil
 import signal
 import time
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -173,6 +174,67 @@ def fork_of_a_logged_step_outlives_its_parent(cluster):
     yield digests == one_host(cluster, len(digests), *LOGGED), f"{len(digests)} digests equal one host's"
 
 
+def exports_are_right_under_faults(cluster):
+    """The newest step of a running job is exported while a host dies or a log is harmed. An export may fail, but must not be wrong."""
+    rng, exported = random.Random(9614), []
+    settings = (*LOGGED, "tokens_per_step=20400")
+    cluster.submit("job", *settings)
+    saves(cluster, 5)
+    with ThreadPoolExecutor(1) as client:
+        for number in range(12):
+            host, folder = rng.choice(HOSTS), cluster.folder / f"export-{number}"
+            for path in files(cluster, "h1", "gradients") if number % 3 == 0 else []:
+                with suppress(FileNotFoundError):
+                    rng.choice(HARMS)(path)
+            export = client.submit(cluster, "export", "job", folder)
+            time.sleep(rng.uniform(0, 0.1))
+            cluster.kill(host)
+            cluster.start(host)
+            if (answer := export.result())[0] == 0:
+                exported.append((answer[1][0]["step"], (folder / "model.safetensors").read_bytes()))
+            saves(cluster, 2)
+    last = cluster("cancel", "job")[1][0]["saved_step"]
+    whole = (f"steps={last}", "save.snapshot_every=1", "save.keep_every=1", "hosts=2")
+    cluster.submit("whole", *settings, *whole)
+    cluster.until("whole", lambda status: status["state"] == "done")
+    same = []
+    for number, (step, weights) in enumerate(exported):
+        cluster("export", "whole", folder := cluster.folder / f"whole-{number}", f"--step={step}")
+        same.append(weights == (folder / "model.safetensors").read_bytes())
+    yield (
+        bool(same) and all(same),
+        f"{len(same)} of 12 exports succeeded, and {sum(same)} equal those of a job without a log or faults",
+    )
+
+
+def old_disk_and_no_store(cluster):
+    """Of the two hosts with the manifest, one returns with an old disk and the other is away. The store is lost as well."""
+    cluster.submit("job", *LOGGED)
+    for turn, behind in enumerate((1, 2, 3, 20)):
+        ready = until_hosts(cluster, HOSTS, 90) and saves(cluster, 3) and is_repaired(cluster)
+        old, away = [host for host in HOSTS if files(cluster, host, "manifest")][:2][:: (-1) ** turn]
+        cluster.signal_whole(signal.SIGSTOP, old)
+        cluster.snapshot(old)
+        wanted = cluster("status", "job")[1][0]["saved_step"] + behind
+        cluster.signal_whole(signal.SIGCONT, old)
+        path = f"jobs/job/steps?after={wanted - 1}&wait_ms=9000"
+        shown = cluster.ask(cluster.layout["token"], path, timeout=10)[1]["job"]["saved_step"]
+        cluster.kill("s0", *HOSTS)
+        for name in ("s0", old):
+            cluster.replace_disk(name)
+        cluster.start("s0", *(host for host in HOSTS if host != away))
+        seen, deadline = set(), time.time() + 12
+        while time.time() < deadline:
+            seen |= cluster.saved_steps("job")
+            time.sleep(0.2)
+        cluster.start(away)
+        yield (
+            ready and min(seen, default=shown) >= shown and saves(cluster, 2),
+            f"after step {shown}, clients see {min(seen, default='none')} first, and the job goes on",
+        )
+    yield from unharmed(cluster, *LOGGED)
+
+
 def recoveries_follow_each_other(cluster, *more):
     """Forty blows at random instants, most of them during the recovery from the last. No disk loses anything."""
     rng, settings, sightings = random.Random(9611), (*LOGGED, *more), set()
@@ -240,6 +302,8 @@ SCENARIOS = [
     log_is_harmed_under_a_running_job,
     log_is_harmed_while_hosts_are_off,
     every_copy_of_a_log_entry_is_damaged,
+    exports_are_right_under_faults,
+    old_disk_and_no_store,
     paused_step_outlives_each_disk,
     fork_of_a_logged_step_outlives_its_parent,
     weights_flip_with_a_gradient_log,
