@@ -2,6 +2,7 @@
 # Runs every check and test, after installing what they need.
 #
 #   ./test.sh                all of it
+#   ./test.sh quick          formatting, and the Rust tests but for the end-to-end ones
 #   ./test.sh lint rust      some of: faults, audit, python, rust, launchers, lint
 #
 # It needs Rust, and Python 3.11 or later.
@@ -17,7 +18,7 @@ cd "$(dirname "$0")"
 all_parts=(faults audit python rust launchers lint)
 # PROGRAM:PACKAGE pairs.
 declare -A needs=(
-    [faults]="etcd:etcd-server etcdctl:etcd-client ip:iproute2 unshare:util-linux openssl:openssl python3:python3"
+    [faults]="etcd:etcd-server etcdctl:etcd-client ip:iproute2 unshare:util-linux openssl:openssl python3:python3 iptables:iptables"
     [audit]="etcd:etcd-server etcdctl:etcd-client ip:iproute2 unshare:util-linux openssl:openssl python3:python3 update-ca-certificates:ca-certificates"
     [python]="python3:python3 chromium:chromium promtool:prometheus radosgw:radosgw ceph-mon:ceph-mon
         ceph-osd:ceph-osd etcd:etcd-server etcdctl:etcd-client bwrap:bubblewrap ip:iproute2 unshare:util-linux
@@ -26,6 +27,7 @@ declare -A needs=(
         python3:python3 bwrap:bubblewrap unshare:util-linux"
     [launchers]="python3:python3 slurmctld:slurmctld slurmd:slurmd srun:slurm-client munged:munge"
     [lint]="python3:python3"
+    [quick]="etcd:etcd-server etcdctl:etcd-client python3:python3 bwrap:bubblewrap"
 )
 venv=${TRIMTAB_VENV:-${XDG_CACHE_HOME:-$HOME/.cache}/trimtab/venv}
 export PATH=$venv/bin:$PATH:/usr/sbin
@@ -52,12 +54,26 @@ build_python() {
 run_python() {
     python -m mypy
     # The models are tiny, and on a busy machine torch's threads spend minutes waiting for each other.
-    OMP_NUM_THREADS=1 python -m pytest --durations 5 python/tests
+    # The tests of one file share a pool of several processes, so files run side by side, one for every three cores.
+    OMP_NUM_THREADS=1 python -m pytest --numprocesses $(($(nproc) / 3)) --dist loadfile --durations 5 python/tests
     TRIMTAB_BIN=$venv/bin/trimtab fuzz/api.sh --max-examples 10
 }
 
 build_rust() { cargo test --locked --workspace --no-run; }
 run_rust() { cargo test --locked --workspace --no-fail-fast; }
+
+build_quick() { build_rust; }
+
+# Targets are named, since leaving a package out would change the others' features and build them again.
+run_quick() {
+    local file targets=(--lib --bins)
+    for file in crates/*/tests/*.rs crates/*/tests/*/main.rs; do
+        file=$(basename "${file%/main.rs}" .rs)
+        [[ $file == end_to_end ]] || targets+=(--test "$file")
+    done
+    cargo fmt --all --check
+    cargo test --locked --workspace --no-fail-fast "${targets[@]}"
+}
 
 build_launchers() {
     await_python_packages
@@ -135,10 +151,10 @@ stop_all() {
 command -v cargo >/dev/null || { echo "please install Rust first; see https://rustup.rs" >&2; exit 1; }
 parts=() wanted=(cc:build-essential)
 for part in "$@"; do
-    [[ -v needs[$part] ]] || { echo "usage: ./test.sh [PART]...   where the parts are: ${all_parts[*]}" >&2; exit 2; }
+    [[ -v needs[$part] ]] || { echo "usage: ./test.sh [PART]...   where the parts are: quick ${all_parts[*]}" >&2; exit 2; }
 done
-for part in "${all_parts[@]}"; do
-    [[ $# == 0 || " $* " == *" $part "* ]] || continue
+for part in "${all_parts[@]}" quick; do
+    [[ " ${*:-${all_parts[*]}} " == *" $part "* ]] || continue
     parts+=("$part")
     read -ra pairs <<<"${needs[$part]//$'\n'/ }"
     wanted+=("${pairs[@]}")
