@@ -209,3 +209,47 @@ The unit tests of `disk_limit.rs` lost the two cases about whom to blame, with t
 | `a_job_starts_from_the_very_step_that_it_names`, for `init.job` | Python's `test_a_job_starts_from_another_jobs_kept_step_on_any_number_of_hosts` uses `export` and `init.path`, and `test_bad_input_names_the_key_or_file` has the step that is not kept. |
 | The hostile jobs of `test_sandbox.py` were first sent with another job's `model.digest`, which had to be refused. | That request is still sent and still refused, since no job file may set the key. The server now computes the digest. The attacks are unchanged. |
 | The two tests of `old_version.rs`, for the job that `ea8e7e9` saved | That promise is withdrawn. They still run for `e16754d`. `a_format_that_is_no_longer_read_names_the_commit_that_reads_it_and_keeps_its_files` checks the error, and that no file of the job is deleted. |
+
+## The third review
+
+A reviewer who wrote none of the changes, and had not read the runtime, went through every change to a fault test from `e16754d` to `ee6c8c4`. That covers the five sections above, the diffs of `audit/`, the simulator and
+the crates' tests, the test functions that had disappeared, and new tests that were changed again after their first commit. A verdict comes from reading unless it names a run.
+**No existing seed, timetable or limit had changed.** The nemesis on real processes draws its old faults in the old order, and the slow ones after them.
+
+### Weaker than before
+
+Most of these tests had not been edited. They lost their reach when a job's work moved into a child of the host.
+
+| Test | What was lost | State |
+|---|---|---|
+| The audit's checks of a job that reroutes | They held only a lower bound on the total, where each expert's drops had been exact. The comparison with one host could not see an error that both make. | **Closed.** `rerouting_is_exact` reads both lists and is exact for each expert. It has two lies in the self-test. |
+| "Every sandbox of the job is killed" in the workload `fifth` | It killed a host's first descendant, which had become the job's process. | **Closed.** It kills the sandbox again, and `sixth` kills both. |
+| `four_hosts_freeze_together`, `one_host_of_each_group_freezes` and `trials.py recovery --silently` | They stopped the host alone. Its child went on computing, so no peer fell silent in the middle of an exchange. | **Closed.** They stop both, and the two scenarios held. |
+| `no_process_outlives_it`, and the audit's two checks that `run` and `cluster down` leave no process | They looked for listed processes, or for those that name the cluster's folder. A job's process is neither. | **Closed.** They also watch the hosts' children. |
+| `rows_stay_in_groups` | It counted the sockets of hosts, and the rows now leave through their children's. It could no longer pass. | **Closed.** It counts both, and held. |
+| `weights_flip_in_memory` and `weights_flip_between_saves` | Choosing the fragment with the most places was right, since the old choice flipped freed memory. But the longer search kept a busy host stopped for over 4 s, so it was dropped and its flips were never used. A variant with a gradient log failed so, for lack of flips in the log. | **Closed.** It searches resident pages only, and without the old cap of 128 MiB for a mapping. |
+| The simulator, the coordinator's cluster tests and the faulty host of `integrity.rs` | They run the job inside the host, and not in a child as the program does. Handing over sockets and killing the child are outside them. | **Open.** Only real processes cover that: the nemesis, `job_process.rs` and the audit. |
+
+### As strict, or stricter
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| Capacity in integers in the simulator's checker | Yes. It shared the system's error. | Stricter. |
+| `bench/bit_flips.py` and `test_workers_that_are_killed…` reach the job's process. | They had become wrong. | As strict, and the second has one more kill. |
+| `allocator.rs` | It tested a mechanism that is gone. | As strict. It adds many small requests, and one under a lock. |
+| `overflow = "drop"` in the old jobs; a capacity factor of 1.0 in `short/short` | No. The key keeps them as they were. | As strict. The simulator's seeds still draw among the six old variants, and it now refuses to start unless just the three new ones reroute. |
+| The simulator's checker with rerouting | No. | As strict. It is still exact for each expert, and five planted lies fail. |
+| Three tests demand a stall where they demanded a failure. | They had become wrong, since the promise changed. | As strict. `disk_limit` now waits until the step has stood still for 15 s, which admits no job that goes on. `isolation` has gained a stage in a full pool. |
+| The unit tests of `disk_limit.rs` | Two tested blame, which is gone. A third was renamed, which was not listed. | Its bound is the same on small disks. On large ones the documented reserve fell from a quarter to a sixteenth, and the test follows it. |
+| `ef71d5b` keeps a slow fault on for at least 6 s, with two steps due every 30 s. | Yes. A fast job passed before the fault had held anything up. | Stricter, and it draws no random number. The recovery time that the nemesis prints for a slow fault starts after those seconds, so it leaves out the stall. The limit does not. |
+| `ab6f510` lets `a_job_whose_data_hangs…` accept a second reason (not listed). | It had become wrong. That commit added the reason. | As strict. The state, the other job and the hosts are checked as before. |
+| `a08de0c` splits a test of budgets in two (not listed). | No. | As strict. Both assertions remain, with the same 1,100 tickets. |
+| `c06b8e0` queues 1,990 hostile jobs in place of 1,000. | No. | Stricter. |
+| `only_a_thread_that_neither_runs_nor_wakes_has_hung` went with the watchdog (not listed). | It tested a mechanism that is gone. | As strict. `a_job_goes_on_without_a_host_whose_computation_hangs` and the audit's `data_hangs` are unchanged. |
+| `hostile.rs` no longer excuses a writable `/proc`. | No. | Stricter. |
+| The golden digests and `units.rs` | The numerics version rose with them. | As strict, with one more digest. |
+| The checks that went with `capacity_scope`, in both checkers | They had become wrong. | Stricter, since two bounds became one equality. |
+| The tests that went with `init.job`, with the digest in a job file and with `ea8e7e9`'s format | They tested what is gone. | As strict for what remains. The hostile jobs keep their attacks, steps and timeouts. |
+| `a_manifest_that_an_older_version_wrote_is_read`, `every_weight_and_moment_reaches_its_new_place` and `allowances_add_up_to_the_capacity` are gone (not listed). | They went with their code. | They injected no fault. |
+
+The nemesis skips `SlowLossyLink` without a word where `iptables` is missing, and `SlowDelayedLink` always. Its table of landed faults shows which ran.

@@ -11,7 +11,7 @@ use crate::support::{PROGRAM, Workspace, digests, is_alive, signal, wait_for, wa
 pub const ENDLESS: &str = "--no-wait --set steps=1000000";
 
 /// The process in which the host `id` runs its job, once it has one.
-fn job_process(workspace: &Workspace, id: &str) -> u32 {
+pub fn job_process(workspace: &Workspace, id: &str) -> u32 {
     let host = workspace.process("pool", id).pid;
     let children = || fs::read_to_string(format!("/proc/{host}/task/{host}/children")).unwrap();
     let live_child =

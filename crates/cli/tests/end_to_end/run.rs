@@ -6,7 +6,8 @@ use std::time::Duration;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::support::{Workspace, digests, signal, wait_for, wait_until};
+use crate::job_process::job_process;
+use crate::support::{Workspace, digests, is_alive, signal, wait_for, wait_until};
 
 fn sum<'a>(numbers: impl IntoIterator<Item = &'a Value>) -> u64 {
     numbers.into_iter().map(|number| number.as_u64().unwrap()).sum()
@@ -141,6 +142,8 @@ fn no_process_outlives_it() {
         host.kill();
         let _by_hand = host.start_by_hand(&workspace);
         workspace.successor("pool", &host);
+        // They do not name the cluster's folder, so `survivors` misses them.
+        let job_processes = ["h0", "h2"].map(|host| job_process(&workspace, host));
         signal(workspace.process("pool", "h2").pid, Signal::STOP);
 
         signal(command.0.id(), ending);
@@ -150,6 +153,7 @@ fn no_process_outlives_it() {
         } else {
             assert_eq!((status.code(), workspace.survivors("pool")), (Some(1), vec![]));
         }
+        wait_until("the jobs' processes to end", || !job_processes.into_iter().any(is_alive));
     }
 }
 
