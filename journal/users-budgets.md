@@ -19,7 +19,7 @@ over half a millisecond, so each decision now sizes only a part of a long queue.
 We missed one shared resource at first. Admission hashed the data on rayon's global threads, where one mount that hung in mid-file would have stopped every user's check. A test's count of the
 server's threads gave it away on a machine with 32 cores. Each check now has four threads of its own.
 
-We wanted to send every `verify` to an idle host, as for PyTorch jobs. But a busy pool has none, and a host that took part in the step is a poor judge of it. So the server starts a child, and idle hosts take only what does not fit there.
+We wanted to send every `verify` to an idle host, as for PyTorch jobs. But a busy pool has none, so at first the server started a child. That made every server need the training code. Now a busy host lends one thread, and the memory that its job leaves; see [the coordinator](coordinator-state.md#recomputing).
 
 ## What is refused
 

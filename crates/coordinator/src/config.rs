@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use trimtab_net::{Endpoint, Platform};
-use trimtab_protocol::recompute::Recomputer;
 
 use crate::metastore::MetaStore;
 use crate::policy::Policy;
@@ -21,10 +20,6 @@ pub struct CoordinatorConfig {
     pub expected_hosts: usize,
     /// Whether jobs get hosts. If not, the pool only answers requests and repairs files.
     pub trains: bool,
-    /// The memory that `verify` may use to recompute a step on this machine.
-    pub memory_bytes: u64,
-    /// What does that, in a process of its own.
-    pub recomputer: Recomputer,
     /// The metadata store.
     pub store: Arc<dyn MetaStore>,
     /// The network and the pool's secret.

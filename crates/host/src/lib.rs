@@ -55,7 +55,6 @@ pub use machine::{Machine, MemoryMeter};
 #[doc(hidden)]
 pub use manifest_writer::ManifestWriter;
 pub use python::PythonConfig;
-pub use recompute::recomputer;
 
 const REDIAL_FIRST: Duration = Duration::from_millis(20);
 const REDIAL_MAX: Duration = Duration::from_millis(500);
@@ -86,12 +85,11 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
     let disk_meter = Meter::default();
     let metered = vitals::MeteredDisk { disk: disk.clone(), meter: disk_meter.clone() };
     let blob_store = BlobStore::new(info.peer.id.clone(), Arc::new(metered));
-    let config =
-        JobConfig { info: info.clone(), endpoint: endpoint.clone(), disk: Some(disk), machine, python };
+    let config = JobConfig { info: info.clone(), endpoint: endpoint.clone(), disk, machine, python };
     let (starter, mesh_listener) = (Starter { config, program: job_program }, MeshListener::default());
-    let idle_time = Arc::new(recompute::IdleTime::new(starter.clone()));
+    let lender = Arc::new(recompute::Lender::new(starter.clone()));
     let mut supervisor =
-        Supervisor::new(starter.clone(), blob_store.clone(), mesh_listener.clone(), idle_time.clone());
+        Supervisor::new(starter.clone(), blob_store.clone(), mesh_listener.clone(), lender.clone());
     let follow = async {
         let mut last_rank = None;
         loop {
@@ -117,7 +115,7 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
     tokio::select! {
         biased;
         () = follow => {}
-        () = accept(acceptor, &endpoint, &blob_store, &mesh_listener, &idle_time, &starter) => {}
+        () = accept(acceptor, &endpoint, &blob_store, &mesh_listener, &lender, &starter) => {}
         () = blob_store.scrub() => {}
     }
 }
@@ -127,7 +125,7 @@ async fn accept(
     endpoint: &Endpoint,
     blob_store: &BlobStore,
     mesh_listener: &MeshListener,
-    idle_time: &Arc<recompute::IdleTime>,
+    lender: &Arc<recompute::Lender>,
     starter: &Starter,
 ) {
     let files = FileClient::new(endpoint.clone(), Some(blob_store.clone()));
@@ -143,8 +141,8 @@ async fn accept(
                 services.spawn(async { drop(serving.await) });
             }
             (Purpose::Checkup, connection) => {
-                let JobConfig { disk: Some(disk), machine, .. } = &starter.config else { continue };
-                let (endpoint, disk, machine) = (endpoint.clone(), disk.clone(), *machine);
+                let (endpoint, disk, machine) =
+                    (endpoint.clone(), starter.config.disk.clone(), starter.config.machine);
                 services.spawn(async move {
                     drop(checkup::serve(connection, number, &endpoint, &*disk, machine).await)
                 });
@@ -153,7 +151,7 @@ async fn accept(
                 services.spawn(files::serve(connection, blob_store.clone(), files.clone(), replay.clone()));
             }
             (Purpose::Recompute, connection) => {
-                let serving = idle_time.clone().serve(connection);
+                let serving = lender.clone().serve(connection);
                 services.spawn(async { drop(serving.await) });
             }
             (Purpose::DataProbe, connection) => {

@@ -1,47 +1,56 @@
 //! Computes a saved step again, for `trimtab verify`, in a job process that does nothing else.
 //!
-//! Invariant: a host does this only while it is idle, and one request at a time. A generation ends it at once.
+//! Invariants:
+//! - Training comes first. Beside a generation, or beside another request, this takes one thread of a lower priority.
+//! - It takes only memory that the generation and the other requests leave, and gives up when a generation needs it.
+//! - A job's own code runs only on an idle host.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::sync::{Mutex, Notify, watch};
+use tokio::sync::{Mutex, Notify, Semaphore, watch};
 use tokio::time::timeout;
-use trimtab_checkpoint::files::Peer;
 use trimtab_checkpoint::saved::state_digest;
 use trimtab_engine_native::NativeEngine;
 use trimtab_job::Job;
 use trimtab_model::Engine;
-use trimtab_net::{Connection, ConnectionError, Endpoint};
-use trimtab_protocol::recompute::{Answer, Recomputer, Request};
-use trimtab_protocol::{Fault, HostInfo, MESSAGE_BYTES_MAX};
+use trimtab_net::{Connection, ConnectionError};
+use trimtab_protocol::recompute::{Answer, Request};
+use trimtab_protocol::{Fault, MESSAGE_BYTES_MAX};
 use trimtab_train::{Checkpoint, Compute, TrainError, Trainer};
 
-use crate::Machine;
 use crate::faults::train_fault;
 use crate::generation::load;
-use crate::job_process::{FromJob, JobConfig, JobProgram, Starter, ToJob};
+use crate::job_process::{FromJob, Starter, ToJob};
 use crate::{Host, data_probe};
 
 /// Nothing says how long the steps may take, but a few sequences of their data must not take this long.
 const DATA_TIMEOUT: Duration = Duration::from_secs(120);
+/// A process may take twice its estimate, and this much more.
+const SLACK_MIB: u64 = 64;
+const NICE_BESIDE_TRAINING: u8 = 3;
 
-/// Lends a host to `verify` while it has no generation.
-pub(crate) struct IdleTime {
+/// Lends `verify` what a host can spare.
+pub(crate) struct Lender {
     starter: Starter,
-    is_training: watch::Sender<bool>,
-    lent: Mutex<()>,
+    /// The memory that the current generation is estimated to need, if there is one.
+    training_bytes: watch::Sender<Option<u64>>,
+    /// A permit for each MiB of the host's memory that no request has.
+    unlent_mib: Semaphore,
+    all_threads: Mutex<()>,
     wants_memory: Notify,
 }
 
-impl IdleTime {
+impl Lender {
     pub fn new(starter: Starter) -> Self {
-        Self { starter, is_training: Default::default(), lent: Mutex::default(), wants_memory: Notify::new() }
+        let unlent_mib = Semaphore::new((starter.config.info.memory_bytes >> 20) as usize);
+        let (training_bytes, all_threads, wants_memory) = Default::default();
+        Self { starter, training_bytes, unlent_mib, all_threads, wants_memory }
     }
 
-    pub fn set_training(&self, is_training: bool) {
-        self.is_training.send_replace(is_training);
+    pub fn set_training(&self, memory_bytes: Option<u64>) {
+        self.training_bytes.send_replace(memory_bytes);
     }
 
     /// Returns when the process that the host has kept for its last job is in the way.
@@ -54,41 +63,50 @@ impl IdleTime {
         let (mut sender, mut receiver) = connection.split();
         let (request, _) = receiver.receive::<Request>(MESSAGE_BYTES_MAX).await?;
         receiver.set_timeout(None);
-        let mut is_training = self.is_training.subscribe();
-        let work = async {
-            self.wants_memory.notify_one();
-            in_a_process(&self.starter, request).await
-        };
-        let answer: Answer = match self.lent.try_lock() {
-            Err(_) => Err("it is verifying another job".into()),
-            Ok(_alone) => tokio::select! {
-                biased;
-                _ = is_training.wait_for(|&is_training| is_training) => Err("it was given a job".into()),
-                hung_up = receiver.receive::<()>(0) => return hung_up.map(drop),
-                answer = work => answer,
-            },
+        let answer = tokio::select! {
+            biased;
+            hung_up = receiver.receive::<()>(0) => return hung_up.map(drop),
+            answer = self.answer(request) => answer,
         };
         sender.send(&answer, Bytes::new()).await
     }
-}
 
-/// What a server recomputes with. Its processes have one thread and no Python, so they run no job's own code.
-pub fn recomputer(endpoint: Endpoint, machine: Machine, program: Option<JobProgram>) -> Recomputer {
-    Arc::new(move |request, memory_bytes| {
-        let info = HostInfo {
-            peer: Peer { id: "verify".parse().expect("a valid id"), address: "".into() },
-            domain: String::new(),
-            memory_bytes,
-            threads: 1,
-            heartbeat_timeout: HostInfo::DEFAULT_HEARTBEAT_TIMEOUT,
-            python: Default::default(),
-        };
-        let config =
-            JobConfig { info, endpoint: endpoint.clone(), disk: None, machine, python: Default::default() };
-        let program =
-            program.clone().map(|program| JobProgram { memory_limit_bytes: memory_bytes, ..program });
-        Box::pin(async move { in_a_process(&Starter { config, program }, request).await })
-    })
+    async fn answer(&self, request: Request) -> Answer {
+        let mut training = self.training_bytes.subscribe();
+        let unlent_mib = || self.unlent_mib.available_permits() as u64;
+        let spare_mib = unlent_mib().saturating_sub(training.borrow().unwrap_or(0) >> 20);
+        let needed_mib = request.memory_bytes >> 20;
+        let lent_mib = spare_mib.min(2 * needed_mib + SLACK_MIB).min(u32::MAX.into());
+        let lent = self.unlent_mib.try_acquire_many(lent_mib as u32).ok().filter(|_| needed_mib < lent_mib);
+        let _lent =
+            lent.ok_or(format!("it has {spare_mib} MB of memory to spare, and {needed_mib} are needed"))?;
+
+        if let Some(_all_threads) =
+            self.all_threads.try_lock().ok().filter(|_| self.starter.config.info.threads > 0)
+        {
+            let alone = async {
+                self.wants_memory.notify_one();
+                in_a_process(&self.starter, request.clone()).await
+            };
+            tokio::select! {
+                biased;
+                _ = training.wait_for(Option::is_some) => {}
+                answer = alone => return answer,
+            }
+        }
+        if request.job.runs_code() {
+            return Err("it is busy, and a job's own code takes an idle host".into());
+        }
+        let mut starter = self.starter.clone();
+        starter.config.info.threads = 1;
+        starter.config.machine.platform.compute_nice += NICE_BESIDE_TRAINING;
+        starter.program.iter_mut().for_each(|program| program.memory_limit_bytes = lent_mib << 20);
+        tokio::select! {
+            biased;
+            _ = training.wait_for(|bytes| bytes.unwrap_or(0) >> 20 > unlent_mib()) => Err("a job needs its memory".into()),
+            answer = in_a_process(&starter, request) => answer,
+        }
+    }
 }
 
 async fn in_a_process(starter: &Starter, request: Request) -> Answer {

@@ -1,12 +1,11 @@
 //! Computing a saved step again, for `trimtab verify`.
 //!
-//! That always happens in a process of its own, which is killed as soon as nobody waits for its answer. The leader starts
-//! one beside itself for the built-in model, or asks an idle host, which gives up when it is given other work.
+//! That always happens in a process of its own, which is killed as soon as nobody waits for its answer. The leader asks
+//! a host, which starts one with what it can spare.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::files::Source;
 use trimtab_job::{Job, SelfTest};
@@ -14,7 +13,7 @@ use trimtab_net::{ConnectionError, Endpoint, Purpose};
 
 use crate::MESSAGE_BYTES_MAX;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Request {
     pub job: Arc<Job>,
     /// For a job with its own code, the self-test that the host must reproduce first.
@@ -24,13 +23,12 @@ pub struct Request {
     /// Where to read all of its chunks.
     pub sources: Vec<Source>,
     pub last_step: u64,
+    /// The memory that the job is estimated to need on one host.
+    pub memory_bytes: u64,
 }
 
 /// The digest of the last step, or why it was not computed.
 pub type Answer = Result<blake3::Hash, String>;
-
-/// Computes a request on this machine, within so many bytes of memory. Dropping the future ends the work.
-pub type Recomputer = Arc<dyn Fn(Request, u64) -> BoxFuture<'static, Answer> + Send + Sync>;
 
 /// Waits for as long as the host takes, so the caller must watch whether that host is still there.
 pub async fn ask(endpoint: &Endpoint, address: &str, request: &Request) -> Result<Answer, ConnectionError> {

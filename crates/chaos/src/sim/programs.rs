@@ -78,8 +78,6 @@ pub async fn server(layout: Layout, network: SimNetwork, store: SimMetaStore, cl
         nonce: life.world.roll(|rng| rng.within(0..=1 << 62)),
         expected_hosts: life.world.roll(|rng| rng.pick(&[0, layout.host_count])),
         trains: true,
-        memory_bytes: MEMORY_BYTES,
-        recomputer: host::recomputer(endpoint.clone(), MACHINE, None),
         store: Arc::new(store),
         endpoint,
         policy: Box::new(|| Box::new(trimtab_coordinator::FairShare::default())),

@@ -1,4 +1,4 @@
-//! `trimtab job-process`, for internal use: the child in which a host runs a job, and a server recomputes a step.
+//! `trimtab job-process`, for internal use: the child in which a host runs a job, or recomputes a step.
 
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -16,7 +16,7 @@ use crate::timeline;
 const OOM_SCORE: &str = "500";
 
 /// How this program starts a job's process.
-pub fn program(memory_limit_bytes: u64, folder: Option<PathBuf>) -> JobProgram {
+pub fn program(memory_limit_bytes: u64, folder: PathBuf) -> JobProgram {
     let command = || {
         // By this name the program can be run even after an upgrade has replaced its file.
         let mut command = Command::new("/proc/self/exe");
@@ -41,5 +41,5 @@ pub async fn run() -> Outcome {
             ..Machine::REAL.with_nice(settings.compute_nice)
         }
     };
-    Ok(serve_parent(prepare).await.context("only a host or a server can start this command")?)
+    Ok(serve_parent(prepare).await.context("only a host can start this command")?)
 }

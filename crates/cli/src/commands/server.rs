@@ -14,15 +14,11 @@ use trimtab_net::Platform;
 use trimtab_pool::{ApiConfig, ServeError, TlsFiles, Token};
 
 use super::daemon::{Daemon, await_port, check_reachable, host_and_port, listen};
-use super::job_process;
 use crate::launcher::cluster::{ApiTlsArgs, EtcdTlsArgs, Store};
 use crate::launcher::failure::{BadInput, Failure, Outcome};
-use crate::launcher::process::memory;
 
 /// A server carries no training traffic. A few threads keep a large answer from delaying a commit.
 const THREADS_MAX: usize = 4;
-/// `verify` yields to the server, and to any hosts beside it.
-const RECOMPUTE_NICE: u8 = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -88,20 +84,12 @@ async fn serve(args: Args) -> Outcome {
     let store = open_store(&args)?;
     await_port(&args.api).await;
     let acceptor = listen(&endpoint, &args.listen).await?;
-    let memory_bytes = memory::limit_bytes() / 2;
     let coordinator = CoordinatorConfig {
         server_id: args.daemon.id()?.to_string(),
         api_url: format!("{}://{advertised}", if tls.is_some() { "https" } else { "http" }),
         nonce: getrandom::u64()?,
         expected_hosts: args.expect_hosts,
         trains: !args.no_training,
-        // The rest is for the server's own work, and for any hosts beside it.
-        memory_bytes,
-        recomputer: trimtab_host::recomputer(
-            endpoint.clone(),
-            trimtab_host::Machine::REAL.with_nice(RECOMPUTE_NICE),
-            Some(job_process::program(memory_bytes, None)),
-        ),
         store: store.clone(),
         endpoint,
         policy: Box::new(|| Box::new(FairShare::default())),

@@ -69,7 +69,7 @@ pub struct Leader {
     pub(super) imports: ImportLock,
     pub(super) segments: Arc<SegmentCache>,
     pub(super) opened: Arc<OpenedSteps>,
-    pub(super) recomputing: Arc<super::recompute::Budget>,
+    pub(super) recomputing: Arc<super::recompute::Turns>,
 }
 
 impl Leader {

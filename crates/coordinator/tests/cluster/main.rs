@@ -85,8 +85,6 @@ impl Cluster {
             nonce: self.starts,
             expected_hosts: hosts.len(),
             trains: true,
-            memory_bytes: u64::MAX,
-            recomputer: trimtab_host::recomputer(self.endpoint.clone(), Machine::REAL, None),
             store,
             endpoint: self.endpoint.clone(),
             policy: Box::new(|| Box::new(EveryHost)),

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::net::{UnixDatagram, UnixStream};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
-use trimtab_checkpoint::files::{Disk, LocalDisk};
+use trimtab_checkpoint::files::LocalDisk;
 use trimtab_net::{Connection, Endpoint, Receiver, Sender, Tcp};
 use trimtab_protocol::{HostInfo, MESSAGE_BYTES_MAX};
 
@@ -39,8 +39,8 @@ pub struct JobProgram {
     pub command: fn() -> Command,
     /// The memory that the process may allocate.
     pub memory_limit_bytes: u64,
-    /// The folder of the host's disk, if there is one.
-    pub folder: Option<PathBuf>,
+    /// The folder of the host's disk.
+    pub folder: PathBuf,
 }
 
 /// The first message to a job's process.
@@ -52,7 +52,7 @@ pub struct Settings {
     pub memory_limit_bytes: u64,
     /// See [`Machine::with_nice`].
     pub compute_nice: u8,
-    folder: Option<PathBuf>,
+    folder: PathBuf,
     secret: String,
     encrypt: bool,
     python: PythonConfig,
@@ -125,8 +125,7 @@ pub async fn serve_parent(prepare: impl FnOnce(&Settings) -> Machine) -> io::Res
     let machine = prepare(&settings);
     let Settings { info, folder, secret, encrypt, python, .. } = settings;
     let endpoint = Endpoint::new(Arc::new(Tcp), secret.parse().map_err(io::Error::other)?, encrypt);
-    let disk = folder.map(|folder| LocalDisk::new(folder).with_release(machine.release_thread_memory));
-    let disk = disk.map(|disk| Arc::new(disk) as Arc<dyn Disk>);
+    let disk = Arc::new(LocalDisk::new(folder).with_release(machine.release_thread_memory));
     let config = JobConfig { info, endpoint: endpoint.clone(), disk, machine, python };
 
     let (HostEnds { orders, calls, messages }, channels) = channels();

@@ -37,8 +37,7 @@ use crate::PythonConfig;
 pub(crate) struct JobConfig {
     pub info: HostInfo,
     pub endpoint: Endpoint,
-    /// The host's disk. A process that a server starts has none.
-    pub disk: Option<Arc<dyn Disk>>,
+    pub disk: Arc<dyn Disk>,
     pub machine: Machine,
     pub python: PythonConfig,
 }

@@ -19,7 +19,7 @@ use trimtab_net::collectives::MeshListener;
 use trimtab_protocol::{Assignment, BEATS_PER_TIMEOUT, Fault, GenerationId, Order, Report};
 
 use super::{FromJob, JobProcess, MeshCall, Starter, ToJob};
-use crate::recompute::IdleTime;
+use crate::recompute::Lender;
 
 /// A generation's threads end after their current task, which takes far less than a heartbeat's timeout.
 const STOP_TICKS: u32 = BEATS_PER_TIMEOUT;
@@ -32,7 +32,7 @@ pub(crate) struct Supervisor {
     starter: Starter,
     blob_store: BlobStore,
     mesh_listener: MeshListener,
-    idle_time: Arc<IdleTime>,
+    lender: Arc<Lender>,
     ticks: Interval,
     resident: Option<Resident>,
     /// The generation to start as soon as the last one has stopped.
@@ -66,11 +66,11 @@ impl Supervisor {
         starter: Starter,
         blob_store: BlobStore,
         mesh_listener: MeshListener,
-        idle_time: Arc<IdleTime>,
+        lender: Arc<Lender>,
     ) -> Self {
         let mut ticks = interval(starter.config.info.heartbeat_timeout / BEATS_PER_TIMEOUT);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        Self { starter, blob_store, mesh_listener, idle_time, ticks, resident: None, next: None }
+        Self { starter, blob_store, mesh_listener, lender, ticks, resident: None, next: None }
     }
 
     /// Carries out one of the leader's orders.
@@ -78,7 +78,7 @@ impl Supervisor {
         match order {
             Order::Start(assignment) => {
                 self.stop();
-                self.idle_time.set_training(true);
+                self.lender.set_training(Some(assignment.placement.parallelism.memory_bytes));
                 let is_same_job = |(id, job): &(JobId, Arc<Job>)| {
                     *id == assignment.generation.job && *job == assignment.job
                 };
@@ -103,7 +103,7 @@ impl Supervisor {
     /// Abandons the current generation, if there is one.
     pub fn stop(&mut self) {
         self.next = None;
-        self.idle_time.set_training(false);
+        self.lender.set_training(None);
         if let Some(resident) = &mut self.resident
             && let State::Working(working) = &resident.state
         {
@@ -136,7 +136,7 @@ impl Supervisor {
                         self.kill(death.into_fault(&self.starter.config.info, estimate.unwrap_or(0)))
                     }
                 },
-                () = self.idle_time.wants_memory() => {
+                () = self.lender.wants_memory() => {
                     self.resident.take_if(|resident| !matches!(resident.state, State::Working(_)));
                     None
                 }

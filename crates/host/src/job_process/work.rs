@@ -64,9 +64,9 @@ struct Current {
 /// Serves the host until it hangs up.
 pub(super) async fn serve(config: JobConfig, Channels { mut inbox, mut calls, outbox }: Channels) {
     let disk_meter = Meter::default();
-    let disk = config.disk.clone().map(|disk| Arc::new(MeteredDisk { disk, meter: disk_meter.clone() }));
-    let own = disk.map(|disk| BlobStore::for_job(config.info.peer.id.clone(), disk));
-    let files = FileClient::new(config.endpoint.clone(), own);
+    let disk = Arc::new(MeteredDisk { disk: config.disk.clone(), meter: disk_meter.clone() });
+    let own = BlobStore::for_job(config.info.peer.id.clone(), disk);
+    let files = FileClient::new(config.endpoint.clone(), Some(own));
     let mut beats = interval(config.info.heartbeat_timeout / BEATS_PER_TIMEOUT);
     beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let threads = TaskTracker::new();
