@@ -92,6 +92,11 @@ fn slow_parts_change_no_step_whatever_else_fails() {
 }
 
 #[test]
+fn the_regressions_with_slow_parts_and_a_gradient_log_pass() {
+    assert_all_pass([39, 128], |seed| Scenario::with_slow_parts(seed).with_gradient_log(seed));
+}
+
+#[test]
 fn jobs_get_round_dead_links_whatever_else_fails() {
     assert_all_pass(0..40u64, Scenario::with_dead_links);
 }

@@ -22,7 +22,7 @@ const LOOKS_MISSED_MAX: u32 = 3;
 pub(super) struct Suspect {
     pub symptoms: Vec<Symptom>,
     looks_missed: u32,
-    /// The looks in a row at which its only symptom was a severely slow link.
+    /// The looks in a row at which its process kept stopping, or its only symptom was a severely slow link.
     choked_looks: u32,
     watched_s: f64,
     commits: u32,
@@ -34,8 +34,8 @@ pub(super) struct Suspect {
 }
 
 impl Suspect {
-    /// Whether its link has been so slow, for more than a moment, that it may well miss heartbeats.
-    pub fn has_a_choked_link(&self) -> bool {
+    /// Whether its link or its process has been so slow, for more than a moment, that it may well miss heartbeats.
+    pub fn is_choked(&self) -> bool {
         self.choked_looks >= CHOKED_LOOKS_MIN
     }
 
@@ -81,7 +81,8 @@ pub(super) fn charge<Host: Ord>(
         });
         let is_severe = symptoms.iter().any(|symptom| symptom.is_severe);
         suspect.severe_s = (suspect.severe_s + if is_severe { 1.0 } else { -1.0 } * look.elapsed_s).max(0.0);
-        let is_choked = matches!(symptoms[..], [Symptom { part: Part::Link, is_severe: true, .. }]);
+        let is_choked = matches!(symptoms[..], [Symptom { part: Part::Link, is_severe: true, .. }])
+            || symptoms.iter().any(|symptom| symptom.part == Part::Process && symptom.is_severe);
         let earlier_looks = if suspect.looks_missed <= 1 { suspect.choked_looks } else { 0 };
         suspect.choked_looks = if is_choked { earlier_looks + 1 } else { 0 };
         (suspect.symptoms, suspect.looks_missed) = (symptoms, 0);

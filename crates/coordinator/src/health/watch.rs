@@ -177,11 +177,11 @@ fn look_at(state: &mut State, job: &JobId, now: Instant) {
     }
 }
 
-/// For a generation that has failed because of the `silent` hosts. Those whose links were choked are left out at once, since
+/// For a generation that has failed because of the `silent` hosts. Those that were choked are left out at once, since
 /// they may never stay for long enough to be charged. Says whether there were any.
 pub(crate) fn leave_out_if_slow(state: &mut State, job: &JobId, silent: &[&HostId]) -> bool {
     let suspects = &mut state.job(job).live.health.suspects;
-    suspects.retain(|_, suspect| suspect.has_a_choked_link());
+    suspects.retain(|_, suspect| suspect.is_choked());
     silent.iter().any(|id| suspects.contains_key(*id)) && leave_out_suspects(state, job, Instant::now())
 }
 
