@@ -7,18 +7,17 @@
 //!   store and from an inventory of the hosts' disks.
 //! - Nothing of a step is shown before its swap has succeeded.
 //!
-//! Each module imports only those above it.
+//!
 //!
 //! | Module | Contents |
 //! |---|---|
 //! | [`metastore`] | Compare-and-swap on etcd or SQLite. |
 //! | `record`, `inventory` | What the store says about a job, and what the hosts' disks hold. |
-//! | `register` | Decides whether the store is current. |
+//! | `register` | Keeps a copy of what matters on every host, and so decides whether the store is current. |
 //! | `policy`, `scheduler` | Which job runs on which hosts: the interface, and the fair-share policy. |
 //! | `config` | What a coordinator is built from. |
 //! | `election` | The leader's lease, and its compare-and-swap writes to the metadata store. |
 //! | `term` | What the leader knows of hosts and jobs, and the signals that wake its tasks. |
-//! | `register_sync` | Reads and writes the register, in the store and on the hosts. |
 //! | `membership` | The connection to each host, and the stored list of hosts. |
 //! | `health` | Which hosts are slow, stuck or cut off, and every step's deadline. |
 //! | `jobs` | Scheduling, generations, commits, blame and restore. |
@@ -37,7 +36,6 @@ pub mod metastore;
 mod policy;
 mod record;
 mod register;
-mod register_sync;
 mod repair;
 mod scheduler;
 mod server;
@@ -56,8 +54,8 @@ pub use jobs::assign::host_shapes;
 pub use jobs::output::MODEL_OUTPUT;
 pub use policy::{Claim, Grant, Offer, Policy};
 pub use record::{DesiredState, Recovery, StopMarker, Submission};
-pub use register::accounts::Account;
-pub use register::quarantine::SuspectSteps;
+pub use register::Account;
+pub use register::SuspectSteps;
 pub use scheduler::fair_share::{FairShare, hosts_wanted};
 pub use server::{Role, serve};
 pub use term::job::Copies;

@@ -11,11 +11,11 @@ use crate::election::store::{Deposed, POLL, TermStore};
 use crate::election::{Stopped, Tenure};
 use crate::metastore::MetaStoreError;
 use crate::register::Memory;
-use crate::register_sync::upkeep;
+use crate::register::upkeep;
 use crate::repair::Repairer;
 use crate::repair::sweep::ImportLock;
 use crate::term::{State, Term};
-use crate::{election, jobs, membership, register_sync};
+use crate::{election, jobs, membership, register};
 
 /// What this server is at the moment.
 #[derive(Clone, Default)]
@@ -46,7 +46,7 @@ pub async fn serve(config: CoordinatorConfig, mut acceptor: Acceptor, role: watc
             biased;
             lease = election::win(&config, term_id, |api_url| drop(role.send_replace(Role::Following { api_url }))) => lease,
             never = turn_away => never,
-            never = register_sync::observe(&*config.store, &memory) => match never {},
+            never = register::observe(&*config.store, &memory) => match never {},
         };
         role.send_replace(Role::Electing);
         tracing::info!(server = config.server_id, "leading");
@@ -86,7 +86,7 @@ async fn lead(
         let imports = ImportLock::default();
         let mut repairer = Repairer::new(term.clone(), imports.clone());
         repairer.reconcile().await?;
-        register_sync::publish(&term).await?;
+        register::publish(&term).await?;
         role.send_replace(Role::Leading(Leader::new(term.clone(), imports)));
         futures::try_join!(jobs::run(&term), repairer.run(), membership::remember(&term))
     };
@@ -110,6 +110,6 @@ async fn begin(
     let (store, mut state) = (TermStore::new(config.store.clone()), State::new(config, memory));
     (state.jobs, ()) = futures::try_join!(jobs::records::load(&store), membership::load(&store, &mut state))?;
     jobs::handover::load(&*store.inner, &mut state).await?;
-    register_sync::load(&store, &mut state).await?;
+    register::load(&store, &mut state).await?;
     Ok(Arc::new(Term::new(id, config.clone(), store, tenure, state)))
 }

@@ -10,7 +10,7 @@ use trimtab_checkpoint::saved::Manifest;
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::view::JobView;
 use crate::record::{JobRecord, Saved, Submission};
-use crate::register_sync;
+use crate::register::{self, Change};
 
 /// While this lives, what an import has written so far stays on the disks.
 pub struct Importing(#[expect(dead_code, reason = "only its lifetime matters")] OwnedRwLockReadGuard<()>);
@@ -28,9 +28,9 @@ impl Leader {
         // Existing files may be newer than the archive's, and the sweep could not tell them from imported
         // ones.
         if self.term.inventory(Some(id)).await.jobs.is_empty() {
-            self.term.state.lock().register.imports.insert(id.clone());
+            self.term.change_register(Change::ImportBegins(id));
         }
-        register_sync::publish(&self.term).await?;
+        register::publish(&self.term).await?;
         Ok(importing)
     }
 

@@ -22,11 +22,11 @@ use crate::api::view::{HostView, JobView};
 use crate::election::store::Deposed;
 use crate::jobs::{records, schedule};
 use crate::record::{DesiredState, JobRecord, Submission};
-use crate::register::revision::register_id;
+use crate::register::register_id;
 use crate::repair::sweep::ImportLock;
 use crate::term::Term;
 use crate::term::job::Copies;
-use crate::{election, membership, register_sync};
+use crate::{election, membership, register};
 
 /// How long a client waits for a submission to reach the disks. The repairer makes any copies that are still
 /// missing.
@@ -83,7 +83,7 @@ impl Leader {
     /// is told is then on most hosts, and the pool can name it if it is ever lost.
     pub async fn confirm(&self) -> Result<(), LeaderError> {
         if self.term.state.lock().register.has_news() && !self.term.has_lapsed() {
-            register_sync::publish(&self.term).await?;
+            register::publish(&self.term).await?;
         }
         let held = election::is_held(&*self.term.config.store, self.term.id).await;
         if held == Ok(true) && !self.term.has_lapsed() && !self.term.over.is_cancelled() {
@@ -173,7 +173,7 @@ impl Leader {
 
     /// Fails until enough hosts have reported. Before that, an empty or old store could go unnoticed.
     pub(super) fn check_quorum(&self) -> Result<(), LeaderError> {
-        if self.term.state.lock().register.has_quorum {
+        if self.term.state.lock().register.has_quorum() {
             return Ok(());
         }
         Err(self.awaiting(
@@ -236,7 +236,7 @@ impl Leader {
         state
             .hosts
             .iter()
-            .map(|(id, host)| view::host(id, host, state.register.quarantine.reason(id), now))
+            .map(|(id, host)| view::host(id, host, state.register.quarantine().reason(id), now))
             .collect()
     }
 
@@ -323,9 +323,7 @@ impl Leader {
                     "host {id} is still running; drain it and stop it first"
                 )));
             }
-            state.hosts.remove(id);
-            let revision = state.register.head.number;
-            state.forgotten.insert(id.clone(), revision);
+            state.forget(id);
         }
         self.publish_membership().await
     }
@@ -334,7 +332,7 @@ impl Leader {
         self.term.announce();
         self.term.repair.notify_one();
         membership::store(&self.term).await?;
-        register_sync::publish(&self.term).await?;
+        register::publish(&self.term).await?;
         self.confirm().await
     }
 
@@ -368,7 +366,7 @@ impl Leader {
                 let (term, over) = (self.term.clone(), self.term.over.clone());
                 tokio::spawn(over.run_until_cancelled_owned(copy_when_hosts_come(term, file, copies)));
             }
-            register_sync::publish(&self.term).await?;
+            register::publish(&self.term).await?;
             schedule::reschedule(&self.term);
             self.term.repair.notify_one();
         }

@@ -6,7 +6,7 @@ const NAMED_JOBS_MAX: usize = 8;
 
 /// What to say if the pool had a job with this id or name, and has lost every trace of it but that.
 pub(super) fn describe_lost_job(state: &State, id_or_name: &str) -> Option<String> {
-    let mut lost = state.register.head.jobs.lost(|id| state.jobs.get(id).map(|entry| &entry.record));
+    let mut lost = state.register.listed_jobs().lost(|id| state.jobs.get(id).map(|entry| &entry.record));
     let (id, job) = lost.find(|(id, job)| {
         !state.jobs.contains_key(id) && (id.as_str() == id_or_name || job.name == id_or_name)
     })?;
@@ -20,7 +20,8 @@ pub(super) fn describe_lost_job(state: &State, id_or_name: &str) -> Option<Strin
 
 /// The end of a message about hosts that are away: what only they can have. Empty if nothing is known to be missing.
 pub(super) fn at_stake(state: &State) -> String {
-    let without_record = state.register.head.jobs.lost(|id| state.jobs.get(id).map(|entry| &entry.record));
+    let without_record =
+        state.register.listed_jobs().lost(|id| state.jobs.get(id).map(|entry| &entry.record));
     let without_record = without_record.map(|(id, job)| (id, job.saved_step));
     let without_files =
         state.jobs.iter().filter(|(_, entry)| entry.live.copies.as_ref().is_some_and(|it| it.lost.is_some()));

@@ -3,14 +3,13 @@
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::api::leader::{Leader, LeaderError, no_such_host};
-use crate::register::quarantine::{CachedSuspects, SuspectSteps};
-use crate::register_sync;
+use crate::register::{CachedSuspects, Change, SuspectSteps};
 
 impl Leader {
     /// The saved steps of a job that a host may have spoiled, the earliest first.
     pub async fn suspect_steps(&self, id: &JobId) -> Result<Vec<SuspectSteps>, LeaderError> {
         self.status(id)?;
-        let quarantine = self.term.state.lock().register.quarantine.clone();
+        let quarantine = self.term.state.lock().register.quarantine().clone();
         let findings = quarantine.total_count();
         let known = self.term.with_job(id, |entry| match &entry.record.saved {
             Some(saved) if findings > 0 => (entry.live.suspects.as_ref())
@@ -32,16 +31,9 @@ impl Leader {
     /// Lets a quarantined host train again. Repeating the call changes nothing.
     pub async fn readmit(&self, id: &HostId) -> Result<(), LeaderError> {
         self.check_quorum()?;
-        {
-            let mut state = self.term.state.lock();
-            if !state.hosts.contains_key(id) {
-                return Err(no_such_host(id));
-            }
-            state.register.quarantine.readmit(id);
+        if !self.term.state.lock().hosts.contains_key(id) {
+            return Err(no_such_host(id));
         }
-        self.term.announce();
-        register_sync::publish(&self.term).await?;
-        self.check_quorum()?;
-        self.confirm().await
+        self.change_register(Change::Readmit(id)).await.inspect(|()| self.term.announce())
     }
 }

@@ -77,7 +77,7 @@ fn candidates<'a>(
     request: &Request,
     step: &Manifest,
 ) -> impl Iterator<Item = &'a Session> + use<'a> {
-    let trusted = state.hosts.iter().filter(|(id, _)| !state.register.quarantine.holds(id));
+    let trusted = state.hosts.iter().filter(|(id, _)| !state.register.quarantine().holds(id));
     let mut sessions =
         Vec::from_iter(trusted.filter_map(|(_, host)| host.session.as_ref()).filter(|session| {
             let is_idle = session.generation.is_none() && session.info.threads > 0;

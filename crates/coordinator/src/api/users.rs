@@ -1,18 +1,19 @@
 //! The users of the pool. They are kept in the register, so they survive the loss of the store as jobs do.
 
 use crate::api::leader::{Leader, LeaderError};
-use crate::register::accounts::{Account, Accounts};
-use crate::register_sync::publish;
+use crate::register::{Account, Change, publish};
 
 impl Leader {
     /// Whose token has this hash, unless it is unknown or revoked.
     pub fn account(&self, token_hash: blake3::Hash) -> Result<Option<Account>, LeaderError> {
-        self.with_accounts(|accounts| accounts.find(token_hash).cloned())
+        self.check_quorum()?;
+        Ok(self.term.state.lock().register.accounts().find(token_hash).cloned())
     }
 
     /// Every token that is in force, by user.
     pub fn accounts(&self) -> Result<Vec<Account>, LeaderError> {
-        let mut all: Vec<Account> = self.with_accounts(|accounts| accounts.all().cloned().collect())?;
+        self.check_quorum()?;
+        let mut all = Vec::from_iter(self.term.state.lock().register.accounts().all().cloned());
         all.sort_by(|left, right| left.user.cmp(&right.user));
         Ok(all)
     }
@@ -23,23 +24,22 @@ impl Leader {
         token_hash: blake3::Hash,
         account: &Account,
     ) -> Result<bool, LeaderError> {
-        self.change_accounts(|accounts| accounts.add(token_hash, account)).await
+        self.change_register(Change::AddAccount(token_hash, account)).await?;
+        Ok(self.account(token_hash)?.as_ref() == Some(account))
     }
 
     /// Revokes a user's token for good. Returns false if there was none.
     pub async fn revoke_account(&self, user: &str) -> Result<bool, LeaderError> {
-        self.change_accounts(|accounts| accounts.revoke(user)).await
+        let had_token = self.accounts()?.iter().any(|account| account.user == user);
+        self.change_register(Change::RevokeAccount(user)).await.map(|()| had_token)
     }
 
-    async fn change_accounts(&self, change: impl FnOnce(&mut Accounts) -> bool) -> Result<bool, LeaderError> {
-        let outcome = self.with_accounts(change)?;
+    /// Returns once the change is safe.
+    pub(super) async fn change_register(&self, change: Change<'_>) -> Result<(), LeaderError> {
+        self.check_quorum()?;
+        self.term.change_register(change);
         publish(&self.term).await?;
         self.check_quorum()?;
-        self.confirm().await.map(|()| outcome)
-    }
-
-    fn with_accounts<T>(&self, visit: impl FnOnce(&mut Accounts) -> T) -> Result<T, LeaderError> {
-        self.check_quorum()?;
-        Ok(visit(&mut self.term.state.lock().register.accounts))
+        self.confirm().await
     }
 }

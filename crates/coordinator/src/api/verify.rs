@@ -20,7 +20,7 @@ use crate::api::leader::{Leader, LeaderError};
 use crate::api::reading::{SavedStep, garbled};
 use crate::api::recompute::recompute;
 use crate::jobs::restore::{describe_chunks, read_manifest};
-use crate::register::quarantine::SuspectSteps;
+use crate::register::SuspectSteps;
 
 const CHECKS_AT_ONCE: usize = 16;
 const PROBLEMS_MAX: usize = 100;
@@ -77,7 +77,7 @@ impl Leader {
         self.term.with_job(id, |entry| entry.live.verified_step = Arc::downgrade(&progress));
         let history = [(*steps.start()).max(1), (*steps.end()).min(step)];
         let mut found = Verification { step, history, ..Verification::default() };
-        found.suspect = self.term.state.lock().register.quarantine.suspects(&saved.manifest().contributors);
+        found.suspect = self.term.state.lock().register.quarantine().suspects(&saved.manifest().contributors);
         found.problems.extend(found.suspect.iter().map(SuspectSteps::to_string));
         check_copies(&saved, &mut found).await;
         check_logs(&saved, &mut found).await;

@@ -164,7 +164,7 @@ pub(crate) fn trainers(state: &State) -> BTreeSet<&HostId> {
     state
         .hosts
         .iter()
-        .filter(|(id, host)| trains(host) && !state.register.quarantine.holds(id))
+        .filter(|(id, host)| trains(host) && !state.register.quarantine().holds(id))
         .map(|(id, _)| id)
         .collect()
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::Instant;
-use trimtab_checkpoint::{HostId, JobId};
+use trimtab_checkpoint::JobId;
 
 use super::backoff::doubled;
 use super::watch::can_do_without;
@@ -16,11 +16,6 @@ const AVOID_FOR: Duration = Duration::from_secs(30);
 const STUCK_FORGIVEN_AFTER: Duration = Duration::from_secs(900);
 
 impl State {
-    /// Quarantines `host`, unless `job` has accused too many hosts already. Says whether it did.
-    pub fn try_quarantine(&mut self, host: &HostId, job: &JobId, why: String) -> bool {
-        self.register.quarantine.try_add(host, job, why, self.hosts.keys())
-    }
-
     /// Carries out a verdict that a generation of `job` has led to.
     pub fn apply(&mut self, job: &JobId, verdict: Verdict) {
         let now = Instant::now();

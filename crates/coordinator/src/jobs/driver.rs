@@ -23,7 +23,7 @@ use crate::jobs::{blame, full_disks, hung_data, output, own_code, records, recov
 use crate::record::{DesiredState, JobRecord, Saved};
 use crate::term::Term;
 use crate::term::job::{Interruption, JobEntry};
-use crate::{health, register_sync};
+use crate::{health, register};
 
 /// After the first report of a fault, how long to wait for others, or for the loss that explains it.
 const REPORT_WINDOW: Duration = Duration::from_millis(500);
@@ -75,7 +75,8 @@ pub(crate) async fn drive(term: Arc<Term>, job: JobId) -> Result<(), Deposed> {
         let ending = match Generation::form(&term, &job).await? {
             Ok(mut generation) => {
                 // The hosts load and compute meanwhile, so this adds no delay.
-                register_sync::announce_run(&term, &job, generation.manifest_holders.clone()).await?;
+                term.change_register(register::Change::RunBegins(&job, generation.manifest_holders.clone()));
+                register::publish(&term).await?;
                 let members = generation.members.clone();
                 let ending = tokio::select! {
                     biased;
@@ -332,7 +333,7 @@ impl Driver {
         }
         self.discard_uncommitted_step().await?;
         self.term.announce();
-        register_sync::publish(&self.term).await?;
+        register::publish(&self.term).await?;
         Ok((format!("host {culprit} computed {what} wrongly, and was quarantined"), false))
     }
 

@@ -186,7 +186,7 @@ impl Generation {
         let planned_sessions = BTreeMap::from_iter(hosts);
         assignments.iter_mut().for_each(|assignment| assignment.confirm_step = confirm_step);
         assignments[0].times_quarantined =
-            members.iter().map(|id| state.register.quarantine.count(id)).collect();
+            members.iter().map(|id| state.register.quarantine().count(id)).collect();
         let involved = assignments.iter().flat_map(Assignment::holders);
         let sessions: BTreeMap<HostId, u64> =
             involved.filter_map(|peer| Some((peer.id.clone(), *planned_sessions.get(&peer.id)?))).collect();

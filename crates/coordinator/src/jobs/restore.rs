@@ -20,9 +20,10 @@ use crate::election::store::Deposed;
 use crate::inventory::Inventory;
 use crate::jobs::adoption::Adoption;
 use crate::jobs::{adoption, records};
+use crate::membership;
 use crate::record::{DesiredState, JobRecord, Saved, Submission};
+use crate::register::{self, Change};
 use crate::term::Term;
-use crate::{membership, register_sync};
 
 const NAMED_CHUNKS_MAX: usize = 12;
 
@@ -91,7 +92,7 @@ pub(crate) async fn adopt_submission(
     for file in inventory.submissions_after(id, version) {
         let Ok(file) = inventory.fetch(file).await else { continue };
         let Ok(submission) = serde_json::from_slice::<Submission>(file.bytes()) else { continue };
-        term.state.lock().note_lost_submission();
+        term.change_register(Change::SubmissionFound);
         // A leader that finds this record in a store with no revision must know which hosts to wait for.
         membership::store(term).await?;
         let adopt = |record: Option<&JobRecord>| match record.cloned() {
@@ -112,12 +113,8 @@ pub(crate) async fn adopt_submission(
 async fn adopt_step(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Result<(), Deposed> {
     let record = term.with_job(id, |entry| entry.record.clone());
     let Some((file, manifest)) = newest_step(term, id, &record, inventory).await else { return Ok(()) };
-    register_sync::announce_adoption(
-        term,
-        id,
-        inventory.sources(file).into_iter().map(|peer| peer.id).collect(),
-    )
-    .await?;
+    register::announce_adoption(term, id, inventory.sources(file).into_iter().map(|peer| peer.id).collect())
+        .await?;
     let adopt = |now: Option<&JobRecord>| {
         let mut next = now
             .filter(|now| **now == record && record.submission.desired_state != DesiredState::Delete)?

@@ -100,7 +100,7 @@ fn move_toward(live: &mut Live, hosts: Vec<HostId>, min_hosts: usize) -> bool {
 /// The trusted hosts, and as few of those in backoff as keep a job from stalling for want of hosts.
 pub(crate) fn offers(state: &State, now: Instant) -> Vec<Offer> {
     let mut ranked: Vec<(Option<Instant>, Offer)> = Vec::new();
-    for (id, host) in state.hosts.iter().filter(|(id, _)| !state.register.quarantine.holds(id)) {
+    for (id, host) in state.hosts.iter().filter(|(id, _)| !state.register.quarantine().holds(id)) {
         if let Some(session) =
             host.session.as_ref().filter(|session| session.info.threads > 0 && !host.draining)
         {

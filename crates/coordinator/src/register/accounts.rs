@@ -29,17 +29,15 @@ impl Accounts {
         self.0.values().flatten()
     }
 
-    /// Says whether the token now stands for `account`. It does not if the user has another, or it was revoked.
-    pub fn add(&mut self, token_hash: blake3::Hash, account: &Account) -> bool {
+    /// Does nothing if the user has another token, or this one was revoked.
+    pub(super) fn add(&mut self, token_hash: blake3::Hash, account: &Account) {
         if self.all().all(|other| other.user != account.user) {
             self.0.entry(token_hash.to_string()).or_insert_with(|| Some(account.clone()));
         }
-        self.find(token_hash) == Some(account)
     }
 
-    /// Says whether the user had a token.
-    pub fn revoke(&mut self, user: &str) -> bool {
-        self.0.values_mut().filter_map(|entry| entry.take_if(|account| account.user == user)).count() > 0
+    pub(super) fn revoke(&mut self, user: &str) {
+        self.0.values_mut().for_each(|entry| drop(entry.take_if(|account| account.user == user)));
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -58,9 +56,13 @@ mod tests {
     fn a_revocation_wins_whichever_copy_has_it() {
         let (token, ada) = (blake3::hash(b"token"), Account { user: "ada".into(), is_admin: false });
         let mut old = Accounts::default();
-        assert!(old.add(token, &ada) && old.add(token, &ada) && !old.add(blake3::hash(b"other"), &ada));
+        let other = blake3::hash(b"other");
+        [token, token, other].into_iter().for_each(|token| old.add(token, &ada));
+        assert_eq!((old.find(token), old.find(other)), (Some(&ada), None));
         let mut new = old.clone();
-        assert!(new.revoke("ada") && !new.add(token, &ada));
+        new.revoke("ada");
+        new.add(token, &ada);
+        assert_eq!(new.find(token), None);
 
         new.merge(&old);
         old.merge(&new);

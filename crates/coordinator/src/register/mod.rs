@@ -10,13 +10,17 @@
 //! those hosts are at least half of the pool. That looks exactly as if the other half had died, so no rule can avoid it
 //! and still continue without half of the hosts. journal/an-old-store.md has the cases.
 //!
-//! This module does no I/O. `staleness` makes the decisions, and `register_sync` does the reading and writing.
+//! Its state is private to this module, and others change it through [`Change`]. `staleness` makes the decisions, without
+//! I/O. `sync` publishes revisions, and `upkeep` reads and tidies those on the disks.
 
-pub(crate) mod accounts;
-pub(crate) mod job_list;
-pub(crate) mod quarantine;
-pub(crate) mod revision;
-pub(crate) mod staleness;
+mod accounts;
+mod change;
+mod job_list;
+mod quarantine;
+mod revision;
+mod staleness;
+mod sync;
+pub(crate) mod upkeep;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -28,53 +32,59 @@ use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::{HostId, JobId};
 
+pub use self::accounts::Account;
+use self::accounts::Accounts;
+pub(crate) use self::change::Change;
+use self::job_list::{JobList, Run, step_to_list};
+pub(crate) use self::quarantine::CachedSuspects;
+use self::quarantine::Quarantine;
+pub use self::quarantine::SuspectSteps;
+use self::revision::Revision;
+pub(crate) use self::revision::register_id;
+pub(crate) use self::sync::{announce_adoption, load, observe, publish};
 use crate::record::JobRecord;
-use crate::register::accounts::Accounts;
-use crate::register::job_list::{JobList, Run, step_to_list};
-use crate::register::quarantine::Quarantine;
-use crate::register::revision::Revision;
 
 /// The newest revision that this process has seen, whether or not it was the leader then.
 pub(crate) type Memory = Arc<Mutex<Revision>>;
 
 /// The record of every job.
-pub(crate) type JobRecords<'a> = BTreeMap<&'a JobId, &'a JobRecord>;
+type JobRecords<'a> = BTreeMap<&'a JobId, &'a JobRecord>;
 
 /// What one term knows of the register.
 #[derive(Default)]
 pub(crate) struct Register {
     /// The newest known revision.
-    pub head: Revision,
-    pub memory: Memory,
+    head: Revision,
+    memory: Memory,
     /// The running jobs that the next revision will list.
-    pub runs: BTreeMap<JobId, Run>,
-    pub accounts: Accounts,
-    pub quarantine: Quarantine,
-    pub imports: BTreeSet<JobId>,
+    runs: BTreeMap<JobId, Run>,
+    accounts: Accounts,
+    quarantine: Quarantine,
+    imports: BTreeSet<JobId>,
     /// Whether enough hosts have reported to be sure that `head` is the newest revision.
-    pub has_quorum: bool,
+    has_quorum: bool,
     /// Whether the store has lost changes, and the records of the jobs at rest may not be rebuilt yet.
-    pub is_rewound: bool,
+    is_rewound: bool,
     /// The number of lapses of the lease after which the hosts have confirmed that no other server led.
-    pub cleared_lapses: u64,
+    cleared_lapses: u64,
     /// Whether `head` is known to be on the hosts' disks.
-    pub is_spread: bool,
+    is_spread: bool,
     /// The known hosts that this term has found without any revision, and which have thus lost their disks.
     emptied: BTreeSet<HostId>,
     /// The latest step of each job in the revisions that did not come from the store. One of those can have a lower
     /// number than the head and still know more, if the numbers began again when the store was lost.
     heard: JobList,
     /// Counts the changes of records that clients must not see before a revision lists them.
-    pub news: u64,
+    news: u64,
     /// How many of those are on the hosts' disks.
-    pub news_spread: u64,
+    news_spread: u64,
     /// The revision files that have been read already.
-    pub read: BTreeSet<FileId>,
+    read: BTreeSet<FileId>,
 }
 
 /// What a revision from outside the store shows about the store.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Finding {
+enum Finding {
     Consistent,
     /// The revision is later than the store's, and is now the head.
     Behind,
@@ -85,6 +95,33 @@ pub(crate) enum Finding {
 impl Register {
     pub fn new(memory: Memory) -> Self {
         Self { memory, ..Self::default() }
+    }
+
+    pub fn accounts(&self) -> &Accounts {
+        &self.accounts
+    }
+
+    pub fn quarantine(&self) -> &Quarantine {
+        &self.quarantine
+    }
+
+    /// The jobs that the newest revision lists.
+    pub fn listed_jobs(&self) -> &JobList {
+        &self.head.jobs
+    }
+
+    /// The ids under which an import has begun and not ended.
+    pub fn imports(&self) -> &BTreeSet<JobId> {
+        &self.imports
+    }
+
+    pub fn has_quorum(&self) -> bool {
+        self.has_quorum
+    }
+
+    /// Whether the hosts have confirmed, after so many `lapses` of the lease, that no other server led.
+    pub fn has_cleared(&self, lapses: u64) -> bool {
+        self.cleared_lapses == lapses
     }
 
     /// Whether the store is known to have every job.
@@ -113,7 +150,7 @@ impl Register {
     }
 
     /// Makes `revision` the head.
-    pub fn adopt(&mut self, revision: Revision) {
+    fn adopt(&mut self, revision: Revision) {
         assert!(revision.number >= self.head.number, "revision numbers only rise");
         self.merge(&revision);
         self.read.insert(revision.to_file().id().clone());
@@ -122,7 +159,7 @@ impl Register {
     }
 
     /// Takes in a revision from a disk or from this process's memory.
-    pub fn learn_from(&mut self, revision: Revision) -> Finding {
+    fn learn_from(&mut self, revision: Revision) -> Finding {
         self.merge(&revision);
         self.heard.merge(&revision.jobs);
         if planted(Bug::TrustsAnOldStore) || revision.number < self.head.number || revision == self.head {
@@ -149,7 +186,7 @@ impl Register {
     }
 
     /// The next revision, without its lists of hosts, and still under the number of the head.
-    pub fn draft(&self, term_id: u128, records: &JobRecords<'_>) -> Revision {
+    fn draft(&self, term_id: u128, records: &JobRecords<'_>) -> Revision {
         let mut running = self.runs.clone();
         for (id, run) in &mut running {
             let version = records.get(id).map_or(0, |record| record.submission.version);

@@ -9,14 +9,15 @@
 use std::{collections::BTreeSet, future::poll_fn, pin::pin, sync::Arc, task::Poll};
 
 use tokio::sync::{RwLock, RwLockWriteGuard};
-use trimtab_checkpoint::files::{FileId, Kind};
+use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 
 use crate::election;
 use crate::election::store::Deposed;
 use crate::inventory::Inventory;
 use crate::jobs::records;
-use crate::term::{State, Term};
+use crate::register::Change;
+use crate::term::Term;
 
 /// Imports hold this for reading, and a sweep for writing.
 pub(crate) type ImportLock = Arc<RwLock<()>>;
@@ -30,24 +31,20 @@ pub(crate) struct Sweep<'a> {
 impl<'a> Sweep<'a> {
     /// `None` if there is nothing to sweep, or an import is under way.
     pub fn begin(term: &'a Term, imports: &'a ImportLock) -> Option<Self> {
-        let is_due = !term.state.lock().register.imports.is_empty();
+        let is_due = !term.state.lock().register.imports().is_empty();
         Some(Self { term, _no_import: imports.try_write().ok().filter(|_| is_due)? })
     }
 
     /// `inventory` must have been taken since the sweep began.
     pub async fn finish(self, inventory: &Inventory) -> Result<(), Deposed> {
+        self.term.change_register(Change::ImportsEnd(inventory));
         let leftovers: Vec<&FileId> = {
-            let State { register, jobs, hosts, .. } = &mut *self.term.state.lock();
+            let register = &self.term.state.lock().register;
             // An import may have succeeded, and the store may have lost its record.
             if !register.is_settled() {
                 return Ok(());
             }
-            register.imports.retain(|id| {
-                let has_ended =
-                    jobs.contains_key(id) || inventory.files(id).any(|file| file.kind == Kind::Submission);
-                !has_ended && (inventory.jobs.contains_key(id) || inventory.hosts.len() < hosts.len())
-            });
-            register.imports.iter().flat_map(|id| inventory.files(id)).collect()
+            register.imports().iter().flat_map(|id| inventory.files(id)).collect()
         };
         if election::is_held(&*self.term.config.store, self.term.id).await != Ok(true) {
             return Ok(());

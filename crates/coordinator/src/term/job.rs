@@ -15,7 +15,7 @@ use crate::jobs::following::Trail;
 use crate::jobs::full_disks::FullDisks;
 use crate::jobs::own_code::Strikes;
 use crate::record::{JobRecord, Recovery};
-use crate::register::quarantine::CachedSuspects;
+use crate::register::CachedSuspects;
 
 /// A job as the leader knows it.
 pub(crate) struct JobEntry {

@@ -7,7 +7,6 @@
 
 pub(crate) mod host;
 pub(crate) mod job;
-mod staleness;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -23,7 +22,7 @@ use crate::election::Tenure;
 use crate::election::store::{Deposed, TermStore};
 use crate::inventory::{HostInventory, Inventory};
 use crate::policy::Policy;
-use crate::register::{Memory, Register};
+use crate::register::{Change, Memory, Register};
 use crate::term::host::HostEntry;
 use crate::term::job::JobEntry;
 
@@ -148,6 +147,10 @@ impl Term {
         self.progress.send_replace(());
     }
 
+    pub fn change_register(&self, change: Change<'_>) {
+        self.state.lock().change_register(change);
+    }
+
     /// Reads or changes the soft state of a job.
     pub fn with_job<T>(&self, id: &JobId, visit: impl FnOnce(&mut JobEntry) -> T) -> T {
         visit(self.state.lock().job(id))
@@ -161,7 +164,7 @@ impl Term {
     /// Whether the lease has lapsed, and the hosts have not yet confirmed that no other server led meanwhile.
     pub fn has_lapsed(&self) -> bool {
         let lapses = self.tenure.borrow().lapses();
-        lapses != self.state.lock().register.cleared_lapses && !planted(Bug::TrustsAnOldLease)
+        !self.state.lock().register.has_cleared(lapses) && !planted(Bug::TrustsAnOldLease)
     }
 
     pub fn depose(&self) -> Deposed {

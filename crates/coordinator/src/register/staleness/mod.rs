@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use trimtab_checkpoint::files::Kind;
+use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::{adoptable, proven_step};
 use trimtab_checkpoint::{HostId, JobId};
@@ -13,11 +13,11 @@ use trimtab_checkpoint::{HostId, JobId};
 use crate::inventory::Inventory;
 use crate::record::JobRecord;
 use crate::register::job_list::Run;
-use crate::register::revision::register_id;
+use crate::register::revision::{Revision, register_id};
 use crate::register::{JobRecords, Register};
 
 /// The pool at one moment, after the records have been moved forward to what `inventory` shows.
-pub(crate) struct Snapshot<'a> {
+pub(super) struct Snapshot<'a> {
     /// The files of all jobs.
     pub inventory: &'a Inventory,
     pub records: JobRecords<'a>,
@@ -46,14 +46,14 @@ impl Snapshot<'_> {
 
 impl Register {
     /// The number of a later revision of which every copy is damaged, so that nothing else can be known of it.
-    pub fn lost_revision(&self, pool: &Snapshot<'_>) -> Option<u64> {
+    pub(super) fn lost_revision(&self, pool: &Snapshot<'_>) -> Option<u64> {
         let newest = pool.inventory.files(&register_id()).next_back()?;
         let is_lost = pool.absent.is_empty() && pool.inventory.holders(newest).intact.is_empty();
         (!self.has_quorum && self.is_behind(pool) && is_lost).then_some(newest.step)
     }
 
     /// Updates `has_quorum` and `is_rewound`.
-    pub fn review(&mut self, pool: &Snapshot<'_>) {
+    pub(super) fn review(&mut self, pool: &Snapshot<'_>) {
         let voters = pool.voters();
         let is_empty = |id: &&HostId| pool.inventory.host(id).is_some() && !voters.contains(id);
         self.emptied.extend(self.head.hosts().filter(is_empty).cloned());
@@ -68,7 +68,7 @@ impl Register {
     }
 
     /// Whether no later step or change of the job can have been confirmed. Call [`Register::review`] first.
-    pub fn job_is_current(&self, id: &JobId, pool: &Snapshot<'_>) -> bool {
+    pub(super) fn job_is_current(&self, id: &JobId, pool: &Snapshot<'_>) -> bool {
         if !self.has_quorum || pool.lacks_a_submission(id) {
             return false;
         }
@@ -76,6 +76,16 @@ impl Register {
             Some(run) => self.run_is_current(id, pool.records[id], run, pool),
             None => !self.is_rewound,
         }
+    }
+
+    /// Whether half of the hosts have listed their revisions, and none has one that another term wrote after the head.
+    pub(super) fn no_other_term_began(&self, inventory: &Inventory) -> bool {
+        let Revision { number, present, away, .. } = &self.head;
+        let is_foreign = |file: &FileId| file.step >= *number && !self.read.contains(file);
+        let heard = |hosts: &BTreeSet<HostId>| hosts.iter().filter(|id| inventory.host(id).is_some()).count();
+        let has_quorum = !present.is_empty() && 2 * heard(present) >= present.len()
+            || 2 * (heard(present) + heard(away)) >= present.len() + away.len();
+        has_quorum && !inventory.files(&register_id()).any(is_foreign)
     }
 
     /// Whether a disk lists a revision after the head.

@@ -1,11 +1,8 @@
 //! Hosts are single letters. A pool's head is revision 5, which all of its hosts hold unless a test says otherwise.
 
-use trimtab_checkpoint::files::FileId;
-
 use super::*;
 use crate::record::tests::{file, record_at};
 use crate::register::Finding;
-use crate::register::revision::Revision;
 
 fn ids(letters: &str) -> BTreeSet<HostId> {
     letters.chars().map(|name| name.to_string().parse().unwrap()).collect()

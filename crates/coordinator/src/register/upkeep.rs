@@ -2,16 +2,15 @@
 //!
 //! Invariant: a revision is removed from a disk only after it has been read, and that disk holds a later one.
 
-use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
+use std::{convert::Infallible, sync::Arc};
 
 use futures::future::join_all;
-use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::FileId;
 
 use crate::election::store::Deposed;
 use crate::inventory::Inventory;
-use crate::register::revision::{Revision, register_id};
-use crate::register_sync::publish;
+use crate::register::revision::register_id;
+use crate::register::{Change, publish};
 use crate::term::Term;
 
 /// Compares the store's revision with those on the disks. Where they agree, as is usual, nothing is read.
@@ -34,16 +33,10 @@ pub(crate) async fn clear_lapses(term: &Term) -> Result<Infallible, Deposed> {
         let lapses =
             tenure.wait_for(|tenure| tenure.past_lapses > cleared).await.map_err(|_| Deposed)?.past_lapses;
         let inventory = term.inventory(Some(&register_id())).await;
-        let register = &mut term.state.lock().register;
-        let Revision { number, present, away, .. } = &register.head;
-        let is_foreign = |file: &FileId| file.step >= *number && !register.read.contains(file);
-        let heard = |hosts: &BTreeSet<HostId>| hosts.iter().filter(|id| inventory.host(id).is_some()).count();
-        let has_quorum = !present.is_empty() && 2 * heard(present) >= present.len()
-            || 2 * (heard(present) + heard(away)) >= present.len() + away.len();
-        if !has_quorum || inventory.files(&register_id()).any(is_foreign) {
+        if !term.state.lock().register.no_other_term_began(&inventory) {
             return Err(term.depose());
         }
-        register.cleared_lapses = lapses;
+        term.change_register(Change::LapsesCleared(lapses));
     }
 }
 
@@ -55,11 +48,8 @@ async fn read(term: &Term, inventory: &Inventory, wanted: impl Fn(&FileId) -> bo
     };
     let fetched = join_all(unread.into_iter().map(|file| inventory.fetch(file))).await;
     for file in fetched.into_iter().flatten() {
-        let mut state = term.state.lock();
-        if let Ok(revision) = serde_json::from_slice::<Revision>(file.bytes())
-            && state.register.read.insert(file.id().clone())
-        {
-            state.learn_from(revision);
+        if let Ok(revision) = serde_json::from_slice(file.bytes()) {
+            term.change_register(Change::Read(file.id(), revision));
         }
     }
 }
@@ -68,19 +58,11 @@ async fn read(term: &Term, inventory: &Inventory, wanted: impl Fn(&FileId) -> bo
 pub(crate) async fn refresh(term: &Arc<Term>, inventory: &Inventory) -> Result<(), Deposed> {
     // Even an old revision may come from a history that the store has lost, and contain a revoked token.
     examine_all(term, inventory).await;
-    let before = {
-        let state = &mut *term.state.lock();
-        let (register, jobs) = (&mut state.register, &state.jobs);
-        if !register.has_quorum {
-            return Ok(());
-        }
-        if !register.is_rewound {
-            register
-                .runs
-                .retain(|id, _| jobs.get(id).is_some_and(|job| job.live.driven || !job.live.is_current));
-        }
-        register.head.number
-    };
+    if !term.state.lock().register.has_quorum {
+        return Ok(());
+    }
+    term.change_register(Change::RunsEnd);
+    let before = term.state.lock().register.head.number;
     publish(term).await?;
 
     let head = term.state.lock().register.head.to_file();
@@ -92,10 +74,9 @@ pub(crate) async fn refresh(term: &Arc<Term>, inventory: &Inventory) -> Result<(
         let behind = inventory.hosts.iter().zip(&newest).filter(|(_, number)| **number < before);
         join_all(behind.map(|(host, _)| inventory.write(host, head.id(), Some(&head)))).await;
     }
+    term.change_register(Change::Listed(inventory, newest.iter().copied().max().unwrap_or(0)));
     let spent: Vec<&FileId> = {
-        let read = &mut term.state.lock().register.read;
-        let last_listed = newest.iter().copied().max().unwrap_or(0);
-        read.retain(|file| file.step >= last_listed || !inventory.sources(file).is_empty());
+        let read = &term.state.lock().register.read;
         let is_spent = |file: &&FileId| read.contains(file) || inventory.holders(file).intact.is_empty();
         inventory.files(&register_id()).filter(is_spent).collect()
     };

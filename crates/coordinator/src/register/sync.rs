@@ -1,11 +1,9 @@
-//! Reads and writes the [`crate::register`], in the metadata store and on the hosts' disks.
+//! Reads and writes the register, in the metadata store and on the hosts' disks.
 //!
 //! Invariants:
 //! - A revision is written to the store before it is written anywhere else.
 //! - [`publish`] returns only once the revision is on most hosts, or has been tried on all of them.
 //! - A term writes no revision until it has a quorum.
-
-pub(crate) mod upkeep;
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
@@ -19,9 +17,8 @@ use trimtab_checkpoint::{HostId, JobId};
 
 use crate::election::store::{Deposed, POLL, TermStore};
 use crate::metastore::{MetaStore, MetaStoreError};
-use crate::register::job_list::Run;
 use crate::register::revision::Revision;
-use crate::register::{Memory, Register};
+use crate::register::{Change, Memory, Register};
 use crate::term::{State, Term};
 
 const KEY: &str = "register";
@@ -79,37 +76,21 @@ fn remember(memory: &Memory, revision: &Revision) {
     }
 }
 
-/// Publishes a revision which says that the next manifests of `job` will be on `manifest_holders`.
-pub(crate) async fn announce_run(
-    term: &Arc<Term>,
-    job: &JobId,
-    manifest_holders: Vec<HostId>,
-) -> Result<(), Deposed> {
-    {
-        let state = &mut *term.state.lock();
-        let record = &state.jobs[job].record;
-        let run = Run {
-            manifest_holders,
-            submission_version: record.submission.version,
-            saved_step: record.saved_step(),
-        };
-        state.register.runs.insert(job.clone(), run);
-    }
-    publish(term).await
-}
-
-/// Like [`announce_run`], for a step that is about to be adopted from `holders`.
+/// Before a step of `job` is adopted from `holders`, makes sure that a revision names one of them.
 pub(crate) async fn announce_adoption(
     term: &Arc<Term>,
     job: &JobId,
     holders: Vec<HostId>,
 ) -> Result<(), Deposed> {
-    let is_news = {
+    {
         let state = term.state.lock();
         let manifest_holders = state.register.runs.get(job).map_or(&[][..], |run| &run.manifest_holders);
-        state.jobs[job].live.is_current && !manifest_holders.iter().any(|known| holders.contains(known))
-    };
-    if is_news { announce_run(term, job, holders).await } else { Ok(()) }
+        if !state.jobs[job].live.is_current || manifest_holders.iter().any(|known| holders.contains(known)) {
+            return Ok(());
+        }
+    }
+    term.change_register(Change::RunBegins(job, holders));
+    publish(term).await
 }
 
 /// Publishes a revision that describes the pool as it is now, and returns once it is safe. Without a quorum
@@ -141,7 +122,7 @@ async fn write(term: &Term, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
     };
     let is_stored = stored.last_seen() == Some(&next.encode());
     if !has_quorum || is_stored && is_spread {
-        term.state.lock().register.news_spread = news;
+        term.change_register(Change::Published { news, was_written: false });
         let _ = safe.send(());
         return Ok(());
     }
@@ -150,15 +131,8 @@ async fn write(term: &Term, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
         stored.swap(next.encode()).await?;
     }
     let file = next.revision.to_file();
-    {
-        let register = &mut term.state.lock().register;
-        remember(&register.memory, &next.revision);
-        register.read.insert(file.id().clone());
-        // A later revision may have been found on a disk meanwhile.
-        if next.revision.number >= register.head.number {
-            (register.head, register.is_spread) = (next.revision, false);
-        }
-    }
+    remember(&term.state.lock().register.memory, &next.revision);
+    term.change_register(Change::Stored(file.id(), next.revision.into()));
 
     let (file, hosts) = (&file, &term.present_hosts());
     let put = |host| async move { hosts.write(host, file.id(), Some(file)).await.then_some(host) };
@@ -175,10 +149,7 @@ async fn write(term: &Term, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
         }
     };
     let _ = timeout(SPREAD_TIMEOUT, most).await;
-    {
-        let register = &mut term.state.lock().register;
-        (register.is_spread, register.news_spread) = (true, news);
-    }
+    term.change_register(Change::Published { news, was_written: true });
     drop(stored);
     let _ = safe.send(());
     puts.count().await;

@@ -1,0 +1,171 @@
+//! Everything that can change the register, and what follows from it for the hosts and jobs of a term. No I/O.
+
+use std::collections::BTreeMap;
+
+use trimtab_checkpoint::files::{FileId, Kind};
+use trimtab_checkpoint::{HostId, JobId};
+
+use super::job_list::Run;
+use super::revision::Revision;
+use super::staleness::Snapshot;
+use super::{Account, Finding, JobRecords};
+use crate::inventory::Inventory;
+use crate::term::State;
+use crate::term::host::HostEntry;
+use crate::term::job::JobEntry;
+
+/// A change of the register in memory. It is safe only once [`super::publish`] has returned.
+pub(crate) enum Change<'a> {
+    /// Issues the token with this hash, unless the user has another or it was revoked.
+    AddAccount(blake3::Hash, &'a Account),
+    RevokeAccount(&'a str),
+    Readmit(&'a HostId),
+    /// The next manifests of this job will be on these hosts.
+    RunBegins(&'a JobId, Vec<HostId>),
+    /// Only the jobs that have a driver, or are in doubt, may still save steps.
+    RunsEnd,
+    ImportBegins(&'a JobId),
+    /// No import is under way, and the disks hold these files.
+    ImportsEnd(&'a Inventory),
+    /// A disk had a submission which the store lacked. That proves a loss even if no revision shows one.
+    SubmissionFound,
+    /// A disk had this revision.
+    Read(&'a FileId, Box<Revision>),
+    /// The disks hold these files, and the newest intact revision among them has this number.
+    Listed(&'a Inventory, u64),
+    /// This term has written a revision to the store.
+    Stored(&'a FileId, Box<Revision>),
+    /// Clients may see so much `news`, because a revision `was_written` to the disks or none was needed.
+    Published {
+        news: u64,
+        was_written: bool,
+    },
+    /// The hosts have confirmed that no other server led during so many lapses of the lease.
+    LapsesCleared(u64),
+}
+
+impl State {
+    pub fn change_register(&mut self, change: Change<'_>) {
+        let State { register, jobs, hosts, .. } = self;
+        match change {
+            Change::AddAccount(token_hash, account) => register.accounts.add(token_hash, account),
+            Change::RevokeAccount(user) => register.accounts.revoke(user),
+            Change::Readmit(host) => register.quarantine.readmit(host),
+            Change::RunBegins(job, manifest_holders) => {
+                let record = &jobs[job].record;
+                let (submission_version, saved_step) = (record.submission.version, record.saved_step());
+                register.runs.insert(job.clone(), Run { manifest_holders, submission_version, saved_step });
+            }
+            Change::RunsEnd | Change::ImportsEnd(_) if !register.is_settled() => {}
+            Change::RunsEnd => register
+                .runs
+                .retain(|id, _| jobs.get(id).is_some_and(|job| job.live.driven || !job.live.is_current)),
+            Change::ImportBegins(job) => drop(register.imports.insert(job.clone())),
+            Change::ImportsEnd(inventory) => register.imports.retain(|id| {
+                let has_ended =
+                    jobs.contains_key(id) || inventory.files(id).any(|file| file.kind == Kind::Submission);
+                !has_ended && (inventory.jobs.contains_key(id) || inventory.hosts.len() < hosts.len())
+            }),
+            Change::SubmissionFound if register.is_rewound => {}
+            Change::SubmissionFound => {
+                (register.is_rewound, register.head.resting) = (true, None);
+                self.doubt_every_job();
+            }
+            Change::Read(file, revision) => {
+                if register.read.insert(file.clone()) {
+                    self.learn_from(*revision);
+                }
+            }
+            Change::Listed(inventory, newest) => {
+                register.read.retain(|file| file.step >= newest || !inventory.sources(file).is_empty())
+            }
+            Change::Stored(file, revision) => {
+                register.read.insert(file.clone());
+                // A later revision may have been found on a disk meanwhile.
+                if revision.number >= register.head.number {
+                    (register.head, register.is_spread) = (*revision, false);
+                }
+            }
+            Change::Published { news, was_written } => {
+                (register.news_spread, register.is_spread) = (news, register.is_spread || was_written)
+            }
+            Change::LapsesCleared(lapses) => register.cleared_lapses = lapses,
+        }
+    }
+
+    /// Quarantines `host`, unless `job` has accused too many hosts already. Says whether it did.
+    pub fn try_quarantine(&mut self, host: &HostId, job: &JobId, why: String) -> bool {
+        self.register.quarantine.try_add(host, job, why, self.hosts.keys())
+    }
+
+    /// Forgets a host that is gone for good, unless it has just come back.
+    pub fn forget(&mut self, id: &HostId) {
+        if self.hosts.get(id).is_none_or(|host| host.session.is_none()) {
+            self.hosts.remove(id);
+            self.forgotten.insert(id.clone(), self.register.head.number);
+        }
+    }
+
+    /// Adds the hosts that the head lists. A forgotten host comes back only if the head is later than the forgetting.
+    pub(super) fn add_hosts_of_revision(&mut self) {
+        let head = &self.register.head;
+        for id in head.hosts() {
+            if self.forgotten.get(id).is_none_or(|&forgotten_at| forgotten_at < head.number) {
+                self.forgotten.remove(id);
+                self.hosts.entry(id.clone()).or_default();
+            }
+        }
+    }
+
+    /// Takes in a revision that did not come from the store.
+    pub(super) fn learn_from(&mut self, revision: Revision) {
+        match self.register.learn_from(revision) {
+            Finding::Consistent => return,
+            Finding::Behind => self.add_hosts_of_revision(),
+            Finding::Forked => {}
+        }
+        self.doubt_every_job();
+    }
+
+    fn doubt_every_job(&mut self) {
+        self.jobs.values_mut().for_each(|entry| entry.live.is_current = false);
+    }
+
+    /// Marks the jobs that an inventory of all jobs shows to be current, and says whether there were any new ones.
+    pub fn mark_current_jobs(&mut self, inventory: &Inventory, expected_hosts: usize) -> bool {
+        self.knows_every_job |= expected_hosts < self.hosts.len() + 2;
+        let pool = snapshot(&self.hosts, &self.jobs, inventory, expected_hosts);
+        if let Some(number) = self.register.lost_revision(&pool) {
+            self.learn_from(Revision { number, resting: None, ..self.register.head.clone() });
+        }
+        let pool = snapshot(&self.hosts, &self.jobs, inventory, expected_hosts);
+        self.register.review(&pool);
+        let in_doubt = self.jobs.iter().filter(|(_, entry)| !entry.live.is_current).map(|(id, _)| id);
+        let current: Vec<JobId> =
+            in_doubt.filter(|id| self.register.job_is_current(id, &pool)).cloned().collect();
+        current.iter().for_each(|id| self.job(id).live.is_current = true);
+        !current.is_empty()
+    }
+
+    /// The pool as it is now, under the number of the newest revision.
+    pub(super) fn draft_revision(&self, term_id: u128) -> Revision {
+        let (present, away) = self.hosts.keys().cloned().partition(|id| self.hosts[id].session.is_some());
+        let draining = self.hosts.keys().filter(|id| self.hosts[id].draining).cloned().collect();
+        Revision { present, away, draining, ..self.register.draft(term_id, &records(&self.jobs)) }
+    }
+}
+
+fn records(jobs: &BTreeMap<JobId, JobEntry>) -> JobRecords<'_> {
+    jobs.iter().map(|(id, entry)| (id, &entry.record)).collect()
+}
+
+fn snapshot<'a>(
+    hosts: &'a BTreeMap<HostId, HostEntry>,
+    jobs: &'a BTreeMap<JobId, JobEntry>,
+    inventory: &'a Inventory,
+    expected_hosts: usize,
+) -> Snapshot<'a> {
+    // Records were rebuilt by reading from the hosts again, which may have missed the files of one that was lost meanwhile.
+    let absent = hosts.keys().filter(|id| !inventory.still_has(id)).collect();
+    Snapshot { inventory, records: records(jobs), hosts: hosts.keys().collect(), absent, expected_hosts }
+}
