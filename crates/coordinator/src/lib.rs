@@ -17,7 +17,7 @@
 //! | `policy`, `scheduler` | Which job runs on which hosts: the interface, and the fair-share policy. |
 //! | `config` | What a coordinator is built from. |
 //! | `election` | The leader's lease, and its compare-and-swap writes to the metadata store. |
-//! | `term` | What the leader knows of hosts and jobs, and the signals that wake its tasks. |
+//! | `term` | The owner of the leader's state: the events that change it, and the orders that follow. |
 //! | `membership` | The connection to each host, and the stored list of hosts. |
 //! | `health` | Which hosts are slow, stuck or cut off, and every step's deadline. |
 //! | `jobs` | Scheduling, generations, commits, blame and restore. |

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use tokio::sync::watch;
 use trimtab_net::Acceptor;
 
@@ -88,7 +89,7 @@ async fn lead(
         repairer.reconcile().await?;
         register::publish(&term).await?;
         role.send_replace(Role::Leading(Leader::new(term.clone(), imports)));
-        futures::try_join!(jobs::run(&term), repairer.run(), membership::remember(&term))
+        futures::try_join!(jobs::run(&term).map(Ok), repairer.run(), membership::remember(&term))
     };
     tokio::select! {
         biased;
@@ -107,7 +108,10 @@ async fn begin(
     memory: &Memory,
     tenure: watch::Receiver<Tenure>,
 ) -> Result<Arc<Term>, MetaStoreError> {
-    let (store, mut state) = (TermStore::new(config.store.clone()), State::new(config, memory));
+    let (store, mut state) = (
+        TermStore::new(config.store.clone()),
+        State::new((config.policy)(), config.expected_hosts, config.trains, memory),
+    );
     (state.jobs, ()) = futures::try_join!(jobs::records::load(&store), membership::load(&store, &mut state))?;
     jobs::handover::load(&*store.inner, &mut state).await?;
     register::load(&store, &mut state).await?;

@@ -11,6 +11,7 @@ use crate::api::leader::{Leader, LeaderError};
 use crate::api::view::JobView;
 use crate::record::{JobRecord, Saved, Submission};
 use crate::register::{self, Change};
+use crate::term::Event;
 
 /// While this lives, what an import has written so far stays on the disks.
 pub struct Importing(#[expect(dead_code, reason = "only its lifetime matters")] OwnedRwLockReadGuard<()>);
@@ -18,7 +19,7 @@ pub struct Importing(#[expect(dead_code, reason = "only its lifetime matters")] 
 impl Leader {
     /// Whether no job, deleted or not, has had this id.
     pub fn is_unused(&self, id: &JobId) -> bool {
-        !self.term.state.lock().jobs.contains_key(id)
+        !self.term.state().jobs.contains_key(id)
     }
 
     /// Call this before the first [`Leader::import_file`], and keep the result until [`Leader::import`] has returned.
@@ -28,7 +29,7 @@ impl Leader {
         // Existing files may be newer than the archive's, and the sweep could not tell them from imported
         // ones.
         if self.term.inventory(Some(id)).await.jobs.is_empty() {
-            self.term.change_register(Change::ImportBegins(id));
+            self.term.handle(Event::Register(Change::ImportBegins(id)));
         }
         register::publish(&self.term).await?;
         Ok(importing)

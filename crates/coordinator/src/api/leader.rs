@@ -20,12 +20,12 @@ use crate::api::segment_cache::SegmentCache;
 use crate::api::view;
 use crate::api::view::{HostView, JobView};
 use crate::election::store::Deposed;
-use crate::jobs::{records, schedule};
+use crate::jobs::records;
 use crate::record::{DesiredState, JobRecord, Submission};
 use crate::register::register_id;
 use crate::repair::sweep::ImportLock;
-use crate::term::Term;
 use crate::term::job::Copies;
+use crate::term::{Event, Term};
 use crate::{election, membership, register};
 
 /// How long a client waits for a submission to reach the disks. The repairer makes any copies that are still
@@ -82,7 +82,7 @@ impl Leader {
     /// If a job has just saved its first step or has stopped, this first waits until the register says so. What a client
     /// is told is then on most hosts, and the pool can name it if it is ever lost.
     pub async fn confirm(&self) -> Result<(), LeaderError> {
-        if self.term.state.lock().register.has_news() && !self.term.has_lapsed() {
+        if self.term.state().register.has_news() && !self.term.has_lapsed() {
             register::publish(&self.term).await?;
         }
         let held = election::is_held(&*self.term.config.store, self.term.id).await;
@@ -95,7 +95,7 @@ impl Leader {
 
     /// Fires whenever a view may have changed.
     pub fn changes(&self) -> watch::Receiver<()> {
-        self.term.progress.subscribe()
+        self.term.progress()
     }
 
     /// Returns when the term is over.
@@ -114,7 +114,7 @@ impl Leader {
     }
 
     fn jobs_where(&self, is_wanted: impl Fn(&JobRecord) -> bool) -> Vec<JobView> {
-        let state = self.term.state.lock();
+        let state = self.term.state();
         let trainers = view::trainers(&state);
         state
             .jobs
@@ -126,7 +126,7 @@ impl Leader {
 
     /// One job.
     pub fn job(&self, id: &JobId) -> Result<JobView, LeaderError> {
-        let state = self.term.state.lock();
+        let state = self.term.state();
         state
             .jobs
             .get(id)
@@ -146,9 +146,9 @@ impl Leader {
 
     /// A job's copies as the repairer last counted them, less those on hosts that have left since.
     pub fn copies(&self, id: &JobId) -> Option<Copies> {
-        let state = self.term.state.lock();
+        let state = self.term.state();
         let live = &state.jobs.get(id)?.live;
-        let domain_of = |id: &HostId| Some(state.hosts.get(id)?.session.as_ref()?.info.domain.as_str());
+        let domain_of = |id: &HostId| Some(state.session(id)?.info.domain.as_str());
         live.copies.clone().map(|last| Copies::count(last.wanted, &live.holder_sets, domain_of, last.lost))
     }
 
@@ -173,7 +173,7 @@ impl Leader {
 
     /// Fails until enough hosts have reported. Before that, an empty or old store could go unnoticed.
     pub(super) fn check_quorum(&self) -> Result<(), LeaderError> {
-        if self.term.state.lock().register.has_quorum() {
+        if self.term.state().register.has_quorum() {
             return Ok(());
         }
         Err(self.awaiting(
@@ -184,7 +184,7 @@ impl Leader {
     /// Fails while the store may lack jobs, so that neither their list nor the lack of one may be shown.
     pub fn check_informed(&self) -> Result<(), LeaderError> {
         self.check_quorum()?;
-        if self.term.state.lock().register.is_settled() {
+        if self.term.state().register.is_settled() {
             return Ok(());
         }
         Err(self
@@ -193,8 +193,7 @@ impl Leader {
 
     /// Fails while the job's record, or the lack of one, may be out of date.
     fn check_known_current(&self, id: &JobId) -> Result<(), LeaderError> {
-        let job =
-            self.term.state.lock().jobs.get(id).map(|job| (job.live.is_current, job.live.blocked.clone()));
+        let job = self.term.state().jobs.get(id).map(|job| (job.live.is_current, job.live.blocked.clone()));
         let Some((false, blocked)) = job else {
             return job.map_or_else(|| self.check_informed(), |_| Ok(()));
         };
@@ -206,7 +205,7 @@ impl Leader {
     /// Fails while a job that this server does not know may yet turn up on the disk of a host that it awaits.
     pub fn check_no_job_is_hidden(&self) -> Result<(), LeaderError> {
         self.check_informed()?;
-        if self.term.state.lock().knows_every_job {
+        if self.term.state().knows_every_job {
             return Ok(());
         }
         Err(LeaderError::Unavailable(
@@ -218,7 +217,7 @@ impl Leader {
 
     /// Fails if the pool had a job with this id or name, and has lost it.
     pub fn check_not_lost(&self, id_or_name: &str) -> Result<(), LeaderError> {
-        let loss = losses::describe_lost_job(&self.term.state.lock(), id_or_name);
+        let loss = losses::describe_lost_job(&self.term.state(), id_or_name);
         loss.map_or(Ok(()), |why| Err(LeaderError::Lost(why)))
     }
 
@@ -226,13 +225,13 @@ impl Leader {
         LeaderError::Unavailable(format!(
             "{why}; start the hosts that `trimtab hosts` shows as down, or `trimtab drain HOST... --forget` those that \
              are gone for good{}",
-            losses::at_stake(&self.term.state.lock())
+            losses::at_stake(&self.term.state())
         ))
     }
 
     /// Every known host, by id.
     pub fn hosts(&self) -> Vec<HostView> {
-        let (state, now) = (self.term.state.lock(), Instant::now());
+        let (state, now) = (self.term.state(), Instant::now());
         state
             .hosts
             .iter()
@@ -283,7 +282,7 @@ impl Leader {
         id: &JobId,
         desired_state: DesiredState,
     ) -> Result<(), LeaderError> {
-        self.term.state.lock().release(id);
+        self.term.handle(Event::Release(id));
         self.change(id, |record| {
             let record = record.ok_or_else(|| no_such_job(id))?;
             let refuse =
@@ -302,18 +301,16 @@ impl Leader {
 
     /// Starts or stops moving all work and copies off a host. `hosts` shows when it is drained.
     pub async fn drain(&self, id: &HostId, draining: bool) -> Result<(), LeaderError> {
-        {
-            let mut state = self.term.state.lock();
-            let host = state.hosts.get_mut(id).ok_or_else(|| no_such_host(id))?;
-            (host.draining, host.drained) = (draining, draining && host.drained);
+        if !self.term.state().hosts.contains_key(id) {
+            return Err(no_such_host(id));
         }
-        self.publish_membership().await
+        self.change_membership(Event::Drain(id, draining)).await
     }
 
     /// Forgets a host that is gone for good, so that no new leader waits for it.
     pub async fn forget(&self, id: &HostId) -> Result<(), LeaderError> {
         {
-            let mut state = self.term.state.lock();
+            let state = self.term.state();
             let host = state.hosts.get(id);
             if host.is_none() && !state.forgotten.contains_key(id) {
                 return Err(no_such_host(id));
@@ -323,14 +320,12 @@ impl Leader {
                     "host {id} is still running; drain it and stop it first"
                 )));
             }
-            state.forget(id);
         }
-        self.publish_membership().await
+        self.change_membership(Event::Forget(id)).await
     }
 
-    async fn publish_membership(&self) -> Result<(), LeaderError> {
-        self.term.announce();
-        self.term.repair.notify_one();
+    async fn change_membership(&self, change: Event<'_>) -> Result<(), LeaderError> {
+        self.term.handle(change);
         membership::store(&self.term).await?;
         register::publish(&self.term).await?;
         self.confirm().await
@@ -356,7 +351,7 @@ impl Leader {
         // The submission goes to the disks so that the change survives the loss of the store. That is done
         // even if the record did not change, because this request may be the retry of one that was
         // interrupted.
-        let submission = self.term.state.lock().jobs.get(id).map(|entry| entry.record.submission.clone());
+        let submission = self.term.state().jobs.get(id).map(|entry| entry.record.submission.clone());
         if let Some(submission) = submission.filter(|_| refusal.is_none()) {
             let (file, hosts) = (submission.to_file(id), self.term.present_hosts());
             self.term.announce();
@@ -367,7 +362,7 @@ impl Leader {
                 tokio::spawn(over.run_until_cancelled_owned(copy_when_hosts_come(term, file, copies)));
             }
             register::publish(&self.term).await?;
-            schedule::reschedule(&self.term);
+            self.term.handle(Event::Reschedule);
             self.term.repair.notify_one();
         }
         self.confirm().await?;
@@ -378,8 +373,8 @@ impl Leader {
 /// Completes a submission's copies as soon as there are hosts for them. The repairer would too, but a dying
 /// host can delay its inventory for seconds, just when the only copy is at risk.
 async fn copy_when_hosts_come(term: Arc<Term>, submission: File, copies: usize) {
-    let (mut changes, FileId { job, step: version, .. }) = (term.control.subscribe(), submission.id());
-    while term.with_job(job, |entry| entry.record.submission.version == *version) {
+    let (mut changes, FileId { job, step: version, .. }) = (term.changes(), submission.id());
+    while term.state().jobs[job].record.submission.version == *version {
         let hosts = term.present_hosts();
         let is_done = hosts.hosts.len() >= copies
             && hosts.replicate(submission.id(), Some(&submission), copies).await.len() >= copies;

@@ -4,19 +4,23 @@ use trimtab_checkpoint::{HostId, JobId};
 
 use crate::api::leader::{Leader, LeaderError, no_such_host};
 use crate::register::{CachedSuspects, Change, SuspectSteps};
+use crate::term::Event;
 
 impl Leader {
     /// The saved steps of a job that a host may have spoiled, the earliest first.
     pub async fn suspect_steps(&self, id: &JobId) -> Result<Vec<SuspectSteps>, LeaderError> {
         self.status(id)?;
-        let quarantine = self.term.state.lock().register.quarantine().clone();
+        let quarantine = self.term.state().register.quarantine().clone();
         let findings = quarantine.total_count();
-        let known = self.term.with_job(id, |entry| match &entry.record.saved {
-            Some(saved) if findings > 0 => (entry.live.suspects.as_ref())
-                .filter(|cached| cached.key == (saved.manifest.generation, findings))
-                .map(|cached| cached.suspects.clone()),
-            _ => Some(Vec::new()),
-        });
+        let known = {
+            let entry = &self.term.state().jobs[id];
+            match &entry.record.saved {
+                Some(saved) if findings > 0 => (entry.live.suspects.as_ref())
+                    .filter(|cached| cached.key == (saved.manifest.generation, findings))
+                    .map(|cached| cached.suspects.clone()),
+                _ => Some(Vec::new()),
+            }
+        };
         if let Some(suspects) = known {
             return Ok(suspects);
         }
@@ -24,16 +28,16 @@ impl Leader {
         let suspects = quarantine.suspects(&saved.manifest().contributors);
         let cached =
             CachedSuspects { key: (saved.manifest_id().generation, findings), suspects: suspects.clone() };
-        self.term.with_job(id, |entry| entry.live.suspects = Some(cached));
+        self.term.handle(Event::SuspectsFound(id, cached));
         Ok(suspects)
     }
 
     /// Lets a quarantined host train again. Repeating the call changes nothing.
     pub async fn readmit(&self, id: &HostId) -> Result<(), LeaderError> {
         self.check_quorum()?;
-        if !self.term.state.lock().hosts.contains_key(id) {
+        if !self.term.state().hosts.contains_key(id) {
             return Err(no_such_host(id));
         }
-        self.change_register(Change::Readmit(id)).await.inspect(|()| self.term.announce())
+        self.change_register(Change::Readmit(id)).await
     }
 }

@@ -191,10 +191,10 @@ impl Leader {
     pub async fn open(&self, id: &JobId, step: Option<u64>) -> Result<SavedStep, LeaderError> {
         self.status(id)?;
         let (record, pin) = {
-            let mut state = self.term.state.lock();
+            let state = self.term.state();
             let entry = state
                 .jobs
-                .get_mut(id)
+                .get(id)
                 .filter(|entry| entry.record.submission.desired_state != DesiredState::Delete);
             let entry = entry.ok_or_else(|| no_such_job(id))?;
             if entry.live.proven_step > entry.record.saved_step() {

@@ -44,7 +44,7 @@ pub(super) async fn recompute(saved: &SavedStep) -> Answer {
     if manifest.numerics != NUMERICS_VERSION {
         return Err("it was computed by another version of the arithmetic".into());
     }
-    let submission = term.with_job(&saved.manifest_id().job, |entry| entry.record.submission.clone());
+    let submission = term.state().jobs[&saved.manifest_id().job].record.submission.clone();
     let turn = saved.leader.recomputing.of(&submission.user);
     let _turn = turn.lock().await;
 
@@ -57,7 +57,7 @@ pub(super) async fn recompute(saved: &SavedStep) -> Answer {
         Request { job, reference: submission.reference, saved_step, sources, last_step, memory_bytes };
 
     let hosts = Vec::from_iter(
-        candidates(&term.state.lock(), &request, manifest).map(|it| (it.info.peer.clone(), it.gone.clone())),
+        candidates(&term.state(), &request, manifest).map(|it| (it.info.peer.clone(), it.gone.clone())),
     );
     let suitable = if request.job.runs_code() { "an idle host that can run its code" } else { "a host" };
     let mut why = format!("that takes {suitable}, with {} MB of memory", memory_bytes >> 20);

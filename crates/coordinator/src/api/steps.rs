@@ -94,11 +94,9 @@ impl Leader {
         limit: usize,
     ) -> Result<(u64, Vec<Arc<StepRecord>>), LeaderError> {
         let last = self.status(id)?.saved_step.min(first.saturating_sub(1).saturating_add(limit as u64));
-        let records = self.term.with_job(id, |entry| {
-            let from_first = entry.live.recent.iter().skip_while(|record| record.step != first);
-            from_first.take_while(|record| record.step <= last).cloned().collect()
-        });
-        Ok((last, records))
+        let state = self.term.state();
+        let from_first = state.jobs[id].live.recent.iter().skip_while(|record| record.step != first);
+        Ok((last, from_first.take_while(|record| record.step <= last).cloned().collect()))
     }
 }
 

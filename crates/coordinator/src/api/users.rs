@@ -2,18 +2,19 @@
 
 use crate::api::leader::{Leader, LeaderError};
 use crate::register::{Account, Change, publish};
+use crate::term::Event;
 
 impl Leader {
     /// Whose token has this hash, unless it is unknown or revoked.
     pub fn account(&self, token_hash: blake3::Hash) -> Result<Option<Account>, LeaderError> {
         self.check_quorum()?;
-        Ok(self.term.state.lock().register.accounts().find(token_hash).cloned())
+        Ok(self.term.state().register.accounts().find(token_hash).cloned())
     }
 
     /// Every token that is in force, by user.
     pub fn accounts(&self) -> Result<Vec<Account>, LeaderError> {
         self.check_quorum()?;
-        let mut all = Vec::from_iter(self.term.state.lock().register.accounts().all().cloned());
+        let mut all = Vec::from_iter(self.term.state().register.accounts().all().cloned());
         all.sort_by(|left, right| left.user.cmp(&right.user));
         Ok(all)
     }
@@ -37,7 +38,7 @@ impl Leader {
     /// Returns once the change is safe.
     pub(super) async fn change_register(&self, change: Change<'_>) -> Result<(), LeaderError> {
         self.check_quorum()?;
-        self.term.change_register(change);
+        self.term.handle(Event::Register(change));
         publish(&self.term).await?;
         self.check_quorum()?;
         self.confirm().await

@@ -21,6 +21,7 @@ use crate::api::reading::{SavedStep, garbled};
 use crate::api::recompute::recompute;
 use crate::jobs::restore::{describe_chunks, read_manifest};
 use crate::register::SuspectSteps;
+use crate::term::Event;
 
 const CHECKS_AT_ONCE: usize = 16;
 const PROBLEMS_MAX: usize = 100;
@@ -57,7 +58,7 @@ impl Leader {
 
     /// The step that a running `verify` of the job has come to.
     pub fn verified_step(&self, id: &JobId) -> Option<u64> {
-        Some(self.term.state.lock().jobs.get(id)?.live.verified_step.upgrade()?.load(Relaxed))
+        Some(self.term.state().jobs.get(id)?.live.verified_step.upgrade()?.load(Relaxed))
     }
 
     /// Like [`Leader::verify`], but of the history it checks only `steps`.
@@ -74,10 +75,10 @@ impl Leader {
                 steps.start()
             )));
         }
-        self.term.with_job(id, |entry| entry.live.verified_step = Arc::downgrade(&progress));
+        self.term.handle(Event::Verifying(id, Arc::downgrade(&progress)));
         let history = [(*steps.start()).max(1), (*steps.end()).min(step)];
         let mut found = Verification { step, history, ..Verification::default() };
-        found.suspect = self.term.state.lock().register.quarantine().suspects(&saved.manifest().contributors);
+        found.suspect = self.term.state().register.quarantine().suspects(&saved.manifest().contributors);
         found.problems.extend(found.suspect.iter().map(SuspectSteps::to_string));
         check_copies(&saved, &mut found).await;
         check_logs(&saved, &mut found).await;

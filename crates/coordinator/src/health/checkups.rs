@@ -20,7 +20,7 @@ use trimtab_protocol::checkup::{self, TEST_BYTES_MAX, Test};
 
 use super::symptoms::{Part, median};
 use crate::term::host::HostEntry;
-use crate::term::{State, Term};
+use crate::term::{Event, Order, State, Term};
 
 const PAUSE: Duration = Duration::from_secs(3);
 const TEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -45,10 +45,10 @@ const LONG_RUNS_COMPARED: (usize, Duration) = (4, Duration::from_secs(60));
 const GAIN_MIN: f64 = 1.05;
 
 /// Hosts of one machine that were left out together.
-pub(super) struct Case {
+pub(crate) struct Case {
     pub job: JobId,
     pub hosts: Vec<HostId>,
-    pub parts: BTreeSet<Part>,
+    pub(super) parts: BTreeSet<Part>,
     pub why: String,
     /// Whether other jobs may still use them.
     pub is_for_this_job: bool,
@@ -78,16 +78,6 @@ impl Case {
         }
     }
 
-    fn close(&self, state: &mut State, well_for_next_time: Duration, why: &str) {
-        for id in &self.hosts {
-            tracing::info!(job = %self.job, host = %id, "taken back: {why}");
-            state.job(&self.job).live.avoid.remove(id);
-            if let Some(host) = state.hosts.get_mut(id) {
-                host.backoff.healed(Instant::now(), well_for_next_time);
-            }
-        }
-    }
-
     fn tried_after(&self) -> Duration {
         Duration::from_secs_f64(TRIED_AFTER_REGROUPS * self.regroup_s)
     }
@@ -106,28 +96,52 @@ impl Case {
     }
 }
 
+/// The end of a case.
+pub(crate) struct Release<'a> {
+    case: &'a Case,
+    why: &'static str,
+    was_no_faster: bool,
+    well_for_next_time: Duration,
+}
+
+impl Release<'_> {
+    pub fn carry_out(self, state: &mut State) {
+        let (Case { job, hosts, step_with_s, .. }, now) = (self.case, Instant::now());
+        if self.was_no_faster {
+            state.job(job).live.health.tolerate(now, hosts, *step_with_s);
+        }
+        for id in hosts {
+            tracing::info!(%job, host = %id, "taken back: {}", self.why);
+            state.job(job).live.avoid.remove(id);
+            if let Some(host) = state.hosts.get_mut(id) {
+                host.backoff.healed(now, self.well_for_next_time);
+            }
+        }
+        state.order([Order::Announce]);
+    }
+}
+
 /// Returns once the hosts of `case` have been taken back.
-pub(super) async fn follow(term: Arc<Term>, case: Case) {
+pub(crate) async fn follow(term: &Arc<Term>, case: &Case) {
     let (left_at, mut gained) = (Instant::now(), None);
     let well_for = {
-        let state = term.state.lock();
+        let state = term.state();
         let earlier = state.hosts.get(&case.hosts[0]).and_then(|host| host.backoff.taken_back);
         earlier.filter(|(at, _)| left_at - *at < RELAPSE_WITHIN).map_or(WELL_FOR, |(_, well_for)| well_for)
     };
     let (mut results, mut unwell_at) = (<[Results; 3]>::default(), None);
     for round in 0.. {
         sleep(PAUSE).await;
-        if !passes_tests(&term, &case, round, &mut results).await {
+        if !passes_tests(term, case, round, &mut results).await {
             unwell_at = Some(Instant::now());
         }
-        let (state, now) = (&mut *term.state.lock(), Instant::now());
+        let (state, now) = (term.state(), Instant::now());
         if case.parts.contains(&Part::Process) {
             let stops = case.hosts.iter().filter_map(|id| state.hosts.get(id)?.pulses.stopped_at);
             unwell_at = stops.filter(|&at| at > left_at).chain(unwell_at).max();
         }
-        gained = gained.or_else(|| case.has_gained(state, left_at));
+        gained = gained.or_else(|| case.has_gained(&state, left_at));
         let why = if gained == Some(false) {
-            state.job(&case.job).live.health.tolerate(now, &case.hosts, case.step_with_s);
             "the job is no faster without it"
         } else if now - unwell_at.unwrap_or(left_at) >= well_for && results.iter().all(Results::can_be_fast) {
             "it has passed its tests"
@@ -138,9 +152,15 @@ pub(super) async fn follow(term: Arc<Term>, case: Case) {
         } else {
             continue;
         };
-        let next = if unwell_at.is_some() { WELL_FOR_AFTER_RELAPSE } else { WELL_FOR_MAX.min(2 * well_for) };
-        case.close(state, next, why);
-        term.announce();
+        drop(state);
+        let well_for_next_time =
+            if unwell_at.is_some() { WELL_FOR_AFTER_RELAPSE } else { WELL_FOR_MAX.min(2 * well_for) };
+        term.handle(Event::TakenBack(Release {
+            case,
+            why,
+            was_no_faster: gained == Some(false),
+            well_for_next_time,
+        }));
         return;
     }
 }
@@ -198,7 +218,7 @@ impl Cast {
 }
 
 async fn passes_tests(term: &Term, case: &Case, round: usize, results: &mut [Results; 3]) -> bool {
-    let Some(Cast { patient, threads, healthy }) = Cast::choose(&term.state.lock(), case, round) else {
+    let Some(Cast { patient, threads, healthy }) = Cast::choose(&term.state(), case, round) else {
         return false;
     };
     let seconds = async |address: &str, test: &Test| {

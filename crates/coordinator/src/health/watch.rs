@@ -4,27 +4,23 @@
 //! - Speed never takes a job below the hosts that it needs, for `min_hosts`, `save.copies` or memory.
 //! - A job's own code can be slow or stuck on any host that it chooses. What it can cause keeps only that job off the host.
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use tokio::{
-    task::JoinSet,
-    time::{Instant, sleep},
-};
+use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::{Job, StepRecord};
 use trimtab_protocol::vitals::{VITALS_EVERY, Vitals};
 use trimtab_protocol::{Assignment, Fault, Report};
 
-use super::checkups::{self, Case};
+use super::checkups::Case;
 use super::cost::{self, Look, Suspect};
 use super::deadline::{self, Patience, Stall, Waiting};
 use super::pace::Pace;
 use super::symptoms::{self, Part, Reading};
 use super::vitals::Work;
-use crate::election::store::Deposed;
 use crate::jobs::schedule::offers;
 use crate::term::job::{Interruption, JobEntry};
-use crate::term::{State, Term};
+use crate::term::{Order, State, Task};
 
 /// Regrouping costs this much, and the time to move a host's state at this rate, or else one step.
 const REGROUP_MIN_S: f64 = 4.0;
@@ -53,8 +49,6 @@ pub(crate) struct JobHealth {
     pub(super) suspects: BTreeMap<HostId, Suspect>,
     /// The hosts without which it was no faster.
     tolerated: BTreeMap<HostId, Tolerated>,
-    /// Hosts that have just been left out, whose checkups are yet to start.
-    new_cases: Vec<Case>,
     /// The hosts that it has avoided: when last, and how often in a row.
     pub(super) avoided: BTreeMap<HostId, (Instant, u32)>,
     /// What it waits for, if its step is overdue.
@@ -124,28 +118,15 @@ impl JobHealth {
     }
 }
 
-/// Watches the jobs, and the hosts that they have left out, until the term ends.
-pub(crate) async fn run(term: &Arc<Term>) -> Result<Infallible, Deposed> {
-    let mut cases = JoinSet::new();
-    loop {
-        sleep(VITALS_EVERY).await;
-        while let Some(ended) = cases.try_join_next() {
-            ended.map_err(|_panic| term.depose())?;
-        }
-        let (state, now) = (&mut *term.state.lock(), Instant::now());
-        let is_watched =
-            |entry: &JobEntry| !entry.live.grant.is_empty() || !entry.live.health.members.is_empty();
-        let jobs = state.jobs.iter().filter(|(_, entry)| is_watched(entry)).map(|(id, _)| id.clone());
-        for job in Vec::from_iter(jobs) {
-            let stall_before = state.jobs[&job].live.health.stall.clone();
-            look_at(state, &job, now);
-            let health = &mut state.job(&job).live.health;
-            if health.stall != stall_before || !health.new_cases.is_empty() {
-                term.announce();
-            }
-            for case in health.new_cases.drain(..) {
-                cases.spawn(checkups::follow(term.clone(), case));
-            }
+/// Looks at every job that has hosts, or had some at the last look.
+pub(crate) fn look(state: &mut State) {
+    let is_watched = |entry: &JobEntry| !entry.live.grant.is_empty() || !entry.live.health.members.is_empty();
+    let jobs = state.jobs.iter().filter(|(_, entry)| is_watched(entry)).map(|(id, _)| id.clone());
+    for job in Vec::from_iter(jobs) {
+        let stall_before = state.jobs[&job].live.health.stall.clone();
+        look_at(state, &job, Instant::now());
+        if state.jobs[&job].live.health.stall != stall_before {
+            state.order([Order::Announce]);
         }
     }
 }
@@ -290,7 +271,7 @@ fn leave_out_suspects(state: &mut State, job: &JobId, now: Instant) -> bool {
         let live = &mut state.job(job).live;
         live.interruption.get_or_insert(Interruption::now(cause));
         live.health.suspects.retain(|id, _| !case.hosts.contains(id));
-        live.health.new_cases.push(case);
+        state.order([Order::Announce, Order::Start(Task::Checkups(case))]);
     }
     has_cases
 }
@@ -311,10 +292,7 @@ fn end_if_stuck(state: &mut State, job: &JobId) -> bool {
         return false;
     }
     for (host, why) in stuck {
-        let session = state.hosts.get(&host).and_then(|host| host.session.as_ref());
-        if let Some((_, inbox)) = session.and_then(|session| session.generation.as_ref()) {
-            let _ = inbox.try_send((host.clone(), Report::Failed(Fault::Stuck(why))));
-        }
+        state.order([Order::Relay(host, Report::Failed(Fault::Stuck(why)))]);
     }
     let health = &mut state.job(job).live.health;
     health.times_stuck += 1;

@@ -10,8 +10,8 @@ use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol::Fault;
 
-use crate::term::Term;
 use crate::term::host::HostEntry;
+use crate::term::{Order, State};
 
 /// An abandoned step frees the very room that it had taken, which must not start the job again and again.
 const LEFT_OUT_FOR_MIN: Duration = Duration::from_secs(3);
@@ -31,7 +31,7 @@ struct Shortage {
 }
 
 /// Takes in the faults that ended a generation of `job`. Says whether full disks explain them all.
-pub(crate) fn leave_out(term: &Term, job: &JobId, faults: &[(HostId, Fault)]) -> bool {
+pub(crate) fn leave_out(state: &mut State, job: &JobId, faults: &[(HostId, Fault)]) -> bool {
     for (_, fault) in faults {
         if let Fault::DiskFull { host, free_bytes_needed, .. } = fault {
             let shortage = Shortage {
@@ -39,8 +39,8 @@ pub(crate) fn leave_out(term: &Term, job: &JobId, faults: &[(HostId, Fault)]) ->
                 since: Instant::now(),
                 why: fault.to_string(),
             };
-            term.with_job(job, |entry| entry.live.full_disks.shortages.insert(host.clone(), shortage));
-            term.repair.notify_one();
+            state.job(job).live.full_disks.shortages.insert(host.clone(), shortage);
+            state.order([Order::Repair]);
         }
     }
     let mut causes = faults.iter().filter(|(_, fault)| !matches!(fault, Fault::Closed(_))).peekable();

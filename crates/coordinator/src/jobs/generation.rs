@@ -11,7 +11,7 @@ use tokio::{sync::mpsc, time::Instant};
 use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::SelfTest;
-use trimtab_protocol::{Assignment, Fault, GenerationId, HostInfo, LastRank, Order, Report};
+use trimtab_protocol::{self as protocol, Assignment, Fault, GenerationId, HostInfo, LastRank, Report};
 
 use crate::election::store::Deposed;
 use crate::health::links;
@@ -22,8 +22,9 @@ use crate::jobs::restore::{Restored, restore};
 use crate::jobs::schedule::offers;
 use crate::jobs::{records, recoveries};
 use crate::record::JobRecord;
+use crate::register::Change;
 use crate::term::host::HostEntry;
-use crate::term::{State, Term};
+use crate::term::{Duty, Event, Order, State, Term};
 
 const UNLISTED_PENALTY: Duration = Duration::from_secs(5);
 
@@ -45,12 +46,9 @@ pub(crate) struct Generation {
     /// Its hosts, sorted by id. `members` has the same hosts in order of rank.
     grant: Vec<HostId>,
     pub members: Vec<HostId>,
-    /// The hosts that keep its manifests.
-    pub manifest_holders: Vec<HostId>,
     /// The session of every host that computes or keeps copies.
     pub sessions: BTreeMap<HostId, u64>,
     pub inbox: mpsc::Receiver<(HostId, Report)>,
-    pub began: Instant,
     /// Whether its hosts only test the job's own code, because there is no reference to train by yet.
     pub is_self_test: bool,
     /// When the step that it starts from was saved, in Unix seconds.
@@ -67,13 +65,17 @@ struct Roster {
     confirm_step: Option<u64>,
 }
 
-fn session(state: &State, host: &HostId) -> Option<u64> {
-    Some(state.hosts.get(host)?.session.as_ref()?.number)
+/// A generation that has fenced off the older ones, and is ready to start.
+pub(crate) struct Plan {
+    id: GenerationId,
+    roster: Roster,
+    assignments: Vec<Assignment>,
+    resumed_step_saved_at: Option<f64>,
 }
 
-impl Generation {
-    /// Finds the saved step, fences the old generation, and starts a new one on the granted hosts.
-    pub async fn form(term: &Arc<Term>, job: &JobId) -> Result<Result<Self, Ending>, Deposed> {
+impl Plan {
+    /// Finds the saved step, fences the old generation, and plans a new one on the granted hosts.
+    pub async fn make(term: &Arc<Term>, job: &JobId) -> Result<Result<Self, Ending>, Deposed> {
         let Some(restored) = restore(term, job).await? else { return Ok(Err(Ending::Dismissed)) };
         let Restored { record, inventory, .. } = &restored;
         let copies = record.submission.job.spec.save.copies;
@@ -100,60 +102,42 @@ impl Generation {
         // The unsaved files of fenced generations can never be committed, and may be what fills a disk.
         let unsaved = |file: &&FileId| file.kind != Kind::Submission && file.step > record.saved_step();
         inventory.remove(inventory.files(job).filter(unsaved).collect()).await;
-        let saved_at = recoveries::saved_at(term, job, &restored).await;
-        let (id, restored) = (GenerationId { job: job.clone(), number }, Arc::new(restored));
-        let planned = Self::plan(term, &restored, &id).await;
-        Ok(planned.and_then(|(roster, assignments)| {
-            Self::start(term, &restored, id, roster, assignments, saved_at)
-        }))
-    }
-
-    async fn plan(
-        term: &Term,
-        restored: &Arc<Restored>,
-        id: &GenerationId,
-    ) -> Result<(Roster, Vec<Assignment>), Ending> {
-        let roster = Self::choose_hosts(term, restored, id)?;
+        let resumed_step_saved_at = recoveries::saved_at(term, job, &restored).await;
+        term.handle(Event::Unlisted(job, &inventory.unanswered));
+        let roster = match Roster::choose(&term.state(), &restored, job) {
+            Ok(roster) => roster,
+            Err(ending) => return Ok(Err(ending)),
+        };
+        let id = GenerationId { job: job.clone(), number };
         let name = blake3::hash(format!("{} {} {}", term.id, id.job, id.number).as_bytes());
         let mesh_id = u128::from_le_bytes(*name.as_bytes().first_chunk().expect("a hash has 32 bytes"));
-        let (restored, id) = (restored.clone(), id.clone());
         let plan = async move {
             let hosts =
                 Vec::from_iter(roster.hosts.iter().filter_map(|(host, _)| restored.inventory.host(host)));
             let trainers = Vec::from_iter(roster.trainers.iter().map(|(info, last)| (info, last.as_ref())));
             let assignments = assignments(&restored, &id, mesh_id, &hosts, &trainers);
-            (roster, assignments)
+            Self { id, roster, assignments, resumed_step_saved_at }
         };
         let planned = term.config.platform.compute(plan).await;
-        planned.map_err(|crash| Ending::Unformed(format!("it could not be planned: {crash}")))
+        Ok(planned.map_err(|crash| Ending::Unformed(format!("it could not be planned: {crash}"))))
     }
+}
 
-    fn choose_hosts(term: &Term, restored: &Restored, id: &GenerationId) -> Result<Roster, Ending> {
-        let (state, now) = (&mut *term.state.lock(), Instant::now());
-        let grant = state.jobs[&id.job].live.grant.clone();
-        let mut members = in_rank_order(&id.job, &grant, |host| state.hosts.get(host)?.last_rank.as_ref());
-        let confirm_step = state.jobs[&id.job].live.unconfirmed.as_ref().map(|(step, _)| *step);
+impl Roster {
+    fn choose(state: &State, restored: &Restored, job: &JobId) -> Result<Self, Ending> {
+        let (live, now) = (&state.jobs[job].live, Instant::now());
+        let grant = live.grant.clone();
+        let mut members = in_rank_order(job, &grant, |host| state.hosts.get(host)?.last_rank.as_ref());
+        let confirm_step = live.unconfirmed.as_ref().map(|(step, _)| *step);
         if confirm_step.is_some() && !members.is_empty() {
             // Optimizer updates are not cross-checked, so each must be made by another host than before.
             members.rotate_left(1);
         }
-        let mut hosts = Vec::new();
-        for member in &members {
-            match restored.inventory.host(member).filter(|_| session(state, member).is_some()) {
-                Some(host) => hosts.push(host),
-                None if restored.inventory.unanswered.contains(member) => {
-                    let why = "it does not say what its disk holds".to_owned();
-                    state.apply(
-                        &id.job,
-                        Verdict::SetAside { host: member.clone(), penalty: UNLISTED_PENALTY, why },
-                    );
-                }
-                None => {}
-            }
-        }
+        let present = members.iter().filter(|member| state.session(member).is_some());
+        let mut hosts = Vec::from_iter(present.filter_map(|member| restored.inventory.host(member)));
         let complete = !members.is_empty() && hosts.len() == members.len();
         let spares = offers(state, now).into_iter().filter(|offer| grant.binary_search(&offer.id).is_err());
-        let spares = spares.filter(|offer| !state.jobs[&id.job].live.full_disks.has(&offer.id));
+        let spares = spares.filter(|offer| !live.full_disks.has(&offer.id));
         hosts.extend(spares.filter_map(|offer| restored.inventory.host(&offer.id)));
         if !complete || hosts.len() < restored.record.submission.job.spec.save.copies {
             return Err(match restored.inventory.unanswered.first() {
@@ -166,108 +150,97 @@ impl Generation {
             let host = state.hosts.get(member)?;
             Some((host.session.as_ref()?.info.clone(), host.last_rank.clone()))
         };
-        let with_session = |id: &HostId| Some((id.clone(), session(state, id)?));
+        let with_session = |id: &HostId| Some((id.clone(), state.session(id)?.number));
         let hosts = hosts.iter().filter_map(|host| with_session(&host.peer.id)).collect();
-        Ok(Roster { grant, hosts, trainers: members.iter().filter_map(trainer).collect(), confirm_step })
+        Ok(Self { grant, hosts, trainers: members.iter().filter_map(trainer).collect(), confirm_step })
     }
+}
 
-    /// Sends the assignments, unless their hosts have changed meanwhile. The lock is held throughout, so they match the
-    /// grant of this instant.
-    fn start(
-        term: &Term,
-        restored: &Restored,
-        id: GenerationId,
-        Roster { grant, hosts, trainers, confirm_step }: Roster,
-        mut assignments: Vec<Assignment>,
-        resumed_step_saved_at: Option<f64>,
-    ) -> Result<Self, Ending> {
-        let (state, now) = (&mut *term.state.lock(), Instant::now());
-        let members = Vec::from_iter(trainers.into_iter().map(|(info, _)| info.peer.id));
-        let planned_sessions = BTreeMap::from_iter(hosts);
-        assignments.iter_mut().for_each(|assignment| assignment.confirm_step = confirm_step);
-        assignments[0].times_quarantined =
-            members.iter().map(|id| state.register.quarantine().count(id)).collect();
-        let involved = assignments.iter().flat_map(Assignment::holders);
-        let sessions: BTreeMap<HostId, u64> =
-            involved.filter_map(|peer| Some((peer.id.clone(), *planned_sessions.get(&peer.id)?))).collect();
-        let has_same_sessions = sessions.iter().all(|(host, &number)| session(state, host) == Some(number));
-        if state.jobs[&id.job].live.grant != grant || !has_same_sessions {
-            return Err(Ending::Dismissed);
-        }
-        let manifest_holders = assignments[0].copyset.iter().map(|peer| peer.id.clone()).collect();
-        let assignments = links::read_over_dead_links_last(state, assignments);
-        state.job(&id.job).live.health.begin_generation(&assignments[0]);
-        // Room for one prepared step, and for each host to say that it serves and to report one fault.
-        let (reports, inbox) = mpsc::channel(2 * members.len() + 1);
-        for (member, assignment) in members.iter().zip(assignments) {
-            if let Some(HostEntry { session: Some(session), last_rank, .. }) = state.hosts.get_mut(member) {
-                *last_rank = Some(assignment.last_rank());
-                session.generation = Some((id.clone(), reports.clone()));
-                session.order(Order::Start(Box::new(assignment)));
-            }
-        }
-        let live = &mut state.job(&id.job).live;
-        (live.involved, live.awaits_first_step) = (sessions.keys().cloned().collect(), true);
-        tracing::info!(job = %id.job, generation = id.number, hosts = members.len(), "starting after step {}", restored.record.saved_step());
-        let submission = &restored.record.submission;
-        let is_self_test = submission.job.runs_code() && submission.reference.is_none();
-        Ok(Self {
-            id,
-            grant,
-            members,
-            manifest_holders,
-            sessions,
-            inbox,
-            began: now,
-            is_self_test,
-            resumed_step_saved_at,
-        })
-    }
-
+impl Generation {
     /// Why the generation must end, given the current state of its hosts and its job. `None` if it can
     /// continue.
-    pub fn reason_to_end(&self, term: &Term) -> Option<Ending> {
-        let state = term.state.lock();
-        let host = |id: &HostId| state.hosts.get(id);
-        let present = |id: &HostId, number: u64| {
-            host(id).and_then(|host| host.session.as_ref()).is_some_and(|session| session.number == number)
-        };
-        let lost: Vec<HostId> = self
-            .sessions
-            .iter()
-            .filter(|(id, number)| !present(id, **number))
-            .map(|(id, _)| id.clone())
-            .collect();
+    pub fn reason_to_end(&self, state: &State) -> Option<Ending> {
+        let lost = state.lost_sessions(&self.sessions);
         if !lost.is_empty() {
             return Some(Ending::Lost(lost));
         }
         let entry = &state.jobs[&self.id.job];
         // A host that was moved to another job and back since the last check has abandoned this generation.
-        let on_task = |id: &HostId| {
-            host(id)
-                .and_then(|host| host.session.as_ref()?.generation.as_ref())
-                .is_some_and(|(task, _)| *task == self.id)
-        };
+        let on_task = |id: &HostId| state.session(id).is_some_and(|session| session.is_in(&self.id));
         let goes_on = entry.record.generation == self.id.number
             && entry.live.grant == self.grant
             && entry.live.proven_step <= entry.record.saved_step()
             && self.members.iter().all(on_task)
-            && self.sessions.keys().filter_map(host).all(|host| !host.draining);
+            && self.sessions.keys().all(|id| !state.hosts[id].draining);
         (!goes_on).then_some(Ending::Dismissed)
     }
+}
 
-    /// Stops the hosts that are still working for it.
-    pub fn dismiss(&self, term: &Term) {
-        let state = &mut *term.state.lock();
-        let live = &mut state.job(&self.id.job).live;
+impl State {
+    fn lost_sessions(&self, sessions: &BTreeMap<HostId, u64>) -> Vec<HostId> {
+        let is_lost = |id: &&HostId| self.session(id).is_none_or(|session| session.number != sessions[*id]);
+        sessions.keys().filter(is_lost).cloned().collect()
+    }
+
+    pub fn set_aside_unlisted(&mut self, job: &JobId, hosts: &[HostId]) {
+        for host in hosts {
+            if self.jobs[job].live.grant.contains(host) {
+                let why = "it does not say what its disk holds".to_owned();
+                self.apply(job, Verdict::SetAside { host: host.clone(), penalty: UNLISTED_PENALTY, why });
+            }
+        }
+    }
+
+    /// Orders the plan's hosts to start, unless they or the job's grant have changed since it was made.
+    pub fn start_generation(&mut self, Plan { id, roster, mut assignments, resumed_step_saved_at }: Plan) {
+        let Roster { grant, hosts, trainers, confirm_step } = roster;
+        let members = Vec::from_iter(trainers.into_iter().map(|(info, _)| info.peer.id));
+        let planned_sessions = BTreeMap::from_iter(hosts);
+        assignments.iter_mut().for_each(|assignment| assignment.confirm_step = confirm_step);
+        assignments[0].times_quarantined =
+            members.iter().map(|id| self.register.quarantine().count(id)).collect();
+        let involved = assignments.iter().flat_map(Assignment::holders);
+        let sessions: BTreeMap<HostId, u64> =
+            involved.filter_map(|peer| Some((peer.id.clone(), *planned_sessions.get(&peer.id)?))).collect();
+        if self.jobs[&id.job].live.grant != grant || !self.lost_sessions(&sessions).is_empty() {
+            return;
+        }
+        let assignments = links::read_over_dead_links_last(self, assignments);
+        let Assignment { copyset, saved_step, job, reference, .. } = &assignments[0];
+        let is_self_test = job.runs_code() && reference.is_none();
+        tracing::info!(job = %id.job, generation = id.number, hosts = members.len(), "starting after step {saved_step}");
+        self.change_register(Change::RunBegins(
+            &id.job,
+            copyset.iter().map(|peer| peer.id.clone()).collect(),
+        ));
+        let live = &mut self.job(&id.job).live;
+        live.health.begin_generation(&assignments[0]);
+        (live.involved, live.awaits_first_step) = (sessions.keys().cloned().collect(), true);
+        // Room for one prepared step, and for each host to say that it serves and to report one fault.
+        let (reports, inbox) = mpsc::channel(2 * members.len() + 1);
+        for (member, assignment) in members.iter().zip(assignments) {
+            if let Some(HostEntry { session: Some(session), last_rank, .. }) = self.hosts.get_mut(member) {
+                *last_rank = Some(assignment.last_rank());
+                session.generation = Some((id.clone(), reports.clone()));
+                self.order([Order::Tell(member.clone(), protocol::Order::Start(assignment.into()))]);
+            }
+        }
+        let generation =
+            Generation { id, grant, members, sessions, inbox, is_self_test, resumed_step_saved_at };
+        // The hosts load and compute while the register is published, so that adds no delay.
+        self.order([Duty::PublishRegister, Duty::Watch(generation)].map(Order::Next));
+    }
+
+    /// Orders the hosts that are still working for `generation` to stop.
+    pub(super) fn dismiss(&mut self, Generation { id, members, .. }: &Generation) {
+        let live = &mut self.job(&id.job).live;
         (live.involved, live.awaits_first_step) = (Vec::new(), false);
         live.health.end_generation();
-        for member in &self.members {
-            let session = state.hosts.get_mut(member).and_then(|host| host.session.as_mut());
-            if let Some(session) = session
-                && session.generation.take_if(|(id, _)| *id == self.id).is_some()
-            {
-                session.order(Order::Stop(self.id.clone()));
+        for member in members {
+            let session = self.hosts.get_mut(member).and_then(|host| host.session.as_mut());
+            if let Some(session) = session.filter(|session| session.is_in(id)) {
+                session.generation = None;
+                self.order([Order::Tell(member.clone(), protocol::Order::Stop(id.clone()))]);
             }
         }
     }

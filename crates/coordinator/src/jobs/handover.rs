@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use trimtab_checkpoint::{HostId, JobId};
 
-use crate::election::store::Deposed;
 use crate::metastore::{MetaStore, MetaStoreError};
 use crate::term::job::Interruption;
 use crate::term::{State, Term};
@@ -68,11 +67,11 @@ pub(crate) async fn load(store: &dyn MetaStore, state: &mut State) -> Result<(),
 }
 
 /// Keeps the record current.
-pub(super) async fn keep(term: &Term) -> Result<Infallible, Deposed> {
-    let (mut written, mut written_at) = (Handover::of(&term.state.lock()), Instant::now());
+pub(super) async fn keep(term: &Term) -> Infallible {
+    let (mut written, mut written_at) = (Handover::of(&term.state()), Instant::now());
     loop {
         sleep(POLL).await;
-        let current = Handover::of(&term.state.lock());
+        let current = Handover::of(&term.state());
         let has_drifted = current.policy != written.policy || current.usual_steps != written.usual_steps;
         let policy_is_due = has_drifted && written_at.elapsed() >= POLICY_SAVED_EVERY;
         // A store that does not answer is the election's concern.

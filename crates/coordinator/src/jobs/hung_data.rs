@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_protocol::Fault;
 use trimtab_protocol::data_probe::{Request, ask};
 
-use crate::term::Term;
+use crate::term::job::Live;
+use crate::term::{Event, State, Term};
 
 const WHY: &str = "reading the job's data does not return there; mend its file system";
 /// A probe that takes this long is taken to hang.
@@ -19,22 +19,10 @@ const TICK: Duration = Duration::from_secs(4);
 /// A mount that has been replaced never answers the old read, so a probe is begun afresh after so many ticks.
 const TICKS_PER_PROBE: u32 = 4;
 
-/// Starts a probe on each host that `faults` say is stuck.
-pub(crate) fn probe_stuck_hosts(term: &Arc<Term>, job: &JobId, faults: &[(HostId, Fault)]) {
-    for (host, _) in faults.iter().filter(|(_, fault)| matches!(fault, Fault::Stuck(_))) {
-        if term.with_job(job, |entry| entry.live.data_probes.insert(host.clone())) {
-            tokio::spawn(term.over.clone().run_until_cancelled_owned(probe(
-                term.clone(),
-                job.clone(),
-                host.clone(),
-            )));
-        }
-    }
-}
-
-async fn probe(term: Arc<Term>, job: JobId, host: HostId) {
+pub(crate) async fn probe(term: &Arc<Term>, job: &JobId, host: &HostId) {
     let mut has_hung = false;
-    'probes: while let Some((address, request)) = next_probe(&term, &job, &host) {
+    let next = || next_probe(&term.state(), job, host);
+    'probes: while let Some((address, request)) = next() {
         let mut answer = std::pin::pin!(ask(&term.config.endpoint, &address, &request));
         for _ in 0..TICKS_PER_PROBE {
             match timeout(TICK, &mut answer).await {
@@ -45,24 +33,29 @@ async fn probe(term: Arc<Term>, job: JobId, host: HostId) {
                 }
                 Err(_) => has_hung = true,
             }
-            if let Some(entry) = term.state.lock().jobs.get_mut(&job) {
-                entry.live.avoid.insert(host.clone(), (Instant::now() + 3 * TICK, WHY.into()));
-            }
+            term.handle(Event::DataUnread(job, host));
         }
     }
-    if let Some(entry) = term.state.lock().jobs.get_mut(&job) {
-        entry.live.data_probes.remove(&host);
+    term.handle(Event::DataProbeEnded { job, host, has_hung });
+}
+
+impl Live {
+    pub fn avoid_for_hung_data(&mut self, host: &HostId) {
+        self.avoid.insert(host.clone(), (Instant::now() + 3 * TICK, WHY.into()));
+    }
+
+    pub fn end_data_probe(&mut self, host: &HostId, has_hung: bool) {
+        self.data_probes.remove(host);
         // If the data was never the cause, the host stays left out for as long as it was meant to.
         if has_hung {
-            entry.live.avoid.remove(&host);
+            self.avoid.remove(host);
         }
     }
 }
 
 /// `None` once the host has gone, or the job has no more use for it.
-fn next_probe(term: &Term, job: &JobId, host: &HostId) -> Option<(Arc<str>, Request)> {
-    let state = term.state.lock();
+fn next_probe(state: &State, job: &JobId, host: &HostId) -> Option<(Arc<str>, Request)> {
     let record = &state.jobs.get(job).filter(|entry| entry.record.wants_hosts())?.record;
-    let address = state.hosts.get(host)?.session.as_ref()?.info.peer.address.clone();
+    let address = state.session(host)?.info.peer.address.clone();
     Some((address, Request { job: record.submission.job.clone(), step: record.saved_step() + 1 }))
 }

@@ -1,21 +1,23 @@
 //! Running jobs: granting hosts, forming generations, committing steps, and recovering from faults.
 //!
-//! [`run`] starts one `driver` task for each job that `schedule` has granted hosts. The driver calls `restore` to
-//! find the saved step, starts a `generation` with the help of `assign`, commits its steps through
-//! `records`, and asks `blame` whom to leave out when the generation fails, or `health` if a link was the cause.
+//! `schedule` orders one `driver` task for each job that it has granted hosts. The driver does the I/O: it calls `restore` to
+//! find the saved step, plans a `generation` with the help of `assign`, and commits its steps through `records`.
+//!
+//! `conclusion` decides what follows from a commit or from the end of a generation. It asks `blame` whom to leave out, or
+//! `health` if a link was the cause, and `own_code` before either for a job with its own code, which `uploads` stores.
 //! `following` stops a job whose fault moves with it from host to host, and `hung_data` finds out when it has healed.
-//! For a job with its own code, `own_code` is asked before `blame`, and `uploads` stores that code.
 //! `recoveries` notes what that cost, and `handover` passes the grants on to the next leader.
 
 mod adoption;
 pub(crate) mod assign;
 pub(crate) mod blame;
-mod driver;
+mod conclusion;
+pub(crate) mod driver;
 pub(crate) mod following;
 pub(crate) mod full_disks;
-mod generation;
+pub(crate) mod generation;
 pub(crate) mod handover;
-mod hung_data;
+pub(crate) mod hung_data;
 pub(crate) mod output;
 pub(crate) mod own_code;
 mod ranks;
@@ -27,54 +29,38 @@ mod uploads;
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use tokio::{
-    task::JoinSet,
-    time::{sleep, timeout},
-};
-use trimtab_checkpoint::JobId;
+use tokio::time::{sleep, timeout};
+use trimtab_protocol::vitals::VITALS_EVERY;
 
-use crate::election::store::Deposed;
-use crate::health::{self, links};
-use crate::jobs::schedule::reschedule;
-use crate::term::Term;
+use crate::health::links;
+use crate::term::{Event, Term};
 
 const TICK: Duration = Duration::from_millis(250);
 /// Hosts often join or leave together, so the scheduler waits this long to handle them in one decision.
 const SETTLE: Duration = Duration::from_millis(10);
 
 /// Runs the jobs until the term ends.
-pub(crate) async fn run(term: &Arc<Term>) -> Result<Infallible, Deposed> {
-    futures::try_join!(follow_policy(term), health::run(term), links::recheck(term), handover::keep(term))
-        .map(|(never, ..)| never)
-}
-
-/// Keeps grants current, a driver running for each, and probes running for the hosts that are to join one.
-async fn follow_policy(term: &Arc<Term>) -> Result<Infallible, Deposed> {
-    let mut changes = term.control.subscribe();
-    let mut tasks = JoinSet::new();
-    loop {
-        reschedule(term);
-        for (id, entry) in &mut term.state.lock().jobs {
-            if !entry.live.grant.is_empty() && !entry.live.driven {
-                entry.live.driven = true;
-                tasks.spawn(driver::drive(term.clone(), id.clone()));
+pub(crate) async fn run(term: &Arc<Term>) -> Infallible {
+    let schedule = async {
+        let mut changes = term.changes();
+        loop {
+            term.handle(Event::Tick);
+            if timeout(TICK, changes.changed()).await.is_ok() {
+                sleep(SETTLE).await;
             }
         }
-        start_probes(term, &mut tasks);
-        while let Some(ended) = tasks.try_join_next() {
-            ended.map_err(|_panic| term.depose())??;
+    };
+    let look = async {
+        loop {
+            sleep(VITALS_EVERY).await;
+            term.handle(Event::Look);
         }
-        if timeout(TICK, changes.changed()).await.is_ok() {
-            sleep(SETTLE).await;
-        }
-    }
-}
-
-fn start_probes(term: &Arc<Term>, tasks: &mut JoinSet<Result<(), Deposed>>) {
-    let state = &mut *term.state.lock();
-    let is_due = |id: &&JobId| !state.jobs[*id].live.is_probing && !links::unverified(state, id).is_empty();
-    for id in state.jobs.keys().filter(is_due).cloned().collect::<Vec<_>>() {
-        state.job(&id).live.is_probing = true;
-        tasks.spawn(links::verify_joining(term.clone(), id));
+    };
+    tokio::select! {
+        biased;
+        never = schedule => never,
+        never = look => never,
+        never = links::recheck(term) => never,
+        never = handover::keep(term) => never,
     }
 }

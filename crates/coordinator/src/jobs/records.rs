@@ -5,7 +5,6 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::Instant;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 
@@ -14,8 +13,8 @@ use crate::election::store::{Deposed, TermStore};
 use crate::jobs::uploads;
 use crate::metastore::MetaStoreError;
 use crate::record::JobRecord;
-use crate::term::Term;
-use crate::term::job::{JobEntry, Live};
+use crate::term::job::JobEntry;
+use crate::term::{Event, Term};
 
 const KEY_PREFIX: &str = "jobs/";
 const READS_AT_ONCE: usize = 16;
@@ -41,8 +40,7 @@ pub(crate) async fn load(store: &TermStore) -> Result<BTreeMap<JobId, JobEntry>,
     for (key, stored, job) in stream::iter(reads).buffered(READS_AT_ONCE).try_collect::<Vec<_>>().await? {
         match job {
             Some((id, record)) => {
-                let live = Live { recoveries: record.recoveries.clone(), ..Live::default() };
-                jobs.insert(id, JobEntry { record, live });
+                jobs.insert(id, JobEntry::new(record));
                 store.expect(&key, Some(stored));
             }
             None if stored.starts_with(FENCE.as_bytes()) => store.expect(&key, Some(stored)),
@@ -68,7 +66,7 @@ pub(crate) async fn update(
     if term.over.is_cancelled() {
         return Err(Deposed);
     }
-    let old = term.state.lock().jobs.get(id).map(|entry| entry.record.clone());
+    let old = term.state().jobs.get(id).map(|entry| entry.record.clone());
     let Some(changed) = change(old.as_ref()) else { return Ok(false) };
     let has_other_code = old.as_ref().and_then(|old| old.submission.job.upload.as_ref())
         != changed.submission.job.upload.as_ref();
@@ -90,12 +88,7 @@ pub(crate) async fn update(
             // If this fails, the next leader does it.
             let _ = uploads::remove(store, &id, job).await;
         }
-        let mut state = term.state.lock();
-        let fresh = Live { is_current: state.register.is_settled(), ..Live::default() };
-        let old = state.jobs.remove(&id);
-        state.register.note_change(old.as_ref().map(|entry| &entry.record), &record);
-        let live = old.map_or(fresh, |entry| entry.live);
-        state.jobs.insert(id, JobEntry { record, live: Live { written_at: Some(Instant::now()), ..live } });
+        term.handle(Event::RecordWritten(&id, record.into()));
         Ok(true)
     });
     swap.await.unwrap_or(Err(Deposed))
@@ -106,7 +99,7 @@ pub(crate) async fn update(
 /// A swap that creates a record expects no value, so nothing else that a later term writes could make it fail.
 pub(crate) async fn fence(term: &Term, id: &JobId) -> Result<(), Deposed> {
     let (mut stored, fence) = (term.store.lock(&key(id)).await, format!("{FENCE}{}", term.id).into_bytes());
-    if stored.last_seen() == Some(&fence) || term.state.lock().jobs.contains_key(id) {
+    if stored.last_seen() == Some(&fence) || term.state().jobs.contains_key(id) {
         return Ok(());
     }
     tokio::spawn(async move { stored.swap(fence).await }).await.unwrap_or(Err(Deposed))
@@ -116,14 +109,14 @@ pub(crate) async fn fence(term: &Term, id: &JobId) -> Result<(), Deposed> {
 ///
 /// Renewing the lease detects a rollback, unless the store went back by less than one renewal. A running
 /// job's next swap would detect that too, but a job that has just ended or been paused has no next swap.
-pub(crate) async fn confirm_last_writes(term: &Term) -> Result<(), Deposed> {
+pub(crate) async fn confirm_last_writes(term: &Arc<Term>) -> Result<(), Deposed> {
     let at_rest = |entry: &JobEntry| entry.live.written_at.is_some_and(|at| at.elapsed() > LAPSE);
     let ids: Vec<JobId> =
-        term.state.lock().jobs.iter().filter(|(_, entry)| at_rest(entry)).map(|(id, _)| id.clone()).collect();
+        term.state().jobs.iter().filter(|(_, entry)| at_rest(entry)).map(|(id, _)| id.clone()).collect();
     for id in ids {
         let stored = term.store.lock(&key(&id)).await;
         let Ok(found) = term.config.store.get(&key(&id)).await else { break };
-        term.with_job(&id, |entry| entry.live.written_at.take_if(|at| at.elapsed() > LAPSE));
+        term.handle(Event::RecordConfirmed(&id));
         if found.as_deref() != stored.last_seen() {
             return Err(term.depose());
         }

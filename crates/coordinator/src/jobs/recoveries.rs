@@ -5,6 +5,8 @@
 //!   notice the fault, and does not depend on which server led.
 //! - The newest recoveries are part of the job's record, and are written by the swap that commits the step after them.
 
+use std::collections::VecDeque;
+
 use tokio::time::Instant;
 use trimtab_checkpoint::{JobId, saved::history};
 use trimtab_history::sealed;
@@ -13,8 +15,8 @@ use trimtab_job::StepRecord;
 use crate::jobs::generation::Ending;
 use crate::jobs::restore::Restored;
 use crate::record::Recovery;
-use crate::term::Term;
 use crate::term::job::Interruption;
+use crate::term::{State, Term};
 
 /// Every commit writes these again, so the store keeps fewer than a leader does.
 pub(super) const STORED_MAX: usize = 8;
@@ -40,26 +42,33 @@ impl Interruption {
 }
 
 /// When the fault behind `ending` struck, as far as the leader can tell. For a lost host that is its last heartbeat.
-pub(super) fn began_at(term: &Term, ending: &Ending) -> Instant {
-    let (lost, state) = (if let Ending::Lost(hosts) = ending { &hosts[..] } else { &[] }, term.state.lock());
+pub(super) fn began_at(state: &State, ending: &Ending) -> Instant {
+    let lost = if let Ending::Lost(hosts) = ending { &hosts[..] } else { &[] };
     lost.iter().filter_map(|id| state.hosts.get(id)?.lost_at).min().unwrap_or_else(Instant::now)
 }
 
-/// Call it when every expert has processed tokens in the job's present generation.
-pub(super) fn note_serving(term: &Term, job: &JobId) {
-    term.with_job(job, |entry| {
-        if let Some(interruption) = &mut entry.live.interruption {
+impl State {
+    /// Every expert has processed tokens in the job's present generation.
+    pub fn note_serving(&mut self, job: &JobId) {
+        if let Some(interruption) = &mut self.job(job).live.interruption {
             let seconds = interruption.began_at.elapsed().as_secs_f64();
             interruption.serving_seconds = Some(seconds);
             tracing::info!(%job, "every expert has processed tokens again, {seconds:.1} s after the fault");
         }
-    });
+    }
+}
+
+pub(super) fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, length_max: usize) {
+    if queue.len() >= length_max {
+        queue.pop_front();
+    }
+    queue.push_back(item);
 }
 
 /// When the step that a job resumes from was saved. Unless this leader committed it, that is read from the disks.
 pub(super) async fn saved_at(term: &Term, job: &JobId, restored: &Restored) -> Option<f64> {
     let manifest = restored.manifest.as_ref()?;
-    let latest = term.with_job(job, |entry| entry.live.recent.back().cloned());
+    let latest = term.state().jobs[job].live.recent.back().cloned();
     if let Some(latest) = latest.filter(|latest| latest.step == manifest.step) {
         return Some(latest.saved_at);
     }

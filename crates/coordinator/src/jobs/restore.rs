@@ -11,7 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Kind};
-use trimtab_checkpoint::saved::{Manifest, Shard, adoptable, proven_step};
+use trimtab_checkpoint::saved::{Manifest, Shard, adoptable};
 use trimtab_job::Job;
 use trimtab_job::placement::Chunks;
 use trimtab_numerics::NUMERICS_VERSION;
@@ -23,7 +23,7 @@ use crate::jobs::{adoption, records};
 use crate::membership;
 use crate::record::{DesiredState, JobRecord, Saved, Submission};
 use crate::register::{self, Change};
-use crate::term::Term;
+use crate::term::{Event, Term};
 
 const NAMED_CHUNKS_MAX: usize = 12;
 
@@ -42,10 +42,11 @@ pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Resto
     adopt_submission(term, id, &inventory).await?;
     adopt_step(term, id, &inventory).await?;
 
-    let (record, proven) = term.with_job(id, |entry| {
-        entry.live.proven_step = entry.live.proven_step.max(proven_step(inventory.files(id)));
+    term.handle(Event::StepsFound(&inventory));
+    let (record, proven) = {
+        let entry = &term.state().jobs[id];
         (entry.record.clone(), entry.live.proven_step)
-    });
+    };
     let loadable = match &record.saved {
         _ if record.submission.desired_state == DesiredState::Delete => Ok(None),
         _ if proven > record.saved_step() => {
@@ -54,14 +55,7 @@ pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Resto
         Some(saved) => loadable(term, &record.submission.job, &saved.manifest, &inventory).await.map(Some),
         None => Ok(None),
     };
-    let blocked = loadable.as_ref().err().cloned();
-    if term.with_job(id, |entry| std::mem::replace(&mut entry.live.blocked, blocked.clone())) != blocked {
-        if let Some(why) = blocked {
-            tracing::warn!(job = %id, "stalled: {why}");
-        }
-        term.announce();
-        term.repair.notify_one();
-    }
+    term.handle(Event::Blocked(id, loadable.as_ref().err().cloned()));
     Ok(loadable.ok().map(|manifest| Restored { record, inventory, manifest }))
 }
 
@@ -88,11 +82,11 @@ pub(crate) async fn adopt_submission(
     id: &JobId,
     inventory: &Inventory,
 ) -> Result<(), Deposed> {
-    let version = term.state.lock().jobs.get(id).map(|entry| entry.record.submission.version);
+    let version = term.state().jobs.get(id).map(|entry| entry.record.submission.version);
     for file in inventory.submissions_after(id, version) {
         let Ok(file) = inventory.fetch(file).await else { continue };
         let Ok(submission) = serde_json::from_slice::<Submission>(file.bytes()) else { continue };
-        term.change_register(Change::SubmissionFound);
+        term.handle(Event::Register(Change::SubmissionFound));
         // A leader that finds this record in a store with no revision must know which hosts to wait for.
         membership::store(term).await?;
         let adopt = |record: Option<&JobRecord>| match record.cloned() {
@@ -111,7 +105,7 @@ pub(crate) async fn adopt_submission(
 }
 
 async fn adopt_step(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Result<(), Deposed> {
-    let record = term.with_job(id, |entry| entry.record.clone());
+    let record = term.state().jobs[id].record.clone();
     let Some((file, manifest)) = newest_step(term, id, &record, inventory).await else { return Ok(()) };
     register::announce_adoption(term, id, inventory.sources(file).into_iter().map(|peer| peer.id).collect())
         .await?;
@@ -125,7 +119,7 @@ async fn adopt_step(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Resu
     };
     if records::update(term, id, adopt).await? {
         tracing::info!(job = %id, "moved the record from step {} to step {}, which the disks hold", record.saved_step(), file.step);
-        term.with_job(id, |entry| entry.live.recent.clear());
+        term.handle(Event::EvictRecords(id));
         term.announce();
     }
     Ok(())

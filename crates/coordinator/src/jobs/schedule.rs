@@ -1,4 +1,4 @@
-//! Asking the policy who runs where, and starting a driver for each job that has hosts.
+//! Asking the policy who runs where, and ordering a driver for each job that has hosts. No I/O.
 //!
 //! Invariants, whatever the policy answers:
 //! - No host is granted to two jobs, and no job gets a host that was not offered or fewer hosts than it can run on.
@@ -12,56 +12,81 @@ use std::time::Duration;
 use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
 
+use crate::health::links;
 use crate::policy::{Claim, Grant, Offer};
 use crate::record::JobRecord;
 use crate::term::host::HostEntry;
 use crate::term::job::{JobEntry, Live};
-use crate::term::{State, Term};
+use crate::term::{Order, State, Task};
 
 /// How long a new leader keeps a job's hosts for it while some of them are yet to report.
 const RESERVED_FOR: Duration = Duration::from_secs(15);
 
-/// Brings the grants up to date.
-pub(crate) fn reschedule(term: &Term) {
-    if !term.config.trains {
-        return;
+impl State {
+    /// Brings the grants up to date, and orders a driver for each, and probes for the hosts that are to join one.
+    pub fn tick(&mut self) {
+        self.reschedule();
+        let is_due = |id: &&JobId| !self.jobs[*id].live.is_probing && !links::unverified(self, id).is_empty();
+        let to_probe = Vec::from_iter(self.jobs.keys().filter(is_due).cloned());
+        let undriven =
+            self.jobs.iter().filter(|(_, entry)| !entry.live.grant.is_empty() && !entry.live.driven);
+        for id in Vec::from_iter(undriven.map(|(id, _)| id.clone())) {
+            self.job(&id).live.driven = true;
+            self.order([Order::Start(Task::Drive(id))]);
+        }
+        for id in to_probe {
+            self.job(&id).live.is_probing = true;
+            self.order([Order::Start(Task::ProbeJoining(id))]);
+        }
     }
-    let now = Instant::now();
-    let state = &mut *term.state.lock();
-    let offers = offers(state, now);
-    let mut free: BTreeSet<&HostId> = offers.iter().map(|offer| &offer.id).collect();
-    let claims = claims(state, &free, now);
-    let mut grants = state.policy.decide(now - term.began, &claims, &offers);
 
-    let reserved = reserve_inherited_hosts(state, &claims, now);
+    pub fn driver_stopped(&mut self, job: &JobId) {
+        let live = &mut self.job(job).live;
+        (live.driven, live.failures, live.refusals) = Default::default();
+        self.order([Order::Repair]);
+    }
 
-    let mut changed = false;
-    for (id, entry) in &mut state.jobs {
-        let Grant { mut hosts, min_hosts, reason } = grants.remove(id).unwrap_or_default();
-        let left_out = entry.live.left_out();
-        hosts.retain(|host| !left_out.contains_key(host));
-        hosts.retain(|host| reserved.get(host).is_none_or(|owner| owner == id) && free.remove(host));
-        hosts.sort();
-        let job = &entry.record.submission.job;
-        let min_hosts = min_hosts.max(job.min_hosts());
-        let with_room = || offers.iter().filter(|offer| !entry.live.full_disks.has(&offer.id)).count();
-        if hosts.len() < min_hosts || with_room() < job.spec.save.copies {
-            hosts.clear();
+    /// Brings the grants up to date.
+    pub fn reschedule(&mut self) {
+        if !self.trains {
+            return;
         }
-        (entry.live.note, entry.live.hosts_needed) = (reason, min_hosts);
-        changed |= move_toward(&mut entry.live, hosts, min_hosts);
-        if !entry.record.wants_hosts() {
-            entry.live.interruption = None;
+        let now = Instant::now();
+        let offers = offers(self, now);
+        let mut free: BTreeSet<&HostId> = offers.iter().map(|offer| &offer.id).collect();
+        let claims = claims(self, &free, now);
+        let mut grants = self.policy.decide(now - self.began, &claims, &offers);
+
+        let reserved = reserve_inherited_hosts(self, &claims, now);
+
+        let mut changed = false;
+        for (id, entry) in &mut self.jobs {
+            let Grant { mut hosts, min_hosts, reason } = grants.remove(id).unwrap_or_default();
+            let left_out = entry.live.left_out();
+            hosts.retain(|host| !left_out.contains_key(host));
+            hosts.retain(|host| reserved.get(host).is_none_or(|owner| owner == id) && free.remove(host));
+            hosts.sort();
+            let job = &entry.record.submission.job;
+            let min_hosts = min_hosts.max(job.min_hosts());
+            let with_room = || offers.iter().filter(|offer| !entry.live.full_disks.has(&offer.id)).count();
+            if hosts.len() < min_hosts || with_room() < job.spec.save.copies {
+                hosts.clear();
+            }
+            (entry.live.note, entry.live.hosts_needed) = (reason, min_hosts);
+            changed |= move_toward(&mut entry.live, hosts, min_hosts);
+            if !entry.record.wants_hosts() {
+                entry.live.interruption = None;
+            }
+            if entry.live.inherited.first().is_some_and(|host| reserved.get(host) != Some(id)) {
+                entry.live.inherited.clear();
+            }
         }
-        if entry.live.inherited.first().is_some_and(|host| reserved.get(host) != Some(id)) {
-            entry.live.inherited.clear();
+        for JobEntry { live, .. } in self.jobs.values_mut() {
+            live.full_disks.note_idle_hosts(&free, live.hosts_needed);
         }
-    }
-    for JobEntry { live, .. } in state.jobs.values_mut() {
-        live.full_disks.note_idle_hosts(&free, live.hosts_needed);
-    }
-    if changed {
-        term.announce();
+        if changed {
+            self.order([Order::Announce]);
+        }
     }
 }
 

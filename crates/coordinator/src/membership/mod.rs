@@ -19,15 +19,14 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::Peer;
-use trimtab_net::{Acceptor, Connection, Purpose, Receiver};
+use trimtab_net::{Acceptor, Connection, Purpose};
 use trimtab_numerics::NUMERICS_VERSION;
-use trimtab_protocol::vitals::FromHost;
-use trimtab_protocol::{Greeting, Hello, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Report, send_with_beats};
+use trimtab_protocol::{Greeting, Hello, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, send_with_beats};
 
 use crate::election::store::{Deposed, TermStore};
 use crate::metastore::MetaStoreError;
 use crate::term::host::{HostEntry, Session};
-use crate::term::{State, Term};
+use crate::term::{Event, State, Term};
 
 const KEY: &str = "hosts";
 /// A new leader stops waiting for hosts once none has connected for this long.
@@ -38,16 +37,16 @@ const REMEMBER_EVERY: Duration = Duration::from_millis(500);
 /// Serves the connection of every host that calls.
 pub(crate) async fn admit(term: &Arc<Term>, acceptor: &mut Acceptor) {
     let mut sessions = JoinSet::new();
-    loop {
+    for number in 0.. {
         if let (Purpose::Control, connection) = acceptor.next().await {
             while sessions.try_join_next().is_some() {}
-            sessions.spawn(serve_host(term.clone(), connection));
+            sessions.spawn(serve_host(term.clone(), number, connection));
         }
     }
 }
 
 /// Serves one host's connection until it ends.
-async fn serve_host(term: Arc<Term>, connection: Connection) {
+async fn serve_host(term: Arc<Term>, number: u64, connection: Connection) {
     let (mut sender, mut receiver) = connection.split();
     let Ok((Hello { numerics, info, last_rank }, _)) = receiver.receive(MESSAGE_BYTES_MAX).await else {
         return;
@@ -62,39 +61,25 @@ async fn serve_host(term: Arc<Term>, connection: Connection) {
 
     let (id, gone) = (info.peer.id.clone(), CancellationToken::new());
     let (orders, outbox) = mpsc::channel(OUTBOX_MESSAGES);
-    let number = {
-        let mut state = term.state.lock();
-        state.sessions += 1;
-        let number = state.sessions;
-        state.forgotten.remove(&id);
-        let host = state.hosts.entry(id.clone()).or_default();
-        let old = host.session.take().inspect(|old| old.gone.cancel());
-        let displaced = old.map(|old| old.info.peer.address).filter(|address| *address != info.peer.address);
-        host.session =
-            Some(Session { number, info, gone: gone.clone(), generation: None, orders, displaced });
-        host.backoff.arrived(Instant::now());
-        host.last_rank = host.last_rank.take().or(last_rank);
-        number
-    };
+    let session = Session { number, info, gone: gone.clone(), generation: None, orders, displaced: None };
     tracing::debug!(host = %id, "joined");
-    term.announce();
-    term.repair.notify_one();
+    term.handle(Event::Joined(session.into(), last_rank));
 
     let mut heard_at = Instant::now();
+    let listen = async {
+        while let Ok((message, _)) = receiver.receive(MESSAGE_BYTES_MAX).await {
+            heard_at = Instant::now();
+            term.handle(Event::Heard(&id, message));
+        }
+    };
     tokio::select! {
         biased;
         () = gone.cancelled() => {}
         () = send_with_beats(sender, outbox, heartbeat_timeout) => {}
-        () = relay_reports(&term, &id, receiver, &mut heard_at) => {}
-    }
-    gone.cancel();
-    if let Some(host) = term.state.lock().hosts.get_mut(&id) {
-        host.session.take_if(|session| session.number == number);
-        host.lost_at = Some(heard_at);
+        () = listen => {}
     }
     tracing::info!(host = %id, "lost");
-    term.announce();
-    term.repair.notify_one();
+    term.handle(Event::Left { host: &id, session: number, heard_at });
 }
 
 fn greet(term: &Term, numerics: u32, peer: &Peer) -> Greeting {
@@ -106,7 +91,7 @@ fn greet(term: &Term, numerics: u32, peer: &Peer) -> Greeting {
     }
     // A host that restarted at another address leaves no process that could reconnect, so this must be a
     // duplicate id.
-    match term.state.lock().hosts.get(&peer.id).and_then(|host| host.session.as_ref()) {
+    match term.state().session(&peer.id) {
         Some(twin) if twin.displaced.as_ref() == Some(&peer.address) => Err(format!(
             "the host at {} also calls itself {}; give each host an --id of its own",
             twin.info.peer.address, peer.id
@@ -115,35 +100,13 @@ fn greet(term: &Term, numerics: u32, peer: &Peer) -> Greeting {
     }
 }
 
-async fn relay_reports(term: &Term, id: &HostId, mut receiver: Receiver, heard_at: &mut Instant) {
-    while let Ok((message, _)) = receiver.receive(MESSAGE_BYTES_MAX).await {
-        let (State { hosts, jobs, .. }, now) = (&mut *term.state.lock(), Instant::now());
-        *heard_at = now;
-        let Some(host) = hosts.get_mut(id) else { continue };
-        let (generation, report) = match message {
-            FromHost::Pulse(pulse) => {
-                host.pulses.note(now, pulse);
-                continue;
-            }
-            FromHost::Report(generation, report) => (generation, report),
-        };
-        let current = host.session.as_ref().and_then(|session| session.generation.as_ref());
-        let Some((_, inbox)) = current.filter(|(current, _)| *current == generation) else { continue };
-        match (report, jobs.get_mut(&generation.job)) {
-            (Report::Vitals(vitals), Some(entry)) => entry.live.health.note_vitals(now, id, vitals),
-            // The inbox has room for all that a generation's hosts can say. It is closed once the generation ends.
-            (report, _) => drop(inbox.try_send((id.clone(), report))),
-        }
-    }
-}
-
 /// Waits until every known and expected host is here, or they have stopped coming.
 pub(crate) async fn await_hosts(term: &Term) {
-    let mut changes = term.control.subscribe();
+    let mut changes = term.changes();
     let (mut most_present, mut last_arrival) = (0, Instant::now());
     loop {
         let (present, known) = {
-            let state = term.state.lock();
+            let state = term.state();
             (state.hosts.values().filter(|host| host.session.is_some()).count(), state.hosts.len())
         };
         // A store with no hosts may have been lost, and then only `expected_hosts` says how many there are.
@@ -155,7 +118,7 @@ pub(crate) async fn await_hosts(term: &Term) {
         if present > most_present {
             (most_present, last_arrival) = (present, Instant::now());
         }
-        let deadline = (last_arrival + ARRIVAL_TIMEOUT).min(term.began + ARRIVAL_WAIT_MAX);
+        let deadline = (last_arrival + ARRIVAL_TIMEOUT).min(term.state().began + ARRIVAL_WAIT_MAX);
         if timeout_at(deadline, changes.changed()).await.is_err() {
             return;
         }
@@ -213,7 +176,7 @@ pub(crate) async fn store(term: &Arc<Term>) -> Result<(), Deposed> {
     // The swap runs in its own task, so that it cannot be cancelled halfway.
     let write = tokio::spawn(async move {
         let mut stored = term.store.lock(KEY).await;
-        let listing = term.state.lock().listing();
+        let listing = term.state().listing();
         let new = serde_json::to_vec(&listing).expect("plain data always encodes");
         if stored.last_seen().map_or(listing.is_empty(), |stored| stored == new) {
             return Ok(());

@@ -10,9 +10,9 @@ use super::revision::Revision;
 use super::staleness::Snapshot;
 use super::{Account, Finding, JobRecords};
 use crate::inventory::Inventory;
-use crate::term::State;
 use crate::term::host::HostEntry;
 use crate::term::job::JobEntry;
+use crate::term::{Order, State};
 
 /// A change of the register in memory. It is safe only once [`super::publish`] has returned.
 pub(crate) enum Change<'a> {
@@ -50,7 +50,10 @@ impl State {
         match change {
             Change::AddAccount(token_hash, account) => register.accounts.add(token_hash, account),
             Change::RevokeAccount(user) => register.accounts.revoke(user),
-            Change::Readmit(host) => register.quarantine.readmit(host),
+            Change::Readmit(host) => {
+                register.quarantine.readmit(host);
+                self.order([Order::Announce]);
+            }
             Change::RunBegins(job, manifest_holders) => {
                 let record = &jobs[job].record;
                 let (submission_version, saved_step) = (record.submission.version, record.saved_step());
@@ -104,6 +107,7 @@ impl State {
             self.hosts.remove(id);
             self.forgotten.insert(id.clone(), self.register.head.number);
         }
+        self.order([Order::Announce, Order::Repair]);
     }
 
     /// Adds the hosts that the head lists. A forgotten host comes back only if the head is later than the forgetting.
@@ -131,8 +135,9 @@ impl State {
         self.jobs.values_mut().for_each(|entry| entry.live.is_current = false);
     }
 
-    /// Marks the jobs that an inventory of all jobs shows to be current, and says whether there were any new ones.
-    pub fn mark_current_jobs(&mut self, inventory: &Inventory, expected_hosts: usize) -> bool {
+    /// Marks the jobs that an inventory of all jobs shows to be current.
+    pub fn mark_current_jobs(&mut self, inventory: &Inventory) {
+        let expected_hosts = self.expected_hosts;
         self.knows_every_job |= expected_hosts < self.hosts.len() + 2;
         let pool = snapshot(&self.hosts, &self.jobs, inventory, expected_hosts);
         if let Some(number) = self.register.lost_revision(&pool) {
@@ -144,7 +149,9 @@ impl State {
         let current: Vec<JobId> =
             in_doubt.filter(|id| self.register.job_is_current(id, &pool)).cloned().collect();
         current.iter().for_each(|id| self.job(id).live.is_current = true);
-        !current.is_empty()
+        if !current.is_empty() {
+            self.order([Order::Announce]);
+        }
     }
 
     /// The pool as it is now, under the number of the newest revision.

@@ -19,7 +19,7 @@ use crate::election::store::{Deposed, POLL, TermStore};
 use crate::metastore::{MetaStore, MetaStoreError};
 use crate::register::revision::Revision;
 use crate::register::{Change, Memory, Register};
-use crate::term::{State, Term};
+use crate::term::{Event, State, Term};
 
 const KEY: &str = "register";
 /// The longest wait for most hosts to store a revision. It is longer than a frozen host stays connected, so
@@ -83,13 +83,13 @@ pub(crate) async fn announce_adoption(
     holders: Vec<HostId>,
 ) -> Result<(), Deposed> {
     {
-        let state = term.state.lock();
+        let state = term.state();
         let manifest_holders = state.register.runs.get(job).map_or(&[][..], |run| &run.manifest_holders);
         if !state.jobs[job].live.is_current || manifest_holders.iter().any(|known| holders.contains(known)) {
             return Ok(());
         }
     }
-    term.change_register(Change::RunBegins(job, holders));
+    term.handle(Event::Register(Change::RunBegins(job, holders)));
     publish(term).await
 }
 
@@ -103,14 +103,14 @@ pub(crate) async fn publish(term: &Arc<Term>) -> Result<(), Deposed> {
     is_safe.await.map_err(|_| Deposed)
 }
 
-async fn write(term: &Term, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
+async fn write(term: &Arc<Term>, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
     let mut stored = term.store.lock(KEY).await;
     // A lapse is cleared by the hosts of the revision before it, so no new one may be written until then.
     while term.has_lapsed() {
         sleep(POLL).await;
     }
     let (mut next, voters, has_quorum, is_spread, news) = {
-        let state = term.state.lock();
+        let state = term.state();
         let Register { head, has_quorum, is_spread, is_rewound, news, .. } = &state.register;
         (
             Stored { revision: state.draft_revision(term.id), is_rewound: *is_rewound },
@@ -122,7 +122,7 @@ async fn write(term: &Term, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
     };
     let is_stored = stored.last_seen() == Some(&next.encode());
     if !has_quorum || is_stored && is_spread {
-        term.change_register(Change::Published { news, was_written: false });
+        term.handle(Event::Register(Change::Published { news, was_written: false }));
         let _ = safe.send(());
         return Ok(());
     }
@@ -131,8 +131,8 @@ async fn write(term: &Term, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
         stored.swap(next.encode()).await?;
     }
     let file = next.revision.to_file();
-    remember(&term.state.lock().register.memory, &next.revision);
-    term.change_register(Change::Stored(file.id(), next.revision.into()));
+    remember(&term.state().register.memory, &next.revision);
+    term.handle(Event::Register(Change::Stored(file.id(), next.revision.into())));
 
     let (file, hosts) = (&file, &term.present_hosts());
     let put = |host| async move { hosts.write(host, file.id(), Some(file)).await.then_some(host) };
@@ -149,7 +149,7 @@ async fn write(term: &Term, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
         }
     };
     let _ = timeout(SPREAD_TIMEOUT, most).await;
-    term.change_register(Change::Published { news, was_written: true });
+    term.handle(Event::Register(Change::Published { news, was_written: true }));
     drop(stored);
     let _ = safe.send(());
     puts.count().await;

@@ -11,45 +11,45 @@ use crate::election::store::Deposed;
 use crate::inventory::Inventory;
 use crate::register::revision::register_id;
 use crate::register::{Change, publish};
-use crate::term::Term;
+use crate::term::{Event, Term};
 
 /// Compares the store's revision with those on the disks. Where they agree, as is usual, nothing is read.
-pub(crate) async fn examine(term: &Term, inventory: &Inventory) {
-    let number = term.state.lock().register.head.number;
+pub(crate) async fn examine(term: &Arc<Term>, inventory: &Inventory) {
+    let number = term.state().register.head.number;
     read(term, inventory, |file| file.step >= number).await;
 }
 
 /// Reads every revision that has not been read yet, however old it is.
-pub(crate) async fn examine_all(term: &Term, inventory: &Inventory) {
+pub(crate) async fn examine_all(term: &Arc<Term>, inventory: &Inventory) {
     read(term, inventory, |_| true).await;
 }
 
 /// After each lapse of the lease, ends the term unless half of the hosts confirm that no other term has
 /// begun.
-pub(crate) async fn clear_lapses(term: &Term) -> Result<Infallible, Deposed> {
+pub(crate) async fn clear_lapses(term: &Arc<Term>) -> Result<Infallible, Deposed> {
     let mut tenure = term.tenure.clone();
     loop {
-        let cleared = term.state.lock().register.cleared_lapses;
+        let cleared = term.state().register.cleared_lapses;
         let lapses =
             tenure.wait_for(|tenure| tenure.past_lapses > cleared).await.map_err(|_| Deposed)?.past_lapses;
         let inventory = term.inventory(Some(&register_id())).await;
-        if !term.state.lock().register.no_other_term_began(&inventory) {
+        if !term.state().register.no_other_term_began(&inventory) {
             return Err(term.depose());
         }
-        term.change_register(Change::LapsesCleared(lapses));
+        term.handle(Event::Register(Change::LapsesCleared(lapses)));
     }
 }
 
 /// Learns from the `wanted` revisions that have not been read yet, oldest first.
-async fn read(term: &Term, inventory: &Inventory, wanted: impl Fn(&FileId) -> bool) {
+async fn read(term: &Arc<Term>, inventory: &Inventory, wanted: impl Fn(&FileId) -> bool) {
     let unread: Vec<&FileId> = {
-        let register = &term.state.lock().register;
+        let register = &term.state().register;
         inventory.files(&register_id()).filter(|file| wanted(file) && !register.read.contains(file)).collect()
     };
     let fetched = join_all(unread.into_iter().map(|file| inventory.fetch(file))).await;
     for file in fetched.into_iter().flatten() {
         if let Ok(revision) = serde_json::from_slice(file.bytes()) {
-            term.change_register(Change::Read(file.id(), revision));
+            term.handle(Event::Register(Change::Read(file.id(), revision)));
         }
     }
 }
@@ -58,14 +58,14 @@ async fn read(term: &Term, inventory: &Inventory, wanted: impl Fn(&FileId) -> bo
 pub(crate) async fn refresh(term: &Arc<Term>, inventory: &Inventory) -> Result<(), Deposed> {
     // Even an old revision may come from a history that the store has lost, and contain a revoked token.
     examine_all(term, inventory).await;
-    if !term.state.lock().register.has_quorum {
+    if !term.state().register.has_quorum {
         return Ok(());
     }
-    term.change_register(Change::RunsEnd);
-    let before = term.state.lock().register.head.number;
+    term.handle(Event::Register(Change::RunsEnd));
+    let before = term.state().register.head.number;
     publish(term).await?;
 
-    let head = term.state.lock().register.head.to_file();
+    let head = term.state().register.head.to_file();
     let mut newest = vec![0; inventory.hosts.len()];
     for file in inventory.files(&register_id()) {
         inventory.holders(file).intact.into_iter().for_each(|host| newest[host] = file.step);
@@ -74,9 +74,9 @@ pub(crate) async fn refresh(term: &Arc<Term>, inventory: &Inventory) -> Result<(
         let behind = inventory.hosts.iter().zip(&newest).filter(|(_, number)| **number < before);
         join_all(behind.map(|(host, _)| inventory.write(host, head.id(), Some(&head)))).await;
     }
-    term.change_register(Change::Listed(inventory, newest.iter().copied().max().unwrap_or(0)));
+    term.handle(Event::Register(Change::Listed(inventory, newest.iter().copied().max().unwrap_or(0))));
     let spent: Vec<&FileId> = {
-        let read = &term.state.lock().register.read;
+        let read = &term.state().register.read;
         let is_spent = |file: &&FileId| read.contains(file) || inventory.holders(file).intact.is_empty();
         inventory.files(&register_id()).filter(is_spent).collect()
     };

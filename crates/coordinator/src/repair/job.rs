@@ -1,6 +1,7 @@
 //! One job in one pass of the repairer: which files it needs, who holds each, and what its owner is told of that.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Kind};
@@ -10,8 +11,8 @@ use super::{Snapshot, whole_forms};
 use crate::inventory::Inventory;
 use crate::jobs::restore::{describe_chunks, describe_file};
 use crate::repair::needs::{Manifests, Needs, Wanted};
-use crate::term::Term;
 use crate::term::job::Copies;
+use crate::term::{Event, Term};
 
 /// The files that name all others of a job.
 pub(super) struct JobFiles {
@@ -70,14 +71,14 @@ impl<'a> JobRepair<'a> {
     }
 
     /// Tells of missing copies before they are made. A file that has none may yet be salvaged, so that verdict waits.
-    pub fn publish_if_short(&self, term: &Term, inventory: &Inventory) {
+    pub fn publish_if_short(&self, term: &Arc<Term>, inventory: &Inventory) {
         if self.short().next().is_some() && self.lost(inventory).is_none() {
             self.publish(term, inventory);
         }
     }
 
     /// Says whether the job is current, and has all its copies.
-    pub fn publish(&self, term: &Term, inventory: &Inventory) -> bool {
+    pub fn publish(&self, term: &Arc<Term>, inventory: &Inventory) -> bool {
         let mut holder_sets = BTreeMap::new();
         for holders in &self.holders {
             let ids = holders.iter().map(|&host| inventory.hosts[host].peer.id.clone());
@@ -85,11 +86,9 @@ impl<'a> JobRepair<'a> {
         }
         let domain_of = |id: &_| Some(inventory.host(id)?.domain.as_str());
         let copies = Copies::count(self.files.copies(), &holder_sets, domain_of, self.lost(inventory));
-        term.with_job(&self.files.id, |entry| {
-            let is_safe = copies.files_short == 0 && entry.live.is_current;
-            (entry.live.copies, entry.live.holder_sets) = (Some(copies), holder_sets);
-            is_safe
-        })
+        let is_safe = copies.files_short == 0 && term.state().jobs[&self.files.id].live.is_current;
+        term.handle(Event::Counted(&self.files.id, copies, holder_sets));
+        is_safe
     }
 
     fn lost(&self, inventory: &Inventory) -> Option<String> {
@@ -121,7 +120,10 @@ impl<'a> JobRepair<'a> {
         inventory: &'b Inventory,
     ) -> impl Iterator<Item = &'b FileId> {
         let id = &self.files.id;
-        let known_step = term.with_job(id, |entry| entry.live.proven_step.max(entry.record.saved_step()));
+        let known_step = {
+            let entry = &term.state().jobs[id];
+            entry.live.proven_step.max(entry.record.saved_step())
+        };
         let in_doubt = inventory.files(id).filter(move |file| self.needs.is_in_doubt(file, known_step));
         self.short().map(|(wanted, _)| wanted.file).chain(in_doubt)
     }

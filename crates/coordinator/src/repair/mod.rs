@@ -24,7 +24,7 @@ use std::{
 
 use tokio::time::{Instant, sleep, timeout};
 use trimtab_checkpoint::files::FileId;
-use trimtab_checkpoint::saved::{Manifest, adoptable, proven_step};
+use trimtab_checkpoint::saved::{Manifest, adoptable};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::placement::SavePlan;
 
@@ -40,8 +40,8 @@ use crate::repair::needs::Manifests;
 use crate::repair::queue::RepairQueue;
 use crate::repair::spread::Spread;
 use crate::repair::sweep::{ImportLock, Sweep};
-use crate::term::Term;
 use crate::term::job::{JobEntry, Pin};
+use crate::term::{Event, Term};
 
 const PASS_EVERY: Duration = Duration::from_secs(10);
 const PASS_EVERY_WHILE_UNSAFE: Duration = Duration::from_secs(1);
@@ -122,7 +122,7 @@ impl Repairer {
 
     pub async fn run(&mut self) -> Result<Infallible, Deposed> {
         loop {
-            let sessions = self.term.state.lock().sessions;
+            let arrivals = self.term.state().arrivals;
             let pause = match self.pass().await? {
                 Outlook::Safe => PASS_EVERY,
                 Outlook::Unsafe => PASS_EVERY_WHILE_UNSAFE,
@@ -132,7 +132,7 @@ impl Repairer {
                 }
             };
             let _ = timeout(pause, self.term.repair.notified()).await;
-            let has_arrivals = self.term.state.lock().sessions > sessions;
+            let has_arrivals = self.term.state().arrivals > arrivals;
             sleep(if has_arrivals { PAUSE_AFTER_ARRIVAL } else { PAUSE_BEFORE_PASS }).await;
         }
     }
@@ -141,7 +141,7 @@ impl Repairer {
         let term = &self.term;
         upkeep::examine(term, inventory).await;
         let unknown: Vec<&JobId> = {
-            let state = term.state.lock();
+            let state = term.state();
             inventory.jobs.keys().filter(|id| !state.jobs.contains_key(id)).collect()
         };
         if unknown.iter().any(|id| inventory.submissions_after(id, None).next().is_some()) {
@@ -151,15 +151,10 @@ impl Repairer {
         for id in unknown {
             adopt_submission(term, id, inventory).await?;
         }
+        term.handle(Event::StepsFound(inventory));
         let mut suspects = Vec::new();
-        for (id, entry) in &mut term.state.lock().jobs {
-            let (record, live) = (&entry.record, &mut entry.live);
-            live.proven_step = live.proven_step.max(proven_step(inventory.files(id)));
+        for (id, JobEntry { record, live }) in &term.state().jobs {
             let alive = record.submission.desired_state != DesiredState::Delete;
-            if alive && live.proven_step > record.saved_step() {
-                // Ends a running generation, whose driver then restores the job itself.
-                term.control.send_replace(());
-            }
             let behind = live.proven_step > record.saved_step()
                 || !adoptable(inventory.files(id), record.saved_step(), record.generation).is_empty();
             if alive && (behind || live.blocked.is_some())
@@ -174,9 +169,7 @@ impl Repairer {
                 Err(_driven) => adopt_submission(term, &id, inventory).await?,
             }
         }
-        if term.state.lock().mark_current_jobs(inventory, term.config.expected_hosts) {
-            term.announce();
-        }
+        term.handle(Event::CaughtUp(inventory));
         Ok(())
     }
 
@@ -194,7 +187,7 @@ impl Repairer {
         upkeep::refresh(&self.term, &inventory).await?;
 
         let mut known = std::mem::take(&mut self.manifests);
-        let mut all_safe = self.term.state.lock().register.is_settled();
+        let mut all_safe = self.term.state().register.is_settled();
         drained.retain(|host| inventory.host(host).is_some());
         for peer in self.unclaimed(&inventory).into_iter().flat_map(|file| inventory.sources(file)) {
             drained.remove(&peer.id);
@@ -223,11 +216,9 @@ impl Repairer {
             job.store_whole_forms(&term, &inventory).await;
         }
         drop(files);
-        for (id, host) in &mut self.term.state.lock().hosts {
-            host.drained = host.draining && (drained.contains(id) || host.drained && host.session.is_none());
-            all_safe &= host.drained == host.draining || host.session.is_none();
-        }
-        self.term.progress.send_replace(());
+        term.handle(Event::Repaired(&drained));
+        all_safe &=
+            term.state().hosts.values().all(|host| host.drained == host.draining || host.session.is_none());
         let Some(spread) = spread else { return Ok(Outlook::Unfinished) };
         let has_moved = spread.carry_out(&term, &inventory).await;
         let awaits_room = |entry: &JobEntry| {
@@ -235,13 +226,13 @@ impl Repairer {
                 && entry.live.grant.is_empty()
                 && entry.live.full_disks.reasons().next().is_some()
         };
-        let is_idle = all_safe && !has_moved && !term.state.lock().jobs.values().any(awaits_room);
+        let is_idle = all_safe && !has_moved && !term.state().jobs.values().any(awaits_room);
         Ok(if is_idle { Outlook::Safe } else { Outlook::Unsafe })
     }
 
     /// The files of unknown jobs whose submission may still be on an absent host.
     fn unclaimed<'a>(&self, inventory: &'a Inventory) -> Vec<&'a FileId> {
-        let state = self.term.state.lock();
+        let state = self.term.state();
         let may_turn_up = |id: &&JobId| {
             !state.register.is_settled() && !state.jobs.contains_key(id) && **id != register_id()
         };
@@ -250,19 +241,19 @@ impl Repairer {
 
     /// Pins every job. Also returns the draining hosts that no generation is writing to.
     fn snapshot(&mut self) -> (Vec<(JobId, Snapshot)>, BTreeSet<HostId>) {
-        let (state, now) = (&mut *self.term.state.lock(), Instant::now());
+        let (state, now) = (self.term.state(), Instant::now());
         let mut idle: BTreeSet<HostId> =
             state.hosts.iter().filter(|(_, host)| host.draining).map(|(id, _)| id.clone()).collect();
-        let mut snapshots = Vec::new();
-        for (id, entry) in &mut state.jobs {
+        let (mut snapshots, mut dormant) = (Vec::new(), Vec::new());
+        for (id, entry) in &state.jobs {
             idle.retain(|host| !entry.live.involved.contains(host));
             let step = entry.record.saved_step();
             let seen = self.seen.entry(id.clone()).or_insert((step, now));
             if seen.0 != step {
                 *seen = (step, now);
             }
-            if now - seen.1 > RECORDS_CACHED_FOR {
-                entry.live.recent.clear();
+            if now - seen.1 > RECORDS_CACHED_FOR && !entry.live.recent.is_empty() {
+                dormant.push(id.clone());
             }
             let in_use = entry.pinned_steps().any(|pinned| pinned < step);
             let snapshot = Snapshot {
@@ -273,6 +264,8 @@ impl Repairer {
             };
             snapshots.push((id.clone(), snapshot));
         }
+        drop(state);
+        dormant.iter().for_each(|id| drop(self.term.handle(Event::EvictRecords(id))));
         (snapshots, idle)
     }
 

@@ -35,7 +35,7 @@ pub(super) struct Spread {
 impl Spread {
     pub fn plan(term: &Term, jobs: &[JobRepair<'_>], inventory: &Inventory) -> Self {
         let mut spread = Self::default();
-        if !term.config.trains || !term.state.lock().register.is_settled() {
+        if !term.config.trains || !term.state().register.is_settled() {
             return spread;
         }
         let mut sites = Vec::from_iter(inventory.hosts.iter().enumerate().map(|(index, host)| Site {
@@ -89,8 +89,7 @@ impl Spread {
     ) -> bool {
         let names = &self.names[content];
         let is_in_use = || {
-            let is_read =
-                |name: &FileId| term.with_job(&name.job, |entry| entry.pinned_steps().next().is_some());
+            let is_read = |name: &FileId| term.state().jobs[&name.job].pinned_steps().next().is_some();
             names.iter().any(is_read)
         };
         if is_in_use() {

@@ -17,29 +17,29 @@ use crate::election::store::Deposed;
 use crate::inventory::Inventory;
 use crate::jobs::records;
 use crate::register::Change;
-use crate::term::Term;
+use crate::term::{Event, Term};
 
 /// Imports hold this for reading, and a sweep for writing.
 pub(crate) type ImportLock = Arc<RwLock<()>>;
 
 /// The right to remove the files of interrupted imports. No import runs while it exists.
 pub(crate) struct Sweep<'a> {
-    term: &'a Term,
+    term: &'a Arc<Term>,
     _no_import: RwLockWriteGuard<'a, ()>,
 }
 
 impl<'a> Sweep<'a> {
     /// `None` if there is nothing to sweep, or an import is under way.
-    pub fn begin(term: &'a Term, imports: &'a ImportLock) -> Option<Self> {
-        let is_due = !term.state.lock().register.imports().is_empty();
+    pub fn begin(term: &'a Arc<Term>, imports: &'a ImportLock) -> Option<Self> {
+        let is_due = !term.state().register.imports().is_empty();
         Some(Self { term, _no_import: imports.try_write().ok().filter(|_| is_due)? })
     }
 
     /// `inventory` must have been taken since the sweep began.
     pub async fn finish(self, inventory: &Inventory) -> Result<(), Deposed> {
-        self.term.change_register(Change::ImportsEnd(inventory));
+        self.term.handle(Event::Register(Change::ImportsEnd(inventory)));
         let leftovers: Vec<&FileId> = {
-            let register = &self.term.state.lock().register;
+            let register = &self.term.state().register;
             // An import may have succeeded, and the store may have lost its record.
             if !register.is_settled() {
                 return Ok(());

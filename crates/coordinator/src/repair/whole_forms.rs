@@ -27,7 +27,7 @@ pub(super) async fn store(
 ) {
     let (encoded_job, copies) = (encode_job(job), job.spec.save.copies);
     let store = async |(Shard { file, .. }, source): (&Shard, Source)| {
-        if term.with_job(&file.job, |entry| entry.record.wants_hosts()) {
+        if term.state().jobs[&file.job].record.wants_hosts() {
             return;
         }
         if inventory.holders(file).intact.is_empty() {

@@ -1,14 +1,17 @@
-//! A host as the leader knows it.
+//! A host as the leader knows it, and the events that change it. No I/O, but for a session's two queues.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use tokio::sync::mpsc;
+use tokio::{sync::mpsc, time::Instant};
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::HostId;
-use trimtab_protocol::{GenerationId, HostInfo, LastRank, Order, Report};
+use trimtab_protocol::vitals::FromHost;
+use trimtab_protocol::{self as protocol, GenerationId, HostInfo, LastRank, Report};
 
 use crate::health::Pulses;
 use crate::health::backoff::Backoff;
+use crate::inventory::Inventory;
+use crate::term::{Order, State};
 
 #[derive(Default)]
 pub(crate) struct HostEntry {
@@ -17,7 +20,7 @@ pub(crate) struct HostEntry {
     pub pulses: Pulses,
     pub last_rank: Option<LastRank>,
     /// When it was last heard in the latest session that has ended.
-    pub lost_at: Option<tokio::time::Instant>,
+    pub lost_at: Option<Instant>,
     pub draining: bool,
     /// Whether the repairer has found that no file depends on this host any more.
     pub drained: bool,
@@ -26,22 +29,99 @@ pub(crate) struct HostEntry {
     pub stored_bytes: u64,
 }
 
+/// One connection of a host, which ends when this is dropped.
 pub(crate) struct Session {
+    /// Tells a host that has come back from one that never left.
     pub number: u64,
     pub info: HostInfo,
     pub gone: CancellationToken,
     /// The generation that it was last told to start, and where that generation's reports go.
     pub generation: Option<(GenerationId, mpsc::Sender<(HostId, Report)>)>,
-    pub orders: mpsc::Sender<Order>,
+    pub orders: mpsc::Sender<protocol::Order>,
     /// The other address at which this id still had a session when this one began.
     pub displaced: Option<Arc<str>>,
 }
 
 impl Session {
     /// Sends an order, or ends the session if the queue is full. An order is never silently lost.
-    pub fn order(&self, order: Order) {
+    pub(super) fn tell(&self, order: protocol::Order) {
         if self.orders.try_send(order).is_err() {
             self.gone.cancel();
         }
+    }
+
+    /// The inbox has room for all that a generation's hosts can say. It is closed once the generation ends.
+    pub(super) fn relay(&self, report: Report) {
+        if let Some((_, inbox)) = &self.generation {
+            let _ = inbox.try_send((self.info.peer.id.clone(), report));
+        }
+    }
+
+    pub fn is_in(&self, generation: &GenerationId) -> bool {
+        self.generation.as_ref().is_some_and(|(id, _)| id == generation)
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.gone.cancel();
+    }
+}
+
+impl State {
+    pub(super) fn host_joined(&mut self, mut session: Session, last_rank: Option<LastRank>) {
+        let peer = &session.info.peer;
+        self.arrivals += 1;
+        self.forgotten.remove(&peer.id);
+        let host = self.hosts.entry(peer.id.clone()).or_default();
+        let old_address = host.session.as_ref().map(|old| old.info.peer.address.clone());
+        session.displaced = old_address.filter(|address| *address != peer.address);
+        (host.session, host.last_rank) = (Some(session), host.last_rank.take().or(last_rank));
+        host.backoff.arrived(Instant::now());
+        self.order([Order::Announce, Order::Repair]);
+    }
+
+    pub(super) fn hear(&mut self, id: &HostId, message: FromHost) {
+        let Some(host) = self.hosts.get_mut(id) else { return };
+        match message {
+            FromHost::Pulse(pulse) => host.pulses.note(Instant::now(), pulse),
+            FromHost::Report(generation, _)
+                if !host.session.as_ref().is_some_and(|it| it.is_in(&generation)) => {}
+            FromHost::Report(generation, Report::Vitals(vitals)) => {
+                self.job(&generation.job).live.health.note_vitals(Instant::now(), id, vitals)
+            }
+            FromHost::Report(_, report) => self.order([Order::Relay(id.clone(), report)]),
+        }
+    }
+
+    pub(super) fn host_left(&mut self, id: &HostId, number: u64, heard_at: Instant) {
+        if let Some(host) = self.hosts.get_mut(id) {
+            host.session.take_if(|session| session.number == number);
+            host.lost_at = Some(heard_at);
+        }
+        self.order([Order::Announce, Order::Repair]);
+    }
+
+    pub(super) fn note_disk_use(&mut self, inventory: &Inventory, has_all_jobs: bool) {
+        for listed in &inventory.hosts {
+            if let Some(host) = self.hosts.get_mut(&listed.peer.id) {
+                host.free_bytes = Some(listed.free_bytes);
+                host.stored_bytes = if has_all_jobs { listed.listed_bytes } else { host.stored_bytes };
+            }
+        }
+    }
+
+    pub(super) fn drain(&mut self, id: &HostId, draining: bool) {
+        if let Some(host) = self.hosts.get_mut(id) {
+            (host.draining, host.drained) = (draining, draining && host.drained);
+        }
+        self.order([Order::Announce, Order::Repair]);
+    }
+
+    pub(super) fn mark_drained(&mut self, unneeded: &BTreeSet<HostId>) {
+        for (id, host) in &mut self.hosts {
+            host.drained = host.draining && (unneeded.contains(id) || host.drained && host.session.is_none());
+        }
+        self.order([Order::ShowProgress]);
     }
 }

@@ -7,15 +7,17 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use trimtab_checkpoint::HostId;
+use trimtab_checkpoint::{HostId, JobId, saved::proven_step};
 use trimtab_job::StepRecord;
 
 use crate::health::JobHealth;
+use crate::inventory::Inventory;
 use crate::jobs::following::Trail;
 use crate::jobs::full_disks::FullDisks;
 use crate::jobs::own_code::Strikes;
 use crate::record::{JobRecord, Recovery};
 use crate::register::CachedSuspects;
+use crate::term::{Order, State};
 
 /// A job as the leader knows it.
 pub(crate) struct JobEntry {
@@ -43,6 +45,9 @@ pub(crate) struct Live {
     pub note: Option<String>,
     /// Whether a task is forming generations for it.
     pub driven: bool,
+    /// The generations that have failed since its last saved step, and those of them that may be its own fault.
+    pub failures: u32,
+    pub refusals: u32,
     /// Every host that the running generation computes on or writes to.
     pub involved: Vec<HostId>,
     /// Whether a generation is running that has saved nothing yet.
@@ -82,7 +87,9 @@ pub(crate) struct Live {
     pub recent: VecDeque<Arc<StepRecord>>,
     pub recoveries: VecDeque<Recovery>,
     pub interruption: Option<Interruption>,
-    pub pins: Vec<(u64, Weak<()>)>,
+    /// What the pins of its saved step share, and the same for the earlier steps that may still have some.
+    pin: Arc<()>,
+    earlier_pins: Vec<(u64, Weak<()>)>,
     /// When this term wrote its record, until the store has been seen to keep it.
     pub written_at: Option<Instant>,
 }
@@ -107,16 +114,51 @@ impl Live {
 pub(crate) struct Pin(#[expect(dead_code, reason = "only its lifetime matters")] Arc<()>);
 
 impl JobEntry {
+    /// A job as it is found in the store.
+    pub fn new(record: JobRecord) -> Self {
+        Self { live: Live { recoveries: record.recoveries.clone(), ..Live::default() }, record }
+    }
+
     /// Pins the saved step.
-    pub fn pin(&mut self) -> Pin {
-        let pin = Arc::new(());
-        self.live.pins.retain(|(_, pin)| pin.strong_count() > 0);
-        self.live.pins.push((self.record.saved_step(), Arc::downgrade(&pin)));
-        Pin(pin)
+    pub fn pin(&self) -> Pin {
+        Pin(self.live.pin.clone())
     }
 
     pub fn pinned_steps(&self) -> impl Iterator<Item = u64> {
-        self.live.pins.iter().filter(|(_, pin)| pin.strong_count() > 0).map(|(step, _)| *step)
+        let earlier =
+            self.live.earlier_pins.iter().filter(|(_, pin)| pin.strong_count() > 0).map(|(step, _)| *step);
+        earlier.chain((Arc::strong_count(&self.live.pin) > 1).then(|| self.record.saved_step()))
+    }
+}
+
+impl State {
+    pub(super) fn record_written(&mut self, id: &JobId, record: JobRecord) {
+        self.register.note_change(self.jobs.get(id).map(|entry| &entry.record), &record);
+        let is_current = self.register.is_settled();
+        let fresh = || JobEntry { record: record.clone(), live: Live { is_current, ..Live::default() } };
+        let JobEntry { record: old, live } = self.jobs.entry(id.clone()).or_insert_with(fresh);
+        if old.saved_step() != record.saved_step() {
+            live.earlier_pins.push((old.saved_step(), Arc::downgrade(&std::mem::take(&mut live.pin))));
+            live.earlier_pins.retain(|(_, pin)| pin.strong_count() > 0);
+        }
+        (*old, live.written_at) = (record, Some(Instant::now()));
+    }
+
+    pub(super) fn note_proven_steps(&mut self, inventory: &Inventory) {
+        for (id, JobEntry { record, live }) in &mut self.jobs {
+            live.proven_step = live.proven_step.max(proven_step(inventory.files(id)));
+            // This ends a running generation, whose driver then restores the job itself.
+            if !live.involved.is_empty() && live.proven_step > record.saved_step() {
+                self.orders.push(Order::Announce);
+            }
+        }
+    }
+
+    pub(super) fn block(&mut self, job: &JobId, why: Option<String>) {
+        if std::mem::replace(&mut self.job(job).live.blocked, why.clone()) != why {
+            why.inspect(|why| tracing::warn!(%job, "stalled: {why}"));
+            self.order([Order::Announce, Order::Repair]);
+        }
     }
 }
 

@@ -1,78 +1,47 @@
-//! One term of a leader: what it knows of hosts and jobs, and the signals that wake its tasks.
+//! One term of a leader, which owns the leader's [`State`].
+//!
+//! Tasks do the I/O, and say what happened with an [`Event`]. The state decides what follows, as a list of [`Order`]s, and
+//! [`Term::handle`] carries those out. Everybody may read the state, and nobody else can change it.
 //!
 //! Invariants:
-//! - `State::jobs` mirrors the store. A record changes here only after its swap has succeeded.
-//! - All other state is soft. It is dropped with the term, and the next term rebuilds it.
-//! - The lock on the state is never held across an await.
+//! - Events are handled one at a time. Their orders go out in the same order, so a host never gets a stop before its start.
+//! - Handling an event never waits, and the state is never borrowed across an await.
+//! - A task that an order has started ends with the term. If it fails or panics, the term ends.
 
+mod event;
 pub(crate) mod host;
 pub(crate) mod job;
+mod order;
+mod state;
+#[cfg(test)]
+mod tests;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{ops::Deref, sync::Arc};
 
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 use tokio_util::sync::CancellationToken;
+use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::FileClient;
 use trimtab_checkpoint::sabotage::{Bug, planted};
-use trimtab_checkpoint::{HostId, JobId};
 
+pub(crate) use self::event::Event;
+pub(crate) use self::order::{Duty, Order, Task};
+pub(crate) use self::state::State;
 use crate::config::CoordinatorConfig;
 use crate::election::Tenure;
 use crate::election::store::{Deposed, TermStore};
+use crate::health::{self, links};
 use crate::inventory::{HostInventory, Inventory};
-use crate::policy::Policy;
-use crate::register::{Change, Memory, Register};
-use crate::term::host::HostEntry;
-use crate::term::job::JobEntry;
-
-pub(crate) struct State {
-    pub hosts: BTreeMap<HostId, HostEntry>,
-    /// The hosts that an administrator has declared gone, each with the number of the newest revision at the
-    /// time. A later revision that names the host shows that it came back.
-    pub forgotten: BTreeMap<HostId, u64>,
-    pub jobs: BTreeMap<JobId, JobEntry>,
-    pub policy: Box<dyn Policy>,
-    /// Counts the hosts' connections, to tell a host that has come back from one that never left.
-    pub sessions: u64,
-    /// When the hosts that jobs had under the last leader stop being reserved for them. Set by the first decision.
-    pub reserved_until: Option<Instant>,
-    pub register: Register,
-    /// Whether the expected hosts that have never joined are too few to hold every copy of some unknown job's
-    /// submission.
-    pub knows_every_job: bool,
-}
-
-impl State {
-    pub fn new(config: &CoordinatorConfig, memory: &Memory) -> Self {
-        Self {
-            hosts: BTreeMap::new(),
-            forgotten: BTreeMap::new(),
-            jobs: BTreeMap::new(),
-            policy: (config.policy)(),
-            sessions: 0,
-            reserved_until: None,
-            register: Register::new(memory.clone()),
-            knows_every_job: config.expected_hosts < 2,
-        }
-    }
-
-    /// Jobs are never removed during a term, so an id that came from the state is good.
-    pub fn job(&mut self, id: &JobId) -> &mut JobEntry {
-        self.jobs.get_mut(id).expect("jobs are never removed during a term")
-    }
-}
+use crate::jobs::{driver, hung_data};
 
 pub(crate) struct Term {
     pub id: u128,
     pub config: Arc<CoordinatorConfig>,
-    pub began: Instant,
     pub files: FileClient,
-    pub state: Mutex<State>,
-    /// Fires when hosts come or go, or desired states or grants change.
-    pub control: watch::Sender<()>,
-    /// Fires when anything that a client could see changes.
-    pub progress: watch::Sender<()>,
+    state: Mutex<State>,
+    control: watch::Sender<()>,
+    progress: watch::Sender<()>,
     /// Asks the repairer for a pass soon.
     pub repair: tokio::sync::Notify,
     pub over: CancellationToken,
@@ -90,7 +59,6 @@ impl Term {
     ) -> Self {
         Self {
             id,
-            began: Instant::now(),
             files: FileClient::new(config.endpoint.clone(), None),
             config,
             state: Mutex::new(state),
@@ -103,9 +71,62 @@ impl Term {
         }
     }
 
+    /// Gives `event` to the state, and carries out the orders that follow. Returns those that are for the sender.
+    pub fn handle(self: &Arc<Self>, event: Event<'_>) -> Vec<Duty> {
+        let (mut state, mut duties) = (self.state.lock(), Vec::new());
+        // A panic would leave the state half changed.
+        let ends_the_term = self.over.clone().drop_guard();
+        for order in state.handle(event) {
+            match order {
+                Order::Tell(host, order) => _ = state.session(&host).map(|it| it.tell(order)),
+                Order::Relay(host, report) => _ = state.session(&host).map(|it| it.relay(report)),
+                Order::Announce => self.announce(),
+                Order::ShowProgress => self.progress.send_replace(()),
+                Order::Repair => self.repair.notify_one(),
+                Order::Start(task) => drop(tokio::spawn(self.clone().run(task))),
+                Order::Next(duty) => duties.push(duty),
+            }
+        }
+        ends_the_term.disarm();
+        duties
+    }
+
+    async fn run(self: Arc<Self>, task: Task) {
+        let ends_the_term = self.over.clone().drop_guard();
+        let work = async {
+            match task {
+                Task::Drive(job) => driver::drive(&self, &job).await?,
+                Task::ProbeJoining(job) => links::verify_joining(&self, &job).await,
+                Task::ProbeData(job, host) => hung_data::probe(&self, &job, &host).await,
+                Task::Checkups(case) => health::follow(&self, &case).await,
+            }
+            Ok::<_, Deposed>(())
+        };
+        tokio::select! {
+            biased;
+            () = self.over.cancelled() => {}
+            outcome = work => if outcome.is_ok() { ends_the_term.disarm(); },
+        }
+    }
+
+    /// The state, to read. Events wait for as long as it is borrowed.
+    pub fn state(&self) -> impl Deref<Target = State> {
+        self.state.lock()
+    }
+
+    /// Fires when hosts come or go, or desired states or grants change.
+    pub fn changes(&self) -> watch::Receiver<()> {
+        self.control.subscribe()
+    }
+
+    /// Fires when anything that a client could see changes.
+    pub fn progress(&self) -> watch::Receiver<()> {
+        self.progress.subscribe()
+    }
+
     /// The hosts that are connected now, as an inventory without files.
     pub fn present_hosts(&self) -> Inventory {
-        let (state, now) = (self.state.lock(), Instant::now());
+        let (state, now) = (self.state(), Instant::now());
         let hosts = state.hosts.values().filter_map(|host| {
             let session = host.session.as_ref()?;
             Some(HostInventory {
@@ -125,19 +146,11 @@ impl Term {
     }
 
     /// Asks every connected host for the files of one job, or of all, and notes how full its disk is.
-    pub async fn inventory(&self, job: Option<&JobId>) -> Inventory {
+    pub async fn inventory(self: &Arc<Self>, job: Option<&JobId>) -> Inventory {
         // A slow host may have the only copy of what a blocked job lacks.
-        let is_patient = self.state.lock().jobs.values().any(|entry| entry.live.blocked.is_some());
+        let is_patient = self.state().jobs.values().any(|entry| entry.live.blocked.is_some());
         let inventory = self.present_hosts().fill(job, is_patient).await;
-        let mut state = self.state.lock();
-        for host in &inventory.hosts {
-            if let Some(entry) = state.hosts.get_mut(&host.peer.id) {
-                entry.free_bytes = Some(host.free_bytes);
-                if job.is_none() {
-                    entry.stored_bytes = host.listed_bytes;
-                }
-            }
-        }
+        self.handle(Event::Inventoried { inventory: &inventory, has_all_jobs: job.is_none() });
         inventory
     }
 
@@ -147,24 +160,15 @@ impl Term {
         self.progress.send_replace(());
     }
 
-    pub fn change_register(&self, change: Change<'_>) {
-        self.state.lock().change_register(change);
-    }
-
-    /// Reads or changes the soft state of a job.
-    pub fn with_job<T>(&self, id: &JobId, visit: impl FnOnce(&mut JobEntry) -> T) -> T {
-        visit(self.state.lock().job(id))
-    }
-
     /// How many hosts the pool should have.
     pub fn known_hosts(&self) -> usize {
-        self.state.lock().hosts.len().max(self.config.expected_hosts)
+        self.state().hosts.len().max(self.config.expected_hosts)
     }
 
     /// Whether the lease has lapsed, and the hosts have not yet confirmed that no other server led meanwhile.
     pub fn has_lapsed(&self) -> bool {
         let lapses = self.tenure.borrow().lapses();
-        !self.state.lock().register.has_cleared(lapses) && !planted(Bug::TrustsAnOldLease)
+        !self.state().register.has_cleared(lapses) && !planted(Bug::TrustsAnOldLease)
     }
 
     pub fn depose(&self) -> Deposed {

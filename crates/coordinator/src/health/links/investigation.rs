@@ -1,15 +1,15 @@
 //! Finding all the dead links among a job's hosts at once, when it has met one or has stopped saving steps.
 
-use std::{collections::BTreeSet, convert::Infallible, time::Duration};
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 
 use tokio::time::{Instant, sleep};
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::health::links::cover::{Cover, DeadLinks};
 use crate::health::links::round::{ProbeRound, Timeout};
-use crate::health::links::{culprits, is_implausible, leave_out};
-use crate::term::job::{Interruption, Live};
-use crate::term::{State, Term};
+use crate::health::links::{Finding, culprits, is_implausible};
+use crate::term::job::Live;
+use crate::term::{Event, Term};
 
 /// A step is overdue after twice its usual time and this much more, by when a silent host has been dropped.
 const OVERDUE_SLACK: Duration = Duration::from_secs(5);
@@ -26,7 +26,7 @@ pub(crate) struct Investigation {
 impl Investigation {
     /// After some links have ended a generation, probes every pair of its `hosts` and leaves out enough of them that no
     /// dead link remains. The first failure closes all other links, so `reported` is rarely complete.
-    pub async fn run(&mut self, term: &Term, hosts: &[HostId], reported: &[(HostId, HostId)]) {
+    pub async fn run(&mut self, term: &Arc<Term>, hosts: &[HostId], reported: &[(HostId, HostId)]) {
         let ends = reported.iter().flat_map(|(reporter, peer)| [reporter, peer]);
         let hosts = Vec::from_iter(hosts.iter().chain(ends).cloned().collect::<BTreeSet<_>>());
         let round = ProbeRound::of(term, &hosts, &[]);
@@ -43,7 +43,7 @@ impl Investigation {
             dead.extend(reported.iter().copied());
             cover = culprits(term, &round, &dead);
         }
-        penalize(&mut term.state.lock(), &round, &cover, &reported);
+        term.handle(Event::Links(Finding::Failed(&reported, &round, &cover)));
     }
 }
 
@@ -51,12 +51,11 @@ impl Investigation {
 ///
 /// Hosts notice a link that dies in use sooner than this does. But they give one that has been idle up to a minute to
 /// open, since they cannot tell it from a network that is slow to open many at once.
-pub(crate) async fn probe_when_overdue(term: &Term, job: &JobId, members: &[HostId]) -> Infallible {
-    let saved_step = || term.with_job(job, |entry| entry.record.saved_step());
+pub(crate) async fn probe_when_overdue(term: &Arc<Term>, job: &JobId, members: &[HostId]) -> Infallible {
+    let saved_step = || term.state().jobs[job].record.saved_step();
     loop {
         let step = saved_step();
-        let due_at =
-            Instant::now() + 2 * term.with_job(job, |entry| usual_step_time(&entry.live)) + OVERDUE_SLACK;
+        let due_at = Instant::now() + 2 * usual_step_time(&term.state().jobs[job].live) + OVERDUE_SLACK;
         while saved_step() == step && Instant::now() < due_at {
             sleep(POLL).await;
         }
@@ -70,10 +69,7 @@ pub(crate) async fn probe_when_overdue(term: &Term, job: &JobId, members: &[Host
                 let cause =
                     format!("hosts {} and {} cannot reach each other", round.id(host), round.id(peers[0]));
                 tracing::warn!(%job, "its next step is overdue: {cause}");
-                let state = &mut *term.state.lock();
-                state.job(job).live.interruption.get_or_insert(Interruption::now(cause));
-                penalize(state, &round, &cover, &[]);
-                term.announce();
+                term.handle(Event::Links(Finding::Overdue(job, cause, &round, &cover)));
             }
         }
         while saved_step() == step {
@@ -87,10 +83,5 @@ fn usual_step_time(live: &Live) -> Duration {
 }
 
 fn culprits(term: &Term, round: &ProbeRound, dead: &DeadLinks) -> Cover {
-    culprits::choose(&term.state.lock().hosts, &round.ids(), dead, Instant::now())
-}
-
-fn penalize(state: &mut State, round: &ProbeRound, cover: &Cover, reported: &[(usize, usize)]) {
-    culprits::penalize(&mut state.hosts, &round.ids(), cover, reported, Instant::now());
-    leave_out(state, round, cover);
+    culprits::choose(&term.state().hosts, &round.ids(), dead, Instant::now())
 }

@@ -26,13 +26,57 @@ use crate::health::links::cover::{Cover, DeadLinks};
 
 pub(crate) use self::investigation::{Investigation, probe_when_overdue};
 use self::round::{ProbeRound, Timeout};
-use crate::election::store::Deposed;
-use crate::jobs::schedule::reschedule;
-use crate::term::{State, Term};
+use crate::term::job::Interruption;
+use crate::term::{Event, Order, State, Term};
 
 const RECHECK_PAUSE: Duration = Duration::from_secs(2);
 /// Bounds the cost of rechecking. Once these work, any others are found before the host joins a running job.
 const LINKS_RECHECKED_PER_HOST: usize = 8;
+
+/// What a round of probes has shown. The cover has the hosts to leave out.
+pub(crate) enum Finding<'a> {
+    /// Of the hosts that are to join a job.
+    Joining(&'a JobId, &'a [HostId], &'a ProbeRound, &'a Cover),
+    /// Of the hosts of a generation that ended because these links failed.
+    Failed(&'a [(usize, usize)], &'a ProbeRound, &'a Cover),
+    /// Of the hosts of a job whose step is overdue, with the words for its owner.
+    Overdue(&'a JobId, String, &'a ProbeRound, &'a Cover),
+    /// A host reaches these others again.
+    Healed(&'a HostId, &'a [HostId]),
+}
+
+pub(crate) fn note(state: &mut State, finding: Finding<'_>) {
+    match finding {
+        Finding::Joining(job, newcomers, round, cover) => {
+            leave_out(state, round, cover);
+            let live = &mut state.job(job).live;
+            for id in
+                newcomers.iter().filter(|id| round.index(id).is_some_and(|host| !cover.contains_key(&host)))
+            {
+                live.joining.entry(id.clone()).and_modify(|verified| *verified = true);
+            }
+            live.is_probing = false;
+            state.reschedule();
+        }
+        Finding::Failed(reported, round, cover) => penalize(state, round, cover, reported),
+        Finding::Overdue(job, cause, round, cover) => {
+            state.job(job).live.interruption.get_or_insert(Interruption::now(cause));
+            penalize(state, round, cover, &[]);
+        }
+        Finding::Healed(id, peers) => {
+            state
+                .hosts
+                .entry(id.clone())
+                .and_modify(|host| host.backoff.dead_links.retain(|peer| !peers.contains(peer)));
+        }
+    }
+    state.order([Order::Announce]);
+}
+
+fn penalize(state: &mut State, round: &ProbeRound, cover: &Cover, reported: &[(usize, usize)]) {
+    culprits::penalize(&mut state.hosts, &round.ids(), cover, reported, Instant::now());
+    leave_out(state, round, cover);
+}
 
 /// Whether a result would leave out so many hosts that slow probes are a likelier cause than dead links.
 fn is_implausible(cover: &Cover, round: &ProbeRound) -> bool {
@@ -48,19 +92,19 @@ pub(crate) fn unverified(state: &State, job: &JobId) -> Vec<HostId> {
 
 /// Probes the links between a job's new hosts and all its hosts, while it trains on. Each new host is then either
 /// verified or left out.
-pub(crate) async fn verify_joining(term: Arc<Term>, job: JobId) -> Result<(), Deposed> {
+pub(crate) async fn verify_joining(term: &Arc<Term>, job: &JobId) {
     let (newcomers, members) = {
-        let state = term.state.lock();
-        let live = &state.jobs[&job].live;
+        let state = term.state();
+        let live = &state.jobs[job].live;
         let verified = live.joining.iter().filter(|(_, verified)| **verified).map(|(id, _)| id);
-        (unverified(&state, &job), live.grant.iter().chain(verified).cloned().collect::<Vec<_>>())
+        (unverified(&state, job), live.grant.iter().chain(verified).cloned().collect::<Vec<_>>())
     };
-    let round = ProbeRound::of(&term, &newcomers, &members);
+    let round = ProbeRound::of(term, &newcomers, &members);
     // The members are known to work together, so it is the newcomers that wait.
     let among_newcomers = |dead: &DeadLinks| dead.cover(|host| round.is_subject(host).then_some(()));
-    let mut cover = among_newcomers(&round.run(&term, Timeout::Short).await);
+    let mut cover = among_newcomers(&round.run(term, Timeout::Short).await);
     if is_implausible(&cover, &round) {
-        let dead = round.run(&term, Timeout::Long).await;
+        let dead = round.run(term, Timeout::Long).await;
         cover = among_newcomers(&dead);
         // One member that takes no new connections must not keep most of the pool idle.
         let among_all = dead.cover(|host| Some(round.is_subject(host)));
@@ -68,19 +112,7 @@ pub(crate) async fn verify_joining(term: Arc<Term>, job: JobId) -> Result<(), De
             cover = among_all;
         }
     }
-    {
-        let state = &mut *term.state.lock();
-        leave_out(state, &round, &cover);
-        let live = &mut state.job(&job).live;
-        for id in newcomers.iter().filter(|id| round.index(id).is_some_and(|host| !cover.contains_key(&host)))
-        {
-            live.joining.entry(id.clone()).and_modify(|verified| *verified = true);
-        }
-        live.is_probing = false;
-    }
-    reschedule(&term);
-    term.announce();
-    Ok(())
+    term.handle(Event::Links(Finding::Joining(job, &newcomers, &round, &cover)));
 }
 
 fn leave_out(state: &mut State, round: &ProbeRound, cover: &Cover) {
@@ -119,11 +151,11 @@ pub(crate) fn read_over_dead_links_last(state: &State, mut assignments: Vec<Assi
 }
 
 /// Probes the dead links for as long as they keep a host out.
-pub(crate) async fn recheck(term: &Term) -> Result<Infallible, Deposed> {
+pub(crate) async fn recheck(term: &Arc<Term>) -> Infallible {
     loop {
         sleep(RECHECK_PAUSE).await;
         let left_out: Vec<(HostId, Vec<HostId>)> = {
-            let state = term.state.lock();
+            let state = term.state();
             let hosts = state.hosts.iter().filter(|(_, host)| !host.backoff.dead_links.is_empty());
             hosts.map(|(id, host)| (id.clone(), host.backoff.dead_links.clone())).collect()
         };
@@ -131,7 +163,7 @@ pub(crate) async fn recheck(term: &Term) -> Result<Infallible, Deposed> {
     }
 }
 
-async fn recheck_host(term: &Term, id: &HostId, peers: &[HostId]) {
+async fn recheck_host(term: &Arc<Term>, id: &HostId, peers: &[HostId]) {
     let round =
         ProbeRound::of(term, std::slice::from_ref(id), &peers[..peers.len().min(LINKS_RECHECKED_PER_HOST)]);
     if round.index(id).is_some()
@@ -139,9 +171,6 @@ async fn recheck_host(term: &Term, id: &HostId, peers: &[HostId]) {
         && round.index(id).is_some()
     {
         tracing::info!(host = %id, "its links work again");
-        if let Some(host) = term.state.lock().hosts.get_mut(id) {
-            host.backoff.dead_links.retain(|peer| !peers.contains(peer));
-        }
-        term.announce();
+        term.handle(Event::Links(Finding::Healed(id, peers)));
     }
 }

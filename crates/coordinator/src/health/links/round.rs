@@ -29,7 +29,7 @@ struct Probed {
 }
 
 /// The hosts to probe. The first `subject_count` of them are paired with all; the others only with those.
-pub(super) struct ProbeRound {
+pub(crate) struct ProbeRound {
     hosts: Vec<Probed>,
     subject_count: usize,
     heartbeat_timeout: Duration,
@@ -38,10 +38,10 @@ pub(super) struct ProbeRound {
 impl ProbeRound {
     /// Leaves out the hosts that are absent.
     pub fn of(term: &Term, subjects: &[HostId], others: &[HostId]) -> Self {
-        let state = term.state.lock();
+        let state = term.state();
         let mut round = Self { hosts: Vec::new(), subject_count: 0, heartbeat_timeout: Duration::ZERO };
         for (place, id) in subjects.iter().chain(others).enumerate() {
-            let Some(session) = state.hosts.get(id).and_then(|host| host.session.as_ref()) else { continue };
+            let Some(session) = state.session(id) else { continue };
             let (address, gone) = (session.info.peer.address.clone(), session.gone.clone());
             round.hosts.push(Probed { id: id.clone(), address, gone });
             round.subject_count += usize::from(place < subjects.len());
@@ -72,7 +72,7 @@ impl ProbeRound {
     }
 
     /// Probes every pair from both ends. A host that does not answer the leader counts as reaching nobody.
-    pub async fn run(&self, term: &Term, timeout: Timeout) -> DeadLinks {
+    pub(super) async fn run(&self, term: &Term, timeout: Timeout) -> DeadLinks {
         let limit = self.heartbeat_timeout.mul_f64(if timeout == Timeout::Short { 0.75 } else { 2.5 });
         let everyone: Arc<[Arc<str>]> = self.hosts.iter().map(|host| host.address.clone()).collect();
         let subjects: Arc<[Arc<str>]> = everyone[..self.subject_count].into();

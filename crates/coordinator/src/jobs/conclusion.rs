@@ -1,0 +1,195 @@
+//! What follows from a saved step, and from the end of a generation, for the job and for its hosts. No I/O.
+//!
+//! Invariant: every ending but a dismissal is noted as an interruption, and makes the next generation wait longer.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::time::Instant;
+use trimtab_checkpoint::{HostId, JobId};
+use trimtab_job::StepRecord;
+use trimtab_protocol::{self as protocol, CommitAck, Fault};
+
+use crate::api::view;
+use crate::health;
+use crate::jobs::blame::Suspicion;
+use crate::jobs::generation::{Ending, Generation};
+use crate::jobs::recoveries::push_bounded;
+use crate::jobs::{blame, full_disks, own_code, recoveries};
+use crate::record::Recovery;
+use crate::term::job::{Interruption, JobEntry};
+use crate::term::{Duty, Order, State, Task};
+
+/// A job is called stalled once this many generations in a row have failed without saving a step.
+const STALLED_AFTER_GENERATIONS: u32 = 3;
+/// A job fails if it passes a limit twice within this time.
+const OVER_LIMIT_FORGIVEN_AFTER: Duration = Duration::from_secs(24 * 3600);
+/// A failure of a job's own code is forgotten with the first step that is saved this long after it.
+const STRIKES_FORGIVEN_AFTER: Duration = Duration::from_secs(3600);
+const RECENT_RECORDS: usize = 128;
+
+/// What to tell the job's owner, and whether it is the end of the job.
+type Outcome = (String, bool);
+
+impl State {
+    pub fn note_commit(
+        &mut self,
+        generation: &Generation,
+        previous_step: u64,
+        steps: Vec<Arc<StepRecord>>,
+        recovery: Option<Recovery>,
+    ) {
+        let (now, step) = (Instant::now(), self.jobs[&generation.id.job].record.saved_step());
+        for id in generation.sessions.keys() {
+            self.hosts.entry(id.clone()).and_modify(|host| host.backoff.served(now));
+        }
+        let entry = self.job(&generation.id.job);
+        let (commit_ack, live) =
+            (CommitAck { step, pinned: entry.pinned_steps().collect() }, &mut entry.live);
+        live.health.note_commit(now, &steps);
+        (live.failures, live.refusals, live.strikes.kills, live.trail, live.trouble) = Default::default();
+        live.awaits_first_step = false;
+        if live.struck_at.take_if(|at| now - *at > STRIKES_FORGIVEN_AFTER).is_some() {
+            live.strikes.hosts.clear();
+        }
+        live.unconfirmed.take_if(|(unconfirmed_step, _)| *unconfirmed_step <= step);
+        if let Some(recovery) = recovery {
+            live.interruption = None;
+            push_bounded(&mut live.recoveries, recovery, recoveries::REMEMBERED_MAX);
+        }
+        if steps[0].step > previous_step + 1 {
+            live.recent.clear();
+        }
+        steps.into_iter().for_each(|record| push_bounded(&mut live.recent, record, RECENT_RECORDS));
+        let committed = protocol::Order::Committed(generation.id.clone(), commit_ack);
+        self.order([Order::Tell(generation.members[0].clone(), committed), Order::ShowProgress]);
+    }
+
+    /// Stops the generation's hosts, if it had begun, and applies the consequences of its ending.
+    pub fn conclude(&mut self, job: &JobId, generation: Option<&Generation>, ending: Ending) {
+        generation.into_iter().for_each(|generation| self.dismiss(generation));
+        let began_at = recoveries::began_at(self, &ending);
+        let outcome = match ending {
+            Ending::Dismissed => return,
+            Ending::Unformed(why) => (why, false),
+            Ending::Lost(hosts) => (self.count_losses(job, &hosts), false),
+            Ending::Tested(reference) => return self.order([Order::Next(Duty::SetReference(reference))]),
+            Ending::Faults(faults) if full_disks::leave_out(self, job, &faults) => {
+                (faults.iter().find_map(|(_, fault)| full_disks::cause(fault)).unwrap_or_default(), false)
+            }
+            Ending::Faults(faults) => match (self.judge_own_code(job, &faults), &faults[..]) {
+                (Some(outcome), _) => outcome,
+                (_, [(_, Fault::WrongResult(culprit, what))]) => self.quarantine(job, culprit, what),
+                _ => return self.investigate_or_judge(job, faults, began_at),
+            },
+        };
+        self.interrupt(job, outcome, began_at);
+    }
+
+    fn interrupt(&mut self, job: &JobId, (cause, is_fatal): Outcome, began_at: Instant) {
+        tracing::warn!(%job, "the generation ended: {cause}");
+        let live = &mut self.job(job).live;
+        live.failures += 1;
+        let first = || Interruption { began_at, ..Interruption::now(cause.clone()) };
+        live.interruption.get_or_insert_with(first).serving_seconds = None;
+        if is_fatal {
+            return self.order([Order::Next(Duty::Fail(cause))]);
+        }
+        if live.failures >= STALLED_AFTER_GENERATIONS {
+            live.trouble = Some(cause);
+        }
+        self.order([Order::Announce]);
+    }
+
+    fn count_losses(&mut self, job: &JobId, lost: &[HostId]) -> String {
+        health::leave_out_if_slow(self, job, &Vec::from_iter(lost));
+        for id in lost {
+            self.hosts.entry(id.clone()).and_modify(|host| {
+                host.backoff.lost();
+                if host.session.is_some() {
+                    host.backoff.arrived(Instant::now());
+                }
+            });
+        }
+        match lost {
+            [host] => format!("host {host} was lost"),
+            _ => format!("{} hosts were lost, {} among them", lost.len(), lost[0]),
+        }
+    }
+
+    fn quarantine(&mut self, job: &JobId, culprit: &HostId, what: &str) -> Outcome {
+        if !self.try_quarantine(culprit, job, format!("it computed {what} wrongly")) {
+            let why = format!(
+                "one host after another disagrees with the rest, last {culprit} about {what}, so the job's own \
+                 computation is probably not reproducible; `trimtab hosts` shows whom it has had quarantined"
+            );
+            return (why, true);
+        }
+        self.order([Duty::DiscardUncommittedStep, Duty::PublishRegister].map(Order::Next));
+        (format!("host {culprit} computed {what} wrongly, and was quarantined"), false)
+    }
+
+    /// Like [`Self::judge`], for the faults that a job's own code can cause. `None` if there are none.
+    fn judge_own_code(&mut self, id: &JobId, faults: &[(HostId, Fault)]) -> Option<Outcome> {
+        let JobEntry { record, live } = &self.jobs[id];
+        let usable = view::trainers(self).into_iter().filter(|host| !live.unsuitable.contains_key(host));
+        let (job, mut strikes) = (&record.submission.job, live.strikes.clone());
+        let judgement = own_code::judge(faults, usable.count() > job.min_hosts(), &mut strikes)
+            .filter(|_| job.runs_code())?;
+        for (host, why) in judgement.unsuitable {
+            if let Some(number) = self.session(&host).map(|session| session.number) {
+                self.job(id).live.unsuitable.insert(host, (number, why));
+            }
+        }
+        let live = &mut self.job(id).live;
+        if strikes.hosts != live.strikes.hosts {
+            live.struck_at = Some(Instant::now());
+        }
+        live.strikes = strikes;
+        for (_, fault) in faults {
+            if let Fault::Disputed { step, .. } = fault {
+                live.unconfirmed = Some((*step, fault.to_string()));
+            }
+        }
+        if faults.iter().any(|(_, fault)| matches!(fault, Fault::WrongResult(..))) {
+            self.order([Order::Next(Duty::DiscardUncommittedStep)]);
+        }
+        Some((judgement.cause, judgement.is_fatal))
+    }
+
+    /// Failed links are probed before anybody is blamed, unless a slow host explains them.
+    fn investigate_or_judge(&mut self, job: &JobId, faults: Vec<(HostId, Fault)>, began_at: Instant) {
+        let reported = blame::failed_links(&faults, self.jobs[job].live.failures > 0);
+        let ends = Vec::from_iter(reported.iter().flat_map(|(reporter, peer)| [reporter, peer]));
+        if reported.is_empty() || health::leave_out_if_slow(self, job, &ends) {
+            return self.judge(job, &faults, began_at);
+        }
+        let hosts = self.jobs[job].live.grant.clone();
+        self.order([Order::Next(Duty::Investigate { hosts, reported, faults, began_at })]);
+    }
+
+    /// Carries out the judgement of `blame` and `following` on `faults`.
+    pub fn judge(&mut self, job: &JobId, faults: &[(HostId, Fault)], began_at: Instant) {
+        let live = &self.jobs[job].live;
+        let over_limit_at = live.over_limit_at.filter(|at| at.elapsed() < OVER_LIMIT_FORGIVEN_AFTER);
+        let (unconfirmed, was_over_limit) = (live.unconfirmed.clone(), over_limit_at.is_some());
+        let before = Suspicion { refusals: live.refusals, unconfirmed, was_over_limit };
+        let offences = |id: &HostId| self.hosts.get(id).map_or(0, |host| host.backoff.offences());
+        let judgement = blame::judge(faults, live.grant.len(), offences, before);
+        judgement.verdicts.into_iter().for_each(|verdict| self.apply(job, verdict));
+        let (live, after) = (&mut self.job(job).live, judgement.suspicion);
+        (live.refusals, live.unconfirmed) = (after.refusals, after.unconfirmed);
+        live.over_limit_at = after.was_over_limit.then(|| over_limit_at.unwrap_or_else(Instant::now));
+
+        let failure = self.follow_faults(job, faults);
+        for (host, _) in faults.iter().filter(|(_, fault)| matches!(fault, Fault::Stuck(_))) {
+            if self.job(job).live.data_probes.insert(host.clone()) {
+                self.order([Order::Start(Task::ProbeData(job.clone(), host.clone()))]);
+            }
+        }
+        self.interrupt(
+            job,
+            failure.map_or((judgement.cause, judgement.is_fatal), |why| (why, true)),
+            began_at,
+        );
+    }
+}

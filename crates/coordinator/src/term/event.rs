@@ -1,0 +1,160 @@
+//! Everything that can change a leader's state, and what follows from it.
+//!
+//! Invariant: once a term has begun, [`State::handle`] is the only way in. It does no I/O and never waits.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak, atomic::AtomicU64};
+
+use tokio::time::Instant;
+use trimtab_checkpoint::{HostId, JobId};
+use trimtab_job::StepRecord;
+use trimtab_protocol::vitals::FromHost;
+use trimtab_protocol::{Fault, LastRank};
+
+use crate::election::LAPSE;
+use crate::health::{self, Release, links};
+use crate::inventory::Inventory;
+use crate::jobs::generation::{Ending, Generation, Plan};
+use crate::record::{JobRecord, Recovery};
+use crate::register::{self, CachedSuspects};
+use crate::term::State;
+use crate::term::host::Session;
+use crate::term::job::Copies;
+use crate::term::order::Order;
+
+/// Something that one of the leader's tasks has seen or done.
+pub(crate) enum Event<'a> {
+    // From the hosts' connections.
+    Joined(Box<Session>, Option<LastRank>),
+    Heard(&'a HostId, FromHost),
+    Left {
+        host: &'a HostId,
+        session: u64,
+        heard_at: Instant,
+    },
+
+    // From timers.
+    /// The grants may be out of date.
+    Reschedule,
+    /// Likewise, and jobs may need a driver or probes.
+    Tick,
+    /// The hosts have sent another second of vitals.
+    Look,
+
+    // From the metadata store and the register.
+    RecordWritten(&'a JobId, Box<JobRecord>),
+    /// The store still has the record that was last written.
+    RecordConfirmed(&'a JobId),
+    Register(register::Change<'a>),
+
+    // From a job's driver, in the order of a generation's life.
+    /// These hosts did not say what their disks hold.
+    Unlisted(&'a JobId, &'a [HostId]),
+    Planned(Box<Plan>),
+    /// Every expert has processed tokens.
+    Serving(&'a JobId),
+    /// The job's record has moved from `previous_step` to the last of these steps.
+    Committed {
+        generation: &'a Generation,
+        previous_step: u64,
+        steps: Vec<Arc<StepRecord>>,
+        recovery: Option<Recovery>,
+    },
+    /// A generation has ended, or could not be formed.
+    Ended(&'a JobId, Option<&'a Generation>, Ending),
+    /// The links that these faults complain of have been probed. The first was reported at this time.
+    Investigated(&'a JobId, Vec<(HostId, Fault)>, Instant),
+    DriverStopped(&'a JobId),
+
+    // From probes and checkups.
+    Links(links::Finding<'a>),
+    TakenBack(Release<'a>),
+    DataUnread(&'a JobId, &'a HostId),
+    DataProbeEnded {
+        job: &'a JobId,
+        host: &'a HostId,
+        has_hung: bool,
+    },
+
+    // From restore and repair.
+    Inventoried {
+        inventory: &'a Inventory,
+        has_all_jobs: bool,
+    },
+    /// The disks may prove steps that the records lack.
+    StepsFound(&'a Inventory),
+    /// The records have been moved forward to what this inventory of all jobs shows.
+    CaughtUp(&'a Inventory),
+    /// Why a job's saved step cannot be loaded, or that it can.
+    Blocked(&'a JobId, Option<String>),
+    /// A job's newest records are out of date, or not worth their memory.
+    EvictRecords(&'a JobId),
+    /// A job's copies, and how many of its files each set of hosts holds.
+    Counted(&'a JobId, Copies, BTreeMap<Vec<HostId>, usize>),
+    /// A repair pass has ended, and no file depends on these hosts.
+    Repaired(&'a BTreeSet<HostId>),
+
+    // From clients.
+    Drain(&'a HostId, bool),
+    Forget(&'a HostId),
+    /// A job may try all hosts again at once.
+    Release(&'a JobId),
+    SuspectsFound(&'a JobId, CachedSuspects),
+    Verifying(&'a JobId, Weak<AtomicU64>),
+}
+
+impl State {
+    /// Takes in an event, and returns what must now be done, in order.
+    pub(super) fn handle(&mut self, event: Event<'_>) -> Vec<Order> {
+        match event {
+            Event::Joined(session, last_rank) => self.host_joined(*session, last_rank),
+            Event::Heard(host, message) => self.hear(host, message),
+            Event::Left { host, session, heard_at } => self.host_left(host, session, heard_at),
+
+            Event::Reschedule => self.reschedule(),
+            Event::Tick => self.tick(),
+            Event::Look => health::look(self),
+
+            Event::RecordWritten(job, record) => self.record_written(job, *record),
+            Event::RecordConfirmed(job) => {
+                _ = self.job(job).live.written_at.take_if(|at| at.elapsed() > LAPSE)
+            }
+            Event::Register(change) => self.change_register(change),
+
+            Event::Unlisted(job, hosts) => self.set_aside_unlisted(job, hosts),
+            Event::Planned(plan) => self.start_generation(*plan),
+            Event::Serving(job) => self.note_serving(job),
+            Event::Committed { generation, previous_step, steps, recovery } => {
+                self.note_commit(generation, previous_step, steps, recovery)
+            }
+            Event::Ended(job, generation, ending) => self.conclude(job, generation, ending),
+            Event::Investigated(job, faults, began_at) => self.judge(job, &faults, began_at),
+            Event::DriverStopped(job) => self.driver_stopped(job),
+
+            Event::Links(finding) => links::note(self, finding),
+            Event::TakenBack(release) => release.carry_out(self),
+            Event::DataUnread(job, host) => self.job(job).live.avoid_for_hung_data(host),
+            Event::DataProbeEnded { job, host, has_hung } => {
+                self.job(job).live.end_data_probe(host, has_hung)
+            }
+
+            Event::Inventoried { inventory, has_all_jobs } => self.note_disk_use(inventory, has_all_jobs),
+            Event::StepsFound(inventory) => self.note_proven_steps(inventory),
+            Event::CaughtUp(inventory) => self.mark_current_jobs(inventory),
+            Event::Blocked(job, why) => self.block(job, why),
+            Event::EvictRecords(job) => self.job(job).live.recent.clear(),
+            Event::Counted(job, copies, holder_sets) => {
+                let live = &mut self.job(job).live;
+                (live.copies, live.holder_sets) = (Some(copies), holder_sets);
+            }
+            Event::Repaired(unneeded) => self.mark_drained(unneeded),
+
+            Event::Drain(host, draining) => self.drain(host, draining),
+            Event::Forget(host) => self.forget(host),
+            Event::Release(job) => self.release(job),
+            Event::SuspectsFound(job, suspects) => self.job(job).live.suspects = Some(suspects),
+            Event::Verifying(job, step) => self.job(job).live.verified_step = step,
+        }
+        std::mem::take(&mut self.orders)
+    }
+}

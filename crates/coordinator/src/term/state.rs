@@ -1,0 +1,72 @@
+//! What a leader knows of hosts and jobs. No I/O.
+//!
+//! Invariants:
+//! - `jobs` mirrors the store. A record changes here only after its swap has succeeded.
+//! - All else is soft state. It is dropped with the term, and the next term rebuilds it.
+
+use std::collections::BTreeMap;
+
+use tokio::time::Instant;
+use trimtab_checkpoint::{HostId, JobId};
+
+use crate::policy::Policy;
+use crate::register::{Memory, Register};
+use crate::term::Order;
+use crate::term::host::{HostEntry, Session};
+use crate::term::job::JobEntry;
+
+pub(crate) struct State {
+    pub hosts: BTreeMap<HostId, HostEntry>,
+    /// The hosts that an administrator has declared gone, each with the number of the newest revision at the
+    /// time. A later revision that names the host shows that it came back.
+    pub forgotten: BTreeMap<HostId, u64>,
+    pub jobs: BTreeMap<JobId, JobEntry>,
+    pub policy: Box<dyn Policy>,
+    /// How often a host has connected.
+    pub arrivals: u64,
+    /// When the hosts that jobs had under the last leader stop being reserved for them. Set by the first decision.
+    pub reserved_until: Option<Instant>,
+    pub register: Register,
+    /// Whether the expected hosts that have never joined are too few to hold every copy of some unknown job's
+    /// submission.
+    pub knows_every_job: bool,
+    pub expected_hosts: usize,
+    /// Whether jobs get hosts.
+    pub trains: bool,
+    pub began: Instant,
+    /// What follows from the event that is being handled.
+    pub(super) orders: Vec<Order>,
+}
+
+impl State {
+    pub fn new(policy: Box<dyn Policy>, expected_hosts: usize, trains: bool, memory: &Memory) -> Self {
+        Self {
+            hosts: BTreeMap::new(),
+            forgotten: BTreeMap::new(),
+            jobs: BTreeMap::new(),
+            policy,
+            arrivals: 0,
+            reserved_until: None,
+            register: Register::new(memory.clone()),
+            knows_every_job: expected_hosts < 2,
+            expected_hosts,
+            trains,
+            began: Instant::now(),
+            orders: Vec::new(),
+        }
+    }
+
+    pub fn order<const COUNT: usize>(&mut self, orders: [Order; COUNT]) {
+        self.orders.extend(orders);
+    }
+
+    /// `None` unless the host is connected.
+    pub fn session(&self, host: &HostId) -> Option<&Session> {
+        self.hosts.get(host)?.session.as_ref()
+    }
+
+    /// Jobs are never removed during a term, so an id that came from the state is good.
+    pub fn job(&mut self, id: &JobId) -> &mut JobEntry {
+        self.jobs.get_mut(id).expect("jobs are never removed during a term")
+    }
+}

@@ -1,0 +1,124 @@
+//! The state on its own, with no runtime, store or network: events go in, and the orders are compared.
+
+use tokio::sync::mpsc;
+use trimtab_checkpoint::HostId;
+use trimtab_checkpoint::files::Peer;
+use trimtab_protocol::{Fault, HostInfo};
+
+use super::host::Session;
+use super::job::JobEntry;
+use super::*;
+use crate::FairShare;
+use crate::jobs::generation::Ending;
+use crate::record::tests::record_at;
+
+fn job() -> JobId {
+    "j".parse().unwrap()
+}
+
+fn host(name: &str) -> HostId {
+    name.parse().unwrap()
+}
+
+fn join(state: &mut State, name: &str, number: u64) -> CancellationToken {
+    let info = HostInfo {
+        peer: Peer { id: host(name), address: name.into() },
+        domain: name.into(),
+        memory_bytes: 1 << 40,
+        threads: 1,
+        heartbeat_timeout: HostInfo::DEFAULT_HEARTBEAT_TIMEOUT,
+        python: Default::default(),
+    };
+    let (gone, orders) = (CancellationToken::new(), mpsc::channel(1).0);
+    let session = Session { number, info, gone: gone.clone(), generation: None, orders, displaced: None };
+    assert_eq!(orders_after(state, Event::Joined(session.into(), None)), ["announce", "repair"]);
+    gone
+}
+
+/// The hosts `a`, `b` and `c`, and the job `j` at step 7.
+fn pool() -> State {
+    let mut state = State::new(Box::new(FairShare::default()), 0, true, &Default::default());
+    state.jobs.insert(job(), JobEntry::new(record_at(7)));
+    state.job(&job()).live.is_current = true;
+    ["a", "b", "c"].into_iter().zip(0..).for_each(|(name, number)| drop(join(&mut state, name, number)));
+    state
+}
+
+fn orders_after(state: &mut State, event: Event<'_>) -> Vec<&'static str> {
+    let name = |order| match order {
+        Order::Announce => "announce",
+        Order::Repair => "repair",
+        Order::Start(Task::Drive(_)) => "drive",
+        Order::Start(Task::ProbeData(..)) => "probe data",
+        Order::Next(Duty::DiscardUncommittedStep) => "discard",
+        Order::Next(Duty::PublishRegister) => "publish",
+        Order::Next(Duty::Investigate { .. }) => "investigate",
+        Order::Next(Duty::Fail(_)) => "fail",
+        _ => "another",
+    };
+    state.handle(event).into_iter().map(name).collect()
+}
+
+fn orders_after_fault(state: &mut State, fault: Fault) -> Vec<&'static str> {
+    orders_after(state, Event::Ended(&job(), None, Ending::Faults(vec![(host("a"), fault)])))
+}
+
+#[test]
+fn a_job_with_hosts_has_exactly_one_driver() {
+    let state = &mut pool();
+    assert_eq!(orders_after(state, Event::Tick), ["announce", "drive"]);
+    assert!(orders_after(state, Event::Tick).is_empty());
+    state.handle(Event::DriverStopped(&job()));
+    assert_eq!(orders_after(state, Event::Tick), ["drive"]);
+}
+
+#[test]
+fn a_wrong_result_is_fenced_off_and_published_before_the_next_generation() {
+    let state = &mut pool();
+    let orders = orders_after_fault(state, Fault::WrongResult(host("b"), "an expert".into()));
+    assert_eq!(orders, ["discard", "publish", "announce"]);
+    assert!(state.register.quarantine().holds(&host("b")));
+}
+
+#[test]
+fn a_failed_link_is_probed_before_anybody_is_blamed() {
+    let state = &mut pool();
+    assert_eq!(orders_after_fault(state, Fault::Cut(host("b"))), ["investigate"]);
+    assert!(state.hosts.values().all(|host| host.backoff.active(Instant::now()).is_none()));
+}
+
+#[test]
+fn a_divergence_fails_the_job_only_when_it_is_repeated() {
+    let (state, diverged) = (&mut pool(), || Fault::Diverged { step: 8, why: "the loss is NaN".into() });
+    assert_eq!(orders_after_fault(state, diverged()), ["announce"]);
+    assert_eq!(orders_after_fault(state, diverged()), ["fail"]);
+}
+
+#[test]
+fn a_stuck_host_has_one_probe_of_the_data_at_a_time() {
+    let (state, stuck) = (&mut pool(), || Fault::Stuck("it is blocked".into()));
+    assert_eq!(orders_after_fault(state, stuck()), ["probe data", "announce"]);
+    assert_eq!(orders_after_fault(state, stuck()), ["announce"]);
+}
+
+#[test]
+fn a_new_connection_ends_the_old_one_and_outlasts_it() {
+    let state = &mut pool();
+    let [old, new] = [10, 11].map(|number| join(state, "a", number));
+    state.handle(Event::Left { host: &host("a"), session: 10, heard_at: Instant::now() });
+    assert!(old.is_cancelled() && !new.is_cancelled() && state.session(&host("a")).is_some());
+}
+
+#[test]
+fn a_pin_stays_with_its_step_while_later_ones_are_saved() {
+    let state = &mut pool();
+    let pinned = |state: &State| Vec::from_iter(state.jobs[&job()].pinned_steps());
+    let seventh = state.jobs[&job()].pin();
+    [8, 9]
+        .into_iter()
+        .for_each(|step| drop(state.handle(Event::RecordWritten(&job(), record_at(step).into()))));
+    let _ninth = state.jobs[&job()].pin();
+    assert_eq!(pinned(state), [7, 9]);
+    drop(seventh);
+    assert_eq!(pinned(state), [9]);
+}
