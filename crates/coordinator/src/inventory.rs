@@ -3,14 +3,16 @@
 //! This is the only source of file locations. A host that does not answer is left out, so an inventory may
 //! count too few copies, but never counts one that the disk did not list.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
+use blake3::Hash;
+use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
-use trimtab_checkpoint::files::{File, FileClient, FileError, FileId, Kind, Peer, disk_reserve};
-use trimtab_checkpoint::saved::repair_targets;
+use trimtab_checkpoint::files::{File, FileClient, FileError, FileId, Kind, Peer, Source, disk_reserve};
+use trimtab_checkpoint::saved::{Manifest, repair_targets};
 use trimtab_checkpoint::{HostId, JobId};
 
 const TIMEOUT: Duration = Duration::from_secs(8);
@@ -143,8 +145,17 @@ impl Inventory {
         intact.iter().chain(&damaged).map(|&host| self.hosts[host].peer.clone()).collect()
     }
 
+    /// Where to read each chunk of a step.
+    pub fn chunk_sources(&self, manifest: &Manifest) -> Vec<Source> {
+        manifest.sources(|_| true, |file| self.sources(file))
+    }
+
     pub async fn fetch(&self, file: &FileId) -> Result<File, FileError> {
         self.client.fetch(file, &self.sources(file)).await
+    }
+
+    pub async fn fetch_part(&self, file: &FileId, range: Range<u64>, hash: Hash) -> Result<Bytes, FileError> {
+        self.client.fetch_part(file, range, hash, &self.sources(file)).await
     }
 
     /// The hosts that have an intact copy of `file` and are not draining.

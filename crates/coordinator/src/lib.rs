@@ -58,4 +58,4 @@ pub use register::Account;
 pub use register::SuspectSteps;
 pub use scheduler::fair_share::{FairShare, hosts_wanted};
 pub use server::{Role, serve};
-pub use term::job::Copies;
+pub use term::Copies;

@@ -16,6 +16,8 @@ use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_job::{Job, SelfTest};
 
+use crate::metastore::encode;
+
 /// The state that a job should be in.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DesiredState {
@@ -83,8 +85,7 @@ impl Submission {
     }
 
     pub(crate) fn to_file(&self, id: &JobId) -> File {
-        let bytes = serde_json::to_vec(self).expect("plain data always encodes");
-        File::new(id.clone(), self.version, 0, Kind::Submission, bytes.into())
+        File::new(id.clone(), self.version, 0, Kind::Submission, encode(self).into())
     }
 }
 

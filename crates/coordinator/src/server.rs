@@ -8,13 +8,12 @@ use trimtab_net::Acceptor;
 
 use crate::api::leader::Leader;
 use crate::config::CoordinatorConfig;
+use crate::election::Tenure;
 use crate::election::store::{Deposed, POLL, TermStore};
-use crate::election::{Stopped, Tenure};
 use crate::metastore::MetaStoreError;
 use crate::register::Memory;
 use crate::register::upkeep;
 use crate::repair::Repairer;
-use crate::repair::sweep::ImportLock;
 use crate::term::{State, Term};
 use crate::{election, jobs, membership, register};
 
@@ -59,10 +58,8 @@ pub async fn serve(config: CoordinatorConfig, mut acceptor: Acceptor, role: watc
         };
         role.send_replace(Role::Electing);
         match stopped {
-            Ok(Stopped::GivingWay { held, successor }) => {
-                election::give_way(&*config.store, &held, &successor).await
-            }
-            Ok(Stopped::Lost(why)) => tracing::warn!("no longer leading: {why}"),
+            Ok(Ok((held, successor))) => election::give_way(&*config.store, &held, &successor).await,
+            Ok(Err(why)) => tracing::warn!("no longer leading: {why}"),
             Err(why) => tracing::warn!("starting afresh: {why}"),
         }
         tokio::time::sleep(POLL).await;
@@ -84,11 +81,10 @@ async fn lead(
     let work = async {
         // A store that was rolled back looks healthy until it is compared with the disks.
         membership::await_hosts(&term).await;
-        let imports = ImportLock::default();
-        let mut repairer = Repairer::new(term.clone(), imports.clone());
+        let mut repairer = Repairer::new(term.clone());
         repairer.reconcile().await?;
         register::publish(&term).await?;
-        role.send_replace(Role::Leading(Leader::new(term.clone(), imports)));
+        role.send_replace(Role::Leading(Leader::new(term.clone())));
         futures::try_join!(jobs::run(&term).map(Ok), repairer.run(), membership::remember(&term))
     };
     tokio::select! {
@@ -115,5 +111,5 @@ async fn begin(
     (state.jobs, ()) = futures::try_join!(jobs::records::load(&store), membership::load(&store, &mut state))?;
     jobs::handover::load(&*store.inner, &mut state).await?;
     register::load(&store, &mut state).await?;
-    Ok(Arc::new(Term::new(id, config.clone(), store, tenure, state)))
+    Ok(Arc::new(Term::new(id, config.clone(), tenure, store, state)))
 }

@@ -152,8 +152,7 @@ impl SavedStep {
         let (file, range) = part
             .locate(&self.manifest().drop_logs)
             .ok_or_else(|| garbled(step, "a part of its drops is in no file"))?;
-        let sources = self.inventory.sources(file);
-        let read = self.leader.term.files.fetch_part(file, range, part.hash, &sources).await;
+        let read = self.inventory.fetch_part(file, range, part.hash).await;
         read.map_err(|_| self.missing(file, &format!("some drops of step {step}")))
     }
 }

@@ -24,7 +24,7 @@ impl Leader {
 
     /// Call this before the first [`Leader::import_file`], and keep the result until [`Leader::import`] has returned.
     pub async fn begin_import(&self, id: &JobId) -> Result<Importing, LeaderError> {
-        let importing = Importing(self.imports.clone().read_owned().await);
+        let importing = Importing(self.term.imports.clone().read_owned().await);
         self.check_may_change(id)?;
         // Existing files may be newer than the archive's, and the sweep could not tell them from imported
         // ones.

@@ -6,10 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tokio::{
-    sync::watch,
-    time::{Instant, timeout},
-};
+use tokio::{sync::watch, time::timeout};
 use trimtab_checkpoint::files::{File, FileId};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
@@ -23,10 +20,8 @@ use crate::election::store::Deposed;
 use crate::jobs::records;
 use crate::record::{DesiredState, JobRecord, Submission};
 use crate::register::register_id;
-use crate::repair::sweep::ImportLock;
-use crate::term::job::Copies;
-use crate::term::{Event, Term};
-use crate::{election, membership, register};
+use crate::term::{Copies, Event, State, Term};
+use crate::{membership, register};
 
 /// How long a client waits for a submission to reach the disks. The repairer makes any copies that are still
 /// missing.
@@ -66,15 +61,14 @@ pub(crate) fn no_such_job(id: &JobId) -> LeaderError {
 #[derive(Clone)]
 pub struct Leader {
     pub(super) term: Arc<Term>,
-    pub(super) imports: ImportLock,
     pub(super) segments: Arc<SegmentCache>,
     pub(super) opened: Arc<OpenedSteps>,
     pub(super) recomputing: Arc<super::recompute::Turns>,
 }
 
 impl Leader {
-    pub(crate) fn new(term: Arc<Term>, imports: ImportLock) -> Self {
-        Self { term, imports, segments: Arc::default(), opened: Arc::default(), recomputing: Arc::default() }
+    pub(crate) fn new(term: Arc<Term>) -> Self {
+        Self { term, segments: Arc::default(), opened: Arc::default(), recomputing: Arc::default() }
     }
 
     /// Succeeds only if no other server had taken over before this call.
@@ -85,12 +79,9 @@ impl Leader {
         if self.term.state().register.has_news() && !self.term.has_lapsed() {
             register::publish(&self.term).await?;
         }
-        let held = election::is_held(&*self.term.config.store, self.term.id).await;
-        if held == Ok(true) && !self.term.has_lapsed() && !self.term.over.is_cancelled() {
-            Ok(())
-        } else {
-            Err(LeaderError::Deposed)
-        }
+        let leads =
+            self.term.holds_lease().await && !self.term.has_lapsed() && !self.term.over.is_cancelled();
+        if leads { Ok(()) } else { Err(LeaderError::Deposed) }
     }
 
     /// Fires whenever a view may have changed.
@@ -115,23 +106,15 @@ impl Leader {
 
     fn jobs_where(&self, is_wanted: impl Fn(&JobRecord) -> bool) -> Vec<JobView> {
         let state = self.term.state();
-        let trainers = view::trainers(&state);
-        state
-            .jobs
-            .iter()
-            .filter(|(_, entry)| is_wanted(&entry.record))
-            .filter_map(|(id, entry)| view::job(id, entry, &trainers, &state.register))
-            .collect()
+        let (trainers, wanted) =
+            (state.trainers(), state.jobs.iter().filter(|(_, it)| is_wanted(&it.record)));
+        wanted.filter_map(|(id, _)| view::job(&state, id, &trainers)).collect()
     }
 
     /// One job.
     pub fn job(&self, id: &JobId) -> Result<JobView, LeaderError> {
         let state = self.term.state();
-        state
-            .jobs
-            .get(id)
-            .and_then(|entry| view::job(id, entry, &view::trainers(&state), &state.register))
-            .ok_or_else(|| no_such_job(id))
+        view::job(&state, id, &state.trainers()).ok_or_else(|| no_such_job(id))
     }
 
     /// One job, for a client that will rely on its saved step. It fails while the store is behind the disks,
@@ -147,9 +130,9 @@ impl Leader {
     /// A job's copies as the repairer last counted them, less those on hosts that have left since.
     pub fn copies(&self, id: &JobId) -> Option<Copies> {
         let state = self.term.state();
-        let live = &state.jobs.get(id)?.live;
+        let (last, holder_sets) = state.jobs.get(id)?.live.copies.as_ref()?;
         let domain_of = |id: &HostId| Some(state.session(id)?.info.domain.as_str());
-        live.copies.clone().map(|last| Copies::count(last.wanted, &live.holder_sets, domain_of, last.lost))
+        Some(Copies::count(last.wanted, holder_sets, domain_of, last.lost.clone()))
     }
 
     /// Every job, or an error, because a list that left one out would suggest that it was lost. The caller
@@ -231,12 +214,8 @@ impl Leader {
 
     /// Every known host, by id.
     pub fn hosts(&self) -> Vec<HostView> {
-        let (state, now) = (self.term.state(), Instant::now());
-        state
-            .hosts
-            .iter()
-            .map(|(id, host)| view::host(id, host, state.register.quarantine().reason(id), now))
-            .collect()
+        let state = self.term.state();
+        state.hosts.keys().map(|id| view::host(&state, id)).collect()
     }
 
     /// Adds a job. Repeating the call changes nothing, except that it takes up a new size, priority or
@@ -309,17 +288,14 @@ impl Leader {
 
     /// Forgets a host that is gone for good, so that no new leader waits for it.
     pub async fn forget(&self, id: &HostId) -> Result<(), LeaderError> {
-        {
-            let state = self.term.state();
-            let host = state.hosts.get(id);
-            if host.is_none() && !state.forgotten.contains_key(id) {
-                return Err(no_such_host(id));
-            }
-            if host.is_some_and(|host| host.session.is_some()) {
-                return Err(LeaderError::Conflict(format!(
-                    "host {id} is still running; drain it and stop it first"
-                )));
-            }
+        let is_known = |state: &State| state.hosts.contains_key(id) || state.forgotten.contains_key(id);
+        if !is_known(&self.term.state()) {
+            return Err(no_such_host(id));
+        }
+        if self.term.state().session(id).is_some() {
+            return Err(LeaderError::Conflict(format!(
+                "host {id} is still running; drain it and stop it first"
+            )));
         }
         self.change_membership(Event::Forget(id)).await
     }

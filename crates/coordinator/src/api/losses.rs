@@ -1,5 +1,6 @@
 //! Telling clients which jobs the pool has lost, or would lose if it forgot the hosts that are away.
 
+use crate::jobs::restore::name_some;
 use crate::term::State;
 
 const NAMED_JOBS_MAX: usize = 8;
@@ -23,21 +24,15 @@ pub(super) fn at_stake(state: &State) -> String {
     let without_record =
         state.register.listed_jobs().lost(|id| state.jobs.get(id).map(|entry| &entry.record));
     let without_record = without_record.map(|(id, job)| (id, job.saved_step));
-    let without_files =
-        state.jobs.iter().filter(|(_, entry)| entry.live.copies.as_ref().is_some_and(|it| it.lost.is_some()));
+    let without_files = state
+        .jobs
+        .iter()
+        .filter(|(_, entry)| entry.live.copies.as_ref().is_some_and(|it| it.0.lost.is_some()));
     let without_files = without_files.map(|(id, entry)| (id, entry.record.saved_step()));
     let jobs: std::collections::BTreeMap<_, _> = without_files.chain(without_record).collect();
     if jobs.is_empty() {
         return String::new();
     }
-    let named: Vec<_> =
-        jobs.iter().take(NAMED_JOBS_MAX).map(|(id, step)| format!("job {id} (step {step})")).collect();
-    let more = match jobs.len() - named.len() {
-        0 => String::new(),
-        count => format!(" and {count} more"),
-    };
-    format!(
-        ". No present host has all of {}{more}, so that data is lost unless their disks return",
-        named.join(", ")
-    )
+    let named = name_some(jobs.iter().map(|(id, step)| format!("job {id} (step {step})")), NAMED_JOBS_MAX);
+    format!(". No present host has all of {named}, so that data is lost unless their disks return")
 }

@@ -12,17 +12,15 @@ impl Leader {
         self.status(id)?;
         let quarantine = self.term.state().register.quarantine().clone();
         let findings = quarantine.total_count();
-        let known = {
-            let entry = &self.term.state().jobs[id];
-            match &entry.record.saved {
-                Some(saved) if findings > 0 => (entry.live.suspects.as_ref())
-                    .filter(|cached| cached.key == (saved.manifest.generation, findings))
-                    .map(|cached| cached.suspects.clone()),
-                _ => Some(Vec::new()),
-            }
-        };
-        if let Some(suspects) = known {
-            return Ok(suspects);
+        let key =
+            self.term.state().jobs[id].record.saved.as_ref().map(|it| (it.manifest.generation, findings));
+        if key.is_none() || findings == 0 {
+            return Ok(Vec::new());
+        }
+        if let Some(cached) =
+            self.term.state().jobs[id].live.suspects.as_ref().filter(|it| Some(it.key) == key)
+        {
+            return Ok(cached.suspects.clone());
         }
         let saved = self.open(id, None).await?;
         let suspects = quarantine.suspects(&saved.manifest().contributors);

@@ -20,7 +20,7 @@ use crate::api::leader::{Leader, LeaderError, no_such_job};
 use crate::inventory::Inventory;
 use crate::jobs::restore::{describe_chunks, describe_file, fetch_manifest, prefer_whole_forms};
 use crate::record::{DesiredState, Submission};
-use crate::term::job::Pin;
+use crate::term::Pin;
 
 const OPENED_STEPS_MAX: usize = 4;
 
@@ -88,8 +88,7 @@ impl SavedStep {
 
     /// Where to read each chunk of this step or of an earlier one, whose `manifest` has the name `id`.
     pub(super) fn sources_of(&self, id: &FileId, manifest: &Manifest) -> Vec<Source> {
-        let manifest = prefer_whole_forms(manifest.clone(), id, &self.inventory);
-        manifest.sources(|_| true, |file| self.inventory.sources(file))
+        self.inventory.chunk_sources(&prefer_whole_forms(manifest.clone(), id, &self.inventory))
     }
 
     /// The shards that hold such a step with no gradient log. Those that no disk has come with the chunk to replay.
@@ -151,9 +150,7 @@ impl SavedStep {
 
     /// One part of a sealed file.
     pub(super) async fn section(&self, file: &FileId, section: &Section) -> Result<Bytes, LeaderError> {
-        let sources = self.inventory.sources(file);
-        let read =
-            self.leader.term.files.fetch_part(file, section.range.clone(), section.hash, &sources).await;
+        let read = self.inventory.fetch_part(file, section.range.clone(), section.hash).await;
         read.map_err(|_| self.missing(file, &describe_file(file)))
     }
 

@@ -16,8 +16,7 @@ use trimtab_protocol::recompute::{Answer, Request, ask};
 use crate::api::reading::SavedStep;
 use crate::api::verify::is_inherited;
 use crate::jobs::restore::read_manifest;
-use crate::term::State;
-use crate::term::host::Session;
+use crate::term::{Session, State};
 
 const HOSTS_ASKED_MAX: usize = 8;
 

@@ -3,35 +3,23 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use serde::{Deserialize, Serialize};
+use strum::{Display, VariantArray};
 use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::StepRecord;
 use trimtab_protocol::HostInfo;
+use utoipa::ToSchema;
 
 use crate::health::Stall;
 use crate::record::{DesiredState, Recovery, Submission};
-use crate::register::Register;
-use crate::term::State;
-use crate::term::host::HostEntry;
-use crate::term::job::{Copies, JobEntry};
+use crate::term::{Copies, JobEntry, State};
 
 const NOT_KNOWN_CURRENT: &str = "the hosts that could confirm its saved step are away, and it may have saved more; bring them \
                          back, or forget those that are gone for good";
 const NAMED_PEERS_MAX: usize = 4;
 
 /// The state of a job.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    Serialize,
-    Deserialize,
-    utoipa::ToSchema,
-    strum::Display,
-    strum::VariantArray,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, Display, VariantArray)]
 #[serde(rename_all = "lowercase")]
 #[strum(serialize_all = "snake_case")]
 pub enum JobState {
@@ -93,7 +81,7 @@ pub struct JobView {
 }
 
 /// An interruption after which no step has been saved yet.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Recovering {
     /// What went wrong.
     pub cause: String,
@@ -104,18 +92,7 @@ pub struct Recovering {
 }
 
 /// The state of a host.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    Serialize,
-    Deserialize,
-    utoipa::ToSchema,
-    strum::Display,
-    strum::VariantArray,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, Display, VariantArray)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum HostState {
@@ -156,28 +133,10 @@ pub struct HostView {
     pub stored_bytes: u64,
 }
 
-/// The hosts that could train, were there no other job.
-pub(crate) fn trainers(state: &State) -> BTreeSet<&HostId> {
-    let trains = |host: &HostEntry| {
-        !host.draining && host.session.as_ref().is_some_and(|session| session.info.threads > 0)
-    };
-    state
-        .hosts
-        .iter()
-        .filter(|(id, host)| trains(host) && !state.register.quarantine().holds(id))
-        .map(|(id, _)| id)
-        .collect()
-}
-
-/// `None` if the job is deleted.
-pub(crate) fn job(
-    id: &JobId,
-    entry: &JobEntry,
-    trainers: &BTreeSet<&HostId>,
-    register: &Register,
-) -> Option<JobView> {
-    let JobEntry { record, live, .. } = entry;
-    let lost = || live.blocked.clone().or_else(|| live.copies.as_ref()?.lost.clone());
+/// `None` if the job is unknown or deleted.
+pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Option<JobView> {
+    let (entry @ JobEntry { record, live }, register) = (state.jobs.get(id)?, &state.register);
+    let lost = || live.blocked.clone().or_else(|| live.copies.as_ref()?.0.lost.clone());
     let (state, reason) = match &record.submission.desired_state {
         DesiredState::Delete => return None,
         DesiredState::Run if !live.is_current && !record.is_done() => {
@@ -204,13 +163,13 @@ pub(crate) fn job(
         state,
         reason,
         stall: live.health.stall.clone().filter(|_| state == JobState::Stalled),
-        saved_step: record.saved_step().max(live.proven_step),
+        saved_step: entry.known_step(),
         is_current: live.is_current && live.proven_step <= record.saved_step(),
         digest: current.map(|saved| saved.digest.clone()),
         generation: record.generation,
         hosts: if record.wants_hosts() { live.grant.clone() } else { Vec::new() },
         latest: live.recent.back().filter(|latest| latest.step == record.saved_step()).cloned(),
-        copies: live.copies.clone(),
+        copies: live.copies.as_ref().map(|(copies, _)| copies.clone()),
         recoveries: live.recoveries.iter().cloned().collect(),
         recovering: live.interruption.as_ref().map(|interruption| Recovering {
             cause: interruption.cause.clone(),
@@ -261,7 +220,9 @@ fn state_of_a_runnable_job(entry: &JobEntry, trainers: &BTreeSet<&HostId>) -> (J
     (state, Some(refusal.map_or(too_few.clone(), |refusal| format!("{too_few}; {refusal}"))))
 }
 
-pub(crate) fn host(id: &HostId, host: &HostEntry, quarantined_for: Option<String>, now: Instant) -> HostView {
+pub(crate) fn host(state: &State, id: &HostId) -> HostView {
+    let (host, quarantined_for, now) =
+        (&state.hosts[id], state.register.quarantine().reason(id), Instant::now());
     let session = host.session.as_ref();
     let job =
         session.and_then(|session| session.generation.as_ref()).map(|(generation, _)| generation.job.clone());

@@ -19,7 +19,7 @@ use tokio::{
 use crate::config::CoordinatorConfig;
 use crate::election::store::{POLL, swap_surely};
 use crate::election::succession::{Renewals, Standby};
-use crate::metastore::{MetaStore, MetaStoreError};
+use crate::metastore::{MetaStore, decode, encode};
 
 const KEY: &str = "leader";
 const RENEWAL: Duration = Duration::from_millis(500);
@@ -34,16 +34,6 @@ pub(crate) struct Lease {
     /// Whether the holder would give way. See [`succession`].
     #[serde(default)]
     is_slow: bool,
-}
-
-impl Lease {
-    fn encode(&self) -> Vec<u8> {
-        serde_json::to_vec(self).expect("plain data always encodes")
-    }
-
-    fn decode(bytes: Option<&[u8]>) -> Option<Self> {
-        serde_json::from_slice(bytes?).ok()
-    }
 }
 
 /// The renewals of the lease, by the leader's own clock.
@@ -83,7 +73,7 @@ pub(crate) async fn win(config: &CoordinatorConfig, term_id: u128, on_rival: imp
             if current != last_change.0 {
                 last_change = (current.clone(), Instant::now());
             }
-            match Lease::decode(current.as_deref()) {
+            match decode::<Lease>(current.as_deref()) {
                 Some(rival) if rival.server_id != mine.server_id && last_change.1.elapsed() < LAPSE => {
                     on_rival(rival.api_url.clone());
                     if rival.is_slow {
@@ -91,7 +81,7 @@ pub(crate) async fn win(config: &CoordinatorConfig, term_id: u128, on_rival: imp
                     }
                 }
                 _ => {
-                    if config.store.swap(KEY, current.as_deref(), Some(&mine.encode())).await == Ok(true) {
+                    if config.store.swap(KEY, current.as_deref(), Some(&encode(&mine))).await == Ok(true) {
                         return mine;
                     }
                 }
@@ -101,22 +91,13 @@ pub(crate) async fn win(config: &CoordinatorConfig, term_id: u128, on_rival: imp
     }
 }
 
-/// Why a server has stopped renewing its lease.
-pub(crate) enum Stopped {
-    Lost(String),
-    /// It is slow, and a standby is not. Once its term has ended, it calls [`give_way`].
-    GivingWay {
-        held: Lease,
-        successor: Lease,
-    },
-}
-
-/// Renews the lease for as long as it can and should.
+/// Renews the lease until it is lost, and says why. A slow server stops sooner, and returns its lease and a standby's, with
+/// which it calls [`give_way`] once its term has ended.
 pub(crate) async fn hold(
     config: &CoordinatorConfig,
     mut lease: Lease,
     tenure: &watch::Sender<Tenure>,
-) -> Stopped {
+) -> Result<(Lease, Lease), String> {
     let (mut renewed_at, mut renewals) = (Instant::now(), Renewals::default());
     let mut last_sent_at = renewed_at;
     loop {
@@ -124,18 +105,16 @@ pub(crate) async fn hold(
         let sent_at = Instant::now();
         renewals.note(sent_at - std::mem::replace(&mut last_sent_at, sent_at));
         let next = Lease { beat: lease.beat + 1, is_slow: renewals.are_late(), ..lease.clone() };
-        match swap_surely(&*config.store, KEY, Some(&lease.encode()), &next.encode(), renewed_at).await {
+        match swap_surely(&*config.store, KEY, Some(&encode(&lease)), &encode(&next), renewed_at).await {
             Ok(true) => (lease, renewed_at) = (next, Instant::now()),
-            Ok(false) => {
-                return Stopped::Lost("another server has the lease, or the store has gone back".into());
-            }
-            Err(error) => return Stopped::Lost(error.to_string()),
+            Ok(false) => return Err("another server has the lease, or the store has gone back".into()),
+            Err(error) => return Err(error.to_string()),
         }
         tenure.send_modify(|tenure| *tenure = Tenure { renewed_at: sent_at, past_lapses: tenure.lapses() });
         if lease.is_slow
             && let Ok(Some(successor)) = timeout(RENEWAL, succession::successor(&*config.store, &lease)).await
         {
-            return Stopped::GivingWay { held: lease, successor };
+            return Ok((lease, successor));
         }
     }
 }
@@ -143,10 +122,10 @@ pub(crate) async fn hold(
 /// Names the `successor` in the lease, which it then takes at once. If that fails, this server runs again like any other.
 pub(crate) async fn give_way(store: &dyn MetaStore, held: &Lease, successor: &Lease) {
     tracing::warn!("no longer leading: this server is slow, and gives way to {}", successor.server_id);
-    let _ = store.swap(KEY, Some(&held.encode()), Some(&successor.encode())).await;
+    let _ = store.swap(KEY, Some(&encode(held)), Some(&encode(successor))).await;
 }
 
-/// Whether the term held the lease at some instant during this call.
-pub(crate) async fn is_held(store: &dyn MetaStore, term_id: u128) -> Result<bool, MetaStoreError> {
-    Ok(Lease::decode(store.get(KEY).await?.as_deref()).is_some_and(|lease| lease.term_id == term_id))
+/// The term that held the lease at some instant during this call, if the store answers.
+pub(crate) async fn holder(store: &dyn MetaStore) -> Option<u128> {
+    Some(decode::<Lease>(store.get(KEY).await.ok()?.as_deref())?.term_id)
 }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::{Lease, RENEWAL};
-use crate::metastore::MetaStore;
+use crate::metastore::{MetaStore, decode, encode};
 
 const KEY: &str = "successor";
 const RENEWALS_JUDGED: usize = 4;
@@ -64,9 +64,8 @@ impl Standby {
         let is_fit = self.prompt.filter(is_prompt).is_some_and(|(since, _)| since.elapsed() >= PROMPT_FOR);
         let offer =
             Offer { term_id: current.term_id, beat: current.beat, successor: is_fit.then(|| mine.clone()) };
-        let new = serde_json::to_vec(&offer).expect("plain data always encodes");
         // Losing the swap to another standby shows as well that the store answers.
-        if store.swap(KEY, old.as_deref(), Some(&new)).await.is_ok() {
+        if store.swap(KEY, old.as_deref(), Some(&encode(&offer))).await.is_ok() {
             let now = Instant::now();
             self.prompt = Some((self.prompt.filter(is_prompt).map_or(now, |(since, _)| since), now));
         }
@@ -75,7 +74,7 @@ impl Standby {
 
 /// The lease that a standby has lately asked for in place of `current`.
 pub(super) async fn successor(store: &dyn MetaStore, current: &Lease) -> Option<Lease> {
-    let offer: Offer = serde_json::from_slice(&store.get(KEY).await.ok()??).ok()?;
+    let offer: Offer = decode(store.get(KEY).await.ok()?.as_deref())?;
     offer
         .successor
         .filter(|_| offer.term_id == current.term_id && offer.beat + OFFER_AGE_MAX_BEATS >= current.beat)

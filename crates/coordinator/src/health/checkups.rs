@@ -19,8 +19,7 @@ use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol::checkup::{self, TEST_BYTES_MAX, Test};
 
 use super::symptoms::{Part, median};
-use crate::term::host::HostEntry;
-use crate::term::{Event, Order, State, Term};
+use crate::term::{Event, HostEntry, Order, State, Term};
 
 const PAUSE: Duration = Duration::from_secs(3);
 const TEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -78,6 +77,22 @@ impl Case {
         }
     }
 
+    /// Takes the hosts back.
+    pub fn close(&self, state: &mut State, well_for_next_time: Duration) {
+        for id in &self.hosts {
+            state.job(&self.job).live.avoid.remove(id);
+            state
+                .hosts
+                .entry(id.clone())
+                .and_modify(|host| host.backoff.healed(Instant::now(), well_for_next_time));
+        }
+        state.order([Order::Announce]);
+    }
+
+    pub fn tolerate(&self, state: &mut State) {
+        state.job(&self.job).live.health.tolerate(Instant::now(), &self.hosts, self.step_with_s);
+    }
+
     fn tried_after(&self) -> Duration {
         Duration::from_secs_f64(TRIED_AFTER_REGROUPS * self.regroup_s)
     }
@@ -93,31 +108,6 @@ impl Case {
         let has_gained = GAIN_MIN * settled.iter().sum::<f64>() / (settled.len() as f64) < self.step_with_s;
         // Another slow host may hide the gain.
         (has_gained || health.suspects.is_empty()).then_some(has_gained)
-    }
-}
-
-/// The end of a case.
-pub(crate) struct Release<'a> {
-    case: &'a Case,
-    why: &'static str,
-    was_no_faster: bool,
-    well_for_next_time: Duration,
-}
-
-impl Release<'_> {
-    pub fn carry_out(self, state: &mut State) {
-        let (Case { job, hosts, step_with_s, .. }, now) = (self.case, Instant::now());
-        if self.was_no_faster {
-            state.job(job).live.health.tolerate(now, hosts, *step_with_s);
-        }
-        for id in hosts {
-            tracing::info!(%job, host = %id, "taken back: {}", self.why);
-            state.job(job).live.avoid.remove(id);
-            if let Some(host) = state.hosts.get_mut(id) {
-                host.backoff.healed(now, self.well_for_next_time);
-            }
-        }
-        state.order([Order::Announce]);
     }
 }
 
@@ -153,14 +143,12 @@ pub(crate) async fn follow(term: &Arc<Term>, case: &Case) {
             continue;
         };
         drop(state);
-        let well_for_next_time =
-            if unwell_at.is_some() { WELL_FOR_AFTER_RELAPSE } else { WELL_FOR_MAX.min(2 * well_for) };
-        term.handle(Event::TakenBack(Release {
-            case,
-            why,
-            was_no_faster: gained == Some(false),
-            well_for_next_time,
-        }));
+        case.hosts.iter().for_each(|host| tracing::info!(job = %case.job, %host, "taken back: {why}"));
+        if gained == Some(false) {
+            term.handle(Event::NoFaster(case));
+        }
+        let next = if unwell_at.is_some() { WELL_FOR_AFTER_RELAPSE } else { WELL_FOR_MAX.min(2 * well_for) };
+        term.handle(Event::TakenBack(case, next));
         return;
     }
 }

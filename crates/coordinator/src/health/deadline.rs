@@ -11,6 +11,7 @@ use trimtab_checkpoint::HostId;
 
 use super::symptoms::Symptom;
 use super::vitals::Work;
+use crate::jobs::restore::name_some;
 
 const USUAL_STEPS_ALLOWED: f64 = 3.0;
 const ALLOWED_MIN_S: f64 = 15.0;
@@ -103,12 +104,11 @@ impl Waiting<'_> {
 }
 
 fn name(hosts: &[&HostId]) -> String {
-    let named = Vec::from_iter(hosts.iter().take(NAMED_HOSTS_MAX).map(|id| id.as_str())).join(", ");
+    let named = name_some(hosts.iter().map(ToString::to_string), NAMED_HOSTS_MAX);
     match hosts.len() {
         0 => "its hosts".into(),
         1 => format!("host {named}"),
-        2..=NAMED_HOSTS_MAX => format!("hosts {named}"),
-        count => format!("hosts {named} and {} more", count - NAMED_HOSTS_MAX),
+        _ => format!("hosts {named}"),
     }
 }
 

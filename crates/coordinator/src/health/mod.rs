@@ -30,7 +30,7 @@ mod verdict;
 mod vitals;
 mod watch;
 
-pub(crate) use checkups::{Case, Release, follow};
+pub(crate) use checkups::{Case, follow};
 pub use deadline::Stall;
 pub(crate) use vitals::Pulses;
 pub(crate) use watch::{JobHealth, leave_out_if_slow, look};

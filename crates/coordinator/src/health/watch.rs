@@ -19,8 +19,7 @@ use super::pace::Pace;
 use super::symptoms::{self, Part, Reading};
 use super::vitals::Work;
 use crate::jobs::schedule::offers;
-use crate::term::job::{Interruption, JobEntry};
-use crate::term::{Order, State, Task};
+use crate::term::{Interruption, JobEntry, Order, State, Task};
 
 /// Regrouping costs this much, and the time to move a host's state at this rate, or else one step.
 const REGROUP_MIN_S: f64 = 4.0;

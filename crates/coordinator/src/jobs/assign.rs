@@ -26,7 +26,7 @@ pub(crate) fn assignments(
     let job = &record.submission.job;
     let members: Arc<[Peer]> = hosts[..size].iter().map(|host| host.peer.clone()).collect();
     let sites: Vec<&str> = hosts.iter().map(|host| host.domain.as_str()).collect();
-    let sources = manifest.iter().flat_map(|it| it.sources(|_| true, |file| inventory.sources(file)));
+    let sources = manifest.iter().flat_map(|it| inventory.chunk_sources(it));
     let (sources, plan) = (Vec::from_iter(sources), SavePlan::new(job, size));
     let hints = owner_hints(&generation.job, trainers, &sources);
     let hint = |chunk| hints.get(&chunk).cloned().unwrap_or_default();

@@ -9,15 +9,13 @@ use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::StepRecord;
 use trimtab_protocol::{self as protocol, CommitAck, Fault};
 
-use crate::api::view;
 use crate::health;
-use crate::jobs::blame::Suspicion;
+use crate::jobs::blame::{Suspicion, Verdict};
 use crate::jobs::generation::{Ending, Generation};
 use crate::jobs::recoveries::push_bounded;
 use crate::jobs::{blame, full_disks, own_code, recoveries};
 use crate::record::Recovery;
-use crate::term::job::{Interruption, JobEntry};
-use crate::term::{Duty, Order, State, Task};
+use crate::term::{Duty, Interruption, JobEntry, Order, State, Task};
 
 /// A job is called stalled once this many generations in a row have failed without saving a step.
 const STALLED_AFTER_GENERATIONS: u32 = 3;
@@ -25,6 +23,7 @@ const STALLED_AFTER_GENERATIONS: u32 = 3;
 const OVER_LIMIT_FORGIVEN_AFTER: Duration = Duration::from_secs(24 * 3600);
 /// A failure of a job's own code is forgotten with the first step that is saved this long after it.
 const STRIKES_FORGIVEN_AFTER: Duration = Duration::from_secs(3600);
+const UNLISTED_PENALTY: Duration = Duration::from_secs(5);
 const RECENT_RECORDS: usize = 128;
 
 /// What to tell the job's owner, and whether it is the end of the job.
@@ -34,7 +33,6 @@ impl State {
     pub fn note_commit(
         &mut self,
         generation: &Generation,
-        previous_step: u64,
         steps: Vec<Arc<StepRecord>>,
         recovery: Option<Recovery>,
     ) {
@@ -46,17 +44,18 @@ impl State {
         let (commit_ack, live) =
             (CommitAck { step, pinned: entry.pinned_steps().collect() }, &mut entry.live);
         live.health.note_commit(now, &steps);
-        (live.failures, live.refusals, live.strikes.kills, live.trail, live.trouble) = Default::default();
+        (live.failures, live.suspicion.refusals, live.strikes.kills, live.trail, live.trouble) =
+            Default::default();
         live.awaits_first_step = false;
         if live.struck_at.take_if(|at| now - *at > STRIKES_FORGIVEN_AFTER).is_some() {
             live.strikes.hosts.clear();
         }
-        live.unconfirmed.take_if(|(unconfirmed_step, _)| *unconfirmed_step <= step);
+        live.suspicion.unconfirmed.take_if(|(unconfirmed_step, _)| *unconfirmed_step <= step);
         if let Some(recovery) = recovery {
             live.interruption = None;
             push_bounded(&mut live.recoveries, recovery, recoveries::REMEMBERED_MAX);
         }
-        if steps[0].step > previous_step + 1 {
+        if live.recent.back().is_some_and(|last| last.step + 1 != steps[0].step) {
             live.recent.clear();
         }
         steps.into_iter().for_each(|record| push_bounded(&mut live.recent, record, RECENT_RECORDS));
@@ -71,6 +70,13 @@ impl State {
         let outcome = match ending {
             Ending::Dismissed => return,
             Ending::Unformed(why) => (why, false),
+            Ending::Unlisted(hosts) => {
+                let why = "it does not say what its disk holds";
+                for host in self.jobs[job].live.grant.clone().into_iter().filter(|id| hosts.contains(id)) {
+                    self.apply(job, Verdict::SetAside { host, penalty: UNLISTED_PENALTY, why: why.into() });
+                }
+                (format!("host {} does not say what its disk holds", hosts[0]), false)
+            }
             Ending::Lost(hosts) => (self.count_losses(job, &hosts), false),
             Ending::Tested(reference) => return self.order([Order::Next(Duty::SetReference(reference))]),
             Ending::Faults(faults) if full_disks::leave_out(self, job, &faults) => {
@@ -131,7 +137,7 @@ impl State {
     /// Like [`Self::judge`], for the faults that a job's own code can cause. `None` if there are none.
     fn judge_own_code(&mut self, id: &JobId, faults: &[(HostId, Fault)]) -> Option<Outcome> {
         let JobEntry { record, live } = &self.jobs[id];
-        let usable = view::trainers(self).into_iter().filter(|host| !live.unsuitable.contains_key(host));
+        let usable = self.trainers().into_iter().filter(|host| !live.unsuitable.contains_key(host));
         let (job, mut strikes) = (&record.submission.job, live.strikes.clone());
         let judgement = own_code::judge(faults, usable.count() > job.min_hosts(), &mut strikes)
             .filter(|_| job.runs_code())?;
@@ -147,7 +153,7 @@ impl State {
         live.strikes = strikes;
         for (_, fault) in faults {
             if let Fault::Disputed { step, .. } = fault {
-                live.unconfirmed = Some((*step, fault.to_string()));
+                live.suspicion.unconfirmed = Some((*step, fault.to_string()));
             }
         }
         if faults.iter().any(|(_, fault)| matches!(fault, Fault::WrongResult(..))) {
@@ -163,22 +169,21 @@ impl State {
         if reported.is_empty() || health::leave_out_if_slow(self, job, &ends) {
             return self.judge(job, &faults, began_at);
         }
-        let hosts = self.jobs[job].live.grant.clone();
-        self.order([Order::Next(Duty::Investigate { hosts, reported, faults, began_at })]);
+        self.order([Order::Next(Duty::Investigate(reported, faults, began_at))]);
     }
 
     /// Carries out the judgement of `blame` and `following` on `faults`.
     pub fn judge(&mut self, job: &JobId, faults: &[(HostId, Fault)], began_at: Instant) {
         let live = &self.jobs[job].live;
         let over_limit_at = live.over_limit_at.filter(|at| at.elapsed() < OVER_LIMIT_FORGIVEN_AFTER);
-        let (unconfirmed, was_over_limit) = (live.unconfirmed.clone(), over_limit_at.is_some());
-        let before = Suspicion { refusals: live.refusals, unconfirmed, was_over_limit };
+        let before = Suspicion { was_over_limit: over_limit_at.is_some(), ..live.suspicion.clone() };
         let offences = |id: &HostId| self.hosts.get(id).map_or(0, |host| host.backoff.offences());
         let judgement = blame::judge(faults, live.grant.len(), offences, before);
         judgement.verdicts.into_iter().for_each(|verdict| self.apply(job, verdict));
-        let (live, after) = (&mut self.job(job).live, judgement.suspicion);
-        (live.refusals, live.unconfirmed) = (after.refusals, after.unconfirmed);
-        live.over_limit_at = after.was_over_limit.then(|| over_limit_at.unwrap_or_else(Instant::now));
+        let live = &mut self.job(job).live;
+        live.suspicion = judgement.suspicion;
+        live.over_limit_at =
+            live.suspicion.was_over_limit.then(|| over_limit_at.unwrap_or_else(Instant::now));
 
         let failure = self.follow_faults(job, faults);
         for (host, _) in faults.iter().filter(|(_, fault)| matches!(fault, Fault::Stuck(_))) {

@@ -76,7 +76,8 @@ impl Driver<'_> {
                 };
                 return Ok(term.handle(Event::Ended(job, Some(&generation), ending)));
             }
-            Duty::Investigate { hosts, reported, faults, began_at } => {
+            Duty::Investigate(reported, faults, began_at) => {
+                let hosts = term.state().jobs[job].live.grant.clone();
                 self.investigation.run(term, &hosts, &reported).await;
                 return Ok(term.handle(Event::Investigated(job, faults, began_at)));
             }
@@ -112,50 +113,54 @@ impl Driver<'_> {
 
     /// Commits the generation's steps until something ends it.
     async fn watch(&mut self, generation: &mut Generation) -> Result<Ending, Deposed> {
-        if generation.is_self_test {
-            return Ok(self.await_self_tests(generation).await);
-        }
         let mut changes = self.term.changes();
         changes.mark_changed();
-        let (mut faults, mut deadline, mut serving) = (Vec::new(), None, 0);
-        loop {
-            tokio::select! {
+        let (mut faults, mut deadline, mut serving, mut tests) = (Vec::new(), None, 0, Vec::new());
+        // A self-test waits for every host, since one that fails at once must not decide for those that are still importing.
+        while !generation.is_self_test || tests.len() + faults.len() < generation.members.len() {
+            let (host, report) = tokio::select! {
                 biased;
-                Some((host, report)) = generation.inbox.recv() => match report {
-                    Report::Prepared { manifest, records_json } => match self.parse(records_json).await {
-                        Ok(records) => {
-                            if !self.commit(generation, manifest, records).await? {
-                                return Ok(Ending::Dismissed);
-                            }
-                        }
-                        Err(error) => return Ok(Ending::Faults(vec![(host, Fault::Refused(error))])),
-                    },
-                    // A wrong result needs no other report, and another ending must not be allowed to hide
-                    // it.
-                    Report::Failed(fault @ Fault::WrongResult(..)) => return Ok(Ending::Faults(vec![(host, fault)])),
-                    Report::Output(lines) => output::log(self.job, &lines),
-                    Report::SelfTested(_) | Report::Vitals(_) => {}
-                    Report::Serving => {
-                        serving += 1;
-                        if serving == generation.members.len() {
-                            self.term.handle(Event::Serving(self.job));
-                        }
-                    }
-                    Report::Failed(fault) => {
-                        faults.push((host, fault));
-                        deadline.get_or_insert(Instant::now() + REPORT_WINDOW);
-                    }
+                Some(message) = generation.inbox.recv() => message,
+                _ = changes.changed() => match generation.reason_to_end(&self.term.state()) {
+                    Some(ending) => return Ok(ending),
+                    None => continue,
                 },
-                _ = changes.changed() => {
-                    if let Some(ending) = generation.reason_to_end(&self.term.state()) {
-                        return Ok(ending);
+                () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => break,
+            };
+            match report {
+                Report::Output(lines) => output::log(self.job, &lines),
+                Report::SelfTested(test) if generation.is_self_test => tests.push((host, test)),
+                Report::Failed(fault) if generation.is_self_test => faults.push((host, fault)),
+                _ if generation.is_self_test => {}
+                Report::Prepared { manifest, records_json } => match self.parse(records_json).await {
+                    Ok(records) => {
+                        if !self.commit(generation, manifest, records).await? {
+                            return Ok(Ending::Dismissed);
+                        }
+                    }
+                    Err(error) => return Ok(Ending::Faults(vec![(host, Fault::Refused(error))])),
+                },
+                // A wrong result needs no other report, and another ending must not be allowed to hide it.
+                Report::Failed(fault @ Fault::WrongResult(..)) => {
+                    return Ok(Ending::Faults(vec![(host, fault)]));
+                }
+                Report::Failed(fault) => {
+                    faults.push((host, fault));
+                    deadline.get_or_insert(Instant::now() + REPORT_WINDOW);
+                }
+                Report::Serving => {
+                    serving += 1;
+                    if serving == generation.members.len() {
+                        self.term.handle(Event::Serving(self.job));
                     }
                 }
-                () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {
-                    return Ok(Ending::Faults(faults));
-                }
+                Report::SelfTested(_) | Report::Vitals(_) => {}
             }
         }
+        if tests.is_empty() {
+            return Ok(Ending::Faults(faults));
+        }
+        Ok(own_code::choose_reference(&tests).map_or_else(Ending::Faults, Ending::Tested))
     }
 
     async fn parse(&self, records_json: Vec<Bytes>) -> Result<Vec<Arc<StepRecord>>, String> {
@@ -164,33 +169,6 @@ impl Driver<'_> {
         }
         let parsed = self.term.config.platform.compute(async move { parse_records(&records_json) }).await;
         parsed.map_err(|crash| crash.to_string())?
-    }
-
-    /// Waits for every host, since one that fails at once must not decide for those that are still importing.
-    async fn await_self_tests(&self, generation: &mut Generation) -> Ending {
-        let mut changes = self.term.changes();
-        changes.mark_changed();
-        let (mut tests, mut faults) = (Vec::new(), Vec::new());
-        while tests.len() + faults.len() < generation.members.len() {
-            tokio::select! {
-                biased;
-                Some((host, report)) = generation.inbox.recv() => match report {
-                    Report::SelfTested(test) => tests.push((host, test)),
-                    Report::Failed(fault) => faults.push((host, fault)),
-                    Report::Output(lines) => output::log(self.job, &lines),
-                    Report::Prepared { .. } | Report::Serving | Report::Vitals(_) => {}
-                },
-                _ = changes.changed() => {
-                    if let Some(ending) = generation.reason_to_end(&self.term.state()) {
-                        return ending;
-                    }
-                }
-            }
-        }
-        if tests.is_empty() {
-            return Ending::Faults(faults);
-        }
-        own_code::choose_reference(&tests).map_or_else(Ending::Faults, Ending::Tested)
     }
 
     /// Commits a step by swapping the job's record. Returns whether the generation continues.
@@ -204,7 +182,7 @@ impl Driver<'_> {
         let record = steps.last().expect("a prepared step has a record").clone();
         let interruption = self.term.state().jobs[self.job].live.interruption.clone();
         let recovery = interruption.map(|interruption| {
-            interruption.ended_by(&record, generation.resumed_step_saved_at, generation.members.len())
+            interruption.ended_by(&record, generation.saved_at, generation.members.len())
         });
         let advance = |now: Option<&JobRecord>| {
             let is_next = |now: &&JobRecord| {
@@ -221,7 +199,7 @@ impl Driver<'_> {
             return Ok(false);
         }
         self.investigation = Investigation::default();
-        self.term.handle(Event::Committed { generation, previous_step, steps, recovery });
+        self.term.handle(Event::Committed(generation, steps, recovery));
         Ok(!self.term.state().jobs[self.job].record.is_done())
     }
 }

@@ -12,9 +12,7 @@ use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol::Fault;
 
-use crate::api::view;
-use crate::term::State;
-use crate::term::job::JobEntry;
+use crate::term::{JobEntry, State};
 
 /// Two sick hosts in a row can be chance.
 const GENERATIONS_TO_CONVICT: u32 = 3;
@@ -122,7 +120,7 @@ impl State {
 
     fn can_do_without_its_trail(&self, job: &JobId) -> bool {
         let JobEntry { record, live } = &self.jobs[job];
-        let untried = view::trainers(self).into_iter().filter(|host| !live.trail.hosts.contains(*host));
+        let untried = self.trainers().into_iter().filter(|host| !live.trail.hosts.contains(*host));
         untried.count() >= record.submission.job.min_hosts()
     }
 

@@ -10,8 +10,7 @@ use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol::Fault;
 
-use crate::term::host::HostEntry;
-use crate::term::{Order, State};
+use crate::term::{HostEntry, Order, State};
 
 /// An abandoned step frees the very room that it had taken, which must not start the job again and again.
 const LEFT_OUT_FOR_MIN: Duration = Duration::from_secs(3);

@@ -5,7 +5,7 @@
 //! - Planning holds no lock and runs on a thread of its own, so no job file can delay the commits of another job.
 //! - Any fault ends it. Unsaved work is dropped and computed again.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use tokio::{sync::mpsc, time::Instant};
 use trimtab_checkpoint::files::{FileId, Kind};
@@ -16,17 +16,13 @@ use trimtab_protocol::{self as protocol, Assignment, Fault, GenerationId, HostIn
 use crate::election::store::Deposed;
 use crate::health::links;
 use crate::jobs::assign::assignments;
-use crate::jobs::blame::Verdict;
 use crate::jobs::ranks::in_rank_order;
 use crate::jobs::restore::{Restored, restore};
 use crate::jobs::schedule::offers;
 use crate::jobs::{records, recoveries};
 use crate::record::JobRecord;
 use crate::register::Change;
-use crate::term::host::HostEntry;
-use crate::term::{Duty, Event, Order, State, Term};
-
-const UNLISTED_PENALTY: Duration = Duration::from_secs(5);
+use crate::term::{Duty, HostEntry, Order, State, Term};
 
 /// Why a generation ended.
 pub(crate) enum Ending {
@@ -34,6 +30,8 @@ pub(crate) enum Ending {
     Dismissed,
     /// It could not be started, for this reason.
     Unformed(String),
+    /// It could not be started, and these hosts did not say what their disks hold.
+    Unlisted(Vec<HostId>),
     Lost(Vec<HostId>),
     Faults(Vec<(HostId, Fault)>),
     /// Its hosts have tested the job's own code, and this is the result to hold all hosts to.
@@ -52,25 +50,20 @@ pub(crate) struct Generation {
     /// Whether its hosts only test the job's own code, because there is no reference to train by yet.
     pub is_self_test: bool,
     /// When the step that it starts from was saved, in Unix seconds.
-    pub resumed_step_saved_at: Option<f64>,
+    pub saved_at: Option<f64>,
 }
 
-/// The hosts of a generation, as they were when it was planned.
-struct Roster {
+/// A generation that has fenced off the older ones, with its hosts as they were when it was planned.
+pub(crate) struct Plan {
+    id: GenerationId,
     grant: Vec<HostId>,
     /// The members by rank, and then the spares that may keep copies, each with the number of its session.
     hosts: Vec<(HostId, u64)>,
     /// By rank.
     trainers: Vec<(HostInfo, Option<LastRank>)>,
     confirm_step: Option<u64>,
-}
-
-/// A generation that has fenced off the older ones, and is ready to start.
-pub(crate) struct Plan {
-    id: GenerationId,
-    roster: Roster,
     assignments: Vec<Assignment>,
-    resumed_step_saved_at: Option<f64>,
+    saved_at: Option<f64>,
 }
 
 impl Plan {
@@ -102,33 +95,32 @@ impl Plan {
         // The unsaved files of fenced generations can never be committed, and may be what fills a disk.
         let unsaved = |file: &&FileId| file.kind != Kind::Submission && file.step > record.saved_step();
         inventory.remove(inventory.files(job).filter(unsaved).collect()).await;
-        let resumed_step_saved_at = recoveries::saved_at(term, job, &restored).await;
-        term.handle(Event::Unlisted(job, &inventory.unanswered));
-        let roster = match Roster::choose(&term.state(), &restored, job) {
-            Ok(roster) => roster,
-            Err(ending) => return Ok(Err(ending)),
-        };
-        let id = GenerationId { job: job.clone(), number };
-        let name = blake3::hash(format!("{} {} {}", term.id, id.job, id.number).as_bytes());
+        let saved_at = recoveries::saved_at(term, job, &restored).await;
+        let name = blake3::hash(format!("{} {job} {number}", term.id).as_bytes());
         let mesh_id = u128::from_le_bytes(*name.as_bytes().first_chunk().expect("a hash has 32 bytes"));
-        let plan = async move {
-            let hosts =
-                Vec::from_iter(roster.hosts.iter().filter_map(|(host, _)| restored.inventory.host(host)));
-            let trainers = Vec::from_iter(roster.trainers.iter().map(|(info, last)| (info, last.as_ref())));
-            let assignments = assignments(&restored, &id, mesh_id, &hosts, &trainers);
-            Self { id, roster, assignments, resumed_step_saved_at }
+        let id = GenerationId { job: job.clone(), number };
+        let plan = match Self::choose_hosts(&term.state(), &restored, id, saved_at) {
+            Ok(plan) => plan,
+            ending => return Ok(ending),
         };
-        let planned = term.config.platform.compute(plan).await;
-        Ok(planned.map_err(|crash| Ending::Unformed(format!("it could not be planned: {crash}"))))
+        let planned = term.config.platform.compute(async move {
+            let hosts = Vec::from_iter(plan.hosts.iter().filter_map(|(id, _)| restored.inventory.host(id)));
+            let trainers = Vec::from_iter(plan.trainers.iter().map(|(info, last)| (info, last.as_ref())));
+            Self { assignments: assignments(&restored, &plan.id, mesh_id, &hosts, &trainers), ..plan }
+        });
+        Ok(planned.await.map_err(|crash| Ending::Unformed(format!("it could not be planned: {crash}"))))
     }
-}
 
-impl Roster {
-    fn choose(state: &State, restored: &Restored, job: &JobId) -> Result<Self, Ending> {
-        let (live, now) = (&state.jobs[job].live, Instant::now());
+    fn choose_hosts(
+        state: &State,
+        restored: &Restored,
+        id: GenerationId,
+        saved_at: Option<f64>,
+    ) -> Result<Self, Ending> {
+        let (live, now) = (&state.jobs[&id.job].live, Instant::now());
         let grant = live.grant.clone();
-        let mut members = in_rank_order(job, &grant, |host| state.hosts.get(host)?.last_rank.as_ref());
-        let confirm_step = live.unconfirmed.as_ref().map(|(step, _)| *step);
+        let mut members = in_rank_order(&id.job, &grant, |host| state.hosts.get(host)?.last_rank.as_ref());
+        let confirm_step = live.suspicion.unconfirmed.as_ref().map(|(step, _)| *step);
         if confirm_step.is_some() && !members.is_empty() {
             // Optimizer updates are not cross-checked, so each must be made by another host than before.
             members.rotate_left(1);
@@ -140,19 +132,15 @@ impl Roster {
         let spares = spares.filter(|offer| !live.full_disks.has(&offer.id));
         hosts.extend(spares.filter_map(|offer| restored.inventory.host(&offer.id)));
         if !complete || hosts.len() < restored.record.submission.job.spec.save.copies {
-            return Err(match restored.inventory.unanswered.first() {
-                Some(host) => Ending::Unformed(format!("host {host} does not say what its disk holds")),
-                None => Ending::Dismissed,
-            });
+            let unlisted = restored.inventory.unanswered.clone();
+            return Err(if unlisted.is_empty() { Ending::Dismissed } else { Ending::Unlisted(unlisted) });
         }
 
-        let trainer = |member| {
-            let host = state.hosts.get(member)?;
-            Some((host.session.as_ref()?.info.clone(), host.last_rank.clone()))
-        };
+        let trainer = |id| Some((state.session(id)?.info.clone(), state.hosts[id].last_rank.clone()));
+        let trainers = members.iter().filter_map(trainer).collect();
         let with_session = |id: &HostId| Some((id.clone(), state.session(id)?.number));
         let hosts = hosts.iter().filter_map(|host| with_session(&host.peer.id)).collect();
-        Ok(Self { grant, hosts, trainers: members.iter().filter_map(trainer).collect(), confirm_step })
+        Ok(Self { id, grant, hosts, trainers, confirm_step, assignments: Vec::new(), saved_at })
     }
 }
 
@@ -182,18 +170,9 @@ impl State {
         sessions.keys().filter(is_lost).cloned().collect()
     }
 
-    pub fn set_aside_unlisted(&mut self, job: &JobId, hosts: &[HostId]) {
-        for host in hosts {
-            if self.jobs[job].live.grant.contains(host) {
-                let why = "it does not say what its disk holds".to_owned();
-                self.apply(job, Verdict::SetAside { host: host.clone(), penalty: UNLISTED_PENALTY, why });
-            }
-        }
-    }
-
     /// Orders the plan's hosts to start, unless they or the job's grant have changed since it was made.
-    pub fn start_generation(&mut self, Plan { id, roster, mut assignments, resumed_step_saved_at }: Plan) {
-        let Roster { grant, hosts, trainers, confirm_step } = roster;
+    pub fn start_generation(&mut self, plan: Plan) {
+        let Plan { id, grant, hosts, trainers, confirm_step, mut assignments, saved_at } = plan;
         let members = Vec::from_iter(trainers.into_iter().map(|(info, _)| info.peer.id));
         let planned_sessions = BTreeMap::from_iter(hosts);
         assignments.iter_mut().for_each(|assignment| assignment.confirm_step = confirm_step);
@@ -225,8 +204,7 @@ impl State {
                 self.order([Order::Tell(member.clone(), protocol::Order::Start(assignment.into()))]);
             }
         }
-        let generation =
-            Generation { id, grant, members, sessions, inbox, is_self_test, resumed_step_saved_at };
+        let generation = Generation { id, grant, members, sessions, inbox, is_self_test, saved_at };
         // The hosts load and compute while the register is published, so that adds no delay.
         self.order([Duty::PublishRegister, Duty::Watch(generation)].map(Order::Next));
     }

@@ -10,9 +10,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use trimtab_checkpoint::{HostId, JobId};
 
-use crate::metastore::{MetaStore, MetaStoreError};
-use crate::term::job::Interruption;
-use crate::term::{State, Term};
+use crate::metastore::{MetaStore, MetaStoreError, decode, encode};
+use crate::term::{Interruption, State, Term};
 
 const KEY: &str = "schedule";
 const POLL: Duration = Duration::from_millis(500);
@@ -53,8 +52,7 @@ impl Handover {
 
 /// Takes up what the last leader left. The jobs must have been loaded.
 pub(crate) async fn load(store: &dyn MetaStore, state: &mut State) -> Result<(), MetaStoreError> {
-    let stored = store.get(KEY).await?.and_then(|bytes| serde_json::from_slice(&bytes).ok());
-    let Handover { jobs, policy, usual_steps } = stored.unwrap_or_default();
+    let Handover { jobs, policy, usual_steps } = decode(store.get(KEY).await?.as_deref()).unwrap_or_default();
     state.policy.restore(policy);
     for (id, Running { hosts, interruption }) in jobs {
         if let Some(entry) = state.jobs.get_mut(&id).filter(|entry| entry.record.wants_hosts()) {
@@ -84,7 +82,5 @@ pub(super) async fn keep(term: &Term) -> Infallible {
 }
 
 async fn write(store: &dyn MetaStore, handover: &Handover) -> Result<bool, MetaStoreError> {
-    let (old, new) =
-        (store.get(KEY).await?, serde_json::to_vec(handover).expect("plain data always encodes"));
-    store.swap(KEY, old.as_deref(), Some(&new)).await
+    store.swap(KEY, store.get(KEY).await?.as_deref(), Some(&encode(handover))).await
 }

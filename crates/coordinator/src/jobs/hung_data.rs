@@ -10,8 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol::data_probe::{Request, ask};
 
-use crate::term::job::Live;
-use crate::term::{Event, State, Term};
+use crate::term::{Event, Live, State, Term};
 
 const WHY: &str = "reading the job's data does not return there; mend its file system";
 /// A probe that takes this long is taken to hang.
@@ -36,7 +35,7 @@ pub(crate) async fn probe(term: &Arc<Term>, job: &JobId, host: &HostId) {
             term.handle(Event::DataUnread(job, host));
         }
     }
-    term.handle(Event::DataProbeEnded { job, host, has_hung });
+    term.handle(Event::DataProbeEnded(job, host, has_hung));
 }
 
 impl Live {

@@ -13,8 +13,7 @@ use crate::election::store::{Deposed, TermStore};
 use crate::jobs::uploads;
 use crate::metastore::MetaStoreError;
 use crate::record::JobRecord;
-use crate::term::job::JobEntry;
-use crate::term::{Event, Term};
+use crate::term::{Event, JobEntry, Term};
 
 const KEY_PREFIX: &str = "jobs/";
 const READS_AT_ONCE: usize = 16;

@@ -15,8 +15,7 @@ use trimtab_job::StepRecord;
 use crate::jobs::generation::Ending;
 use crate::jobs::restore::Restored;
 use crate::record::Recovery;
-use crate::term::job::Interruption;
-use crate::term::{State, Term};
+use crate::term::{Interruption, State, Term};
 
 /// Every commit writes these again, so the store keeps fewer than a leader does.
 pub(super) const STORED_MAX: usize = 8;

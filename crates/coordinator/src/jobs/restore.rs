@@ -43,10 +43,8 @@ pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Resto
     adopt_step(term, id, &inventory).await?;
 
     term.handle(Event::StepsFound(&inventory));
-    let (record, proven) = {
-        let entry = &term.state().jobs[id];
-        (entry.record.clone(), entry.live.proven_step)
-    };
+    let proven = term.state().jobs[id].live.proven_step;
+    let record = term.state().jobs[id].record.clone();
     let loadable = match &record.saved {
         _ if record.submission.desired_state == DesiredState::Delete => Ok(None),
         _ if proven > record.saved_step() => {
@@ -107,8 +105,8 @@ pub(crate) async fn adopt_submission(
 async fn adopt_step(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Result<(), Deposed> {
     let record = term.state().jobs[id].record.clone();
     let Some((file, manifest)) = newest_step(term, id, &record, inventory).await else { return Ok(()) };
-    register::announce_adoption(term, id, inventory.sources(file).into_iter().map(|peer| peer.id).collect())
-        .await?;
+    let holders = inventory.sources(file).into_iter().map(|peer| peer.id).collect();
+    register::announce_adoption(term, id, holders).await?;
     let adopt = |now: Option<&JobRecord>| {
         let mut next = now
             .filter(|now| **now == record && record.submission.desired_state != DesiredState::Delete)?
@@ -176,7 +174,7 @@ async fn loadable(term: &Term, job: &Job, id: &FileId, inventory: &Inventory) ->
     }
     let manifest = prefer_whole_forms(manifest, id, inventory);
     let (mut lost, mut lost_file) = (Vec::new(), None);
-    for source in manifest.sources(|_| true, |file| inventory.sources(file)) {
+    for source in inventory.chunk_sources(&manifest) {
         for extent in source.extents().filter(|extent| inventory.holders(&extent.file).intact.is_empty()) {
             if term.files.fetch_extent(extent).await.is_err() {
                 lost.push(source.index);
@@ -197,10 +195,10 @@ pub(crate) fn prefer_whole_forms(manifest: Manifest, id: &FileId, inventory: &In
 }
 
 /// Reassembles a shard from copies that are each partly damaged, or lists the chunks that are damaged in all.
-pub(crate) async fn salvage(term: &Term, inventory: &Inventory, shard: &Shard) -> Result<File, Vec<u32>> {
-    let (sources, mut parts, mut lost) = (inventory.sources(&shard.file), Vec::<Bytes>::new(), Vec::new());
+pub(crate) async fn salvage(inventory: &Inventory, shard: &Shard) -> Result<File, Vec<u32>> {
+    let (mut parts, mut lost) = (Vec::<Bytes>::new(), Vec::new());
     for chunk in &shard.chunks {
-        match term.files.fetch_part(&shard.file, chunk.range.clone(), chunk.hash, &sources).await {
+        match inventory.fetch_part(&shard.file, chunk.range.clone(), chunk.hash).await {
             Ok(bytes) => parts.push(bytes),
             Err(_) => lost.push(chunk.index),
         }
@@ -221,11 +219,15 @@ pub(crate) fn describe_file(file: &FileId) -> String {
 pub(crate) fn describe_chunks(job: &Job, step: u64, mut lost: Vec<u32>) -> String {
     lost.sort_unstable();
     let chunks = Chunks::of(job);
-    let named: Vec<String> =
-        lost.iter().take(NAMED_CHUNKS_MAX).map(|&chunk| chunks.describe(chunk)).collect();
-    let more = match lost.len() - named.len() {
-        0 => String::new(),
-        count => format!(" and {count} more"),
-    };
-    format!("{}{more} at step {step}", named.join(", "))
+    format!(
+        "{} at step {step}",
+        name_some(lost.iter().map(|&chunk| chunks.describe(chunk)), NAMED_CHUNKS_MAX)
+    )
+}
+
+/// The first `count_max` of `names`, and how many more there are.
+pub(crate) fn name_some(names: impl ExactSizeIterator<Item = String>, count_max: usize) -> String {
+    let (more, named) =
+        (names.len().saturating_sub(count_max), Vec::from_iter(names.take(count_max)).join(", "));
+    if more == 0 { named } else { format!("{named} and {more} more") }
 }

@@ -15,9 +15,7 @@ use trimtab_checkpoint::{HostId, JobId};
 use crate::health::links;
 use crate::policy::{Claim, Grant, Offer};
 use crate::record::JobRecord;
-use crate::term::host::HostEntry;
-use crate::term::job::{JobEntry, Live};
-use crate::term::{Order, State, Task};
+use crate::term::{HostEntry, JobEntry, Live, Order, State, Task};
 
 /// How long a new leader keeps a job's hosts for it while some of them are yet to report.
 const RESERVED_FOR: Duration = Duration::from_secs(15);
@@ -42,7 +40,7 @@ impl State {
 
     pub fn driver_stopped(&mut self, job: &JobId) {
         let live = &mut self.job(job).live;
-        (live.driven, live.failures, live.refusals) = Default::default();
+        (live.driven, live.failures, live.suspicion.refusals) = Default::default();
         self.order([Order::Repair]);
     }
 
@@ -124,16 +122,13 @@ fn move_toward(live: &mut Live, hosts: Vec<HostId>, min_hosts: usize) -> bool {
 
 /// The trusted hosts, and as few of those in backoff as keep a job from stalling for want of hosts.
 pub(crate) fn offers(state: &State, now: Instant) -> Vec<Offer> {
-    let mut ranked: Vec<(Option<Instant>, Offer)> = Vec::new();
-    for (id, host) in state.hosts.iter().filter(|(id, _)| !state.register.quarantine().holds(id)) {
-        if let Some(session) =
-            host.session.as_ref().filter(|session| session.info.threads > 0 && !host.draining)
-        {
-            let (domain, memory_bytes) = (session.info.domain.clone(), session.info.memory_bytes);
-            let offer = Offer { id: id.clone(), domain, memory_bytes, free_bytes: host.free_bytes };
-            ranked.push((host.backoff.active(now).map(|(until, _)| until), offer));
-        }
-    }
+    let rank = |id: &HostId| {
+        let (host, info) = (&state.hosts[id], &state.session(id)?.info);
+        let (domain, memory_bytes) = (info.domain.clone(), info.memory_bytes);
+        let offer = Offer { id: id.clone(), domain, memory_bytes, free_bytes: host.free_bytes };
+        Some((host.backoff.active(now).map(|(until, _)| until), offer))
+    };
+    let mut ranked = Vec::from_iter(state.trainers().into_iter().filter_map(rank));
     let needs = state.jobs.values().filter(|entry| entry.record.wants_hosts()).flat_map(|entry| {
         let job = &entry.record.submission.job;
         [job.min_hosts().max(job.spec.save.copies), entry.live.hosts_needed]

@@ -14,7 +14,7 @@ use trimtab_checkpoint::JobId;
 use trimtab_job::{Job, Upload};
 
 use crate::election::store::swap_surely;
-use crate::metastore::{MetaStore, MetaStoreError};
+use crate::metastore::{MetaStore, MetaStoreError, decode, encode};
 use crate::record::{DesiredState, JobRecord};
 
 fn key(id: &JobId, job: &Job) -> Option<String> {
@@ -27,7 +27,7 @@ pub(super) fn encode_without_code(record: &JobRecord) -> Vec<u8> {
     if record.submission.job.upload.is_some() {
         Arc::make_mut(&mut record.submission.job).upload = None;
     }
-    serde_json::to_vec(&record).expect("plain data always encodes")
+    encode(&record)
 }
 
 /// Completes a record that was read from the store. `None` if its code is missing or damaged.
@@ -41,7 +41,7 @@ pub(super) async fn attach(
         // The leader that deleted the job may have died before it had removed the code.
         return remove(store, id, &record.submission.job).await.map(|()| Some(record));
     }
-    let upload = store.get(&key).await?.and_then(|bytes| serde_json::from_slice::<Upload>(&bytes).ok());
+    let upload = decode::<Upload>(store.get(&key).await?.as_deref());
     let Ok(job) = Job::clone(&record.submission.job).with_upload(upload) else { return Ok(None) };
     record.submission.job = Arc::new(job);
     Ok(Some(record))
@@ -50,7 +50,7 @@ pub(super) async fn attach(
 /// Stores the job's code, if it has any. Says whether the store now holds it.
 pub(super) async fn put(store: &dyn MetaStore, id: &JobId, job: &Job) -> Result<bool, MetaStoreError> {
     let (Some(key), Some(upload)) = (key(id, job), &job.upload) else { return Ok(true) };
-    let bytes = serde_json::to_vec(upload).expect("plain data always encodes");
+    let bytes = encode(upload);
     // One request has room for one copy of the largest code, so whatever is there goes first.
     match store.get(&key).await? {
         Some(old) if old == bytes => return Ok(true),

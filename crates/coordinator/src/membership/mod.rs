@@ -24,9 +24,8 @@ use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::{Greeting, Hello, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, send_with_beats};
 
 use crate::election::store::{Deposed, TermStore};
-use crate::metastore::MetaStoreError;
-use crate::term::host::{HostEntry, Session};
-use crate::term::{Event, State, Term};
+use crate::metastore::{MetaStoreError, decode, encode};
+use crate::term::{Event, HostEntry, Session, State, Term};
 
 const KEY: &str = "hosts";
 /// A new leader stops waiting for hosts once none has connected for this long.
@@ -79,7 +78,7 @@ async fn serve_host(term: Arc<Term>, number: u64, connection: Connection) {
         () = listen => {}
     }
     tracing::info!(host = %id, "lost");
-    term.handle(Event::Left { host: &id, session: number, heard_at });
+    term.handle(Event::Left(&id, number, heard_at));
 }
 
 fn greet(term: &Term, numerics: u32, peer: &Peer) -> Greeting {
@@ -138,9 +137,7 @@ enum Listed {
 /// Reads the store's record into `state`.
 pub(crate) async fn load(store: &TermStore, state: &mut State) -> Result<(), MetaStoreError> {
     let stored = store.inner.get(KEY).await?;
-    let listing: Listing =
-        stored.as_ref().and_then(|bytes| serde_json::from_slice(bytes).ok()).unwrap_or_default();
-    for (id, listed) in listing {
+    for (id, listed) in decode::<Listing>(stored.as_deref()).unwrap_or_default() {
         match listed {
             Listed::Draining(draining) => {
                 drop(state.hosts.insert(id, HostEntry { draining, ..HostEntry::default() }))
@@ -177,7 +174,7 @@ pub(crate) async fn store(term: &Arc<Term>) -> Result<(), Deposed> {
     let write = tokio::spawn(async move {
         let mut stored = term.store.lock(KEY).await;
         let listing = term.state().listing();
-        let new = serde_json::to_vec(&listing).expect("plain data always encodes");
+        let new = encode(&listing);
         if stored.last_seen().map_or(listing.is_empty(), |stored| stored == new) {
             return Ok(());
         }

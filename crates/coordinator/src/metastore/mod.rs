@@ -11,6 +11,7 @@ mod embedded;
 mod etcd;
 
 use async_trait::async_trait;
+use serde::{Serialize, de::DeserializeOwned};
 
 pub use embedded::Embedded;
 pub use etcd::{Etcd, EtcdMember, EtcdSetupError, EtcdTls, MemberInfo};
@@ -34,6 +35,16 @@ pub trait MetaStore: Send + Sync + 'static {
         expected: Option<&[u8]>,
         new: Option<&[u8]>,
     ) -> Result<bool, MetaStoreError>;
+}
+
+/// The coordinator's records are JSON.
+pub(crate) fn encode(record: &impl Serialize) -> Entry {
+    serde_json::to_vec(record).expect("plain data always encodes")
+}
+
+/// A record that cannot be read counts as lost.
+pub(crate) fn decode<Record: DeserializeOwned>(entry: Option<&[u8]>) -> Option<Record> {
+    serde_json::from_slice(entry?).ok()
 }
 
 /// The store did not answer. A swap that fails this way may have been applied, or may still be. Read the key

@@ -10,9 +10,7 @@ use super::revision::Revision;
 use super::staleness::Snapshot;
 use super::{Account, Finding, JobRecords};
 use crate::inventory::Inventory;
-use crate::term::host::HostEntry;
-use crate::term::job::JobEntry;
-use crate::term::{Order, State};
+use crate::term::{HostEntry, JobEntry, Order, State};
 
 /// A change of the register in memory. It is safe only once [`super::publish`] has returned.
 pub(crate) enum Change<'a> {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::files::{File, Kind};
 use trimtab_checkpoint::{HostId, JobId};
 
+use crate::metastore::encode;
 use crate::register::accounts::Accounts;
 use crate::register::job_list::{JobList, Run};
 use crate::register::quarantine::Quarantine;
@@ -49,7 +50,6 @@ impl Revision {
     }
 
     pub fn to_file(&self) -> File {
-        let bytes = serde_json::to_vec(self).expect("plain data always encodes");
-        File::new(register_id(), self.number, 0, Kind::Register, bytes.into())
+        File::new(register_id(), self.number, 0, Kind::Register, encode(self).into())
     }
 }

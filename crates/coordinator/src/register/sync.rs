@@ -16,7 +16,7 @@ use tokio::{
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::election::store::{Deposed, POLL, TermStore};
-use crate::metastore::{MetaStore, MetaStoreError};
+use crate::metastore::{MetaStore, MetaStoreError, decode, encode};
 use crate::register::revision::Revision;
 use crate::register::{Change, Memory, Register};
 use crate::term::{Event, State, Term};
@@ -35,21 +35,10 @@ struct Stored {
     is_rewound: bool,
 }
 
-impl Stored {
-    fn encode(&self) -> Vec<u8> {
-        serde_json::to_vec(self).expect("plain data always encodes")
-    }
-
-    /// A record that cannot be read counts as lost.
-    fn decode(bytes: Option<&[u8]>) -> Self {
-        bytes.and_then(|bytes| serde_json::from_slice(bytes).ok()).unwrap_or_default()
-    }
-}
-
 /// Reads the store's record into `state`.
 pub(crate) async fn load(store: &TermStore, state: &mut State) -> Result<(), MetaStoreError> {
     let bytes = store.inner.get(KEY).await?;
-    let Stored { revision, is_rewound } = Stored::decode(bytes.as_deref());
+    let Stored { revision, is_rewound } = decode(bytes.as_deref()).unwrap_or_default();
     state.register.adopt(revision);
     state.register.is_rewound = is_rewound;
     state.add_hosts_of_revision();
@@ -63,7 +52,7 @@ pub(crate) async fn load(store: &TermStore, state: &mut State) -> Result<(), Met
 pub(crate) async fn observe(store: &dyn MetaStore, memory: &Memory) -> Infallible {
     loop {
         if let Ok(bytes) = store.get(KEY).await {
-            remember(memory, &Stored::decode(bytes.as_deref()).revision);
+            remember(memory, &decode::<Stored>(bytes.as_deref()).unwrap_or_default().revision);
         }
         sleep(OBSERVE_EVERY).await;
     }
@@ -120,7 +109,7 @@ async fn write(term: &Arc<Term>, safe: oneshot::Sender<()>) -> Result<(), Depose
             *news,
         )
     };
-    let is_stored = stored.last_seen() == Some(&next.encode());
+    let is_stored = stored.last_seen() == Some(&encode(&next));
     if !has_quorum || is_stored && is_spread {
         term.handle(Event::Register(Change::Published { news, was_written: false }));
         let _ = safe.send(());
@@ -128,7 +117,7 @@ async fn write(term: &Arc<Term>, safe: oneshot::Sender<()>) -> Result<(), Depose
     }
     if !is_stored {
         next.revision.number += 1;
-        stored.swap(next.encode()).await?;
+        stored.swap(encode(&next)).await?;
     }
     let file = next.revision.to_file();
     remember(&term.state().register.memory, &next.revision);

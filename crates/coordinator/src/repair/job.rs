@@ -7,12 +7,11 @@ use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::saved::{Manifest, Shard};
 
-use super::{Snapshot, whole_forms};
+use super::Snapshot;
 use crate::inventory::Inventory;
 use crate::jobs::restore::{describe_chunks, describe_file};
 use crate::repair::needs::{Manifests, Needs, Wanted};
-use crate::term::job::Copies;
-use crate::term::{Event, Term};
+use crate::term::{Copies, Event, Term};
 
 /// The files that name all others of a job.
 pub(super) struct JobFiles {
@@ -21,7 +20,7 @@ pub(super) struct JobFiles {
     pub submission: File,
     manifests: Manifests,
     /// Of the newest step.
-    whole_forms: Vec<Shard>,
+    pub whole_forms: Vec<Shard>,
 }
 
 pub(super) struct JobRepair<'a> {
@@ -36,16 +35,6 @@ impl JobFiles {
         let newest = manifests.first().and_then(|(id, manifest)| Some(manifest.as_ref()?.whole_forms(id)));
         let submission = snapshot.record.submission.to_file(&id);
         Self { submission, id, snapshot, manifests, whole_forms: newest.unwrap_or_default() }
-    }
-
-    /// Does nothing unless the job is at rest, and its newest step has a gradient log.
-    pub async fn store_whole_forms(&self, term: &Term, inventory: &Inventory) {
-        let record = &self.snapshot.record;
-        if let Some(manifest) =
-            self.newest().filter(|_| !self.whole_forms.is_empty() && !record.wants_hosts())
-        {
-            whole_forms::store(term, inventory, &record.submission.job, manifest, &self.whole_forms).await;
-        }
     }
 
     pub fn copies(&self) -> usize {
@@ -87,7 +76,7 @@ impl<'a> JobRepair<'a> {
         let domain_of = |id: &_| Some(inventory.host(id)?.domain.as_str());
         let copies = Copies::count(self.files.copies(), &holder_sets, domain_of, self.lost(inventory));
         let is_safe = copies.files_short == 0 && term.state().jobs[&self.files.id].live.is_current;
-        term.handle(Event::Counted(&self.files.id, copies, holder_sets));
+        term.handle(Event::Counted(&self.files.id, (copies, holder_sets)));
         is_safe
     }
 
@@ -120,10 +109,7 @@ impl<'a> JobRepair<'a> {
         inventory: &'b Inventory,
     ) -> impl Iterator<Item = &'b FileId> {
         let id = &self.files.id;
-        let known_step = {
-            let entry = &term.state().jobs[id];
-            entry.live.proven_step.max(entry.record.saved_step())
-        };
+        let known_step = term.state().jobs[id].known_step();
         let in_doubt = inventory.files(id).filter(move |file| self.needs.is_in_doubt(file, known_step));
         self.short().map(|(wanted, _)| wanted.file).chain(in_doubt)
     }

@@ -12,7 +12,7 @@ mod needs;
 mod queue;
 mod spread;
 mod spread_plan;
-pub(crate) mod sweep;
+mod sweep;
 pub(crate) mod whole_forms;
 
 use std::{
@@ -32,16 +32,14 @@ use crate::election::store::Deposed;
 use crate::inventory::Inventory;
 use crate::jobs::records::confirm_last_writes;
 use crate::jobs::restore::{adopt_submission, read_manifest, restore};
-use crate::record::{DesiredState, JobRecord};
+use crate::record::{DesiredState, JobRecord, Saved};
 use crate::register::register_id;
 use crate::register::upkeep;
 use crate::repair::job::{JobFiles, JobRepair};
 use crate::repair::needs::Manifests;
 use crate::repair::queue::RepairQueue;
 use crate::repair::spread::Spread;
-use crate::repair::sweep::{ImportLock, Sweep};
-use crate::term::job::{JobEntry, Pin};
-use crate::term::{Event, Term};
+use crate::term::{Event, JobEntry, Pin, Term};
 
 const PASS_EVERY: Duration = Duration::from_secs(10);
 const PASS_EVERY_WHILE_UNSAFE: Duration = Duration::from_secs(1);
@@ -96,7 +94,6 @@ fn is_about_to_save(JobEntry { record, live }: &JobEntry, age: Duration) -> bool
 
 pub(crate) struct Repairer {
     term: Arc<Term>,
-    imports: ImportLock,
     /// The manifests that the last pass read. They never change.
     manifests: BTreeMap<FileId, Arc<Manifest>>,
     /// Each job's saved step, and when it was first seen to be that.
@@ -105,14 +102,8 @@ pub(crate) struct Repairer {
 }
 
 impl Repairer {
-    pub fn new(term: Arc<Term>, imports: ImportLock) -> Self {
-        Self {
-            term,
-            imports,
-            manifests: BTreeMap::new(),
-            seen: BTreeMap::new(),
-            queue: RepairQueue::default(),
-        }
+    pub fn new(term: Arc<Term>) -> Self {
+        Self { term, manifests: BTreeMap::new(), seen: BTreeMap::new(), queue: RepairQueue::default() }
     }
 
     /// Moves the store forward to whatever the disks prove.
@@ -177,12 +168,12 @@ impl Repairer {
     async fn pass(&mut self) -> Result<Outlook, Deposed> {
         confirm_last_writes(&self.term).await?;
         let (snapshots, mut drained) = self.snapshot();
-        let (term, imports) = (self.term.clone(), self.imports.clone());
-        let sweep = Sweep::begin(&term, &imports);
+        let term = self.term.clone();
+        let no_import = term.imports.try_write().ok().filter(|_| !term.state().register.imports().is_empty());
         let inventory = term.inventory(None).await;
         self.catch_up(&inventory).await?;
-        if let Some(sweep) = sweep {
-            sweep.finish(&inventory).await?;
+        if let Some(_no_import) = no_import {
+            sweep::sweep(&term, &inventory).await?;
         }
         upkeep::refresh(&self.term, &inventory).await?;
 
@@ -203,7 +194,7 @@ impl Repairer {
         jobs.iter().for_each(|job| job.publish_if_short(&term, &inventory));
         // First, since the copies may need the space, and a job that has lost a host is writing new steps beside the old.
         inventory.remove(jobs.iter().flat_map(|job| job.garbage(&inventory)).collect()).await;
-        let is_finished = self.queue.run(&term, &mut jobs, &inventory).await;
+        let is_finished = self.queue.run(&mut jobs, &inventory).await;
         for job in &jobs {
             all_safe &= job.publish(&term, &inventory);
             for peer in job.needing_every_copy(&term, &inventory).flat_map(|file| inventory.sources(file)) {
@@ -213,7 +204,7 @@ impl Repairer {
         let spread = is_finished.then(|| Spread::plan(&term, &jobs, &inventory));
         drop(jobs);
         for job in files.iter().filter(|_| is_finished) {
-            job.store_whole_forms(&term, &inventory).await;
+            whole_forms::store(&term, &inventory, job).await;
         }
         drop(files);
         term.handle(Event::Repaired(&drained));
@@ -277,34 +268,23 @@ impl Repairer {
     ) -> Manifests {
         let newest =
             record.saved.as_ref().filter(|_| record.submission.desired_state != DesiredState::Delete);
-        let mut manifests: Vec<_> = newest.map(|saved| (saved.manifest.clone(), None)).into_iter().collect();
-        let mut next = 0;
-        while let Some((id, _)) = manifests.get(next) {
-            let id = id.clone();
-            let manifest = match known.remove(&id) {
-                Some(manifest) => Some(manifest),
-                // Only the state of an earlier step matters, and keeping its lists would take quadratic
-                // memory.
-                None => read_manifest(inventory, &id).await.ok().map(|manifest| match next {
-                    0 => Arc::new(manifest),
-                    _ => Arc::new(Manifest {
-                        records: Vec::new(),
-                        drops: Vec::new(),
-                        kept: Vec::new(),
-                        contributors: Default::default(),
-                        ..manifest
-                    }),
-                }),
+        let Some(Saved { manifest: id, .. }) = newest else { return Vec::new() };
+        let newest = match known.remove(id) {
+            None => read_manifest(inventory, id).await.ok().map(Arc::new),
+            known => known,
+        };
+        let mut manifests = vec![(id.clone(), newest.clone())];
+        for id in newest.iter().flat_map(|newest| newest.earlier()) {
+            // Only the state of an earlier step matters, and keeping its lists would take quadratic memory.
+            let (records, drops, kept, contributors) = Default::default();
+            let slim = |manifest| Arc::new(Manifest { records, drops, kept, contributors, ..manifest });
+            let manifest = match known.remove(id) {
+                None => read_manifest(inventory, id).await.ok().map(slim),
+                known => known,
             };
-            if let Some(manifest) = manifest {
-                if next == 0 {
-                    manifests.extend(manifest.earlier().map(|earlier| (earlier.clone(), None)));
-                }
-                self.manifests.insert(id, manifest.clone());
-                manifests[next].1 = Some(manifest);
-            }
-            next += 1;
+            manifests.push((id.clone(), manifest));
         }
+        self.manifests.extend(manifests.iter().filter_map(|(id, read)| Some((id.clone(), read.clone()?))));
         manifests
     }
 }

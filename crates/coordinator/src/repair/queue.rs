@@ -16,7 +16,6 @@ use trimtab_checkpoint::files::{FileId, Kind};
 use super::job::JobRepair;
 use crate::inventory::Inventory;
 use crate::jobs::restore::salvage;
-use crate::term::Term;
 
 const REPAIRS_AT_ONCE: usize = 8;
 /// No copy is begun after this long. The next pass goes on at once, and puts first whatever has been lost meanwhile.
@@ -34,10 +33,9 @@ pub(super) struct RepairQueue {
 
 impl RepairQueue {
     /// Makes copies, and notes the new holders in `jobs`. Says whether it came to every file.
-    pub async fn run(&mut self, term: &Term, jobs: &mut [JobRepair<'_>], inventory: &Inventory) -> bool {
+    pub async fn run(&mut self, jobs: &mut [JobRepair<'_>], inventory: &Inventory) -> bool {
         let deadline = Instant::now() + COPYING_TIME;
-        let repairs =
-            self.in_order(jobs).into_iter().map(|twins| repair(term, jobs, twins, inventory, deadline));
+        let repairs = self.in_order(jobs).into_iter().map(|twins| repair(jobs, twins, inventory, deadline));
         let outcomes: Vec<_> =
             stream::iter(Vec::from_iter(repairs)).buffer_unordered(REPAIRS_AT_ONCE).collect().await;
         self.failed.clear();
@@ -84,7 +82,6 @@ impl RepairQueue {
 
 /// The holders of each of `twins` afterwards, or `None` where there was no time left to try.
 async fn repair(
-    term: &Term,
     jobs: &[JobRepair<'_>],
     twins: Vec<Place>,
     inventory: &Inventory,
@@ -101,7 +98,7 @@ async fn repair(
             continue;
         }
         let content = match wanted.shard {
-            Some(shard) if has_none(wanted.file) => salvage(term, inventory, shard).await.ok(),
+            Some(shard) if has_none(wanted.file) => salvage(inventory, shard).await.ok(),
             _ => (wanted.file == files.submission.id()).then(|| files.submission.clone()),
         };
         let twin = first.as_ref().map(|(twin, holders)| (*twin, &holders[..]));

@@ -6,7 +6,7 @@
 //!   already can leave a file one copy short, until the next pass.
 //! - The names that forks give to one content move together, and stay links.
 
-use std::{collections::BTreeMap, future::poll_fn, pin::pin, task::Poll};
+use std::collections::BTreeMap;
 
 use futures::{StreamExt, stream};
 use trimtab_checkpoint::files::FileId;
@@ -14,7 +14,6 @@ use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::history;
 
 use super::job::JobRepair;
-use crate::election;
 use crate::inventory::Inventory;
 use crate::repair::spread_plan::{Content, Move, Site, plan};
 use crate::term::Term;
@@ -108,12 +107,10 @@ impl Spread {
                 }
             }
         }
-        if election::is_held(&*term.config.store, term.id).await != Ok(true) || is_in_use() {
+        if !term.holds_lease().await || is_in_use() {
             return false;
         }
-        let mut removal = pin!(inventory.remove_where(names.iter().collect(), |host, _| host == from));
-        poll_fn(|context| if term.has_lapsed() { Poll::Ready(()) } else { removal.as_mut().poll(context) })
-            .await;
+        term.unless_lapsed(inventory.remove_where(names.iter().collect(), |host, _| host == from)).await;
         true
     }
 }

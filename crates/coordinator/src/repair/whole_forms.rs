@@ -8,24 +8,22 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use trimtab_checkpoint::files::{FileId, Source};
-use trimtab_checkpoint::saved::{Manifest, Shard};
-use trimtab_job::Job;
+use trimtab_checkpoint::saved::Shard;
 use trimtab_protocol::replay::encode_job;
 
+use super::job::JobFiles;
 use crate::inventory::Inventory;
 use crate::term::Term;
 
 const CHUNKS_AT_ONCE: usize = 16;
 
-/// Gives each of the `forms` of `manifest` its copies, for as long as the job stays at rest.
-pub(super) async fn store(
-    term: &Term,
-    inventory: &Inventory,
-    job: &Job,
-    manifest: &Manifest,
-    forms: &[Shard],
-) {
-    let (encoded_job, copies) = (encode_job(job), job.spec.save.copies);
+/// Gives each whole form of the job's newest step its copies, for as long as the job stays at rest.
+pub(super) async fn store(term: &Term, inventory: &Inventory, files: &JobFiles) {
+    let (record, forms) = (&files.snapshot.record, &files.whole_forms);
+    let Some(manifest) = files.newest().filter(|_| !forms.is_empty() && !record.wants_hosts()) else {
+        return;
+    };
+    let (encoded_job, copies) = (encode_job(&record.submission.job), files.copies());
     let store = async |(Shard { file, .. }, source): (&Shard, Source)| {
         if term.state().jobs[&file.job].record.wants_hosts() {
             return;
@@ -36,10 +34,7 @@ pub(super) async fn store(
             inventory.replicate(file, None, copies).await;
         }
     };
-    let logged = manifest
-        .sources(|_| true, |file| inventory.sources(file))
-        .into_iter()
-        .filter(|it| !it.log.is_empty());
+    let logged = inventory.chunk_sources(manifest).into_iter().filter(|it| !it.log.is_empty());
     stream::iter(Vec::from_iter(forms.iter().zip(logged).map(store))).buffered(CHUNKS_AT_ONCE).count().await;
 }
 

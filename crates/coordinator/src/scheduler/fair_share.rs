@@ -10,16 +10,16 @@ use trimtab_job::Job;
 use trimtab_job::placement::footprint;
 
 use crate::policy::{Claim, Grant, Offer, Policy};
-use crate::scheduler::{self as schedule, Room, Scheduler};
+use crate::scheduler::{self as schedule, History, Room};
 
-/// Sizing a job takes time in proportion to its layers, under the leader's lock. So one decision sizes queued jobs with at
+/// Sizing a job takes time in proportion to its layers, while no other event is handled. So one decision sizes queued jobs with at
 /// most this many between them. The others keep their last size, or wait, until a later decision.
 const LAYERS_SIZED_MAX: usize = 4096;
 
 /// Fair share between users, with priorities, backfill and preemption.
 #[derive(Default)]
 pub struct FairShare {
-    scheduler: Scheduler,
+    history: History,
     /// The hosts' memory sizes, largest first.
     memories: Vec<u64>,
     sizes: BTreeMap<JobId, Size>,
@@ -88,27 +88,22 @@ impl Policy for FairShare {
             claims.iter().map(|claim| index(claim, &self.sizes[&claim.id], &indices)).collect();
         let hosts: Vec<_> = offers.iter().map(host).collect();
 
-        let grants = claims.iter().zip(self.scheduler.decide(now, &indexed, &hosts)).map(|(claim, grant)| {
+        let grants = schedule::decide(&mut self.history, now, &indexed, &hosts);
+        let grants = claims.iter().zip(grants).map(|(claim, grant)| {
             let hosts = grant.hosts.iter().map(|&host| offers[host].id.clone()).collect();
-            let reason = grant.reason.map(|reason| reason.to_string());
-            (
-                claim.id.clone(),
-                Grant {
-                    hosts,
-                    min_hosts: self.sizes[&claim.id].min_hosts,
-                    reason: reason.or_else(|| too_small_for_its_hosts(&claim.job)),
-                },
-            )
+            let reason =
+                grant.reason.map(|it| it.to_string()).or_else(|| too_small_for_its_hosts(&claim.job));
+            (claim.id.clone(), Grant { hosts, min_hosts: self.sizes[&claim.id].min_hosts, reason })
         });
         grants.collect()
     }
 
     fn snapshot(&self) -> serde_json::Value {
-        serde_json::to_value(self.scheduler.usage()).expect("plain data always encodes")
+        serde_json::to_value(&self.history.accounts).expect("plain data always encodes")
     }
 
     fn restore(&mut self, snapshot: serde_json::Value) {
-        self.scheduler = Scheduler::resuming(serde_json::from_value(snapshot).unwrap_or_default());
+        self.history.accounts = serde_json::from_value(snapshot).unwrap_or_default();
     }
 }
 
@@ -116,14 +111,10 @@ impl FairShare {
     fn update_sizes(&mut self, claims: &[Claim], offers: &[Offer]) {
         let mut memories: Vec<u64> = offers.iter().map(|offer| offer.memory_bytes).collect();
         memories.sort_unstable_by(|one, other| other.cmp(one));
-        let mut known = std::mem::take(&mut self.sizes);
-        for claim in claims {
-            let size = known.remove(&claim.id).filter(|size| Arc::ptr_eq(&size.job, &claim.job));
-            let is_stale = memories != self.memories;
-            self.sizes.extend(
-                size.map(|size| (claim.id.clone(), Size { is_stale: size.is_stale || is_stale, ..size })),
-            );
-        }
+        let jobs = BTreeMap::from_iter(claims.iter().map(|claim| (&claim.id, &claim.job)));
+        self.sizes.retain(|id, size| jobs.get(id).is_some_and(|job| Arc::ptr_eq(&size.job, job)));
+        let have_changed = memories != self.memories;
+        self.sizes.values_mut().for_each(|size| size.is_stale |= have_changed);
         self.memories = memories;
 
         let layers = |claim: &Claim| if claim.held.is_empty() { claim.job.spec.model.layers } else { 0 };

@@ -24,16 +24,13 @@ const SETTLE_MAX: Duration = Duration::from_secs(1800);
 #[derive(Clone, Debug, Default)]
 pub(super) struct History {
     now: Duration,
-    accounts: BTreeMap<String, Account>,
+    /// Each user's recent use, which decides whose turn it is. The next leader takes it up.
+    pub accounts: BTreeMap<String, Account>,
     tenures: BTreeMap<String, Tenure>,
 }
 
-/// Each user's recent use of the pool.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Usage(BTreeMap<String, Account>);
-
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-struct Account {
+pub(super) struct Account {
     used_host_seconds: f64,
     /// The usage charged for each second, in hosts. It is 0 while the user's first job waits.
     charge_hosts: f64,
@@ -50,14 +47,6 @@ struct Tenure {
 }
 
 impl History {
-    pub(super) fn resuming(Usage(accounts): Usage) -> Self {
-        Self { accounts, ..Self::default() }
-    }
-
-    pub(super) fn usage(&self) -> Usage {
-        Usage(self.accounts.clone())
-    }
-
     pub(super) fn observe(&mut self, now: Duration, claims: &[Claim]) {
         let seconds = now.saturating_sub(self.now).as_secs_f64();
         self.now = now;

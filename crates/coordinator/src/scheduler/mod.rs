@@ -20,7 +20,6 @@ mod tests;
 use std::time::Duration;
 
 use self::history::History;
-pub(crate) use self::history::Usage;
 pub(crate) use self::reason::Reason;
 
 /// A host that can take work.
@@ -88,29 +87,11 @@ pub(crate) struct Grant {
     pub reason: Option<Reason>,
 }
 
-/// The scheduler, with the history that it carries from one round to the next.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Scheduler {
-    history: History,
-}
-
-impl Scheduler {
-    /// A scheduler that carries on from another's [`Scheduler::usage`].
-    pub fn resuming(usage: Usage) -> Self {
-        Self { history: History::resuming(usage) }
-    }
-
-    /// Each user's recent use, which decides whose turn it is.
-    pub fn usage(&self) -> Usage {
-        self.history.usage()
-    }
-
-    /// Returns one grant for each claim. `claims` must be oldest first, and `now` must never decrease.
-    pub fn decide(&mut self, now: Duration, claims: &[Claim], hosts: &[Host]) -> Vec<Grant> {
-        self.history.observe(now, claims);
-        let shares = shares::divide(claims, hosts, &self.history);
-        let grants = moves::toward(&shares, claims, hosts, &self.history);
-        self.history.record(claims, &shares, &grants, hosts.len());
-        grants
-    }
+/// Returns one grant for each claim. `claims` must be oldest first, and `now` must never decrease.
+fn decide(history: &mut History, now: Duration, claims: &[Claim], hosts: &[Host]) -> Vec<Grant> {
+    history.observe(now, claims);
+    let shares = shares::divide(claims, hosts, history);
+    let grants = moves::toward(&shares, claims, hosts, history);
+    history.record(claims, &shares, &grants, hosts.len());
+    grants
 }

@@ -2,8 +2,9 @@
 //!
 //! Invariant: once a term has begun, [`State::handle`] is the only way in. It does no I/O and never waits.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak, atomic::AtomicU64};
+use std::time::Duration;
 
 use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
@@ -12,26 +13,20 @@ use trimtab_protocol::vitals::FromHost;
 use trimtab_protocol::{Fault, LastRank};
 
 use crate::election::LAPSE;
-use crate::health::{self, Release, links};
+use crate::health::{self, Case, links};
 use crate::inventory::Inventory;
 use crate::jobs::generation::{Ending, Generation, Plan};
 use crate::record::{JobRecord, Recovery};
 use crate::register::{self, CachedSuspects};
-use crate::term::State;
-use crate::term::host::Session;
-use crate::term::job::Copies;
-use crate::term::order::Order;
+use crate::term::{Copies, HolderSets, Order, Session, State};
 
 /// Something that one of the leader's tasks has seen or done.
 pub(crate) enum Event<'a> {
     // From the hosts' connections.
     Joined(Box<Session>, Option<LastRank>),
     Heard(&'a HostId, FromHost),
-    Left {
-        host: &'a HostId,
-        session: u64,
-        heard_at: Instant,
-    },
+    /// The session with this number has ended, and its host was last heard at this time.
+    Left(&'a HostId, u64, Instant),
 
     // From timers.
     /// The grants may be out of date.
@@ -48,18 +43,11 @@ pub(crate) enum Event<'a> {
     Register(register::Change<'a>),
 
     // From a job's driver, in the order of a generation's life.
-    /// These hosts did not say what their disks hold.
-    Unlisted(&'a JobId, &'a [HostId]),
     Planned(Box<Plan>),
     /// Every expert has processed tokens.
     Serving(&'a JobId),
-    /// The job's record has moved from `previous_step` to the last of these steps.
-    Committed {
-        generation: &'a Generation,
-        previous_step: u64,
-        steps: Vec<Arc<StepRecord>>,
-        recovery: Option<Recovery>,
-    },
+    /// The job's record has moved to the last of these steps.
+    Committed(&'a Generation, Vec<Arc<StepRecord>>, Option<Recovery>),
     /// A generation has ended, or could not be formed.
     Ended(&'a JobId, Option<&'a Generation>, Ending),
     /// The links that these faults complain of have been probed. The first was reported at this time.
@@ -68,19 +56,17 @@ pub(crate) enum Event<'a> {
 
     // From probes and checkups.
     Links(links::Finding<'a>),
-    TakenBack(Release<'a>),
+    /// The hosts of a case are used again. If they are soon slow again, they must pass their tests for this long.
+    TakenBack(&'a Case, Duration),
+    /// The job was no faster without the hosts of this case.
+    NoFaster(&'a Case),
     DataUnread(&'a JobId, &'a HostId),
-    DataProbeEnded {
-        job: &'a JobId,
-        host: &'a HostId,
-        has_hung: bool,
-    },
+    /// A probe of the data has ended, and says whether a read had hung.
+    DataProbeEnded(&'a JobId, &'a HostId, bool),
 
     // From restore and repair.
-    Inventoried {
-        inventory: &'a Inventory,
-        has_all_jobs: bool,
-    },
+    /// The disks have listed the files of one job, or of all.
+    Inventoried(&'a Inventory, Option<&'a JobId>),
     /// The disks may prove steps that the records lack.
     StepsFound(&'a Inventory),
     /// The records have been moved forward to what this inventory of all jobs shows.
@@ -89,8 +75,7 @@ pub(crate) enum Event<'a> {
     Blocked(&'a JobId, Option<String>),
     /// A job's newest records are out of date, or not worth their memory.
     EvictRecords(&'a JobId),
-    /// A job's copies, and how many of its files each set of hosts holds.
-    Counted(&'a JobId, Copies, BTreeMap<Vec<HostId>, usize>),
+    Counted(&'a JobId, (Copies, HolderSets)),
     /// A repair pass has ended, and no file depends on these hosts.
     Repaired(&'a BTreeSet<HostId>),
 
@@ -109,7 +94,7 @@ impl State {
         match event {
             Event::Joined(session, last_rank) => self.host_joined(*session, last_rank),
             Event::Heard(host, message) => self.hear(host, message),
-            Event::Left { host, session, heard_at } => self.host_left(host, session, heard_at),
+            Event::Left(host, session, heard_at) => self.host_left(host, session, heard_at),
 
             Event::Reschedule => self.reschedule(),
             Event::Tick => self.tick(),
@@ -121,32 +106,25 @@ impl State {
             }
             Event::Register(change) => self.change_register(change),
 
-            Event::Unlisted(job, hosts) => self.set_aside_unlisted(job, hosts),
             Event::Planned(plan) => self.start_generation(*plan),
             Event::Serving(job) => self.note_serving(job),
-            Event::Committed { generation, previous_step, steps, recovery } => {
-                self.note_commit(generation, previous_step, steps, recovery)
-            }
+            Event::Committed(generation, steps, recovery) => self.note_commit(generation, steps, recovery),
             Event::Ended(job, generation, ending) => self.conclude(job, generation, ending),
             Event::Investigated(job, faults, began_at) => self.judge(job, &faults, began_at),
             Event::DriverStopped(job) => self.driver_stopped(job),
 
             Event::Links(finding) => links::note(self, finding),
-            Event::TakenBack(release) => release.carry_out(self),
+            Event::TakenBack(case, well_for) => case.close(self, well_for),
+            Event::NoFaster(case) => case.tolerate(self),
             Event::DataUnread(job, host) => self.job(job).live.avoid_for_hung_data(host),
-            Event::DataProbeEnded { job, host, has_hung } => {
-                self.job(job).live.end_data_probe(host, has_hung)
-            }
+            Event::DataProbeEnded(job, host, has_hung) => self.job(job).live.end_data_probe(host, has_hung),
 
-            Event::Inventoried { inventory, has_all_jobs } => self.note_disk_use(inventory, has_all_jobs),
+            Event::Inventoried(inventory, job) => self.note_disk_use(inventory, job.is_none()),
             Event::StepsFound(inventory) => self.note_proven_steps(inventory),
             Event::CaughtUp(inventory) => self.mark_current_jobs(inventory),
             Event::Blocked(job, why) => self.block(job, why),
             Event::EvictRecords(job) => self.job(job).live.recent.clear(),
-            Event::Counted(job, copies, holder_sets) => {
-                let live = &mut self.job(job).live;
-                (live.copies, live.holder_sets) = (Some(copies), holder_sets);
-            }
+            Event::Counted(job, copies) => self.job(job).live.copies = Some(copies),
             Event::Repaired(unneeded) => self.mark_drained(unneeded),
 
             Event::Drain(host, draining) => self.drain(host, draining),

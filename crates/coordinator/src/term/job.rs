@@ -12,6 +12,7 @@ use trimtab_job::StepRecord;
 
 use crate::health::JobHealth;
 use crate::inventory::Inventory;
+use crate::jobs::blame::Suspicion;
 use crate::jobs::following::Trail;
 use crate::jobs::full_disks::FullDisks;
 use crate::jobs::own_code::Strikes;
@@ -45,9 +46,8 @@ pub(crate) struct Live {
     pub note: Option<String>,
     /// Whether a task is forming generations for it.
     pub driven: bool,
-    /// The generations that have failed since its last saved step, and those of them that may be its own fault.
+    /// The generations that have failed since its last saved step.
     pub failures: u32,
-    pub refusals: u32,
     /// Every host that the running generation computes on or writes to.
     pub involved: Vec<HostId>,
     /// Whether a generation is running that has saved nothing yet.
@@ -69,8 +69,7 @@ pub(crate) struct Live {
     pub blocked: Option<String>,
     /// Why its generations keep ending before they save a step.
     pub trouble: Option<String>,
-    /// A step that diverged or was disputed, and the report. It is tried again with every unit cross-checked.
-    pub unconfirmed: Option<(u64, String)>,
+    pub suspicion: Suspicion,
     pub suspects: Option<CachedSuspects>,
     /// When it last passed its memory limit on a host.
     pub over_limit_at: Option<Instant>,
@@ -78,9 +77,8 @@ pub(crate) struct Live {
     pub proven_step: u64,
     /// Whether the record is known not to have gone back. See [`crate::register`].
     pub is_current: bool,
-    pub copies: Option<Copies>,
-    /// For each set of hosts, how many of its files just those held at the last repair pass.
-    pub holder_sets: BTreeMap<Vec<HostId>, usize>,
+    /// From the last repair pass.
+    pub copies: Option<(Copies, HolderSets)>,
     /// The step that `verify` has come to, while it runs.
     pub verified_step: Weak<AtomicU64>,
     /// The newest records, in order and with no gaps.
@@ -93,6 +91,9 @@ pub(crate) struct Live {
     /// When this term wrote its record, until the store has been seen to keep it.
     pub written_at: Option<Instant>,
 }
+
+/// For each set of hosts, how many of a job's files just those hold.
+pub(crate) type HolderSets = BTreeMap<Vec<HostId>, usize>;
 
 impl Live {
     /// The hosts that must not run it now, and why.
@@ -117,6 +118,11 @@ impl JobEntry {
     /// A job as it is found in the store.
     pub fn new(record: JobRecord) -> Self {
         Self { live: Live { recoveries: record.recoveries.clone(), ..Live::default() }, record }
+    }
+
+    /// The newest step that its record or the disks show to be committed.
+    pub fn known_step(&self) -> u64 {
+        self.record.saved_step().max(self.live.proven_step)
     }
 
     /// Pins the saved step.
@@ -178,10 +184,10 @@ pub struct Copies {
 }
 
 impl Copies {
-    /// Counts the copies in [`Live::holder_sets`] on the hosts that have a failure domain, which the absent ones have not.
+    /// Counts the copies in `holder_sets` on the hosts that have a failure domain, which the absent ones have not.
     pub(crate) fn count<'a>(
         wanted: usize,
-        holder_sets: &BTreeMap<Vec<HostId>, usize>,
+        holder_sets: &HolderSets,
         domain_of: impl Fn(&HostId) -> Option<&'a str>,
         lost: Option<String>,
     ) -> Self {

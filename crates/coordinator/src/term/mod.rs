@@ -9,28 +9,32 @@
 //! - A task that an order has started ends with the term. If it fails or panics, the term ends.
 
 mod event;
-pub(crate) mod host;
-pub(crate) mod job;
+mod host;
+mod job;
 mod order;
 mod state;
 #[cfg(test)]
 mod tests;
 
-use std::{ops::Deref, sync::Arc};
+use std::{future::poll_fn, ops::Deref, pin::pin, sync::Arc, task::Poll};
 
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::Instant};
+use tokio::sync::{Notify, RwLock, watch};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::FileClient;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 
 pub(crate) use self::event::Event;
+pub(crate) use self::host::{HostEntry, Session};
+pub use self::job::Copies;
+pub(crate) use self::job::{HolderSets, Interruption, JobEntry, Live, Pin};
 pub(crate) use self::order::{Duty, Order, Task};
 pub(crate) use self::state::State;
 use crate::config::CoordinatorConfig;
-use crate::election::Tenure;
 use crate::election::store::{Deposed, TermStore};
+use crate::election::{self, Tenure};
 use crate::health::{self, links};
 use crate::inventory::{HostInventory, Inventory};
 use crate::jobs::{driver, hung_data};
@@ -43,7 +47,9 @@ pub(crate) struct Term {
     control: watch::Sender<()>,
     progress: watch::Sender<()>,
     /// Asks the repairer for a pass soon.
-    pub repair: tokio::sync::Notify,
+    pub repair: Notify,
+    /// Imports hold this for reading, and a sweep for writing.
+    pub imports: Arc<RwLock<()>>,
     pub over: CancellationToken,
     pub store: TermStore,
     pub tenure: watch::Receiver<Tenure>,
@@ -53,19 +59,22 @@ impl Term {
     pub fn new(
         id: u128,
         config: Arc<CoordinatorConfig>,
-        store: TermStore,
         tenure: watch::Receiver<Tenure>,
+        store: TermStore,
         state: State,
     ) -> Self {
+        let (files, over) = (FileClient::new(config.endpoint.clone(), None), store.over.clone());
+        let (control, progress, repair, imports) = Default::default();
         Self {
             id,
-            files: FileClient::new(config.endpoint.clone(), None),
             config,
-            state: Mutex::new(state),
-            control: watch::Sender::default(),
-            progress: watch::Sender::default(),
-            repair: tokio::sync::Notify::new(),
-            over: store.over.clone(),
+            files,
+            state: state.into(),
+            control,
+            progress,
+            repair,
+            imports,
+            over,
             store,
             tenure,
         }
@@ -150,7 +159,7 @@ impl Term {
         // A slow host may have the only copy of what a blocked job lacks.
         let is_patient = self.state().jobs.values().any(|entry| entry.live.blocked.is_some());
         let inventory = self.present_hosts().fill(job, is_patient).await;
-        self.handle(Event::Inventoried { inventory: &inventory, has_all_jobs: job.is_none() });
+        self.handle(Event::Inventoried(&inventory, job));
         inventory
     }
 
@@ -169,6 +178,18 @@ impl Term {
     pub fn has_lapsed(&self) -> bool {
         let lapses = self.tenure.borrow().lapses();
         !self.state().register.has_cleared(lapses) && !planted(Bug::TrustsAnOldLease)
+    }
+
+    /// Whether this term held the lease at some instant during the call.
+    pub async fn holds_lease(&self) -> bool {
+        election::holder(&*self.config.store).await == Some(self.id)
+    }
+
+    /// Drops `work` as soon as the lease has lapsed, so that it sends nothing more.
+    pub async fn unless_lapsed(&self, work: impl Future<Output = ()>) {
+        let mut work = pin!(work);
+        poll_fn(|context| if self.has_lapsed() { Poll::Ready(()) } else { work.as_mut().poll(context) })
+            .await;
     }
 
     pub fn depose(&self) -> Deposed {

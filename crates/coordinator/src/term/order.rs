@@ -42,13 +42,8 @@ pub(crate) enum Duty {
     /// Commit this generation's steps until something ends it.
     Watch(Generation),
     PublishRegister,
-    /// Probe every pair of `hosts`, since `faults` complain of the `reported` links.
-    Investigate {
-        hosts: Vec<HostId>,
-        reported: Vec<(HostId, HostId)>,
-        faults: Vec<(HostId, Fault)>,
-        began_at: Instant,
-    },
+    /// Probe every pair of the job's hosts, since these links failed. The rest is for [`super::Event::Investigated`].
+    Investigate(Vec<(HostId, HostId)>, Vec<(HostId, Fault)>, Instant),
     /// Hold all hosts to this self-test from now on.
     SetReference(SelfTest),
     /// The step before a wrong result may be durable and not yet committed. Unless it is fenced off, the next generation

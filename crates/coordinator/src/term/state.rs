@@ -4,16 +4,14 @@
 //! - `jobs` mirrors the store. A record changes here only after its swap has succeeded.
 //! - All else is soft state. It is dropped with the term, and the next term rebuilds it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::policy::Policy;
 use crate::register::{Memory, Register};
-use crate::term::Order;
-use crate::term::host::{HostEntry, Session};
-use crate::term::job::JobEntry;
+use crate::term::{HostEntry, JobEntry, Order, Session};
 
 pub(crate) struct State {
     pub hosts: BTreeMap<HostId, HostEntry>,
@@ -63,6 +61,14 @@ impl State {
     /// `None` unless the host is connected.
     pub fn session(&self, host: &HostId) -> Option<&Session> {
         self.hosts.get(host)?.session.as_ref()
+    }
+
+    /// The hosts that could train, were there no other job.
+    pub fn trainers(&self) -> BTreeSet<&HostId> {
+        let trains = |id: &&HostId| {
+            self.session(id).is_some_and(|it| it.info.threads > 0) && !self.hosts[*id].draining
+        };
+        self.hosts.keys().filter(trains).filter(|id| !self.register.quarantine().holds(id)).collect()
     }
 
     /// Jobs are never removed during a term, so an id that came from the state is good.

@@ -5,8 +5,6 @@ use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::Peer;
 use trimtab_protocol::{Fault, HostInfo};
 
-use super::host::Session;
-use super::job::JobEntry;
 use super::*;
 use crate::FairShare;
 use crate::jobs::generation::Ending;
@@ -52,7 +50,7 @@ fn orders_after(state: &mut State, event: Event<'_>) -> Vec<&'static str> {
         Order::Start(Task::ProbeData(..)) => "probe data",
         Order::Next(Duty::DiscardUncommittedStep) => "discard",
         Order::Next(Duty::PublishRegister) => "publish",
-        Order::Next(Duty::Investigate { .. }) => "investigate",
+        Order::Next(Duty::Investigate(..)) => "investigate",
         Order::Next(Duty::Fail(_)) => "fail",
         _ => "another",
     };
@@ -105,7 +103,7 @@ fn a_stuck_host_has_one_probe_of_the_data_at_a_time() {
 fn a_new_connection_ends_the_old_one_and_outlasts_it() {
     let state = &mut pool();
     let [old, new] = [10, 11].map(|number| join(state, "a", number));
-    state.handle(Event::Left { host: &host("a"), session: 10, heard_at: Instant::now() });
+    state.handle(Event::Left(&host("a"), 10, Instant::now()));
     assert!(old.is_cancelled() && !new.is_cancelled() && state.session(&host("a")).is_some());
 }
 

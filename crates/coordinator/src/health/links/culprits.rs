@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use trimtab_checkpoint::HostId;
 
 use crate::health::links::cover::{Cover, DeadLinks};
-use crate::term::host::HostEntry;
+use crate::term::HostEntry;
 
 const PENALTY: Duration = Duration::from_secs(20);
 /// A link can pass every probe and still fail in use. Finding that out again costs every host of the job a whole

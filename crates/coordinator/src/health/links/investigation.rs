@@ -8,8 +8,7 @@ use trimtab_checkpoint::{HostId, JobId};
 use crate::health::links::cover::{Cover, DeadLinks};
 use crate::health::links::round::{ProbeRound, Timeout};
 use crate::health::links::{Finding, culprits, is_implausible};
-use crate::term::job::Live;
-use crate::term::{Event, Term};
+use crate::term::{Event, Live, Term};
 
 /// A step is overdue after twice its usual time and this much more, by when a silent host has been dropped.
 const OVERDUE_SLACK: Duration = Duration::from_secs(5);

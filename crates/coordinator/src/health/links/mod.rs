@@ -26,8 +26,7 @@ use crate::health::links::cover::{Cover, DeadLinks};
 
 pub(crate) use self::investigation::{Investigation, probe_when_overdue};
 use self::round::{ProbeRound, Timeout};
-use crate::term::job::Interruption;
-use crate::term::{Event, Order, State, Term};
+use crate::term::{Event, HostEntry, Interruption, Order, State, Term};
 
 const RECHECK_PAUSE: Duration = Duration::from_secs(2);
 /// Bounds the cost of rechecking. Once these work, any others are found before the host joins a running job.
@@ -154,11 +153,9 @@ pub(crate) fn read_over_dead_links_last(state: &State, mut assignments: Vec<Assi
 pub(crate) async fn recheck(term: &Arc<Term>) -> Infallible {
     loop {
         sleep(RECHECK_PAUSE).await;
-        let left_out: Vec<(HostId, Vec<HostId>)> = {
-            let state = term.state();
-            let hosts = state.hosts.iter().filter(|(_, host)| !host.backoff.dead_links.is_empty());
-            hosts.map(|(id, host)| (id.clone(), host.backoff.dead_links.clone())).collect()
-        };
+        let dead_links = |(id, host): (&HostId, &HostEntry)| (id.clone(), host.backoff.dead_links.clone());
+        let left_out =
+            Vec::from_iter(term.state().hosts.iter().map(dead_links).filter(|(_, peers)| !peers.is_empty()));
         join_all(left_out.iter().map(|(id, peers)| recheck_host(term, id, peers))).await;
     }
 }

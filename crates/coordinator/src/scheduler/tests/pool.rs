@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::scheduler::{Claim, Grant, Host, Room, Scheduler};
+use crate::scheduler::{Claim, Grant, History, Host, Room, decide};
 
 pub(crate) const TICK: Duration = Duration::from_millis(250);
 /// Forming a generation and loading the saved step.
@@ -34,7 +34,7 @@ pub(crate) struct Pool {
     /// Over the ticks in which a job waited: host-seconds in all, and those that went into saved steps.
     pub offered_host_seconds: f64,
     pub useful_host_seconds: f64,
-    scheduler: Scheduler,
+    history: History,
 }
 
 impl Pool {
@@ -45,7 +45,7 @@ impl Pool {
             jobs: Vec::new(),
             offered_host_seconds: 0.0,
             useful_host_seconds: 0.0,
-            scheduler: Scheduler::default(),
+            history: History::default(),
         }
     }
 
@@ -97,7 +97,7 @@ impl Pool {
     pub fn tick(&mut self) {
         let mut live: Vec<&mut Job> = self.jobs.iter_mut().filter(|job| job.ended.is_none()).collect();
         let claims: Vec<Claim> = live.iter().map(|job| job.claim.clone()).collect();
-        let grants = self.scheduler.decide(self.now, &claims, &self.hosts);
+        let grants = decide(&mut self.history, self.now, &claims, &self.hosts);
         check(&claims, &self.hosts, &grants);
         let work_waits = grants.iter().any(|grant| grant.hosts.is_empty());
         let mut useful = 0.0;
