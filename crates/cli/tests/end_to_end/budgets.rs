@@ -111,6 +111,17 @@ fn one_users_check_does_not_make_anothers_wait() {
 }
 
 #[test]
+fn a_pool_with_no_idle_host_recomputes_a_step_without_stopping_its_job() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.ask(&format!("submit job.toml --id long --hosts 2 --set min_hosts=2 {ENDLESS}"));
+    workspace.saves_on("long", 2);
+    let verified = workspace.ask("verify long");
+    assert_eq!((&verified["problems"], &verified["recomputed"]), (&json!([]), &json!(true)), "{verified}");
+    assert_eq!(workspace.ask("status long")["recoveries"], json!([]));
+}
+
+#[test]
 fn a_log_that_nobody_reads_stops_neither_a_server_nor_a_host() {
     let workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 2 --no-restart");
