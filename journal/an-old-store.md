@@ -38,7 +38,8 @@ its cards, later steps and revocations are taken up; steps that were computed tw
 
 Three smaller cases are as blind:
 
-- An old *disk* counts as a host that missed everything. An empty one has no vote.
+- An old *disk* counts as a host that missed everything. An empty one has no vote. If a job's files are on only two hosts, one is away, the store forgets, and the other's disk
+  goes back to an earlier step of the *same generation*, no present disk shows the later steps.
 - An empty store names no hosts, so a leader that hears only empty disks sees a new pool. `--expect-hosts` keeps it from denying jobs.
 - What is confirmed while no host can write is in the store alone.
 
@@ -82,3 +83,7 @@ written neither the register nor the list of hosts. The store later went back to
 register and no hosts, took the pool for a new one, and showed step 0 after step 10 until the hosts returned. Waiting for any one host was not enough, because the
 first to return had never been sent an edition. The list of hosts is now stored before a job is taken from the disks, and a leader whose store has a job and
 no register waits for a host that has an edition, or else for all. The price is that wait if a pool's first leader dies between its first submission and its first edition.
+
+**Seed 1,000,156, with a gradient log,** showed step 14 after step 16. A job ran on two hosts. One's disk went back to before that generation, the other froze, and the store was
+lost. The old disk had a manifest, so its answer counted, although it lacked the edition that announced the generation. After a known loss, such a holder no longer answers for an
+absent one, and the register remembers that, since the next edition makes the disk look whole. The price is a needless wait if the store is lost just as a generation begins, with a holder down.

@@ -55,7 +55,10 @@ impl State {
             Change::RunBegins(job, manifest_holders) => {
                 let record = &jobs[job].record;
                 let (submission_version, saved_step) = (record.submission.version, record.saved_step());
-                register.runs.insert(job.clone(), Run { manifest_holders, submission_version, saved_step });
+                let (first_revision, old_holders) = (register.head.number + 1, Default::default());
+                let run =
+                    Run { manifest_holders, submission_version, saved_step, first_revision, old_holders };
+                register.runs.insert(job.clone(), run);
             }
             Change::RunsEnd | Change::ImportsEnd(_) if !register.is_settled() => {}
             Change::RunsEnd => register
@@ -144,6 +147,7 @@ impl State {
         let pool = snapshot(&self.hosts, &self.jobs, inventory, expected_hosts);
         self.register.review(&pool);
         let in_doubt = self.jobs.iter().filter(|(_, entry)| !entry.live.is_current).map(|(id, _)| id);
+        in_doubt.clone().for_each(|id| self.register.find_old_holders(id, &pool));
         let current: Vec<JobId> =
             in_doubt.filter(|id| self.register.job_is_current(id, &pool)).cloned().collect();
         current.iter().for_each(|id| self.job(id).live.is_current = true);

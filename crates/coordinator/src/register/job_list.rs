@@ -7,7 +7,7 @@
 //! - A job counts as lost for exactly as long as the pool has no record of it that reaches its listed step.
 //! - No client learns that a job has saved a step, or where it has stopped, before a revision lists that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::{HostId, JobId};
@@ -41,6 +41,12 @@ pub(crate) struct Run {
     #[serde(rename = "card_version")]
     pub submission_version: u64,
     pub saved_step: u64,
+    /// No revision before this one lists the run.
+    #[serde(default)]
+    pub first_revision: u64,
+    /// The holders that were found with a disk from before the run, after the store had lost changes.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub old_holders: BTreeSet<HostId>,
 }
 
 impl JobList {

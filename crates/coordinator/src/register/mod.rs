@@ -65,6 +65,8 @@ pub(crate) struct Register {
     has_quorum: bool,
     /// Whether the store has lost changes, and the records of the jobs at rest may not be rebuilt yet.
     is_rewound: bool,
+    /// Whether that has been so at any time in this term.
+    was_rewound: bool,
     /// The number of lapses of the lease after which the hosts have confirmed that no other server led.
     cleared_lapses: u64,
     /// Whether `head` is known to be on the hosts' disks.

@@ -29,10 +29,11 @@ pub(super) struct Snapshot<'a> {
 }
 
 impl Snapshot<'_> {
-    /// The hosts that hold an intact revision. A host with an empty disk has no vote.
-    fn voters(&self) -> BTreeSet<&HostId> {
+    /// The hosts that hold an intact revision with this number or a later one. A host with an empty disk has no vote.
+    fn voters_since(&self, number: u64) -> BTreeSet<&HostId> {
         let inventory = self.inventory;
-        let holders = inventory.files(&register_id()).flat_map(|file| inventory.holders(file).intact);
+        let revisions = inventory.files(&register_id()).filter(|file| file.step >= number);
+        let holders = revisions.flat_map(|file| inventory.holders(file).intact);
         holders.map(|host| &inventory.hosts[host].peer.id).collect()
     }
 
@@ -54,7 +55,8 @@ impl Register {
 
     /// Updates `has_quorum` and `is_rewound`.
     pub(super) fn review(&mut self, pool: &Snapshot<'_>) {
-        let voters = pool.voters();
+        self.was_rewound |= self.is_rewound;
+        let voters = pool.voters_since(0);
         let is_empty = |id: &&HostId| pool.inventory.host(id).is_some() && !voters.contains(id);
         self.emptied.extend(self.head.hosts().filter(is_empty).cloned());
         if !self.has_quorum && !self.is_behind(pool) {
@@ -65,6 +67,17 @@ impl Register {
         if self.has_quorum && self.is_rewound {
             self.is_rewound = !self.resting_jobs_are_rebuilt(pool);
         }
+    }
+
+    /// Notes which holders of a job's manifests have no revision that lists its run. The note goes into the next revision,
+    /// because once they have been sent that, they look whole.
+    ///
+    /// While the store is trusted this proves nothing, since a leader may have died just after it wrote the revision.
+    pub(super) fn find_old_holders(&mut self, id: &JobId, pool: &Snapshot<'_>) {
+        let Some(run) = self.runs.get_mut(id).filter(|_| self.was_rewound) else { return };
+        let voters = pool.voters_since(run.first_revision);
+        let is_old = |host: &&HostId| pool.inventory.host(host).is_some() && !voters.contains(host);
+        run.old_holders.extend(run.manifest_holders.iter().filter(is_old).cloned());
     }
 
     /// Whether no later step or change of the job can have been confirmed. Call [`Register::review`] first.
@@ -150,9 +163,12 @@ impl Register {
         let manifests = inventory.files(id).filter(|file| file.kind == Kind::Manifest && file.step >= step);
         let holders: Vec<usize> = manifests.flat_map(|file| inventory.holders(file).intact).collect();
         // A listed holder that has no manifest may have lost its disk, so its answer counts only with all the others.
-        let holders_answered =
-            holders.iter().any(|&host| run.manifest_holders.contains(&inventory.hosts[host].peer.id))
-                || run.manifest_holders.iter().all(|holder| !pool.absent.contains(holder));
+        let knows = |id: &HostId| run.manifest_holders.contains(id) && !run.old_holders.contains(id);
+        let holders_answered = holders.iter().any(|&host| knows(&inventory.hosts[host].peer.id))
+            || run.manifest_holders.iter().all(|holder| !pool.absent.contains(holder));
+        if !holders_answered && !run.old_holders.is_empty() {
+            return false;
+        }
         let has_later_manifest = !adoptable(inventory.files(id), step, record.generation).is_empty();
         if self.nothing_is_hidden(pool) {
             // A later manifest that was not adopted may be damaged here, and intact on the one absent host.

@@ -32,6 +32,8 @@ impl Pool {
             manifest_holders: Vec::from_iter(ids(manifest_holders)),
             submission_version: 1,
             saved_step: 2,
+            first_revision: 5,
+            old_holders: BTreeSet::new(),
         };
         self.register.runs.insert(job(), run);
         self
@@ -59,6 +61,7 @@ impl Pool {
         let inventory = Inventory::for_test(answered, &[&[(head.id(), voters)], files].concat());
         self.with_snapshot(&inventory, |register, pool| {
             register.review(pool);
+            register.find_old_holders(&job(), pool);
             register.job_is_current(&job(), pool)
         })
     }
@@ -161,6 +164,24 @@ fn a_running_job_needs_an_answer_from_a_holder_of_its_manifests() {
     assert!(!pool().is_current("cde", "cde", &[(&seventh, "ab")]));
     assert!(!pool().is_current("bcd", "bcd", &[(&seventh, "a")]), "b may have lost its disk");
     assert!(!pool().is_current("bcd", "bcd", &[(&seventh, "ab"), (&eighth, "ab")]));
+}
+
+#[test]
+fn after_a_loss_a_holder_with_a_disk_from_before_the_run_does_not_answer_for_an_absent_one() {
+    let (seventh, earlier) =
+        (file(7, 1, Kind::Manifest), Revision { number: 4, ..Revision::default() }.to_file());
+    let files = [(&seventh, "abc"), (earlier.id(), "a")];
+    let pool = |holders| {
+        let mut pool = Pool::of("abcde").running_on(holders);
+        pool.register.head.resting = None;
+        pool
+    };
+    let mut after_a_loss = pool("ab").rewound();
+    assert!(!after_a_loss.is_current("acde", "cde", &files));
+    assert!(!after_a_loss.is_current("acde", "acde", &files), "a new revision does not make it whole");
+    assert!(after_a_loss.is_current("abcde", "abcde", &files));
+    assert!(pool("abc").rewound().is_current("acde", "cde", &files), "c is a holder too");
+    assert!(pool("ab").is_current("acde", "cde", &files), "the last leader died before it had told a");
 }
 
 #[test]
