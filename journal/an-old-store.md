@@ -87,3 +87,7 @@ no register waits for a host that has an edition, or else for all. The price is 
 **Seed 1,000,156, with a gradient log,** showed step 14 after step 16. A job ran on two hosts. One's disk went back to before that generation, the other froze, and the store was
 lost. The old disk had a manifest, so its answer counted, although it lacked the edition that announced the generation. After a known loss, such a holder no longer answers for an
 absent one, and the register remembers that, since the next edition makes the disk look whole. The price is a needless wait if the store is lost just as a generation begins, with a holder down.
+
+**Seed 3,492, with a gradient log,** lost records. A leader was frozen, the next committed step 9 and removed the records that it replaced, and the store went back to the first one's
+lease. That leader answered nobody until its lapse was cleared, but it did form a generation. A full disk kept it from adopting step 9, so it removed that step's files as unsaved. It now forms no
+generation and removes nothing until the hosts have cleared the lapse.

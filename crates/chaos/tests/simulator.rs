@@ -93,7 +93,7 @@ fn slow_parts_change_no_step_whatever_else_fails() {
 
 #[test]
 fn the_regressions_with_a_gradient_log_pass() {
-    assert_all_pass([1_000_156], |seed| Scenario::of(seed).with_gradient_log(seed));
+    assert_all_pass([3492, 1_000_156], |seed| Scenario::of(seed).with_gradient_log(seed));
     assert_all_pass([39, 128], |seed| Scenario::with_slow_parts(seed).with_gradient_log(seed));
 }
 

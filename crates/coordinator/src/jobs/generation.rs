@@ -2,6 +2,7 @@
 //!
 //! Invariants:
 //! - A generation's number is written to the store, which fences all older ones, before any host hears of it.
+//! - No generation is formed, and no file is removed, while the lease has lapsed.
 //! - Planning holds no lock and runs on a thread of its own, so no job file can delay the commits of another job.
 //! - Any fault ends it. Unsaved work is dropped and computed again.
 
@@ -82,6 +83,8 @@ impl Plan {
             return Ok(Err(Ending::Unformed(why)));
         }
 
+        // What looks unsaved may be a step that another leader committed, before the store went back to this one's lease.
+        term.await_clearance().await;
         // The number exceeds every generation on the disks too, in case the store has lost some.
         let number = inventory.files(job).map(|file| file.generation).fold(record.generation, u64::max) + 1;
         let fence = |now: Option<&JobRecord>| {
@@ -94,7 +97,7 @@ impl Plan {
         }
         // The unsaved files of fenced generations can never be committed, and may be what fills a disk.
         let unsaved = |file: &&FileId| file.kind != Kind::Submission && file.step > record.saved_step();
-        inventory.remove(inventory.files(job).filter(unsaved).collect()).await;
+        term.unless_lapsed(inventory.remove(inventory.files(job).filter(unsaved).collect())).await;
         let saved_at = recoveries::saved_at(term, job, &restored).await;
         let name = blake3::hash(format!("{} {job} {number}", term.id).as_bytes());
         let mesh_id = u128::from_le_bytes(*name.as_bytes().first_chunk().expect("a hash has 32 bytes"));

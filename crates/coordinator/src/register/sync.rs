@@ -15,7 +15,7 @@ use tokio::{
 };
 use trimtab_checkpoint::{HostId, JobId};
 
-use crate::election::store::{Deposed, POLL, TermStore};
+use crate::election::store::{Deposed, TermStore};
 use crate::metastore::{MetaStore, MetaStoreError, decode, encode};
 use crate::register::revision::Revision;
 use crate::register::{Change, Memory, Register};
@@ -95,9 +95,7 @@ pub(crate) async fn publish(term: &Arc<Term>) -> Result<(), Deposed> {
 async fn write(term: &Arc<Term>, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
     let mut stored = term.store.lock(KEY).await;
     // A lapse is cleared by the hosts of the revision before it, so no new one may be written until then.
-    while term.has_lapsed() {
-        sleep(POLL).await;
-    }
+    term.await_clearance().await;
     let (mut next, voters, has_quorum, is_spread, news) = {
         let state = term.state();
         let Register { head, has_quorum, is_spread, is_rewound, news, .. } = &state.register;

@@ -20,7 +20,7 @@ use std::{future::poll_fn, ops::Deref, pin::pin, sync::Arc, task::Poll};
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, RwLock, watch};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::FileClient;
@@ -33,7 +33,7 @@ pub(crate) use self::job::{HolderSets, Interruption, JobEntry, Live, Pin};
 pub(crate) use self::order::{Duty, Order, Task};
 pub(crate) use self::state::State;
 use crate::config::CoordinatorConfig;
-use crate::election::store::{Deposed, TermStore};
+use crate::election::store::{Deposed, POLL, TermStore};
 use crate::election::{self, Tenure};
 use crate::health::{self, links};
 use crate::inventory::{HostInventory, Inventory};
@@ -183,6 +183,13 @@ impl Term {
     /// Whether this term held the lease at some instant during the call.
     pub async fn holds_lease(&self) -> bool {
         election::holder(&*self.config.store).await == Some(self.id)
+    }
+
+    /// Returns once it is known that no other server has led since this term began.
+    pub async fn await_clearance(&self) {
+        while self.has_lapsed() {
+            sleep(POLL).await;
+        }
     }
 
     /// Drops `work` as soon as the lease has lapsed, so that it sends nothing more.
