@@ -39,7 +39,8 @@ its cards, later steps and revocations are taken up; steps that were computed tw
 Three smaller cases are as blind:
 
 - An old *disk* counts as a host that missed everything. An empty one has no vote. If a job's files are on only two hosts, one is away, the store forgets, and the other's disk
-  goes back to an earlier step of the *same generation*, no present disk shows the later steps.
+  goes back to an earlier step of the *same generation*, no present disk shows the later steps. With more hosts, their shards show that a later step was begun, but not whether it was
+  committed. The job then computes that step again, and has no status until it has. The step has the same bits and another `saved_at`. The audit found this case, as step 8 after step 9.
 - An empty store names no hosts, so a leader that hears only empty disks sees a new pool. `--expect-hosts` keeps it from denying jobs.
 - What is confirmed while no host can write is in the store alone.
 

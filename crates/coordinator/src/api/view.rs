@@ -153,8 +153,12 @@ pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Op
     let set_back = set_back.map(|step| {
         format!("data was lost: it had saved step {step} at least, of which no host has a copy, so those steps are computed again")
     });
+    let doubt = live.doubtful_step.filter(|&step| record.wants_hosts() && record.saved_step() < step).map(|step| {
+        format!("a host that is away may have saved step {step} before the metadata store was lost, so that step is computed again")
+    });
+    let is_current = live.is_current && live.proven_step <= record.saved_step() && doubt.is_none();
     let reason =
-        [set_back, reason].into_iter().flatten().reduce(|first, second| format!("{first}; {second}"));
+        [set_back, doubt, reason].into_iter().flatten().reduce(|first, second| format!("{first}; {second}"));
     // After a rollback of the store, a step that clients have seen must not appear unsaved again.
     let current = record.saved.as_ref().filter(|saved| saved.manifest.step >= live.proven_step);
     Some(JobView {
@@ -164,7 +168,7 @@ pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Op
         reason,
         stall: live.health.stall.clone().filter(|_| state == JobState::Stalled),
         saved_step: entry.known_step(),
-        is_current: live.is_current && live.proven_step <= record.saved_step(),
+        is_current,
         digest: current.map(|saved| saved.digest.clone()),
         generation: record.generation,
         hosts: if record.wants_hosts() { live.grant.clone() } else { Vec::new() },

@@ -148,10 +148,15 @@ impl State {
         self.register.review(&pool);
         let in_doubt = self.jobs.iter().filter(|(_, entry)| !entry.live.is_current).map(|(id, _)| id);
         in_doubt.clone().for_each(|id| self.register.find_old_holders(id, &pool));
-        let current: Vec<JobId> =
-            in_doubt.filter(|id| self.register.job_is_current(id, &pool)).cloned().collect();
-        current.iter().for_each(|id| self.job(id).live.is_current = true);
-        if !current.is_empty() {
+        let current = in_doubt.filter(|id| self.register.job_is_current(id, &pool));
+        let current = Vec::from_iter(current.map(|id| (id.clone(), self.register.doubtful_step(id, &pool))));
+        if pool.absent.is_empty() {
+            let at_rest = self.jobs.values_mut().filter(|entry| !entry.live.driven);
+            at_rest.for_each(|entry| entry.live.doubtful_step = None);
+        }
+        for (id, doubtful_step) in current {
+            let live = &mut self.job(&id).live;
+            (live.is_current, live.doubtful_step) = (true, doubtful_step.max(live.doubtful_step));
             self.order([Order::Announce]);
         }
     }

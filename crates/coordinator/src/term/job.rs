@@ -77,6 +77,8 @@ pub(crate) struct Live {
     pub proven_step: u64,
     /// Whether the record is known not to have gone back. See [`crate::register`].
     pub is_current: bool,
+    /// A step that clients may have seen before the store forgot it. The job trains, but is not shown until it is there again.
+    pub doubtful_step: Option<u64>,
     /// From the last repair pass.
     pub copies: Option<(Copies, HolderSets)>,
     /// The step that `verify` has come to, while it runs.

@@ -101,6 +101,20 @@ impl Register {
         has_quorum && !inventory.files(&register_id()).any(is_foreign)
     }
 
+    /// The step after that of a current job's record, if it may have been committed all the same.
+    ///
+    /// Its manifest may be on an absent holder, and the other holder's disk may have gone back by one step. That looks
+    /// exactly like a step that was never finished, so waiting would stop the job for as long as any holder is dead.
+    pub(super) fn doubtful_step(&self, id: &JobId, pool: &Snapshot<'_>) -> Option<u64> {
+        let has_absent_holder =
+            self.runs.get(id)?.manifest_holders.iter().any(|host| pool.absent.contains(host));
+        let steps =
+            pool.inventory.files(id).filter(|file| file.kind != Kind::Submission).map(|file| file.step);
+        steps
+            .max()
+            .filter(|&step| self.was_rewound && has_absent_holder && step > pool.records[id].saved_step())
+    }
+
     /// Whether a disk lists a revision after the head.
     fn is_behind(&self, pool: &Snapshot<'_>) -> bool {
         pool.inventory.files(&register_id()).any(|file| file.step > self.head.number)

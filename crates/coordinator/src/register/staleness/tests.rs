@@ -185,6 +185,26 @@ fn after_a_loss_a_holder_with_a_disk_from_before_the_run_does_not_answer_for_an_
 }
 
 #[test]
+fn after_a_loss_a_step_without_a_manifest_is_in_doubt_while_a_holder_is_absent() {
+    let (seventh, shard) = (file(7, 1, Kind::Manifest), file(8, 1, Kind::Shard));
+    let doubt = |mut pool: Pool, answered, shard_holders| {
+        let files = [(&seventh, "ab"), (&shard, shard_holders)];
+        assert!(pool.is_current(answered, answered, &files));
+        pool.with_snapshot(&Inventory::for_test(answered, &files), |register, pool| {
+            register.doubtful_step(&job(), pool)
+        })
+    };
+    let pool = || {
+        let mut pool = Pool::of("abcde").running_on("ab");
+        pool.register.head.resting = None;
+        pool
+    };
+    assert_eq!(doubt(pool().rewound(), "acde", "cd"), Some(8));
+    assert_eq!(doubt(pool().rewound(), "abcd", "cd"), None, "both holders have answered");
+    assert_eq!(doubt(pool(), "acde", "cd"), None, "the store would have the step");
+}
+
+#[test]
 fn a_damaged_later_manifest_keeps_its_job_in_doubt_while_one_host_is_absent() {
     let (seventh, eighth) = (file(7, 1, Kind::Manifest), file(8, 1, Kind::Manifest));
     let pool = || Pool::of("abc").running_on("ab");
