@@ -56,14 +56,8 @@ pub(crate) struct Inventory {
 impl Inventory {
     /// An inventory of `hosts`, sorted by id, that lists no files yet.
     pub fn of_hosts(hosts: Vec<HostInventory>, client: FileClient) -> Self {
-        Self {
-            hosts,
-            unanswered: Vec::new(),
-            jobs: BTreeMap::new(),
-            pool_size: usize::MAX,
-            added_bytes: Mutex::default(),
-            client,
-        }
+        let (unanswered, jobs, added_bytes) = Default::default();
+        Self { hosts, unanswered, jobs, pool_size: usize::MAX, added_bytes, client }
     }
 
     /// Asks the hosts for the files of one job, or of all. Unless it `is_patient`, hosts in backoff get less time.

@@ -20,7 +20,7 @@ use crate::api::leader::{Leader, LeaderError, no_such_job};
 use crate::inventory::Inventory;
 use crate::jobs::restore::{describe_chunks, describe_file, fetch_manifest, prefer_whole_forms};
 use crate::record::{DesiredState, Submission};
-use crate::term::Pin;
+use crate::term::{JobEntry, Pin};
 
 const OPENED_STEPS_MAX: usize = 4;
 
@@ -46,11 +46,7 @@ pub struct SavedStep {
 #[derive(Default)]
 pub(crate) struct OpenedSteps(Mutex<VecDeque<Opened>>);
 
-struct Opened {
-    inventory: Arc<Inventory>,
-    id: FileId,
-    manifest: Arc<Manifest>,
-}
+type Opened = (Arc<Inventory>, FileId, Arc<Manifest>);
 
 impl SavedStep {
     /// The job.
@@ -188,19 +184,15 @@ impl Leader {
     pub async fn open(&self, id: &JobId, step: Option<u64>) -> Result<SavedStep, LeaderError> {
         self.status(id)?;
         let (record, pin) = {
-            let state = self.term.state();
-            let entry = state
-                .jobs
-                .get(id)
-                .filter(|entry| entry.record.submission.desired_state != DesiredState::Delete);
-            let entry = entry.ok_or_else(|| no_such_job(id))?;
-            if entry.live.proven_step > entry.record.saved_step() {
-                let why = entry.live.blocked.clone();
-                return Err(LeaderError::Unavailable(
-                    why.unwrap_or("the job's record is being rebuilt".into()),
-                ));
+            let entry @ JobEntry { record, live } = &self.term.state().jobs[id];
+            if record.submission.desired_state == DesiredState::Delete {
+                return Err(no_such_job(id));
             }
-            (entry.record.clone(), entry.pin())
+            if live.proven_step > record.saved_step() {
+                let why = live.blocked.clone().unwrap_or("the job's record is being rebuilt".into());
+                return Err(LeaderError::Unavailable(why));
+            }
+            (record.clone(), entry.pin())
         };
         let saved =
             record.saved.ok_or_else(|| LeaderError::NotFound(format!("job {id} has saved no step yet")))?;
@@ -224,16 +216,15 @@ impl Leader {
             newest = Some(Arc::new(std::mem::replace(&mut manifest, earlier)));
         }
         Ok(SavedStep {
-            leader: self.clone(),
-            inventory: inventory.into(),
-            encoded_job: OnceLock::new(),
-            sources: OnceLock::new(),
-            submission: record.submission,
-            id,
-            manifest: manifest.into(),
             newest,
             _pin: Some(pin),
+            ..self.unpinned((inventory.into(), id, manifest.into()), record.submission)
         })
+    }
+
+    fn unpinned(&self, (inventory, id, manifest): Opened, submission: Submission) -> SavedStep {
+        let (leader, (newest, encoded_job, sources, _pin)) = (self.clone(), Default::default());
+        SavedStep { leader, inventory, submission, id, manifest, newest, encoded_job, sources, _pin }
     }
 
     /// Runs `read` on some saved step whose history reaches `step`.
@@ -251,32 +242,18 @@ impl Leader {
         let saved = self.open(id, None).await?;
         {
             let (mut opened, SavedStep { inventory, id, manifest, .. }) = (self.opened.0.lock(), &saved);
-            opened.retain(|other| other.id.job != id.job);
+            opened.retain(|(_, other, _)| other.job != id.job);
             opened.truncate(OPENED_STEPS_MAX - 1);
-            opened.push_front(Opened {
-                inventory: inventory.clone(),
-                id: id.clone(),
-                manifest: manifest.clone(),
-            });
+            opened.push_front((inventory.clone(), id.clone(), manifest.clone()));
         }
         read(saved).await
     }
 
     fn reopen(&self, job: &JobId, step: u64, submission: Submission) -> Option<SavedStep> {
         let opened = self.opened.0.lock();
-        let Opened { inventory, id, manifest } =
-            opened.iter().find(|it| it.id.job == *job && it.id.step >= step)?;
+        let found @ (inventory, ..) = opened.iter().find(|(_, id, _)| id.job == *job && id.step >= step)?;
         // Asking a host that has frozen would take a whole timeout.
-        inventory.hosts.iter().all(|host| !host.gone.is_cancelled()).then(|| SavedStep {
-            leader: self.clone(),
-            inventory: inventory.clone(),
-            encoded_job: OnceLock::new(),
-            sources: OnceLock::new(),
-            submission,
-            id: id.clone(),
-            manifest: manifest.clone(),
-            newest: None,
-            _pin: None,
-        })
+        let is_usable = inventory.hosts.iter().all(|host| !host.gone.is_cancelled());
+        is_usable.then(|| self.unpinned(found.clone(), submission))
     }
 }

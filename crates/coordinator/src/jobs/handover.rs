@@ -39,8 +39,7 @@ impl Handover {
     fn of(state: &State) -> Self {
         let running = state.jobs.iter().filter_map(|(id, entry)| {
             let hosts = entry.live.incumbents().to_vec();
-            let interruption =
-                entry.live.interruption.as_ref().map(|interruption| interruption.cause.clone());
+            let interruption = entry.live.interruption.as_ref().map(|it| it.cause.clone());
             (!hosts.is_empty() || interruption.is_some())
                 .then(|| (id.clone(), Running { hosts, interruption }))
         });

@@ -29,14 +29,8 @@ impl Interruption {
         let seconds = gap.unwrap_or_else(|| self.began_at.elapsed().as_secs_f64());
         // The commit may overtake a host's report.
         let serving_seconds = self.serving_seconds.or(Some(self.began_at.elapsed().as_secs_f64()));
-        Recovery {
-            step: record.step,
-            at: record.saved_at,
-            cause: self.cause,
-            seconds,
-            serving_seconds,
-            hosts,
-        }
+        let (step, at) = (record.step, record.saved_at);
+        Recovery { step, at, cause: self.cause, seconds, serving_seconds, hosts }
     }
 }
 
@@ -74,15 +68,11 @@ pub(super) async fn saved_at(term: &Term, job: &JobId, restored: &Restored) -> O
     let segment = manifest.records.last()?;
     let (content, last) =
         (restored.inventory.fetch(&segment.file).await.ok()?.bytes().clone(), segment.steps() as usize);
+    let unseal = async |content| {
+        term.config.platform.compute(async move { sealed::records(content, last - 1..last) }).await
+    };
     let json = match segment.index {
-        Some(_) => term
-            .config
-            .platform
-            .compute(async move { sealed::records(content, last - 1..last) })
-            .await
-            .ok()?
-            .ok()?
-            .pop(),
+        Some(_) => unseal(content).await.ok()?.ok()?.pop(),
         None => history::entries(content).last(),
     };
     let record: StepRecord = serde_json::from_slice(&json?).ok()?;

@@ -98,14 +98,9 @@ async fn write(term: &Arc<Term>, safe: oneshot::Sender<()>) -> Result<(), Depose
     term.await_clearance().await;
     let (mut next, voters, has_quorum, is_spread, news) = {
         let state = term.state();
-        let Register { head, has_quorum, is_spread, is_rewound, news, .. } = &state.register;
-        (
-            Stored { revision: state.draft_revision(term.id), is_rewound: *is_rewound },
-            head.present.clone(),
-            *has_quorum,
-            *is_spread,
-            *news,
-        )
+        let Register { ref head, has_quorum, is_spread, is_rewound, news, .. } = state.register;
+        let next = Stored { revision: state.draft_revision(term.id), is_rewound };
+        (next, head.present.clone(), has_quorum, is_spread, news)
     };
     let is_stored = stored.last_seen() == Some(&encode(&next));
     if !has_quorum || is_stored && is_spread {
