@@ -136,7 +136,8 @@ fn verdicts(faults: &[(HostId, Fault)], hosts: usize, offences: impl Fn(&HostId)
 pub(crate) fn failed_links(faults: &[(HostId, Fault)], repeated: bool) -> Vec<(HostId, HostId)> {
     let only_closures = faults.iter().all(|(_, fault)| matches!(fault, Fault::Closed(_)));
     let link = |(place, (reporter, fault)): (usize, &(HostId, Fault))| match fault {
-        Fault::Cut(peer) => Some((reporter.clone(), peer.clone())),
+        // A host whose call to itself timed out has had a pause, which says nothing about any link.
+        Fault::Cut(peer) if peer != reporter => Some((reporter.clone(), peer.clone())),
         Fault::Closed(peer) if repeated && only_closures && place == 0 => {
             Some((reporter.clone(), peer.clone()))
         }

@@ -61,4 +61,6 @@ fn a_closed_link_is_blamed_only_when_it_happens_again() {
     let faults = [(id("a"), Fault::Closed(id("b")))];
     assert_eq!(failed_links(&faults, false), []);
     assert_eq!(failed_links(&faults, true).len(), 1);
+    let (host, _) = &faults[0];
+    assert_eq!(failed_links(&[(host.clone(), Fault::Cut(host.clone()))], true), []);
 }
