@@ -182,8 +182,8 @@ impl Controller {
             ControllerKind::Quantile => {
                 (baselines::quantile_targets(&self.state.bias, measured, self.shape.top_k), 0.0)
             }
-            ControllerKind::Pid | ControllerKind::Sign => (in_shares(demand).collect(), 0.0),
             ControllerKind::Aux | ControllerKind::None => return overridden,
+            _ => (in_shares(demand).collect(), 0.0),
         };
         let dither_gain = dither_gain::corrected(self.state.dither_gain, demand);
         self.state.in_transit.push(Reading { step, values, drift, dither_gain });
@@ -207,12 +207,8 @@ impl Controller {
             ControllerKind::Steer if is_newest => {
                 (*bias, self.state.drift, self.state.dither_gain) = (values, drift, dither_gain)
             }
-            ControllerKind::Quantile if is_newest => {
-                baselines::approach(bias, &values, self.config.quantile.gain)
-            }
-            ControllerKind::Sign => baselines::sign(bias, &values, self.config.sign.rate),
-            ControllerKind::Pid => baselines::pid(bias, errors, &values, self.config.pid),
-            _ => {}
+            ControllerKind::Steer => {}
+            _ => baselines::update(&self.config, bias, errors, &values, is_newest),
         }
     }
 }

@@ -284,6 +284,8 @@ class Chunks:
                 is_dense
                 and (source in embeddings or len(source) == job["vocab"] or _is_router(name, source, model))
             )
+            if not own and keys["kind"] not in ("adamw", "muon"):
+                raise UnsupportedModel(f"{keys['kind']} is for the built-in model; define `optimizer` instead")
             takes_muon = keys["kind"] == "muon" and is_hidden_matrix
             is_decayed = keys["decay_norms"] or len(shape) > 1
             return Part(
