@@ -55,7 +55,7 @@ impl JobSpec {
     }
 
     /// The memory that history takes on such a host while it waits for the next saved step, and is then written.
-    pub fn history_memory_bytes(&self, hosts: usize) -> u64 {
+    pub(crate) fn history_memory_bytes(&self, hosts: usize) -> u64 {
         3 * (self.record_bytes(hosts) + self.drop_bytes(hosts)) * self.save.every.min(self.steps)
     }
 
@@ -66,7 +66,7 @@ impl JobSpec {
     }
 
     /// The assignments that such a host is expected to drop, at most.
-    pub fn drops_per_host(&self, hosts: usize) -> u64 {
+    pub(crate) fn drops_per_host(&self, hosts: usize) -> u64 {
         (self.assignments_per_host(hosts) as f64 * (self.forced_drop_share() + UNFORCED_DROP_SHARE)) as u64
     }
 

@@ -73,7 +73,7 @@ impl InitConfig {
     }
 
     /// Fails if the weights that were read, whose digest is `found`, are not the job's.
-    pub fn check_digest(&self, found: &str) -> Result<(), JobError> {
+    pub(crate) fn check_digest(&self, found: &str) -> Result<(), JobError> {
         let Some(expected) = self.digest.as_ref().filter(|expected| *expected != found) else {
             return Ok(());
         };

@@ -240,7 +240,7 @@ impl ModelConfig {
 
     /// The length of a layer's [`Role::RouterInput`](crate::Role::RouterInput). It begins with padding, so that the sums
     /// do not share their scale with the router's gradient.
-    pub fn router_input_values(&self) -> usize {
+    pub(crate) fn router_input_values(&self) -> usize {
         (self.experts * self.hidden).wrapping_neg() % SCALE_BLOCK + self.hidden
     }
 

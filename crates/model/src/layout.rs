@@ -249,7 +249,7 @@ impl ModelLayout {
     }
 
     /// The same vectors, cut so that each of Muon's matrices lies whole in one chunk.
-    pub fn with_whole_matrices(self) -> Self {
+    pub(crate) fn with_whole_matrices(self) -> Self {
         let chunks =
             self.stages.iter().map(|stage| stage.cut_between_matrices(self.chunk_parameters)).collect();
         Self { uneven_chunks: Some(chunks), ..self }
@@ -262,7 +262,7 @@ impl ModelLayout {
     }
 
     /// The checkpoint chunks of a stage, as ranges of its vector.
-    pub fn chunks_of(&self, stage: usize) -> Vec<Range<usize>> {
+    pub(crate) fn chunks_of(&self, stage: usize) -> Vec<Range<usize>> {
         match &self.uneven_chunks {
             Some(chunks) => chunks[stage].clone(),
             None => tiles(self.stages[stage].parameters(), self.chunk_parameters).collect(),

@@ -98,7 +98,7 @@ impl Sender {
     }
 
     /// Like [`Sender::send`], for a payload that consists of several buffers.
-    pub async fn send_slices(
+    pub(crate) async fn send_slices(
         &mut self,
         head: &impl Serialize,
         payload: &[&[u8]],
@@ -170,7 +170,7 @@ impl Receiver {
     }
 
     /// Makes this receiver record its progress in `activity`.
-    pub fn report_to(&mut self, activity: Arc<Activity>) {
+    pub(crate) fn report_to(&mut self, activity: Arc<Activity>) {
         self.activity = activity;
     }
 

@@ -150,7 +150,7 @@ impl Chunks {
     }
 
     /// The runs of chunks that are each spread evenly over the owners: each layer's experts, and then all the rest.
-    pub fn classes(&self) -> impl Iterator<Item = Range<u32>> {
+    pub(crate) fn classes(&self) -> impl Iterator<Item = Range<u32>> {
         let layers = (0..self.description.moe_layers()).map(|layer| self.of_bucket(Bucket::Experts(layer)));
         layers.chain(std::iter::once(self.stage_starts[0]..self.count()))
     }

@@ -72,7 +72,7 @@ impl Speeds {
     }
 
     /// The sum of some hosts' speeds.
-    pub fn of_group(&self, ranks: &[u32]) -> f64 {
+    pub(crate) fn of_group(&self, ranks: &[u32]) -> f64 {
         ranks.iter().map(|&rank| self.of(rank)).sum()
     }
 
