@@ -117,5 +117,6 @@ when the code moves on, so their figures belong to the commits that they name, a
 | Entry | Decision |
 |---|---|
 | [fewer-parts](fewer-parts.md) | Crates follow ideas and not a size, and twelve job keys went. |
+| [coordinator-state](coordinator-state.md) | The leader's state has one owner, with events going in and orders coming out. |
 | [crates-and-names](crates-and-names.md) | Names are the field's own. **Partly gone:** that split into crates, and the coordinator's one lock. |
 | [how-much-code](how-much-code.md) | How lines are counted, and why there came to be more. |

@@ -28,9 +28,9 @@ DEFAULTS = dict(
 
 @pytest.mark.parametrize("trainer", ["torchtitan", "megatron"])
 def test_an_adapter_on_two_ranks(trainer, tmp_path):
-    # The script trains on the reference corpus's sources.
+    # The script trains on the reference corpus's sources. Whether an expert fills depends on the text, so it is one that never changes.
     names = ("code", "docs", "dictionary", "german", "japanese", "russian")
-    trimtab.prepare(tmp_path / "data", dict.fromkeys(names, ROOT / "journal"), vocab=256)
+    trimtab.prepare(tmp_path / "data", dict.fromkeys(names, ROOT / "LICENSE"), vocab=256)
     launcher = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--nproc-per-node=2"]
     env = os.environ | {"GLOO_SOCKET_IFNAME": "lo", "TORCHDYNAMO_DISABLE": "1", "PYTHONWARNINGS": "ignore"}
     command = [*launcher, __file__, trainer, tmp_path / "data"]

@@ -128,7 +128,9 @@ def test_a_compiled_model_has_the_same_bits_on_other_hosts_and_the_losses_of_eag
 
 
 @pytest.mark.parametrize("addition", ["", OWN_OPTIMIZER], ids=["adamw", "own"])
-def test_several_steps_follow_a_plain_training_loop(addition, data, tmp_path):
+def test_several_steps_follow_a_plain_training_loop(addition, tmp_path):
+    # A text that never changes. Some texts give two experts scores that differ only by rounding, and the runs then part.
+    trimtab.prepare(data := tmp_path / "data", {"docs": Path(__file__).parents[2] / "LICENSE"}, vocab=VOCAB)
     keys = handwritten(tmp_path / "code", addition, dropout=0.0) | {
         "steps": 4,
         "tokens_per_step": 1024,
