@@ -183,3 +183,24 @@ fn the_only_copy_is_read_from_a_slow_host() {
         assert!(longest_gap_s(cluster, began_s) <= 30.0, "{}", longest_gap_s(cluster, began_s));
     });
 }
+
+#[test]
+fn a_slow_disk_that_only_keeps_copies_is_given_up() {
+    let mut scenario = Scenario { hosts_wanted: 2, ..Scenario::clean(0) };
+    let layout = &mut scenario.layout;
+    (layout.host_count, layout.racks, layout.copies) = (6, 3, 2);
+    scenario.weather.phase_ms_max = 100;
+    SIMULATOR.run_script(1, &scenario, &["tokens_per_step=256"], |cluster| {
+        cluster.wait(15_000);
+        let idle = Vec::from_iter(left_out(cluster).into_iter().filter(|&host| host < 6));
+        let (healthy, first_generation) = (steps_per_s(cluster, 20), generation(cluster));
+        for host in idle {
+            assert!(cluster.set_ailing(host, SLOW_DISK, true));
+            cluster.wait(20_000);
+            let goodput = steps_per_s(cluster, 20) / healthy;
+            assert!(goodput >= 0.85, "{goodput} with host {host} slow");
+            cluster.set_ailing(host, SLOW_DISK, false);
+        }
+        assert!(generation(cluster) > first_generation, "no idle host kept a copy");
+    });
+}

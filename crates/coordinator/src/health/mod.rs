@@ -11,6 +11,7 @@
 //! |---|---|
 //! | `vitals` | What have the hosts measured in the last few seconds? |
 //! | `symptoms` | Whose processor, disk, link or process stands out from the rest? |
+//! | `outside_holders` | Is a host slow that keeps a job's copies and does not train it? |
 //! | `pace` | How long does a step of this job usually take? |
 //! | `cost` | Has waiting for those hosts cost more than regrouping would? |
 //! | `deadline` | Is the step overdue, what does it wait for, and is a host stuck? |
@@ -24,6 +25,7 @@ mod checkups;
 mod cost;
 mod deadline;
 pub(crate) mod links;
+mod outside_holders;
 mod pace;
 mod symptoms;
 mod verdict;
@@ -32,5 +34,6 @@ mod watch;
 
 pub(crate) use checkups::{Case, follow};
 pub use deadline::Stall;
+pub(crate) use outside_holders::is_too_slow_to_hold;
 pub(crate) use vitals::Pulses;
 pub(crate) use watch::{JobHealth, leave_out_if_slow, look};

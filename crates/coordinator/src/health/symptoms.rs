@@ -104,6 +104,13 @@ pub(super) fn find(hosts: &[Reading]) -> BTreeMap<usize, Vec<Symptom>> {
     found
 }
 
+/// The symptoms of a host that only keeps copies for `hosts`, and whose heartbeats show this `disk`.
+pub(super) fn of_holder(hosts: &[Reading], disk: Load) -> Vec<Symptom> {
+    let all = [hosts, &[Reading { disk, ..Reading::default() }]].concat();
+    let found = [stopped_processes(&all), slow_disks(&all)];
+    found.into_iter().filter_map(|mut symptoms| symptoms.remove(&hosts.len())).collect()
+}
+
 type ByRank = BTreeMap<usize, Symptom>;
 
 fn each(hosts: &[Reading], symptom: impl Fn(&Reading) -> Option<Symptom>) -> ByRank {

@@ -15,6 +15,7 @@ use trimtab_protocol::{Assignment, Fault, Report};
 use super::checkups::Case;
 use super::cost::{self, Look, Suspect};
 use super::deadline::{self, Patience, Stall, Waiting};
+use super::outside_holders;
 use super::pace::Pace;
 use super::symptoms::{self, Part, Reading};
 use super::vitals::Work;
@@ -181,16 +182,19 @@ fn readings(state: &State, job: &JobId, now: Instant) -> Vec<Reading> {
 
 /// Returns the seconds that the job's suspects have cost it.
 fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64) -> f64 {
-    let mut found = symptoms::find(&readings(state, job, now));
+    let readings = readings(state, job, now);
+    let mut found = symptoms::find(&readings);
     let health = &state.jobs[job].live.health;
     found.retain(|&rank, _| !health.tolerates(now, &health.members[rank].0));
+    let mut holders = outside_holders::symptoms(state, job, &readings, now);
+    holders.retain(|(id, _)| !health.tolerates(now, id));
     let spares = if found.is_empty() { 0 } else { spares(state, job, now) };
     let JobHealth { pace, members, suspects, commits_since_look, .. } = &mut state.job(job).live.health;
     let usual_s = pace.usual_s(members.len() - found.len().saturating_sub(spares));
     let look = Look { elapsed_s, commits: std::mem::take(commits_since_look), step_without_s: usual_s };
     let first = found.first_key_value().map(|(&rank, symptoms)| (&members[rank].0, symptoms.clone()));
-    let cost_s =
-        cost::charge(suspects, found.into_iter().map(|(rank, it)| (members[rank].0.clone(), it)), &look);
+    let found = found.into_iter().map(|(rank, it)| (members[rank].0.clone(), it));
+    let cost_s = cost::charge(suspects, found.chain(holders), &look);
     if let Some((host, symptoms)) = first {
         tracing::debug!(%job, %host, suspects = suspects.len(), cost_s, ?usual_s, "{symptoms:?}");
     }
@@ -234,17 +238,21 @@ fn regroup_s(JobEntry { record, live }: &JobEntry) -> f64 {
 fn leave_out_suspects(state: &mut State, job: &JobId, now: Instant) -> bool {
     let entry @ JobEntry { record, live } = &state.jobs[job];
     let JobHealth { members, ranks, suspects, .. } = &live.health;
-    let mut by_machine: BTreeMap<u32, Vec<&HostId>> = BTreeMap::new();
+    let (mut by_machine, mut holders) = (BTreeMap::<u32, Vec<&HostId>>::new(), Vec::new());
     for id in
         suspects.keys().filter(|id| state.hosts.get(*id).is_some_and(|host| host.backoff.slow.is_none()))
     {
-        by_machine.entry(members[ranks[id]].1).or_default().push(id);
+        match ranks.get(id) {
+            Some(&rank) => by_machine.entry(members[rank].1).or_default().push(id),
+            None if outside_holders::can_be_replaced(state, job, id, now) => holders.push(vec![id]),
+            None => {}
+        }
     }
     let sent_bytes = live.recent.back().map_or(0, |latest| latest.bytes_sent) / members.len() as u64;
     let bytes_per_host = state_bytes_per_host(&record.submission.job, members.len()).max(sent_bytes);
     let usual_starvation = symptoms::usual_starvation(&readings(state, job, now));
     let (mut leaving, mut cases) = (Vec::new(), Vec::new());
-    for hosts in by_machine.into_values() {
+    for hosts in by_machine.into_values().chain(holders) {
         if !can_do_without(state, job, &[&leaving[..], &hosts].concat(), now) {
             continue;
         }

@@ -15,7 +15,7 @@ use trimtab_job::SelfTest;
 use trimtab_protocol::{self as protocol, Assignment, Fault, GenerationId, HostInfo, LastRank, Report};
 
 use crate::election::store::Deposed;
-use crate::health::links;
+use crate::health::{is_too_slow_to_hold, links};
 use crate::jobs::assign::assignments;
 use crate::jobs::ranks::in_rank_order;
 use crate::jobs::restore::{Restored, restore};
@@ -133,6 +133,7 @@ impl Plan {
         let complete = !members.is_empty() && hosts.len() == members.len();
         let spares = offers(state, now).into_iter().filter(|offer| grant.binary_search(&offer.id).is_err());
         let spares = spares.filter(|offer| !live.full_disks.has(&offer.id));
+        let spares = spares.filter(|offer| !is_too_slow_to_hold(state, &id.job, &offer.id));
         hosts.extend(spares.filter_map(|offer| restored.inventory.host(&offer.id)));
         if !complete || hosts.len() < restored.record.submission.job.spec.save.copies {
             let unlisted = restored.inventory.unanswered.clone();
@@ -162,7 +163,8 @@ impl Generation {
             && entry.live.grant == self.grant
             && entry.live.proven_step <= entry.record.saved_step()
             && self.members.iter().all(on_task)
-            && self.sessions.keys().all(|id| !state.hosts[id].draining);
+            && self.sessions.keys().all(|id| !state.hosts[id].draining)
+            && !self.sessions.keys().any(|id| is_too_slow_to_hold(state, &self.id.job, id));
         (!goes_on).then_some(Ending::Dismissed)
     }
 }
