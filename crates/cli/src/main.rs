@@ -33,6 +33,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    crate::launcher::process::memory::begin_with_small_pages();
     crate::launcher::process::parent_watch::accept();
     let cli = Cli::parse();
     // Other commands keep their log lines in order with what else they print.

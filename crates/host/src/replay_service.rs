@@ -11,10 +11,13 @@ use tokio::sync::Semaphore;
 use trimtab_checkpoint::files::{BlobStoreError, FileClient, FileError, Replay, Source};
 use trimtab_net::Platform;
 use trimtab_protocol::replay::decode_job;
+use trimtab_train::COMPUTE_NICE;
 
 use crate::chunk_reader::{ChunkReader, ReadError};
 
 const REPLAYS_AT_ONCE_MAX: usize = 4;
+/// Every host of a job waits for a compute thread that has lost its core, while a snapshot has most of a step to spare.
+const NICE_BELOW_TRAINING: u8 = COMPUTE_NICE as u8 + 8;
 
 pub(super) struct ReplayService {
     files: FileClient,
@@ -27,6 +30,7 @@ pub(super) struct ReplayService {
 impl ReplayService {
     pub fn new(files: FileClient, platform: Platform, threads: usize) -> Self {
         let turns = Semaphore::new(threads.clamp(1, REPLAYS_AT_ONCE_MAX));
+        let platform = Platform { compute_nice: platform.compute_nice + NICE_BELOW_TRAINING, ..platform };
         Self { files, platform, turns, last: Mutex::default() }
     }
 

@@ -34,6 +34,7 @@ pub async fn run() -> Outcome {
     memory::keep_between_steps();
     let prepare = |settings: &Settings| {
         timeline::name_process(settings.info.peer.id.as_str());
+        memory::grow_with_huge_pages(settings.memory_limit_bytes);
         Machine {
             tune_allocator: memory::after_step,
             release_thread_memory: memory::release_thread_memory,

@@ -5,8 +5,11 @@ use std::path::Path;
 
 use trimtab_host::MemoryMeter;
 
-/// `mi_option_purge_delay`, which the bindings do not name. Cargo.toml pins the version that numbers it so.
+/// Options that the bindings do not name. Cargo.toml pins the version that numbers them so.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+const ALLOW_THP: libmimalloc_sys::mi_option_t = 43;
+/// Huge pages waste some memory, so a job that may use less than this asks for none.
+const HUGE_PAGES_FROM_LIMIT_BYTES: u64 = 8 << 30;
 /// How long freed memory is kept. The longer time saves page faults, and wastes some memory through fragmentation.
 const PURGE_DELAY_SHORT_MS: std::ffi::c_long = 3000;
 const PURGE_DELAY_LONG_MS: std::ffi::c_long = 60_000;
@@ -20,14 +23,25 @@ const RELEASE_EVERY_STEPS: u64 = 256;
 /// Makes the allocator keep freed memory for a few seconds. Every step frees and reallocates tens of
 /// megabytes of send buffers, and on a virtual machine faulting them back in costs more than sending them.
 pub fn keep_between_steps() {
-    set_purge_delay(PURGE_DELAY_SHORT_MS);
+    set_option(PURGE_DELAY, PURGE_DELAY_SHORT_MS);
+}
+
+/// Call it before the first allocation. Huge pages would make a small process larger and slower to start.
+pub fn begin_with_small_pages() {
+    set_option(ALLOW_THP, 0);
+}
+
+/// Asks for transparent huge pages for the memory that the allocator has yet to reserve, which is all beyond the first
+/// gibibyte. A large job takes gigabytes of activations afresh in each step, and would fault them in page by page.
+pub fn grow_with_huge_pages(limit_bytes: u64) {
+    set_option(ALLOW_THP, (limit_bytes >= HUGE_PAGES_FROM_LIMIT_BYTES).into());
 }
 
 /// Adapts the allocator to the job that has just computed `step`.
 #[allow(unsafe_code)]
 pub fn after_step(step: u64, meter: &MemoryMeter) {
     let has_room = (meter.live_bytes)() < SMALL_JOB_BYTES && meter.limit_bytes >= 2 * SCARCE_BYTES;
-    set_purge_delay(if has_room { PURGE_DELAY_LONG_MS } else { PURGE_DELAY_SHORT_MS });
+    set_option(PURGE_DELAY, if has_room { PURGE_DELAY_LONG_MS } else { PURGE_DELAY_SHORT_MS });
     if step.is_multiple_of(RELEASE_EVERY_STEPS) {
         // SAFETY: this takes no pointer, touches only memory that is free, and may be called from any thread.
         unsafe { libmimalloc_sys::mi_collect(true) }
@@ -43,13 +57,13 @@ pub fn release_thread_memory() {
 }
 
 #[allow(unsafe_code)]
-fn set_purge_delay(delay_ms: std::ffi::c_long) {
+fn set_option(option: libmimalloc_sys::mi_option_t, value: std::ffi::c_long) {
     // SAFETY: this stores one aligned integer in the allocator's table of options, whose bounds it checks. A thread
-    // that reads it meanwhile gets the old delay or the new one.
-    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, delay_ms) }
+    // that reads it meanwhile gets the old value or the new one.
+    unsafe { libmimalloc_sys::mi_option_set_default(option, value) }
 }
 
-/// Huge pages add about 40 MiB to a host, which a thousand hosts on one machine cannot spare.
+/// Some kernels give huge pages unasked. They add about 40 MiB to a host, which a thousand hosts on one machine cannot spare.
 pub fn avoid_huge_pages_if_scarce(memory_bytes: u64) {
     if memory_bytes < SCARCE_BYTES {
         // A kernel that refuses has no huge pages to give.
