@@ -192,7 +192,7 @@ def hang_follows_a_job(cluster):
         status = cluster.until(
             "job", lambda status: "data" in (status["reason"] or "") and not status["hosts"]
         )
-        generation = cluster.generation("job")
+        generation, stalled_at = cluster.generation("job"), time.time()
         yield paused and status["state"] == "stalled", f"it is {status['state']}: {status['reason']}"
         text = (
             f'steps = 20\ntokens_per_step = 4096\nhosts = 5\nmin_hosts = 5\ndata.path = "{cluster.pool}/data"'
@@ -200,11 +200,10 @@ def hang_follows_a_job(cluster):
         cluster.ask(token, "jobs", "POST", {"id": "other", "job_file": text}, timeout=30)
         other = cluster.until("other", lambda status: status["state"] == "done")
         yield other.get("state") == "done", f"the other user's job is {other.get('state')}"
-        time.sleep(10)
-        yield (
-            (now := cluster.generation("job")) == generation,
-            f"it takes no hosts: generation {generation}, then {now}",
-        )
+        # Time for one try on the two hosts that it has not met, and for two more tries to fall due.
+        time.sleep(max(10, stalled_at + 55 - time.time()))
+        tries = cluster.generation("job") - generation
+        yield tries <= 1, f"it takes no host twice: {tries} more tries in {time.time() - stalled_at:.0f} s"
         yield not set_aside(cluster), "no host is blamed"
         server.send_signal(signal.SIGCONT)
         began = time.time()
