@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
+from common import result
 from disks import HARMS, NAME, flip
 from machine import descendants
 
@@ -218,7 +219,8 @@ def old_disk_and_no_store(cluster):
         wanted = cluster("status", "job")[1][0]["saved_step"] + behind
         cluster.signal_whole(signal.SIGCONT, old)
         path = f"jobs/job/steps?after={wanted - 1}&wait_ms=9000"
-        shown = cluster.ask(cluster.layout["token"], path, timeout=10)[1]["job"]["saved_step"]
+        page = cluster.ask(cluster.layout["token"], path, timeout=10)[1]
+        shown = page["job"]["saved_step"]
         cluster.kill("s0", *HOSTS)
         for name in ("s0", old):
             cluster.replace_disk(name)
@@ -231,6 +233,12 @@ def old_disk_and_no_store(cluster):
         yield (
             ready and min(seen, default=shown) >= shown and saves(cluster, 2),
             f"after step {shown}, clients see {min(seen, default='none')} first, and the job goes on",
+        )
+        # The documents allow this one step to be computed again, so its `saved_at` may change.
+        first, again = page["steps"][-1], cluster("steps", "job")[1][page["steps"][-1]["step"] - 1]
+        yield (
+            result(first) == result(again),
+            f"it has its result, and {'its' if first == again else 'a NEW'} record",
         )
     yield from unharmed(cluster, *LOGGED)
 
