@@ -26,7 +26,8 @@ They tie, and the second is far simpler: the forward pass, the evaluation, the e
 steps changed nothing (3.620). The hosts add up the router's inputs in a few extra values of the gradient, which makes the mean exact on any hosts and lets
 the gradient log replay it. The router and those values form one checkpoint chunk.
 
-The sums are scaled by 2^-15 so that they do not count in the gradient's norm. The first choice was 2^-18. The comparison with PyTorch showed an error of 0.1% in the update
+The sums are left out of the gradient's norm. We first relied on their small scale for that, but a step without targets then had a norm above 0.
+That scale is 2^-15. The first choice was 2^-18. The comparison with PyTorch showed an error of 0.1% in the update
 with that, and with the thousands of token chunks of a full-size step the integer sums would have left the mean only a few bits.
 
 ## Does a longer run confirm it?

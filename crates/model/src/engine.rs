@@ -84,6 +84,12 @@ pub trait Engine: Send + Sync {
     /// What the mean gradient is multiplied by before the update, given its norm over the whole model.
     fn clip_factor(&self, gradient_norm: f64) -> f64;
 
+    /// How many of a chunk's first values get a gradient. The sums behind them only inform [`Self::update`], so they do
+    /// not count in the gradient's norm.
+    fn trained_values(&self, chunk: ChunkId) -> usize {
+        self.description().size_of(chunk).parameters
+    }
+
     /// Applies the clipped mean `gradient` of `step` to a chunk's state.
     fn update(
         &self,

@@ -14,8 +14,8 @@ use trimtab_numerics::{Path, add_scaled, dispatch, dot};
 
 use crate::model::Model;
 
-/// Only the mean's direction matters. At this size a layer adds at most about `1e-9 * hidden` to the gradient's squared
-/// norm, and the finest step of the integer sums still resolves the mean of thousands of token chunks to 1%.
+/// Only the mean's direction matters. At this size it fits the scales that suit a gradient, and the finest step of the
+/// integer sums still resolves the mean of thousands of token chunks to 1%.
 const INPUT_SCALE: f32 = 1.0 / (1 << 15) as f32;
 
 impl Model {

@@ -66,11 +66,15 @@ impl State {
     /// This host's part of the squared norm of the summed loss's gradient.
     pub async fn squared_norm(&self, context: &Context, gradients: &mut Gradients) -> ExactSum {
         let task = Task { phase: Phase::Optimizer, priority: URGENT, name: "norm", index: 0 };
-        let chunks = std::mem::take(gradients)
-            .into_iter()
-            .map(|(chunk, sums)| (chunk, sums, self.owned[&chunk].working.clone()));
-        let measure =
-            |(chunk, sums, copy): (u32, ChunkGradient, Arc<_>)| (chunk, squared_norm(&sums, &copy), sums);
+        let chunks = std::mem::take(gradients).into_iter().map(|(chunk, gradient)| {
+            let owned = &self.owned[&chunk];
+            // An idle expert has no sums.
+            let trained = context.engine.trained_values(owned.id).min(gradient.sums.len());
+            (chunk, gradient, trained, owned.working.clone())
+        });
+        let measure = |(chunk, gradient, trained, copy): (u32, ChunkGradient, usize, Arc<_>)| {
+            (chunk, squared_norm(&gradient.sums[..trained], &copy), gradient)
+        };
         let mut total = ExactSum::default();
         for (chunk, squares, sums) in context.pool.map(task, chunks.collect(), measure).await {
             total.add(squares);

@@ -168,13 +168,13 @@ pub(super) fn mean_gradient(gradient: &LoggedGradient, parameters: usize) -> Vec
     values
 }
 
-/// The squared norm of the gradient that a chunk's complete sums stand for.
-pub(crate) fn squared_norm(gradient: &ChunkGradient, copy: &WorkingCopy) -> f64 {
+/// The squared norm of the gradient that the first of a chunk's complete sums stand for.
+pub(crate) fn squared_norm(sums: &[i32], copy: &WorkingCopy) -> f64 {
     let mut squares = [0.0; LANES];
     Path::chosen().run(
         #[inline(always)]
         || {
-            for (sums, &exponent) in gradient.sums.chunks(SCALE_BLOCK).zip(copy.gradient_exponents()) {
+            for (sums, &exponent) in sums.chunks(SCALE_BLOCK).zip(copy.gradient_exponents()) {
                 let scale = f64::from(power_of_two(exponent));
                 let mut add = |sums: &[i32]| {
                     for (square, &sum) in squares.iter_mut().zip(sums) {
