@@ -14,7 +14,6 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
-from torch.utils import _pytree as pytree
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from .._experts import UnsupportedModel
@@ -49,8 +48,9 @@ class WithoutRandomness(TorchDispatchMode):
 
     def __torch_dispatch__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         kwargs = kwargs or {}
-        for tensor in pytree.tree_leaves(args) if self.forbidden else ():
-            if type(tensor) in (Tensor, nn.Parameter) and not tensor.is_sparse and self.forbidden:
+        # An operator's arguments nest only once, and `tree_leaves` would cost more than most operators.
+        for tensor in (it for arg in args for it in (arg if isinstance(arg, list | tuple) else [arg])):
+            if self.forbidden and type(tensor) in (Tensor, nn.Parameter) and not tensor.is_sparse:
                 if name := self.forbidden.get(tensor.untyped_storage().data_ptr()):
                     raise UnsupportedModel(
                         f"an expert uses {name}, which lies outside the experts. An expert runs apart from the dense "
