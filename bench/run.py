@@ -31,7 +31,11 @@ PEERS = {
     "pytorch-forced": "torch_ep.py --compile --force-balance",
     "pytorch-eager-forced": "torch_ep.py --force-balance",
 }
-OLMOE_PEERS = {"olmoe-ddp": "olmoe_ddp.py", "pytorch-forced-onednn": "torch_ep.py --compile --force-balance --onednn"}
+OLMOE_PEERS = {
+    "olmoe-ddp": "olmoe_ddp.py",
+    "olmoe-ddp-onednn": "olmoe_ddp.py --onednn",
+    "pytorch-forced-onednn": "torch_ep.py --compile --force-balance --onednn",
+}
 DEFAULT_STEPS = {"tide": 160, "reef": 4}
 DATA = {"tide": ("reference", 1024), "reef": ("reference-32k", 32_768)}  # The folder under data/, and its vocabulary.
 CHECKED_STEPS = 2

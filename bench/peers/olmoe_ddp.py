@@ -25,7 +25,7 @@ class LM(nn.Module):
 
 def main():
     args = common.parser(__doc__, micro=1024).parse_args()
-    common.setup_process()
+    common.setup_process(args.onednn)
     dist.init_process_group("gloo")
     model = LM()
     parallel = nn.parallel.DistributedDataParallel(model, gradient_as_bucket_view=True)

@@ -1,6 +1,4 @@
 """Dropless expert-parallel MoE training in plain PyTorch over gloo. Start it with torchrun."""
-import runpy
-from pathlib import Path
 
 import torch
 import torch.distributed as dist
@@ -77,12 +75,8 @@ def main():
     p = common.parser(__doc__, micro=8192)
     p.add_argument("--compile", action="store_true")
     p.add_argument("--force-balance", action="store_true", help="round-robin routing: a best case, not training")
-    p.add_argument("--onednn", action="store_true", help="the choice of matrix kernels that trimtab's workers make")
     args = p.parse_args()
-    if args.onednn:
-        products = runpy.run_path(Path(__file__).parents[2] / "python/trimtab/torch/_worker/products.py")
-        products["prefer_onednn_on_amd"]()
-    common.setup_process()
+    common.setup_process(args.onednn)
     dist.init_process_group("gloo")
     model = common.LM(lambda layer: MoE(layer, args.experts, args.compile, args.force_balance))
     if args.compile:
