@@ -1,6 +1,6 @@
-"""Gives float32 matrix products to oneDNN on AMD's processors, for which PyTorch's MKL has only slow kernels.
+"""Gives float32 matrix products to oneDNN on AMD's processors with AVX-512, where PyTorch's MKL uses only AVX2.
 
-Both libraries are part of PyTorch. Which of them takes a product depends on its shape and the processor's maker alone.
+Both libraries are part of PyTorch. Which of them takes a product depends on its shape and the kind of processor alone.
 """
 
 from __future__ import annotations
@@ -26,7 +26,9 @@ _prefers_onednn = False
 def prefer_onednn_on_amd() -> None:
     global _prefers_onednn
     has_both = torch.backends.mkl.is_available() and torch.backends.mkldnn.is_available()  # type: ignore[no-untyped-call]
-    if has_both and "AuthenticAMD" in Path("/proc/cpuinfo").read_text():
+    # With AVX2 alone, oneDNN gains less than its transposed copies and this detour through Python cost.
+    has_avx512 = torch.backends.cpu.get_cpu_capability() == "AVX512"
+    if has_both and has_avx512 and "AuthenticAMD" in Path("/proc/cpuinfo").read_text():
         _prefers_onednn = True
         with warnings.catch_warnings(action="ignore"):
             _overrides.impl("mm", _multiply, "CPU")  # type: ignore[no-untyped-call]
