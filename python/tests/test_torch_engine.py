@@ -1,7 +1,9 @@
 """The PyTorch engine's own work: the same bits on any hosts, PyTorch's features, and the optimizer's state."""
 
 import itertools
+import os
 import shutil
+import sys
 from pathlib import Path
 
 import pytest
@@ -185,3 +187,13 @@ def test_a_model_of_long_sequences_need_not_accept_short_ones(addition, data, tm
 def test_a_size_of_the_built_in_model_is_refused_beside_code(data, tmp_path):
     with pytest.raises(trimtab.BadInput, match="model.experts.*model.args"):
         first_steps(handwritten(tmp_path / "code") | {"model.experts": 4}, data)
+
+
+def test_the_trial_build_uses_the_python_that_run_is_given(data, tmp_path):
+    keys = handwritten(tmp_path / "code") | {"data.path": data, "model.seq_len": 32}
+    (tmp_path / "job.toml").write_text("\n".join(settings(keys)))
+    (tmp_path / "python3").symlink_to(shutil.which("false"))
+    command, env = ("run", tmp_path / "job.toml", "--dry-run"), {"PATH": f"{tmp_path}:{os.defpath}"}
+    with pytest.raises(trimtab.BadInput, match="python3"):
+        run(*command, env=env)
+    assert run(*command, f"--python=default={sys.executable}", env=env)
