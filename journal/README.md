@@ -51,7 +51,7 @@ when the code moves on, so their figures belong to the commits that they name, a
 | [published-models-and-muon](published-models-and-muon.md) | The built-in model gained what GLM-4.5 and ERNIE need, and Muon. |
 | [hugging-face](hugging-face.md) | An export is one stream, and an import checks what it read. **Partly gone:** `init.job`. |
 | [pytorch-engine](pytorch-engine.md) | A user's unchanged model runs on a thread that sleeps at each MoE layer. |
-| [adapting-pytorch-models](adapting-pytorch-models.md) | How a stock model's experts are cut out, and its router is steered. |
+| [adapting-pytorch-models](adapting-pytorch-models.md) | How a user's model is taken apart and steered, and checked against its untouched self. |
 | [sandbox](sandbox.md) | Users' code runs under bubblewrap with a seccomp filter. |
 
 ## Data

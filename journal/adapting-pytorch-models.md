@@ -4,22 +4,47 @@
 Researchers have a transformers class, often with changes of their own. The change that we make must not alter what it computes,
 and no host may allocate all its experts.
 
+## The user's model is the reference
+
+At `e16754d`, 23 ordinary uses trained without an error and gave another result than plain PyTorch. Pretrained experts were replaced by random ones, `topk(1)` was trained as
+top-2, and a group's own rate was ignored. The adapter made the experts itself, and its trial pass ran only the adapted model, so it could refuse only what we had foreseen.
+
+| Option | Outcome |
+|---|---|
+| Document each limit | Several of the 23 were documented already. |
+| Refuse each known case by name | It says nothing about the next case. |
+| Compare the loss and the gradients with the untouched model's | It would miss the four cases that lie in the optimizer. |
+| **Train both forms for three steps, and compare every choice, activation, gradient and update** | It finds all 23. Both forms read the same weights, so rounding cannot grow into a refusal. |
+
+The 23, with nine controls and four faults of `steer`, now all match plain PyTorch or are refused with the cause. They are in `own_model_cases.py` and `test_torch_steer_as_stock.py`.
+The check also replaced the list of seven class names: layers are recognised by their structure, and [53 of 63 classes](../docs/classes.md) train.
+It adds 17 to 18 s to the start of reef as a stock OLMoE. Most of that is Python's cost for each operator of 512 experts.
+
+**Models that we had not seen.** Someone who had not seen the fix wrote 37 unusual models. The first two rows are of the first 36.
+
+| Program | Match plain PyTorch | Refused with the cause | Refused with a wrong cause | Crash | Trained wrongly |
+|---|---|---|---|---|---|
+| `e16754d` | 15 | Not kept | Not kept | Not kept | 15 |
+| The fix, at first sight | 24 | 7 | 3 | 1 | 1 |
+| After we fixed what they showed | 31 | 6 | 0 | 0 | 0 |
+
+The wrong result at first sight came from a buffer that the model itself left uninitialised. Only the second row is a blind test, and it says that a new kind of model may still get a misleading refusal.
+The 37 files were not kept, so they cannot be run again. What they showed is in `own_model_cases.py`: time-major layers, frozen teachers, routers that sort and optimizers with hooks.
+
 ## Building without the experts
 
 | Option | Outcome |
 |---|---|
 | Build all of it on the meta device, then call `to_empty` and `init_weights` | The prototype did this. It discards whatever the user's code did to initialise the model, and leaves an added parameter uninitialised. |
-| Replace the experts' parameters as they are registered | The hook runs after `torch.empty`, so a layer's experts are still requested from the allocator. Not built. |
-| Build for real, and send only the stock experts' constructors to the meta device | Chosen. It has to look at the caller's frame, because torch has no hook for it. A test builds a model whose experts would take petabytes. |
-
-The price is that writing to the routed experts in `model()` has no effect. They are initialised by the model's `_init_weights`.
+| Build for real, and send only the stock experts' constructors to the meta device | Our first choice. Writing to the routed experts in `model()` then had no effect, which was the worst of the 23. |
+| **Give the first 2^25 values of experts memory, and record what is written to the rest** | A small model is built exactly as in plain PyTorch. A host replays the record for one expert at a time. A test builds a model whose experts fit no machine. |
 
 I first traced which stage uses each dense parameter, so that gradients could be reduced layer by layer. A compiled model
 yields all its gradients at the end, so that was removed, and all dense parameters belong to stage 0.
 
 ## Steering a stock router
 
-`trimtab.torch.steer` recomputes each family's gates from its logits. That would silently ignore a subclass's changes, so here the
+Recomputing each family's gates from its logits would silently ignore a subclass's changes, so the
 router's own code runs, and a `TorchFunctionMode` answers its `topk`. The gates are then the model's own by construction. All seven
 families compile as one graph with it. Two details differ between families:
 

@@ -69,7 +69,7 @@ A job of this engine therefore has larger chunks than a small native job.
 
 - An expert's backward pass repeats its forward pass, since any worker of any host may get it. For stock experts we apply the gate before the last
   projection, which saves a third of the repeated products.
-- On AMD's processors PyTorch's MKL runs its generic kernels. With `torch.kernels = "native"`, workers there give `mm` to oneDNN, which is also part of PyTorch. On one core
+- On AMD's processors PyTorch's MKL uses only AVX2. With `torch.kernels = "native"`, workers on those with AVX-512 give `mm` to oneDNN, which is also part of PyTorch. On one core
   of a busy Zen 5, reef's products ran at 104 to 187 GFLOP/s in place of 41 to 71. With oneDNN held to AVX2 it was 58 to 91, against 43 to 79. oneDNN generates code for each
   new shape, which cost about 15 ms for each new number of an expert's rows, so stock experts pad their rows to a multiple of 16.
 - A restarted host spent 16 CPU seconds before it could train: 5.5 on imports, 2.7 on building and tracing the model, and 7.6 on two self-tests.
@@ -79,6 +79,28 @@ A job of this engine therefore has larger chunks than a small native job.
 among the native engine's peers. The stock model under DDP, which we added only for completeness, was faster. Giving the compiled peer our choice of
 oneDNN made no visible difference on Zen 3.
 
-A compute thread still waits for 6 to 9% of a step, and experts take a third of it. We would next try larger expert chunks, and more microbatches in flight.
-
 We have no clean timing of `torch.compile` for this model. In one run on a busy machine, the first step was saved after 192 s.
+
+## Against DDP
+
+The aim was 0.9x of the same class under DDP, in the worst of three rounds. We [reached 0.84x](../docs/performance.md#the-pytorch-engine), from 0.75x.
+
+| Change | Effect on Zen 3 |
+|---|---|
+| Compute the head in blocks of the vocabulary, and send only the embedding rows that a chunk used. Tensors of the vocabulary's size had cost fresh pages in every pass. | The dense layers went from 16.1–17.3 s of a step to 13.4–14.7 s, and tokens/s rose by 12%. |
+| Leave products to MKL where there is no AVX-512 | 6%, 4% and 2% more tokens/s, side by side. The experts took 8 to 13% less time. |
+
+**oneDNN on Zen 3 was a wrong guess.** We had chosen it from timings of bare products on Zen 5. To be fair to DDP we gave it the same choice, and it became slower: 1,308 to 1,364 tokens/s, against 1,386 to 1,581.
+Each product then passes through Python, and oneDNN wants its left factor in rows, so every weight's gradient begins with a transposing copy. Copies were 13% of the experts' time.
+
+What remains, as shares of a step:
+
+| Part | Share | Why it stays |
+|---|---|---|
+| Threads wait | 7 to 8% | All dense parameters are in stage 0, so none of their traffic overlaps with computing. We have not measured how much of the wait that is. |
+| Experts repeat their first projection in the backward pass | About 6%, from their 2 of 11 products | Any worker of any host may get that pass. Keeping the activations would tie it to one. |
+| The optimizer | 3% | Its state is copied to a worker and back. |
+| Sampled recomputation | 1 to 3% | It is what finds a faulty processor. |
+| The last step's evaluation | 1.5% | It falls within our timed steps. |
+
+We would next let an expert's backward pass prefer the worker that ran its forward pass, and keep the activations there.
