@@ -52,6 +52,10 @@ families compile as one graph with it. Two details differ between families:
 - DeepSeek-V3 and GLM-4.5 mask their scores by group before the last `topk`. We take the scores from their first one, and
   [choose the groups ourselves](group-limited-routing.md).
 
+`trimtab.torch.steer` answers a `topk` in the same way, but finds its routers by reading the modules, and a job finds them by tracing a forward pass.
+Tracing is the surer way, since it sees which call's indices reach the experts. But `steer` is given no inputs, and its model may be on the meta device, so it cannot trace.
+The [table of classes](../docs/classes.md) tests that the two agree.
+
 **Gradients.** `python/tests/test_own_models.py` runs a one-step job on two hosts, whose optimizer copies each gradient into its
 weight, and compares the export with the untouched model's backward pass. The worst relative error of any tensor was:
 

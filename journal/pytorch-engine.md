@@ -91,7 +91,7 @@ The aim was 0.9x of the same class under DDP, in the worst of three rounds. We [
 | Leave products to MKL where there is no AVX-512 | 6%, 4% and 2% more tokens/s, side by side. The experts took 8 to 13% less time. |
 
 **oneDNN on Zen 3 was a wrong guess.** We had chosen it from timings of bare products on Zen 5. To be fair to DDP we gave it the same choice, and it became slower: 1,308 to 1,364 tokens/s, against 1,386 to 1,581.
-Each product then passes through Python, and oneDNN wants its left factor in rows, so every weight's gradient begins with a transposing copy. Copies were 13% of the experts' time.
+Each product then passes through Python, and oneDNN wants its left factor in rows, so every weight's gradient begins with a transposing copy. In a profile on Zen 5, copies were 13% of the experts' time.
 
 What remains, as shares of a step:
 
