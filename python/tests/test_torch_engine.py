@@ -190,7 +190,7 @@ def test_a_size_of_the_built_in_model_is_refused_beside_code(data, tmp_path):
 
 
 def test_the_trial_build_uses_the_python_that_run_is_given(data, tmp_path):
-    keys = handwritten(tmp_path / "code") | {"data.path": data, "model.seq_len": 32}
+    keys = handwritten(tmp_path / "code") | {"steps": 1, "data.path": data, "model.seq_len": 32}
     (tmp_path / "job.toml").write_text("\n".join(settings(keys)))
     (tmp_path / "python3").symlink_to(shutil.which("false"))
     command, env = ("run", tmp_path / "job.toml", "--dry-run"), {"PATH": f"{tmp_path}:{os.defpath}"}
