@@ -46,3 +46,35 @@ estimate leaves. It gives up if a new generation needs that memory. A job's own 
 helped compute the job, since they are the better judges.
 
 The cost is that `verify` cannot recompute a step when no host has the memory to spare, even if the server has. It says so, and checks the rest.
+
+## Size
+
+These are lines of Rust, without tests, comments and blank lines. We had guessed that events would cost about 130 lines, and they cost twice that: each is declared,
+sent and decided in three places. The work came out smaller only because it showed what had been written twice.
+
+| Change | Lines |
+|---|---|
+| Merging `recovery`, `scheduler`, `metastore` and the fair-share policy into `coordinator` | -3 |
+| Recomputing on hosts | -24 |
+| The register's private state | +43 |
+| Events and orders | +261 |
+| Removing duplicates: two loops that watched a generation, two types for its plan, the scheduler's wrapper, and helpers for JSON and the lease | -298 |
+| **All of these** | **-21** |
+| The five fixes below | +44 |
+
+The state is now changed in one place, by 32 events. It is still read in about 90.
+
+## What the simulator found
+
+The gradient log, sealed history, hosts' health and rerouting had not been simulated together before. About 4,600 seeds with those flags, and the simulator's own tests, found the following.
+
+| Seed | What happened | Fix |
+|---|---|---|
+| 39, slow parts and a gradient log | A host whose process kept stopping missed its heartbeats. Each loss wiped what was known against it, so it was taken back, and the job saved nothing for 30 s. | Such a host is left out when it ends a generation, as one with a choked link already was. |
+| 128, the same | The job went on, but a client's read of history waited behind a hung disk for 27 s. | Reads are hedged. The audit met the same fault in a recovery. |
+| 1,000,156, a gradient log | A wrong answer: step 14 was shown after step 16. | [An old disk does not answer for an absent one.](an-old-store.md) A second fix there covers a case that the audit found. |
+| 3,492, a gradient log | Records were lost: a leader whose lease had lapsed removed a committed step. | [It forms no generation until the lapse is cleared.](an-old-store.md) |
+| `the_disk_estimate_covers_the_loss_of_any_host` | All hosts paused alike, and one that reported itself as unreachable was left out, probably by the first fix. With two hosts fewer, a disk held 1.04 times the estimate. | A host's call to itself is not a failed link. The estimate still covers the loss of one host only. |
+
+The third and fourth appeared only after the rewrite had shifted the timing, but the rules at fault were older. All four seeds are regressions in `simulator.rs`. A seed is tied to the timing of its commit, so the
+fixes for old disks and for a host's call to itself also have unit tests. The fixes for seeds 39 and 3,492 have only their seeds.
