@@ -2,7 +2,7 @@
 """What a long history costs: 512 experts, 8 layers and 128 hosts, on a local pool of that many hosts.
 
 The job trains a few real steps. Its history is then extended to `--steps` through the code that saves real ones, and the
-pool is started again. This prints one JSON object. It needs 33 kB of disk for each step, and pandas.
+pool is started again. This prints one JSON object. It needs 33 kB of disk for each step, pandas, and the Python package.
 
     cargo build --release -p trimtab-cli -p trimtab-host --bins --example long_history
     bench/pool/history.py --data data/reference --steps 200000
@@ -130,7 +130,7 @@ def lose_a_disk(pool, job_file):
     return weights, weights + pool.until("jobs/long/report", lambda report: report["copies"]["files_short"] == 0)
 
 
-def measure(pool, job_file, options):
+def build_history(pool, job_file, options):
     pool("cluster", "up", "--hosts", 2)
     pool("submit", job_file, "--id=long", "--no-wait")
     pool.until("jobs/long", lambda job: job["saved_step"] >= 3)
@@ -143,8 +143,10 @@ def measure(pool, job_file, options):
             file.unlink()
     extend = [options.programs / "examples/long_history", "long", str(options.steps), str(options.steps_per_file), *disks]
     figures = {"steps": options.steps, "steps_per_file": options.steps_per_file, "hosts": options.hosts}
-    figures |= json.loads(subprocess.check_output(extend))
+    return figures | json.loads(subprocess.check_output(extend))
 
+
+def measure(pool, job_file, options, figures):
     pool("cluster", "up", "--hosts", options.hosts)
     pool.until("jobs/long", lambda job: job["saved_step"] == options.steps)
     figures["spreading_seconds"], held = settle(pool)
@@ -152,7 +154,7 @@ def measure(pool, job_file, options):
     figures["fullest_over_mean"] = round(max(held.values()) / statistics.mean(held.values()), 2)
 
     whole = lambda timeline: timeline["to_step"] == options.steps
-    environment = {**os.environ, "PYTHONPATH": str(ROOT / "python"), "TRIMTAB_BIN": str(pool.program)}
+    environment = {**os.environ, "TRIMTAB_BIN": str(pool.program)}
     for round_ in range(options.rounds):
         first = options.steps * (round_ + 1) // (options.rounds + 1)
         zoom = f"jobs/long/timeline?from_step={first}&to_step={first + options.steps // 10}"
@@ -184,11 +186,13 @@ def main():
     parser.add_argument("--programs", type=Path, default=ROOT / "target/release")
     options = parser.parse_args()
     os.environ["TRIMTAB_THREADS"] = "1"
+    # Now, and not after an hour of writing.
+    subprocess.run([sys.executable, "-c", "import pandas, trimtab"], check=True)
     with tempfile.TemporaryDirectory(dir=os.environ.get("BENCH_SCRATCH")) as scratch:
         job_file, pool = Path(scratch, "long.toml"), Pool(options.programs / "trimtab", Path(scratch, "pool"))
         job_file.write_text(f"{JOB}data.path = {json.dumps(str(options.data.resolve()))}\n")
         try:
-            print(json.dumps(measure(pool, job_file, options)))
+            print(json.dumps(measure(pool, job_file, options, build_history(pool, job_file, options))))
         finally:
             pool("cluster", "down")
 
