@@ -95,3 +95,23 @@ impl LongTasks {
         Ok(outcome)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::Role;
+    use crate::server::budget::Budgets;
+
+    /// The clock stands still, so no ticket is abandoned however slow the machine is.
+    #[tokio::test(start_paused = true)]
+    async fn finished_tickets_are_bounded_for_each_user_and_refuse_nobody() {
+        let (tasks, budgets) = (LongTasks::default(), Budgets::default());
+        for (ticket, user) in [["bo"].as_slice(), &["ada"; 1100], &["bo"]].concat().into_iter().enumerate() {
+            let caller = User { user: user.into(), role: Role::Owner };
+            let key = Key { user: user.into(), what: "verify".into(), ticket: ticket.to_string() };
+            let take_turn = || budgets.take_turn(&caller, Work::LongTask);
+            tasks.start(key, take_turn, async { Ok(Value::Null) }).unwrap().await.unwrap();
+        }
+        assert_eq!(tasks.0.lock().len(), KEPT_PER_USER_MAX + 2);
+    }
+}
