@@ -50,17 +50,4 @@ So each poll takes every process that it sees for the first time to stand for th
 | 1,000 queued jobs of 256 layers, while a host restarts | 1.44 s |
 | 1,990 of those, once the queue was sized a part at a time | 0.22 s |
 
-Each of these tests fails on `e16754d`, which we checked by running them against that program.
-
-| Fault | Test |
-|---|---|
-| A dry run stalls the leader; a job with 2^20 partitions | `a_job_that_is_absurd_to_plan_or_to_route_is_refused_by_its_key` |
-| A job's data hangs on all hosts | `a_job_whose_data_hangs_stalls_alone_and_goes_on_when_that_has_healed` |
-| A cancelled job keeps its threads | `a_cancelled_job_that_never_yields_is_killed` |
-| A blocked log | `a_log_that_nobody_reads_stops_neither_a_server_nor_a_host` |
-| Dry runs on a hung mount | `requests_that_hang_on_one_users_data_take_nobody_elses_turn` |
-| One pool of tickets | `one_users_checks_do_not_use_up_anothers_tickets` |
-| One lock for `verify` | `one_users_check_does_not_make_anothers_wait` |
-
-Three more call code that `e16754d` does not have, so they could not be run against it: the sandbox's `it_sees_no_other_process_and_gains_no_privilege` and `brief_children_that_nobody_reaps_are_counted`, and the allocator's
-test of a request under a lock. That last deadlock was found by reading, and never provoked in a host.
+[Another entry](testing-against-the-old-version.md#e16754d) lists the test of each of these faults, and how it fails on `e16754d`.
