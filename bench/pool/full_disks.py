@@ -19,7 +19,7 @@ from pathlib import Path
 from history import ROOT, Pool
 
 HOSTS, SOURCES = 6, 600
-REPORT_SECONDS = 30
+REPORT_SECONDS, WAIT_SECONDS_MAX = 30, 1800
 JOB = """
 name = "padded"
 steps = 10_000_000
@@ -77,7 +77,9 @@ def measure(pool, scratch, options):
     pool("cluster", "up", "--hosts", HOSTS + 1)
     note("host added")
     for steps in (1, 5000):
-        pool.until("jobs/padded", lambda job: job["saved_step"] >= stalled["saved_step"] + steps)
+        goal_step, deadline = stalled["saved_step"] + steps, time.monotonic() + WAIT_SECONDS_MAX
+        pool.until("jobs/padded", lambda job: job["saved_step"] >= goal_step or time.monotonic() > deadline)
+        assert pool.get("jobs/padded")["saved_step"] >= goal_step, "it has not gone on"
         note(f"{steps} more saved")
     pool("pause", "padded")
     print(json.dumps({"problems": json.loads(pool("verify", "padded"))["problems"]}))
