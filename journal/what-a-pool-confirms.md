@@ -29,6 +29,6 @@ Looking for that gap showed a second one. A leader with an empty store and no ho
 ## The rest
 
 - **Names.** The caller's own jobs come first, by id and then by name. Refusing an id that is another's name would not help when the id comes first.
-- **`init.job`.** Checking the folder's owner leaves a race, because whoever can write to the data can swap the folder after the check. So the files are also created with mode 0600.
+- **`init.job`.** Checking the folder's owner leaves a race, because whoever can write to the data can swap the folder after the check. So the files are also created with mode 0600. The key was removed later, and the server now writes into no data folder.
 - **The capacity** is computed in integers from the shortest decimal of the factor. It changes the bits of a few jobs, so `NUMERICS_VERSION` rose.
 - **Control characters** are escaped where the server makes a status, and again in all that the program prints.
