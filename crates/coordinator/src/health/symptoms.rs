@@ -91,14 +91,15 @@ pub(super) fn find(hosts: &[Reading]) -> BTreeMap<usize, Vec<Symptom>> {
     let machines: BTreeSet<u32> = hosts.iter().map(|host| host.machine).collect();
     let compares_machines = machines.len() >= MACHINES_COMPARED_MIN;
     let mut found: BTreeMap<usize, Vec<Symptom>> = BTreeMap::new();
-    let of_hosts = [stopped_processes(hosts), slow_processors(hosts, compares_machines), slow_disks(hosts)];
-    for mut symptoms in of_hosts {
+    let stopped = stopped_processes(hosts);
+    let links = slow_links(hosts, &stopped, compares_machines);
+    for mut symptoms in [stopped, slow_processors(hosts, compares_machines), slow_disks(hosts)] {
         if compares_machines {
             spread_over_machines(hosts, &mut symptoms);
         }
         symptoms.into_iter().for_each(|(rank, symptom)| found.entry(rank).or_default().push(symptom));
     }
-    for (rank, symptom) in slow_links(hosts, compares_machines) {
+    for (rank, symptom) in links {
         found.entry(rank).or_default().push(symptom);
     }
     found
@@ -178,12 +179,13 @@ fn slow_disks(hosts: &[Reading]) -> ByRank {
 }
 
 /// A round trip counts against both of its ends. So the end with the worst mean is compared with the round trips that it has
-/// no part in, and its own are removed before the next end is.
-fn slow_links(hosts: &[Reading], compares_machines: bool) -> ByRank {
+/// no part in, and its own are removed before the next end is. Those of a `stopped` host say nothing about its machine's link.
+fn slow_links(hosts: &[Reading], stopped: &ByRank, compares_machines: bool) -> ByRank {
     let end = |rank: usize| if compares_machines { hosts[rank].machine as usize } else { rank };
     let mut trips: Vec<([usize; 2], f64)> = Vec::new();
-    for (rank, host) in hosts.iter().enumerate() {
-        let known = host.round_trips.iter().filter(|(peer, _)| *peer < hosts.len());
+    let runs = |rank: usize| rank < hosts.len() && !stopped.contains_key(&rank);
+    for (rank, host) in hosts.iter().enumerate().filter(|(rank, _)| runs(*rank)) {
+        let known = host.round_trips.iter().filter(|(peer, _)| runs(*peer));
         trips.extend(known.map(|&(peer, seconds)| ([end(rank), end(peer)], seconds)));
     }
     trips.retain(|([one, other], _)| one != other);

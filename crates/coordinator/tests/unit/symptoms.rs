@@ -81,3 +81,13 @@ fn slow_links_are_blamed_on_the_machines_that_they_have_in_common() {
     assert_eq!(found(delay(|_, other| other == 1)), [2, 3].map(|rank| (rank, Part::Link)));
     assert_eq!(found(delay(|one, other| one + other == 1)), [], "one link has two ends");
 }
+
+#[test]
+fn a_stopped_host_does_not_take_its_machine_with_it() {
+    let change = |rank, host: &mut Reading| {
+        host.disk.stopped_share = if rank == 9 { 0.8 } else { 0.0 };
+        let trips = host.round_trips.iter_mut().filter(|(peer, _)| rank == 9 || *peer == 9);
+        trips.for_each(|(_, seconds)| *seconds += 2.5);
+    };
+    assert_eq!(found(change), [(9, Part::Process)]);
+}
