@@ -7,12 +7,16 @@
 
 use std::collections::BTreeMap;
 
+use super::pace::StepTime;
 use super::symptoms::{Part, Symptom};
 
 /// Steps vary by this much on healthy hosts.
 const NOISE: f64 = 1.05;
 /// The share of its time that a job is taken to lose to a severe symptom, if it has never been faster.
 const SEVERE_LOSS_SHARE: f64 = 0.4;
+/// The usual time soon includes the steps that a suspect has slowed, so the job is held to its earlier pace for this long.
+/// A loss that takes longer to add up cannot be told from the drift of healthy machines.
+const EARLIER_PACE_HOLDS_S: f64 = 120.0;
 const STEPS_AVERAGED_MIN: u32 = 4;
 const CHOKED_LOOKS_MIN: u32 = 3;
 /// A symptom may be missing from this many looks in a row, and still be the same one.
@@ -26,6 +30,8 @@ pub(super) struct Suspect {
     choked_looks: u32,
     watched_s: f64,
     commits: u32,
+    /// The job's usual step when the symptom appeared.
+    earlier: Option<StepTime>,
     /// How far the job has fallen behind where it would be without the suspects. It includes the step under way.
     behind_s: f64,
     severe_s: f64,
@@ -43,14 +49,22 @@ impl Suspect {
     pub fn step_s(&self) -> f64 {
         self.watched_s / f64::from(self.commits + u32::from(self.commits < STEPS_AVERAGED_MIN))
     }
+
+    /// The seconds that a step may take before the suspect is charged.
+    fn allowed_s(&self, look: &Look) -> Option<f64> {
+        let earlier = self.earlier.filter(|_| self.watched_s <= EARLIER_PACE_HOLDS_S);
+        let times_s = earlier.iter().chain(&look.usual).map(|time| NOISE * time.on(look.hosts_without));
+        times_s.reduce(f64::min)
+    }
 }
 
 /// What has happened since the last look.
 pub(super) struct Look {
     pub elapsed_s: f64,
     pub commits: u32,
-    /// The seconds that a step would take without the hosts that have symptoms, if that is known.
-    pub step_without_s: Option<f64>,
+    pub usual: Option<StepTime>,
+    /// The hosts that the job would have without those that have symptoms.
+    pub hosts_without: usize,
 }
 
 /// Brings `suspects` up to date with the `symptoms` of now. Returns the most seconds that one of them has cost.
@@ -59,12 +73,12 @@ pub(super) fn charge<Host: Ord>(
     symptoms: impl Iterator<Item = (Host, Vec<Symptom>)>,
     look: &Look,
 ) -> f64 {
-    let step_s = look.step_without_s.map(|seconds| NOISE * seconds);
     for suspect in suspects.values_mut() {
         suspect.looks_missed += 1;
         suspect.watched_s += look.elapsed_s;
         suspect.commits += look.commits;
-        let earned_s = step_s.map_or(f64::INFINITY, |step_s| step_s * f64::from(look.commits));
+        let earned_s =
+            suspect.allowed_s(look).map_or(f64::INFINITY, |step_s| step_s * f64::from(look.commits));
         suspect.behind_s = (suspect.behind_s + look.elapsed_s - earned_s).max(0.0);
     }
     let mut most_s: f64 = 0.0;
@@ -75,6 +89,7 @@ pub(super) fn charge<Host: Ord>(
             choked_looks: 0,
             watched_s: 0.0,
             commits: 0,
+            earlier: look.usual,
             behind_s: 0.0,
             severe_s: 0.0,
             cost_s: 0.0,
@@ -86,7 +101,7 @@ pub(super) fn charge<Host: Ord>(
         let earlier_looks = if suspect.looks_missed <= 1 { suspect.choked_looks } else { 0 };
         suspect.choked_looks = if is_choked { earlier_looks + 1 } else { 0 };
         (suspect.symptoms, suspect.looks_missed) = (symptoms, 0);
-        let measured_s = suspect.behind_s - step_s.unwrap_or(0.0);
+        let measured_s = suspect.behind_s - suspect.allowed_s(look).unwrap_or(0.0);
         suspect.cost_s = measured_s.max(SEVERE_LOSS_SHARE * suspect.severe_s);
         most_s = most_s.max(suspect.cost_s);
     }

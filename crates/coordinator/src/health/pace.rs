@@ -2,8 +2,7 @@
 //!
 //! Invariants:
 //! - Only the time between two commits of one generation counts, so pauses and recoveries do not.
-//! - The usual time is a median over at least half a minute. It follows a lasting change, but only after `cost` has had time
-//!   to act on it.
+//! - The usual time is a median over at least half a minute, so it follows only a lasting change.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -15,11 +14,24 @@ use super::symptoms::median;
 const RUN_MIN: Duration = Duration::from_secs(2);
 const RUNS_KEPT: usize = 31;
 
+/// The seconds that a step took on so many hosts.
+#[derive(Clone, Copy)]
+pub(super) struct StepTime {
+    pub step_s: f64,
+    pub hosts: usize,
+}
+
+impl StepTime {
+    /// Fewer hosts are taken to be slower in proportion, and more to be no faster.
+    pub fn on(self, hosts: usize) -> f64 {
+        self.step_s * (self.hosts as f64 / hosts.max(1) as f64).max(1.0)
+    }
+}
+
 /// Some consecutive steps.
 struct Run {
     ended_at: Instant,
-    step_s: f64,
-    hosts: usize,
+    time: StepTime,
 }
 
 /// The run that is being timed.
@@ -60,23 +72,22 @@ impl Pace {
         if self.runs.len() == RUNS_KEPT {
             self.runs.pop_front();
         }
-        self.runs.push_back(Run { ended_at, step_s, hosts });
+        self.runs.push_back(Run { ended_at, time: StepTime { step_s, hosts } });
     }
 
-    /// The usual seconds on so many hosts. Fewer hosts are taken to be slower in proportion, and more to be no faster.
+    /// The usual seconds on so many hosts.
     pub fn usual_s(&self, hosts: usize) -> Option<f64> {
-        let scaled_s = |run: &Run| run.step_s * (run.hosts as f64 / hosts.max(1) as f64).max(1.0);
         // The upper median, so that one fast run early on does not make all others look slow.
-        median(self.runs.iter().map(|run| -scaled_s(run))).map(|negated_s| -negated_s)
+        median(self.runs.iter().map(|run| -run.time.on(hosts))).map(|negated_s| -negated_s)
     }
 
     pub fn latest_s(&self) -> Option<f64> {
-        self.runs.back().map(|run| run.step_s)
+        self.runs.back().map(|run| run.time.step_s)
     }
 
     /// The seconds of a step in each run that has ended since `start`.
     pub fn since(&self, start: Instant) -> Vec<f64> {
-        self.runs.iter().filter(|run| run.ended_at > start).map(|run| run.step_s).collect()
+        self.runs.iter().filter(|run| run.ended_at > start).map(|run| run.time.step_s).collect()
     }
 }
 

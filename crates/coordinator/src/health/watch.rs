@@ -16,7 +16,7 @@ use super::checkups::Case;
 use super::cost::{self, Look, Suspect};
 use super::deadline::{self, Patience, Stall, Waiting};
 use super::outside_holders;
-use super::pace::Pace;
+use super::pace::{Pace, StepTime};
 use super::symptoms::{self, Part, Reading};
 use super::vitals::Work;
 use crate::jobs::schedule::offers;
@@ -190,8 +190,13 @@ fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64)
     holders.retain(|(id, _)| !health.tolerates(now, id));
     let spares = if found.is_empty() { 0 } else { spares(state, job, now) };
     let JobHealth { pace, members, suspects, commits_since_look, .. } = &mut state.job(job).live.health;
-    let usual_s = pace.usual_s(members.len() - found.len().saturating_sub(spares));
-    let look = Look { elapsed_s, commits: std::mem::take(commits_since_look), step_without_s: usual_s };
+    let usual_s = pace.usual_s(members.len());
+    let look = Look {
+        elapsed_s,
+        commits: std::mem::take(commits_since_look),
+        usual: usual_s.map(|step_s| StepTime { step_s, hosts: members.len() }),
+        hosts_without: members.len() - found.len().saturating_sub(spares),
+    };
     let first = found.first_key_value().map(|(&rank, symptoms)| (&members[rank].0, symptoms.clone()));
     let found = found.into_iter().map(|(rank, it)| (members[rank].0.clone(), it));
     let cost_s = cost::charge(suspects, found.chain(holders), &look);

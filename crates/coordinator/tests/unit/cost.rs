@@ -2,10 +2,15 @@
 
 use super::*;
 
+fn look(commits: u32, usual_s: Option<f64>) -> Look {
+    let usual = usual_s.map(|step_s| StepTime { step_s, hosts: 8 });
+    Look { elapsed_s: 1.0, commits, usual, hosts_without: 8 }
+}
+
 /// The first second at which it has, if the job saves a step every `step_s` and has the symptom at `has_symptom`.
 fn costly_at(
     step_s: f64,
-    step_without_s: Option<f64>,
+    usual_s: impl Fn(u32) -> Option<f64>,
     is_severe: bool,
     has_symptom: impl Fn(u32) -> bool,
 ) -> Option<u32> {
@@ -14,34 +19,43 @@ fn costly_at(
         let commits_by = |second: u32| (f64::from(second) / step_s) as u32;
         let commits = commits_by(second) - commits_by(second - 1);
         let symptom = ("h", vec![Symptom { part: Part::Link, is_severe, why: String::new() }]);
-        let look = Look { elapsed_s: 1.0, commits, step_without_s };
+        let look = look(commits, usual_s(second));
         charge(&mut suspects, has_symptom(second).then_some(symptom).into_iter(), &look) > 4.0
     })
 }
 
 #[test]
 fn the_slower_a_job_the_sooner_its_suspect_goes() {
-    assert_eq!(costly_at(1000.0, Some(1.0), false, |_| true), Some(7));
-    assert!(costly_at(1.5, Some(1.0), false, |_| true).is_some_and(|second| (12..20).contains(&second)));
+    assert_eq!(costly_at(1000.0, |_| Some(1.0), false, |_| true), Some(7));
+    assert!(costly_at(1.5, |_| Some(1.0), false, |_| true).is_some_and(|second| (12..20).contains(&second)));
 }
 
 #[test]
 fn a_symptom_costs_nothing_while_the_job_keeps_its_pace_however_long_its_steps() {
     for step_s in [0.01, 1.0, 35.0] {
-        assert_eq!(costly_at(1.03 * step_s, Some(step_s), false, |_| true), None);
+        assert_eq!(costly_at(1.03 * step_s, |_| Some(step_s), false, |_| true), None);
     }
 }
 
 #[test]
+fn a_mild_slowdown_is_charged_even_after_it_has_become_usual() {
+    let mild = |step_s: f64| {
+        costly_at(step_s, |second| Some(if second < 15 { 1.0 } else { step_s }), false, |_| true)
+    };
+    assert_eq!(mild(1.25), Some(36));
+    assert_eq!(mild(1.08), None, "machines drift by as much");
+}
+
+#[test]
 fn brief_symptoms_do_not_add_up() {
-    assert_eq!(costly_at(2.0, Some(1.0), true, |second| second % 10 < 4), None);
+    assert_eq!(costly_at(2.0, |_| Some(1.0), true, |second| second % 10 < 4), None);
 }
 
 #[test]
 fn a_job_that_has_never_been_faster_tries_only_a_severe_symptom() {
-    assert_eq!(costly_at(5.0, None, false, |_| true), None);
-    assert_eq!(costly_at(5.0, None, true, |_| true), Some(11));
-    assert_eq!(costly_at(5.0, Some(5.0), true, |_| true), Some(11));
+    assert_eq!(costly_at(5.0, |_| None, false, |_| true), None);
+    assert_eq!(costly_at(5.0, |_| None, true, |_| true), Some(11));
+    assert_eq!(costly_at(5.0, |_| Some(5.0), true, |_| true), Some(11));
 }
 
 #[test]
@@ -51,7 +65,7 @@ fn a_host_with_a_passing_or_milder_symptom_does_not_go_with_the_costliest() {
         for second in 0..10 {
             let symptom = |is_severe| vec![Symptom { part: Part::Link, is_severe, why: String::new() }];
             let sick = hosts.iter().filter(|(_, since, _)| second >= *since);
-            let look = Look { elapsed_s: 1.0, commits: 0, step_without_s: Some(1.0) };
+            let look = look(0, Some(1.0));
             charge(&mut suspects, sick.map(|&(host, _, is_severe)| (host, symptom(is_severe))), &look);
         }
         acquit_bystanders(&mut suspects);
