@@ -21,6 +21,8 @@ const STEPS_AVERAGED_MIN: u32 = 4;
 const CHOKED_LOOKS_MIN: u32 = 3;
 /// A symptom may be missing from this many looks in a row, and still be the same one.
 const LOOKS_MISSED_MAX: u32 = 3;
+/// Few round trips are timed, and only those that lose a packet show that a link is lossy.
+const LOOKS_MISSED_MAX_FOR_LOSS: u32 = 10;
 
 /// A host with a symptom.
 pub(super) struct Suspect {
@@ -48,6 +50,11 @@ impl Suspect {
     /// The seconds that a step has taken since it was first suspected. After only a few, it is the least that they can be.
     pub fn step_s(&self) -> f64 {
         self.watched_s / f64::from(self.commits + u32::from(self.commits < STEPS_AVERAGED_MIN))
+    }
+
+    fn has_recovered(&self) -> bool {
+        let may_be_lossy = matches!(self.symptoms[..], [Symptom { part: Part::Link, is_severe: false, .. }]);
+        self.looks_missed > if may_be_lossy { LOOKS_MISSED_MAX_FOR_LOSS } else { LOOKS_MISSED_MAX }
     }
 
     /// The seconds that a step may take before the suspect is charged.
@@ -105,7 +112,7 @@ pub(super) fn charge<Host: Ord>(
         suspect.cost_s = measured_s.max(SEVERE_LOSS_SHARE * suspect.severe_s);
         most_s = most_s.max(suspect.cost_s);
     }
-    suspects.retain(|_, suspect| suspect.looks_missed <= LOOKS_MISSED_MAX);
+    suspects.retain(|_, suspect| !suspect.has_recovered());
     most_s
 }
 

@@ -52,6 +52,13 @@ fn brief_symptoms_do_not_add_up() {
 }
 
 #[test]
+fn a_lossy_link_is_charged_although_it_shows_only_now_and_then() {
+    let seen_every = |seconds| costly_at(1.3, |_| Some(1.0), false, move |second| second % seconds < 4);
+    assert!(seen_every(12).is_some_and(|second| second < 40));
+    assert_eq!(seen_every(30), None);
+}
+
+#[test]
 fn a_job_that_has_never_been_faster_tries_only_a_severe_symptom() {
     assert_eq!(costly_at(5.0, |_| None, false, |_| true), None);
     assert_eq!(costly_at(5.0, |_| None, true, |_| true), Some(11));
