@@ -43,8 +43,12 @@ pub(super) struct Suspect {
 
 impl Suspect {
     /// Whether its link or its process has been so slow, for more than a moment, that it may well miss heartbeats.
-    pub fn is_choked(&self) -> bool {
+    fn is_choked(&self) -> bool {
         self.choked_looks >= CHOKED_LOOKS_MIN
+    }
+
+    fn is_severe(&self) -> bool {
+        self.severe_s > 0.0
     }
 
     /// The seconds that a step has taken since it was first suspected. After only a few, it is the least that they can be.
@@ -121,12 +125,19 @@ pub(super) fn charge<Host: Ord>(
 pub(super) fn acquit_bystanders<Host: Ord>(suspects: &mut BTreeMap<Host, Suspect>) {
     let costliest = suspects.values().max_by(|left, right| left.cost_s.total_cmp(&right.cost_s));
     let watched_s = costliest.map_or(0.0, |suspect| suspect.watched_s);
-    let is_severe = |suspect: &Suspect| suspect.severe_s > 0.0;
-    if suspects.values().any(is_severe) {
-        suspects.retain(|_, suspect| is_severe(suspect));
+    if suspects.values().any(Suspect::is_severe) {
+        suspects.retain(|_, suspect| suspect.is_severe());
     } else {
         suspects.retain(|_, suspect| suspect.looks_missed <= 1 && 2.0 * suspect.watched_s >= watched_s);
     }
+}
+
+/// Keeps the suspects that should go after a generation has failed because of the `silent` hosts, and says whether any of
+/// those was choked. Hosts with other severe symptoms then go too, which spares the job a second restart.
+pub(super) fn explain_silence<Host: Ord>(suspects: &mut BTreeMap<Host, Suspect>, silent: &[&Host]) -> bool {
+    let is_explained = silent.iter().any(|host| suspects.get(host).is_some_and(Suspect::is_choked));
+    suspects.retain(|_, suspect| suspect.is_choked() || is_explained && suspect.is_severe());
+    is_explained
 }
 
 #[cfg(test)]

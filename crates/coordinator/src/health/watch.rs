@@ -162,8 +162,7 @@ fn look_at(state: &mut State, job: &JobId, now: Instant) {
 /// they may never stay for long enough to be charged. Says whether there were any.
 pub(crate) fn leave_out_if_slow(state: &mut State, job: &JobId, silent: &[&HostId]) -> bool {
     let suspects = &mut state.job(job).live.health.suspects;
-    suspects.retain(|_, suspect| suspect.is_choked());
-    silent.iter().any(|id| suspects.contains_key(*id)) && leave_out_suspects(state, job, Instant::now())
+    cost::explain_silence(suspects, silent) && leave_out_suspects(state, job, Instant::now())
 }
 
 fn readings(state: &State, job: &JobId, now: Instant) -> Vec<Reading> {

@@ -81,3 +81,19 @@ fn a_host_with_a_passing_or_milder_symptom_does_not_go_with_the_costliest() {
     assert_eq!(leaving(&[("a", 0, false), ("b", 2, false), ("c", 7, false)]), ["a", "b"]);
     assert_eq!(leaving(&[("a", 0, false), ("b", 2, true), ("c", 7, true)]), ["b", "c"]);
 }
+
+#[test]
+fn a_slow_disk_goes_in_the_same_restart_as_a_choked_link() {
+    let after_silence_of = |silent| {
+        let mut suspects = BTreeMap::new();
+        for _ in 0..CHOKED_LOOKS_MIN {
+            let sick = [("disk", Part::Disk, true), ("link", Part::Link, true), ("mild", Part::Link, false)];
+            let symptoms = sick
+                .map(|(host, part, is_severe)| (host, vec![Symptom { part, is_severe, why: String::new() }]));
+            charge(&mut suspects, symptoms.into_iter(), &look(0, Some(1.0)));
+        }
+        (explain_silence(&mut suspects, &[&silent]), Vec::from_iter(suspects.into_keys()))
+    };
+    assert_eq!(after_silence_of("link"), (true, vec!["disk", "link"]));
+    assert_eq!(after_silence_of("disk"), (false, vec!["link"]));
+}
