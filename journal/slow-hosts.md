@@ -41,11 +41,33 @@ The tests must pass for 27 s, so that a fault which comes and goes every 20 s co
 A standby could simply take the lease from a leader whose renewals are late. But a leader relies on nobody else having led unless its own lease has gone unrenewed for 4 s
 ([why](an-old-store.md)). So the leader resigns instead, and only when a standby has shown that its own writes are prompt. Otherwise a slow store would have the servers take turns for ever.
 
+## What real machines showed
+
+[The figures](../docs/performance.md#sick-machines) are for tide-128 on 16 machines. Under the same faults `e16754d` kept 47 to 66% of its goodput with a delay, 10% loss or
+a competing program, 8% with the slow disk, and none with the narrow link. Every fault in the simulator's tests is gross, and they all passed before these defects were found.
+
+| What happened | Cause | Correction |
+|---|---|---|
+| One stopped host took its machine's other hosts out with it. | Its late answers counted as round trips to its machine. | Round trips of a stopped host are ignored. The job then kept 127 of 128 hosts. |
+| On 8 machines, one that lost 10% of its packets was never left out, and goodput stayed at 70%. | The usual step is a median, which rose from 0.97 to 1.26 s before the loss had added up to a restart. The slow pace had become the standard. | For two minutes, a job is held to the pace that it had when the symptom appeared. A longer median would not help a young job, and a pace that held for ever would blame hosts for drift. |
+| In the same run the symptom vanished for 7 s, and its account was cleared. | Only a round trip that loses a packet shows the loss. | A mild symptom of a link may lapse for 10 s. A longer window for round trips would also have let one hiccup count as severe for long enough to cost a restart. |
+| A narrow link and a slow disk at once made a gap of 25 s. | The link ended the generation, and only its machine was left out. The next generation waited 7 s for the slow disk's listing, and charged it for 7 s more from nothing. | When a choked host ends a generation, hosts with severe symptoms go in the same restart. |
+
+Earlier trials had led to three more. The job's slowness is charged to every suspect, so healthy hosts with a passing symptom went out with the sick one (`88ac82d`).
+The gain was judged on the first steps after a restart, which are slower (`5669865`). And a commit that followed a late one made the usual step look shorter than it can be computed in (`f643ed2`).
+
+What remains:
+
+- **A mild fault is tolerated for long.** A job that is a quarter slower than it would be without the host acts after 36 s, and one that is under a tenth slower never does.
+  On the 8 machines, a competing program left the job at 85% and was not acted on, since doing without one machine in eight was expected to cost nearly as much.
+- **About three steps a minute wait 0.8 s longer while a machine with a slow link or disk is out.** That costs about 4%. The leader's tests of the host and repair are the suspects, and neither was ruled out.
+
 ## Deadlines
 
 [An earlier entry](hung-hosts.md) rejected a limit on a step, because steps last from milliseconds to minutes. That is still true of ending a step: one with an evaluation may take
 a hundred times the usual. So the deadline only changes what `status` says. A generation is ended only for a host that is inside one computation, and either uses no processor or keeps most others waiting.
 The old watchdog trusted any thread that woke, so a read that retried for ever passed it.
+A stopped PyTorch worker used to take 600 s to notice. Its host now sees that from the process's state, and ended the generation after 16 to 17 s in three trials.
 
 ## A recovery beside a disk whose reads hang
 
