@@ -51,6 +51,13 @@ impl Suspect {
         self.severe_s > 0.0
     }
 
+    /// Whether it should go when the job regroups for another host's severe symptom. A slow disk may look mild while that
+    /// host keeps steps from being saved, and would then hold up the restart, which lists every host's files.
+    fn is_worth_leaving_too(&self) -> bool {
+        self.is_severe()
+            || self.looks_missed == 0 && self.symptoms.iter().any(|symptom| symptom.part == Part::Disk)
+    }
+
     /// The seconds that a step has taken since it was first suspected. After only a few, it is the least that they can be.
     pub fn step_s(&self) -> f64 {
         self.watched_s / f64::from(self.commits + u32::from(self.commits < STEPS_AVERAGED_MIN))
@@ -126,17 +133,17 @@ pub(super) fn acquit_bystanders<Host: Ord>(suspects: &mut BTreeMap<Host, Suspect
     let costliest = suspects.values().max_by(|left, right| left.cost_s.total_cmp(&right.cost_s));
     let watched_s = costliest.map_or(0.0, |suspect| suspect.watched_s);
     if suspects.values().any(Suspect::is_severe) {
-        suspects.retain(|_, suspect| suspect.is_severe());
+        suspects.retain(|_, suspect| suspect.is_worth_leaving_too());
     } else {
         suspects.retain(|_, suspect| suspect.looks_missed <= 1 && 2.0 * suspect.watched_s >= watched_s);
     }
 }
 
 /// Keeps the suspects that should go after a generation has failed because of the `silent` hosts, and says whether any of
-/// those was choked. Hosts with other severe symptoms then go too, which spares the job a second restart.
+/// those was choked. Other slow hosts then go too, which spares the job a second restart.
 pub(super) fn explain_silence<Host: Ord>(suspects: &mut BTreeMap<Host, Suspect>, silent: &[&Host]) -> bool {
     let is_explained = silent.iter().any(|host| suspects.get(host).is_some_and(Suspect::is_choked));
-    suspects.retain(|_, suspect| suspect.is_choked() || is_explained && suspect.is_severe());
+    suspects.retain(|_, suspect| suspect.is_choked() || is_explained && suspect.is_worth_leaving_too());
     is_explained
 }
 

@@ -87,7 +87,7 @@ fn a_slow_disk_goes_in_the_same_restart_as_a_choked_link() {
     let after_silence_of = |silent| {
         let mut suspects = BTreeMap::new();
         for _ in 0..CHOKED_LOOKS_MIN {
-            let sick = [("disk", Part::Disk, true), ("link", Part::Link, true), ("mild", Part::Link, false)];
+            let sick = [("disk", Part::Disk, false), ("link", Part::Link, true), ("mild", Part::Link, false)];
             let symptoms = sick
                 .map(|(host, part, is_severe)| (host, vec![Symptom { part, is_severe, why: String::new() }]));
             charge(&mut suspects, symptoms.into_iter(), &look(0, Some(1.0)));
@@ -96,4 +96,15 @@ fn a_slow_disk_goes_in_the_same_restart_as_a_choked_link() {
     };
     assert_eq!(after_silence_of("link"), (true, vec!["disk", "link"]));
     assert_eq!(after_silence_of("disk"), (false, vec!["link"]));
+}
+
+#[test]
+fn a_disk_that_is_mildly_slow_is_no_bystander() {
+    let sick = [("disk", Part::Disk, false), ("link", Part::Link, true), ("mild", Part::Processor, false)];
+    let symptoms =
+        sick.map(|(host, part, is_severe)| (host, vec![Symptom { part, is_severe, why: String::new() }]));
+    let mut suspects = BTreeMap::new();
+    charge(&mut suspects, symptoms.into_iter(), &look(0, Some(1.0)));
+    acquit_bystanders(&mut suspects);
+    assert_eq!(Vec::from_iter(suspects.into_keys()), ["disk", "link"]);
 }
