@@ -52,9 +52,14 @@ a competing program, 8% with the slow disk, and none with the narrow link. Every
 | On 8 machines, one that lost 10% of its packets was never left out, and goodput stayed at 70%. | The usual step is a median, which rose from 0.97 to 1.26 s before the loss had added up to a restart. The slow pace had become the standard. | For two minutes, a job is held to the pace that it had when the symptom appeared. A longer median would not help a young job, and a pace that held for ever would blame hosts for drift. |
 | In the same run the symptom vanished for 7 s, and its account was cleared. | Only a round trip that loses a packet shows the loss. | A mild symptom of a link may lapse for 10 s. A longer window for round trips would also have let one hiccup count as severe for long enough to cost a restart. |
 | A narrow link and a slow disk at once made a gap of 25 s. | The link ended the generation, and only its machine was left out. The next generation waited 7 s for the slow disk's listing, and charged it for 7 s more from nothing. | When a choked host ends a generation, hosts with severe symptoms go in the same restart. |
+| With that correction, the same faults on smaller machines made a gap of 21.3 s, and three restarts. | No step was being saved, so the disk had little to do. Two more hosts became suspects 2 s before the restart, presumably for their disk, and were acquitted as bystanders. The restart then waited 8 s for that disk's listing. | Any symptom of a disk now suffices to go in a restart for a severe one. **Only unit tests cover this, so the 20 s with two faults count as missed.** A disk that has shown no symptom yet still costs the 8 s. The next thing to try is to start without a late listing when every file has another copy. |
 
 Earlier trials had led to three more. The job's slowness is charged to every suspect, so healthy hosts with a passing symptom went out with the sick one (`88ac82d`).
 The gain was judged on the first steps after a restart, which are slower (`5669865`). And a commit that followed a late one made the usual step look shorter than it can be computed in (`f643ed2`).
+
+In 20 minutes with no fault, 2-core machines gave no wrong verdict. But one of them slowed to about 64% of the others' speed, twice, and the job's steps to 1.4 s.
+Means over 100 steps ranged from 1.0 to 1.2 s before that. Such drift would explain why an earlier audit, which had no clean run afterwards, measured 92% and then 80% under repeated kills.
+With clean runs on both sides, twenty kills cost 4%.
 
 What remains:
 
