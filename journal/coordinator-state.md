@@ -78,3 +78,18 @@ The gradient log, sealed history, hosts' health and rerouting had not been simul
 
 The third and fourth appeared only after the rewrite had shifted the timing, but the rules at fault were older. All four seeds are regressions in `simulator.rs`. A seed is tied to the timing of its commit, so the
 fixes for old disks and for a host's call to itself also have unit tests. The fixes for seeds 39 and 3,492 have only their seeds.
+
+At `38db862`, after the last of these fixes, **10,000 seeds passed**, in 166 simulated hours. Each row is `trimtab-chaos sim --seed FIRST --count SEEDS FLAGS`.
+
+| Flags | First | Seeds | Trace |
+|---|---|---|---|
+| | 0 | 3,000 | `687c6e15c38aabae` |
+| | 4,500 | 1,500 | `28eb112d1113c2f3` |
+| `--gradient-log` | 3,000 | 1,500 | `947e43cfaa0b8a49` |
+| `--gradient-log` | 6,000 | 1,200 | `f87a61d99ef27abc` |
+| `--gradient-log`, with three times the faults | 1,000,000 | 500 | `ad311f2591ed6598` |
+| `--slow-parts` | 1,200 | 600 | `91b1801e8f394348` |
+| `--slow-parts --gradient-log` | 0 | 600 | `182492a8d7077c51` |
+| `--rerouting --gradient-log` | 0 | 400 | `cd30b92af4b719c9` |
+| `--dead-links` | 0 | 350 | `f897d1ad8d367f3f` |
+| `--faulty-hardware --gradient-log` | 0 | 350 | `01e9d265d06c1884` |
