@@ -69,6 +69,7 @@ when the code moves on, so their figures belong to the commits that they name, a
 |---|---|
 | [commit-and-recovery](commit-and-recovery.md) | A step commits with one compare-and-swap, and every fault starts a new generation. |
 | [gradient-log](gradient-log.md) | A large job saves gradients in most steps, and a recovery moves only what was lost. |
+| [long-histories](long-histories.md) | Old records are sealed as Parquet and spread over the hosts, so that a long job does not fill two disks. |
 | [save-interval](save-interval.md) | A job may save every Nth step, and a file's name gives the saved step before it. |
 | [forks](forks.md) | A changed job is a new job, which begins with hard links to its parent's files. |
 | [long-histories](long-histories.md) | Old records are sealed as Parquet and spread over the pool, and a full disk stalls a job. |

@@ -54,3 +54,22 @@ under the same fingerprint. A test pins four fingerprints that `a3b4286` compute
 **What failed.** The error first named `e16754d`. A new test then showed that a pool writes each job's submission again in its own words, with keys that `e16754d` refuses.
 So the advice was wrong as soon as this version had been started on the folder. Removed keys are now written back in their old places, and we checked by hand that `a3b4286` then
 exports the same bytes. The same test took two minutes, because clients retried that error as if the pool were unavailable. It is now final.
+
+## Adding a controller and an optimizer
+
+We added a controller on the log of the load, and sign descent as an optimizer, each with a test, and then discarded both. Each took three files, and a row in the reference would be the fourth.
+Two things had been in the way. A baseline's rule and its dispatch were in different files, and the PyTorch engine would have taken any new `optimizer.kind` for AdamW. Whoever tried it knew the code, so it says little about the documents.
+
+## The tests
+
+`./test.sh quick` runs all Rust tests but the end-to-end ones. On 8 cores of a machine with a load of about 120 it took 374 s and 667 CPU-seconds, of which the simulator's seeds took 172 s.
+
+The Python tests were the longest part of the whole suite, and now run one file to a worker. Five workers took 11 minutes for tests whose times add up to 50, at a load of 100 or more. The longest file took 509 s.
+No fault test's limits, seeds or workload changed for this.
+
+That run failed two tests that trained on the text of this journal. In one, an edit had left two experts' scores 6e-8 apart, so trimtab and plain PyTorch chose differently. The other needed an expert to fill, and none did. Both now train on the licence.
+
+## Lines of code
+
+Counted [as before](how-much-code.md), there were 57,674 lines at `a3b4286` and 57,557 at `faa6b85`, which includes the fixes that were made meanwhile. The merges, the removals and the typed addresses
+above took away about 370. That is under 1%: removed keys need a table of their own, so that saved jobs stay readable.
