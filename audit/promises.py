@@ -360,11 +360,8 @@ def floods_are_answered(history):
     """A user who passes a budget or sends nonsense is told so. The other promises say whether anybody else suffered."""
     for call in history.calls:
         if call.get("flood"):
-            unsaved = (
-                call["code"] == 404
-                and "to_step=8" in call["path"]
-                and history.known("triple", call["sent"]) < 8
-            )
+            needed = 8 if "to_step=8" in call["path"] else 1 if "verify" in call["path"] else -1
+            unsaved = call["code"] == 404 and history.known("triple", call["sent"]) < needed
             yield (
                 unsaved or call["code"] in (200, 202, 400, 422, *NO_ANSWER),
                 f"{call['path']} gave {call['code']}",
