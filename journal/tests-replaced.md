@@ -212,7 +212,7 @@ The unit tests of `disk_limit.rs` lost the two cases about whom to blame, with t
 
 ## The third review
 
-A reviewer who wrote none of the changes, and had not read the runtime, went through every change to a fault test from `e16754d` to `ee6c8c4`. That covers the five sections above, the diffs of `audit/`, the simulator and
+A reviewer who wrote none of the changes, and had not read the runtime, went through every change to a fault test from `e16754d` to `d0397a4`. That covers the five sections above, the diffs of `audit/`, the simulator and
 the crates' tests, the test functions that had disappeared, and new tests that were changed again after their first commit. A verdict comes from reading unless it names a run.
 **No existing seed, timetable or limit had changed.** The nemesis on real processes draws its old faults in the old order, and the slow ones after them.
 
@@ -251,5 +251,17 @@ Most of these tests had not been edited. They lost their reach when a job's work
 | The checks that went with `capacity_scope`, in both checkers | They had become wrong. | Stricter, since two bounds became one equality. |
 | The tests that went with `init.job`, with the digest in a job file and with `ea8e7e9`'s format | They tested what is gone. | As strict for what remains. The hostile jobs keep their attacks, steps and timeouts. |
 | `a_manifest_that_an_older_version_wrote_is_read`, `every_weight_and_moment_reaches_its_new_place` and `allowances_add_up_to_the_capacity` are gone (not listed). | They went with their code. | They injected no fault. |
+| The tests that moved with the crates, and those of `cost.rs`, the scheduler and the register's accounts | No. Their interfaces changed. | As strict. The inputs and the expected values are the same. |
+| Seeds 39, 128, 3,492 and 1,000,156 failed with a gradient log. | No. | The system was fixed, and the seeds were added as regressions. |
 
-The nemesis skips `SlowLossyLink` without a word where `iptables` is missing, and `SlowDelayedLink` always. Its table of landed faults shows which ran.
+The nemesis on real processes never inflicts `SlowDelayedLink`, and skips `SlowLossyLink` where `iptables` is missing, which `./test.sh` now installs. Its table of landed faults shows which ran.
+`a_slow_disk_that_only_keeps_copies_is_given_up` passes in the simulator on `3d2bfbc`, where the audit's scenario for the same fault fails. It is therefore no stand-in for that scenario.
+
+### The reviewer's own replacements
+
+Two new checks of the audit were changed after they had failed. **Somebody else has yet to check them.**
+
+| Check | Why it was wrong | What it demands now |
+|---|---|---|
+| `hang_follows_a_job`: the job takes no hosts (`a406402`). | The documents withdrew that promise, so this is weaker by just that much. | At most one try on the hosts that the job has not met, watched for 55 s in place of 10. |
+| `floods_are_answered`: no 404. | Asking for the drops or the check of a step that is not saved yet rightly gives one. | The same, unless no client had been shown that step when the request was sent. |
