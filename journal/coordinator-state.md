@@ -93,3 +93,5 @@ At `38db862`, after the last of these fixes, **10,000 seeds passed**, in 166 sim
 | `--rerouting --gradient-log` | 0 | 400 | `cd30b92af4b719c9` |
 | `--dead-links` | 0 | 350 | `f897d1ad8d367f3f` |
 | `--faulty-hardware --gradient-log` | 0 | 350 | `01e9d265d06c1884` |
+
+At `faa6b85`, which has further changes to hosts' health, 600 seeds with slow parts passed too, and each of the 13 planted bugs was still caught.
