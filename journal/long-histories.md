@@ -54,7 +54,7 @@ Sealed, its records take 7.5 kB, and filling 400 MiB would take four hours. So w
 | Disks | It stalled at step | Used of each disk, in MiB | After a seventh host was added |
 |---|---|---|---|
 | 100 MiB, with a reserve of 22 | 31,100, and said that it waits for disk space | 74 to 77 | A step was saved within 5 s, and 5,000 more followed. `verify` found no problem. |
-| 400 MiB, with a reserve of 41 | It was still running at 256,350 when we stopped it | 252 to 271 | |
+| 400 MiB, with a reserve of 41 | 340,750, likewise | 357 to 358 | A step was saved within 3 s, and 5,000 more followed. `verify` found no problem. |
 
 `--dry-run` underestimates this job's history eightfold, because it counts only the sources that a mixture names, and gives each 4 bytes where a held-out loss at every step makes that 11.
 
@@ -86,14 +86,14 @@ used, and larger history files bring new sizes. We did not run the old version a
 
 `bench/pool/host_memory.py` measures each of four hosts with its job's process, with `balance.overflow = "drop"` and one routing round. These are medians over the last 250 steps, in MB.
 
-| Step | 250 | 1,750 | 2,250 | 5,000 | 6,500 | 10,000 | 13,250 |
+| Step | 250 | 1,750 | 2,250 | 5,000 | 6,500 | 10,000 | 20,000 |
 |---|---|---|---|---|---|---|---|
 | `e16754d`, rank 0 | 118 | 232 | | | | | |
 | `e16754d`, the others | 100 to 104 | 156 to 231 | | | | | |
 | With a process for the job (`a3b4286`), rank 0 | 134 | 183 | 200 | 219 | 226 | | |
 | The others | 111 to 114 | 114 to 146 | 114 to 146 | 129 to 183 | 131 to 181 | | |
-| **With the fix** (`895d371`), rank 0 | 119 | 127 | 129 | 125 | 130 | 131 | 132 |
-| The others | 104 to 122 | 104 to 109 | 104 to 111 | 106 to 113 | 107 to 109 | 106 to 114 | 105 to 106 |
+| **With the fix** (`895d371`), rank 0 | 119 | 127 | 129 | 125 | 130 | 131 | 136 |
+| The others | 104 to 122 | 104 to 109 | 104 to 111 | 106 to 113 | 107 to 109 | 106 to 114 | 105 to 108 |
 
-From step 2,000 to step 13,250, every host's median over each 2,000 steps stayed within 5% of its first. The run was to last 20,000 steps, and we ran out of time. Memory is not flat from one minute to the next. Rank 0 takes about 50 MB more when it seals,
+From step 2,000 to step 20,000, every host's median over each 2,000 steps stayed within 5% of its first. Memory is not flat from one minute to the next. Rank 0 takes about 50 MB more when it seals,
 which is every 1,800 steps, and keeps that for up to 256 steps. Its peak was 189 MB. The others now and then take 30 MB more for as long, and we did not look for the cause.
