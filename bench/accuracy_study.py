@@ -170,7 +170,8 @@ def plot(runs, file):
         panel.set(title=f"Seed {seed}", xlabel="Step", ylim=(1.5, 3.2))
         panel.grid(alpha=0.3)
     panels[0].set_ylabel("Held-out loss")
-    panels[0].legend(fontsize="small")
+    lines = {line.get_label(): line for panel in panels for line in panel.get_lines()}
+    panels[0].legend(lines.values(), lines.keys(), fontsize="small")
     figure.savefig(file, dpi=100)
 
 
