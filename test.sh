@@ -65,14 +65,16 @@ run_rust() { cargo test --locked --workspace --no-fail-fast; }
 build_quick() { build_rust; }
 
 # Targets are named, since leaving a package out would change the others' features and build them again.
+# Many tests mostly wait, so they run in three groups side by side.
 run_quick() {
-    local file targets=(--lib --bins)
+    local file others=()
     for file in crates/*/tests/*.rs crates/*/tests/*/main.rs; do
         file=$(basename "${file%/main.rs}" .rs)
-        [[ $file == end_to_end ]] || targets+=(--test "$file")
+        [[ $file =~ ^(end_to_end|simulator)$ ]] || others+=(--test "$file")
     done
     cargo fmt --all --check
-    cargo test --locked --workspace --no-fail-fast "${targets[@]}"
+    printf '%s\n' "--test simulator" "${others[*]}" "--lib --bins" |
+        xargs --max-lines=1 --max-procs="$lanes" cargo test --locked --workspace --no-fail-fast --quiet
 }
 
 build_launchers() {

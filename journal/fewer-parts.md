@@ -62,7 +62,7 @@ Two things had been in the way. A baseline's rule and its dispatch were in diffe
 
 ## The tests
 
-`./test.sh quick` runs all Rust tests but the end-to-end ones. On 8 cores of a machine with a load of about 120 it took 374 s and 667 CPU-seconds, of which the simulator's seeds took 172 s.
+`./test.sh quick` runs all Rust tests but the end-to-end ones. On 8 cores of a machine with a load of about 120 it took 374 s and 667 CPU-seconds, of which the simulator's seeds took 172 s. With three groups side by side, as it now runs them, it took 189 s at a load of about 90.
 
 The Python tests were the longest part of the whole suite, and now run one file to a worker. Five workers took 11 minutes for tests whose times add up to 50, at a load of 100 or more. The longest file took 509 s.
 No fault test's limits, seeds or workload changed for this.
