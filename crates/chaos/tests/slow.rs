@@ -186,13 +186,23 @@ fn the_only_copy_is_read_from_a_slow_host() {
 
 #[test]
 fn a_slow_disk_that_only_keeps_copies_is_given_up() {
+    assert_outside_holders_are_given_up(6, 0);
+}
+
+#[test]
+fn a_host_that_already_keeps_copies_takes_over_those_of_a_slow_one() {
+    assert_outside_holders_are_given_up(4, 60_000);
+}
+
+/// The job's two hosts share one of three racks. Each of the other hosts has a slow disk in turn.
+fn assert_outside_holders_are_given_up(hosts: usize, healing_ms: u64) {
     let mut scenario = Scenario { hosts_wanted: 2, ..Scenario::clean(0) };
     let layout = &mut scenario.layout;
-    (layout.host_count, layout.racks, layout.copies) = (6, 3, 2);
+    (layout.host_count, layout.racks, layout.copies) = (hosts, 3, 2);
     scenario.weather.phase_ms_max = 100;
     SIMULATOR.run_script(1, &scenario, &["tokens_per_step=256"], |cluster| {
         cluster.wait(15_000);
-        let idle = Vec::from_iter(left_out(cluster).into_iter().filter(|&host| host < 6));
+        let idle = Vec::from_iter(left_out(cluster).into_iter().filter(|&host| host < hosts));
         let (healthy, first_generation) = (steps_per_s(cluster, 20), generation(cluster));
         for host in idle {
             assert!(cluster.set_ailing(host, SLOW_DISK, true));
@@ -200,6 +210,7 @@ fn a_slow_disk_that_only_keeps_copies_is_given_up() {
             let goodput = steps_per_s(cluster, 20) / healthy;
             assert!(goodput >= 0.85, "{goodput} with host {host} slow");
             cluster.set_ailing(host, SLOW_DISK, false);
+            cluster.wait(healing_ms);
         }
         assert!(generation(cluster) > first_generation, "no idle host kept a copy");
     });

@@ -1,14 +1,16 @@
 //! Hosts that keep a job's copies without training it, because its own hosts are in too few failure domains.
 //!
 //! Every save waits for them, but they send the job no vitals. So they are judged by the disk that their heartbeats show.
-//! Invariant: a job gives one up only if a healthy host can keep its copies as far from the others.
+//! Invariant: a job gives one up only if healthy hosts can keep as many copies, in as many failure domains.
+
+use std::collections::BTreeSet;
 
 use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
 
 use super::symptoms::{self, Reading, Symptom};
 use crate::jobs::schedule::offers;
-use crate::term::State;
+use crate::term::{JobEntry, State};
 
 /// The symptoms of the job's outside holders, each compared with the `members` that train it.
 pub(super) fn symptoms(
@@ -25,18 +27,19 @@ pub(super) fn symptoms(
     live.involved.iter().filter(|id| !live.grant.contains(id)).filter_map(judge).collect()
 }
 
+/// Whether the job's own hosts and the healthy others can keep as many copies, in as many failure domains.
 pub(super) fn can_be_replaced(state: &State, job: &JobId, holder: &HostId, now: Instant) -> bool {
-    let live = &state.jobs[job].live;
+    let JobEntry { record, live } = &state.jobs[job];
+    let (copies, offers) = (record.submission.job.spec.save.copies, offers(state, now));
+    let is_healthy = |id: &&HostId| {
+        *id != holder && !live.full_disks.has(id) && state.hosts[*id].backoff.active(now).is_none()
+    };
+    let others =
+        BTreeSet::from_iter(offers.iter().map(|offer| &offer.id).filter(is_healthy).chain(&live.grant));
     let domain = |id: &HostId| state.session(id).map(|session| &session.info.domain);
-    let is_apart = |id: &HostId| live.grant.iter().all(|member| domain(member) != domain(id));
-    offers(state, now).iter().map(|offer| &offer.id).any(|id| {
-        id != holder
-            && !live.grant.contains(id)
-            && !live.involved.contains(id)
-            && !live.full_disks.has(id)
-            && state.hosts[id].backoff.active(now).is_none()
-            && (is_apart(id) || !is_apart(holder))
-    })
+    let domains = BTreeSet::from_iter(others.iter().filter_map(|id| domain(id)));
+    others.len() >= copies
+        && (domains.len() >= copies || domain(holder).is_none_or(|own| domains.contains(own)))
 }
 
 /// Whether `job` should keep no copies on `host`, which this job or another has found to be slow.
