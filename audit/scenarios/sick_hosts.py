@@ -200,10 +200,10 @@ def hang_follows_a_job(cluster):
         cluster.ask(token, "jobs", "POST", {"id": "other", "job_file": text}, timeout=30)
         other = cluster.until("other", lambda status: status["state"] == "done")
         yield other.get("state") == "done", f"the other user's job is {other.get('state')}"
-        # Time for one try on the two hosts that it has not met, and for two more tries to fall due.
+        # Time for three more tries to fall due.
         time.sleep(max(10, stalled_at + 55 - time.time()))
         tries = cluster.generation("job") - generation
-        yield tries <= 1, f"it takes no host twice: {tries} more tries in {time.time() - stalled_at:.0f} s"
+        yield tries == 0, f"it takes no hosts: {tries} more tries in {time.time() - stalled_at:.0f} s"
         yield not set_aside(cluster), "no host is blamed"
         server.send_signal(signal.SIGCONT)
         began = time.time()

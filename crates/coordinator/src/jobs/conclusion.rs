@@ -12,10 +12,11 @@ use trimtab_protocol::{self as protocol, CommitAck, Fault};
 use crate::health;
 use crate::jobs::blame::{Suspicion, Verdict};
 use crate::jobs::generation::{Ending, Generation};
+use crate::jobs::hung_data::Occasion;
 use crate::jobs::recoveries::push_bounded;
 use crate::jobs::{blame, full_disks, own_code, recoveries};
 use crate::record::Recovery;
-use crate::term::{Duty, Interruption, JobEntry, Order, State, Task};
+use crate::term::{Duty, Interruption, JobEntry, Order, State};
 
 /// A job is called stalled once this many generations in a row have failed without saving a step.
 const STALLED_AFTER_GENERATIONS: u32 = 3;
@@ -187,9 +188,7 @@ impl State {
 
         let failure = self.follow_faults(job, faults);
         for (host, _) in faults.iter().filter(|(_, fault)| matches!(fault, Fault::Stuck(_))) {
-            if self.job(job).live.data_probes.insert(host.clone()) {
-                self.order([Order::Start(Task::ProbeData(job.clone(), host.clone()))]);
-            }
+            self.start_data_probe(job, host, Occasion::StuckHere);
         }
         self.interrupt(
             job,

@@ -61,8 +61,9 @@ pub(crate) enum Event<'a> {
     /// The job was no faster without the hosts of this case.
     NoFaster(&'a Case),
     DataUnread(&'a JobId, &'a HostId),
-    /// A probe of the data has ended, and says whether a read had hung.
-    DataProbeEnded(&'a JobId, &'a HostId, bool),
+    /// A read of its data has hung on a host on which the job got stuck.
+    DataHung(&'a JobId),
+    DataProbeEnded(&'a JobId, &'a HostId),
 
     // From restore and repair.
     /// The disks have listed the files of one job, or of all.
@@ -117,7 +118,8 @@ impl State {
             Event::TakenBack(case, well_for) => case.close(self, well_for),
             Event::NoFaster(case) => case.tolerate(self),
             Event::DataUnread(job, host) => self.job(job).live.avoid_for_hung_data(host),
-            Event::DataProbeEnded(job, host, has_hung) => self.job(job).live.end_data_probe(host, has_hung),
+            Event::DataHung(job) => self.probe_data_on_other_hosts(job),
+            Event::DataProbeEnded(job, host) => self.job(job).live.end_data_probe(host),
 
             Event::Inventoried(inventory, job) => self.note_disk_use(inventory, job.is_none()),
             Event::StepsFound(inventory) => self.note_proven_steps(inventory),

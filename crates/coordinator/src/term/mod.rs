@@ -106,7 +106,7 @@ impl Term {
             match task {
                 Task::Drive(job) => driver::drive(&self, &job).await?,
                 Task::ProbeJoining(job) => links::verify_joining(&self, &job).await,
-                Task::ProbeData(job, host) => hung_data::probe(&self, &job, &host).await,
+                Task::ProbeData(job, host, occasion) => hung_data::probe(&self, &job, &host, occasion).await,
                 Task::Checkups(case) => health::follow(&self, &case).await,
             }
             Ok::<_, Deposed>(())

@@ -7,6 +7,7 @@ use trimtab_protocol::{self as protocol, Fault, Report};
 
 use crate::health::Case;
 use crate::jobs::generation::Generation;
+use crate::jobs::hung_data::Occasion;
 
 /// What follows from an event. [`super::Term::handle`] carries it out.
 pub(crate) enum Order {
@@ -32,7 +33,7 @@ pub(crate) enum Task {
     /// Probe the links of the hosts that are to join a job.
     ProbeJoining(JobId),
     /// Find out whether a job's data can be read on a host.
-    ProbeData(JobId, HostId),
+    ProbeData(JobId, HostId, Occasion),
     /// Test slow hosts until they can be taken back.
     Checkups(Case),
 }
