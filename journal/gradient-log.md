@@ -84,7 +84,8 @@ It took 16 s after a pause, and raised the disk from 8 to 12.3 GB. Forks and the
 
 One run each; the step itself became faster between the two. The busiest host had 1.02 times the mean load.
 
-POWER
+On 16 machines, [ocean-16 itself](../docs/performance.md#faults) had every expert serving 10.3 s after a kill, and 15.6 s after a machine was destroyed.
+With 3 layers, it saved its next step 20 s after all machines had lost power.
 
 Survivors use their memory only if it has the manifest's hashes. From an update until its commit the memory is a step ahead, and they read their own disks instead.
 

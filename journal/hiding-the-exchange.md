@@ -78,6 +78,20 @@ The same formula gives `--dry-run` its step time.
 
 Drawing 206 million initial weights twice, with the library's `ln` and `cos`, took 3.3 s of a job's start. With a series in `f32` that the compiler vectorises it takes 1.5 s, and gives the same draws to 1e-4.
 
+## Huge pages, and the priority of replays
+
+The final rounds gave 1.74 to 2.78 times the old goodput, and saving cost 15% in the worst. A look at one machine showed two things. A job's process had taken 4.5 million page faults in about a minute, and had no huge pages.
+And a partner's replays ran at a higher priority than the compute threads, for which 15 other hosts wait.
+
+| Option | Measured | Verdict |
+|---|---|---|
+| Keep freed memory for 60 s, not 3 | 20.9 s a step and 13.1 GB, where the next plain run took 21.0 s and 12.2 GB | No gain. |
+| Keep it for 0.2 s | 21.7 s and 12.0 GB | It saves too little. |
+| **Huge pages beyond the first gibibyte, on hosts that offer 8 GiB** | 2.6% ± 1.1 faster, in 15 pairs of a small ocean side by side on one machine | Kept (`3d2bfbc`). ocean's peak grew by 0.2 GB in one run and 1.1 GB in another. Small jobs stay as [they were](speed.md). |
+| **Replays below training's priority** | Not measured alone | Kept in the same commit, on the argument above. |
+
+The first run with both took 17.6 s a step, against 20.8 s before, and we took that for a gain of 15%. The next plain run took 17.3 s. On these machines only runs at the same moment can show a few percent.
+
 ## What is left
 
 Of an 18.4 s step, tasks took 12.5 s, the network's tunnel and the kernel 2.2 s, and waiting 3.7 s. Of the waiting, about 2.3 s are in the forward pass, where the link is full, and the rest

@@ -87,3 +87,10 @@ The likelier cause is balance itself. With one source in a step, `steer` must sp
 
 **On `top-1-fast` the rival stays 1.5 to 2.7% ahead,** and it is best without the projection and the gate's scale. A router that starts 2.5 times as large, with rows of equal norm, gains 3.5% for `steer` (1.719), and 2.9% for the rival (1.685).
 With Muon too they reach 1.692 and 1.667. That start costs 1.1% at the default rate, so it is left out.
+
+## The final runs
+
+[With the real program and seeds 1 to 6](../docs/balance.md#loss-against-an-auxiliary-loss), `sharp` came within 0.5% of the rival, and `top-1` ahead of it. `wide` stayed 1.0% behind, `top-1-fast` 3.1%, and `long` 1.8%.
+
+We had expected `long` to keep some of `wide`'s 7% over `e16754d`. It kept none, on the one seed that we ran. All four seeds that we have of `long` with the projection reach the second fall later than the rival does,
+while `steer` without it came within 0.8% and 1.1%, on seed 101 and as `e16754d` on seed 3. So the projection may be what delays that fall. A projection that ends with the warm-up would be the next thing to race.

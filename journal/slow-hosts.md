@@ -74,6 +74,12 @@ a hundred times the usual. So the deadline only changes what `status` says. A ge
 The old watchdog trusted any thread that woke, so a read that retried for ever passed it.
 A stopped PyTorch worker used to take 600 s to notice. Its host now sees that from the process's state, and ended the generation after 16 to 17 s in three trials.
 
+## Hosts that only keep copies
+
+A job whose hosts share a rack keeps its second copies elsewhere, on hosts that send it no vitals. The audit slowed one such disk, and the job saved one step in 10 s for as long as that lasted.
+Such a host is now judged by the disk that its heartbeats show. Our first fix passed in the simulator and failed on real processes: it looked for a host that the job did not use at all,
+and in the audit's pool of five the other healthy host already kept copies. The simulator now has both layouts.
+
 ## A recovery beside a disk whose reads hang
 
 The audit hung one disk's reads while a job recovered from another fault, and the job saved nothing for 32.5 s. Holders of a file were asked one after another, so the

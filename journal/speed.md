@@ -30,6 +30,8 @@ row packer too, and would do nothing for the saver.
 No gain that this could resolve, and on the busy Zen 5 VM the first step came after 5.0 to 11 s with them and 1.8 to
 4.1 s without. (Those goodputs are low for the reason given last.)
 
+Large jobs [have since got them](hiding-the-exchange.md#huge-pages-and-the-priority-of-replays).
+
 **Token files** were read through their maps. Each fault maps whole large folios of the cache, so 290 MB of a corpus
 that all hosts share counted toward every host's resident size: 533 MB. With `pread` it is 258–281 MB.
 

@@ -255,11 +255,12 @@ Most of these tests had not been edited. They lost their reach when a job's work
 | Seeds 39, 128, 3,492 and 1,000,156 failed with a gradient log. | No. | The system was fixed, and the seeds were added as regressions. |
 
 The nemesis on real processes never inflicts `SlowDelayedLink`, and skips `SlowLossyLink` where `iptables` is missing, which `./test.sh` now installs. Its table of landed faults shows which ran.
-`a_slow_disk_that_only_keeps_copies_is_given_up` passes in the simulator on `3d2bfbc`, where the audit's scenario for the same fault fails. It is therefore no stand-in for that scenario.
+`a_slow_disk_that_only_keeps_copies_is_given_up` passes in the simulator on `3d2bfbc`, where the audit's scenario for the same fault fails. It lacked the scenario's layout, which `a_host_that_already_keeps_copies_takes_over_those_of_a_slow_one` now has.
 
 ### The reviewer's own replacements
 
-Two new checks of the audit were changed after they had failed. **Somebody else has yet to check them.**
+Two new checks of the audit were changed after they had failed. Somebody who did not write them has checked both. The second is as strict: it excuses only a step that no client had seen.
+The first was weaker, because the promise had been withdrawn where the system should have been fixed. The system now probes the other hosts first, and the check again allows no try at all, for 55 s.
 
 | Check | Why it was wrong | What it demands now |
 |---|---|---|
