@@ -16,7 +16,7 @@ use tracing::{Event, Level, Subscriber};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::layer::{Context, Layer};
 use tracing_subscriber::registry::LookupSpan;
-use trimtab_train::TIMELINE_TARGET;
+use trimtab_train::{Clocks, TIMELINE_TARGET};
 
 /// The layer that writes the trace, if one is asked for.
 pub fn from_environment<S: Subscriber + for<'a> LookupSpan<'a>>() -> Option<impl Layer<S>> {
@@ -33,6 +33,12 @@ pub fn name_process(host: &str) {
 
 struct Timeline {
     file: File,
+    /// The Unix time at which the tasks' clock read zero. It is taken once, so that a task which preempted another lies within it.
+    origin_micros: u64,
+}
+
+fn clock_micros() -> u64 {
+    (Clocks::REAL.wall)().as_micros() as u64
 }
 
 impl Timeline {
@@ -43,7 +49,8 @@ impl Timeline {
             file.write_all(b"[\n")?;
         }
         file.unlock()?;
-        Ok(Self { file })
+        let unix_micros = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64;
+        Ok(Self { file, origin_micros: unix_micros.saturating_sub(clock_micros()) })
     }
 }
 
@@ -51,15 +58,15 @@ impl<S: Subscriber> Layer<S> for Timeline {
     fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
         let (mut fields, process) = (Fields::default(), std::process::id());
         event.record(&mut fields);
-        let now_micros = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64;
-        let Fields { host, name, phase, index, micros, cpu_micros, flow } = fields;
+        let now_micros = self.origin_micros + clock_micros();
+        let Fields { host, name, phase, index, began_micros, ended_micros, cpu_micros, flow } = fields;
         let mut line = match (host, flow) {
             (Some(host), _) => json!({ "name": "process_name", "ph": "M", "args": { "name": host } }),
             (_, Some((end, id))) => {
                 json!({ "name": name, "cat": "message", "ph": "X", "ts": now_micros, "dur": 1, "bind_id": id, end: true })
             }
             _ => {
-                json!({ "name": name, "cat": phase, "ph": "X", "ts": now_micros - micros, "dur": micros, "args": { "index": index, "cpu_micros": cpu_micros } })
+                json!({ "name": name, "cat": phase, "ph": "X", "ts": self.origin_micros + began_micros, "dur": ended_micros - began_micros, "args": { "index": index, "cpu_micros": cpu_micros } })
             }
         };
         (line["pid"], line["tid"]) = (process.into(), rustix::thread::gettid().as_raw_nonzero().get().into());
@@ -75,7 +82,8 @@ struct Fields {
     name: String,
     phase: String,
     index: u64,
-    micros: u64,
+    began_micros: u64,
+    ended_micros: u64,
     cpu_micros: u64,
     /// Which end of a message this is, in the format's words, and the id that joins the two.
     flow: Option<(&'static str, u64)>,
@@ -85,7 +93,8 @@ impl Visit for Fields {
     fn record_u64(&mut self, field: &Field, value: u64) {
         match field.name() {
             "index" => self.index = value,
-            "micros" => self.micros = value,
+            "began_micros" => self.began_micros = value,
+            "ended_micros" => self.ended_micros = value,
             "cpu_micros" => self.cpu_micros = value,
             "sent" => self.flow = Some(("flow_out", value)),
             "received" => self.flow = Some(("flow_in", value)),

@@ -130,8 +130,10 @@ impl Timer {
         *totals.wall.parts_mut()[task.phase as usize] += wall.as_secs_f64();
         let (phase, _) = totals.wall.parts()[task.phase as usize];
         drop(totals);
-        let (name, index, micros) = (task.name, task.index as u64, lasted[0].as_micros() as u64);
-        tracing::trace!(target: TIMELINE_TARGET, name, phase, index, micros, cpu_micros = processor.as_micros() as u64);
+        let (name, index) = (task.name, task.index as u64);
+        let [began_micros, ended_micros] =
+            [began[0], began[0] + lasted[0]].map(|time| time.as_micros() as u64);
+        tracing::trace!(target: TIMELINE_TARGET, name, phase, index, began_micros, ended_micros, cpu_micros = processor.as_micros() as u64);
         output
     }
 
