@@ -266,3 +266,10 @@ The first was weaker, because the promise had been withdrawn where the system sh
 |---|---|---|
 | `hang_follows_a_job`: the job takes no hosts (`a406402`). | The documents withdrew that promise, so this is weaker by just that much. | At most one try on the hosts that the job has not met, watched for 55 s in place of 10. |
 | `floods_are_answered`: no 404. | Asking for the drops or the check of a step that is not saved yet rightly gives one. | The same, unless no client had been shown that step when the request was sent. |
+
+## Two tests whose fault was not the one that they meant
+
+- `test_a_stock_model_saves_the_same_steps_while_a_host_and_a_worker_are_killed` ends by demanding that its job dropped something. It trains on this journal, and after an edit the job dropped nothing at a capacity factor of 1.01.
+  Its digests were equal. It and the test of rerouting beside it now have a factor of 1.0, at which any unevenness overflows. Their kills, seeds and assertions are unchanged.
+- The audit's `sixth` made an old disk with a copy that it did not sync, and a later power cut emptied 210 of those files. With another disk taken away, two rebuilds of 312 then failed. It now syncs the copy, as `fourth` does.
+  No file that trimtab had written was lost. But **a host does trust a folder that somebody restored without syncing it,** and that is not fixed.

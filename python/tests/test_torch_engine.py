@@ -19,6 +19,8 @@ from trimtab._program import run
 from trimtab.torch._model import import_code
 
 VOCAB = 256
+# Any unevenness then overflows. With a hundredth to spare, some texts fill no expert.
+NO_SPARE_CAPACITY = {"balance.capacity_factor": 1.0}
 CHECKPOINTED = """
 from torch.utils.checkpoint import checkpoint
 plain_forward = Block.forward
@@ -99,12 +101,13 @@ def of(records, key):
 
 
 def test_a_stock_model_saves_the_same_steps_while_a_host_and_a_worker_are_killed(data):
-    reference, _ = check(family_job("Olmoe"), data, [(3, 2)], ["host", "worker"])
+    reference, _ = check(family_job("Olmoe") | NO_SPARE_CAPACITY, data, [(3, 2)], ["host", "worker"])
     assert total(reference, "dropped") > 0
 
 
 def test_rerouting_within_groups_saves_the_same_steps_while_a_host_is_killed(data):
-    reference, _ = check(family_job("DeepseekV3") | {"balance.overflow": "reroute"}, data, [(3, 2)], ["host"])
+    keys = family_job("DeepseekV3") | NO_SPARE_CAPACITY | {"balance.overflow": "reroute"}
+    reference, _ = check(keys, data, [(3, 2)], ["host"])
     assert total(reference, "rerouted") > 0
 
 
