@@ -208,7 +208,7 @@ def sixth(controls, hosts, log):
     yield 53; slow, other, *_ = hosts_in("wide"); sicken(slow, {"SlowDisk": {"sync_ms": 2000}}); fault("a disk takes 2 s to sync")
     yield 57; each([other], "kill_job_process"); power_on([dark])
     yield 68; sicken(injector.leader(), "Stutter"); fault("the leader stutters as well")
-    yield 90; ailing.close(); narrow, old, *_ = hosts_in("wide"); each([old], "snapshot"); sicken(narrow, {"NarrowLink": {"kbit_per_s": 400}}); fault("a link narrows to 400 kbit/s")
+    yield 90; ailing.close(); narrow, old, *_ = hosts_in("wide"); each([old], "snapshot"); shell(f"sync -f {old.disk}"); sicken(narrow, {"NarrowLink": {"kbit_per_s": 400}}); fault("a link narrows to 400 kbit/s")
     yield 98; dark = hosts_in("triple")[0]; power_off([dark]); fault("and another job's host loses power")
     yield 123; ailing.close(); power_on([dark])
     yield 130; spoiled, other, *_ = hosts_in("wide"); each([spoiled], "spoil_log"); each([other], "freeze_job_process"); fault("a log is spoiled, a job's process freezes")
