@@ -180,7 +180,9 @@ impl<'a> Saver<'a> {
         let (appended, drop_files) = flushed.await;
         let batch = self.state_writer.prepare(step, chunks).await?;
         let drop_bytes: u64 = appended.files.iter().map(|file| file.bytes).sum();
-        self.disk_limit.charge(batch.bytes() + drop_bytes, &self.host.files).await?;
+        // The hosts of a copyset merge their drop logs in the same step, and none sees the others' files when it asks for room.
+        let copyset_drop_bytes = drop_bytes * self.assignment.copyset.len() as u64;
+        self.disk_limit.charge(batch.bytes() + copyset_drop_bytes, &self.host.files).await?;
 
         let (host, assignment) = (self.host, self.assignment);
         let write_drops = async {
