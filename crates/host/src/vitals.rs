@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use trimtab_checkpoint::files::Disk;
+use trimtab_checkpoint::files::{Disk, DiskEntry};
 use trimtab_net::collectives::Mesh;
 use trimtab_protocol::vitals::{VITALS_EVERY, Vitals};
 use trimtab_protocol::{GenerationId, Report};
@@ -164,7 +164,7 @@ impl Disk for MeteredDisk {
         self.count(self.disk.remove(name)).await
     }
 
-    async fn list(&self) -> io::Result<Vec<(String, u64)>> {
+    async fn list(&self) -> io::Result<Vec<DiskEntry>> {
         self.disk.list().await
     }
 

@@ -48,6 +48,11 @@ impl Cluster {
         self.drives.iter().for_each(|drive| drive.lock().capacity_bytes = Some(bytes));
     }
 
+    /// Restores a host's folder from a backup of this moment, and syncs nothing.
+    pub fn restore_without_sync(&mut self, host: Node) {
+        self.drives[host].lock().copy_without_sync();
+    }
+
     /// Starts every process.
     pub fn start(
         world: &World,

@@ -13,7 +13,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use trimtab_checkpoint::files::Disk;
+use trimtab_checkpoint::files::{Disk, DiskEntry};
 
 use super::world::Life;
 use crate::nemesis::Files;
@@ -83,6 +83,12 @@ impl Drive {
     pub fn replace(&mut self, files: Files) {
         self.visible = files.into_iter().map(|(name, bytes)| (name, Content::new(bytes, true))).collect();
         self.durable = self.visible.clone();
+    }
+
+    /// Puts a copy in the place of every file, as `cp` does, and syncs nothing.
+    pub fn copy_without_sync(&mut self) {
+        self.visible.values_mut().for_each(|content| *content = Content::new(content.bytes.clone(), false));
+        self.durable.clear();
     }
 
     /// Keeps what was durable, and some of what was not.
@@ -226,14 +232,18 @@ impl Disk for SimDisk {
         .await
     }
 
-    async fn list(&self) -> io::Result<Vec<(String, u64)>> {
+    async fn list(&self) -> io::Result<Vec<DiskEntry>> {
         // In reverse, since no file system promises an order.
         self.operate(("list", ""), |drive, _| {
             Ok(drive
                 .visible
                 .iter()
                 .rev()
-                .map(|(name, content)| (name.clone(), content.bytes.len() as u64))
+                .map(|(name, content)| DiskEntry {
+                    name: name.clone(),
+                    bytes: content.bytes.len() as u64,
+                    is_synced: content.is_synced(),
+                })
                 .collect())
         })
         .await

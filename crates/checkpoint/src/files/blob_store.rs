@@ -4,7 +4,8 @@
 //! - `put` returns only once the file would survive a power loss under its final name.
 //! - A file gets its final name only after its content is durable, so a crash never leaves a torn file under
 //!   a valid name.
-//! - Every file that a listing reports as intact would survive a power loss.
+//! - Every file that a listing reports as intact would survive a power loss. One that this process did not write may
+//!   have been restored from a backup, so the first listing that finds it syncs it.
 //! - A listing is read from the disk every time, so a disk that was wiped or swapped under a running host
 //!   does not report files that it lacks.
 //! - A damaged file is marked and kept, because its other chunks may be the last good copies.
@@ -21,11 +22,13 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::future::{join, ready};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::{Disk, File, FileId};
+use super::{Disk, DiskEntry, File, FileId};
 use crate::{
     HostId, JobId,
     sabotage::{Bug, planted},
@@ -41,6 +44,8 @@ const SCRUB_BYTES_PER_S: f64 = 12e6;
 /// A check reads in small parts, because a file may be gigabytes long and the host's memory belongs to the
 /// job.
 const CHECK_BYTES_AT_ONCE: u64 = 256 << 10;
+/// Syncs that overlap share the device's flushes. Each takes a thread.
+const SYNCS_AT_ONCE: usize = 32;
 const PARTIAL_SUFFIX: &str = ".partial";
 
 /// Why a blob store could not do what was asked.
@@ -169,7 +174,11 @@ impl BlobStore {
             return Err(BlobStoreError::Damaged);
         }
         let disk = &self.0.disk;
-        if with_timeout(0, disk.link(&from.to_string(), &to.to_string())).await.is_ok() {
+        let linked = with_timeout(from.bytes, async {
+            disk.sync(&from.to_string()).await?;
+            disk.link(&from.to_string(), &to.to_string()).await
+        });
+        if linked.await.is_ok() {
             return with_timeout(0, disk.sync_folder()).await;
         }
         let content = self.read(from, 0..from.bytes).await?;
@@ -222,23 +231,41 @@ impl BlobStore {
     /// Lists the files of one job, or of all.
     pub async fn listing(&self, job: Option<&JobId>) -> Result<DiskListing, BlobStoreError> {
         let free_bytes = with_timeout(0, self.0.disk.free_bytes()).await?;
-        let names = with_timeout(0, self.0.disk.list()).await?;
-        // A put that is running or was interrupted may have left a name that is not durable yet. If the sync
+        let entries = with_timeout(0, self.0.disk.list()).await?;
+        let contents =
+            entries.iter().map(|it| (FileId::hash_in_name(&it.name).unwrap_or(&it.name), it.bytes));
+        let stored_bytes = BTreeMap::from_iter(contents).into_values().fold(0, u64::saturating_add);
+        let found = entries
+            .into_iter()
+            .filter(|entry| job.is_none_or(|job| entry.name.split('.').next() == Some(job.as_str())))
+            .filter_map(|entry| Some((FileId::parse(&entry.name)?, entry)));
+        let synced = stream::iter(Vec::from_iter(found.map(|(id, entry)| self.sync_found(id, entry))));
+        // A put that is running or was interrupted may have left a name that is not durable yet. If a sync
         // fails, as on a disk that has become read-only, the files can still be read but do not count as
         // copies.
-        let durable = with_timeout(0, self.0.disk.sync_folder()).await.is_ok();
-        let contents =
-            names.iter().map(|(name, length)| (FileId::hash_in_name(name).unwrap_or(name), *length));
-        let stored_bytes = BTreeMap::from_iter(contents).into_values().fold(0, u64::saturating_add);
+        let (mut files, folder_synced) = join(
+            synced.buffer_unordered(SYNCS_AT_ONCE).filter_map(ready).collect::<Vec<Held>>(),
+            with_timeout(0, self.0.disk.sync_folder()),
+        )
+        .await;
         let damaged = self.0.damaged.lock();
-        let mut files: Vec<Held> = names
-            .into_iter()
-            .filter(|(name, _)| job.is_none_or(|job| name.split('.').next() == Some(job.as_str())))
-            .filter_map(|(name, length)| Some((FileId::parse(&name)?, length)))
-            .map(|(id, length)| Held { damaged: !durable || length != id.bytes || damaged.contains(&id), id })
-            .collect();
+        files
+            .iter_mut()
+            .for_each(|held| held.damaged |= folder_synced.is_err() || damaged.contains(&held.id));
         files.sort_by(|left, right| left.id.cmp(&right.id));
         Ok(DiskListing { files, free_bytes, stored_bytes })
+    }
+
+    /// Makes the content of a file durable, unless it is known to be. Returns `None` if the file has gone meanwhile.
+    async fn sync_found(&self, id: FileId, entry: DiskEntry) -> Option<Held> {
+        let is_whole = entry.bytes == id.bytes;
+        if entry.is_synced || !is_whole || planted(Bug::NoFsync) {
+            return Some(Held { id, damaged: !is_whole });
+        }
+        match with_timeout(id.bytes, self.0.disk.sync(&entry.name)).await {
+            Err(BlobStoreError::Absent) => None,
+            outcome => Some(Held { id, damaged: outcome.is_err() }),
+        }
     }
 
     /// Rereads old files to detect bit rot, and removes partial files of interrupted writes. It never
@@ -247,7 +274,7 @@ impl BlobStore {
         let mut seen_before = BTreeSet::new();
         loop {
             let listing = with_timeout(0, self.0.disk.list()).await.unwrap_or_default();
-            let seen: BTreeSet<String> = listing.into_iter().map(|(name, _)| name).collect();
+            let seen: BTreeSet<String> = listing.into_iter().map(|entry| entry.name).collect();
             // Most files are garbage collected within two steps, so only those that are in two listings are
             // read.
             for name in seen.intersection(&seen_before) {

@@ -21,6 +21,8 @@ use parking_lot::Mutex;
 use rustix::fs::{OFlags, fcntl_setfl};
 use tokio::time::timeout;
 
+use super::synced::Synced;
+
 /// The alignment of direct I/O, both in memory and on disk.
 const DIRECT_ALIGNMENT: usize = 4096;
 /// The size of one direct write. Smaller files go through the page cache.
@@ -42,6 +44,17 @@ pub fn disk_reserve(available_bytes: u64) -> u64 {
     (available_bytes / 4).min(available_bytes / 16 + (16 << 20))
 }
 
+/// One file of a folder.
+#[derive(Clone, Debug)]
+pub struct DiskEntry {
+    /// Its name.
+    pub name: String,
+    /// Its length.
+    pub bytes: u64,
+    /// Whether its content is known to be durable. That of a file which another process wrote or copied is not.
+    pub is_synced: bool,
+}
+
 /// The operations that saving needs from a disk.
 #[async_trait]
 pub trait Disk: Send + Sync {
@@ -61,8 +74,8 @@ pub trait Disk: Send + Sync {
     async fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes>;
     /// Removes a file.
     async fn remove(&self, name: &str) -> io::Result<()>;
-    /// Every file's name and length.
-    async fn list(&self) -> io::Result<Vec<(String, u64)>>;
+    /// Every file.
+    async fn list(&self) -> io::Result<Vec<DiskEntry>>;
     /// The space left.
     async fn free_bytes(&self) -> io::Result<u64>;
 }
@@ -70,6 +83,7 @@ pub trait Disk: Send + Sync {
 /// A folder on this machine. It is recreated if it disappears, so a wiped disk behaves like an empty one.
 pub struct LocalDisk {
     folder: Arc<Path>,
+    synced: Arc<Synced>,
     /// Refers to the last write that timed out, for as long as its system call has not returned.
     hung: Mutex<Weak<Progress>>,
     capacity_bytes: Option<u64>,
@@ -81,6 +95,7 @@ impl LocalDisk {
     pub fn new(folder: PathBuf) -> Self {
         Self {
             folder: folder.into(),
+            synced: Arc::default(),
             hung: Mutex::default(),
             capacity_bytes: None,
             release_thread_memory: || (),
@@ -129,7 +144,8 @@ impl LocalDisk {
     ) -> io::Result<T> {
         let (folder, counted, release) = (self.folder.clone(), progress.clone(), self.release_thread_memory);
         let task = tokio::task::spawn_blocking(move || {
-            let outcome = create_durably(&folder).and_then(|()| work(&folder, &counted));
+            let created = if folder.is_dir() { Ok(()) } else { fs::create_dir_all(&folder) };
+            let outcome = created.and_then(|()| work(&folder, &counted));
             release();
             outcome
         });
@@ -148,21 +164,6 @@ fn unused_of(capacity_bytes: u64, folder: &Path) -> io::Result<u64> {
 
 fn no_answer() -> io::Error {
     io::Error::new(io::ErrorKind::TimedOut, "it does not answer")
-}
-
-fn create_durably(folder: &Path) -> io::Result<()> {
-    if folder.is_dir() {
-        return Ok(());
-    }
-    fs::create_dir_all(folder)?;
-    // Any ancestor may have been created with the folder. One that this process may not open was not.
-    let ancestors = std::path::absolute(folder)?;
-    ancestors.ancestors().filter_map(|path| fs::File::open(path).ok()).try_for_each(|file| {
-        match file.sync_all() {
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()), // a read-only image
-            other => other,
-        }
-    })
 }
 
 /// Waits for `work`, unless `progress` does not change for [`STALL_MAX`]. A hung disk is therefore detected
@@ -221,18 +222,19 @@ fn write_directly(path: &Path, bytes: &[u8], progress: &Progress) -> io::Result<
 #[async_trait]
 impl Disk for LocalDisk {
     async fn write(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        self.synced.forget(name);
         let name = name.to_owned();
         self.change(move |folder, progress| write_file(&folder.join(name), &bytes, progress)).await
     }
 
     async fn sync(&self, name: &str) -> io::Result<()> {
-        let name = name.to_owned();
-        self.change(move |folder, _| fs::File::open(folder.join(name))?.sync_data()).await
+        let (name, synced) = (name.to_owned(), self.synced.clone());
+        self.change(move |folder, _| synced.sync(folder, &name)).await
     }
 
     async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        let (from, to) = (from.to_owned(), to.to_owned());
-        self.change(move |folder, _| fs::rename(folder.join(from), folder.join(to))).await
+        let (from, to, synced) = (from.to_owned(), to.to_owned(), self.synced.clone());
+        self.change(move |folder, _| synced.rename(folder, &from, &to)).await
     }
 
     async fn link(&self, from: &str, to: &str) -> io::Result<()> {
@@ -241,7 +243,8 @@ impl Disk for LocalDisk {
     }
 
     async fn sync_folder(&self) -> io::Result<()> {
-        self.change(|folder, _| fs::File::open(folder)?.sync_all()).await
+        let synced = self.synced.clone();
+        self.change(move |folder, _| synced.sync_folder(folder)).await
     }
 
     async fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
@@ -261,23 +264,14 @@ impl Disk for LocalDisk {
     }
 
     async fn remove(&self, name: &str) -> io::Result<()> {
+        self.synced.forget(name);
         let name = name.to_owned();
         self.change(move |folder, _| fs::remove_file(folder.join(name))).await
     }
 
-    async fn list(&self) -> io::Result<Vec<(String, u64)>> {
-        self.look(|folder, _| {
-            let mut files = Vec::new();
-            for entry in fs::read_dir(folder)? {
-                let entry = entry?;
-                // Garbage collection may remove a file between the listing and this call.
-                if let (Ok(name), Ok(metadata)) = (entry.file_name().into_string(), entry.metadata()) {
-                    files.push((name, metadata.len()));
-                }
-            }
-            Ok(files)
-        })
-        .await
+    async fn list(&self) -> io::Result<Vec<DiskEntry>> {
+        let synced = self.synced.clone();
+        self.look(move |folder, _| synced.list(folder)).await
     }
 
     async fn free_bytes(&self) -> io::Result<u64> {

@@ -11,10 +11,11 @@ mod hedging;
 mod messages;
 mod service;
 mod source;
+mod synced;
 
 pub use blob_store::{BlobStore, BlobStoreError, DiskListing, Held, JobWrites};
 pub use client::{FileClient, FileError};
-pub use disk::{Disk, LocalDisk, disk_reserve};
+pub use disk::{Disk, DiskEntry, LocalDisk, disk_reserve};
 pub use file::{File, FileId, Kind};
 pub use messages::Peer;
 pub use service::serve;

@@ -6,7 +6,7 @@ use std::{io, ops::Range};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use trimtab_checkpoint::files::Disk;
+use trimtab_checkpoint::files::{Disk, DiskEntry};
 use trimtab_history::timeline::{Span, Summary};
 
 use super::*;
@@ -148,7 +148,7 @@ impl Disk for Gated {
     async fn remove(&self, name: &str) -> io::Result<()> {
         self.0.remove(name).await
     }
-    async fn list(&self) -> io::Result<Vec<(String, u64)>> {
+    async fn list(&self) -> io::Result<Vec<DiskEntry>> {
         self.0.list().await
     }
     async fn free_bytes(&self) -> io::Result<u64> {

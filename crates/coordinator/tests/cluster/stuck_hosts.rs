@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use trimtab_checkpoint::files::Disk;
+use trimtab_checkpoint::files::{Disk, DiskEntry};
 
 use super::*;
 
@@ -51,7 +51,7 @@ impl Disk for Treacherous {
     async fn remove(&self, name: &str) -> io::Result<()> {
         self.0.remove(name).await
     }
-    async fn list(&self) -> io::Result<Vec<(String, u64)>> {
+    async fn list(&self) -> io::Result<Vec<DiskEntry>> {
         self.0.list().await
     }
     async fn free_bytes(&self) -> io::Result<u64> {
