@@ -5,7 +5,7 @@ import statistics
 import sys
 from collections import Counter
 
-from common import TARGETED, LONG_JOBS, SPECS, load
+from common import LONG_JOBS, SPECS, load
 from history import History
 from promises import PROMISES, busiest_hosts, stalls
 
@@ -91,6 +91,6 @@ if __name__ == "__main__":
     history = History(load(*parser.parse_args().folders))
     kept = judge(history)
     describe(history)
-    if TARGETED:
+    if history.lines["fault"]:
         describe_faults(history)
     sys.exit(not kept)

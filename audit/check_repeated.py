@@ -96,6 +96,7 @@ PROMISES = [
     followers_see_each_step_once,
     promises.tokens_add_up,
     promises.drops_match_log,
+    promises.rerouting_is_exact,
     promises.mixtures_are_quotas,
     same_as_clean_run,
     promises.hosts_level,
@@ -115,6 +116,8 @@ def describe(history):
     print(f"{len(history.calls)} requests")
     for _, what in goodput_under_kills(history):
         print("goodput under kills:", what)
+    for begin, end in zip(history.lines["kills-end"], history.lines["quiet-ends"]):
+        print(f"goodput without faults just afterwards: {goodput(history, begin['at'], end['at']):,.0f} tokens/s")
     for job in filter(history.records, history.jobs):
         records = history.records(job)
         layers = [layer for record in records for layer in record["layers"]]
@@ -124,6 +127,7 @@ def describe(history):
             f"{job}: {len(records)} steps on {len({frozenset(layer['host_load']) for layer in layers})} sets of hosts,",
             f"{statistics.median(seconds or [0]):.2f} s a step at the median and {max(seconds, default=0):.1f} s at most,",
             f"{1 - sum(map(useful_tokens, records)) / sum(record['tokens'] for record in records):.4%} dropped,",
+            f"{sum(it['rerouted'] for it in layers) / sum(sum(it['demand']) for it in layers):.4%} rerouted,",
             f"{swinging_experts('wide', records)} experts swing, busiest host {max(ratios, default=0):.3f}x,",
             f"last digest {records[-1]['digest'][:12]}",
         )

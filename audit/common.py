@@ -14,20 +14,24 @@ from pathlib import Path
 WORKLOAD = os.environ.get("AUDIT_WORKLOAD", "second")
 JOB_FILES = {path.stem: path for path in sorted((Path(__file__).parent / "jobs" / WORKLOAD).glob("*.toml"))}
 SPECS = {name: tomllib.loads(path.read_text()) for name, path in JOB_FILES.items()}
-LONG_JOBS = [] if WORKLOAD == "tide" else ["wide", "lossy", "triple"]
+LONG_JOBS = [] if WORKLOAD.startswith("tide") else ["wide", "lossy", "triple"]
 HOST_COUNT, RACKS = {
     "short": (8, None),
     "third": (24, None),
     "fourth": (14, 7),
     "fifth": (15, 5),
     "sixth": (12, 6),
+    "seventh": (13, 4),
+    "eighth": (10, 5),
     "large": (141, 9),
     "tide": (128, 8),
+    "tide-late": (128, 8),
 }.get(WORKLOAD, (12, None))
-TARGETED = WORKLOAD in ("third", "fourth", "fifth", "sixth", "large")
-FORKS = WORKLOAD in ("fourth", "fifth", "sixth")
-REBUILDS = FLOODS = WORKLOAD == "sixth"
-THREADS = {"fourth": [2, 3, 1], "fifth": [1, 2, 1, 4]}.get(WORKLOAD, [1])
+TARGETED = WORKLOAD in ("third", "fourth", "fifth", "sixth", "seventh", "large")
+FORKS = WORKLOAD in ("fourth", "fifth", "sixth", "seventh", "eighth")
+REBUILDS = WORKLOAD in ("sixth", "seventh", "eighth")
+FLOODS = AILMENTS = WORKLOAD in ("sixth", "seventh")
+THREADS = {"fourth": [2, 3, 1], "fifth": [1, 2, 1, 4], "seventh": [1, 1, 2]}.get(WORKLOAD, [1])
 
 
 def shape(job):

@@ -15,7 +15,7 @@ from pathlib import Path
 import testbed
 from ailments import build_slow_disk
 from targeted import TIMETABLES
-from common import TARGETED, HOST_COUNT, WORKLOAD, Log
+from common import AILMENTS, TARGETED, HOST_COUNT, WORKLOAD, Log
 from power import AilingMachine, PoweredMachine
 from prepare import prepare
 
@@ -23,7 +23,7 @@ CONTROLS, HOSTS = testbed.addresses(10, 3), testbed.addresses(100, HOST_COUNT)
 
 
 def build(folder, address):
-    if WORKLOAD == "sixth":
+    if AILMENTS:
         return AilingMachine(folder, address, 600)
     if TARGETED:
         return PoweredMachine(folder, address, 400 if WORKLOAD == "large" and address in HOSTS else 600)
@@ -110,7 +110,7 @@ def record(folder, program):
         testbed.shell(
             f"set -e; mount --make-rshared /; mkdir {folder}/images; mount -t tmpfs images {folder}/images"
         )
-    if WORKLOAD == "sixth":
+    if AILMENTS:
         build_slow_disk(folder)
     controls, hosts = ([build(folder, address) for address in group] for group in (CONTROLS, HOSTS))
     for machine in controls + hosts:

@@ -179,6 +179,13 @@ class Machine:
         self.wipe(role)
         (self.disk / f"{role}.old").rename(self.disk / role)
 
+    def copy_back(self, role):
+        """As an operator who restores the folder from a backup of this very moment, and does not sync."""
+        self.kill(role)
+        (self.disk / role).rename(backup := self.disk / f"{role}.backup")
+        shutil.copytree(backup, self.disk / role)
+        shutil.rmtree(backup)
+
     def recover(self, role):
         """The operator's part when most of etcd's disks are lost. It does not wait, so the timetable keeps its seconds."""
         subprocess.run(

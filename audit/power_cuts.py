@@ -2,6 +2,7 @@
 
 Most cuts fall between snapshots of a gradient log. Some follow another fault so closely that the pool is still dealing with it.
 The second job is large enough to keep a log by default, and to update its state while the saver still reads it.
+The third has drops, and two of its hosts' folders are restored from copies, with no sync, before each cut.
 """
 
 import argparse
@@ -34,6 +35,7 @@ JOBS = {
         ["nothing", "kill", "pause", "lose_log", "kill", "fork", "nothing"],
     ),
     "large": (LARGE, 5, ["nothing", "kill"]),
+    "restored": (("save.snapshot_every=7", "balance.capacity_factor=0.9"), 9, ["restore", "pause_and_restore"]),
 }
 
 
@@ -77,6 +79,13 @@ class Cuts:
         elif fault == "fork":
             assert self.client.command("fork", job, "--id=fork", "--no-wait").wait() == 0
             return [job, "fork"]
+        elif fault.endswith("restore"):
+            if fault.startswith("pause"):
+                self.client.command("pause", job).communicate()
+            for host in self.hosts[:2]:
+                host.do("copy_back")
+                host.do("start")
+            assert patiently(lambda: self.client.command("verify", job).wait() == 0)
         elif fault == "lose_log":
             host.do("freeze")
             for path in (host.disk / "host").glob("*.gradients"):
@@ -145,8 +154,8 @@ class Cuts:
         same = all(clean[step["step"]] == result(step) for step in self.shown[job])
         yield same, f"{job}: the pool's own {len(self.shown[job])} steps equal one host's"
 
-    def run(self):
-        for job in JOBS:
+    def run(self, jobs):
+        for job in jobs:
             yield from self.audit(job)
         cuts = [line for line in load(self.folder / "record") if line["kind"] == "power-cut"]
         yield (
@@ -159,10 +168,11 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path, help="a new folder")
     parser.add_argument("--program", default="target/release/trimtab")
+    parser.add_argument("--jobs", nargs="+", choices=JOBS, default=JOBS)
     options = parser.parse_args()
     testbed.isolate()
     kept = True
-    for held, what in Cuts(options.folder.resolve(), options.program).run():
+    for held, what in Cuts(options.folder.resolve(), options.program).run(options.jobs):
         print(f"{'power_cuts':27} {'held' if held else 'BROKEN':7} {what}", flush=True)
         kept &= held
     sys.exit(not kept)

@@ -13,7 +13,7 @@ from pathlib import Path
 from common import RACKS, WORKLOAD
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-VOCABULARY = {"first": 256, "sixth": 347}.get(WORKLOAD, 320)
+VOCABULARY = {"first": 256, "sixth": 347, "seventh": 419, "eighth": 283}.get(WORKLOAD, 320)
 SOURCES = {
     "first": [
         "charmap=/usr/share/i18n/charmaps/GB18030.gz",
@@ -45,7 +45,20 @@ SOURCES = {
         "fonts=/usr/share/groff/current/font",
         "schemas=/usr/share/glib-2.0/schemas",
     ],
-}[WORKLOAD if WORKLOAD in ("first", "short", "fourth", "fifth", "sixth") else "second"]
+    "seventh": [
+        "graphics=/usr/include/GL",
+        "catalog=/usr/share/postgresql",
+        "sound=/usr/share/alsa",
+        "completions=/usr/share/bash-completion",
+    ],
+    "eighth": [
+        "poms=/usr/share/maven-repo",
+        "compose=/usr/share/X11/locale",
+        "debugger=/usr/share/gdb",
+        "checker=/usr/include/valgrind",
+    ],
+}
+SOURCES = SOURCES.get(WORKLOAD, SOURCES["second"])
 
 
 def install(folder, program, servers, hosts, members, racks):

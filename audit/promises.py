@@ -347,7 +347,7 @@ def any_one_disk_may_go(history):
     """A new pool, with no store and all but one of the disks that a power cut left, has every step that had been shown, and goes on."""
     answers = {(line["job"], line["step"]): line["result"] for line in history.lines["oracle"]}
     for line in history.lines["rebuilt"]:
-        job, known = line["job"], history.known(line["job"], history.lines["disks-kept"][0]["at"])
+        job, known = line["job"], history.known(line["job"], history.lines["disks-kept"][line["cut"]]["at"])
         shown = [fingerprint(record) for record in history.records(job)[:known]]
         same = all(answers.get((shape(job), step)) == found for step, found in line["results"])
         yield (
@@ -510,5 +510,6 @@ PROMISES = [
     *([only_due_steps_are_saved] if FORKS else []),
     *([any_one_disk_may_go] if REBUILDS else []),
     *([floods_are_answered] if FLOODS else []),
-    *([healthy_hosts_stay_up, silence_is_noticed, power_cuts_are_real] if TARGETED else []),
+    *([healthy_hosts_stay_up, silence_is_noticed] if TARGETED else []),
+    *([power_cuts_are_real] if TARGETED or REBUILDS else []),
 ]

@@ -76,15 +76,18 @@ def rebuild(pool, disks, away, shown):
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("folder", type=Path, help="that of local.py")
-    folder = parser.parse_args().folder.resolve()
+    parser.add_argument("folder", type=Path, help="it has pool/, record/ and kept-disks/CUT/HOST/")
+    parser.add_argument("--parallel", type=int, default=2)
+    options = parser.parse_args()
+    folder = options.folder.resolve()
     history, log = History(load(folder / "record")), Log(folder / "record", "rebuilds")
-    known = {job: history.known(job, history.lines["disks-kept"][0]["at"]) for job in history.jobs}
-    shown = {job: step for job, step in known.items() if step >= 0}
 
     def without(host):
-        for job in rebuild(folder / "pool", folder / "kept-disks", host.name, shown):
-            log.note("rebuilt", away=host.name, **job)
+        cut = int(host.parent.name)
+        known = {job: history.known(job, history.lines["disks-kept"][cut]["at"]) for job in history.jobs}
+        shown = {job: step for job, step in known.items() if step >= 0}
+        for job in rebuild(folder / "pool", host.parent, host.name, shown):
+            log.note("rebuilt", cut=cut, away=host.name, **job)
 
-    with ThreadPoolExecutor(2) as workers:
-        list(workers.map(without, sorted((folder / "kept-disks").iterdir())))
+    with ThreadPoolExecutor(options.parallel) as workers:
+        list(workers.map(without, sorted(folder.glob("kept-disks/[0-9]*/h*"))))

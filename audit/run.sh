@@ -4,12 +4,12 @@
 #
 #   audit/run.sh WORKLOAD FOLDER [PROGRAM]
 set -euo pipefail
-(($# == 2 || $# == 3)) || { echo "usage: $0 short|first|second|third|fourth|fifth|sixth|large FOLDER [PROGRAM]" >&2; exit 2; }
+(($# == 2 || $# == 3)) || { echo "usage: $0 short|first|second|third|fourth|fifth|sixth|seventh|large FOLDER [PROGRAM]" >&2; exit 2; }
 export AUDIT_WORKLOAD=$1 PYTHONDONTWRITEBYTECODE=1
 audit=$(dirname "$0") folder=$(realpath -m "$2")
 
 python3 "$audit/local.py" "$folder" --program "${3:-target/release/trimtab}"
-[[ $1 != sixth ]] || python3 "$audit/rebuild.py" "$folder"
+[[ $1 != sixth && $1 != seventh ]] || python3 "$audit/rebuild.py" "$folder"
 python3 "$audit/oracle.py" "$folder/pool" "$folder/one-host" "$folder/record"
 status=0
 python3 "$audit/check.py" "$folder/record" "$folder/one-host" || status=$?

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from scenarios import commands, forks, full_disks, hostile_user, hosts, limits, long_history
-from scenarios import model_checks, own_models, saves, shares, sick_hosts, size, store
+from scenarios import model_checks, newest_step, own_models, saves, shares, sick_hosts, size, store
 from scenarios.cluster import Cluster
 
 
@@ -54,6 +54,7 @@ if __name__ == "__main__":
             + long_history.SCENARIOS
             + sick_hosts.SCENARIOS
             + model_checks.SCENARIOS
+            + newest_step.SCENARIOS
             + saves.SCENARIOS
             + full_disks.SCENARIOS
             + forks.SCENARIOS

@@ -175,8 +175,9 @@ if TARGETED:
     LIES += [
         ("healthy_hosts_stay_up", lambda lines: misreport(lines, "spared", state="down")),
         ("silence_is_noticed", lambda lines: misreport(lines, "silent", state="busy")),
-        ("power_cuts_are_real", lambda lines: last(lines, "power-cut").update(unsynced=True)),
     ]
+if TARGETED or REBUILDS:
+    LIES += [("power_cuts_are_real", lambda lines: last(lines, "power-cut").update(unsynced=True))]
 
 
 def breaches(name, lines):

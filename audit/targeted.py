@@ -208,7 +208,7 @@ def sixth(controls, hosts, log):
     yield 53; slow, other, *_ = hosts_in("wide"); sicken(slow, {"SlowDisk": {"sync_ms": 2000}}); fault("a disk takes 2 s to sync")
     yield 57; each([other], "kill_job_process"); power_on([dark])
     yield 68; sicken(injector.leader(), "Stutter"); fault("the leader stutters as well")
-    yield 90; ailing.close(); narrow, old, *_ = hosts_in("wide"); each([old], "snapshot"); shell(f"sync -f {old.disk}"); sicken(narrow, {"NarrowLink": {"kbit_per_s": 400}}); fault("a link narrows to 400 kbit/s")
+    yield 90; ailing.close(); narrow, old, *_ = hosts_in("wide"); each([old], "snapshot"); sicken(narrow, {"NarrowLink": {"kbit_per_s": 400}}); fault("a link narrows to 400 kbit/s")
     yield 98; dark = hosts_in("triple")[0]; power_off([dark]); fault("and another job's host loses power")
     yield 123; ailing.close(); power_on([dark])
     yield 130; spoiled, other, *_ = hosts_in("wide"); each([spoiled], "spoil_log"); each([other], "freeze_job_process"); fault("a log is spoiled, a job's process freezes")
@@ -219,10 +219,48 @@ def sixth(controls, hosts, log):
     yield 223; ailing.close()
     yield 230; full, hung, *_ = hosts_in("wide"); each([full], "fill"); sicken(hung, "HungReads"); fault("one disk is full, another's reads hang")
     yield 262; ailing.close(); each([full], "unfill")
-    yield 274; injector.black_out("the whole pool loses power", pool); keep_disks(hosts, hosts[0].record.with_name("kept-disks")); log.note("disks-kept")
+    yield 274; injector.black_out("the whole pool loses power", pool); keep_disks(hosts, hosts[0].record.with_name("kept-disks") / "0"); log.note("disks-kept")
     yield 279; injector.restore(pool)
     yield 305; dark, other, *_ = hosts_in("wide"); sicken(other, "Stutter"); power_off([dark]); dark.replace_disk(); fault("a host is destroyed, another stutters")
     yield 337; ailing.close(); power_on([dark])
+    yield 345
+    # fmt: on
+
+
+def seventh(controls, hosts, log):
+    """Two slow faults at once, folders that are restored without a sync, and a store that is lost while a disk is old and a host is away.
+
+    No two disks of different racks lose files within 25 s of each other.
+    """
+    injector, pool, ailing = Injector(controls, hosts, log), controls + hosts, ExitStack()
+    each, fault, hosts_in = injector.each, injector.fault, injector.hosts_in
+
+    def sicken(machine, ailment):
+        ailing.enter_context(ailments.begin(machine, ailment))
+
+    def mate_of(host):
+        return next(other for other in hosts if other.rack == host.rack and other is not host)
+
+    # One line for each moment of the timetable.
+    # fmt: off
+    yield 34; each(hosts, "freeze", "census", "thaw")
+    yield 39; frozen, peers = injector.host_and_peers(); each([frozen], "freeze"); fault("a host freezes", [frozen], peers)
+    yield 52; each(hosts_in("lossy")[:1], "kill_worker"); each([injector.leader()], "freeze:server"); fault("then a PyTorch worker dies, the leader freezes")
+    yield 72; each([frozen], "thaw"); each(controls, "thaw:server")
+    yield 80; narrow, slow, *_ = hosts_in("wide"); sicken(narrow, {"NarrowLink": {"kbit_per_s": 700}}); sicken(slow, {"SlowDisk": {"sync_ms": 1200}}); fault("a narrow link and a slow disk at once")
+    yield 116; ailing.close()
+    yield 124; old = hosts_in("wide")[0]; away = mate_of(old); each([old], "snapshot")
+    yield 125; log.note("outage"); each(controls, "wipe:etcd", "kill:server"); power_off([away]); each([old], "roll_back", "start"); each(controls, "start"); log.note("outage-over"); fault("no store, an old disk, a host away")
+    yield 160; power_on([away])
+    yield 170; one, *others = hosts_in("triple"); cut((other, one) for other in others[:3]); each(hosts_in("wide")[:1], "spoil_log"); fault("a one-way cut, and a spoiled log")
+    yield 203; injector.heal()
+    yield 210; full = hosts_in("lossy")[0]; each([full], "fill"); each([mate_of(full)], "corrupt", "kill", "start"); sicken(injector.leader(), "Stutter"); fault("a full and a corrupt disk, a slow leader")
+    yield 243; ailing.close(); each([full], "unfill")
+    yield 262; each(hosts_in("triple")[:1] + hosts_in("wide")[:2], "copy_back", "start"); fault("three folders are restored without a sync")
+    yield 272; injector.black_out("the whole pool loses power", pool); keep_disks(hosts, hosts[0].record.with_name("kept-disks") / "0"); log.note("disks-kept")
+    yield 276; injector.restore(pool)
+    yield 302; dark, other, *_ = hosts_in("lossy"); power_off([dark]); dark.replace_disk(); sicken(other, "HungReads"); fault("a PyTorch host is destroyed, reads hang")
+    yield 335; ailing.close(); power_on([dark])
     yield 345
     # fmt: on
 
@@ -248,4 +286,4 @@ def large(controls, hosts, log):
     # fmt: on
 
 
-TIMETABLES = {"third": third, "fourth": fourth, "fifth": fifth, "sixth": sixth, "large": large}
+TIMETABLES = {it.__name__: it for it in (third, fourth, fifth, sixth, seventh, large)}

@@ -1,11 +1,14 @@
 """Every disk of the pool is really full. A job must stall, lose nothing, and go on by itself once there is room."""
 
+import math
+import shutil
 import subprocess
 import time
 from contextlib import contextmanager, suppress
 
 from .cluster import HOSTS, one_host
 from .hosts import restart_seeing
+from .limits import GREEDY
 from .saves import LOGGED, saves
 
 
@@ -94,4 +97,24 @@ def deleting_a_job_makes_room(cluster):
         yield as_one_host(cluster)
 
 
-SCENARIOS = [every_disk_is_full, deleting_a_job_makes_room]
+def drop_log_leaves_room_for_the_next_job(cluster):
+    """A job that drops far more than its estimate allows for fills real disks. The reserve must stay free, for a small job that follows."""
+    with small_disks(cluster, 40) as disks:
+        cluster.submit("job", "steps=5000", *GREEDY)
+        least, saved, changed_at = math.inf, -1, time.time()
+        # It goes on for as long as moving its history makes room anywhere.
+        while time.time() < changed_at + 20:
+            least = min(least, *(shutil.disk_usage(disk).free for disk in disks))
+            status = cluster.ask(cluster.layout["token"], "jobs/job", timeout=30)[1]
+            if status["saved_step"] != saved:
+                saved, changed_at = status["saved_step"], time.time()
+            time.sleep(0.01)
+        yield status["state"] == "stalled", f"it is {status['state']} at step {saved}: {status['reason']}"
+        yield least > 0, f"no disk had less than {least >> 10} KiB free"
+        cluster.submit("next", "steps=12")
+        status = cluster.until("next", lambda status: status["state"] == "done")
+        yield status.get("state") == "done", f"the next job is {status.get('state')}: {status.get('reason')}"
+        yield cluster("verify", "job")[0] == 0, "the first is whole"
+
+
+SCENARIOS = [drop_log_leaves_room_for_the_next_job, every_disk_is_full, deleting_a_job_makes_room]

@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-from common import result
 from disks import HARMS, NAME, flip
 from machine import descendants
 
@@ -234,12 +233,8 @@ def old_disk_and_no_store(cluster):
             ready and min(seen, default=shown) >= shown and saves(cluster, 2),
             f"after step {shown}, clients see {min(seen, default='none')} first, and the job goes on",
         )
-        # The documents allow this one step to be computed again, so its `saved_at` may change.
         first, again = page["steps"][-1], cluster("steps", "job")[1][page["steps"][-1]["step"] - 1]
-        yield (
-            result(first) == result(again),
-            f"it has its result, and {'its' if first == again else 'a NEW'} record",
-        )
+        yield first == again, f"it has {'its' if first == again else 'a NEW'} record"
     yield from unharmed(cluster, *LOGGED)
 
 
