@@ -5,6 +5,7 @@ notes `kills-begin` and `kills-end` around the ten minutes in which a host is ki
 """
 
 import argparse
+import copy
 import itertools
 import statistics
 import sys
@@ -112,12 +113,46 @@ PROMISES = [
 ]
 
 
+def slowed(lines, kind, seconds):
+    """Moves all steps that were saved after the first such line to a later time."""
+    at = next(line["at"] for line in lines if line["kind"] == kind)
+    for record in (line["record"] for line in lines if line["kind"] == "step"):
+        record["saved_at"] += seconds * (record["saved_at"] > at)
+
+
+def change_a_digest(lines):
+    next(line for line in reversed(lines) if line["kind"] == "step" and line["job"] != CLEAN)["record"][
+        "digest"
+    ] += "0"
+
+
+# For this file's own checks, as selftest.py has for the others.
+LIES = {
+    same_as_clean_run: change_a_digest,
+    followers_see_each_step_once: lambda lines: lines.append(
+        next(it for it in lines if it["kind"] == "followed")
+    ),
+    saves_within_30_s: lambda lines: slowed(lines, "fault", 30),
+    saves_within_10_s_of_one_host: lambda lines: slowed(lines, "fault", 10),
+    goodput_under_kills: lambda lines: slowed(lines, "kills-begin", 120),
+}
+
+
+def catches(check, lie, lines):
+    """Whether a planted lie gives a breach that the true record lacks."""
+    breaches = lambda lines: {what for held, what in check(History(lines)) if not held}
+    lie(false := copy.deepcopy(lines))
+    return bool(breaches(false) - breaches(lines))
+
+
 def describe(history):
     print(f"{len(history.calls)} requests")
     for _, what in goodput_under_kills(history):
         print("goodput under kills:", what)
     for begin, end in zip(history.lines["kills-end"], history.lines["quiet-ends"]):
-        print(f"goodput without faults just afterwards: {goodput(history, begin['at'], end['at']):,.0f} tokens/s")
+        print(
+            f"goodput without faults just afterwards: {goodput(history, begin['at'], end['at']):,.0f} tokens/s"
+        )
     for job in filter(history.records, history.jobs):
         records = history.records(job)
         layers = [layer for record in records for layer in record["layers"]]
@@ -140,7 +175,9 @@ def describe(history):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folders", nargs="+", help="the records of all machines")
-    history = History(load(*parser.parse_args().folders))
+    history = History(lines := load(*parser.parse_args().folders))
     kept = judge(history, PROMISES)
     describe(history)
-    sys.exit(not kept)
+    caught = sum(catches(check, lie, lines) for check, lie in LIES.items())
+    print(f"{caught} of {len(LIES)} lies were caught")
+    sys.exit(not kept or caught < len(LIES))

@@ -56,7 +56,10 @@ def run(folder, program):
     gap = max(b - a for a, b in itertools.pairwise([began, *(it for it in moments if began < it < end), end]))
     yield gap <= RECOVERY_SECONDS, f"the longest gap between saved steps was {gap:.1f} s"
     most = COUNTED_SECONDS * KBIT_PER_S * 125 // shard_bytes + 1
-    yield after > most, f"30 s later it saves {after} steps in {COUNTED_SECONDS} s; that link allows {most}, and it saved {before} before"
+    yield (
+        after > most,
+        f"30 s later it saves {after} steps in {COUNTED_SECONDS} s; that link allows {most}, and it saved {before} before",
+    )
 
 
 if __name__ == "__main__":

@@ -84,7 +84,9 @@ class SeparateMachine(Machine):
 
     def follow(self, began_at):
         """The timetable, from that Unix time on."""
-        mine = [LEADER, CONTROLS] * ("server" in self.roles) + [FIRST_CONTROL] * (self.address == self.servers[0])
+        mine = [LEADER, CONTROLS] * ("server" in self.roles) + [FIRST_CONTROL] * (
+            self.address == self.servers[0]
+        )
         for second, who, actions in timetable():
             if who in mine or isinstance(who, int) and self.hosts[who % len(self.hosts)] == self.address:
                 time.sleep(max(0, float(began_at) + second - time.time()))

@@ -35,7 +35,11 @@ JOBS = {
         ["nothing", "kill", "pause", "lose_log", "kill", "fork", "nothing"],
     ),
     "large": (LARGE, 5, ["nothing", "kill"]),
-    "restored": (("save.snapshot_every=7", "balance.capacity_factor=0.9"), 9, ["restore", "pause_and_restore"]),
+    "restored": (
+        ("save.snapshot_every=7", "balance.capacity_factor=0.9"),
+        9,
+        ["restore", "pause_and_restore"],
+    ),
 }
 
 

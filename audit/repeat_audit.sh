@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Repeats the newest audit on a build: the workload `sixth`, the power cuts, and the scenarios that were written with them.
+# Repeats the newest audit on a build: the workloads `sixth` and `seventh`, the power cuts, and the scenarios that were written with them.
 # Each part has its own namespaces and session, so nothing outlives it. Scenarios keep their disks in memory.
 #
 #   audit/repeat_audit.sh PROGRAM FOLDER
@@ -20,12 +20,14 @@ part() {
 }
 scenarios=(python3 "$audit/run_scenarios.py" "$folder/pool")
 
-part sixth "$audit/run.sh" sixth "$folder/sixth" "$program" &
-part scenarios "${scenarios[@]}" --parallel 3 --only '^(long_history|sick_hosts|model_checks|saves|full_disks)\.'
+part sixth "$audit/run.sh" sixth "$folder/sixth" "$program" &&
+    part seventh "$audit/run.sh" seventh "$folder/seventh" "$program" &
+part scenarios "${scenarios[@]}" --parallel 3 --only '^(long_history|sick_hosts|model_checks|newest_step|saves|full_disks)\.'
 part power-cuts python3 "$audit/power_cuts.py" "$folder/power-cuts" --program "$program"
+part idle-host python3 "$audit/idle_host.py" "$folder/idle-host" --program "$program"
 wait
 part hostile-user "${scenarios[@]}" --only '^hostile_user\.'
 
-cat "$folder"/{sixth,power-cuts,scenarios,hostile-user}.txt | tee "$folder/verdicts.txt"
+cat "$folder"/{sixth,seventh,power-cuts,idle-host,scenarios,hostile-user}.txt | tee "$folder/verdicts.txt"
 echo "The audit took $SECONDS s, and $(grep -c BROKEN "$folder/verdicts.txt") lines say BROKEN."
 ! grep -q BROKEN "$folder/verdicts.txt"

@@ -99,8 +99,8 @@ def deleting_a_job_makes_room(cluster):
 
 def drop_log_leaves_room_for_the_next_job(cluster):
     """A job that drops far more than its estimate allows for fills real disks. The reserve must stay free, for a small job that follows."""
-    with small_disks(cluster, 40) as disks:
-        cluster.submit("job", "steps=5000", *GREEDY)
+    with small_disks(cluster, 16) as disks:
+        cluster.submit("job", "steps=5000", "save.keep_every=0", *GREEDY)
         least, saved, changed_at = math.inf, -1, time.time()
         # It goes on for as long as moving its history makes room anywhere.
         while time.time() < changed_at + 20:

@@ -44,10 +44,16 @@ def watch(cluster, seconds, meanwhile=lambda: None):
 def is_kept(cluster, shown, seen, what):
     step = shown[-1]["step"]
     seen |= watch(cluster, 4)
-    yield min(seen, default=step) >= step, f"{what}: after step {step}, the least shown is {min(seen, default=None)}"
+    yield (
+        min(seen, default=step) >= step,
+        f"{what}: after step {step}, the least shown is {min(seen, default=None)}",
+    )
     cluster("resume", "job")
     went_on, records = saves(cluster, 2), cluster("steps", "job")[1]
-    yield went_on and records[shown[0]["step"] - 1 : step] == shown, "it goes on, and that step has its record"
+    yield (
+        went_on and records[shown[0]["step"] - 1 : step] == shown,
+        "it goes on, and that step has its record",
+    )
 
 
 def as_one_host(cluster):
@@ -72,7 +78,9 @@ def manifest_is_old_and_away(cluster, hosts):
     cluster.submit("job", *SLOW, f"hosts={hosts}")
     for turn, meanwhile in enumerate((nothing, pause, change_the_leader, nothing)):
         assert saves(cluster, 3) and is_repaired(cluster), cluster("verify", "job")
-        newest = lambda host: max((path.name.split(".")[1] for path in files(cluster, host, "manifest")), default="")
+        newest = lambda host: max(
+            (path.name.split(".")[1] for path in files(cluster, host, "manifest")), default=""
+        )
         old, away = sorted(HOSTS, key=newest)[-2:][:: (-1) ** turn]
         shown = one_step_after_a_copy_of(cluster, old)
         for name in ("s0", old):
