@@ -63,7 +63,12 @@ impl Waiting<'_> {
         let learned_s = self.usual_s.map_or(ALLOWED_AT_FIRST_S, |usual_s| USUAL_STEPS_ALLOWED * usual_s);
         let allowed_s = learned_s.max(ALLOWED_MIN_S);
         let suspects = Vec::from_iter(self.suspects.iter().map(|(id, _)| *id));
-        let (allowed_s, waits_for, hosts, cause) = if let Some((_, symptom)) = self.suspects.first() {
+        // Among many hosts one always has a mild symptom, which does not make a step of unknown length late.
+        let is_telling = self.usual_s.is_some()
+            || !self.is_advancing
+            || self.suspects.iter().any(|(_, symptom)| symptom.is_severe);
+        let suspect = self.suspects.first().filter(|_| is_telling);
+        let (allowed_s, waits_for, hosts, cause) = if let Some((_, symptom)) = suspect {
             (allowed_s, symptom.part.into(), suspects, format!(": {}", symptom.why))
         } else if !computing.is_empty() {
             (allowed_s, "computation", computing, " to finish a computation".into())
