@@ -128,6 +128,22 @@ fn a_job_that_takes_more_memory_than_estimated_fails_alone() {
 }
 
 #[test]
+fn a_job_whose_fastest_plan_passes_the_memory_limit_ends_with_the_leanest() {
+    let workspace = Workspace::new();
+    let _hosts = pool_with(&workspace, "--memory-mib 96 --overstate-memory");
+    // The weights are small, but the activations of several microbatches are not.
+    workspace.ask(
+        "submit job.toml --no-wait --id deep --hosts 2 --set steps=1 --set tokens_per_step=32768 --set model.layers=24 \
+         --set model.hidden=64 --set model.seq_len=64 --set parallelism.microbatch_tokens=4096",
+    );
+    let status = wait_for("the job to end", || {
+        Some(workspace.ask("status deep")).filter(|it| it["state"] == "done" || it["state"] == "failed")
+    });
+    assert_eq!(status["state"], "done", "{status}");
+    assert!(status["recoveries"][0].to_string().contains("memory limit"), "{status}");
+}
+
+#[test]
 fn a_job_that_drops_more_than_estimated_stalls_before_it_fills_a_disk() {
     let workspace = Workspace::new();
     let mut hosts = pool_with(&workspace, "--disk-mib 8");

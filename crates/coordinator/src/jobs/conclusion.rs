@@ -16,7 +16,7 @@ use crate::jobs::hung_data::Occasion;
 use crate::jobs::recoveries::push_bounded;
 use crate::jobs::{blame, full_disks, own_code, recoveries};
 use crate::record::Recovery;
-use crate::term::{Duty, Interruption, JobEntry, Order, State};
+use crate::term::{Duty, Interruption, JobEntry, Live, Order, State};
 
 /// A job is called stalled once this many generations in a row have failed without saving a step.
 const STALLED_AFTER_GENERATIONS: u32 = 3;
@@ -29,6 +29,13 @@ const RECENT_RECORDS: usize = 128;
 
 /// What to tell the job's owner, and whether it is the end of the job.
 type Outcome = (String, bool);
+
+impl Live {
+    /// When the job passed a limit, if that still counts against it.
+    pub fn recently_over_limit_at(&self) -> Option<Instant> {
+        self.over_limit_at.filter(|at| at.elapsed() < OVER_LIMIT_FORGIVEN_AFTER)
+    }
+}
 
 impl State {
     pub fn note_commit(
@@ -176,7 +183,7 @@ impl State {
     /// Carries out the judgement of `blame` and `following` on `faults`.
     pub fn judge(&mut self, job: &JobId, faults: &[(HostId, Fault)], began_at: Instant) {
         let live = &self.jobs[job].live;
-        let over_limit_at = live.over_limit_at.filter(|at| at.elapsed() < OVER_LIMIT_FORGIVEN_AFTER);
+        let over_limit_at = live.recently_over_limit_at();
         let before = Suspicion { was_over_limit: over_limit_at.is_some(), ..live.suspicion.clone() };
         let offences = |id: &HostId| self.hosts.get(id).map_or(0, |host| host.backoff.offences());
         let judgement = blame::judge(faults, live.grant.len(), offences, before);

@@ -141,7 +141,11 @@ impl Plan {
         }
 
         let trainer = |id| Some((state.session(id)?.info.clone(), state.hosts[id].last_rank.clone()));
-        let trainers = members.iter().filter_map(trainer).collect();
+        let mut trainers: Vec<_> = members.iter().filter_map(trainer).collect();
+        if live.recently_over_limit_at().is_some() {
+            // The estimate was wrong, and a second time would fail the job. Hosts with no memory get the leanest plan.
+            trainers.iter_mut().for_each(|(info, _)| info.memory_bytes = 0);
+        }
         let with_session = |id: &HostId| Some((id.clone(), state.session(id)?.number));
         let hosts = hosts.iter().filter_map(|host| with_session(&host.peer.id)).collect();
         Ok(Self { id, grant, hosts, trainers, confirm_step, assignments: Vec::new(), saved_at })
