@@ -161,8 +161,11 @@ fn tokens_that_must_travel_go_to_many_peers_with_many_microbatches_in_flight() {
 #[test]
 fn ocean_fits_128_small_machines_and_the_127_that_a_loss_leaves() {
     for hosts in [128, 127] {
-        let plan = Parallelism::choose(&job(OCEAN, 128 << 15), &machines(hosts, 1, 3200 << 20));
-        assert!(plan.memory_bytes < 3200 << 20, "{plan:?}");
+        let plan = Parallelism::choose(&job(OCEAN, 128 << 15), &machines(hosts, 1, 3180 << 20));
+        assert!(plan.memory_bytes < 3180 << 20, "{plan:?}");
+        assert!(plan.memory.microbatches_in_flight >= 3 && !plan.memory.recompute, "{plan:?}");
+        let leanest = Parallelism::choose(&job(OCEAN, 128 << 15), &machines(hosts, 1, 0));
+        assert!(leanest.memory.recompute && leanest.memory_bytes < plan.memory_bytes, "{leanest:?}");
     }
 }
 

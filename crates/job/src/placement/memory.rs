@@ -9,13 +9,14 @@ use trimtab_model::ModelDescription;
 
 use super::cost::WIRE_BYTES_PER_PARAMETER;
 use super::stragglers::TOKEN_SHARE_MAX;
-use super::{HostShape, MemoryPlan, SavePlan};
+use super::{HostShape, MemoryPlan, SavePlan, Speeds};
 use trimtab_numerics::wire::RowFormat;
 
 /// A host begins no further microbatch while the next rank has more of its cross-check's samples than this to compute.
 pub const UNSETTLED_BYTES_MAX: usize = 8 << 20;
-/// A job that passes its memory limit fails, so a plan that spends memory on speed leaves room for a wrong estimate.
-const PLANNED_SHARE: f64 = 0.8;
+/// A plan that spends memory on speed leaves a little room for a wrong estimate. A job that passes its limit all the
+/// same starts again with the leanest plan.
+const PLANNED_SHARE: f64 = 0.95;
 /// The tokens of the fastest of hosts that are meant to be alike, over an even share.
 const TOKEN_SHARE_USUAL_MAX: f64 = 1.2;
 /// The program, its sockets and its buffers.
@@ -27,11 +28,11 @@ const IN_FLIGHT_USEFUL: usize = 4;
 /// Between machines, a token chunk waits for the slowest host and link about three times as long as it is computed.
 const CHUNKS_PER_THREAD_BETWEEN_MACHINES: usize = 4;
 /// A replica's working copy and its gradient sums.
-const REPLICA_BYTES_PER_PARAMETER: f64 = 2.0 + 4.0 + WIRE_BYTES_PER_PARAMETER;
+const REPLICA_BYTES_PER_PARAMETER: f64 = 2.0 + 4.0;
 /// The tables that say where an assignment went, at its token's host and at its expert's.
 const TABLE_BYTES_PER_ASSIGNMENT: u64 = 32;
-/// The saver's shards on their way to a disk, at most.
-const SAVE_BUFFER_BYTES: u64 = 256 << 20;
+/// The saver has four shards on their way to a disk, and a large chunk can double a shard's usual 16 MiB.
+const SAVE_BUFFER_BYTES: u64 = 128 << 20;
 /// A routing round's statistics for one expert, as they are counted and as they are sent.
 const STATISTICS_BYTES_PER_EXPERT: u64 = 1024;
 /// A drop record, in a list that may have room for twice as many.
@@ -160,11 +161,16 @@ impl MemoryModel {
             .iter()
             .map(|&(share, _)| share)
             .max_by_key(|it| (it.spans_machines, it.group_size * it.threads, it.microbatches));
-        let outcome = |plan| {
-            let expected = shares.iter().map(|&(share, _)| self.bytes(share, plan, TOKEN_SHARE_USUAL_MAX));
+        let threads = Vec::from_iter(hosts.iter().map(|host| host.threads));
+        let limited_share = Speeds::new(&threads).limited_token_shares().fold(1.0, f64::max);
+        let outcome = |plan: MemoryPlan| {
+            let token_share_max = if plan.is_short_of_memory() { limited_share } else { TOKEN_SHARE_MAX };
+            let expected = shares
+                .iter()
+                .map(|&(share, _)| self.bytes(share, plan, token_share_max.min(TOKEN_SHARE_USUAL_MAX)));
             let short = shares
                 .iter()
-                .map(|&(share, has)| self.bytes(share, plan, TOKEN_SHARE_MAX).saturating_sub(has));
+                .map(|&(share, has)| self.bytes(share, plan, token_share_max).saturating_sub(has));
             (plan, expected.max().unwrap_or(0), short.max().unwrap_or(0))
         };
         let outcomes = self.plans(widest.expect("a job has hosts")).into_iter().map(outcome);
@@ -193,18 +199,14 @@ impl MemoryModel {
             recompute: asked.recompute.unwrap_or(recompute),
             keep_experts_loaded,
         };
-        let fewer = wanted.div_ceil(2).max(needed);
-        [
-            (wanted, false, true),
-            (fewer, false, true),
-            (fewer, false, false),
-            (needed, false, false),
-            (needed, true, false),
-            (needed.div_ceil(2), true, false),
-            (1, true, false),
-        ]
-        .map(plan)
-        .into()
+        // A count is wasted if a smaller one takes the group's microbatches in as many turns.
+        let turns = |count: usize| share.microbatches.div_ceil(count);
+        let fewer =
+            (needed..wanted).rev().filter(|&count| count == needed || turns(count - 1) > turns(count));
+        let stored =
+            [wanted].into_iter().chain(fewer).flat_map(|count| [(count, false, true), (count, false, false)]);
+        let recomputed = [needed, needed.div_ceil(2), 1].map(|count| (count, true, false));
+        stored.chain(recomputed).map(plan).collect()
     }
 
     /// `token_share` is the host's tokens over an even share of its group's.
@@ -213,10 +215,7 @@ impl MemoryModel {
         let state_bytes = self.state_bytes(share.hosts);
         let loaded =
             if plan.keep_experts_loaded { self.experts_held(share) } else { 0 } + share.threads as u64;
-        // In one group every expert stays with its owner, so none is on the wire.
-        let unused_bytes = if share.group_size == share.hosts { WIRE_BYTES_PER_PARAMETER } else { 0.0 };
-        let replica_bytes =
-            (model.expert.parameters as f64 * (REPLICA_BYTES_PER_PARAMETER - unused_bytes)) as u64;
+        let replica_bytes = (model.expert.parameters as f64 * REPLICA_BYTES_PER_PARAMETER) as u64;
         let expert_bytes = self.experts_held(share) * replica_bytes + loaded * model.expert_weights_bytes;
         let (experts, hidden) = (model.experts as u64, model.hidden as u64);
         let chunk_tokens = (layout.chunk_sequences * layout.seq_len) as u64;
@@ -234,15 +233,22 @@ impl MemoryModel {
             chunk_tokens * (dense + 16 * hidden * model.moe_layers() as u64) + 2 * UNSETTLED_BYTES_MAX as u64;
         let routers = (plan.microbatches_in_flight.min(share.microbatches) + model.moe_layers())
             * layout.balance_groups;
+        // In one group every expert stays with its owner, so none is on the wire.
+        let experts_sent = if share.group_size == share.hosts { 0 } else { self.experts_held(share) };
+        let sent_parameters = model.dense_parameters() + experts_sent * model.expert.parameters as u64;
+        let wire_bytes = (sent_parameters as f64 * WIRE_BYTES_PER_PARAMETER) as u64;
+        let save_bytes =
+            (2 * state_bytes).min(SAVE_BUFFER_BYTES) + self.saving.logged_bytes / share.hosts as u64;
+        // Weights travel before there are any gradients, and gradients once the activations are being freed. The save and
+        // the cross-check run in between.
+        let transient_bytes = wire_bytes.max(save_bytes + cross_check_bytes);
         BASE_BYTES
             + state_bytes
-            + (2 * state_bytes).min(SAVE_BUFFER_BYTES)
-            + self.saving.logged_bytes / share.hosts as u64
+            + transient_bytes
             + self.dense_replica_bytes
             + expert_bytes
             + self.activation_bytes(share, plan.microbatches_in_flight, plan.recompute, token_share)
             + share.threads as u64 * scratch_bytes
-            + cross_check_bytes
             + routers as u64 * experts * STATISTICS_BYTES_PER_EXPERT
             + self.spec.drops_per_host(share.hosts) * DROP_RECORD_BYTES
             + self.spec.history_memory_bytes(share.hosts)

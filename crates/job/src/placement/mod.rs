@@ -79,6 +79,13 @@ pub struct MemoryPlan {
     pub keep_experts_loaded: bool,
 }
 
+impl MemoryPlan {
+    /// Such a plan also gives a fast host few extra tokens, since every host must have room for their activations.
+    pub(crate) fn is_short_of_memory(self) -> bool {
+        !self.keep_experts_loaded
+    }
+}
+
 /// Who does what in one generation. The coordinator makes it, and gives the same to every host.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Placement {

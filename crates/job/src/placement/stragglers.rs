@@ -19,8 +19,8 @@ const EXPERT_TIME_MAX: f64 = 0.85;
 /// The least and the most tokens that a host gets, over an even share. The second bounds its memory and traffic.
 const TOKEN_SHARE_MIN: f64 = 0.05;
 pub(super) const TOKEN_SHARE_MAX: f64 = 1.75;
-/// The most where the links are busy. Every exchange waits for the fullest link, and a fast host's is no faster.
-const TOKEN_SHARE_MAX_ON_BUSY_LINKS: f64 = 1.15;
+/// The most where memory is short or the links are busy. Every exchange waits for the fullest link, and a fast host's is no faster.
+const LIMITED_TOKEN_SHARE: f64 = 1.15;
 
 /// What is known of how fast each host computes.
 pub struct Speeds {
@@ -45,12 +45,16 @@ impl Speeds {
     /// The speeds with which a generation starts.
     pub fn of_placement(placement: &Placement) -> Self {
         let mut new = Self::new(&Vec::from_iter(placement.hosts.iter().map(|host| host.threads)));
-        if placement.parallelism.work.has_busy_links() {
-            for (most, by_threads) in new.token_shares_max.iter_mut().zip(&new.speeds) {
-                *most = most.min(by_threads.max(1.0) * TOKEN_SHARE_MAX_ON_BUSY_LINKS);
-            }
+        if placement.parallelism.work.has_busy_links() || placement.parallelism.memory.is_short_of_memory() {
+            new.token_shares_max = new.limited_token_shares().collect();
         }
         new
+    }
+
+    /// Each rank's share under [`LIMITED_TOKEN_SHARE`]. Call it before any speed has been measured.
+    pub(super) fn limited_token_shares(&self) -> impl Iterator<Item = f64> {
+        let most = |by_threads: &f64| TOKEN_SHARE_MAX.min(by_threads.max(1.0) * LIMITED_TOKEN_SHARE);
+        self.speeds.iter().map(most)
     }
 
     /// Takes each host's work per second in the last step (0 if unknown), and the part of all hosts' computing time that went to experts.
