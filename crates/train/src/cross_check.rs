@@ -234,7 +234,7 @@ impl Ring<'_> {
             return Ok(None);
         };
         let Some(sent) = sent else {
-            let held = self.batch.model.expert(layer, expert).await;
+            let held = self.batch.model.experts(layer).await.get(&expert);
             return held.cloned().map(Some).ok_or_else(|| garbled(self.previous));
         };
         let shape = CopyShape {

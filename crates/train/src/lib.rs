@@ -47,6 +47,3 @@ pub use sampling::Checks;
 pub use state::{Checkpoint, Replayer, Replaying, Resident};
 pub use step::StepOutput;
 pub use trainer::Trainer;
-mod lab {
-    pub static EARLY: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(true);
-}

@@ -13,7 +13,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use futures::stream::{FuturesUnordered, StreamExt, TryStreamExt};
 use trimtab_balance::AssignmentSum;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_job::placement::Bucket;
@@ -109,7 +108,8 @@ impl Experts {
         let holders = &batch.schedule.token_holders[microbatch.number];
         let mut inbound = try_join_all(holders.iter().map(|holder| receive(holder.rank))).await?;
         let shadows = std::mem::take(&mut inbound[0].header.shadows);
-        let runs = runs_by_expert(&inbound);
+        lend(batch, at, &shadows).await?;
+        let segments = segments(batch, at, &inbound).await?;
 
         let work = Arc::new(Work {
             engine: context.engine.clone(),
@@ -120,23 +120,8 @@ impl Experts {
             unit_keys: batch.is_training.then(|| batch.unit_keys("expert chunk").fork(layer as u64)),
             inbound,
         });
-
-        // Each expert starts when its own weights are here. Those that are ready together are one batch of tasks.
-        let task = batch.task(microbatch, Direction::Forward, Bucket::Experts(layer));
-        let compute = async |ready: Vec<Result<Arc<Segment>, TrainError>>| {
-            let (ready, work) = (ready.into_iter().collect::<Result<_, _>>()?, work.clone());
-            let forward = move |segment: Arc<Segment>| work.forward(&segment).map(|result| (segment, result));
-            context.pool.try_map(task, ready, forward).await.map_err(|error| error.on(context.rank))
-        };
-        let most = runs.len().max(1);
-        let waiting = FuturesUnordered::from_iter(runs.into_iter().map(|runs| segment(batch, at, runs)));
-        let computed = waiting.ready_chunks(most).map(compute).buffer_unordered(most).try_concat();
-        let ((), mut computed) = futures::future::try_join(lend(batch, at, &shadows), computed).await?;
-        computed.sort_unstable_by_key(|(segment, _)| segment.number);
-        let (segments, results) = computed.into_iter().unzip();
-
-        let experts = Self { microbatch, layer, work, segments, shadows };
-        let processed = experts.reply(batch, Address::Combine, results)?;
+        let experts = Self { microbatch, layer, work: work.clone(), segments, shadows };
+        let processed = experts.run(batch, Direction::Forward, move |segment| work.forward(&segment)).await?;
         let lent = experts.shadows.iter().map(|shadow| shadow.expert);
         context.serving.note(layer, experts.segments.iter().map(|segment| segment.number).chain(lent));
         let accounts = &mut batch.accounts.lock().layers[layer];
@@ -169,25 +154,26 @@ impl Experts {
         let mut receiving = Vec::new();
         self.work.inbound.iter().for_each(|inbound| receiving.push(receive(inbound)));
         let gradients = try_join_all(receiving).await?;
-        let task = batch.task(self.microbatch, Direction::Backward, Bucket::Experts(self.layer));
-        let backward = move |segment: Arc<Segment>| work.backward(&segment, &gradients);
-        let results = batch.context.pool.try_map(task, self.segments.clone(), backward).await;
-        let results = results.map_err(|error| error.on(batch.context.rank))?;
-        let processed = self.reply(batch, Address::InputGradients, results)?;
+        let processed =
+            self.run(batch, Direction::Backward, move |segment| work.backward(&segment, &gradients)).await?;
         batch.accounts.lock().layers[self.layer].assignments.backward.merge(processed);
         self.return_shadow_gradients(batch).await
     }
 
-    /// Sends each token holder the rows of its runs. `results` are by segment.
-    fn reply(
+    /// Computes every segment, and sends each token holder the rows of its runs.
+    async fn run(
         &self,
         batch: &Batch<'_>,
-        address: fn(Place) -> Address,
-        results: Vec<(Bytes, AssignmentSum)>,
+        direction: Direction,
+        compute: impl Fn(Arc<Segment>) -> Result<(Bytes, AssignmentSum), TaskError> + Send + Sync + 'static,
     ) -> Result<AssignmentSum, TrainError> {
+        let task = batch.task(self.microbatch, direction, Bucket::Experts(self.layer));
+        let results = batch.context.pool.try_map(task, self.segments.clone(), compute).await;
         let (mut replies, mut processed) =
             (vec![Vec::new(); self.work.inbound.len()], AssignmentSum::default());
-        for (segment, (mut rows, sum)) in self.segments.iter().zip(results) {
+        for (segment, (mut rows, sum)) in
+            self.segments.iter().zip(results.map_err(|error| error.on(batch.context.rank))?)
+        {
             let row_bytes = rows.len() / segment.rows();
             segment
                 .runs
@@ -195,8 +181,10 @@ impl Experts {
                 .for_each(|(holder, run)| replies[*holder].push(rows.split_to(run.len() * row_bytes)));
             processed.merge(sum);
         }
+        let reply =
+            if matches!(direction, Direction::Forward) { Address::Combine } else { Address::InputGradients };
         for (inbound, parts) in self.work.inbound.iter().zip(replies).filter(|(_, parts)| !parts.is_empty()) {
-            batch.peers.send(inbound.rank, address(self.place()), parts)?;
+            batch.peers.send(inbound.rank, reply(self.place()), parts)?;
         }
         Ok(processed)
     }
@@ -224,7 +212,7 @@ impl Experts {
                 .peers
                 .receive(borrower, Address::ShadowGradient { at: self.place(), expert: shadow.expert })
                 .await?;
-            let expert = batch.model.expert(self.layer, shadow.expert).await.expect("it was lent").clone();
+            let expert = batch.model.experts(self.layer).await[&shadow.expert].clone();
             let add = move || {
                 expert.sums.with(0, |sum| add_packed_gradient(sum, expert.copy.parameters(), parts.first()?))
             };
@@ -239,12 +227,10 @@ async fn lend(
     at @ Place { microbatch, layer }: Place,
     shadows: &[Shadow],
 ) -> Result<(), TrainError> {
-    let context = batch.context;
+    let (context, held) = (batch.context, batch.model.experts(layer).await);
     for shadow in shadows {
         let borrower = context.ranks_of(context.group()).get(shadow.borrower_ep_rank as usize);
-        let (Some(expert), Some(&borrower)) =
-            (batch.model.expert(layer, shadow.expert).await.cloned(), borrower)
-        else {
+        let (Some(expert), Some(&borrower)) = (held.get(&shadow.expert).cloned(), borrower) else {
             return Err(garbled(batch.schedule.token_holders[microbatch][0].rank));
         };
         let pack = move || expert.copy.difference_from(None).map_err(TaskError::from);
@@ -259,8 +245,12 @@ async fn lend(
     Ok(())
 }
 
-/// The token holders' runs that the dispatch messages make up.
-fn runs_by_expert(inbound: &[Inbound]) -> BTreeMap<u32, Vec<(usize, Range<usize>)>> {
+/// The segments that the dispatch messages make up, by expert, each with its weights.
+async fn segments(
+    batch: &Batch<'_>,
+    at @ Place { microbatch, layer }: Place,
+    inbound: &[Inbound],
+) -> Result<Vec<Arc<Segment>>, TrainError> {
     let mut runs: BTreeMap<u32, Vec<(usize, Range<usize>)>> = BTreeMap::new();
     for (holder, inbound) in inbound.iter().enumerate() {
         let mut start = 0;
@@ -269,40 +259,35 @@ fn runs_by_expert(inbound: &[Inbound]) -> BTreeMap<u32, Vec<(usize, Range<usize>
             start += rows as usize;
         }
     }
-    runs
-}
-
-/// Waits for the weights of one expert's segment.
-async fn segment(
-    batch: &Batch<'_>,
-    at @ Place { microbatch, layer }: Place,
-    (number, runs): (u32, Vec<(usize, Range<usize>)>),
-) -> Result<Arc<Segment>, TrainError> {
-    let context = batch.context;
-    let (expert, lender) = match batch.model.expert(layer, number).await {
-        Some(expert) => (expert.clone(), None),
-        None => {
-            let lender = context.holder(context.group(), layer, number as usize);
-            let parts = batch.peers.receive(lender, Address::ShadowWeights { at, expert: number }).await?;
-            let shape = CopyShape {
-                parameters: context.model().expert.parameters,
-                is_exact: context.job.spec.rounds_nothing(),
-            };
-            let engine = context.engine.clone();
-            let load = move || {
-                let copy = parts.first().and_then(|weights| WorkingCopy::after(None, shape, weights));
-                LoadedExpert::new(
-                    engine,
-                    (layer, number),
-                    Arc::new(copy.ok_or(TaskError::Garbled { from: lender })?),
-                    false,
-                )
-            };
-            let shadow = context.pool.run(batch.urgent(microbatch, Phase::Exchange, "spill"), load).await;
-            (Arc::new(shadow.map_err(|error| error.on(context.rank))?), Some(lender))
-        }
-    };
-    Ok(Arc::new(Segment { number, expert, lender, runs }))
+    let (context, held, mut segments) = (batch.context, batch.model.experts(layer).await, Vec::new());
+    for (number, runs) in runs {
+        let (expert, lender) = match held.get(&number) {
+            Some(expert) => (expert.clone(), None),
+            None => {
+                let lender = context.holder(context.group(), layer, number as usize);
+                let parts =
+                    batch.peers.receive(lender, Address::ShadowWeights { at, expert: number }).await?;
+                let shape = CopyShape {
+                    parameters: context.model().expert.parameters,
+                    is_exact: context.job.spec.rounds_nothing(),
+                };
+                let engine = context.engine.clone();
+                let load = move || {
+                    let copy = parts.first().and_then(|weights| WorkingCopy::after(None, shape, weights));
+                    LoadedExpert::new(
+                        engine,
+                        (layer, number),
+                        Arc::new(copy.ok_or(TaskError::Garbled { from: lender })?),
+                        false,
+                    )
+                };
+                let shadow = context.pool.run(batch.urgent(microbatch, Phase::Exchange, "spill"), load).await;
+                (Arc::new(shadow.map_err(|error| error.on(context.rank))?), Some(lender))
+            }
+        };
+        segments.push(Arc::new(Segment { number, expert, lender, runs }));
+    }
+    Ok(segments)
 }
 
 impl Inbound {

@@ -1,6 +1,6 @@
 //! The weights that one pass computes with, and the sums that its gradients go to.
 //!
-//! Each stage and each expert becomes available when it has arrived, so some compute while others still travel.
+//! Each bucket becomes available when it has arrived, so the first layers compute while later ones still travel.
 //!
 //! Invariant: weights that the engine has arranged are compared, after their last use, with a second arrangement of the
 //! same working copies. A checksum of their own would vouch for a bit that flipped while they were being written.
@@ -122,7 +122,7 @@ impl LoadedExpert {
 }
 
 /// The experts of one layer that a host holds, by their index in the layer.
-type HeldExperts = BTreeMap<u32, SetOnce<Arc<LoadedExpert>>>;
+pub(crate) type HeldExperts = BTreeMap<u32, Arc<LoadedExpert>>;
 
 /// The dense stages up to some point of the model.
 #[derive(Clone, Default)]
@@ -133,15 +133,13 @@ pub(crate) struct Stages {
 
 pub(crate) struct LoadedModel {
     pub(super) stages: Vec<SetOnce<LoadedStage>>,
-    pub(super) experts: Vec<HeldExperts>,
+    pub(super) experts: Vec<SetOnce<HeldExperts>>,
 }
 
 impl LoadedModel {
-    /// `held` gives, for each MoE layer, the experts that this host holds.
-    pub(super) fn empty(held: impl Iterator<Item = Vec<u32>>) -> Self {
-        let unset = |held: Vec<u32>| held.into_iter().map(|expert| (expert, SetOnce::new())).collect();
-        let experts: Vec<HeldExperts> = held.map(unset).collect();
-        Self { stages: (0..=experts.len()).map(|_| SetOnce::new()).collect(), experts }
+    pub fn empty(moe_layers: usize) -> Self {
+        let stages = (0..=moe_layers).map(|_| SetOnce::new()).collect();
+        Self { stages, experts: (0..moe_layers).map(|_| SetOnce::new()).collect() }
     }
 
     /// Waits for `stage` and all earlier ones.
@@ -160,16 +158,15 @@ impl LoadedModel {
         join_all(self.stages.iter().map(async |stage| stage.wait().await.weights.clone())).await
     }
 
-    /// Waits for the expert. `None` if this host does not hold it.
-    pub async fn expert(&self, layer: usize, expert: u32) -> Option<&Arc<LoadedExpert>> {
-        Some(self.experts[layer].get(&expert)?.wait().await)
+    pub async fn experts(&self, layer: usize) -> &HeldExperts {
+        self.experts[layer].wait().await
     }
 
     /// Where the gradient of a bucket's chunk at `index` is summed, and the chunk's place there.
     pub(super) async fn sums_of(&self, bucket: Bucket, index: u32) -> (Arc<GradientSums>, usize) {
         match bucket {
             Bucket::Stage(stage) => (self.stages[stage].wait().await.sums.clone(), index as usize),
-            Bucket::Experts(layer) => (self.experts[layer][&index].wait().await.sums.clone(), 0),
+            Bucket::Experts(layer) => (self.experts(layer).await[&index].sums.clone(), 0),
         }
     }
 
@@ -177,7 +174,7 @@ impl LoadedModel {
         match bucket {
             Bucket::Stage(stage) => vec![self.stages[stage].wait().await.weights.clone()],
             Bucket::Experts(layer) => {
-                join_all(self.experts[layer].values().map(async |it| it.wait().await.weights.clone())).await
+                self.experts(layer).await.values().map(|it| it.weights.clone()).collect()
             }
         }
     }

@@ -36,7 +36,7 @@ use trimtab_job::placement::Bucket;
 const URGENT_BUCKETS: usize = 2;
 
 /// By chunk, the rank that sent the change in its working copy, and that change.
-type Differences = BTreeMap<u32, SetOnce<(usize, Bytes)>>;
+type Differences = BTreeMap<u32, (usize, Bytes)>;
 
 /// Working copies by chunk.
 pub(crate) type Copies = BTreeMap<u32, Arc<WorkingCopy>>;
@@ -66,14 +66,6 @@ impl Replicas {
         self.routes.iter().flat_map(Routes::peers).collect()
     }
 
-    /// A model for [`Self::broadcast`] to fill.
-    pub fn empty_model(&self, context: &Context) -> LoadedModel {
-        LoadedModel::empty((0..context.model().moe_layers()).map(Bucket::Experts).map(|bucket| {
-            let first = context.chunks.of_bucket(bucket).start;
-            self.routes[bucket.index()].held.iter().map(|chunk| chunk - first).collect()
-        }))
-    }
-
     /// Sends the changes in the `owned` chunks to their replicas, receives those of the others, and fills `model`.
     pub async fn broadcast(
         &self,
@@ -84,34 +76,18 @@ impl Replicas {
     ) -> Result<(), TrainError> {
         let arrivals: Vec<SetOnce<()>> = context.chunks.buckets().map(|_| SetOnce::new()).collect();
         let one = async |bucket: Bucket| {
-            let routes = &self.routes[bucket.index()];
             let differences = self.pack_differences(context, owned, bucket).await?;
-            let trade = async {
-                if let Some(earlier) = bucket.index().min(URGENT_BUCKETS).checked_sub(1) {
-                    arrivals[earlier].wait().await;
-                }
-                self.trade_differences(peers, bucket, &differences).await?;
-                let _ = arrivals[bucket.index()].set(());
-                Ok(())
-            };
-            // A stage is arranged whole. Experts are loaded as they come, and the owned ones need not wait at all.
-            let parts = match bucket {
-                Bucket::Experts(_) if crate::lab::EARLY.load(std::sync::atomic::Ordering::Relaxed) => {
-                    let own = routes.held.iter().copied().filter(|chunk| owned.contains_key(chunk)).collect();
-                    routes.parents.iter().flatten().map(|edge| edge.chunks.clone()).chain([own]).collect()
-                }
-                _ => vec![routes.held.clone()],
-            };
-            let load = async |chunks: Vec<u32>| {
-                let sources = self.sources(context, owned, &chunks, &differences).await;
-                self.load(context, bucket, chunks, sources, model).await
-            };
-            try_join(trade, try_join_all(parts.into_iter().map(load))).await
+            if let Some(earlier) = bucket.index().min(URGENT_BUCKETS).checked_sub(1) {
+                arrivals[earlier].wait().await;
+            }
+            let sources = self.trade_differences(context, peers, owned, bucket, differences).await?;
+            let _ = arrivals[bucket.index()].set(());
+            self.load(context, bucket, sources, model).await
         };
         try_join_all(context.chunks.buckets().map(one)).await.map(drop)
     }
 
-    /// What has changed in those of the bucket's `owned` chunks that have replicas elsewhere, and a place for the rest.
+    /// What has changed in those of the bucket's `owned` chunks that have replicas elsewhere.
     async fn pack_differences(
         &self,
         context: &Context,
@@ -128,82 +104,61 @@ impl Replicas {
             Task { phase: Phase::Exchange, priority: URGENT, name: "pack weights", index: bucket.index() };
         let rank = context.rank;
         let pack = move |(chunk, new, old): (u32, Arc<WorkingCopy>, Option<Arc<WorkingCopy>>)| {
-            Ok::<_, TaskError>((chunk, SetOnce::from((rank, new.difference_from(old.as_deref())?))))
+            Ok::<_, TaskError>((chunk, (rank, new.difference_from(old.as_deref())?)))
         };
         let packed =
             context.pool.try_map(task, changed.collect(), pack).await.map_err(|error| error.on(rank))?;
-        let awaited = routes.parents.iter().flatten().flat_map(|edge| &edge.chunks);
-        Ok(awaited.map(|&chunk| (chunk, SetOnce::new())).chain(packed).collect())
+        Ok(BTreeMap::from_iter(packed))
     }
 
-    /// Receives the bucket's differences, and passes each message on as soon as its own chunks are here.
+    /// Returns the source of each chunk of the bucket that this host holds.
     async fn trade_differences(
         &self,
-        peers: &Peers,
-        bucket: Bucket,
-        differences: &Differences,
-    ) -> Result<(), TrainError> {
-        let routes = &self.routes[bucket.index()];
-        let address = |level, edge| Address::Weights(on_tree(bucket, level, edge));
-        let send = async |(level, edge): (usize, _)| {
-            let Edge { peer, chunks, .. }: &Edge = edge;
-            let mut parts = Vec::with_capacity(chunks.len());
-            for chunk in chunks {
-                parts.push(differences[chunk].wait().await.1.clone());
-            }
-            peers.send(*peer, address(level, edge), parts)
-        };
-        let receive = async |(level, edge): (usize, _)| {
-            let Edge { peer, chunks, .. }: &Edge = edge;
-            let parts = peers.receive(*peer, address(level, edge)).await?;
-            if parts.len() != chunks.len() {
-                return Err(garbled(*peer));
-            }
-            for (chunk, part) in chunks.iter().zip(parts) {
-                differences[chunk].set((*peer, part)).expect("a replica has one parent");
-            }
-            Ok(())
-        };
-        let (mut sends, mut receipts) = (Vec::new(), Vec::new());
-        for level in (0..LEVELS).rev() {
-            routes.children[level].iter().for_each(|edge| sends.push(send((level, edge))));
-            routes.parents[level].iter().for_each(|edge| receipts.push(receive((level, edge))));
-        }
-        try_join(try_join_all(sends), try_join_all(receipts)).await.map(drop)
-    }
-
-    /// Waits for the differences of those `chunks` that other hosts own.
-    async fn sources(
-        &self,
         context: &Context,
+        peers: &Peers,
         owned: &Copies,
-        chunks: &[u32],
-        differences: &Differences,
-    ) -> Vec<Source> {
-        let mut sources = Vec::with_capacity(chunks.len());
-        for chunk in chunks {
-            sources.push(match owned.get(chunk) {
-                Some(new) => Source::Owned(new.clone()),
-                None => {
-                    let (from, difference) = differences[chunk].wait().await.clone();
-                    let shape =
-                        CopyShape { parameters: context.chunks.parameters(*chunk), is_exact: self.is_exact };
-                    Source::Replica { old: self.copies.lock().remove(chunk), shape, difference, from }
+        bucket: Bucket,
+        mut differences: Differences,
+    ) -> Result<Vec<Source>, TrainError> {
+        let routes = &self.routes[bucket.index()];
+        for level in (0..LEVELS).rev() {
+            let address = |edge: &Edge| Address::Weights(on_tree(bucket, level, edge));
+            for edge in &routes.children[level] {
+                let parts = edge.chunks.iter().map(|chunk| differences[chunk].1.clone()).collect();
+                peers.send(edge.peer, address(edge), parts)?;
+            }
+            for edge in &routes.parents[level] {
+                let parts = peers.receive(edge.peer, address(edge)).await?;
+                if parts.len() != edge.chunks.len() {
+                    return Err(garbled(edge.peer));
                 }
-            });
+                differences
+                    .extend(edge.chunks.iter().copied().zip(parts.into_iter().map(|part| (edge.peer, part))));
+            }
         }
-        sources
+
+        let mut copies = self.copies.lock();
+        let source = |chunk: &u32| match (copies.remove(chunk), owned.get(chunk)) {
+            (_, Some(new)) => Source::Owned(new.clone()),
+            (old, None) => {
+                let (from, difference) = differences.remove(chunk).expect("every replica has a parent");
+                let shape =
+                    CopyShape { parameters: context.chunks.parameters(*chunk), is_exact: self.is_exact };
+                Source::Replica { old, shape, difference, from }
+            }
+        };
+        Ok(routes.held.iter().map(source).collect())
     }
 
     async fn load(
         &self,
         context: &Context,
         bucket: Bucket,
-        chunks: Vec<u32>,
         sources: Vec<Source>,
         model: &LoadedModel,
     ) -> Result<(), TrainError> {
-        let (engine, here) = (context.engine.clone(), |it: TaskError| it.on(context.rank));
+        let (held, engine, here) =
+            (&self.routes[bucket.index()].held, context.engine.clone(), |it: TaskError| it.on(context.rank));
         // This puts it just ahead of the first microbatches' work on the same bucket.
         let priority = Priority::Dense(1 + 2 * bucket.index() as u64);
         let task = Task { phase: Phase::Exchange, priority, name: "load weights", index: bucket.index() };
@@ -221,16 +176,19 @@ impl Replicas {
                         .map(Arc::new)
                 };
                 let first = context.chunks.of_bucket(bucket).start;
-                let numbers = || chunks.iter().map(|chunk| chunk - first);
-                let sources: Vec<_> = numbers().zip(sources).collect();
+                let sources: Vec<_> = held.iter().map(|chunk| chunk - first).zip(sources).collect();
                 let experts = context.pool.try_map(task, sources, load).await.map_err(here)?;
                 let copies = experts.iter().map(|it| it.copy.clone()).collect();
-                let set = |(number, expert)| model.experts[layer][&number].set(expert).is_ok();
-                (copies, numbers().zip(experts).all(set))
+                (
+                    copies,
+                    model.experts[layer]
+                        .set(held.iter().map(|chunk| chunk - first).zip(experts).collect())
+                        .is_ok(),
+                )
             }
         };
         assert!(is_first, "a loaded model serves one pass");
-        self.copies.lock().extend(chunks.into_iter().zip(copies));
+        self.copies.lock().extend(held.iter().copied().zip(copies));
         Ok(())
     }
 
