@@ -20,7 +20,7 @@ use crate::election::store::Deposed;
 use crate::jobs::records;
 use crate::record::{DesiredState, JobRecord, Submission};
 use crate::register::register_id;
-use crate::term::{Copies, Event, State, Term};
+use crate::term::{Copies, Event, JobEntry, State, Term};
 use crate::{membership, register};
 
 /// How long a client waits for a submission to reach the disks. The repairer makes any copies that are still
@@ -262,6 +262,9 @@ impl Leader {
         desired_state: DesiredState,
     ) -> Result<(), LeaderError> {
         self.term.handle(Event::Release(id));
+        if matches!(desired_state, DesiredState::Pause | DesiredState::Cancel) && self.is_catching_up(id) {
+            self.status(id)?;
+        }
         self.change(id, |record| {
             let record = record.ok_or_else(|| no_such_job(id))?;
             let refuse =
@@ -276,6 +279,14 @@ impl Leader {
             }
         })
         .await
+    }
+
+    /// Whether the job is on its way back to a step that clients may have seen. Stopping it now would leave it short of that.
+    fn is_catching_up(&self, id: &JobId) -> bool {
+        let state = self.term.state();
+        state.jobs.get(id).is_some_and(|JobEntry { record, live }| {
+            record.wants_hosts() && live.blocked.is_none() && state.register.doubt(id, record).is_some()
+        })
     }
 
     /// Starts or stops moving all work and copies off a host. `hosts` shows when it is drained.

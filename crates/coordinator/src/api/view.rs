@@ -153,8 +153,13 @@ pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Op
     let set_back = set_back.map(|step| {
         format!("data was lost: it had saved step {step} at least, of which no host has a copy, so those steps are computed again")
     });
-    let doubt = live.doubtful_step.filter(|&step| record.wants_hosts() && record.saved_step() < step).map(|step| {
-        format!("a host that is away may have saved step {step} before the metadata store was lost, so that step is computed again")
+    let doubt = register.doubt(id, record).map(|doubt| {
+        format!(
+            "it may have saved step {} before the metadata store was lost, which only host {} can show, so it has no status \
+             until that step is saved again; bring that host back, or forget it if it is gone for good",
+            doubt.step,
+            Vec::from_iter(doubt.holders.iter().map(HostId::as_str)).join(" or ")
+        )
     });
     let is_current = live.is_current && live.proven_step <= record.saved_step() && doubt.is_none();
     let reason =

@@ -16,13 +16,13 @@ use trimtab_protocol::{self as protocol, Assignment, Fault, GenerationId, HostIn
 
 use crate::election::store::Deposed;
 use crate::health::{is_too_slow_to_hold, links};
-use crate::jobs::assign::assignments;
+use crate::jobs::assign::{assignments, state_holders};
 use crate::jobs::ranks::in_rank_order;
 use crate::jobs::restore::{Restored, restore};
 use crate::jobs::schedule::offers;
 use crate::jobs::{records, recoveries};
 use crate::record::JobRecord;
-use crate::register::Change;
+use crate::register::{self, Change};
 use crate::term::{Duty, HostEntry, Order, State, Term};
 
 /// Why a generation ended.
@@ -85,6 +85,11 @@ impl Plan {
 
         // What looks unsaved may be a step that another leader committed, before the store went back to this one's lease.
         term.await_clearance().await;
+        let doubt = term.state().register.doubt(job, record).cloned();
+        if doubt.is_some() {
+            // The files that raised it are about to be removed.
+            register::publish(term).await?;
+        }
         // The number exceeds every generation on the disks too, in case the store has lost some.
         let number = inventory.files(job).map(|file| file.generation).fold(record.generation, u64::max) + 1;
         let fence = |now: Option<&JobRecord>| {
@@ -97,7 +102,13 @@ impl Plan {
         }
         // The unsaved files of fenced generations can never be committed, and may be what fills a disk.
         let unsaved = |file: &&FileId| file.kind != Kind::Submission && file.step > record.saved_step();
-        term.unless_lapsed(inventory.remove(inventory.files(job).filter(unsaved).collect())).await;
+        // A holder that has returned keeps its manifest, because the lack of one would end the doubt.
+        let may_go = |host: usize, file: &FileId| {
+            let host = &inventory.hosts[host].peer.id;
+            file.kind != Kind::Manifest || doubt.as_ref().is_none_or(|doubt| !doubt.holders.contains(host))
+        };
+        term.unless_lapsed(inventory.remove_where(inventory.files(job).filter(unsaved).collect(), may_go))
+            .await;
         let saved_at = recoveries::saved_at(term, job, &restored).await;
         let name = blake3::hash(format!("{} {job} {number}", term.id).as_bytes());
         let mesh_id = u128::from_le_bytes(*name.as_bytes().first_chunk().expect("a hash has 32 bytes"));
@@ -197,10 +208,11 @@ impl State {
         let Assignment { copyset, saved_step, job, reference, .. } = &assignments[0];
         let is_self_test = job.runs_code() && reference.is_none();
         tracing::info!(job = %id.job, generation = id.number, hosts = members.len(), "starting after step {saved_step}");
-        self.change_register(Change::RunBegins(
-            &id.job,
-            copyset.iter().map(|peer| peer.id.clone()).collect(),
-        ));
+        self.change_register(Change::RunBegins {
+            job: &id.job,
+            manifest_holders: copyset.iter().map(|peer| peer.id.clone()).collect(),
+            state_holders: state_holders(&assignments).cloned().collect(),
+        });
         let live = &mut self.job(&id.job).live;
         live.health.begin_generation(&assignments[0]);
         (live.involved, live.awaits_first_step) = (sessions.keys().cloned().collect(), true);

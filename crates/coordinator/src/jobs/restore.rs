@@ -4,6 +4,7 @@
 //! - The record only moves forward, and only to a manifest of the same job that `adoption` accepts.
 //! - If the newest committed step cannot be loaded, the job is blocked with a reason that names what is
 //!   missing. It never resumes from an older step or from fresh weights.
+//! - A later step that may have been committed, and cannot be adopted yet, blocks the job and keeps it from being current.
 //! - The caller holds the job's `turn` lock, so no generation of this term is running.
 
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Kind};
-use trimtab_checkpoint::saved::{Manifest, Shard, adoptable};
+use trimtab_checkpoint::saved::{Manifest, Shard, adoptable, proven_step};
 use trimtab_job::Job;
 use trimtab_job::placement::Chunks;
 use trimtab_numerics::NUMERICS_VERSION;
@@ -40,18 +41,31 @@ pub(crate) struct Restored {
 pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Restored>, Deposed> {
     let inventory = term.inventory(Some(id)).await;
     adopt_submission(term, id, &inventory).await?;
-    adopt_step(term, id, &inventory).await?;
+    let pending = adopt_step(term, id, &inventory).await?;
 
     term.handle(Event::StepsFound(&inventory));
     let proven = term.state().jobs[id].live.proven_step;
     let record = term.state().jobs[id].record.clone();
-    let loadable = match &record.saved {
-        _ if record.submission.desired_state == DesiredState::Delete => Ok(None),
+    let is_deleted = record.submission.desired_state == DesiredState::Delete;
+    // Once the record is current, such a step is known to be only the last, unsaved work of a generation.
+    let pending = pending.filter(|_| {
+        let state = term.state();
+        !is_deleted && !state.jobs[id].live.is_current && state.register.allows_a_later_step(id, &record)
+    });
+    term.handle(Event::AwaitsAdoption(id, pending.is_some()));
+    let loadable = match (pending, &record.saved) {
+        _ if is_deleted => Ok(None),
+        (Some(step), _) => Err(format!(
+            "step {step} may have been saved, and some of its files cannot be read or given all their copies now; make \
+             room on the disks, or add a host"
+        )),
         _ if proven > record.saved_step() => {
             Err(why_behind(id, &record.submission.job, proven, &inventory).await)
         }
-        Some(saved) => loadable(term, &record.submission.job, &saved.manifest, &inventory).await.map(Some),
-        None => Ok(None),
+        (_, Some(saved)) => {
+            loadable(term, &record.submission.job, &saved.manifest, &inventory).await.map(Some)
+        }
+        (_, None) => Ok(None),
     };
     term.handle(Event::Blocked(id, loadable.as_ref().err().cloned()));
     Ok(loadable.ok().map(|manifest| Restored { record, inventory, manifest }))
@@ -102,9 +116,14 @@ pub(crate) async fn adopt_submission(
     Ok(())
 }
 
-async fn adopt_step(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Result<(), Deposed> {
+/// Moves the record forward as far as it can. Returns the step that has to wait, if there is one.
+async fn adopt_step(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Result<Option<u64>, Deposed> {
     let record = term.state().jobs[id].record.clone();
-    let Some((file, manifest)) = newest_step(term, id, &record, inventory).await else { return Ok(()) };
+    let (file, manifest) = match newest_step(term, id, &record, inventory).await {
+        Newest::Ready(file, manifest) => (file, manifest),
+        Newest::Pending(step) => return Ok(Some(step)),
+        Newest::None => return Ok(None),
+    };
     let holders = inventory.sources(file).into_iter().map(|peer| peer.id).collect();
     register::announce_adoption(term, id, holders).await?;
     let adopt = |now: Option<&JobRecord>| {
@@ -120,36 +139,51 @@ async fn adopt_step(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Resu
         term.handle(Event::EvictRecords(id));
         term.announce();
     }
-    Ok(())
+    Ok(None)
 }
 
-/// The step that `record` should move forward to, if there is one. This carries out what `adoption` decides.
+/// The step that a record should move forward to.
+enum Newest<'a> {
+    Ready(&'a FileId, Box<Manifest>),
+    /// No file proves that it was committed, or that it was not, and it cannot be made safe now.
+    Pending(u64),
+    /// There is none, or it is proved and cannot be loaded, which blocks the job by itself.
+    None,
+}
+
+/// This carries out what `adoption` decides.
 async fn newest_step<'a>(
     term: &Term,
     id: &JobId,
     record: &JobRecord,
     inventory: &'a Inventory,
-) -> Option<(&'a FileId, Manifest)> {
+) -> Newest<'a> {
     let (job, known_hosts) = (&record.submission.job, term.known_hosts());
+    let (proven, copies) = (proven_step(inventory.files(id)), job.spec.save.copies);
     for candidate in adoptable(inventory.files(id), record.saved_step(), record.generation) {
         let manifest = read_manifest(inventory, candidate).await.ok();
-        match adoption::decide(record, candidate, manifest.as_ref(), inventory, known_hosts) {
+        let is_ready = match adoption::decide(record, candidate, manifest.as_ref(), inventory, known_hosts) {
             Adoption::Skip => continue,
-            Adoption::Wait => return None,
-            Adoption::IfLoadable => drop(loadable(term, job, candidate, inventory).await.ok()?),
-            Adoption::OnceReplicated(files) => {
-                for file in files {
-                    if inventory.replicate(&file, None, job.spec.save.copies).await.len()
-                        < job.spec.save.copies
-                    {
-                        return None;
-                    }
-                }
-            }
-        }
-        return Some((candidate, manifest?));
+            Adoption::Wait => false,
+            Adoption::IfLoadable => loadable(term, job, candidate, inventory).await.is_ok(),
+            Adoption::OnceReplicated(files) => replicate_all(inventory, &files, copies).await,
+        };
+        return match manifest {
+            Some(manifest) if is_ready => Newest::Ready(candidate, manifest.into()),
+            _ if candidate.step > proven => Newest::Pending(candidate.step),
+            _ => Newest::None,
+        };
     }
-    None
+    Newest::None
+}
+
+async fn replicate_all(inventory: &Inventory, files: &[FileId], copies: usize) -> bool {
+    for file in files {
+        if inventory.replicate(file, None, copies).await.len() < copies {
+            return false;
+        }
+    }
+    true
 }
 
 pub(crate) async fn read_manifest(inventory: &Inventory, id: &FileId) -> Result<Manifest, String> {

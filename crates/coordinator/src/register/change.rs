@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::{HostId, JobId};
 
-use super::job_list::Run;
 use super::revision::Revision;
+use super::run::Run;
 use super::staleness::Snapshot;
 use super::{Account, Finding, JobRecords};
 use crate::inventory::Inventory;
@@ -18,8 +18,12 @@ pub(crate) enum Change<'a> {
     AddAccount(blake3::Hash, &'a Account),
     RevokeAccount(&'a str),
     Readmit(&'a HostId),
-    /// The next manifests of this job will be on these hosts.
-    RunBegins(&'a JobId, Vec<HostId>),
+    /// The next steps of this job will have files on these hosts. No host is in both lists.
+    RunBegins {
+        job: &'a JobId,
+        manifest_holders: Vec<HostId>,
+        state_holders: Vec<HostId>,
+    },
     /// Only the jobs that have a driver, or are in doubt, may still save steps.
     RunsEnd,
     ImportBegins(&'a JobId),
@@ -52,18 +56,23 @@ impl State {
                 register.quarantine.readmit(host);
                 self.order([Order::Announce]);
             }
-            Change::RunBegins(job, manifest_holders) => {
+            Change::RunBegins { job, manifest_holders, state_holders } => {
                 let record = &jobs[job].record;
-                let (submission_version, saved_step) = (record.submission.version, record.saved_step());
-                let (first_revision, old_holders) = (register.head.number + 1, Default::default());
-                let run =
-                    Run { manifest_holders, submission_version, saved_step, first_revision, old_holders };
+                let run = Run {
+                    manifest_holders,
+                    state_holders,
+                    submission_version: record.submission.version,
+                    saved_step: record.saved_step(),
+                    first_revision: register.head.number + 1,
+                    doubt: register.doubt(job, record).cloned(),
+                    ..Run::default()
+                };
                 register.runs.insert(job.clone(), run);
             }
             Change::RunsEnd | Change::ImportsEnd(_) if !register.is_settled() => {}
-            Change::RunsEnd => register
-                .runs
-                .retain(|id, _| jobs.get(id).is_some_and(|job| job.live.driven || !job.live.is_current)),
+            Change::RunsEnd => register.runs.retain(|id, run| {
+                jobs.get(id).is_some_and(|job| job.live.driven || !job.live.is_current || run.doubt.is_some())
+            }),
             Change::ImportBegins(job) => drop(register.imports.insert(job.clone())),
             Change::ImportsEnd(inventory) => register.imports.retain(|id| {
                 let has_ended =
@@ -146,17 +155,17 @@ impl State {
         }
         let pool = snapshot(&self.hosts, &self.jobs, inventory, expected_hosts);
         self.register.review(&pool);
-        let in_doubt = self.jobs.iter().filter(|(_, entry)| !entry.live.is_current).map(|(id, _)| id);
-        in_doubt.clone().for_each(|id| self.register.find_old_holders(id, &pool));
-        let current = in_doubt.filter(|id| self.register.job_is_current(id, &pool));
-        let current = Vec::from_iter(current.map(|id| (id.clone(), self.register.doubtful_step(id, &pool))));
-        if pool.absent.is_empty() {
-            let at_rest = self.jobs.values_mut().filter(|entry| !entry.live.driven);
-            at_rest.for_each(|entry| entry.live.doubtful_step = None);
+        let mut current = Vec::new();
+        for (id, JobEntry { live, .. }) in self.jobs.iter().filter(|(_, entry)| !entry.live.is_current) {
+            self.register.find_old_holders(id, &pool);
+            if !live.awaits_adoption && self.register.job_is_current(id, &pool) {
+                self.register.raise_doubt(id, &pool);
+                current.push(id.clone());
+            }
         }
-        for (id, doubtful_step) in current {
-            let live = &mut self.job(&id).live;
-            (live.is_current, live.doubtful_step) = (true, doubtful_step.max(live.doubtful_step));
+        let has_ended_a_doubt = self.register.end_doubts(&pool);
+        current.iter().for_each(|id| self.job(id).live.is_current = true);
+        if has_ended_a_doubt || !current.is_empty() {
             self.order([Order::Announce]);
         }
     }

@@ -1,18 +1,19 @@
 //! The register's list of jobs, which lets the pool say what it has lost.
 //!
 //! A job's record is in the store, and its files are on a few hosts. If all of those are lost, this list on the other
-//! hosts is the only trace of the job. It is used for messages alone, never for a decision.
+//! hosts is the only trace of the job. It never decides what is loaded or removed.
 //!
 //! Invariants:
 //! - A job counts as lost for exactly as long as the pool has no record of it that reaches its listed step.
 //! - No client learns that a job has saved a step, or where it has stopped, before a revision lists that.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use trimtab_checkpoint::{HostId, JobId};
+use trimtab_checkpoint::JobId;
 
 use crate::record::{DesiredState, JobRecord};
+use crate::register::run::Run;
 
 /// Every revision goes to every host, so only the newest jobs are listed.
 const LISTED_MAX: usize = 256;
@@ -30,23 +31,6 @@ pub(crate) struct ListedJob {
     pub name: String,
     /// A step that it had saved. A running job may have saved later ones.
     pub saved_step: u64,
-}
-
-/// For a running job: which hosts know its newest step, and lower bounds for its record.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Run {
-    /// Each of these has the manifest of a step before that step is committed.
-    #[serde(rename = "scribes")]
-    pub manifest_holders: Vec<HostId>,
-    #[serde(rename = "card_version")]
-    pub submission_version: u64,
-    pub saved_step: u64,
-    /// No revision before this one lists the run.
-    #[serde(default)]
-    pub first_revision: u64,
-    /// The holders that were found with a disk from before the run, after the store had lost changes.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub old_holders: BTreeSet<HostId>,
 }
 
 impl JobList {

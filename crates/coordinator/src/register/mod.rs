@@ -18,6 +18,7 @@ mod change;
 mod job_list;
 mod quarantine;
 mod revision;
+mod run;
 mod staleness;
 mod sync;
 pub(crate) mod upkeep;
@@ -35,12 +36,13 @@ use trimtab_checkpoint::{HostId, JobId};
 pub use self::accounts::Account;
 use self::accounts::Accounts;
 pub(crate) use self::change::Change;
-use self::job_list::{JobList, Run, step_to_list};
+use self::job_list::{JobList, step_to_list};
 pub(crate) use self::quarantine::CachedSuspects;
 use self::quarantine::Quarantine;
 pub use self::quarantine::SuspectSteps;
 use self::revision::Revision;
 pub(crate) use self::revision::register_id;
+use self::run::{Doubt, Run};
 pub(crate) use self::sync::{announce_adoption, load, observe, publish};
 use crate::record::JobRecord;
 
@@ -65,8 +67,6 @@ pub(crate) struct Register {
     has_quorum: bool,
     /// Whether the store has lost changes, and the records of the jobs at rest may not be rebuilt yet.
     is_rewound: bool,
-    /// Whether that has been so at any time in this term.
-    was_rewound: bool,
     /// The number of lapses of the lease after which the hosts have confirmed that no other server led.
     cleared_lapses: u64,
     /// Whether `head` is known to be on the hosts' disks.
@@ -149,6 +149,25 @@ impl Register {
     /// The step that this job is known to have saved, if its `record` no longer reaches it.
     pub fn lost_step(&self, id: &JobId, record: &JobRecord) -> Option<u64> {
         self.head.jobs.lost_step(id, record).max(self.heard.lost_step(id, record))
+    }
+
+    /// The step beyond `record` that this job may have shown to clients, if there is one.
+    pub fn doubt(&self, id: &JobId, record: &JobRecord) -> Option<&Doubt> {
+        self.runs
+            .get(id)?
+            .doubt
+            .as_ref()
+            .filter(|doubt| doubt.step > record.saved_step() && !record.is_done())
+    }
+
+    /// Whether the revisions leave it open that this job has committed a step beyond `record`.
+    pub fn allows_a_later_step(&self, id: &JobId, record: &JobRecord) -> bool {
+        self.runs.contains_key(id) || self.lost_step(id, record).is_some()
+    }
+
+    /// Call this when the disks prove a step that the job's record lacks. No revision need show that loss.
+    pub fn note_rewound(&mut self, id: &JobId) {
+        self.runs.entry(id.clone()).and_modify(|run| run.was_rewound = true);
     }
 
     /// Makes `revision` the head.

@@ -10,8 +10,9 @@ use trimtab_checkpoint::{HostId, JobId};
 
 use crate::metastore::encode;
 use crate::register::accounts::Accounts;
-use crate::register::job_list::{JobList, Run};
+use crate::register::job_list::JobList;
 use crate::register::quarantine::Quarantine;
+use crate::register::run::Run;
 
 /// The id that revisions are filed under, which no job may have.
 pub(crate) fn register_id() -> JobId {

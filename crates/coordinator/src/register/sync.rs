@@ -78,7 +78,8 @@ pub(crate) async fn announce_adoption(
             return Ok(());
         }
     }
-    term.handle(Event::Register(Change::RunBegins(job, holders)));
+    let begins = Change::RunBegins { job, manifest_holders: holders, state_holders: Vec::new() };
+    term.handle(Event::Register(begins));
     publish(term).await
 }
 

@@ -74,6 +74,8 @@ pub(crate) enum Event<'a> {
     CaughtUp(&'a Inventory),
     /// Why a job's saved step cannot be loaded, or that it can.
     Blocked(&'a JobId, Option<String>),
+    /// Whether a job must wait for a later step on the disks, which clients may have seen.
+    AwaitsAdoption(&'a JobId, bool),
     /// A job's newest records are out of date, or not worth their memory.
     EvictRecords(&'a JobId),
     Counted(&'a JobId, (Copies, HolderSets)),
@@ -125,6 +127,7 @@ impl State {
             Event::StepsFound(inventory) => self.note_proven_steps(inventory),
             Event::CaughtUp(inventory) => self.mark_current_jobs(inventory),
             Event::Blocked(job, why) => self.block(job, why),
+            Event::AwaitsAdoption(job, awaits) => self.job(job).live.awaits_adoption = awaits,
             Event::EvictRecords(job) => self.job(job).live.recent.clear(),
             Event::Counted(job, copies) => self.job(job).live.copies = Some(copies),
             Event::Repaired(unneeded) => self.mark_drained(unneeded),

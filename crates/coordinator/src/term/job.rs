@@ -77,8 +77,8 @@ pub(crate) struct Live {
     pub proven_step: u64,
     /// Whether the record is known not to have gone back. See [`crate::register`].
     pub is_current: bool,
-    /// A step that clients may have seen before the store forgot it. The job trains, but is not shown until it is there again.
-    pub doubtful_step: Option<u64>,
+    /// Whether it is kept from being current by a later step on the disks, which can be neither adopted nor ruled out.
+    pub awaits_adoption: bool,
     /// From the last repair pass.
     pub copies: Option<(Copies, HolderSets)>,
     /// The step that `verify` has come to, while it runs.
@@ -155,6 +155,9 @@ impl State {
     pub(super) fn note_proven_steps(&mut self, inventory: &Inventory) {
         for (id, JobEntry { record, live }) in &mut self.jobs {
             live.proven_step = live.proven_step.max(proven_step(inventory.files(id)));
+            if live.proven_step > record.saved_step() {
+                self.register.note_rewound(id);
+            }
             // This ends a running generation, whose driver then restores the job itself.
             if !live.involved.is_empty() && live.proven_step > record.saved_step() {
                 self.orders.push(Order::Announce);

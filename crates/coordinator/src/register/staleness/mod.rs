@@ -11,9 +11,9 @@ use trimtab_checkpoint::saved::{adoptable, proven_step};
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::inventory::Inventory;
-use crate::record::JobRecord;
-use crate::register::job_list::Run;
+use crate::record::{DesiredState, JobRecord};
 use crate::register::revision::{Revision, register_id};
+use crate::register::run::{Doubt, Run};
 use crate::register::{JobRecords, Register};
 
 /// The pool at one moment, after the records have been moved forward to what `inventory` shows.
@@ -55,7 +55,7 @@ impl Register {
 
     /// Updates `has_quorum` and `is_rewound`.
     pub(super) fn review(&mut self, pool: &Snapshot<'_>) {
-        self.was_rewound |= self.is_rewound;
+        self.runs.values_mut().for_each(|run| run.was_rewound |= self.is_rewound);
         let voters = pool.voters_since(0);
         let is_empty = |id: &&HostId| pool.inventory.host(id).is_some() && !voters.contains(id);
         self.emptied.extend(self.head.hosts().filter(is_empty).cloned());
@@ -69,15 +69,15 @@ impl Register {
         }
     }
 
-    /// Notes which holders of a job's manifests have no revision that lists its run. The note goes into the next revision,
+    /// Notes which holders of a job's files have no revision that lists its run. The note goes into the next revision,
     /// because once they have been sent that, they look whole.
     ///
     /// While the store is trusted this proves nothing, since a leader may have died just after it wrote the revision.
     pub(super) fn find_old_holders(&mut self, id: &JobId, pool: &Snapshot<'_>) {
-        let Some(run) = self.runs.get_mut(id).filter(|_| self.was_rewound) else { return };
+        let Some(run) = self.runs.get_mut(id).filter(|run| run.was_rewound) else { return };
         let voters = pool.voters_since(run.first_revision);
         let is_old = |host: &&HostId| pool.inventory.host(host).is_some() && !voters.contains(host);
-        run.old_holders.extend(run.manifest_holders.iter().filter(is_old).cloned());
+        run.old_holders.extend(run.manifest_holders.iter().chain(&run.state_holders).filter(is_old).cloned());
     }
 
     /// Whether no later step or change of the job can have been confirmed. Call [`Register::review`] first.
@@ -101,18 +101,38 @@ impl Register {
         has_quorum && !inventory.files(&register_id()).any(is_foreign)
     }
 
-    /// The step after that of a current job's record, if it may have been committed all the same.
+    /// Notes the newest step that a job has begun, if it may have been committed. Call it when the job is found current.
     ///
     /// Its manifest may be on an absent holder, and the other holder's disk may have gone back by one step. That looks
     /// exactly like a step that was never finished, so waiting would stop the job for as long as any holder is dead.
-    pub(super) fn doubtful_step(&self, id: &JobId, pool: &Snapshot<'_>) -> Option<u64> {
-        let has_absent_holder =
-            self.runs.get(id)?.manifest_holders.iter().any(|host| pool.absent.contains(host));
-        let steps =
-            pool.inventory.files(id).filter(|file| file.kind != Kind::Submission).map(|file| file.step);
-        steps
-            .max()
-            .filter(|&step| self.was_rewound && has_absent_holder && step > pool.records[id].saved_step())
+    pub(super) fn raise_doubt(&mut self, id: &JobId, pool: &Snapshot<'_>) {
+        let Some(run) = self.runs.get_mut(id).filter(|run| run.was_rewound) else { return };
+        let absent = Vec::from_iter(run.manifest_holders.iter().filter(|host| pool.absent.contains(host)));
+        let files = pool.inventory.files(id).filter(|file| file.kind != Kind::Submission);
+        let (step, record) = (files.map(|file| file.step).max().unwrap_or(0), pool.records[id]);
+        if !absent.is_empty() && record.wants_hosts() && step > record.saved_step() {
+            let doubt = run.doubt.get_or_insert(Doubt { step, holders: BTreeSet::new() });
+            doubt.step = doubt.step.max(step);
+            doubt.holders.extend(absent.into_iter().cloned());
+        }
+    }
+
+    /// Ends each doubt whose step is saved again, or whose holders are forgotten or have returned with no later manifest.
+    /// Says whether there was one.
+    pub(super) fn end_doubts(&mut self, pool: &Snapshot<'_>) -> bool {
+        let mut has_ended = false;
+        for (id, run) in &mut self.runs {
+            let Some(record) = pool.records.get(id) else { continue };
+            let is_later = |file: &FileId| file.kind == Kind::Manifest && file.step > record.saved_step();
+            let ended = run.doubt.take_if(|doubt| {
+                let may_exist = doubt.holders.iter().any(|host| pool.absent.contains(host))
+                    || pool.inventory.files(id).any(is_later);
+                let is_deleted = record.submission.desired_state == DesiredState::Delete;
+                !may_exist || doubt.step <= record.saved_step() || record.is_done() || is_deleted
+            });
+            has_ended |= ended.is_some();
+        }
+        has_ended
     }
 
     /// Whether a disk lists a revision after the head.
@@ -183,6 +203,9 @@ impl Register {
         if !holders_answered && !run.old_holders.is_empty() {
             return false;
         }
+        if run.was_rewound && record.wants_hosts() && !has_second_opinion(run, pool) {
+            return false;
+        }
         let has_later_manifest = !adoptable(inventory.files(id), step, record.generation).is_empty();
         if self.nothing_is_hidden(pool) {
             // A later manifest that was not adopted may be damaged here, and intact on the one absent host.
@@ -191,6 +214,15 @@ impl Register {
         }
         holders_answered && proven_step(inventory.files(id)) <= step && !has_later_manifest
     }
+}
+
+/// Whether two hosts have answered that get a file of every step, or else all that hold the manifests.
+///
+/// A disk that has gone back within a generation looks whole, so one alone never answers for an absent holder.
+fn has_second_opinion(run: &Run, pool: &Snapshot<'_>) -> bool {
+    let knows = |id: &&HostId| pool.inventory.still_has(id) && !run.old_holders.contains(id);
+    run.manifest_holders.iter().chain(&run.state_holders).filter(knows).count() >= 2
+        || run.manifest_holders.iter().all(|holder| !pool.absent.contains(holder))
 }
 
 #[cfg(test)]

@@ -30,10 +30,11 @@ impl Pool {
     fn running_on(mut self, manifest_holders: &str) -> Self {
         let run = Run {
             manifest_holders: Vec::from_iter(ids(manifest_holders)),
+            state_holders: Vec::from_iter(self.hosts.difference(&ids(manifest_holders)).cloned()),
             submission_version: 1,
             saved_step: 2,
             first_revision: 5,
-            old_holders: BTreeSet::new(),
+            ..Run::default()
         };
         self.register.runs.insert(job(), run);
         self
@@ -191,7 +192,8 @@ fn after_a_loss_a_step_without_a_manifest_is_in_doubt_while_a_holder_is_absent()
         let files = [(&seventh, "ab"), (&shard, shard_holders)];
         assert!(pool.is_current(answered, answered, &files));
         pool.with_snapshot(&Inventory::for_test(answered, &files), |register, pool| {
-            register.doubtful_step(&job(), pool)
+            register.raise_doubt(&job(), pool);
+            register.doubt(&job(), pool.records[&job()]).map(|doubt| doubt.step)
         })
     };
     let pool = || {
@@ -202,6 +204,40 @@ fn after_a_loss_a_step_without_a_manifest_is_in_doubt_while_a_holder_is_absent()
     assert_eq!(doubt(pool().rewound(), "acde", "cd"), Some(8));
     assert_eq!(doubt(pool().rewound(), "abcd", "cd"), None, "both holders have answered");
     assert_eq!(doubt(pool(), "acde", "cd"), None, "the store would have the step");
+}
+
+#[test]
+fn after_a_loss_one_disk_alone_does_not_answer_for_an_absent_holder() {
+    let seventh = file(7, 1, Kind::Manifest);
+    let is_current = |pool: Pool, state_holders, answered, voters| {
+        let mut pool = pool.running_on("ab");
+        pool.register.head.resting = Some(pool.register.hash_of_resting(&JobRecords::new()));
+        pool.register.runs.get_mut(&job()).unwrap().state_holders = Vec::from_iter(ids(state_holders));
+        pool.is_current(answered, voters, &[(&seventh, "ab")])
+    };
+    let after_a_loss = || Pool::of("abcdefg").rewound();
+    assert!(!is_current(after_a_loss(), "", "acdefg", "acdefg"));
+    assert!(is_current(after_a_loss(), "c", "acdefg", "acdefg"));
+    assert!(!is_current(after_a_loss(), "c", "adefg", "adefg"), "c is away too");
+    assert!(!is_current(after_a_loss(), "c", "acdefg", "adefg"), "c has lost its disk");
+    assert!(is_current(after_a_loss(), "", "abcd", "abcd"), "both holders have answered");
+    assert!(is_current(Pool::of("abcdefg"), "", "acdefg", "acdefg"), "the store would have a later step");
+}
+
+#[test]
+fn a_doubt_ends_with_its_step_or_once_no_host_can_have_that() {
+    let eighth = file(8, 1, Kind::Manifest);
+    let ends = |hosts, answered, manifest_holders, saved_step| {
+        let mut pool = Pool { record: record_at(saved_step), ..Pool::of(hosts).running_on("ac") };
+        pool.register.runs.get_mut(&job()).unwrap().doubt = Some(Doubt { step: 8, holders: ids("b") });
+        let inventory = Inventory::for_test(answered, &[(&eighth, manifest_holders)]);
+        pool.with_snapshot(&inventory, |register, pool| register.end_doubts(pool))
+    };
+    assert!(!ends("abc", "ac", "", 7));
+    assert!(!ends("abc", "abc", "b", 7), "it has returned with the step");
+    assert!(ends("abc", "abc", "", 7), "it has returned without");
+    assert!(ends("ac", "ac", "", 7), "it is forgotten");
+    assert!(ends("abc", "ac", "ac", 8));
 }
 
 #[test]

@@ -1,0 +1,42 @@
+//! What the register says of a running job, whose further steps it does not list.
+//!
+//! Invariant: whatever a leader has learned of a loss is kept here, and so outlives that leader and the store.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use trimtab_checkpoint::HostId;
+
+/// Which hosts know a job's newest step, and lower bounds for its record.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Run {
+    /// Each of these has the manifest of a step before that step is committed.
+    #[serde(rename = "scribes")]
+    pub manifest_holders: Vec<HostId>,
+    /// Each of these has some other file of the step by then.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub state_holders: Vec<HostId>,
+    #[serde(rename = "card_version")]
+    pub submission_version: u64,
+    pub saved_step: u64,
+    /// No revision before this one lists the run.
+    #[serde(default)]
+    pub first_revision: u64,
+    /// Whether the store is known to have lost changes since, so that only the disks can say how far the job has come.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_rewound: bool,
+    /// The holders of either kind that were then found with a disk from before the run.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub old_holders: BTreeSet<HostId>,
+    /// It passes from one generation to the next, and keeps the job listed while it has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doubt: Option<Doubt>,
+}
+
+/// A step that clients may have seen before the store forgot it. The job trains, but is not shown until it is there again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Doubt {
+    pub step: u64,
+    /// The hosts that would have its manifest, and were absent.
+    pub holders: BTreeSet<HostId>,
+}
