@@ -98,6 +98,20 @@ fn a_slow_disk_goes_in_the_same_restart_as_a_choked_link() {
     assert_eq!(after_silence_of("disk"), (false, vec!["link"]));
 }
 
+/// Such a host misses its heartbeats before it has cost enough, and each loss would wipe what is known against it.
+#[test]
+fn a_process_that_keeps_stopping_explains_its_own_silence() {
+    for is_severe in [true, false] {
+        let mut suspects = BTreeMap::new();
+        for _ in 0..CHOKED_LOOKS_MIN {
+            let symptoms = [(Part::Process, is_severe), (Part::Disk, false)]
+                .map(|(part, is_severe)| Symptom { part, is_severe, why: String::new() });
+            charge(&mut suspects, [("host", symptoms.to_vec())].into_iter(), &look(0, Some(1.0)));
+        }
+        assert_eq!(explain_silence(&mut suspects, &[&"host"]), is_severe);
+    }
+}
+
 #[test]
 fn a_disk_that_is_mildly_slow_is_no_bystander() {
     let sick = [("disk", Part::Disk, false), ("link", Part::Link, true), ("mild", Part::Processor, false)];
