@@ -29,14 +29,24 @@ struct Crash {
 /// Crashes a job on `job_hosts` so soon after a commit that no file of the next step exists. One holder's disk goes back by
 /// `steps_back`, and the store is empty.
 fn run(job_hosts: usize, settings: &[&str], steps_back: u64, script: impl FnOnce(&mut Scripted<'_>, Crash)) {
+    run_with_copies(2, job_hosts, settings, steps_back, script);
+}
+
+fn run_with_copies(
+    copies: usize,
+    job_hosts: usize,
+    settings: &[&str],
+    steps_back: u64,
+    script: impl FnOnce(&mut Scripted<'_>, Crash),
+) {
     let mut scenario = Scenario { hosts_wanted: job_hosts, ..Scenario::clean(0) };
-    scenario.layout = Layout { host_count: HOSTS, racks: HOSTS, copies: 2, ..scenario.layout };
+    scenario.layout = Layout { host_count: HOSTS, racks: HOSTS, copies, ..scenario.layout };
     scenario.weather.phase_ms_max = 150;
     SIMULATOR.run_script(0, &scenario, &[settings, &["save.keep_every=0"]].concat(), |cluster| {
         let (layout, step) = (cluster.layout(), 6 + steps_back);
         cluster.poll_until("step 6 is saved", 1, |it| it.committed_step() == Some(6));
         let holders = Vec::from_iter(layout.hosts().filter(|&host| has_manifest(cluster, host, 6)));
-        let [old, knowing] = holders[..] else { panic!("the manifest is on {holders:?}") };
+        let [old, knowing, ..] = holders[..] else { panic!("the manifest is on {holders:?}") };
         let (old_disk, old_store) = (cluster.files(old), cluster.files(layout.store().start));
         cluster.poll_until("a client sees more", 1, |it| it.recorder().newest().unwrap().step == step);
         cluster.disrupt(&Vec::from_iter(layout.all()), Disruption::Kill);
@@ -162,6 +172,26 @@ fn a_store_that_goes_back_within_a_generation_is_doubted_too() {
         cluster.replace_files(store, crash.old_store.clone());
         crash.restart_the_others(cluster);
         assert_eq!(crash.await_answers(cluster).digest, crash.shown.digest);
+    });
+}
+
+/// Nothing shows this loss: it looks as if the leader and a host had died during the step.
+#[test]
+fn a_store_and_a_disk_that_go_back_by_the_same_step_leave_it_in_doubt() {
+    run(HOSTS, &["min_hosts=5"], 1, |cluster, crash| {
+        let store = cluster.layout().store().start;
+        cluster.replace_files(store, crash.old_store.clone());
+        crash.restart_the_others(cluster);
+        cluster.wait(WATCH_MS);
+        crash.assert_nothing_is_lost(cluster);
+    });
+}
+
+#[test]
+fn with_three_copies_nothing_is_computed_again() {
+    run_with_copies(3, HOSTS, &[], 1, |cluster, crash| {
+        crash.restart_the_others(cluster);
+        assert_eq!(crash.await_answers(cluster), crash.shown);
     });
 }
 

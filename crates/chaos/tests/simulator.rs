@@ -94,7 +94,19 @@ fn slow_parts_change_no_step_whatever_else_fails() {
 #[test]
 fn the_regressions_with_a_gradient_log_pass() {
     assert_all_pass([3492, 1_000_156], |seed| Scenario::of(seed).with_gradient_log(seed));
-    assert_all_pass([39, 128], |seed| Scenario::with_slow_parts(seed).with_gradient_log(seed));
+    assert_all_pass([39, 128, 290, 677], |seed| Scenario::with_slow_parts(seed).with_gradient_log(seed));
+}
+
+/// A host that has just returned may have none of the logs, and must still be able to speak for a dead one.
+#[test]
+fn the_smallest_pool_outlives_its_store_and_a_host_just_after_another_has_returned() {
+    assert_all_pass(0..20u64, |seed| {
+        let mut scenario = Scenario { hosts_wanted: 3, snapshot_every: Some(64), ..Scenario::of(seed) };
+        (scenario.layout.host_count, scenario.layout.copies) = (3, 2);
+        (scenario.storm, scenario.has_rival, scenario.weather.squalls) = (false, false, false);
+        scenario.faults = vec![Fault::DisksDestroyed, Fault::StoreErasedAndHostDead];
+        scenario
+    });
 }
 
 #[test]

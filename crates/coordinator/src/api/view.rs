@@ -155,8 +155,8 @@ pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Op
     });
     let doubt = register.doubt(id, record).map(|doubt| {
         format!(
-            "it may have saved step {} before the metadata store was lost, which only host {} can show, so it has no status \
-             until that step is saved again; bring that host back, or forget it if it is gone for good",
+            "it may have saved step {}, which only host {} could show if the metadata store has forgotten it, so it has no \
+             status until it saves that step; bring that host back, or forget it if it is gone for good",
             doubt.step,
             Vec::from_iter(doubt.holders.iter().map(HostId::as_str)).join(" or ")
         )

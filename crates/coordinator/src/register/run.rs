@@ -33,7 +33,7 @@ pub(crate) struct Run {
     pub doubt: Option<Doubt>,
 }
 
-/// A step that clients may have seen before the store forgot it. The job trains, but is not shown until it is there again.
+/// A step that clients may have seen if the store has forgotten it. The job trains, but is not shown until it is there again.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Doubt {
     pub step: u64,

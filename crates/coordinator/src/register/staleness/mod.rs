@@ -104,9 +104,10 @@ impl Register {
     /// Notes the newest step that a job has begun, if it may have been committed. Call it when the job is found current.
     ///
     /// Its manifest may be on an absent holder, and the other holder's disk may have gone back by one step. That looks
-    /// exactly like a step that was never finished, so waiting would stop the job for as long as any holder is dead.
+    /// exactly like a step that was never finished, so waiting would stop the job for as long as any holder is dead. The store
+    /// may have gone back by that step too, which nothing would show, so this does not depend on a known loss.
     pub(super) fn raise_doubt(&mut self, id: &JobId, pool: &Snapshot<'_>) {
-        let Some(run) = self.runs.get_mut(id).filter(|run| run.was_rewound) else { return };
+        let Some(run) = self.runs.get_mut(id) else { return };
         let absent = Vec::from_iter(run.manifest_holders.iter().filter(|host| pool.absent.contains(host)));
         let files = pool.inventory.files(id).filter(|file| file.kind != Kind::Submission);
         let (step, record) = (files.map(|file| file.step).max().unwrap_or(0), pool.records[id]);

@@ -186,7 +186,7 @@ fn after_a_loss_a_holder_with_a_disk_from_before_the_run_does_not_answer_for_an_
 }
 
 #[test]
-fn after_a_loss_a_step_without_a_manifest_is_in_doubt_while_a_holder_is_absent() {
+fn a_step_without_a_manifest_is_in_doubt_while_a_holder_is_absent() {
     let (seventh, shard) = (file(7, 1, Kind::Manifest), file(8, 1, Kind::Shard));
     let doubt = |mut pool: Pool, answered, shard_holders| {
         let files = [(&seventh, "ab"), (&shard, shard_holders)];
@@ -203,7 +203,8 @@ fn after_a_loss_a_step_without_a_manifest_is_in_doubt_while_a_holder_is_absent()
     };
     assert_eq!(doubt(pool().rewound(), "acde", "cd"), Some(8));
     assert_eq!(doubt(pool().rewound(), "abcd", "cd"), None, "both holders have answered");
-    assert_eq!(doubt(pool(), "acde", "cd"), None, "the store would have the step");
+    assert_eq!(doubt(pool(), "acde", "cd"), Some(8), "the store may have gone back by one step");
+    assert_eq!(doubt(pool(), "acde", ""), None, "it was never begun");
 }
 
 #[test]
