@@ -38,15 +38,45 @@ its cards, later steps and revocations are taken up; steps that were computed tw
 
 Three smaller cases are as blind:
 
-- An old *disk* counts as a host that missed everything. An empty one has no vote. If a job's files are on only two hosts, one is away, the store forgets, and the other's disk
-  goes back to an earlier step of the *same generation*, no present disk shows the later steps. With more hosts, their shards show that a later step was begun, but not whether it was
-  committed. The job then computes that step again, and has no status until it has. The step has the same bits and another `saved_at`. The audit found this case, as step 8 after step 9.
+- An old *disk* counts as a host that missed everything. An empty one has no vote. A disk that goes back within a generation looks whole, which has [its own section](#an-old-disk-as-well).
 - An empty store names no hosts, so a leader that hears only empty disks sees a new pool. `--expect-hosts` keeps it from denying jobs.
 - What is confirmed while no host can write is in the store alone.
 
 **The price.** A leader that takes over with more than half the hosts away now waits, though its store is almost surely current. And while the
 hosts with a running job's manifests are away from a new leader, that job has no status: its step would be only a lower bound. At first `queue` then
 answered nobody. It now lists the job as `unconfirmed`, with no step at all, since a zero or a bound would be read as a step.
+
+## An old disk as well
+
+**The problem.** A step's manifest is on two hosts. Suppose that one is away, that the other's disk goes back to an earlier step of the same generation, and that the store forgets too.
+The audit was shown step 8 after step 9. The first fix withheld the job's status until it had computed that step again, but only in the leader's memory, only while the job should run, and only if a third
+host had a shard of the step. Seven scripted tests in [`old_store.rs`](../crates/chaos/tests/old_store.rs) each showed a client an earlier step, or lost one.
+
+| Option | Verdict |
+|---|---|
+| After a loss, wait for every holder of the manifests | It would lose nothing, but the loss of the store and of one host would stop a job for good. The fault tests allow 30 s. |
+| A third copy of each manifest, with its records and drop log | It costs every step of every job, for three faults within one step. `save.copies = 3` already does that for those who want it. Not built. |
+| **Two disks must answer, and a step that was begun is in doubt** | Nothing for each step. The register names the job's other hosts. |
+
+- **After a known loss, one disk never answers for an absent holder.** Two hosts must be heard that get a file of every step. So a job on two hosts waits for the absent one, or for `drain --forget`.
+  A loss is known from a later revision, or from a file that proves a step which the store lacks.
+- **If a holder is absent, a step that any disk has begun is in doubt.** The job trains, has no status until it has saved that step, and makes `pause` and `cancel` wait as long. This holds for every new leader, since
+  a store that goes back by one step leaves no trace. The doubt also ends if the holder returns without the manifest, or is forgotten.
+- **The register keeps both facts,** so they outlive the leader, and the generation that removes the step's files.
+- **A step that cannot be adopted yet blocks its job.** When full disks kept the newest manifest from getting its second copy, the leader had shown the step before, and removed the newer one's files.
+
+**A wrong guess:** "every host of a job writes a file in every step". With a gradient log, a host that has just joined owns chunks whose logs lie elsewhere. In a pool of three, more than half
+of 200 seeds then waited for a dead host. If no third host would have a file, one chunk's log now moves at once.
+
+**The price.** After the leader and a holder die together, the job has no status until its next step, and for longer if it cannot run without that host. If the store is lost too, a job on two hosts waits for an operator.
+
+**What remains.** A client can be shown an earlier step of a running job only in these cases, besides those above:
+
+1. An operator has forgotten the host that had the later one.
+2. The store has gone back, a holder is away, and *every* other host that is heard and got the job's files has an old disk. If the loss is known, that takes at least two old disks.
+   If nothing shows it, one is enough when no other is heard, as for a job on two hosts. That is what a leader sees when the last one died together with a host, so waiting would stop every such job.
+
+A step in doubt that was in fact saved is computed again, unless its holder returns first. It has the same bits, and another `saved_at`. With three copies it is adopted instead.
 
 ## What the simulator found
 

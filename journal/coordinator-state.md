@@ -77,7 +77,8 @@ The gradient log, sealed history, hosts' health and rerouting had not been simul
 | `the_disk_estimate_covers_the_loss_of_any_host` | All hosts paused alike, and one that reported itself as unreachable was left out, probably by the first fix. With two hosts fewer, a disk held 1.04 times the estimate. | A host's call to itself is not a failed link. The estimate still covers the loss of one host only. |
 
 The third and fourth appeared only after the rewrite had shifted the timing, but the rules at fault were older. All four seeds are regressions in `simulator.rs`. A seed is tied to the timing of its commit, so the
-fixes for old disks and for a host's call to itself also have unit tests. The fixes for seeds 39 and 3,492 have only their seeds.
+fixes for old disks and for a host's call to itself also have unit tests. We later took out the other two fixes. Seed 3,492 failed again, and seed 39 no longer did. Of the first 1,200 seeds of its kind, 290 and 677 did,
+so they are regressions too, and that fix now has a unit test. The fix for seed 3,492 has only its seed.
 
 At `38db862`, after the last of these fixes, **10,000 seeds passed**, in 166 simulated hours. Each row is `trimtab-chaos sim --seed FIRST --count SEEDS FLAGS`.
 

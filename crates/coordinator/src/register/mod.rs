@@ -8,7 +8,7 @@
 //!
 //! **The limit.** A leader is deceived if every server and host that it hears has missed all that the store lost, and
 //! those hosts are at least half of the pool. That looks exactly as if the other half had died, so no rule can avoid it
-//! and still continue without half of the hosts. journal/an-old-store.md has the cases.
+//! and still continue without half of the hosts. journal/an-old-store.md has the cases, and those with old disks.
 //!
 //! Its state is private to this module, and others change it through [`Change`]. `staleness` makes the decisions, without
 //! I/O. `sync` publishes revisions, and `upkeep` reads and tidies those on the disks.
