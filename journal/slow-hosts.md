@@ -80,6 +80,10 @@ A job whose hosts share a rack keeps its second copies elsewhere, on hosts that 
 Such a host is now judged by the disk that its heartbeats show. Our first fix passed in the simulator and failed on real processes: it looked for a host that the job did not use at all,
 and in the audit's pool of five the other healthy host already kept copies. The simulator now has both layouts.
 
+Such a host's link was not measured at all, since round trips are timed on the links that carry tokens. We could have had the leader test it every few seconds, but a test takes from the link
+that it measures. Instead each host times its own writes to such a holder, and what the holder's disk does not explain counts against its link. Large saves fill a healthy link too, and a job would then try
+one idle host after another. So the symptom counts only once the job has fallen behind its own earlier pace.
+
 ## A recovery beside a disk whose reads hang
 
 The audit hung one disk's reads while a job recovered from another fault, and the job saved nothing for 32.5 s. Holders of a file were asked one after another, so the

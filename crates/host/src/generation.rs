@@ -72,8 +72,9 @@ async fn take_part(host: Arc<Host>, assignment: Assignment, mut leader: LeaderLi
     );
     mesh.open_links();
     let meter = ComputeMeter::default();
-    let reporting =
-        vitals::report(leader.generation.clone(), leader.reports.clone(), &mesh, &meter, &host.disk_meter);
+    let outside = assignment.state_copysets.iter().flatten().filter(|peer| !members.contains(peer));
+    *host.outside_meters.lock() = outside.map(|peer| (peer.id.clone(), Default::default())).collect();
+    let reporting = vitals::report(leader.generation.clone(), leader.reports.clone(), &mesh, &meter, &host);
     let outcome = tokio::select! {
         biased;
         outcome = test_and_train(&host, &assignment, &mesh, &meter, &mut leader) => outcome,

@@ -313,7 +313,12 @@ impl<'a> StateWriter<'a> {
 
 /// Stores `file` durably on all of `peers`.
 pub(super) async fn put(host: &Host, peers: &[Peer], file: &File) -> Result<(), Fault> {
-    let stored = try_join_all(peers.iter().map(|peer| host.files.put(peer, file))).await;
+    let store = async |peer: &Peer| {
+        let meter = host.outside_meters.lock().get(&peer.id).cloned();
+        let _call = meter.as_ref().map(|meter| meter.begin());
+        host.files.put(peer, file).await
+    };
+    let stored = try_join_all(peers.iter().map(store)).await;
     stored.map(drop).map_err(|error| match error {
         FileError::Refused(_, BlobStoreError::Damaged) => {
             Fault::Corrupt(host.config.info.peer.id.clone(), "a file on its way to another host".into())

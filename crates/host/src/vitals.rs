@@ -13,6 +13,7 @@ use trimtab_protocol::vitals::{VITALS_EVERY, Vitals};
 use trimtab_protocol::{GenerationId, Report};
 use trimtab_train::Compute;
 
+use crate::job_process::Host;
 use crate::meter::{Meter, Ticker};
 
 /// Reports how a generation's work goes, for as long as it is polled.
@@ -21,9 +22,9 @@ pub(super) async fn report(
     reports: mpsc::Sender<(GenerationId, Report)>,
     mesh: &Mesh,
     meter: &ComputeMeter,
-    disk: &Meter,
+    host: &Host,
 ) -> Infallible {
-    disk.take();
+    host.disk_meter.take();
     let (mut ticker, mut round, mut last_sleep) = (Ticker::new(VITALS_EVERY), 0, None);
     loop {
         let (elapsed, stopped) = ticker.tick().await;
@@ -37,9 +38,15 @@ pub(super) async fn report(
             stopped,
             compute,
             processor,
-            disk: disk.take(),
+            disk: host.disk_meter.take(),
             is_poll_blocked,
             round_trips: mesh.round_trips(round),
+            outside_writes: host
+                .outside_meters
+                .lock()
+                .iter()
+                .map(|(id, it)| (id.clone(), it.take()))
+                .collect(),
         };
         // If the leader is gone, this generation is about to be dropped.
         let _ = reports.send((generation.clone(), Report::Vitals(vitals))).await;

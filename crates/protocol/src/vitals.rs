@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use trimtab_checkpoint::HostId;
 
 use crate::{GenerationId, Report};
 
@@ -50,6 +51,8 @@ pub struct Vitals {
     pub is_poll_blocked: bool,
     /// Round trips to a few other ranks, over the links that the job uses.
     pub round_trips: Vec<(usize, Duration)>,
+    /// Its writes to the few hosts that keep its copies without training the job, and so have no such links.
+    pub outside_writes: Vec<(HostId, Usage)>,
 }
 
 /// From a host to the leader.

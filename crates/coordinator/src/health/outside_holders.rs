@@ -1,6 +1,7 @@
 //! Hosts that keep a job's copies without training it, because its own hosts are in too few failure domains.
 //!
-//! Every save waits for them, but they send the job no vitals. So they are judged by the disk that their heartbeats show.
+//! Every save waits for them, but they send the job no vitals. So they are judged by the disk that their heartbeats show,
+//! and by how long the job's hosts wait for their writes.
 //! Invariant: a job gives one up only if healthy hosts can keep as many copies, in as many failure domains.
 
 use std::collections::BTreeSet;
@@ -21,7 +22,9 @@ pub(super) fn symptoms(
 ) -> Vec<(HostId, Vec<Symptom>)> {
     let live = &state.jobs[job].live;
     let judge = |id: &HostId| {
-        let found = symptoms::of_holder(members, state.hosts.get(id)?.pulses.disk(now));
+        let writes = live.health.work.iter().map(|work| work.writes_to(now, id));
+        let longest = writes.max_by(|left, right| left.busy_share.total_cmp(&right.busy_share))?;
+        let found = symptoms::of_holder(members, state.hosts.get(id)?.pulses.disk(now), longest);
         (!found.is_empty()).then(|| (id.clone(), found))
     };
     live.involved.iter().filter(|id| !live.grant.contains(id)).filter_map(judge).collect()

@@ -105,11 +105,30 @@ pub(super) fn find(hosts: &[Reading]) -> BTreeMap<usize, Vec<Symptom>> {
     found
 }
 
-/// The symptoms of a host that only keeps copies for `hosts`, and whose heartbeats show this `disk`.
-pub(super) fn of_holder(hosts: &[Reading], disk: Load) -> Vec<Symptom> {
+/// The symptoms of a host that only keeps copies for `hosts`, and whose heartbeats show this `disk`. `writes` are
+/// those of the host that waits longest for it.
+pub(super) fn of_holder(hosts: &[Reading], disk: Load, writes: Load) -> Vec<Symptom> {
     let all = [hosts, &[Reading { disk, ..Reading::default() }]].concat();
     let found = [stopped_processes(&all), slow_disks(&all)];
-    found.into_iter().filter_map(|mut symptoms| symptoms.remove(&hosts.len())).collect()
+    let found = found.into_iter().filter_map(|mut symptoms| symptoms.remove(&hosts.len()));
+    found.chain(slow_writes(disk, writes)).collect()
+}
+
+/// What a holder's disk does not explain of the wait for it is its link's. This is never severe, because large saves fill
+/// a healthy link too, so the holder goes only if the job has become slower.
+fn slow_writes(disk: Load, writes: Load) -> Option<Symptom> {
+    let slow_from_s = (LINK_SLOWER_MIN * disk.seconds_per_call).max(LINK_EXCESS_SEVERE_S);
+    let is_slow =
+        writes.busy_share - disk.busy_share >= SEVERE_EXCESS_SHARE && writes.seconds_per_call >= slow_from_s;
+    is_slow.then(|| Symptom {
+        part: Part::Link,
+        is_severe: false,
+        why: format!(
+            "copies were on their way to it for {:.0}% of the time, and its disk was busy for {:.0}%",
+            100.0 * writes.busy_share,
+            100.0 * disk.busy_share
+        ),
+    })
 }
 
 type ByRank = BTreeMap<usize, Symptom>;

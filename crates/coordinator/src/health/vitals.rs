@@ -5,6 +5,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use tokio::time::Instant;
+use trimtab_checkpoint::HostId;
 use trimtab_protocol::vitals::{Pulse, Usage, VITALS_EVERY, Vitals};
 
 pub(super) const WINDOW: Duration = Duration::from_secs(5);
@@ -125,6 +126,14 @@ impl Work {
             total_s: of_host.total_s + own.total_s,
             ..of_host
         }
+    }
+
+    /// Its writes to a `holder` that does not train the job.
+    pub fn writes_to(&self, now: Instant, holder: &HostId) -> Load {
+        Load::of(self.recent.iter(now).filter_map(|vitals| {
+            let (_, usage) = vitals.outside_writes.iter().find(|(id, _)| id == holder)?;
+            Some((vitals.elapsed, vitals.stopped, *usage))
+        }))
     }
 
     pub fn processor_s(&self, now: Instant) -> f64 {

@@ -39,7 +39,7 @@ pub(crate) struct JobHealth {
     /// The hosts of its latest generation and their machines, by rank.
     members: Vec<(HostId, u32)>,
     /// Likewise by rank, and empty between generations.
-    work: Vec<Work>,
+    pub(super) work: Vec<Work>,
     ranks: BTreeMap<HostId, usize>,
     has_committed: bool,
     commits_since_look: u32,

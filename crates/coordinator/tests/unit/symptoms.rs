@@ -91,3 +91,14 @@ fn a_stopped_host_does_not_take_its_machine_with_it() {
     };
     assert_eq!(found(change), [(9, Part::Process)]);
 }
+
+#[test]
+fn writes_that_an_outside_holders_disk_does_not_explain_are_its_links() {
+    let load = |busy_share, seconds_per_call| Load { busy_share, seconds_per_call, ..Load::default() };
+    let parts =
+        |disk, writes| Vec::from_iter(of_holder(&pool(|_, _| {}), disk, writes).iter().map(|it| it.part));
+    assert_eq!(parts(load(0.1, 0.005), load(0.95, 0.5)), [Part::Link]);
+    assert_eq!(parts(load(1.0, 0.4), load(1.0, 0.5)), [Part::Disk]);
+    assert_eq!(parts(load(0.1, 0.005), load(0.9, 0.02)), [], "short steps are saved all the time");
+    assert_eq!(parts(load(0.1, 0.005), load(0.3, 0.5)), [], "the next step hides them");
+}

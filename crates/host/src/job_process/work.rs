@@ -4,7 +4,9 @@
 //! - It works for at most one generation, and the host starts the next only after this one has answered its stop.
 //! - Its heartbeats come from the thread that passes messages, which never computes.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use trimtab_checkpoint::HostId;
 
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -28,6 +30,8 @@ pub(crate) struct Host {
     pub config: JobConfig,
     pub files: FileClient,
     pub disk_meter: Meter,
+    /// The writes to each host that keeps the latest generation's copies without training.
+    pub outside_meters: Mutex<BTreeMap<HostId, Meter>>,
     pub engines: Engines,
     pub mesh_listener: MeshListener,
     /// The chunks of the latest generation.
@@ -76,6 +80,7 @@ pub(super) async fn serve(config: JobConfig, Channels { mut inbox, mut calls, ou
         config,
         files,
         disk_meter,
+        outside_meters: Default::default(),
         engines: Default::default(),
         mesh_listener: Default::default(),
         resident: Default::default(),
