@@ -87,6 +87,10 @@ One run each; the step itself became faster between the two. The busiest host ha
 On 16 machines, [ocean-16 itself](../docs/performance.md#faults) had every expert serving 10.3 s after a kill, and 15.6 s after a machine was destroyed.
 With 3 layers, it saved its next step 20 s after all machines had lost power.
 
+We timed the parts of a second such recovery, at `a759e5a`, which took 13.3 s. The heartbeats' timeout was 4.1 s, reading and replaying the lost chunks 2.3 s, restoring them and the first stage 1.3 s, and the forward pass 5.5 s.
+So the largest part is ordinary work: all eight microbatches climb the layers together, and the last layer's experts come last. Letting one go ahead would have them serve sooner, but [that order](hiding-the-exchange.md#options) made a step
+2.7 s longer, and it is the saved step that a user waits for. We left it.
+
 Survivors use their memory only if it has the manifest's hashes. From an update until its commit the memory is a step ahead, and they read their own disks instead.
 
 ## What we got wrong

@@ -98,7 +98,7 @@ Of an 18.4 s step, tasks took 12.5 s, the network's tunnel and the kernel 2.2 s,
 lies before the first layer's weights have arrived and after its gradients have left.
 
 The integer kernel is 60% of all processor time, and the head runs at 243 GFLOP/s a thread. We found nothing to tune there. Products of 8-bit integers would by our count of instructions take up to a fifth off the
-step, or a tenth if the head's gradient stayed at 16 bits. They need a study of accuracy, and were not built. Neither was an earlier start of each expert at 1,000 hosts, which [the idle time](idle-time.md) proposes.
+step, or a tenth if the head's gradient stayed at 16 bits. They need a study of accuracy, and were not built. An earlier start of each expert [gained nothing](idle-time.md#at-1000-hosts).
 
 ## Wrong guesses
 

@@ -46,8 +46,18 @@ The default stays two, and `parallelism.microbatches_in_flight` sets it.
 
 The picture differs where eight hosts share a machine. Tokens then stay on it, and its link carries the weights and gradients of a whole replica. In a trace of all 1,000 hosts
 ([record](../bench/records/machines/critical-path-1000.txt)), weights in transit were 24% of the critical path and gradients 21%. Arithmetic was 39%, and the all-reduce with saving 9%.
-With only two layers, half of the weights are needed before any expert can run, and half of the gradients are complete only at the end. The next things to try are to start an expert
-as soon as its own weights have arrived, instead of waiting for its whole layer, and to send each expert's gradient as soon as its last chunk is done.
+With only two layers, half of the weights are needed before any expert can run, and half of the gradients are complete only at the end.
+
+We then built the obvious remedy (`76ce02c`). Each message of weights is passed on and unpacked as it arrives, and each expert starts without waiting for the rest of its layer. On 16 machines
+of 8 cores, whose links carry the same bytes as at 1,000 hosts, a switch changed the design every two steps within one run of tide-128. The digests equal those of the build before.
+
+| Seconds a step, the mean of 62 steps and its standard error | |
+|---|---|
+| Each expert starts when it has arrived | 1.058 ± 0.022 |
+| **A layer starts when all of it has arrived** | 1.062 ± 0.020 |
+
+We kept the simpler design. A microbatch needs every expert of its group, so it still waits for the last message, and only the work on earlier ones moves. By the trace that is at most 3% of a step, which this run could
+just have missed. Sending each expert's gradient early could by the same count gain 2.3%, and was not built. Hiding more would mean starting a step before the last one's gradient norm is known.
 
 The first three of these runs were lost, because `submit` got no answer until the server was restarted. We overwrote its log before reading it. The audit later found
 [a deadlock of the leader](job-logs-and-trackers.md#a-deadlock-of-the-leader) with that symptom, which was very likely the cause.
