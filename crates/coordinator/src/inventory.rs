@@ -11,7 +11,9 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
-use trimtab_checkpoint::files::{File, FileClient, FileError, FileId, Kind, Peer, Source, disk_reserve};
+use trimtab_checkpoint::files::{
+    DiskLimit, File, FileClient, FileError, FileId, Kind, Peer, Source, disk_reserve,
+};
 use trimtab_checkpoint::saved::{Manifest, repair_targets};
 use trimtab_checkpoint::{HostId, JobId};
 
@@ -250,6 +252,16 @@ impl Inventory {
             tracing::debug!(%file, "a copy failed: {error}");
         }
         matches!(outcome, Some(Ok(())))
+    }
+
+    /// Copies `file` to `target` unless that would take any of its reserve, and says whether that worked. Jobs have gone
+    /// on writing since this inventory was taken.
+    pub async fn copy_if_room(&self, target: &HostInventory, file: &FileId) -> bool {
+        let (client, sources) = (self.client.within(DiskLimit { estimate_bytes: 0 }), self.sources(file));
+        matches!(
+            target.gone.run_until_cancelled(client.copy(&target.peer, file, &sources)).await,
+            Some(Ok(()))
+        )
     }
 
     /// Removes `files` from every host. A failure is ignored, because the next repair pass tries again.

@@ -98,8 +98,9 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let disks = Vec::from_iter(arguments[3..].iter().map(open));
     let endpoint = Endpoint::new(Arc::new(InMemory::default()), Secret::generate(), false);
     let (client, copyset) = (FileClient::new(endpoint, Some(disks[0].clone())), [own.clone()]);
-    let put =
-        async |file: &File| futures::future::try_join_all(disks.iter().map(|disk| disk.put(file))).await;
+    let put = async |file: &File| {
+        futures::future::try_join_all(disks.iter().map(|disk| disk.put(file, None))).await
+    };
 
     let listed = Vec::from_iter(disks[0].listing(Some(&id)).await?.files.into_iter().map(|held| held.id));
     let newest = |kind| listed.iter().rfind(|file| file.kind == kind).ok_or("the disk lacks the job");

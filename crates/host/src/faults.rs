@@ -1,6 +1,6 @@
 //! Turns the errors of a host's parts into the [`Fault`] that it reports to the leader.
 
-use trimtab_checkpoint::files::{BlobStoreError, FileError, Peer};
+use trimtab_checkpoint::files::{BlobStoreError, FileError, NoRoom, Peer};
 use trimtab_net::Crashed;
 use trimtab_net::collectives::{MeshError, MeshErrorKind};
 use trimtab_protocol::Fault;
@@ -42,6 +42,24 @@ pub(super) fn file_fault(error: FileError) -> Fault {
     match error {
         FileError::Unreachable(host, _) => Fault::Cut(host),
         FileError::Refused(host, error @ BlobStoreError::Disk(_)) => Fault::Disk(host, error.to_string()),
+        FileError::Refused(
+            host,
+            error @ BlobStoreError::NoRoom(NoRoom { free_bytes, missing_bytes, .. }),
+        ) => {
+            // The reserve grows with the free space, so the missing room alone would not be enough.
+            let free_bytes_needed = free_bytes.saturating_add(missing_bytes.saturating_mul(2));
+            Fault::DiskFull { host, free_bytes_needed, why: error.to_string() }
+        }
         other => Fault::Refused(other.to_string()),
+    }
+}
+
+/// Has a full disk stay out until it has room for all `bytes` of a save and to spare, and not just for the file that it refused.
+pub(super) fn needing_room_for(bytes: u64) -> impl Fn(Fault) -> Fault {
+    move |mut fault| {
+        if let Fault::DiskFull { free_bytes_needed, .. } = &mut fault {
+            *free_bytes_needed = free_bytes_needed.saturating_add(bytes.saturating_mul(2));
+        }
+        fault
     }
 }

@@ -10,7 +10,6 @@
 mod checkup;
 mod chunk_reader;
 mod data_probe;
-mod disk_limit;
 mod drop_log;
 mod engines;
 mod faults;

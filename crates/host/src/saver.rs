@@ -15,17 +15,17 @@ use blake3::Hash;
 use bytes::Bytes;
 use futures::future::{join_all, try_join, try_join_all};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use trimtab_checkpoint::files::{File, FileId, Kind};
+use trimtab_checkpoint::files::{DiskLimit, File, FileClient, FileId, Kind};
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::drop_log::{Part, StepDrops};
 use trimtab_checkpoint::saved::{HashedChunk, Shard};
+use trimtab_job::placement::footprint;
 use trimtab_net::collectives::Communicator;
 
 use super::{
     Host,
-    disk_limit::DiskLimit,
     drop_log::{Appended, DropLog},
-    faults::{crash_fault, link_fault, train_fault},
+    faults::{crash_fault, link_fault, needing_room_for, train_fault},
     leader_link::LeaderLink,
     manifest_writer::ManifestWriter,
     retention::Retention,
@@ -61,7 +61,8 @@ pub(super) struct Saver<'a> {
     saved_step: u64,
     state_writer: StateWriter<'a>,
     drop_log: DropLog<'a>,
-    disk_limit: DiskLimit<'a>,
+    /// Stores files within the job's limit on each disk.
+    files: FileClient,
     retention: Retention,
     /// Only rank 0 has one.
     manifest_writer: Option<ManifestWriter>,
@@ -73,14 +74,17 @@ impl<'a> Saver<'a> {
             0 => Some(ManifestWriter::resume(assignment, &host.files, host.config.machine).await),
             _ => None,
         };
+        let estimate_bytes = footprint(&assignment.job, assignment.members.len()).disk_after_loss_bytes;
+        let estimate_bytes = if planted(Bug::DiskNotEstimated) { 0 } else { estimate_bytes };
+        let files = host.files.within(DiskLimit { estimate_bytes });
         Self {
             host,
             assignment,
             communicator,
             saved_step: assignment.saved_step,
-            state_writer: StateWriter::new(host, assignment),
+            state_writer: StateWriter::new(host, files.clone(), assignment),
             drop_log: DropLog::resume(assignment),
-            disk_limit: DiskLimit::new(assignment),
+            files,
             retention: Retention::default(),
             manifest_writer,
         }
@@ -90,8 +94,7 @@ impl<'a> Saver<'a> {
     pub async fn restore_copies(&mut self, chunks: Vec<HashedChunk>) -> Result<(), Fault> {
         let chunks = self.state_writer.short_of_copies(chunks);
         let bytes = chunks.iter().map(|(_, bytes, _)| bytes.len() as u64).sum();
-        self.disk_limit.charge(bytes, &self.host.files).await?;
-        self.state_writer.restore_copies(chunks).await
+        self.state_writer.restore_copies(chunks).await.map_err(needing_room_for(bytes))
     }
 
     /// Takes in the next step. If it is one that is saved, returns its commit ack once it is committed.
@@ -149,9 +152,7 @@ impl<'a> Saver<'a> {
                 .holders()
                 .into_iter()
                 .map(|peer| self.host.files.remove(peer, expired.clone()));
-            if join_all(removals).await.iter().all(Result::is_ok) {
-                self.disk_limit.refund(expired.iter().map(|file| file.bytes).sum());
-            }
+            join_all(removals).await;
         }
     }
 
@@ -180,19 +181,17 @@ impl<'a> Saver<'a> {
         let (appended, drop_files) = flushed.await;
         let batch = self.state_writer.prepare(step, chunks).await?;
         let drop_bytes: u64 = appended.files.iter().map(|file| file.bytes).sum();
-        // The hosts of a copyset merge their drop logs in the same step, and none sees the others' files when it asks for room.
-        let copyset_drop_bytes = drop_bytes * self.assignment.copyset.len() as u64;
-        self.disk_limit.charge(batch.bytes() + copyset_drop_bytes, &self.host.files).await?;
+        let bytes = batch.bytes() + drop_bytes;
 
-        let (host, assignment) = (self.host, self.assignment);
+        let (host, client, assignment) = (self.host, &self.files, self.assignment);
         let write_drops = async {
             for file in &drop_files {
-                put(host, assignment, file).await?;
+                put(host, client, assignment, file).await?;
             }
             Ok(())
         };
-        let (Written { files, superseded }, ()) =
-            try_join(self.state_writer.write(batch, to_file), write_drops).await?;
+        let written = try_join(self.state_writer.write(batch, to_file), write_drops).await;
+        let (Written { files, superseded }, ()) = written.map_err(needing_room_for(bytes))?;
         superseded.into_iter().for_each(|file| self.retire_state(file, step));
         appended.absorbed.iter().for_each(|file| self.retention.retire(file.clone(), self.saved_step));
         Ok((files, appended))
@@ -242,13 +241,15 @@ impl<'a> Saver<'a> {
         let mut entry =
             self.manifest_writer.as_mut().expect("only rank 0 gathers").write(shards, drop_logs).await;
         let bytes = [&entry.records, &entry.drops, &entry.manifest].map(|file| file.id().bytes);
-        self.disk_limit.charge(bytes.iter().sum(), &self.host.files).await?;
+        let store = async |file| {
+            let stored = put(self.host, &self.files, self.assignment, file).await;
+            stored.map_err(needing_room_for(bytes.iter().sum()))
+        };
 
         // The manifest comes last: beside one whose history is missing, a new leader cannot tell an unfinished step
         // from a committed one that absent hosts hold, and must wait for hosts that may be gone for good.
-        try_join_all([&entry.records, &entry.drops].map(|file| put(self.host, self.assignment, file)))
-            .await?;
-        put(self.host, self.assignment, &entry.manifest).await?;
+        try_join_all([&entry.records, &entry.drops].map(&store)).await?;
+        store(&entry.manifest).await?;
         self.retire_state(entry.manifest.id().clone(), self.next_saved_after(step));
         for file in entry.absorbed {
             self.retention.retire(file, self.saved_step);
@@ -294,9 +295,14 @@ impl<'a> Saver<'a> {
 }
 
 /// Stores a file of the history on the host's copyset.
-async fn put(host: &Host, Assignment { copyset, .. }: &Assignment, file: &File) -> Result<(), Fault> {
+async fn put(
+    host: &Host,
+    files: &FileClient,
+    Assignment { copyset, .. }: &Assignment,
+    file: &File,
+) -> Result<(), Fault> {
     let copyset = if planted(Bug::CommitBeforeSecondCopy) { &copyset[..1] } else { &copyset[..] };
-    state_writer::put(host, copyset, file).await
+    state_writer::put(host, files, copyset, file).await
 }
 
 fn encode(message: &impl Serialize) -> Bytes {

@@ -18,7 +18,9 @@ use blake3::Hash;
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 use futures::{TryStreamExt, stream::FuturesOrdered};
-use trimtab_checkpoint::files::{BlobStoreError, Extent, File, FileError, FileId, Kind, Peer, Source};
+use trimtab_checkpoint::files::{
+    BlobStoreError, Extent, File, FileClient, FileError, FileId, Kind, Peer, Source,
+};
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::{ChangedChunk, Chunk, HashedChunk, Shard, pack_shards};
 use trimtab_job::placement::{Chunks, SavePlan};
@@ -70,6 +72,7 @@ pub(super) struct Written {
 
 pub(super) struct StateWriter<'a> {
     host: &'a Host,
+    files: FileClient,
     assignment: &'a Assignment,
     plan: SavePlan,
     encoded_job: Bytes,
@@ -84,7 +87,7 @@ pub(super) struct StateWriter<'a> {
 }
 
 impl<'a> StateWriter<'a> {
-    pub fn new(host: &'a Host, assignment: &'a Assignment) -> Self {
+    pub fn new(host: &'a Host, files: FileClient, assignment: &'a Assignment) -> Self {
         let on_its_holders = |source: &Source| {
             let (holders, mut source) = (assignment.log_holders.get(&source.index)?, source.clone());
             source.extents_mut().for_each(|extent| extent.holders.clone_from(holders));
@@ -100,6 +103,7 @@ impl<'a> StateWriter<'a> {
         }
         Self {
             host,
+            files,
             assignment,
             plan,
             encoded_job: if plan.has_log() { encode_job(&assignment.job) } else { Bytes::new() },
@@ -199,7 +203,7 @@ impl<'a> StateWriter<'a> {
         let logs = || self.saved.values().filter(|_| self.plan.has_log() && !cfg!(feature = "no-save"));
         let holders: BTreeSet<&Peer> = logs().flat_map(|source| &source.snapshot.holders).collect();
         let list = async |peer: &'_ Peer| {
-            let listing = self.host.files.listing(peer, Some(&self.assignment.generation.job)).await?;
+            let listing = self.files.listing(peer, Some(&self.assignment.generation.job)).await?;
             Ok(BTreeSet::from_iter(listing.files.into_iter().filter(|it| !it.damaged).map(|held| held.id)))
         };
         let listings = try_join_all(holders.iter().map(|peer| list(peer))).await.map_err(file_fault)?;
@@ -267,7 +271,7 @@ impl<'a> StateWriter<'a> {
         let replays = |peer: &Peer| replayers.contains(peer) && *peer != self.host.config.info.peer;
         let store = async |peer: &Peer| match replays(peer) && self.replay(peer, &shard, true).await? {
             true => Ok(()),
-            false => put(self.host, std::slice::from_ref(peer), &file).await,
+            false => put(self.host, &self.files, std::slice::from_ref(peer), &file).await,
         };
         let compare = async {
             match replayers.first().filter(|_| !holders.iter().any(replays)) {
@@ -282,7 +286,7 @@ impl<'a> StateWriter<'a> {
 
     /// Has `peer` make `shard` from the logs on its own disk, and store it if asked to. Says whether it could.
     async fn replay(&self, peer: &Peer, shard: &Shard, stores: bool) -> Result<bool, Fault> {
-        let (files, job) = (&self.host.files, &self.encoded_job);
+        let (files, job) = (&self.files, &self.encoded_job);
         let source = |chunk: &Chunk| self.saved[&chunk.index].only_from(peer);
         let to_this_step =
             shard.chunks.iter().map(|chunk| Source { hash: chunk.hash, ..source(chunk) }).collect();
@@ -312,11 +316,11 @@ impl<'a> StateWriter<'a> {
 }
 
 /// Stores `file` durably on all of `peers`.
-pub(super) async fn put(host: &Host, peers: &[Peer], file: &File) -> Result<(), Fault> {
+pub(super) async fn put(host: &Host, files: &FileClient, peers: &[Peer], file: &File) -> Result<(), Fault> {
     let store = async |peer: &Peer| {
         let meter = host.outside_meters.lock().get(&peer.id).cloned();
         let _call = meter.as_ref().map(|meter| meter.begin());
-        host.files.put(peer, file).await
+        files.put(peer, file).await
     };
     let stored = try_join_all(peers.iter().map(store)).await;
     stored.map(drop).map_err(|error| match error {

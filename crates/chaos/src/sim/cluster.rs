@@ -48,6 +48,11 @@ impl Cluster {
         self.drives.iter().for_each(|drive| drive.lock().capacity_bytes = Some(bytes));
     }
 
+    /// The most that any of those disks has held since.
+    pub fn peak_disk_bytes(&self) -> u64 {
+        self.drives.iter().map(|drive| drive.lock().peak_bytes).max().unwrap_or(0)
+    }
+
     /// Restores a host's folder from a backup of this moment, and syncs nothing.
     pub fn restore_without_sync(&mut self, host: Node) {
         self.drives[host].lock().copy_without_sync();

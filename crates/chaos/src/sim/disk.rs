@@ -46,6 +46,8 @@ pub struct Drive {
     pub full: bool,
     /// Writes past this size fail likewise.
     pub capacity_bytes: Option<u64>,
+    /// The most that it has held at any moment since it was given that size.
+    pub peak_bytes: u64,
     /// Every operation before this time fails.
     pub failing_until_ms: u64,
     latency_ms_max: u64,
@@ -171,6 +173,9 @@ impl Disk for SimDisk {
                 *old = content.clone();
             }
             drive.visible.insert(name, content);
+            if let Some(capacity_bytes) = drive.capacity_bytes {
+                drive.peak_bytes = drive.peak_bytes.max(capacity_bytes - drive.free_bytes());
+            }
             if is_full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
         })
         .await

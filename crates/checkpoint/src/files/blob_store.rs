@@ -8,6 +8,8 @@
 //!   have been restored from a backup, so the first listing that finds it syncs it.
 //! - A listing is read from the disk every time, so a disk that was wiped or swapped under a running host
 //!   does not report files that it lacks.
+//! - Puts with a limit never pass it, however many run at once in this folder. Between folders on one file system,
+//!   a file that passes it is removed before it gets its final name.
 //! - A damaged file is marked and kept, because its other chunks may be the last good copies.
 
 use std::{
@@ -22,13 +24,16 @@ use std::{
 };
 
 use bytes::Bytes;
+use bytesize::ByteSize;
 use futures::future::{join, ready};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{Disk, DiskEntry, File, FileId};
+use super::disk_limit::{Usage, has_ample_room, stored_bytes};
+use super::file::PARTIAL_SUFFIX;
+use super::{Disk, DiskEntry, DiskLimit, File, FileId, NoRoom};
 use crate::{
     HostId, JobId,
     sabotage::{Bug, planted},
@@ -46,7 +51,8 @@ const SCRUB_BYTES_PER_S: f64 = 12e6;
 const CHECK_BYTES_AT_ONCE: u64 = 256 << 10;
 /// Syncs that overlap share the device's flushes. Each takes a thread.
 const SYNCS_AT_ONCE: usize = 32;
-const PARTIAL_SUFFIX: &str = ".partial";
+/// The reserve is a sixteenth of what is stored and free, and that sum seldom changes.
+const STORED_BYTES_AGE_MAX: Duration = Duration::from_secs(10);
 
 /// Why a blob store could not do what was asked.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -63,6 +69,9 @@ pub enum BlobStoreError {
     /// Every entry was intact, and yet the result is not what was saved.
     #[error("a gradient log does not replay to its chunk's hash")]
     Diverges,
+    /// The file would take its job past its limit.
+    #[error("the job has {} there, and the {} that are free must stay for other jobs", ByteSize(.0.used_bytes), ByteSize(.0.free_bytes))]
+    NoRoom(NoRoom),
 }
 
 /// One file of a listing.
@@ -95,6 +104,8 @@ struct Inner {
     damaged: Mutex<BTreeSet<FileId>>,
     writing: Mutex<BTreeMap<String, Weak<()>>>,
     puts: AtomicU64,
+    /// What all files took, and when.
+    stored_bytes: Mutex<Option<(u64, Instant)>>,
     /// Keeps the partial files of the two processes that write to one disk apart.
     writer: &'static str,
     /// The generation whose files the job's process may be writing.
@@ -122,6 +133,7 @@ impl BlobStore {
             damaged: Mutex::default(),
             writing: Mutex::default(),
             puts: AtomicU64::new(0),
+            stored_bytes: Mutex::default(),
             writer,
             job_writes: Mutex::default(),
         }))
@@ -139,21 +151,29 @@ impl BlobStore {
         &self.0.host
     }
 
-    /// Stores a file durably, replacing a damaged one of the same name.
-    pub async fn put(&self, file: &File) -> Result<(), BlobStoreError> {
-        let disk = &self.0.disk;
-        let name = file.id().to_string();
+    /// Stores a file durably, replacing a damaged one of the same name. Without a `limit` it may take any free space.
+    pub async fn put(&self, file: &File, limit: Option<DiskLimit>) -> Result<(), BlobStoreError> {
+        let (disk, id) = (&self.0.disk, file.id());
         let number = self.0.puts.fetch_add(1, Ordering::Relaxed);
-        let partial = format!("{name}.{}{number}{PARTIAL_SUFFIX}", self.0.writer);
+        let partial = id.partial_name(&format!("{}{number}", self.0.writer));
         let _claim = self.claim(&partial);
-        let written = with_timeout(file.id().bytes, async {
-            disk.write(&partial, file.bytes().clone()).await?;
-            if !planted(Bug::NoFsync) {
-                disk.sync(&partial).await?;
+        let written = async {
+            let near_limit = self.reserve_room(id, &partial, limit).await?;
+            with_timeout(id.bytes, async {
+                disk.write(&partial, file.bytes().clone()).await?;
+                if planted(Bug::NoFsync) { Ok(()) } else { disk.sync(&partial).await }
+            })
+            .await?;
+            // Hosts that share a file system see each other's files only as free space that has gone.
+            if let Some(limit) = near_limit {
+                self.check_limit(&id.job, limit, Usage::without_claims).await?;
             }
-            disk.rename(&partial, &name).await?;
-            disk.sync_folder().await
-        });
+            with_timeout(id.bytes, async {
+                disk.rename(&partial, &id.to_string()).await?;
+                disk.sync_folder().await
+            })
+            .await
+        };
         if let Err(error) = written.await {
             // On a full disk the partial file occupies the space that is needed. The short timeout is for a
             // hung disk.
@@ -165,6 +185,50 @@ impl BlobStore {
         }
         self.0.damaged.lock().remove(file.id());
         Ok(())
+    }
+
+    /// Claims the room for `id` by creating its `partial` file, unless there is ample. Returns the limit if it is near.
+    async fn reserve_room(
+        &self,
+        id: &FileId,
+        partial: &str,
+        limit: Option<DiskLimit>,
+    ) -> Result<Option<DiskLimit>, BlobStoreError> {
+        let (disk, Some(limit)) = (&self.0.disk, limit) else { return Ok(None) };
+        let free_bytes = with_timeout(0, disk.free_bytes()).await?;
+        if has_ample_room(id.bytes, self.recent_stored_bytes().await?, free_bytes) {
+            return Ok(None);
+        }
+        let claimed = with_timeout(0, disk.write(partial, Bytes::new())).await;
+        if claimed.is_err() && free_bytes < id.bytes {
+            let entries = with_timeout(0, disk.list()).await?;
+            let used_bytes = Usage::of(&id.job, &entries).used_bytes;
+            return Err(BlobStoreError::NoRoom(NoRoom { used_bytes, free_bytes, missing_bytes: id.bytes }));
+        }
+        claimed?;
+        self.check_limit(&id.job, limit, |usage| usage).await.map(|()| Some(limit))
+    }
+
+    async fn check_limit(
+        &self,
+        job: &JobId,
+        limit: DiskLimit,
+        counted: fn(Usage) -> Usage,
+    ) -> Result<(), BlobStoreError> {
+        // In this order, what is written between the two counts twice, and nothing is missed.
+        let usage = Usage::of(job, &with_timeout(0, self.0.disk.list()).await?);
+        let free_bytes = with_timeout(0, self.0.disk.free_bytes()).await?;
+        counted(usage).check(limit, free_bytes).map_err(BlobStoreError::NoRoom)
+    }
+
+    async fn recent_stored_bytes(&self) -> Result<u64, BlobStoreError> {
+        let recent = self.0.stored_bytes.lock().filter(|(_, at)| at.elapsed() < STORED_BYTES_AGE_MAX);
+        if let Some((bytes, _)) = recent {
+            return Ok(bytes);
+        }
+        let bytes = stored_bytes(&with_timeout(0, self.0.disk.list()).await?);
+        *self.0.stored_bytes.lock() = Some((bytes, Instant::now()));
+        Ok(bytes)
     }
 
     /// Durably stores the content of `from` as `to` as well. A hard link takes no time or space, so one is made
@@ -182,7 +246,7 @@ impl BlobStore {
             return with_timeout(0, disk.sync_folder()).await;
         }
         let content = self.read(from, 0..from.bytes).await?;
-        self.put(&File::checked(to, content).ok_or(BlobStoreError::Damaged)?).await
+        self.put(&File::checked(to, content).ok_or(BlobStoreError::Damaged)?, None).await
     }
 
     /// Reads part of a file without checking it. The caller checks the part against its own hash.
@@ -232,12 +296,10 @@ impl BlobStore {
     pub async fn listing(&self, job: Option<&JobId>) -> Result<DiskListing, BlobStoreError> {
         let free_bytes = with_timeout(0, self.0.disk.free_bytes()).await?;
         let entries = with_timeout(0, self.0.disk.list()).await?;
-        let contents =
-            entries.iter().map(|it| (FileId::hash_in_name(&it.name).unwrap_or(&it.name), it.bytes));
-        let stored_bytes = BTreeMap::from_iter(contents).into_values().fold(0, u64::saturating_add);
+        let stored_bytes = stored_bytes(&entries);
         let found = entries
             .into_iter()
-            .filter(|entry| job.is_none_or(|job| entry.name.split('.').next() == Some(job.as_str())))
+            .filter(|entry| job.is_none_or(|job| FileId::job_in_name(&entry.name) == job.as_str()))
             .filter_map(|entry| Some((FileId::parse(&entry.name)?, entry)));
         let synced = stream::iter(Vec::from_iter(found.map(|(id, entry)| self.sync_found(id, entry))));
         // A put that is running or was interrupted may have left a name that is not durable yet. If a sync
@@ -291,7 +353,7 @@ impl BlobStore {
     }
 
     fn is_being_written(&self, partial: &str) -> bool {
-        let id = partial.rsplitn(3, '.').nth(2).and_then(FileId::parse);
+        let id = FileId::of_partial(partial);
         let job_writes = self.0.job_writes.lock().upgrade();
         id.zip(job_writes).is_some_and(|(id, claim)| *claim == (id.job, id.generation))
             || self.0.writing.lock().get(partial).is_some_and(|claim| claim.strong_count() > 0)
@@ -331,12 +393,12 @@ mod tests {
             blob_store.listing(None).await.unwrap().files.iter().map(|held| held.damaged).collect::<Vec<_>>()
         };
 
-        blob_store.put(&file).await.unwrap();
+        blob_store.put(&file, None).await.unwrap();
         assert_eq!(damage().await, [false]);
         std::fs::write(path.join(file.id().to_string()), b"weightz").unwrap();
         assert_eq!(blob_store.check(file.id()).await, Err(BlobStoreError::Damaged));
         assert_eq!(damage().await, [true]);
-        blob_store.put(&file).await.unwrap();
+        blob_store.put(&file, None).await.unwrap();
         assert_eq!(damage().await, [false]);
         std::fs::remove_dir_all(&path).unwrap();
         assert!(damage().await.is_empty());
@@ -362,7 +424,7 @@ mod tests {
             BlobStore::new("h0".parse().unwrap(), Arc::new(LocalDisk::new(folder.path().into())));
         let mut bytes = vec![7; 2 * CHECK_BYTES_AT_ONCE as usize + 1];
         let file = File::new("j".parse().unwrap(), 1, 1, Kind::Records, bytes.clone().into());
-        blob_store.put(&file).await.unwrap();
+        blob_store.put(&file, None).await.unwrap();
         assert_eq!(blob_store.check(file.id()).await, Ok(()));
         *bytes.last_mut().unwrap() ^= 1;
         std::fs::write(folder.path().join(file.id().to_string()), bytes).unwrap();

@@ -12,9 +12,9 @@ use tokio::time::{Instant, timeout};
 use trimtab_net::{Endpoint, Purpose, Receiver, Sender};
 
 use super::{
-    BlobStore, BlobStoreError, DiskListing, Extent, File, FileId, Source,
+    BlobStore, BlobStoreError, DiskLimit, DiskListing, Extent, File, FileId, Source,
     hedging::Hedging,
-    messages::{FILE_BYTES_MAX, Peer, Reply, Request},
+    messages::{Envelope, FILE_BYTES_MAX, Peer, Reply, Request},
 };
 use crate::{HostId, JobId};
 
@@ -49,6 +49,7 @@ struct Link {
 pub struct FileClient {
     endpoint: Endpoint,
     own: Option<BlobStore>,
+    limit: Option<DiskLimit>,
     idle: Arc<Mutex<BTreeMap<Peer, Vec<Link>>>>,
     hedging: Arc<Hedging>,
 }
@@ -56,13 +57,18 @@ pub struct FileClient {
 impl FileClient {
     /// Creates a client. Requests for the local host go directly to `own`, without the network.
     pub fn new(endpoint: Endpoint, own: Option<BlobStore>) -> Self {
-        Self { endpoint, own, idle: Arc::default(), hedging: Arc::default() }
+        Self { endpoint, own, limit: None, idle: Arc::default(), hedging: Arc::default() }
+    }
+
+    /// The same client, but a disk refuses what it stores if that would take the file's job past `limit`.
+    pub fn within(&self, limit: DiskLimit) -> Self {
+        Self { limit: Some(limit), ..self.clone() }
     }
 
     /// Stores a file durably on `peer`.
     pub async fn put(&self, peer: &Peer, file: &File) -> Result<(), FileError> {
         match self.own(peer) {
-            Some(blob_store) => blob_store.put(file).await.map_err(refused_by(peer)),
+            Some(blob_store) => blob_store.put(file, self.limit).await.map_err(refused_by(peer)),
             None => self.call(peer, Request::Put(file.id().clone()), file.bytes().clone()).await.map(drop),
         }
     }
@@ -187,7 +193,7 @@ impl FileClient {
 
     async fn call(&self, peer: &Peer, request: Request, payload: Bytes) -> Result<(Reply, Bytes), FileError> {
         let unreachable = |why: String| FileError::Unreachable(peer.id.clone(), why);
-        let message = (&peer.id, request);
+        let message = (peer.id.clone(), self.limit, request);
         loop {
             let idle = self.take_idle(peer);
             let reused = idle.is_some();
@@ -249,11 +255,7 @@ fn refused_by(peer: &Peer) -> impl Fn(BlobStoreError) -> FileError {
     |error| FileError::Refused(peer.id.clone(), error)
 }
 
-async fn round_trip(
-    link: &mut Link,
-    message: &(&HostId, Request),
-    payload: Bytes,
-) -> Result<(Reply, Bytes), String> {
+async fn round_trip(link: &mut Link, message: &Envelope, payload: Bytes) -> Result<(Reply, Bytes), String> {
     link.sender.send(message, payload).await.map_err(|error| error.to_string())?;
     // The peer bounds its own waits for the disk, so its keepalives cannot go on for ever.
     loop {

@@ -39,11 +39,6 @@ const STALL_TICK: Duration = Duration::from_millis(500);
 /// Counts the parts of one operation that are done.
 type Progress = AtomicU64;
 
-/// The part of some space that no growing history may take. It stays for the steps of other jobs, and for repair.
-pub fn disk_reserve(available_bytes: u64) -> u64 {
-    (available_bytes / 4).min(available_bytes / 16 + (16 << 20))
-}
-
 /// One file of a folder.
 #[derive(Clone, Debug)]
 pub struct DiskEntry {

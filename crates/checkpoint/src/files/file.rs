@@ -70,6 +70,7 @@ pub struct FileId {
 
 /// In a name, stands between the step and the previous saved step, unless they are neighbours.
 const AFTER: &str = "_after_";
+pub(super) const PARTIAL_SUFFIX: &str = ".partial";
 
 impl FileId {
     /// Reads a name written by `Display`. Anything else on a disk gives `None`.
@@ -94,6 +95,21 @@ impl FileId {
             hash: Hash::from_hex(hash).ok()?.into(),
         };
         (id.to_string() == name).then_some(id)
+    }
+
+    /// The name that a file has while it is written. `writer` keeps two writers of the same file apart.
+    pub(super) fn partial_name(&self, writer: &str) -> String {
+        format!("{self}.{writer}{PARTIAL_SUFFIX}")
+    }
+
+    /// The file that is being written under this name.
+    pub(super) fn of_partial(name: &str) -> Option<Self> {
+        Self::parse(name.strip_suffix(PARTIAL_SUFFIX)?.rsplit_once('.')?.0)
+    }
+
+    /// The part of a name that tells its job, without the cost of checking the rest.
+    pub(super) fn job_in_name(name: &str) -> &str {
+        name.split_once('.').map_or(name, |(job, _)| job)
     }
 
     /// The part of a name that tells its content, without the cost of checking the rest.

@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use super::{BlobStoreError, DiskListing, FileId, Source};
+use super::{BlobStoreError, DiskLimit, DiskListing, FileId, Source};
 use crate::{HostId, JobId};
 
 /// The size limit of a file. Shards are much smaller, unless a single chunk is this large.
@@ -18,6 +18,9 @@ pub struct Peer {
     /// Where it listens.
     pub address: Arc<str>,
 }
+
+/// The host that is meant, the limit on any file that it stores, and the request.
+pub(super) type Envelope = (HostId, Option<DiskLimit>, Request);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Request {

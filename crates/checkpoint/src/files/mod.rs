@@ -6,6 +6,7 @@
 mod blob_store;
 mod client;
 mod disk;
+mod disk_limit;
 mod file;
 mod hedging;
 mod messages;
@@ -15,7 +16,8 @@ mod synced;
 
 pub use blob_store::{BlobStore, BlobStoreError, DiskListing, Held, JobWrites};
 pub use client::{FileClient, FileError};
-pub use disk::{Disk, DiskEntry, LocalDisk, disk_reserve};
+pub use disk::{Disk, DiskEntry, LocalDisk};
+pub use disk_limit::{DiskLimit, NoRoom, disk_reserve};
 pub use file::{File, FileId, Kind};
 pub use messages::Peer;
 pub use service::serve;

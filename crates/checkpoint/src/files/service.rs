@@ -8,9 +8,8 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use trimtab_net::Connection;
 
-use super::messages::{FILE_BYTES_MAX, Reply, Request};
-use super::{BlobStore, BlobStoreError, File, FileClient, Replay};
-use crate::HostId;
+use super::messages::{Envelope, FILE_BYTES_MAX, Reply, Request};
+use super::{BlobStore, BlobStoreError, DiskLimit, File, FileClient, Replay};
 
 const WORKING_NOTICE: Duration = Duration::from_secs(1);
 /// A connection that nobody has used for this long is closed.
@@ -25,12 +24,12 @@ pub async fn serve(
 ) {
     let (mut sender, mut receiver) = connection.split();
     receiver.set_timeout(Some(IDLE));
-    while let Ok(((host, request), payload)) = receiver.receive::<(HostId, Request)>(FILE_BYTES_MAX).await {
+    while let Ok(((host, limit, request), payload)) = receiver.receive::<Envelope>(FILE_BYTES_MAX).await {
         let work = async {
             if host != *blob_store.host() {
                 return (Reply::WrongHost, Bytes::new());
             }
-            let answer = answer(&blob_store, &client, &*replay, request, payload).await;
+            let answer = answer(&blob_store, &client, &*replay, limit, request, payload).await;
             answer.unwrap_or_else(|error| (Reply::Failed(error), Bytes::new()))
         };
         let mut work = std::pin::pin!(work);
@@ -51,6 +50,7 @@ async fn answer(
     blob_store: &BlobStore,
     client: &FileClient,
     replay: &dyn Replay,
+    limit: Option<DiskLimit>,
     request: Request,
     payload: Bytes,
 ) -> Result<(Reply, Bytes), BlobStoreError> {
@@ -60,7 +60,7 @@ async fn answer(
             return Ok((Reply::Listed(blob_store.listing(job.as_ref()).await?), Bytes::new()));
         }
         Request::Put(id) => {
-            blob_store.put(&File::checked(&id, payload).ok_or(BlobStoreError::Damaged)?).await?
+            blob_store.put(&File::checked(&id, payload).ok_or(BlobStoreError::Damaged)?, limit).await?
         }
         Request::Link(from, to) => blob_store.link(&from, &to).await?,
         Request::Check(id) => blob_store.check(&id).await?,
@@ -72,7 +72,9 @@ async fn answer(
         Request::Replay(sources, name) => {
             let content = replay.replay(payload, sources).await?;
             if let Some(name) = name {
-                blob_store.put(&File::checked(&name, content).ok_or(BlobStoreError::Diverges)?).await?;
+                blob_store
+                    .put(&File::checked(&name, content).ok_or(BlobStoreError::Diverges)?, limit)
+                    .await?;
             }
         }
         Request::ReadReplayed(source) => {
@@ -80,7 +82,7 @@ async fn answer(
         }
         Request::Copy(id, holders) => {
             let file = client.fetch(&id, &holders).await.map_err(|_| BlobStoreError::Absent)?;
-            blob_store.put(&file).await?;
+            blob_store.put(&file, limit).await?;
         }
     }
     Ok((Reply::Done, Bytes::new()))

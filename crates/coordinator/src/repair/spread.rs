@@ -97,7 +97,7 @@ impl Spread {
         for (index, name) in names.iter().enumerate().filter(|_| !planted(Bug::MovesWithoutCopying)) {
             if let Some(target) = to.map(|to| &inventory.hosts[to]) {
                 let is_linked = inventory.link(target, names[..index].first(), name).await;
-                if !is_linked && !inventory.write(target, name, None).await {
+                if !is_linked && !inventory.copy_if_room(target, name).await {
                     return false;
                 }
             }
