@@ -130,6 +130,14 @@ impl Controller {
         postcard::to_stdvec(&(&self.state, gains)).expect("numbers always encode")
     }
 
+    /// The most that [`Controller::to_bytes`] can give for a layer of so many `experts`.
+    pub fn saved_bytes_max(config: &BalanceConfig, experts: usize) -> u64 {
+        /// The step, drift, gain and lengths that go with one value for each expert.
+        const OTHER_BYTES: u64 = 32;
+        let errors = if config.controller == ControllerKind::Pid { 2 } else { 0 };
+        (1 + errors + config.count_lag.longest() as u64) * ((experts * size_of::<f32>()) as u64 + OTHER_BYTES)
+    }
+
     /// The saved bias: what the next step starts from, and what evaluation and export use.
     pub fn bias(&self) -> &[f32] {
         &self.state.bias

@@ -5,6 +5,7 @@
 
 use crate::{BatchLayout, Job, JobSpec};
 use serde::{Deserialize, Serialize};
+use trimtab_balance::Controller;
 use trimtab_model::ModelDescription;
 
 use super::cost::WIRE_BYTES_PER_PARAMETER;
@@ -256,7 +257,10 @@ impl MemoryModel {
 
     fn state_bytes(&self, hosts: usize) -> u64 {
         let experts = (self.model.moe_layers() * self.model.experts.div_ceil(hosts)) as u64;
-        experts * 4 * self.model.expert.state_values as u64 + self.dense_state_bytes.div_ceil(hosts as u64)
+        let controllers = self.model.moe_layers() as u64
+            * Controller::saved_bytes_max(&self.spec.balance, self.model.experts);
+        experts * 4 * self.model.expert.state_values as u64
+            + (self.dense_state_bytes + controllers).div_ceil(hosts as u64)
     }
 
     /// What shards take on the usual disk, on the fullest, and on the fullest after the loss of a host. The hosts are taken
