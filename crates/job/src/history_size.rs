@@ -17,24 +17,40 @@ const USUAL_HISTORY_STEPS_MAX: u64 = 1000;
 const RECORD_BYTES: u64 = 1024;
 const RECORD_BYTES_PER_EXPERT: u64 = 14;
 const RECORD_BYTES_PER_HOST: u64 = 24;
+/// Beside its name, a source has `"":{"tokens":12345,"dropped":0},` in every record, and 17 digits of loss in an evaluation's.
+const RECORD_BYTES_PER_SOURCE: u64 = 32;
+const RECORD_BYTES_PER_HELDOUT_LOSS: u64 = 22;
 /// A sealed record, as measured with 4 million tokens a step. Smaller batches have smaller counts, and take less.
 const SEALED_BYTES: u64 = 512;
 const SEALED_BYTES_PER_EXPERT: u64 = 3;
 const SEALED_BYTES_PER_HOST: u64 = 3;
 const SEALED_BYTES_PER_SOURCE: u64 = 4;
+/// Its digits do not compress.
+const SEALED_BYTES_PER_HELDOUT_LOSS: u64 = size_of::<f64>() as u64;
 
 impl JobSpec {
-    /// The records of all the job's steps on `hosts` hosts, with their copies. Of the last `unsealed_bytes` none is sealed.
-    pub fn records_disk_bytes(&self, hosts: usize, unsealed_bytes: u64) -> u64 {
+    /// One copy of the records of all the job's steps on `hosts` hosts. Of the last `unsealed_bytes` none is sealed.
+    /// A record has figures for each of the data's `sources`, whether or not the mixture names it.
+    pub fn records_bytes(&self, hosts: usize, sources: &[&str], unsealed_bytes: u64) -> u64 {
         let (layers, experts) = (self.model.moe_layers() as u64, self.model.experts as u64);
-        let sources = self.data.mixture.iter().map(|phase| phase.weights.len() as u64).max().unwrap_or(0);
-        let sealed = SEALED_BYTES
-            + layers * experts * SEALED_BYTES_PER_EXPERT
-            + (layers + 1) * hosts as u64 * SEALED_BYTES_PER_HOST
-            + sources * SEALED_BYTES_PER_SOURCE;
-        let all_unsealed = self.record_bytes(hosts).saturating_mul(self.steps);
-        let bytes = all_unsealed.min(sealed.saturating_mul(self.steps).saturating_add(unsealed_bytes));
-        bytes.saturating_mul(self.save.copies.min(hosts) as u64)
+        let evaluations = self.steps.checked_div(self.eval.every).unwrap_or(0).max(1);
+        let over_the_job = |each_step: u64, each_evaluation: u64| {
+            each_step.saturating_mul(self.steps).saturating_add(each_evaluation.saturating_mul(evaluations))
+        };
+        let (count, names) =
+            (sources.len() as u64, sources.iter().map(|name| name.len() as u64).sum::<u64>());
+        let as_json = over_the_job(
+            self.record_bytes(hosts) + names + count * RECORD_BYTES_PER_SOURCE,
+            names + count * RECORD_BYTES_PER_HELDOUT_LOSS,
+        );
+        let sealed = over_the_job(
+            SEALED_BYTES
+                + layers * experts * SEALED_BYTES_PER_EXPERT
+                + (layers + 1) * hosts as u64 * SEALED_BYTES_PER_HOST
+                + count * SEALED_BYTES_PER_SOURCE,
+            count * SEALED_BYTES_PER_HELDOUT_LOSS,
+        );
+        as_json.min(sealed.saturating_add(unsealed_bytes))
     }
 
     /// The drops that the capacity forces in all the job's steps, with their copies.

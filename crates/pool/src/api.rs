@@ -251,7 +251,7 @@ pub struct ParallelPlan {
     pub microbatches_in_flight: usize,
     /// Whether activations are recomputed in the backward pass.
     pub recompute: bool,
-    /// The memory that the fullest host would use under this plan.
+    /// The memory that the fullest host would use under this plan, with the host's own process.
     pub memory_bytes: u64,
     /// The bytes of activations that a host sends in a step.
     pub token_bytes: u64,

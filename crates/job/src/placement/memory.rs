@@ -51,7 +51,7 @@ pub struct Footprint {
     /// The free space that a host needs for its files, the copies that it keeps for others, the steps kept for export and
     /// the history. It leaves a quarter over on the usual host, and is enough for the fullest.
     pub disk_bytes: u64,
-    /// The most that they are expected to take on the fullest host.
+    /// The most that its state and the drops that its capacity forces are expected to take on the fullest host.
     pub disk_used_bytes: u64,
     /// The most that the job's files take on one disk after the loss of any one host.
     pub disk_after_loss_bytes: u64,
@@ -77,7 +77,8 @@ pub fn footprint(job: &Job, hosts: usize) -> Footprint {
     Footprint {
         parameters: model.dense_parameters() + model.expert_parameters() - spec.model.unexported_values(),
         memory_bytes: memory.bytes(share, leanest, TOKEN_SHARE_MAX),
-        disk_used_bytes: fullest,
+        disk_used_bytes: state_disk_bytes[1]
+            .saturating_add(spec.forced_drops_disk_bytes(hosts) / hosts as u64),
         disk_bytes: usual.saturating_add(usual / 3).max(fullest),
         disk_after_loss_bytes,
     }

@@ -11,6 +11,9 @@ const EXPOSED_TOKEN_SHARE: f64 = 0.5;
 /// The forward pass has half of the tokens' traffic and about a fifth of the arithmetic, so the link then limits it.
 const BUSY_LINK_SHARE: f64 = 0.25;
 
+/// The standard deviation of a machine's busy time from step to step, over its mean (`journal/idle-time.md`).
+const BUSY_TIME_DEVIATION: f64 = 0.1;
+
 /// How fast a job's machines are.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct MachineSpeeds {
@@ -50,11 +53,19 @@ impl StepWork {
         self.thread_flop / speeds.thread_flop_per_s + self.thread_other_s
     }
 
-    /// The step's estimated duration.
+    /// The step's estimated duration on machines that keep their speed. Plans are compared by this.
     pub fn seconds(&self, speeds: MachineSpeeds) -> f64 {
+        self.seconds_on(1, speeds)
+    }
+
+    /// The same on so many real `machines`, where each step waits for whichever is slowest in it.
+    pub fn seconds_on(&self, machines: usize, speeds: MachineSpeeds) -> f64 {
         let compute_s = self.compute_s(speeds);
         let [tokens_s, weights_s] =
             [self.link_token_bytes, self.link_weight_bytes].map(|bytes| bytes / speeds.link_bytes_per_s);
-        compute_s.max(tokens_s) + EXPOSED_TOKEN_SHARE * compute_s.min(tokens_s) + weights_s
+        // The greatest of n normal draws lies about this far above their mean.
+        let late_s = compute_s * BUSY_TIME_DEVIATION * (2.0 * (machines.max(1) as f64).ln()).sqrt();
+        // A host that waits for its tokens waits for the slowest machine at the same time.
+        compute_s.max(tokens_s) + late_s.max(EXPOSED_TOKEN_SHARE * compute_s.min(tokens_s)) + weights_s
     }
 }

@@ -1,12 +1,13 @@
 //! Admission control: the checks that a job must pass before it is queued.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use bytesize::ByteSize;
 use trimtab_checkpoint::saved::history::SEAL_BYTES;
 use trimtab_coordinator::{HostView, Leader, host_shapes};
 use trimtab_data::Dataset;
-use trimtab_job::placement::{HostShape, MachineSpeeds, Parallelism, footprint};
+use trimtab_job::placement::{HostShape, MachineSpeeds, Parallelism, footprint, resident_bytes};
 use trimtab_job::{Job, JobSpec, Upload};
 
 use super::Server;
@@ -45,7 +46,9 @@ pub(super) fn admit(
         }
     }
     let job = Job { upload, ..Job::bind(spec, &data).map_err(ApiError::invalid)? };
-    let estimate = check_fits(leader, &job, speeds)?;
+    check_fits(leader, &job)?;
+    let shapes = host_shapes(trainers(leader).iter().filter_map(|host| host.info.as_ref()));
+    let estimate = estimate(&job, &data.source_names(), &shapes, speeds);
     Ok((job, estimate))
 }
 
@@ -67,7 +70,7 @@ fn trainers(leader: &Leader) -> Vec<HostView> {
 }
 
 /// Refuses a job that does not suit this pool's hosts.
-pub(super) fn check_fits(leader: &Leader, job: &Job, speeds: MachineSpeeds) -> Result<Estimate, ApiError> {
+pub(super) fn check_fits(leader: &Leader, job: &Job) -> Result<(), ApiError> {
     job.spec.check_cost().map_err(ApiError::invalid)?;
     let hosts = trainers(leader);
     // A disconnected host may come back, but a storage-only host never holds a copy of a new step.
@@ -78,14 +81,7 @@ pub(super) fn check_fits(leader: &Leader, job: &Job, speeds: MachineSpeeds) -> R
         ));
     }
     check_can_run_code(job, &hosts)?;
-    let infos = hosts.iter().filter_map(|host| host.info.as_ref()).filter(|info| info.threads > 0);
-    let estimate = estimate(job, &host_shapes(infos), speeds);
-    // A job is not refused for the records of steps that it may never reach.
-    check_room(
-        HostNeeds { disk_bytes: footprint(job, estimate.wanted.hosts).disk_bytes, ..estimate.wanted },
-        &hosts,
-    )?;
-    Ok(estimate)
+    check_room(job, &hosts)
 }
 
 /// Refuses a job's own code if there are hosts, and none of them may run it.
@@ -113,11 +109,15 @@ pub(super) fn open_checked(path: &Path) -> Result<Dataset, ApiError> {
 }
 
 /// What a job needs of each host, and how it would run on `hosts`. If it wants more, they are taken to be like the last,
-/// each on a machine of its own.
-pub fn estimate(job: &Job, hosts: &[HostShape], speeds: MachineSpeeds) -> Estimate {
+/// each on a machine of its own. `sources` are the names in its data set.
+pub fn estimate(job: &Job, sources: &[&str], hosts: &[HostShape], speeds: MachineSpeeds) -> Estimate {
+    let copies = |hosts: usize| job.spec.save.copies.min(hosts) as u64;
     let needs = |hosts| {
         let footprint = footprint(job, hosts);
-        let records_bytes = job.spec.records_disk_bytes(hosts, SEAL_BYTES).div_ceil(hosts.max(1) as u64);
+        // Records lie with rank 0 until they are sealed, and are then spread over the hosts.
+        let all_bytes = job.spec.records_bytes(hosts, sources, SEAL_BYTES);
+        let sealed_bytes = all_bytes.saturating_sub(SEAL_BYTES).saturating_mul(copies(hosts));
+        let records_bytes = all_bytes.min(SEAL_BYTES).saturating_add(sealed_bytes / hosts.max(1) as u64);
         HostNeeds {
             hosts,
             memory_bytes: footprint.memory_bytes,
@@ -136,11 +136,15 @@ pub fn estimate(job: &Job, hosts: &[HostShape], speeds: MachineSpeeds) -> Estima
     let hosts: Vec<HostShape> = hosts.iter().copied().chain(more).take(wanted.hosts).collect();
     let threads = hosts.iter().map(|host| host.threads as usize).min().unwrap_or(1);
     let parallelism = Parallelism::choose(job, &hosts);
-    let unsaved_seconds = parallelism.work.seconds(speeds);
+    let machines = BTreeSet::from_iter(hosts.iter().map(|host| host.machine)).len();
+    let unsaved_seconds = parallelism.work.seconds_on(machines, speeds);
+    let limit_bytes = hosts.iter().map(|host| host.memory_bytes).max().unwrap_or(0);
+    let memory_bytes = resident_bytes(job, wanted.hosts, parallelism.memory_bytes, limit_bytes);
     let saving = save_cost(job, wanted.hosts, threads, unsaved_seconds);
     let history_bytes = job
         .spec
-        .records_disk_bytes(wanted.hosts, SEAL_BYTES)
+        .records_bytes(wanted.hosts, sources, SEAL_BYTES)
+        .saturating_mul(copies(wanted.hosts))
         .saturating_add(job.spec.forced_drops_disk_bytes(wanted.hosts));
     Estimate {
         parameters,
@@ -148,13 +152,13 @@ pub fn estimate(job: &Job, hosts: &[HostShape], speeds: MachineSpeeds) -> Estima
         fewest: needs(job.min_hosts()),
         history_bytes,
         saving,
-        plan: plan(job, parallelism),
+        plan: plan(job, parallelism, memory_bytes),
         step_seconds: unsaved_seconds / (1.0 - saving.share),
     }
 }
 
-fn plan(job: &Job, parallelism: Parallelism) -> ParallelPlan {
-    let Parallelism { groups, memory, memory_bytes, token_bytes, weight_bytes, .. } = parallelism;
+fn plan(job: &Job, parallelism: Parallelism, memory_bytes: u64) -> ParallelPlan {
+    let Parallelism { groups, memory, token_bytes, weight_bytes, .. } = parallelism;
     let layout = job.batch_layout();
     ParallelPlan {
         microbatches: layout.microbatches,
@@ -170,7 +174,10 @@ fn plan(job: &Job, parallelism: Parallelism) -> ParallelPlan {
 }
 
 /// A job is refused if the hosts are too small for it, but not if there are too few, because more may join.
-fn check_room(needs: HostNeeds, hosts: &[HostView]) -> Result<(), ApiError> {
+/// Nor is it refused for the records of steps that it may never reach.
+fn check_room(job: &Job, hosts: &[HostView]) -> Result<(), ApiError> {
+    let wanted = trimtab_coordinator::hosts_wanted(job);
+    let needs = footprint(job, wanted);
     let memory = hosts.iter().filter_map(|host| Some(host.info.as_ref()?.memory_bytes)).max();
     let disk = hosts.iter().filter_map(|host| host.free_bytes).max();
     let limits = [
@@ -182,7 +189,7 @@ fn check_room(needs: HostNeeds, hosts: &[HostView]) -> Result<(), ApiError> {
             return Err(ApiError::invalid(format!(
                 "the job does not fit: with `hosts` = {}, each needs {} of {what}, and no host offers more than {}; \
                  raise `hosts`, {remedy} or make the model smaller",
-                needs.hosts,
+                wanted,
                 ByteSize(needed),
                 ByteSize(most)
             )));

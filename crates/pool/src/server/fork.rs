@@ -4,7 +4,6 @@ use axum::extract::State;
 use axum::response::Response;
 use trimtab_checkpoint::JobId;
 use trimtab_coordinator::{JobView, Leader};
-use trimtab_job::placement::MachineSpeeds;
 
 use super::Server;
 use super::admission::{check_fits, check_may_submit, open_checked};
@@ -56,7 +55,7 @@ async fn queue(
         // Forking another user's job does not vouch for its code.
         upload.is_trusted &= caller.role == Role::Admin;
     }
-    check_fits(&leader, &job, MachineSpeeds::ORDINARY)?;
+    check_fits(&leader, &job)?;
 
     let step = fork.point.step;
     let view = fork.finish(&caller.user, job).await?;
