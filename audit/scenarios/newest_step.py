@@ -7,6 +7,8 @@ before any file of the following step is written.
 import signal
 import time
 
+from common import result
+
 from .cluster import HOSTS, one_host
 from .full_disks import fill, small_disks
 from .saves import LOGGED, files, is_repaired, saves
@@ -49,11 +51,10 @@ def is_kept(cluster, shown, seen, what):
         f"{what}: after step {step}, the least shown is {min(seen, default=None)}",
     )
     cluster("resume", "job")
-    went_on, records = saves(cluster, 2), cluster("steps", "job")[1]
-    yield (
-        went_on and records[shown[0]["step"] - 1 : step] == shown,
-        "it goes on, and that step has its record",
-    )
+    went_on, again = saves(cluster, 2), cluster("steps", "job")[1][shown[0]["step"] - 1 : step]
+    yield went_on and [*map(result, again)] == [*map(result, shown)], "it goes on, with that step's result"
+    yield again == shown, f"that step has {'its' if again == shown else 'a NEW'} record"
+    yield is_repaired(cluster), f"verify finds {[it['problems'] for it in cluster('verify', 'job')[1]]}"
 
 
 def as_one_host(cluster):
