@@ -62,13 +62,17 @@ host had a shard of the step. Seven scripted tests in [`old_store.rs`](../crates
   A loss is known from a later revision, or from a file that proves a step which the store lacks.
 - **If a holder is absent, a step that any disk has begun is in doubt.** The job trains, has no status until it has saved that step, and makes `pause` and `cancel` wait as long. This holds for every new leader, since
   a store that goes back by one step leaves no trace. The doubt also ends if the holder returns without the manifest, or is forgotten.
-- **The register keeps both facts,** so they outlive the leader, and the generation that removes the step's files.
+- **A step in doubt is given up only if the one before is whole.** A commit lets the hosts remove the drop logs that the step has merged into its own. The audit lost such a log for good, when the job went back
+  and removed the merged file too. If one is missing, the job now waits for the holder, or for `drain --forget`, which accepts that loss.
+- **After a known loss, the absent holder gets the leader's first 15 s to return** before that step is computed again. That is half of the 30 s in which the job must go on. Counting from the end of the rebuild instead
+  broke those 30 s in one seed of 995.
+- **The register keeps the loss and the doubt,** so they outlive the leader, and the generation that removes the step's files.
 - **A step that cannot be adopted yet blocks its job.** When full disks kept the newest manifest from getting its second copy, the leader had shown the step before, and removed the newer one's files.
 
 **A wrong guess:** "every host of a job writes a file in every step". With a gradient log, a host that has just joined owns chunks whose logs lie elsewhere. In a pool of three, more than half
 of 200 seeds then waited for a dead host. If no third host would have a file, one chunk's log now moves at once.
 
-**The price.** After the leader and a holder die together, the job has no status until its next step, and for longer if it cannot run without that host. If the store is lost too, a job on two hosts waits for an operator.
+**The price.** After the leader and a holder die together, the job has no status until its next step, and for longer if it cannot run without that host. If the store is lost too, it takes about 12 s more, and a job on two hosts waits for an operator.
 
 **What remains.** A client can be shown an earlier step of a running job only in these cases, besides those above:
 
@@ -76,7 +80,8 @@ of 200 seeds then waited for a dead host. If no third host would have a file, on
 2. The store has gone back, a holder is away, and *every* other host that is heard and got the job's files has an old disk. If the loss is known, that takes at least two old disks.
    If nothing shows it, one is enough when no other is heard, as for a job on two hosts. That is what a leader sees when the last one died together with a host, so waiting would stop every such job.
 
-A step in doubt that was in fact saved is computed again, unless its holder returns first. It has the same bits, and another `saved_at`. With three copies it is adopted instead.
+A step in doubt that was in fact saved is computed again, unless its holder returns first. It has the same bits, and another `saved_at`. **The wait narrows this case and does not close it.** It was added
+after the audit, whose holder is away for 12 s, had found such a record. Only a write to a third disk, before each step is shown, could close it. With three copies the step is adopted instead.
 
 ## What the simulator found
 

@@ -140,6 +140,39 @@ fn the_next_leader_knows_that_a_step_is_in_doubt() {
     });
 }
 
+#[test]
+fn after_a_known_loss_a_holder_has_time_to_restart_before_its_step_is_computed_again() {
+    run(HOSTS, &[], 1, |cluster, crash| {
+        crash.restart_the_others(cluster);
+        cluster.wait(14_000);
+        crash.assert_nothing_is_lost(cluster);
+    });
+}
+
+/// The hosts have merged their drop logs into that step's files, which only its manifest names.
+#[test]
+fn a_step_in_doubt_is_not_given_up_if_it_has_replaced_files_of_the_one_before() {
+    run(HOSTS, &["tokens_per_step=1024", "balance.capacity_factor=0.5"], 1, |cluster, crash| {
+        // They would have removed the older files on hearing of the commit. Every drop log here is small, and so is merged.
+        for host in cluster.layout().hosts() {
+            let mut files = cluster.files(host);
+            let is_log = |name: &str, step| {
+                FileId::parse(name).is_some_and(|id| id.kind == Kind::Drops && id.step == step)
+            };
+            let step = crash.shown.step;
+            if !has_manifest(cluster, host, step - 1) && files.keys().any(|name| is_log(name, step)) {
+                files.retain(|name, _| !is_log(name, step - 1));
+                cluster.replace_files(host, files);
+            }
+        }
+        crash.restart_the_others(cluster);
+        cluster.wait(WATCH_MS);
+        cluster.revive(crash.knowing);
+        cluster.verify("job");
+        crash.assert_nothing_is_lost(cluster);
+    });
+}
+
 /// The generation has removed the files that showed the step to have been begun.
 #[test]
 fn a_step_stays_in_doubt_until_it_has_been_computed_again() {

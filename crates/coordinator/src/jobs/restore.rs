@@ -5,14 +5,15 @@
 //! - If the newest committed step cannot be loaded, the job is blocked with a reason that names what is
 //!   missing. It never resumes from an older step or from fresh weights.
 //! - A later step that may have been committed, and cannot be adopted yet, blocks the job and keeps it from being current.
+//! - A step in doubt is given up only if the saved one is whole without it.
 //! - The caller holds the job's `turn` lock, so no generation of this term is running.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Kind};
-use trimtab_checkpoint::saved::{Manifest, Shard, adoptable, proven_step};
+use trimtab_checkpoint::saved::{Manifest, Shard, adoptable, drop_log, history, proven_step};
+use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
 use trimtab_job::placement::Chunks;
 use trimtab_numerics::NUMERICS_VERSION;
@@ -47,10 +48,12 @@ pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Resto
     let proven = term.state().jobs[id].live.proven_step;
     let record = term.state().jobs[id].record.clone();
     let is_deleted = record.submission.desired_state == DesiredState::Delete;
-    // Once the record is current, such a step is known to be only the last, unsaved work of a generation.
+    let doubt = term.state().register.doubt(id, &record).cloned();
+    // For a record that is current and beyond doubt, such a step is only the last, unsaved work of a generation.
     let pending = pending.filter(|_| {
         let state = term.state();
-        !is_deleted && !state.jobs[id].live.is_current && state.register.allows_a_later_step(id, &record)
+        let is_unsure = !state.jobs[id].live.is_current && state.register.allows_a_later_step(id, &record);
+        !is_deleted && (is_unsure || doubt.is_some())
     });
     term.handle(Event::AwaitsAdoption(id, pending.is_some()));
     let loadable = match (pending, &record.saved) {
@@ -67,8 +70,35 @@ pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Resto
         }
         (_, None) => Ok(None),
     };
+    let awaits_a_holder =
+        doubt.is_some_and(|doubt| doubt.holders.iter().any(|host| may_return(term, host, &inventory)));
+    let loadable = loadable.and_then(|manifest| {
+        let merged =
+            manifest.iter().flat_map(mergeable_files).find(|file| inventory.sources(file).is_empty());
+        match merged.filter(|_| awaits_a_holder) {
+            Some(file) => Err(format!(
+                "no present host has {}, which may have been merged into the next step's files",
+                describe_file(file)
+            )),
+            None => Ok(manifest),
+        }
+    });
     term.handle(Event::Blocked(id, loadable.as_ref().err().cloned()));
     Ok(loadable.ok().map(|manifest| Restored { record, inventory, manifest }))
+}
+
+fn may_return(term: &Term, host: &HostId, inventory: &Inventory) -> bool {
+    inventory.host(host).is_none() && term.state().hosts.contains_key(host)
+}
+
+/// The files that the next saved step may merge into its own, and that the hosts remove once it is committed. If one is gone,
+/// giving that step up would lose what it held.
+fn mergeable_files(manifest: &Manifest) -> impl Iterator<Item = &FileId> {
+    let segments =
+        history::still_unsealed(&manifest.records).iter().chain(history::still_open(&manifest.drops));
+    segments
+        .map(|segment| &segment.file)
+        .chain(manifest.drop_logs.iter().flat_map(|log| drop_log::still_open(log)))
 }
 
 /// Why the record cannot be moved to the step that the disks prove.

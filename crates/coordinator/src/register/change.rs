@@ -1,6 +1,6 @@
 //! Everything that can change the register, and what follows from it for the hosts and jobs of a term. No I/O.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::{HostId, JobId};
@@ -11,6 +11,10 @@ use super::staleness::Snapshot;
 use super::{Account, Finding, JobRecords};
 use crate::inventory::Inventory;
 use crate::term::{HostEntry, JobEntry, Order, State};
+
+/// After a known loss, how far into a term an absent holder may bring a step that is in doubt, which would otherwise get a new
+/// record. It is half of the 30 s in which a job must go on without a dead host.
+const HOLDER_WAIT: Duration = Duration::from_secs(15);
 
 /// A change of the register in memory. It is safe only once [`super::publish`] has returned.
 pub(crate) enum Change<'a> {
@@ -155,12 +159,14 @@ impl State {
         }
         let pool = snapshot(&self.hosts, &self.jobs, inventory, expected_hosts);
         self.register.review(&pool);
-        let mut current = Vec::new();
+        let (mut current, is_early) = (Vec::new(), self.began.elapsed() < HOLDER_WAIT);
         for (id, JobEntry { live, .. }) in self.jobs.iter().filter(|(_, entry)| !entry.live.is_current) {
             self.register.find_old_holders(id, &pool);
             if !live.awaits_adoption && self.register.job_is_current(id, &pool) {
                 self.register.raise_doubt(id, &pool);
-                current.push(id.clone());
+                if !(is_early && self.register.awaits_a_holder(id, &pool)) {
+                    current.push(id.clone());
+                }
             }
         }
         let has_ended_a_doubt = self.register.end_doubts(&pool);

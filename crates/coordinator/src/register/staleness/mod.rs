@@ -118,6 +118,12 @@ impl Register {
         }
     }
 
+    /// Whether the store has lost changes of this job, and a host that may have its step in doubt is still absent.
+    pub(super) fn awaits_a_holder(&self, id: &JobId, pool: &Snapshot<'_>) -> bool {
+        let doubt = self.doubt(id, pool.records[id]).filter(|_| self.runs[id].was_rewound);
+        doubt.is_some_and(|doubt| doubt.holders.iter().any(|host| pool.absent.contains(host)))
+    }
+
     /// Ends each doubt whose step is saved again, or whose holders are forgotten or have returned with no later manifest.
     /// Says whether there was one.
     pub(super) fn end_doubts(&mut self, pool: &Snapshot<'_>) -> bool {
