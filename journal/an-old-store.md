@@ -50,7 +50,7 @@ answered nobody. It now lists the job as `unconfirmed`, with no step at all, sin
 
 **The problem.** A step's manifest is on two hosts. Suppose that one is away, that the other's disk goes back to an earlier step of the same generation, and that the store forgets too.
 The audit was shown step 8 after step 9. The first fix withheld the job's status until it had computed that step again, but only in the leader's memory, only while the job should run, and only if a third
-host had a shard of the step. Seven scripted tests in [`old_store.rs`](../crates/chaos/tests/old_store.rs) each showed a client an earlier step, or lost one.
+host had a shard of the step. Nine scripted tests in [`old_store.rs`](../crates/chaos/tests/old_store.rs) each failed before its fix: a client was shown an earlier step, or a record or a drop log was lost.
 
 | Option | Verdict |
 |---|---|
@@ -73,6 +73,8 @@ host had a shard of the step. Seven scripted tests in [`old_store.rs`](../crates
 of 200 seeds then waited for a dead host. If no third host would have a file, one chunk's log now moves at once.
 
 **The price.** After the leader and a holder die together, the job has no status until its next step, and for longer if it cannot run without that host. If the store is lost too, it takes about 12 s more, and a job on two hosts waits for an operator.
+
+With these rules 2,000 seeds passed, of which 400 were harsh and 1,100 had a gradient log. So did 995 whose only fault was the loss of the store and a host. In the worst of those, two more steps took 26 s.
 
 **What remains.** A client can be shown an earlier step of a running job only in these cases, besides those above:
 
