@@ -40,7 +40,7 @@ fn a_job_that_outgrows_its_disks_waits_and_leaves_room_for_another() {
 }
 
 /// Runs a job on two of four hosts until it has filled them all. No disk may lose any of its reserve, even for a moment.
-fn assert_the_reserve_stays(settings: &[&str], disk_sizes_kib: &[u64]) {
+fn assert_the_reserve_stays(bug: Option<Bug>, settings: &[&str], disk_sizes_kib: &[u64]) {
     /// The register and the submission may use the reserve.
     const UNLIMITED_BYTES: u64 = 16 << 10;
     let simulator = Simulator::new().unwrap();
@@ -48,7 +48,7 @@ fn assert_the_reserve_stays(settings: &[&str], disk_sizes_kib: &[u64]) {
         let (disk_bytes, mut peak_bytes) = (kib << 10, 0);
         let mut scenario = Scenario { hosts_wanted: 2, ..Scenario::clean(0) };
         (scenario.layout.host_count, scenario.layout.copies, scenario.weather.phase_ms_max) = (4, 2, 20);
-        plant(Some(Bug::DiskNotEstimated));
+        plant(bug);
         simulator.run_script(seed as u64, &scenario, &[settings, &["eval.every=0"]].concat(), |cluster| {
             cluster.poll_until("the job runs", 1, |it| it.committed_step() > Some(0));
             cluster.set_disk_capacity(disk_bytes);
@@ -70,13 +70,24 @@ fn assert_the_reserve_stays(settings: &[&str], disk_sizes_kib: &[u64]) {
 #[test]
 fn drop_logs_that_are_merged_in_one_step_leave_the_reserve() {
     let settings = ["save.keep_every=0", "balance.capacity_factor=0.01", "tokens_per_step=16384"];
-    assert_the_reserve_stays(&settings, &[2048, 2624]);
+    assert_the_reserve_stays(Some(Bug::DiskNotEstimated), &settings, &[2048, 2624]);
+}
+
+/// The estimate for a million steps of these drops is larger than the disks.
+#[test]
+fn a_history_that_was_estimated_leaves_the_reserve_too() {
+    let settings = ["save.keep_every=0", "balance.capacity_factor=0.01", "tokens_per_step=16384"];
+    assert_the_reserve_stays(None, &settings, &[2048]);
 }
 
 /// There is room for either host's shard of the last step, but not for both.
 #[test]
 fn shards_that_are_written_in_one_step_leave_the_reserve() {
-    assert_the_reserve_stays(&["save.keep_every=1", "model.experts=60"], &[2048, 2144, 2240, 2336]);
+    assert_the_reserve_stays(
+        Some(Bug::DiskNotEstimated),
+        &["save.keep_every=1", "model.experts=60"],
+        &[2048, 2144, 2240, 2336],
+    );
 }
 
 /// The most that shards ever take on one disk, and what admission expects them to, if host `lost` goes for good.

@@ -74,7 +74,9 @@ impl<'a> Saver<'a> {
             0 => Some(ManifestWriter::resume(assignment, &host.files, host.config.machine).await),
             _ => None,
         };
-        let estimate_bytes = footprint(&assignment.job, assignment.members.len()).disk_after_loss_bytes;
+        let (job, hosts) = (&assignment.job, assignment.members.len());
+        // Only state may take a disk's reserve. The estimate of the history grows as a job loses hosts, past any disk.
+        let estimate_bytes = footprint(job, hosts).disk_after_loss_bytes - job.spec.history_disk_bytes(hosts);
         let estimate_bytes = if planted(Bug::DiskNotEstimated) { 0 } else { estimate_bytes };
         let files = host.files.within(DiskLimit { estimate_bytes });
         Self {

@@ -1,8 +1,8 @@
 //! How much of a disk one job may take. No I/O.
 //!
-//! On each host a job may hold its estimate, or all but a reserve of the space that its own files and the free space add
-//! up to, whichever is more. So a wrong estimate costs nothing while there is room, and a job that keeps growing leaves
-//! some. The leader then takes the job elsewhere, or stalls it until the disk has room again.
+//! On each host a job may hold the estimate of its state, or all but a reserve of the space that its own files and the
+//! free space add up to, whichever is more. So a wrong estimate costs nothing while there is room, and a job that keeps
+//! growing leaves some. The leader then takes the job elsewhere, or stalls it until the disk has room again.
 //!
 //! Invariant: a partial file counts with the length in its name, however little of it is written. Writers create theirs
 //! before they look, so of any two in one folder at least one sees the other, even from another process.
