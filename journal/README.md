@@ -73,7 +73,9 @@ when the code moves on, so their figures belong to the commits that they name, a
 | [save-interval](save-interval.md) | A job may save every Nth step, and a file's name gives the saved step before it. |
 | [forks](forks.md) | A changed job is a new job, which begins with hard links to its parent's files. |
 | [long-histories](long-histories.md) | Old records are sealed as Parquet and spread over the pool, and a full disk stalls a job. |
-| [job-limits](job-limits.md) | Memory and disk are enforced, so that a job with a wrong estimate stops alone. **Partly gone:** stopping threads in the allocator. |
+| [job-limits](job-limits.md) | Memory and disk are enforced, so that a job with a wrong estimate stops alone. **Partly gone:** stopping threads in the allocator, and the writers' credits. |
+| [dry-run](dry-run.md) | A dry run adds the host's own memory, the wait for the slowest machine and every source's records. |
+| [restored-folders](restored-folders.md) | A host syncs each file that it did not write before it lists that file as a copy. |
 | [silent-data-corruption](silent-data-corruption.md) | State in memory has checksums, and a sample of the arithmetic is done twice. |
 | [store](store.md) | The metadata store is SQLite on one machine and etcd on many. **Partly gone:** recovery from etcd's log. |
 | [etcd-public-interfaces](etcd-public-interfaces.md) | etcd is managed only through its public interfaces, and a lost majority needs an operator. |

@@ -59,6 +59,47 @@ greedy job looks from one disk.
 The factor of four is a judgement. The job is still blamed if its whole copyset is short of space, as when its hosts share one file system. `disk_is_filled_by_something_else` in the audit failed before
 this change and passes with it.
 
+### The disk enforces the limit
+
+*This replaced the writers' credits, which are described above.*
+
+`a_job_that_drops_more_than_estimated_stalls_before_it_fills_a_disk` failed once in three runs of the suite. Two disks of 8 MiB had nothing free, and the next job never started. It passed 24 more runs, because it
+looks only at the end. So we sampled the folders every 10 ms in the same scenario. On `8bf0096`, 12 of 24 runs passed the limit of 6 MiB, and one reached 8.3 MiB. There were two causes.
+
+- **A refund for room that was never freed.** The job had moved to two other hosts, and there merged 4.2 MiB of drop logs that lay on the old ones. Removing a file that is absent succeeds, so each host was
+  refunded about 2 MiB, and wrote that much more without asking again. The run of 8.3 MiB shows just those files, and the failed test's log has the same move.
+- **Check, then write.** Both hosts of a copyset asked for room for their own merged log, and both got it.
+
+The simulator separated them, with 16 sizes of disk. A run was stopped once it had passed 90%.
+
+| The writers' rule | Runs that passed 75% of a disk | Fullest disk |
+|---|---|---|
+| As at `8bf0096` | 16 | 98% |
+| No refund for an earlier generation's files | 10 | 90% |
+| No refunds at all | 9 | 98% |
+| `a759e5a`: ask for the whole copyset's drop logs | 0 | |
+
+`a759e5a` was a guess at the second cause, and hid the first by charging twice and refunding once. It stopped the real job at 3.5 to 5.6 MiB in 20 runs, so it wasted room. And it did nothing for shards, which still took 80% of a
+simulated disk, for other jobs, or for the repairer's moves.
+
+| Option | Verdict |
+|---|---|
+| Ask for the whole copyset's bytes, of every kind | It is a guess at what others write, and still misses other jobs and the repairer. |
+| Keep an account in the host | Two processes write to a folder. Every local write would need a message to the host, and a killed process would leak its part. |
+| Write, and then check | Nothing lasting passes the limit, but the disk can be full for a moment, and fail a neighbour's write. |
+| **Create the partial file, whose name has its length, and then count all partial files as complete** | Built. Of two writers at least one sees the other, and the scrubber already removes what a killed one leaves. |
+
+Each request now carries the job's estimate, and `BlobStore::put` refuses the file. With a gibibyte free beyond the reserve it only asks for the free space. Nearer the limit it lists the folder, and does so again after
+the write, because hosts that share a file system cannot see each other's claims. Moves of history obey the limit too. A missing copy, a submission and the register may still take the reserve.
+A refused step can now leave some of its files behind, within the limit, until the next step is saved.
+
+Three more things came to light.
+
+- A job could take the reserve up to its estimate, and that had its history in it, which grows as the job loses hosts. A job that was admitted on five disks of 16 MiB and had shrunk to two left 176 KiB free.
+  Now only the estimate of the state counts.
+- The new timing made `the_disk_estimate_covers_the_loss_of_any_host` meet its worst case exactly, and fail by 1,270 bytes. The estimate had left out the controllers' chunks, and now has them.
+- It also led seed 1,000,156 into a known way of [showing an earlier step](an-old-store.md), so this change waited for that fix.
+
 ### The estimate after the loss of a host
 
 On five hosts, b1 needed 21 GiB on one disk after losing a host, against an estimate of 17. The estimate was three steps of `save.copies` even shares. We did not keep that run's listings, but the simulator

@@ -75,6 +75,19 @@ Three things went wrong on the way. Tests found the first and the last, and read
   stays away until that returns.
 - The first such probe gave up after 12 s and reported that as an answer, so `data_hangs` in the audit saw the host come back too early.
 
+### Hung data is probed before the job takes other hosts
+
+The audit hung the mount under a job on three of five hosts. The job stalled, as promised. But its next try was on the two hosts that it had not met, and preempted another user's job only to hang there for 12 s.
+
+| Option | Verdict |
+|---|---|
+| Allow one try on each host, and say so | We did at first, and weakened `hang_follows_a_job` to match. In a large pool that is many preemptions, and the reviewer refused it. |
+| Keep the job off all hosts until a probe returns where it hung | One dead mount on a few hosts would stop a job that the others could run. |
+| Probe every host before every start | Each start and recovery would wait for a process that nearly always finds nothing. |
+| **Once a probe hangs where the job got stuck, probe the hosts that it does not have, and keep it off each until its read returns** | Built in `8bf0096`. The other options were not measured. |
+
+A probe preempts nobody, and a job has at most one on a host. The check again allows no try at all in 55 s, and holds.
+
 ## What remains
 
 A thread that the kernel cannot interrupt, as on some FUSE mounts, keeps a killed child's memory until the mount answers. The host does not count that memory against the next job.

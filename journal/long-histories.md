@@ -56,7 +56,7 @@ Sealed, its records take 7.5 kB, and filling 400 MiB would take four hours. So w
 | 100 MiB, with a reserve of 22 | 31,100, and said that it waits for disk space | 74 to 77 | A step was saved within 5 s, and 5,000 more followed. `verify` found no problem. |
 | 400 MiB, with a reserve of 41 | 340,750, likewise | 357 to 358 | A step was saved within 3 s, and 5,000 more followed. `verify` found no problem. |
 
-`--dry-run` underestimates this job's history eightfold, because it counts only the sources that a mixture names, and gives each 4 bytes where a held-out loss at every step makes that 11.
+`--dry-run` underestimates this job's history eightfold, because it counts only the sources that a mixture names, and gives each 4 bytes where a held-out loss at every step makes that 11. [That has been corrected](dry-run.md#history).
 
 ### Queued, for ever
 

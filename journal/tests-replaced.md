@@ -272,4 +272,12 @@ The first was weaker, because the promise had been withdrawn where the system sh
 - `test_a_stock_model_saves_the_same_steps_while_a_host_and_a_worker_are_killed` ends by demanding that its job dropped something. It trains on this journal, and after an edit the job dropped nothing at a capacity factor of 1.01.
   Its digests were equal. It and the test of rerouting beside it now have a factor of 1.0, at which any unevenness overflows. Their kills, seeds and assertions are unchanged.
 - The audit's `sixth` made an old disk with a copy that it did not sync, and a later power cut emptied 210 of those files. With another disk taken away, two rebuilds of 312 then failed. It now syncs the copy, as `fourth` does.
-  No file that trimtab had written was lost. But **a host does trust a folder that somebody restored without syncing it,** and that is not fixed.
+  No file that trimtab had written was lost. But a host did trust a folder that somebody had restored without syncing it. [That has since been fixed](restored-folders.md).
+
+Somebody who wrote none of these three changes has checked them.
+
+| Change | Verdict |
+|---|---|
+| `64e77c9`, the capacity factor of 1.0 above | As strict as before. |
+| `8bf0096` has `hang_follows_a_job` allow no try at all, for 55 s. | Stricter than both earlier versions. |
+| The refactor of the simulator's `slow.rs` | It changes nothing. The old case keeps its six hosts and its wait of 0. |
