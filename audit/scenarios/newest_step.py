@@ -43,7 +43,7 @@ def watch(cluster, seconds, meanwhile=lambda: None):
     return seen
 
 
-def is_kept(cluster, shown, seen, what):
+def is_kept(cluster, shown, seen, what, may_recompute=False):
     step = shown[-1]["step"]
     seen |= watch(cluster, 4)
     yield (
@@ -53,7 +53,7 @@ def is_kept(cluster, shown, seen, what):
     cluster("resume", "job")
     went_on, again = saves(cluster, 2), cluster("steps", "job")[1][shown[0]["step"] - 1 : step]
     yield went_on and [*map(result, again)] == [*map(result, shown)], "it goes on, with that step's result"
-    yield again == shown, f"that step has {'its' if again == shown else 'a NEW'} record"
+    yield again == shown or may_recompute, f"that step has {'its' if again == shown else 'a NEW'} record"
     yield is_repaired(cluster), f"verify finds {[it['problems'] for it in cluster('verify', 'job')[1]]}"
 
 
@@ -63,7 +63,7 @@ def as_one_host(cluster):
     return digests == one_host(cluster, len(digests), *SLOW), f"{len(digests)} digests equal one host's"
 
 
-def manifest_is_old_and_away(cluster, hosts):
+def manifest_is_old_and_away(cluster, hosts, is_absence_long=False):
     """The store is lost. Of the two hosts with the manifest, one is a step behind and the other away."""
 
     def pause():
@@ -89,9 +89,9 @@ def manifest_is_old_and_away(cluster, hosts):
         cluster.start("s0", *(host for host in HOSTS if host != away))
         seen = watch(cluster, 2)
         meanwhile()
-        seen |= watch(cluster, 14)
+        seen |= watch(cluster, 30 if is_absence_long else 14)
         cluster.start(away)
-        yield from is_kept(cluster, shown, seen, f"with `{meanwhile.__name__}` meanwhile")
+        yield from is_kept(cluster, shown, seen, f"with `{meanwhile.__name__}` meanwhile", is_absence_long)
     yield as_one_host(cluster)
 
 
@@ -101,6 +101,11 @@ def step_in_doubt_on_five_hosts(cluster):
 
 def step_in_doubt_on_two_hosts(cluster):
     return manifest_is_old_and_away(cluster, 2)
+
+
+def step_in_doubt_for_long(cluster):
+    """The documents allow the step another `saved_at` once the leader has stopped waiting for its holder. Nothing else may change or be lost."""
+    return manifest_is_old_and_away(cluster, 5, is_absence_long=True)
 
 
 def old_store_and_full_disks(cluster):
@@ -133,4 +138,9 @@ def old_store_and_full_disks(cluster):
         yield as_one_host(cluster)
 
 
-SCENARIOS = [step_in_doubt_on_five_hosts, step_in_doubt_on_two_hosts, old_store_and_full_disks]
+SCENARIOS = [
+    step_in_doubt_for_long,
+    step_in_doubt_on_five_hosts,
+    step_in_doubt_on_two_hosts,
+    old_store_and_full_disks,
+]
