@@ -118,8 +118,9 @@ async fn serve(args: Args) -> Outcome {
         python: python.info(),
     };
     tracing::info!(threads = info.threads, "host {} listens on {address}", info.peer.id);
-    let job_program = Some(job_process::program(args.memory_bytes(), args.daemon.dir.clone()));
     let capacity_bytes = args.disk_mib.map(|mib| mib.saturating_mul(1 << 20));
+    let job_program =
+        Some(job_process::program(args.memory_bytes(), args.daemon.dir.clone(), capacity_bytes));
     let disk = LocalDisk::new(args.daemon.dir).with_capacity(capacity_bytes);
     let disk = Arc::new(disk.with_release(memory::release_thread_memory));
     let machine = Machine::REAL.with_nice(args.nice);

@@ -16,14 +16,14 @@ use crate::timeline;
 const OOM_SCORE: &str = "500";
 
 /// How this program starts a job's process.
-pub fn program(memory_limit_bytes: u64, folder: PathBuf) -> JobProgram {
+pub fn program(memory_limit_bytes: u64, folder: PathBuf, capacity_bytes: Option<u64>) -> JobProgram {
     let command = || {
         // By this name the program can be run even after an upgrade has replaced its file.
         let mut command = Command::new("/proc/self/exe");
         parent_watch::tie(&mut command).arg0("trimtab").arg("job-process");
         command
     };
-    JobProgram { command, memory_limit_bytes, folder }
+    JobProgram { command, memory_limit_bytes, folder, capacity_bytes }
 }
 
 pub async fn run() -> Outcome {

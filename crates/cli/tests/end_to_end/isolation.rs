@@ -167,6 +167,30 @@ fn a_job_that_drops_more_than_estimated_stalls_before_it_fills_a_disk() {
 }
 
 #[test]
+fn a_host_keeps_its_own_writes_within_its_disk_limit() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 1 --no-restart");
+    let mut host = workspace.process("pool", "h0");
+    host.kill();
+    host.argv.extend(["--disk-mib", "2"].map(String::from));
+    let _host = host.start_by_hand(&workspace);
+    wait_until("the host to be back", || workspace.ask("hosts")["state"] == "idle");
+    // No other host takes a copy, and so none can refuse one in its place.
+    workspace.ask(
+        "submit job.toml --no-wait --id greedy --hosts 1 --set save.copies=1 --set balance.controller=none \
+         --set balance.capacity_factor=1 --set model.experts=128 --set model.hidden=4 --set model.heads=1 \
+         --set model.expert_width=1 --set model.layers=1 --set tokens_per_step=65536 --set steps=60 \
+         --set balance.overflow=drop",
+    );
+    let status = wait_for("the job to stop", || {
+        let is_full =
+            |it: &serde_json::Value| it["reason"].as_str().is_some_and(|why| why.contains("disk space"));
+        Some(workspace.ask("status greedy")).filter(|it| it["state"] == "done" || is_full(it))
+    });
+    assert_eq!(status["state"], "stalled", "{status}");
+}
+
+#[test]
 fn a_large_drop_log_is_spread_over_the_hosts_and_reads_like_that_of_one() {
     let workspace = Workspace::new();
     let keys = "--set balance.capacity_factor=0.01 --set tokens_per_step=16384";

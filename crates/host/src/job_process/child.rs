@@ -41,6 +41,8 @@ pub struct JobProgram {
     pub memory_limit_bytes: u64,
     /// The folder of the host's disk.
     pub folder: PathBuf,
+    /// How much of that disk may be used, if not all. The process writes its own copies there itself.
+    pub capacity_bytes: Option<u64>,
 }
 
 /// The first message to a job's process.
@@ -53,6 +55,7 @@ pub struct Settings {
     /// See [`Machine::with_nice`].
     pub compute_nice: u8,
     folder: PathBuf,
+    capacity_bytes: Option<u64>,
     secret: String,
     encrypt: bool,
     python: PythonConfig,
@@ -65,7 +68,7 @@ pub(super) async fn run(program: JobProgram, config: JobConfig, channels: Channe
 }
 
 async fn start_and_relay(program: JobProgram, config: JobConfig, channels: Channels) -> io::Result<Death> {
-    let JobProgram { command, memory_limit_bytes, folder } = program;
+    let JobProgram { command, memory_limit_bytes, folder, capacity_bytes } = program;
     let ((stream, stdin), (datagrams, stdout)) = (UnixStream::pair()?, UnixDatagram::pair()?);
     let mut command = tokio::process::Command::from(command());
     command.stdin(OwnedFd::from(stdin.into_std()?)).stdout(OwnedFd::from(stdout.into_std()?));
@@ -76,7 +79,8 @@ async fn start_and_relay(program: JobProgram, config: JobConfig, channels: Chann
     let (secret, encrypt) = config.endpoint.credentials();
     let (secret, compute_nice) = (secret.expose(), config.machine.platform.compute_nice);
     let JobConfig { info, python, .. } = config;
-    let settings = Settings { info, memory_limit_bytes, compute_nice, folder, secret, encrypt, python };
+    let settings =
+        Settings { info, memory_limit_bytes, compute_nice, folder, capacity_bytes, secret, encrypt, python };
     let (mut sender, receiver) = halves(stream);
     let Channels { inbox, mut calls, outbox } = channels;
     let pass_orders = async {
@@ -123,9 +127,10 @@ pub async fn serve_parent(prepare: impl FnOnce(&Settings) -> Machine) -> io::Res
     let (sender, mut receiver) = halves(stream);
     let (settings, _) = receiver.receive::<Settings>(MESSAGE_BYTES_MAX).await.map_err(io::Error::other)?;
     let machine = prepare(&settings);
-    let Settings { info, folder, secret, encrypt, python, .. } = settings;
+    let Settings { info, folder, capacity_bytes, secret, encrypt, python, .. } = settings;
     let endpoint = Endpoint::new(Arc::new(Tcp), secret.parse().map_err(io::Error::other)?, encrypt);
-    let disk = Arc::new(LocalDisk::new(folder).with_release(machine.release_thread_memory));
+    let disk = LocalDisk::new(folder).with_capacity(capacity_bytes);
+    let disk = Arc::new(disk.with_release(machine.release_thread_memory));
     let config = JobConfig { info, endpoint: endpoint.clone(), disk, machine, python };
 
     let (HostEnds { orders, calls, messages }, channels) = channels();
