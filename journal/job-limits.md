@@ -93,6 +93,10 @@ Each request now carries the job's estimate, and `BlobStore::put` refuses the fi
 the write, because hosts that share a file system cannot see each other's claims. Moves of history obey the limit too. A missing copy, a submission and the register may still take the reserve.
 A refused step can now leave some of its files behind, within the limit, until the next step is saved.
 
+**The test then failed again,** once in the whole suite and in 6 of 28 runs side by side. We suspected the repairer, and a log of its copies cleared it. The disks showed a file with its final name on the host that had
+computed it, and none on the partner that had refused it. The job's process opened its host's folder without `--disk-mib`, and so saw the whole file system as free. Until this change only the host had checked the limit.
+The simulator has no second process and could not see it. A test with a single host now does, every time. With the fix, 28 of 28 runs side by side passed.
+
 Three more things came to light.
 
 - A job could take the reserve up to its estimate, and that had its history in it, which grows as the job loses hosts. A job that was admitted on five disks of 16 MiB and had shrunk to two left 176 KiB free.
