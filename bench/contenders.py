@@ -4,6 +4,7 @@ Goodput is tokens x (1 - share dropped) per second. `goodput` leaves out the job
 peers' start-up and compilation do not count against them; `goodput_from_launch` leaves out nothing.
 """
 
+import argparse
 import json
 import os
 import signal
@@ -13,7 +14,7 @@ import sys
 import tempfile
 import time
 import tomllib
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from workspace import BENCH, scratch
@@ -40,6 +41,10 @@ class Job:
         """A step of reef takes many seconds, so one is enough to warm up."""
         size = f"tokens_per_step={TOKENS_PER_HOST * hosts}"
         return cls((size, f"data.path={json.dumps(str(data.resolve()))}", *overrides), BENCH / "reef.toml", 1)
+
+    @classmethod
+    def ocean(cls, hosts, data, *overrides):
+        return replace(cls.reef(hosts, data, *overrides), file=BENCH / "ocean.toml")
 
     def as_olmoe(self, *overrides):
         """This reef job on the PyTorch engine."""
@@ -84,7 +89,7 @@ class Run:
             "dropped_share": round(statistics.mean(map(dropped_share, self.records)), 5),
             "busiest_host": round(max(max(load) / statistics.mean(load) for load in loads), 3),
             "peak_memory_mb": round(self.peak_memory_bytes / 1e6),
-            "sent_mb_per_step": round(statistics.mean(record["bytes_sent"] for record in timed) / 1e6),
+            "sent_mb_per_step": round(statistics.mean(record.get("bytes_sent", 0) for record in timed) / 1e6),
             "first_step_s": round(self.records[0]["saved_at"] - self.launched_at, 2),
             "loss": round(last["loss"], 4),
             "heldout_loss": round(last["heldout_loss"], 4),
@@ -114,11 +119,16 @@ def peak_memory_bytes(folder):
     return max(peaks)
 
 
+def can_pin(program):
+    """The baseline cannot."""
+    return b"--pin" in subprocess.check_output([program, "run", "--help"])
+
+
 def run_trimtab(program, job, cores, hosts, threads=1, stop_after=None, after_step=None):
     steps, records, memory = job.keys()["steps"], [], 0
     with scratch() as folder, tempfile.TemporaryFile() as log:
         command = [program, "run", job.file, "--json", "--dir", folder, "--hosts", hosts, "--threads", threads]
-        command += ["--pin"] if hosts * threads <= len(cores) else []
+        command += ["--pin"] if hosts * threads <= len(cores) and can_pin(program) else []
         command += [word for override in job.overrides for word in ("--set", override)]
         launched_at = time.time()
         with subprocess.Popen(on_cores(cores, command), stdout=subprocess.PIPE, stderr=log) as process:
@@ -160,13 +170,18 @@ def run_peer(python, script, job, vocab, batches, hosts, cores):
     """`script` is a file of peers/ with its flags. The peers save nothing, which is in their favour.
 
     So is their getting at most one process a core: 128 of them would not fit in one machine's memory.
+    With `--threads N` among the flags, each process has N cores.
     """
-    ranks = max(count for count in range(1, len(cores) + 1) if hosts % count == 0)
+    own = argparse.ArgumentParser()
+    own.add_argument("--threads", type=int, default=1)
+    layout, words = own.parse_known_args(script.split())
+    ranks = max(count for count in range(1, len(cores) // layout.threads + 1) if hosts % count == 0)
     launcher = ["-m", "torch.distributed.run", "--nproc-per-node", ranks]
     # Any free port. Peers that run at once get other ports, and with them other shared memory.
     launcher += ["--rdzv-backend", "c10d", "--rdzv-endpoint", "127.0.0.1:0", "--local-addr", "127.0.0.1"]
-    command = [python, *launcher, *script.split(), "--data", batches, "--warmup", job.untimed_steps]
-    return peer_output(command, cores, PEER_JOB=json.dumps({**job.keys(), "vocab": vocab}))
+    command = [python, *launcher, *words, "--data", batches, "--warmup", job.untimed_steps]
+    keys = json.dumps({**job.keys(), "vocab": vocab})
+    return {"flags": script} | peer_output(command, cores, PEER_JOB=keys, OMP_NUM_THREADS=str(layout.threads))
 
 
 def run_ceiling(python, job, vocab, cores):

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times tide-H or reef-H with every step saved, checks its digests, and prints goodput last.
+"""Times tide-H, reef-H or ocean-H with every step saved, checks its digests, and prints goodput last.
 
     bench/run.py                                    tide-8, all 160 steps
     bench/run.py --steps 60 --repeats 3 --against peers
@@ -36,18 +36,20 @@ OLMOE_PEERS = {
     "olmoe-ddp-onednn": "olmoe_ddp.py --onednn",
     "pytorch-forced-onednn": "torch_ep.py --compile --force-balance --onednn",
 }
-DEFAULT_STEPS = {"tide": 160, "reef": 4}
-DATA = {"tide": ("reference", 1024), "reef": ("reference-32k", 32_768)}  # The folder under data/, and its vocabulary.
+DEFAULT_STEPS = {"tide": 160, "reef": 4, "ocean": 4}
+# The folder under data/, and its vocabulary.
+DATA = {"tide": ("reference", 1024), "reef": ("reference-32k", 32_768), "ocean": ("reference-32k", 32_768)}
 CHECKED_STEPS = 2
 
 
 def arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     add = parser.add_argument
-    add("--job", choices=["tide", "reef"], default="tide")
-    add("--hosts", type=int, default=8, help="the H of tide-H or reef-H")
+    named = {"action": "append", "default": [], "type": lambda text: text.split("=", 1)}
+    add("--job", choices=list(DATA), default="tide")
+    add("--hosts", type=int, default=8, help="the H of tide-H, reef-H or ocean-H")
     add("--threads", type=int, default=1, help="of each host")
-    add("--steps", type=int, help="160 for tide and 4 for reef, unless given")
+    add("--steps", type=int, help="160 for tide and 4 for the others, unless given")
     add("--large", action="store_true", help="hidden 256, 4 layers, top-4, seq_len 512")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="as for `trimtab run`")
     add("--repeats", type=int, default=1, help="rounds")
@@ -58,6 +60,8 @@ def arguments():
     add("--side-by-side", action="store_true", help="run a round's contenders at once, on cores of their own")
     add("--program", type=Path, metavar="TRIMTAB", help="time this build, in place of the checkout's")
     add("--against-program", type=Path, metavar="TRIMTAB", help="another build, such as the baseline commit's")
+    add("--build", **named, metavar="NAME=TRIMTAB", help="one more build, under a name of your choice")
+    add("--peer", **named, metavar="NAME=SCRIPT", help="a script of peers/ with its flags, such as 'ddp=olmoe_ddp.py --bf16'")
     add("--data", type=Path, help="a prepared data set with tide's sources, in place of the one under data/")
     add("--records", type=Path, metavar="FILE", help="append each run's figures to this file, as JSON lines")
     add("--prepare-only", action="store_true", help="build and download, but time nothing")
@@ -83,7 +87,7 @@ class Digests:
 
 def peers(options):
     """Each peer's name, and its script with flags. reef's hosts may have fewer tokens than the peers' own default."""
-    sizes = options.microbatch_tokens or {"tide": None, "reef": [1024]}[options.job]
+    sizes = options.microbatch_tokens or (None if options.job == "tide" else [1024])
     scripts = PEERS | (OLMOE_PEERS if "olmoe" in options.against else {})
     if not sizes:
         return scripts
@@ -103,8 +107,9 @@ def contenders(options, program, job, data, digests, scratch):
     if "no-save" in options.against:
         unsaving = workspace.trimtab_without_saving()
         runs["no-save"] = lambda cores: digests.check(as_hosts(unsaving, cores)).figures()
-    if options.against_program:
-        runs["other-build"] = lambda cores: as_hosts(options.against_program, cores).figures()
+    for name, build in [("other-build", options.against_program), *options.build]:
+        if build:
+            runs[name] = lambda cores, build=build: as_hosts(build, cores).figures()
     if {"peers", "ceiling"} & set(options.against):
         python = workspace.peers_python()
         runs["ceiling"] = partial(run_ceiling, python, job, vocab)
@@ -115,10 +120,10 @@ def contenders(options, program, job, data, digests, scratch):
             run = partial(run_trimtab, program, job.as_olmoe(*keys), hosts=hosts, threads=options.threads)
             runs[name] = lambda cores, run=run: run(cores).figures()
         runs["trimtab-olmoe-killed"] = partial(run_with_a_kill, program, job.as_olmoe(), hosts=hosts, threads=options.threads)
-    if "peers" in options.against:
-        batches = scratch / "batches.bin"
+    if scripts := (peers(options) if "peers" in options.against else {}) | dict(options.peer):
+        python, batches = workspace.peers_python(), scratch / "batches.bin"
         workspace.write_batches(job, batches)
-        for name, script in peers(options).items():
+        for name, script in scripts.items():
             runs[name] = partial(run_peer, python, script, job, vocab, batches, hosts * options.threads)
     if unknown := set(options.only or []) - set(runs):
         sys.exit(f"--only {' '.join(unknown)}: the contenders are {', '.join(runs)}")
@@ -129,7 +134,7 @@ def main():
     options = arguments()
     program = options.program or workspace.trimtab()
     data = options.data or workspace.reference_data(program, *DATA[options.job])
-    make_job = {"tide": Job.tide, "reef": Job.reef}[options.job]
+    make_job = getattr(Job, options.job)
     job = make_job(options.hosts, data, f"steps={options.steps}", *(LARGE if options.large else []), *options.set)
     if options.steps <= job.untimed_steps:
         sys.exit(f"--steps must be above {job.untimed_steps}, the steps that are not timed")

@@ -78,7 +78,7 @@ def main():
     args = p.parse_args()
     common.setup_process(args.onednn)
     dist.init_process_group("gloo")
-    model = common.LM(lambda layer: MoE(layer, args.experts, args.compile, args.force_balance))
+    model = common.LM(lambda layer: MoE(layer, args.experts, args.compile, args.force_balance), args.bf16)
     if args.compile:
         for module in (*model.attention, model.head):
             module.compile(dynamic=False)
