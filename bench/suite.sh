@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Every one-machine figure of docs/performance.md, in about an hour on 32 cores.
+# tide's figures on one machine, in about an hour on 32 cores.
 #
 #   bench/suite.sh                  all of it, then the summary
 #   bench/suite.sh prepare 1 2      some parts; each takes under ten minutes

@@ -116,6 +116,7 @@ when the code moves on, so their figures belong to the commits that they name, a
 | [tests-replaced](tests-replaced.md) | Each fault test that was replaced or removed, and what covers its promise. |
 | [testing-against-the-old-version](testing-against-the-old-version.md) | The test of a fix must fail on the version before it. |
 | [checking-the-tools](checking-the-tools.md) | The test script, the timeline and the benchmarks were themselves checked. |
+| [timing-the-peers](timing-the-peers.md) | The peers get bfloat16 where the processor has it, and their best layout of ranks. |
 
 ## The shape of the code
 

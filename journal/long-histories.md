@@ -4,7 +4,7 @@
 Two million steps of 512 experts would have put 100 GB on each of two hosts, where `--dry-run` promised 307 MiB. `Job.wait()` would have needed 260 GB, and the dashboard nine minutes.
 [The guide](../docs/history.md) describes what we built. The runs below are in [`long-histories.jsonl`](../bench/records/long-histories.jsonl).
 
-All were made on 22 cores that other work kept at a load average of 80 or more, so the times are pessimistic.
+All but one were made on 22 cores that other work kept at a load average of 80 or more, so the times are pessimistic.
 
 ## The format
 
@@ -42,7 +42,9 @@ and another, made twice, has the 3,000 files of about 1.7 million. Each read fol
 - **Size** is linear. `--dry-run` gives 60.6 GiB for two million steps with both copies, and ten times the measured size is 60.3 GiB.
 - **The loss in pandas** is linear in the steps. The 200,000 steps added 2.3 s and 17 MB to a young job's figures, which makes about 24 s and 390 MB for two million.
 - **With 3,000 files we missed three goals, and have not shown that the machine's load is the whole cause.** For the 100 records it probably is: after a restart they cost the server 0.2 s of processor time and all hosts 0.4 s,
-  and they span 15 files where real ones span one or two. But a pass of the repairer lists every file, and took about 2.5 s of the 128 hosts' time together. Repeat this run on an idle machine.
+  and they span 15 files where real ones span one or two. But a pass of the repairer lists every file, and took about 2.5 s of the 128 hosts' time together. The next item settles it.
+- **On an idle machine those three goals are met.** At `73432c1`, on 32 cores of a Zen 3 and with the same 3,000 files, the dashboard took 0.35 to 0.40 s, 100 records 0.61 to 0.65 s, the loss in pandas 1.0 to 1.1 s and `status` 0.34 to 0.40 s.
+  The third step after a kill was saved within 1.4 to 1.7 s, which is less than the young job took on the busy machine; we ran no young job on the idle one. The small job's weights had two copies again after 0.8 s.
 - **Repair.** A lost disk held only 50 MB of history here. `repair_puts_all_weights_before_any_history_and_copies_what_forks_share_once` shows the order with a disk that takes no history at all.
 
 ## Full disks

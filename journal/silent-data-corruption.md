@@ -87,6 +87,15 @@ only slower cores. Sampling one unit in 128 would save about 1%, but a bad host 
 thread checking for 2.2 s of a 21 s step while seven waited. Now one token chunk alone does not reach that limit, a host with several threads checks it at once, and the
 samples of expert chunks can pass it. A sample from a step's last microbatches still ends the step with that wait. Removing it took [sending the recording stage by stage](hiding-the-exchange.md#the-cross-check-was-on-the-critical-path), which was built later.
 
+A later build was timed on an idle Zen 3, at `73432c1`. The two builds ran side by side, swapped cores in each round, and had equal digests ([records](../bench/records/checks-zen3-73432c1.jsonl)).
+
+| Job | Pairs | Goodput lost, with its standard error | Single pairs |
+|---|---|---|---|
+| tide-8 | 10 | 1.0% ± 1.4 | −5.5 to 7.8% |
+| ocean with one layer, on two hosts of 8 threads | 6 | 2.9% ± 1.1 | 1.4 to 8.2%, median 1.9% |
+
+Both means are within the 3%, but ocean's by less than its error. Even an idle VM's speed drifted by half during those ten pairs.
+
 ## A flip that changed a saved step
 
 The suite's run of `bench/bit_flips.py` once ended with a wrong digest, after a flip in "weights in use". We knew of one gap that could explain it: a bit that flips while
