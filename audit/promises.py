@@ -70,16 +70,24 @@ def never_changes(history):
             )
 
 
+def is_due(job, step):
+    periods = [
+        setting(job, "save", "every", 1),
+        setting(job, "save", "keep_every", 0),
+        SPECS[shape(job)]["steps"],
+    ]
+    return any(period and step % period == 0 for period in periods)
+
+
+def next_save(job, step):
+    return next(later for later in itertools.count(step + 1) if is_due(job, later))
+
+
 def only_due_steps_are_saved(history):
     """With `save.every`, no answer shows a job at a step between two saves."""
     for _, status in history.statuses:
         job, step = status["id"], status["saved_step"]
-        periods = [
-            setting(job, "save", "every", 1),
-            setting(job, "save", "keep_every", 0),
-            SPECS[shape(job)]["steps"],
-        ]
-        yield any(period and step % period == 0 for period in periods), f"{job} was shown at step {step}"
+        yield is_due(job, step), f"{job} was shown at step {step}"
 
 
 def nothing_confirmed_is_lost(history):
@@ -324,17 +332,18 @@ def enough_copies(history):
             )
             if shown > 0:
                 # A step's shards may go only once two later steps are saved; until then no other step stands in for it.
+                following = next_save(job, shown)
                 overtaken = any(
-                    file[::2] == (job, "manifest") and file[1] >= shown + 2 for file in files.values()
+                    file[::2] == (job, "manifest") and file[1] > following for file in files.values()
                 )
                 found = fewest(job, lambda step: step == shown or overtaken and step > shown, list)
                 # But the next step's records and drop log absorb its own, once that is saved, perhaps before any client has looked.
-                if history.steps[job].get(shown + 1, {}).get("saved_at", math.inf) < at:
+                if history.steps[job].get(following, {}).get("saved_at", math.inf) < at:
                     found = max(
                         found,
                         min(
                             fewest(job, lambda step: step == shown, shards),
-                            fewest(job, lambda step: step == shown + 1, list),
+                            fewest(job, lambda step: step == following, list),
                         ),
                     )
                 yield found >= due, f"{job} step {shown} had {found} of {due} copies at {at:.1f}"
