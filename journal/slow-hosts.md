@@ -89,3 +89,19 @@ one idle host after another. So the symptom counts only once the job has fallen 
 The audit hung one disk's reads while a job recovered from another fault, and the job saved nothing for 32.5 s. Holders of a file were asked one after another, so the
 leader waited out the disk's timeout for the manifest, although a second copy could be read. A shorter timeout would give up a slow host that has the only copy.
 Reads are now [hedged](../crates/checkpoint/src/files/hedging.rs). In the audit's small reproducer the job goes on after 8.9 and 10.5 s, where it took 25.7 and 10.7 s.
+
+## Three seeds with `save.every = 4`
+
+Each missed the simulator's limit of two saved steps within 30 s of a fault. None gave a wrong answer.
+
+**Seed 4077** (`--slow-parts --gradient-log`) delayed a link before the job had been timed. Its first usual step, 8.7 s, was thus one that the link had slowed, and regrouping
+is taken to cost at least a usual step. So the slower the host, the longer it stayed: here 24 s. A severe symptom is now also weighed against the step from before it began, or against
+the restart alone if there was none, and the host goes after 13 s. Mild symptoms keep the higher threshold, since healthy hosts have them too.
+
+**Seed 4036** (the same flags) slowed a processor twentyfold. The host reported that it had not run for 18, 22, 30 and 47% of the time, just short of severe, and was then lost.
+It came back with nothing known against it, and the job took it in and waited another 14 s. A host that is lost while its process has kept stopping for three looks now stays out until it passes its tests.
+The price is that a host which is killed in that state also waits for those tests. A mild symptom still does not explain a failed link, which is probed as before.
+
+**Seed 1,003,145 still fails.** Finding its dead link and restarting take 10 s, and the job then advances without a break. But on 7 hosts in place of 8, each host takes part in several of the
+8 microbatches instead of one. The simulator charges up to 450 ms for each phase of each microbatch, whatever its tokens, so a step takes about 4 s instead of 1.4 s. Step 5 is saved 18 s after the fault, and
+step 8 is being written when the limit ends. A slightly shorter timeout for the link would pass this seed and cure nothing, so we changed neither the system nor the test.

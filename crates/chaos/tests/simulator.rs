@@ -94,7 +94,9 @@ fn slow_parts_change_no_step_whatever_else_fails() {
 #[test]
 fn the_regressions_with_a_gradient_log_pass() {
     assert_all_pass([3492, 1_000_156], |seed| Scenario::of(seed).with_gradient_log(seed));
-    assert_all_pass([39, 128, 290, 677], |seed| Scenario::with_slow_parts(seed).with_gradient_log(seed));
+    assert_all_pass([39, 128, 290, 677, 4036, 4077], |seed| {
+        Scenario::with_slow_parts(seed).with_gradient_log(seed)
+    });
 }
 
 /// A host that has just returned may have none of the logs, and must still be able to speak for a dead one.

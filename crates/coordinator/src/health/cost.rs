@@ -30,6 +30,8 @@ pub(super) struct Suspect {
     looks_missed: u32,
     /// The looks in a row at which its process kept stopping, or its only symptom was a severely slow link.
     choked_looks: u32,
+    /// The looks in a row at which its process kept stopping, however mildly.
+    stopping_looks: u32,
     watched_s: f64,
     commits: u32,
     /// The job's usual step when the symptom appeared.
@@ -61,6 +63,19 @@ impl Suspect {
     /// The seconds that a step has taken since it was first suspected. After only a few, it is the least that they can be.
     pub fn step_s(&self) -> f64 {
         self.watched_s / f64::from(self.commits + u32::from(self.commits < STEPS_AVERAGED_MIN))
+    }
+
+    /// Whether its severe symptoms have cost more than `restart_s`, and than a step from before they began. A job that had
+    /// not been timed by then has only steps that the suspect slowed, and the sicker it is the longer those would keep it.
+    pub fn has_cost_severely(&self, restart_s: f64) -> bool {
+        SEVERE_LOSS_SHARE * self.severe_s > restart_s.max(self.earlier.map_or(0.0, |time| time.step_s))
+    }
+
+    /// Notes that it was lost. If its process kept stopping until then, the stop that it could not report was a severe one.
+    pub fn note_loss(&mut self) {
+        if self.looks_missed == 0 {
+            self.choked_looks = self.choked_looks.max(self.stopping_looks);
+        }
     }
 
     fn has_recovered(&self) -> bool {
@@ -105,6 +120,7 @@ pub(super) fn charge<Host: Ord>(
             symptoms: Vec::new(),
             looks_missed: 0,
             choked_looks: 0,
+            stopping_looks: 0,
             watched_s: 0.0,
             commits: 0,
             earlier: look.usual,
@@ -118,6 +134,9 @@ pub(super) fn charge<Host: Ord>(
             || symptoms.iter().any(|symptom| symptom.part == Part::Process && symptom.is_severe);
         let earlier_looks = if suspect.looks_missed <= 1 { suspect.choked_looks } else { 0 };
         suspect.choked_looks = if is_choked { earlier_looks + 1 } else { 0 };
+        let is_stopping = symptoms.iter().any(|symptom| symptom.part == Part::Process);
+        let earlier_looks = if suspect.looks_missed <= 1 { suspect.stopping_looks } else { 0 };
+        suspect.stopping_looks = if is_stopping { earlier_looks + 1 } else { 0 };
         (suspect.symptoms, suspect.looks_missed) = (symptoms, 0);
         let measured_s = suspect.behind_s - suspect.allowed_s(look).unwrap_or(0.0);
         suspect.cost_s = measured_s.max(SEVERE_LOSS_SHARE * suspect.severe_s);

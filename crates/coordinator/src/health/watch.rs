@@ -83,6 +83,10 @@ impl JobHealth {
         }
     }
 
+    pub fn note_loss(&mut self, host: &HostId) {
+        self.suspects.get_mut(host).into_iter().for_each(Suspect::note_loss);
+    }
+
     pub fn note_commit(&mut self, now: Instant, records: &[Arc<StepRecord>]) {
         let computed_s = records.iter().map(|record| record.seconds.total()).sum();
         self.pace.note_commit(now, computed_s, self.members.len());
@@ -144,7 +148,7 @@ fn look_at(state: &mut State, job: &JobId, now: Instant) {
     live.health.waited_s += VITALS_EVERY.as_secs_f64();
     if !live.health.work.is_empty() {
         let cost_s = charge_suspects(state, job, now, VITALS_EVERY.as_secs_f64());
-        if !end_if_stuck(state, job) && cost_s > regroup_s(&state.jobs[job]) {
+        if !end_if_stuck(state, job) && is_worth_regrouping(&state.jobs[job], cost_s) {
             cost::acquit_bystanders(&mut state.job(job).live.health.suspects);
             leave_out_suspects(state, job, now);
         }
@@ -229,13 +233,22 @@ fn state_bytes_per_host(job: &Job, hosts: usize) -> u64 {
     STATE_BYTES_PER_PARAMETER * (model.dense_parameters() + model.expert_parameters()) / hosts.max(1) as u64
 }
 
-fn regroup_s(JobEntry { record, live }: &JobEntry) -> f64 {
-    if live.health.suspects.is_empty() {
-        return f64::INFINITY;
-    }
+fn restart_s(JobEntry { record, live }: &JobEntry) -> f64 {
     let state_bytes = state_bytes_per_host(&record.submission.job, live.health.members.len());
-    let step_s = live.health.usual_step().map_or(0.0, |(step_s, _)| step_s);
-    (REGROUP_MIN_S + state_bytes as f64 / STATE_BYTES_PER_S).max(step_s)
+    REGROUP_MIN_S + state_bytes as f64 / STATE_BYTES_PER_S
+}
+
+fn regroup_s(entry: &JobEntry) -> f64 {
+    restart_s(entry).max(entry.live.health.usual_step().map_or(0.0, |(step_s, _)| step_s))
+}
+
+fn is_worth_regrouping(entry: &JobEntry, cost_s: f64) -> bool {
+    let suspects = &entry.live.health.suspects;
+    if suspects.is_empty() {
+        return false;
+    }
+    let restart_s = restart_s(entry);
+    cost_s > regroup_s(entry) || suspects.values().any(|suspect| suspect.has_cost_severely(restart_s))
 }
 
 /// Opens a case for each machine that has suspects, unless the job needs them. Says whether there was any.

@@ -115,6 +115,7 @@ impl State {
     }
 
     fn count_losses(&mut self, job: &JobId, lost: &[HostId]) -> String {
+        lost.iter().for_each(|id| self.job(job).live.health.note_loss(id));
         health::leave_out_if_slow(self, job, &Vec::from_iter(lost));
         for id in lost {
             self.hosts.entry(id.clone()).and_modify(|host| {

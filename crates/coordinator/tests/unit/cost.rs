@@ -122,3 +122,35 @@ fn a_disk_that_is_mildly_slow_is_no_bystander() {
     acquit_bystanders(&mut suspects);
     assert_eq!(Vec::from_iter(suspects.into_keys()), ["disk", "link"]);
 }
+
+#[test]
+fn a_severe_suspect_is_not_kept_for_the_steps_that_it_has_slowed() {
+    let goes_at = |earlier_s: Option<f64>, is_severe| {
+        let mut suspects = BTreeMap::new();
+        (1..100).find(|&second| {
+            let symptoms = vec![Symptom { part: Part::Link, is_severe, why: String::new() }];
+            let usual_s = if second < 8 { earlier_s } else { Some(30.0) };
+            charge(&mut suspects, [("host", symptoms)].into_iter(), &look(0, usual_s));
+            suspects["host"].has_cost_severely(4.0)
+        })
+    };
+    assert_eq!(
+        [goes_at(None, true), goes_at(Some(9.0), true), goes_at(None, false)],
+        [Some(11), Some(23), None]
+    );
+}
+
+#[test]
+fn a_host_that_is_lost_while_its_process_keeps_stopping_stays_out() {
+    let stays_out = |part, looks| {
+        let mut suspects = BTreeMap::new();
+        for _ in 0..looks {
+            let symptoms = vec![Symptom { part, is_severe: false, why: String::new() }];
+            charge(&mut suspects, [("host", symptoms)].into_iter(), &look(0, None));
+        }
+        suspects.values_mut().for_each(Suspect::note_loss);
+        explain_silence(&mut suspects, &[&"host"])
+    };
+    assert!(stays_out(Part::Process, CHOKED_LOOKS_MIN));
+    assert!(!stays_out(Part::Process, CHOKED_LOOKS_MIN - 1) && !stays_out(Part::Disk, CHOKED_LOOKS_MIN));
+}
