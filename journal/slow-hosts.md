@@ -97,6 +97,7 @@ Each missed the simulator's limit of two saved steps within 30 s of a fault. Non
 **Seed 4077** (`--slow-parts --gradient-log`) delayed a link before the job had been timed. Its first usual step, 8.7 s, was thus one that the link had slowed, and regrouping
 is taken to cost at least a usual step. So the slower the host, the longer it stayed: here 24 s. A severe symptom is now also weighed against the step from before it began, or against
 the restart alone if there was none, and the host goes after 13 s. Mild symptoms keep the higher threshold, since healthy hosts have them too.
+Seeds 167 (a slow disk, with every step saved) and 3740 (a slow processor) of `--slow-parts` had the same cause.
 
 **Seed 4036** (the same flags) slowed a processor twentyfold. The host reported that it had not run for 18, 22, 30 and 47% of the time, just short of severe, and was then lost.
 It came back with nothing known against it, and the job took it in and waited another 14 s. A host that is lost while its process has kept stopping for three looks now stays out until it passes its tests.

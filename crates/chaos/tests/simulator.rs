@@ -89,6 +89,7 @@ fn faulty_memory_and_arithmetic_change_no_step_whatever_else_fails() {
 #[test]
 fn slow_parts_change_no_step_whatever_else_fails() {
     assert_all_pass(0..40u64, Scenario::with_slow_parts);
+    assert_all_pass([167, 3740], Scenario::with_slow_parts);
 }
 
 #[test]
