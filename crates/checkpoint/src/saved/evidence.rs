@@ -27,20 +27,30 @@ pub fn adoptable<'a>(
     generation: u64,
 ) -> Vec<&'a FileId> {
     let proven = proven_step(files.clone());
-    let redone = |manifest: &FileId| {
-        of_steps(files.clone())
-            .any(|file| file.generation > manifest.generation && file.previous_saved_step() < manifest.step)
-    };
     let mut manifests: Vec<&FileId> = files
         .clone()
         .filter(|file| file.kind == Kind::Manifest && file.step > saved_step)
         .filter(|manifest| {
             let follows = manifest.previous_saved_step() == proven && manifest.generation >= generation;
-            (manifest.step == proven || follows) && !redone(manifest)
+            (manifest.step == proven || follows) && !was_given_up(manifest, files.clone())
         })
         .collect();
     manifests.sort_by(|left, right| right.cmp(left));
     manifests
+}
+
+/// Whether a later generation has computed the step of `manifest` again.
+///
+/// A higher number alone does not show that, since the numbers may begin lower again when the store is lost. No generation
+/// starts before a committed step, so a file is in truth older if a lower generation has proved a later commit than it does.
+fn was_given_up<'a>(manifest: &FileId, files: impl Iterator<Item = &'a FileId> + Clone) -> bool {
+    let since = || of_steps(files.clone()).filter(|file| file.generation >= manifest.generation);
+    let went_on = since().filter(|file| file.previous_saved_step() >= manifest.step);
+    let last = went_on.map(|file| file.generation).min().unwrap_or(u64::MAX);
+    since().any(|file| {
+        (manifest.generation + 1..=last).contains(&file.generation)
+            && (manifest.previous_saved_step()..manifest.step).contains(&file.previous_saved_step())
+    })
 }
 
 #[cfg(test)]
@@ -86,6 +96,16 @@ mod tests {
         files.push(file(Kind::Shard, 10, 100, 3));
         assert_eq!(proven_step(files.iter()), 10);
         assert_eq!(adopted(&files, 0, 0), [(10, 2)]);
+    }
+
+    #[test]
+    fn a_leftover_from_before_the_numbers_began_again_gives_up_nothing() {
+        let leftover = (Kind::Shard, 10, 15);
+        assert_eq!(adopted(&files(&[leftover, (Kind::Manifest, 11, 13)]), 0, 0), [(11, 13)]);
+        let proved = [leftover, (Kind::Manifest, 10, 12), (Kind::Shard, 11, 13)];
+        assert_eq!(adopted(&files(&proved), 0, 0), [(10, 12)]);
+        let redone = [(Kind::Shard, 10, 13), (Kind::Manifest, 10, 12), (Kind::Shard, 11, 13)];
+        assert_eq!(adopted(&files(&redone), 0, 0), []);
     }
 
     #[test]
