@@ -129,3 +129,12 @@ absent one, and the register remembers that, since the next edition makes the di
 **Seed 3,492, with a gradient log,** lost records. A leader was frozen, the next committed step 9 and removed the records that it replaced, and the store went back to the first one's
 lease. That leader answered nobody until its lapse was cleared, but it did form a generation. A full disk kept it from adopting step 9, so it removed that step's files as unsaved. It now forms no
 generation and removes nothing until the hosts have cleared the lapse.
+
+**Seed 1,002,162** showed step 3 after step 5, and lost records. It began as seed 3,492 did, but the woken leader was asked to pause the job. It confirmed nothing, yet its swap succeeded, and raised the generation
+of a record at step 3. The next leader therefore took step 5 for the abandoned work of an earlier generation. A leader now changes no job's record until the hosts have cleared its lapse. A leader that freezes between
+that check and its swap could still do this, if the store goes back to that very moment. Adopting any step that the register lists, whatever the record's generation, would cover that, and is not built.
+
+**Seed 1,006,060** stalled for good with every file present. The store was lost while the only host with a finished file of generation 15 was away, so the numbers began again at 12. That host returned with its shard of step 10,
+and the store was lost again. The shard's higher number made it seem that step 12, of generation 13, had been given up. No generation starts before a committed step, so a file now gives up nothing if a lower generation has proved
+a later commit than it does. One case remains, which no seed has shown: the leftover is of the newest saved step itself, and no file of the next exists yet. That step would be computed again. Keeping the generation's number
+in the register would narrow this, and is not built.

@@ -62,6 +62,8 @@ pub(crate) async fn update(
     change: impl FnOnce(Option<&JobRecord>) -> Option<JobRecord>,
 ) -> Result<bool, Deposed> {
     let mut stored = term.store.lock(&key(id)).await;
+    // The store may have gone back to this term's lease. A swap would then succeed, and fence steps that another term has shown.
+    term.over.run_until_cancelled(term.await_clearance()).await;
     if term.over.is_cancelled() {
         return Err(Deposed);
     }
