@@ -138,3 +138,8 @@ that check and its swap could still do this, if the store goes back to that very
 and the store was lost again. The shard's higher number made it seem that step 12, of generation 13, had been given up. No generation starts before a committed step, so a file now gives up nothing if a lower generation has proved
 a later commit than it does. One case remains, which no seed has shown: the leftover is of the newest saved step itself, and no file of the next exists yet. That step would be computed again. Keeping the generation's number
 in the register would narrow this, and is not built.
+
+**Seed 1,000,958** lost a step's drop log. A pause stopped a job at step 17, with step 18 durable but not committed. The store went back while both hosts with the pause were away, so the leader adopted
+step 18. It showed that to nobody, since it knew that it was behind, but it removed the segment that step 18 had merged. Then the store was lost, the record was rebuilt from the pause at step 17, and step 18 was
+removed as unsaved. The repairer now removes nothing of a job whose saved step no later file proves, while its record is not known to be current or is past its stop marker. One case remains, found by reading and
+in no seed: if the pause turns up after the adoption, the job is shown as paused at step 18, and a second loss of the store takes it back to step 17, which is whole, with a status that says so.

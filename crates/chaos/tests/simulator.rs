@@ -11,7 +11,7 @@ use trimtab_checkpoint::sabotage::{Bug, plant};
 
 const SEEDS: u64 = 100;
 /// Seeds that once failed, or that fail when a fix is taken out. `journal/fault-testing.md` tells their stories.
-const REGRESSIONS: [u64; 5] = [116, 2137, 19_722, 1_002_162, 1_006_060];
+const REGRESSIONS: [u64; 6] = [116, 2137, 19_722, 1_000_958, 1_002_162, 1_006_060];
 /// Likewise, from before `LeaderLinkCutOneWay`.
 const SECOND_REGRESSIONS: [u64; 6] = [1479, 1975, 4097, 7172, 1_000_069, 1_000_814];
 /// Likewise, from when there were fewer faults and variants.

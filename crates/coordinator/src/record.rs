@@ -149,6 +149,11 @@ impl JobRecord {
         self.saved_step() >= self.submission.job.spec.steps
     }
 
+    /// Whether it has adopted a step that was not committed when the job was stopped.
+    pub fn is_past_its_stop_marker(&self) -> bool {
+        self.submission.stop_marker.as_ref().is_some_and(|marker| marker.saved != self.saved)
+    }
+
     pub fn wants_hosts(&self) -> bool {
         self.submission.desired_state == DesiredState::Run && !self.is_done()
     }

@@ -95,11 +95,11 @@ impl<'a> JobRepair<'a> {
     }
 
     pub fn garbage<'b>(&'b self, inventory: &'b Inventory) -> impl Iterator<Item = &'b FileId> {
-        let (is_read, submission_is_safe) =
-            (self.files.snapshot.in_use, self.holders[0].len() >= self.files.copies());
+        let keeps_all = self.files.snapshot.in_use || self.files.snapshot.may_be_given_up;
+        let submission_is_safe = self.holders[0].len() >= self.files.copies();
         inventory
             .files(&self.files.id)
-            .filter(move |file| !is_read && self.needs.is_garbage(file, submission_is_safe))
+            .filter(move |file| !keeps_all && self.needs.is_garbage(file, submission_is_safe))
     }
 
     /// The files of which no holder may leave the pool.

@@ -1,7 +1,8 @@
 //! Re-replicates and garbage collects the files of every job, whether it is running, waiting or finished.
 //!
 //! Invariants:
-//! - Only files that [`Needs`] calls garbage are removed, which is safe however stale this leader's view is.
+//! - Only files that [`Needs`] calls garbage are removed, which is safe however stale this leader's view is,
+//!   provided that the saved step stays saved. While it [may be given up](may_be_given_up), nothing of the job is removed.
 //! - Only `spread` removes a copy of a file that is needed.
 //! - A pass counts the copies before it makes any, and stops making them after a while, so it soon sees a new loss.
 //! - A host is drained only once each of its files has enough copies elsewhere, or belongs to no saved step.
@@ -61,6 +62,7 @@ struct Snapshot {
     is_short_lived: bool,
     /// Whether somebody is reading an older step.
     in_use: bool,
+    may_be_given_up: bool,
     pin: Option<Pin>,
 }
 
@@ -90,6 +92,16 @@ fn is_about_to_save(JobEntry { record, live }: &JobEntry, age: Duration) -> bool
         }
         false => !live.involved.is_empty() && age < STATE_IS_STALE_AFTER,
     }
+}
+
+/// Whether a record that is rebuilt after a loss of the store could stop short of the saved step.
+///
+/// A leader may adopt a step that a pause had cut off, if the hosts with that submission are away. A rebuilt record starts at
+/// the pause's stop marker instead, and needs the segments that the adopted step has merged into its own.
+fn may_be_given_up(JobEntry { record, live }: &JobEntry) -> bool {
+    record.submission.desired_state != DesiredState::Delete
+        && live.proven_step < record.saved_step()
+        && (!live.is_current || record.is_past_its_stop_marker())
 }
 
 pub(crate) struct Repairer {
@@ -251,6 +263,7 @@ impl Repairer {
                 record: entry.record.clone(),
                 is_short_lived: is_about_to_save(entry, now - seen.1),
                 in_use,
+                may_be_given_up: may_be_given_up(entry),
                 pin: Some(entry.pin()),
             };
             snapshots.push((id.clone(), snapshot));
@@ -286,5 +299,27 @@ impl Repairer {
         }
         self.manifests.extend(manifests.iter().filter_map(|(id, read)| Some((id.clone(), read.clone()?))));
         manifests
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::tests::record_at;
+
+    #[test]
+    fn a_step_that_a_pause_may_have_cut_off_replaces_nothing() {
+        let judge = |record: &JobRecord, proven_step, is_current| {
+            let mut entry = JobEntry::new(record.clone());
+            (entry.live.proven_step, entry.live.is_current) = (proven_step, is_current);
+            may_be_given_up(&entry)
+        };
+        let (adopted, paused) = (record_at(18), record_at(17).with_desired_state(DesiredState::Pause));
+        assert!(judge(&adopted, 17, false), "the pause may be on an absent host");
+        assert!(judge(&adopted.clone().with_submission(paused.submission.clone()), 17, true));
+        assert!(!judge(&adopted, 18, false), "a later file proves the commit");
+        assert!(!judge(&adopted, 17, true));
+        assert!(!judge(&paused, 16, true));
+        assert!(!judge(&adopted.with_desired_state(DesiredState::Delete), 17, false));
     }
 }
