@@ -153,6 +153,11 @@ impl JobProcess {
         self.ends.orders.try_send(message).is_ok()
     }
 
+    /// Kills it without the moment in which it could exit, which a frozen process would only wait out.
+    pub fn kill_now(&self) {
+        self.life.abort();
+    }
+
     /// Its next message. Cancel safe, and not to be called again after an error.
     pub async fn receive(&mut self) -> Result<FromJob, Death> {
         match self.ends.messages.recv().await {

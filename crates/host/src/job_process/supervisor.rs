@@ -168,6 +168,7 @@ impl Supervisor {
         resident.patience_ticks -= 1;
         if resident.patience_ticks == 0 {
             tracing::warn!(job = %resident.job.0, "killing the job's process, which sends no heartbeats");
+            resident.process.kill_now();
             return self.kill(Fault::Stuck("the job's process is frozen, or gets no processor time".into()));
         }
         match &mut resident.state {
