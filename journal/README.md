@@ -31,6 +31,7 @@ when the code moves on, so their figures belong to the commits that they name, a
 | [following-speed](following-speed.md) | Tokens and expert work follow each host's measured speed. |
 | [hiding-the-exchange](hiding-the-exchange.md) | Tasks that other hosts wait for preempt the long dense stages. |
 | [idle-time](idle-time.md) | Where cores still idle on separate machines, and which remedies were kept. |
+| [a-thousand-hosts](a-thousand-hosts.md) | What 1,000 hosts and 100,000 seeds showed, and what to try next. |
 | [planning-for-memory](planning-for-memory.md) | Plan for 95% of the memory limit, and fall back to the leanest plan. |
 | [exchange](exchange.md) | How hosts connect, add up and notice a dead link. **Partly gone:** the routes of the all-to-all. |
 | [the-step](the-step.md) | **Gone.** The first step, a fixed sequence of collectives over the whole batch. |

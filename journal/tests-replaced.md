@@ -274,10 +274,11 @@ The first was weaker, because the promise had been withdrawn where the system sh
 - The audit's `sixth` made an old disk with a copy that it did not sync, and a later power cut emptied 210 of those files. With another disk taken away, two rebuilds of 312 then failed. It now syncs the copy, as `fourth` does.
   No file that trimtab had written was lost. But a host did trust a folder that somebody had restored without syncing it. [That has since been fixed](restored-folders.md).
 
-Somebody who wrote none of these three changes has checked them.
+Somebody who did not write it has checked each of these changes.
 
 | Change | Verdict |
 |---|---|
 | `64e77c9`, the capacity factor of 1.0 above | As strict as before. |
 | `8bf0096` has `hang_follows_a_job` allow no try at all, for 55 s. | Stricter than both earlier versions. |
 | The refactor of the simulator's `slow.rs` | It changes nothing. The old case keeps its six hosts and its wait of 0. |
+| `b61886d`, the audit's `enough_copies` | Unchanged where every step is saved. Otherwise an uncommitted save no longer stands in for the shown step, which is stricter, and the allowance for merged history now names the next saved step. |
