@@ -48,6 +48,8 @@ pub(crate) struct Inventory {
     /// The hosts that are connected but did not answer.
     pub unanswered: Vec<HostId>,
     pub jobs: BTreeMap<JobId, BTreeMap<FileId, Holders>>,
+    /// The files of [`Kind::Commit`], which are part of no step.
+    pub commits: BTreeMap<JobId, BTreeMap<FileId, Holders>>,
     /// How many hosts may hold files, present or not.
     pub pool_size: usize,
     /// What [`Inventory::write`] has added to each host since, or is adding.
@@ -58,8 +60,8 @@ pub(crate) struct Inventory {
 impl Inventory {
     /// An inventory of `hosts`, sorted by id, that lists no files yet.
     pub fn of_hosts(hosts: Vec<HostInventory>, client: FileClient) -> Self {
-        let (unanswered, jobs, added_bytes) = Default::default();
-        Self { hosts, unanswered, jobs, pool_size: usize::MAX, added_bytes, client }
+        let (unanswered, jobs, commits, added_bytes) = Default::default();
+        Self { hosts, unanswered, jobs, commits, pool_size: usize::MAX, added_bytes, client }
     }
 
     /// Asks the hosts for the files of one job, or of all. Unless it `is_patient`, hosts in backoff get less time.
@@ -80,8 +82,9 @@ impl Inventory {
             host.free_bytes = listing.free_bytes;
             host.listed_bytes = listing.stored_bytes;
             for held in listing.files {
-                let holders =
-                    inventory.jobs.entry(held.id.job.clone()).or_default().entry(held.id).or_default();
+                let jobs =
+                    if held.id.kind == Kind::Commit { &mut inventory.commits } else { &mut inventory.jobs };
+                let holders = jobs.entry(held.id.job.clone()).or_default().entry(held.id).or_default();
                 if held.damaged { &mut holders.damaged } else { &mut holders.intact }
                     .push(inventory.hosts.len());
             }
@@ -121,17 +124,25 @@ impl Inventory {
         self.jobs.get(job).into_iter().flat_map(BTreeMap::keys)
     }
 
-    /// The submission files of `job` that are newer than `version`, newest first.
+    /// The commit files of `job`, oldest first.
+    pub fn commits(&self, job: &JobId) -> impl DoubleEndedIterator<Item = &FileId> + use<'_> {
+        self.commits.get(job).into_iter().flat_map(BTreeMap::keys)
+    }
+
+    /// The submission files of `job` that are newer than that `version`, newest first.
     pub fn submissions_after(
         &self,
         job: &JobId,
-        version: Option<u64>,
+        version: Option<(u64, u64)>,
     ) -> impl Iterator<Item = &FileId> + use<'_> {
-        self.files(job).rev().filter(move |file| file.kind == Kind::Submission && Some(file.step) > version)
+        self.files(job)
+            .rev()
+            .filter(move |file| file.kind == Kind::Submission && Some((file.step, file.generation)) > version)
     }
 
     pub fn holders(&self, file: &FileId) -> Holders {
-        self.jobs.get(&file.job).and_then(|files| files.get(file)).cloned().unwrap_or_default()
+        let jobs = if file.kind == Kind::Commit { &self.commits } else { &self.jobs };
+        jobs.get(&file.job).and_then(|files| files.get(file)).cloned().unwrap_or_default()
     }
 
     /// The hosts from which `file` can be read, most reliable first.

@@ -48,6 +48,9 @@ pub struct Submission {
     pub desired_state: DesiredState,
     /// Counts its changes.
     pub version: u64,
+    /// The newest revision of the register when it was changed. A version may be used again if it was never confirmed.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub revision: u64,
     /// Where it stood when it was stopped; `None` while it should run.
     #[serde(default)]
     #[serde(rename = "halt")]
@@ -69,6 +72,10 @@ pub struct StopMarker {
     saved: Option<Saved>,
 }
 
+fn is_zero(number: &u64) -> bool {
+    *number == 0
+}
+
 impl Submission {
     /// The first version of a submission, for a job that should run.
     pub fn new(user: &str, job: Arc<Job>, submitted_at: f64) -> Self {
@@ -78,14 +85,20 @@ impl Submission {
             submitted_at,
             desired_state: DesiredState::Run,
             version: 1,
+            revision: 0,
             stop_marker: None,
             initial_step: None,
             reference: None,
         }
     }
 
+    /// Orders its copies by age.
+    pub(crate) fn age(&self) -> (u64, u64) {
+        (self.version, self.revision)
+    }
+
     pub(crate) fn to_file(&self, id: &JobId) -> File {
-        File::new(id.clone(), self.version, 0, Kind::Submission, encode(self).into())
+        File::new(id.clone(), self.version, self.revision, Kind::Submission, encode(self).into())
     }
 }
 
@@ -137,12 +150,18 @@ impl JobRecord {
         self.saved.as_ref().map_or(0, |saved| saved.manifest.step)
     }
 
+    /// The saved step, and the generation that saved it.
+    pub fn saved_position(&self) -> (u64, u64) {
+        self.saved.as_ref().map_or((0, 0), |saved| (saved.manifest.step, saved.manifest.generation))
+    }
+
     /// Panics unless this record may replace `old`. The panic comes before any write, so the store keeps `old`.
     pub fn assert_follows(&self, old: &Self) {
         assert!(self.generation >= old.generation, "the generation went down");
         assert!(self.saved_step() >= old.saved_step(), "the saved step went down");
         assert!(self.submission.version >= old.submission.version, "the submission's version went down");
-        assert!(self.saved_step() > old.saved_step() || self.saved == old.saved, "a saved step changed");
+        let is_later = self.saved_position() > old.saved_position();
+        assert!(is_later || self.saved == old.saved, "a saved step changed");
     }
 
     pub fn is_done(&self) -> bool {

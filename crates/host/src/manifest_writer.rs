@@ -43,6 +43,8 @@ pub struct ManifestWriter {
     unsaved: Vec<(StepRecord, Bytes)>,
     /// Of the chunks after the last of those steps, by number.
     chunk_hashes: Vec<Hash>,
+    /// The records that clients have seen of steps which are computed again.
+    shown: Vec<(StepRecord, Bytes)>,
 }
 
 impl ManifestWriter {
@@ -54,6 +56,8 @@ impl ManifestWriter {
             let joined = Contribution { after_step: writer.manifest.step, times_quarantined };
             writer.manifest.contributors.entry(member.id.clone()).or_insert(joined);
         }
+        let parse = |json: &Bytes| Some((serde_json::from_slice(json).ok()?, json.clone()));
+        writer.shown = assignment.shown_records.iter().filter_map(parse).collect();
         writer
     }
 
@@ -77,6 +81,7 @@ impl ManifestWriter {
             manifest_id: head.map(|head| head.id.clone()),
             unsaved: Vec::new(),
             chunk_hashes: Vec::new(),
+            shown: Vec::new(),
         }
     }
 
@@ -97,6 +102,9 @@ impl ManifestWriter {
         }
         self.chunk_hashes = chunk_hashes.iter().map(|(_, hash)| *hash).collect();
         record.digest = state_digest(step, chunk_hashes).to_string();
+        if self.shown.iter().any(|(shown, _)| shown.step == step && shown.digest != record.digest) {
+            return Err(Fault::Refused(format!("step {step} was shown with another digest")));
+        }
         self.unsaved.push((record, drops.encode()));
         Ok(())
     }
@@ -121,7 +129,10 @@ impl ManifestWriter {
         let (mut records_json, mut drop_entries) = (Vec::new(), Vec::new());
         for (record, drops) in self.unsaved.drain(..) {
             let record = StepRecord { saved_at, save_delay_seconds: saved_at - record.saved_at, ..record };
-            let record_json = Bytes::from(serde_json::to_vec(&record).expect("plain data always encodes"));
+            let record_json = match self.shown.iter().find(|(shown, _)| shown.step == record.step) {
+                Some((_, json)) => json.clone(),
+                None => Bytes::from(serde_json::to_vec(&record).expect("plain data always encodes")),
+            };
             manifest.chain = history::extend_chain(manifest.chain, &record_json, &drops);
             records_json.push(record_json);
             drop_entries.push(drops);

@@ -86,7 +86,10 @@ pub(super) fn has_ample_room(bytes: u64, stored_bytes: u64, free_bytes: u64) -> 
 
 /// What the files of all jobs take. What forks share counts once.
 pub(super) fn stored_bytes(entries: &[DiskEntry]) -> u64 {
-    let contents = entries.iter().map(|it| (FileId::hash_in_name(&it.name).unwrap_or(&it.name), it.bytes));
+    // A partial file is no link, though a step that is computed again has the same content.
+    let contents = entries.iter().map(|DiskEntry { name, bytes, .. }| {
+        (FileId::hash_in_name(name).filter(|_| FileId::of_partial(name).is_none()).unwrap_or(name), *bytes)
+    });
     BTreeMap::from_iter(contents).into_values().fold(0, u64::saturating_add)
 }
 

@@ -29,6 +29,8 @@ pub enum Kind {
     Register,
     /// The gradients of some chunks since the previous saved step, concatenated.
     Gradients,
+    /// Says that a step was committed, and holds its records.
+    Commit,
 }
 
 impl Kind {
@@ -38,7 +40,7 @@ impl Kind {
     }
 }
 
-const KIND_NAMES: [(Kind, &str); 7] = [
+const KIND_NAMES: [(Kind, &str); 8] = [
     (Kind::Shard, "shard"),
     (Kind::Manifest, "manifest"),
     (Kind::Records, "records"),
@@ -46,6 +48,7 @@ const KIND_NAMES: [(Kind, &str); 7] = [
     (Kind::Submission, "card"),
     (Kind::Register, "register"),
     (Kind::Gradients, "gradients"),
+    (Kind::Commit, "commit"),
 ];
 
 /// The full name of a file. Ids of one job sort by step, then by generation.

@@ -4,10 +4,9 @@
 //! Views are read from memory. Call [`Leader::confirm`] *after* taking a view and before returning it to a
 //! client, so that a deposed leader never returns stale data.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use tokio::{sync::watch, time::timeout};
-use trimtab_checkpoint::files::{File, FileId};
+use tokio::sync::watch;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
 
@@ -20,12 +19,9 @@ use crate::election::store::Deposed;
 use crate::jobs::records;
 use crate::record::{DesiredState, JobRecord, Submission};
 use crate::register::register_id;
+use crate::register::witness::witness_again;
 use crate::term::{Copies, Event, JobEntry, State, Term};
 use crate::{membership, register};
-
-/// How long a client waits for a submission to reach the disks. The repairer makes any copies that are still
-/// missing.
-const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Why a request was not carried out.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -121,6 +117,9 @@ impl Leader {
     /// because they prove only a lower bound and the client may already have seen a later step.
     pub fn status(&self, id: &JobId) -> Result<JobView, LeaderError> {
         let view = self.job(id).or_else(|unknown| {
+            if self.term.state().jobs.get(id).is_some_and(|deleted| deleted.live.is_unwitnessed) {
+                return Err(too_few_disks());
+            }
             self.check_no_job_is_hidden().and(self.check_not_lost(id.as_str())).and(Err(unknown))
         })?;
         self.check_current(&view)?;
@@ -270,6 +269,12 @@ impl Leader {
             let refuse =
                 |state| Err(LeaderError::Conflict(format!("job {id} is {state}; it can only be deleted")));
             match (&record.submission.desired_state, &desired_state) {
+                // The order may have come while the record was behind, and the job has turned out to be done since.
+                (old @ (DesiredState::Pause | DesiredState::Cancel), new)
+                    if old == new && record.is_done() =>
+                {
+                    refuse("done")
+                }
                 (old, new) if old == new => Ok(None),
                 (DesiredState::Delete, _) => Err(no_such_job(id)),
                 (_, DesiredState::Delete) => Ok(Some(record.with_desired_state(desired_state))),
@@ -294,7 +299,9 @@ impl Leader {
         if !self.term.state().hosts.contains_key(id) {
             return Err(no_such_host(id));
         }
-        self.change_membership(Event::Drain(id, draining)).await
+        // Like `forget`, it must work without a quorum, when no revision can be written.
+        let is_safe = self.change_membership(Event::Drain(id, draining)).await?;
+        (is_safe || self.check_quorum().is_err()).then_some(()).ok_or_else(too_few_disks)
     }
 
     /// Forgets a host that is gone for good, so that no new leader waits for it.
@@ -308,14 +315,15 @@ impl Leader {
                 "host {id} is still running; drain it and stop it first"
             )));
         }
-        self.change_membership(Event::Forget(id)).await
+        self.change_membership(Event::Forget(id)).await.map(drop)
     }
 
-    async fn change_membership(&self, change: Event<'_>) -> Result<(), LeaderError> {
+    /// Says whether the change is on the hosts' disks.
+    async fn change_membership(&self, change: Event<'_>) -> Result<bool, LeaderError> {
         self.term.handle(change);
         membership::store(&self.term).await?;
-        register::publish(&self.term).await?;
-        self.confirm().await
+        let is_safe = register::publish_surely(&self.term).await?;
+        self.confirm().await.map(|()| is_safe)
     }
 
     pub(super) fn check_may_change(&self, id: &JobId) -> Result<(), LeaderError> {
@@ -331,44 +339,38 @@ impl Leader {
         decide: impl FnOnce(Option<&JobRecord>) -> Result<Option<JobRecord>, LeaderError>,
     ) -> Result<(), LeaderError> {
         self.check_may_change(id)?;
-        let mut refusal = None;
-        let change =
-            |record: Option<&JobRecord>| decide(record).map_err(|error| refusal = Some(error)).ok()?;
-        records::update(&self.term, id, change).await?;
-        // The submission goes to the disks so that the change survives the loss of the store. That is done
-        // even if the record did not change, because this request may be the retry of one that was
-        // interrupted.
-        let submission = self.term.state().jobs.get(id).map(|entry| entry.record.submission.clone());
-        if let Some(submission) = submission.filter(|_| refusal.is_none()) {
-            let (file, hosts) = (submission.to_file(id), self.term.present_hosts());
-            self.term.announce();
-            let copies = submission.job.spec.save.copies;
-            let _ = timeout(SUBMISSION_TIMEOUT, hosts.replicate(file.id(), Some(&file), copies)).await;
-            if hosts.hosts.len() < copies {
-                let (term, over) = (self.term.clone(), self.term.over.clone());
-                tokio::spawn(over.run_until_cancelled_owned(copy_when_hosts_come(term, file, copies)));
+        // An order that cannot be witnessed is refused before it changes anything, so that it neither hides the job nor
+        // outranks a later order. A deletion goes ahead, since it may be what makes room.
+        let is_writable = register::publish_surely(&self.term).await?;
+        let (mut refusal, revision) = (None, self.term.state().register.number());
+        let change = |record: Option<&JobRecord>| {
+            let mut next = decide(record).map_err(|error| refusal = Some(error)).ok()??;
+            let is_waiting = self.term.state().jobs.get(id).is_some_and(|entry| !entry.live.is_witnessed());
+            if (is_waiting || !is_writable) && next.submission.desired_state != DesiredState::Delete {
+                refusal = Some(too_few_disks());
+                return None;
             }
-            register::publish(&self.term).await?;
+            next.submission.revision = revision;
+            Some(next)
+        };
+        records::update(&self.term, id, change).await?;
+        if refusal.is_none() && self.term.state().jobs.contains_key(id) {
+            self.term.announce();
+            // This request may be the retry of one that was not confirmed.
+            witness_again(&self.term, &self.term.present_hosts(), Some(id)).await?;
             self.term.handle(Event::Reschedule);
             self.term.repair.notify_one();
+        }
+        if self.term.state().jobs.get(id).is_some_and(|entry| !entry.live.is_witnessed()) {
+            return Err(too_few_disks());
         }
         self.confirm().await?;
         refusal.map_or(Ok(()), Err)
     }
 }
 
-/// Completes a submission's copies as soon as there are hosts for them. The repairer would too, but a dying
-/// host can delay its inventory for seconds, just when the only copy is at risk.
-async fn copy_when_hosts_come(term: Arc<Term>, submission: File, copies: usize) {
-    let (mut changes, FileId { job, step: version, .. }) = (term.changes(), submission.id());
-    while term.state().jobs[job].record.submission.version == *version {
-        let hosts = term.present_hosts();
-        let is_done = hosts.hosts.len() >= copies
-            && hosts.replicate(submission.id(), Some(&submission), copies).await.len() >= copies;
-        if is_done || changes.changed().await.is_err() {
-            return;
-        }
-    }
+pub(super) fn too_few_disks() -> LeaderError {
+    LeaderError::Unavailable(view::TOO_FEW_DISKS.into())
 }
 
 pub(crate) fn no_such_host(id: &HostId) -> LeaderError {

@@ -1,13 +1,20 @@
 //! Telling clients which jobs the pool has lost, or would lose if it forgot the hosts that are away.
 
+use trimtab_checkpoint::JobId;
+
 use crate::jobs::restore::name_some;
+use crate::record::JobRecord;
 use crate::term::State;
 
 const NAMED_JOBS_MAX: usize = 8;
 
+fn newest_record<'a>(state: &'a State, id: &JobId) -> Option<&'a JobRecord> {
+    state.register.proposed(id).or_else(|| state.jobs.get(id).map(|entry| &entry.record))
+}
+
 /// What to say if the pool had a job with this id or name, and has lost every trace of it but that.
 pub(super) fn describe_lost_job(state: &State, id_or_name: &str) -> Option<String> {
-    let mut lost = state.register.listed_jobs().lost(|id| state.jobs.get(id).map(|entry| &entry.record));
+    let mut lost = state.register.listed_jobs().lost(|id| newest_record(state, id));
     let (id, job) = lost.find(|(id, job)| {
         !state.jobs.contains_key(id) && (id.as_str() == id_or_name || job.name == id_or_name)
     })?;
@@ -21,8 +28,7 @@ pub(super) fn describe_lost_job(state: &State, id_or_name: &str) -> Option<Strin
 
 /// The end of a message about hosts that are away: what only they can have. Empty if nothing is known to be missing.
 pub(super) fn at_stake(state: &State) -> String {
-    let without_record =
-        state.register.listed_jobs().lost(|id| state.jobs.get(id).map(|entry| &entry.record));
+    let without_record = state.register.listed_jobs().lost(|id| newest_record(state, id));
     let without_record = without_record.map(|(id, job)| (id, job.saved_step));
     let without_files = state
         .jobs

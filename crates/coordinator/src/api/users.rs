@@ -1,7 +1,7 @@
 //! The users of the pool. They are kept in the register, so they survive the loss of the store as jobs do.
 
-use crate::api::leader::{Leader, LeaderError};
-use crate::register::{Account, Change, publish};
+use crate::api::leader::{Leader, LeaderError, too_few_disks};
+use crate::register::{Account, Change, publish_surely};
 use crate::term::Event;
 
 impl Leader {
@@ -39,8 +39,9 @@ impl Leader {
     pub(super) async fn change_register(&self, change: Change<'_>) -> Result<(), LeaderError> {
         self.check_quorum()?;
         self.term.handle(Event::Register(change));
-        publish(&self.term).await?;
+        let is_safe = publish_surely(&self.term).await?;
         self.check_quorum()?;
+        is_safe.then_some(()).ok_or_else(too_few_disks)?;
         self.confirm().await
     }
 }

@@ -16,6 +16,8 @@ use crate::term::{Copies, JobEntry, State};
 
 const NOT_KNOWN_CURRENT: &str = "the hosts that could confirm its saved step are away, and it may have saved more; bring them \
                          back, or forget those that are gone for good";
+pub(super) const TOO_FEW_DISKS: &str = "too few hosts could store the last change, so it is not confirmed; start hosts, make \
+                                        room on their disks, or forget those that are gone for good";
 const NAMED_PEERS_MAX: usize = 4;
 
 /// The state of a job.
@@ -161,9 +163,12 @@ pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Op
             Vec::from_iter(doubt.holders.iter().map(HostId::as_str)).join(" or ")
         )
     });
-    let is_current = live.is_current && live.proven_step <= record.saved_step() && doubt.is_none();
-    let reason =
-        [set_back, doubt, reason].into_iter().flatten().reduce(|first, second| format!("{first}; {second}"));
+    let is_current = live.is_witnessed() && live.proven_step <= record.saved_step() && doubt.is_none();
+    let unwitnessed = live.is_unwitnessed.then(|| TOO_FEW_DISKS.to_owned());
+    let reason = [unwitnessed, set_back, doubt, reason]
+        .into_iter()
+        .flatten()
+        .reduce(|first, second| format!("{first}; {second}"));
     // After a rollback of the store, a step that clients have seen must not appear unsaved again.
     let current = record.saved.as_ref().filter(|saved| saved.manifest.step >= live.proven_step);
     Some(JobView {

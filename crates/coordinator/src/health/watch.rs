@@ -107,6 +107,8 @@ impl JobHealth {
 
     /// Notes that steps took `step_s` with `hosts`, and no less without them.
     pub(super) fn tolerate(&mut self, now: Instant, hosts: &[HostId], step_s: f64) {
+        // If the pool slowed down while they were being watched, steps with them seemed shorter than they are.
+        let step_s = step_s.max(self.pace.latest_s().unwrap_or(0.0));
         for host in hosts {
             let earlier_trials = self.tolerated.get(host).map_or(0, |it| it.earlier_trials + 1);
             let until = now + TOLERATED_FOR * (1 << earlier_trials.min(6));
@@ -115,7 +117,9 @@ impl JobHealth {
     }
 
     fn tolerates(&self, now: Instant, host: &HostId) -> bool {
-        let step_s = self.pace.latest_s().unwrap_or(0.0).max(self.waited_s - VITALS_EVERY.as_secs_f64());
+        // The wait for a generation's first step includes the restart that took the host back.
+        let waited_s = if self.has_committed { self.waited_s - VITALS_EVERY.as_secs_f64() } else { 0.0 };
+        let step_s = self.pace.latest_s().unwrap_or(0.0).max(waited_s);
         self.tolerated
             .get(host)
             .is_some_and(|it| now < it.until && step_s < SLOWER_THAN_TOLERATED * it.step_s)

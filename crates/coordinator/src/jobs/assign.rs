@@ -21,7 +21,7 @@ pub(crate) fn assignments(
     hosts: &[&HostInventory],
     trainers: &[(&HostInfo, Option<&LastRank>)],
 ) -> Vec<Assignment> {
-    let Restored { record, inventory, manifest } = restored;
+    let Restored { record, inventory, manifest, shown_records } = restored;
     let size = trainers.len();
     let job = &record.submission.job;
     let members: Arc<[Peer]> = hosts[..size].iter().map(|host| host.peer.clone()).collect();
@@ -66,6 +66,7 @@ pub(crate) fn assignments(
         sources: std::mem::take(&mut sources[rank]),
         drop_log: drop_log_end(rank),
         head: head.take(),
+        shown_records: if rank == 0 { shown_records.clone() } else { Vec::new() },
         times_quarantined: Vec::new(),
         confirm_step: None,
         reference: record.submission.reference.clone(),

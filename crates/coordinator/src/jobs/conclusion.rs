@@ -116,7 +116,13 @@ impl State {
 
     fn count_losses(&mut self, job: &JobId, lost: &[HostId]) -> String {
         lost.iter().for_each(|id| self.job(job).live.health.note_loss(id));
-        health::leave_out_if_slow(self, job, &Vec::from_iter(lost));
+        // A process that has died closes its connection at once, and that is no reason to give up other hosts.
+        let was_silent = |id: &&HostId| {
+            let heard_at = self.hosts.get(*id).and_then(|host| host.lost_at);
+            heard_at.is_none_or(|at| at.elapsed() >= trimtab_protocol::HostInfo::DEFAULT_HEARTBEAT_TIMEOUT)
+        };
+        let silent = Vec::from_iter(lost.iter().filter(was_silent));
+        health::leave_out_if_slow(self, job, &silent);
         for id in lost {
             self.hosts.entry(id.clone()).and_modify(|host| {
                 host.backoff.lost();

@@ -132,9 +132,9 @@ impl Driver<'_> {
                 Report::SelfTested(test) if generation.is_self_test => tests.push((host, test)),
                 Report::Failed(fault) if generation.is_self_test => faults.push((host, fault)),
                 _ if generation.is_self_test => {}
-                Report::Prepared { manifest, records_json } => match self.parse(records_json).await {
+                Report::Prepared { manifest, records_json } => match self.parse(records_json.clone()).await {
                     Ok(records) => {
-                        if !self.commit(generation, manifest, records).await? {
+                        if !self.commit(generation, manifest, records, records_json).await? {
                             return Ok(Ending::Dismissed);
                         }
                     }
@@ -177,6 +177,7 @@ impl Driver<'_> {
         generation: &Generation,
         manifest: FileId,
         steps: Vec<Arc<StepRecord>>,
+        records_json: Vec<Bytes>,
     ) -> Result<bool, Deposed> {
         let previous_step = manifest.previous_saved_step();
         let record = steps.last().expect("a prepared step has a record").clone();
@@ -195,7 +196,8 @@ impl Driver<'_> {
             }
             Some(next)
         };
-        if !records::update(self.term, self.job, advance).await? {
+        let is_stored = records::update_or_commit(self.term, self.job, Some(records_json), advance).await?;
+        if !is_stored || self.term.state().jobs[self.job].live.is_unwitnessed {
             return Ok(false);
         }
         self.investigation = Investigation::default();

@@ -72,6 +72,9 @@ impl Plan {
     pub async fn make(term: &Arc<Term>, job: &JobId) -> Result<Result<Self, Ending>, Deposed> {
         let Some(restored) = restore(term, job).await? else { return Ok(Err(Ending::Dismissed)) };
         let Restored { record, inventory, .. } = &restored;
+        if !term.state().jobs[job].live.is_witnessed() {
+            return Ok(Err(Ending::Dismissed));
+        }
         let copies = record.submission.job.spec.save.copies;
         // The submission goes to the disks before any step does, so that a lost store can be rebuilt from
         // them.
@@ -91,7 +94,9 @@ impl Plan {
             register::publish(term).await?;
         }
         // The number exceeds every generation on the disks too, in case the store has lost some.
-        let number = inventory.files(job).map(|file| file.generation).fold(record.generation, u64::max) + 1;
+        let listed = term.state().register.generation(job).max(record.generation);
+        let of_steps = inventory.files(job).filter(|file| file.kind != Kind::Submission);
+        let number = of_steps.map(|file| file.generation).fold(listed, u64::max) + 1;
         let fence = |now: Option<&JobRecord>| {
             let mut next = now.filter(|now| *now == record && now.wants_hosts())?.clone();
             next.generation = number;
@@ -101,7 +106,9 @@ impl Plan {
             return Ok(Err(Ending::Dismissed));
         }
         // The unsaved files of fenced generations can never be committed, and may be what fills a disk.
-        let unsaved = |file: &&FileId| file.kind != Kind::Submission && file.step > record.saved_step();
+        // A step that was committed keeps its files, even while it is computed again.
+        let floor = term.state().register.floor_above(job, record).map_or(record.saved_step(), |it| it.step);
+        let unsaved = |file: &&FileId| file.kind != Kind::Submission && file.step > floor;
         // A holder that has returned keeps its manifest, because the lack of one would end the doubt.
         let may_go = |host: usize, file: &FileId| {
             let host = &inventory.hosts[host].peer.id;

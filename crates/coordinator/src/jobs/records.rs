@@ -1,9 +1,11 @@
 //! Reading and writing job records.
 //!
-//! Invariant: `State::jobs` mirrors the store. A record changes in memory only after its swap has succeeded.
+//! Invariant: `State::jobs` mirrors the store. A record changes in memory only after its swap has succeeded, and
+//! the change has been [witnessed](crate::register::witness) or marked as waiting for that.
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::sabotage::{Bug, planted};
@@ -13,6 +15,7 @@ use crate::election::store::{Deposed, TermStore};
 use crate::jobs::uploads;
 use crate::metastore::MetaStoreError;
 use crate::record::JobRecord;
+use crate::register::witness::witness;
 use crate::term::{Event, JobEntry, Term};
 
 const KEY_PREFIX: &str = "jobs/";
@@ -61,6 +64,16 @@ pub(crate) async fn update(
     id: &JobId,
     change: impl FnOnce(Option<&JobRecord>) -> Option<JobRecord>,
 ) -> Result<bool, Deposed> {
+    update_or_commit(term, id, None, change).await
+}
+
+/// The same. A change that commits steps comes with their records.
+pub(crate) async fn update_or_commit(
+    term: &Arc<Term>,
+    id: &JobId,
+    committed: Option<Vec<Bytes>>,
+    change: impl FnOnce(Option<&JobRecord>) -> Option<JobRecord>,
+) -> Result<bool, Deposed> {
     let mut stored = term.store.lock(&key(id)).await;
     // The store may have gone back to this term's lease. A swap would then succeed, and fence steps that another term has shown.
     term.over.run_until_cancelled(term.await_clearance()).await;
@@ -71,8 +84,8 @@ pub(crate) async fn update(
     let Some(changed) = change(old.as_ref()) else { return Ok(false) };
     let has_other_code = old.as_ref().and_then(|old| old.submission.job.upload.as_ref())
         != changed.submission.job.upload.as_ref();
-    if let Some(old) = old.filter(|_| !planted(Bug::NoFencing)) {
-        changed.assert_follows(&old);
+    if let Some(old) = old.as_ref().filter(|_| !planted(Bug::NoFencing)) {
+        changed.assert_follows(old);
     }
     let record = JobRecord { term_id: term.id, ..changed };
     let bytes = uploads::encode_without_code(&record);
@@ -89,10 +102,17 @@ pub(crate) async fn update(
             // If this fails, the next leader does it.
             let _ = uploads::remove(store, &id, job).await;
         }
-        term.handle(Event::RecordWritten(&id, record.into()));
+        let witnessed = term.over.run_until_cancelled(witness(&term, &id, old.as_ref(), &record, committed));
+        let is_witnessed = witnessed.await.ok_or(Deposed)??;
+        term.handle(Event::RecordWritten(&id, record.into(), is_witnessed));
         Ok(true)
     });
     swap.await.unwrap_or(Err(Deposed))
+}
+
+/// Returns once no change of the job's record is under way.
+pub(crate) async fn settle(term: &Term, id: &JobId) {
+    drop(term.store.lock(&key(id)).await);
 }
 
 /// Keeps every earlier term from creating a record for `id`, which has none. Ends this term if one has done so.

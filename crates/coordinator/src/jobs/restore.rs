@@ -24,7 +24,7 @@ use crate::jobs::adoption::Adoption;
 use crate::jobs::{adoption, records};
 use crate::membership;
 use crate::record::{DesiredState, JobRecord, Saved, Submission};
-use crate::register::{self, Change};
+use crate::register::{self, Change, witness};
 use crate::term::{Event, Term};
 
 const NAMED_CHUNKS_MAX: usize = 12;
@@ -35,6 +35,8 @@ pub(crate) struct Restored {
     pub inventory: Inventory,
     /// `None` before the first step.
     pub manifest: Option<Manifest>,
+    /// The records of the next steps, if clients have seen those and their files are out of reach.
+    pub shown_records: Vec<Bytes>,
 }
 
 /// Takes an inventory of a job, brings its record up to date, and blocks or unblocks it. Returns `None` if it
@@ -42,6 +44,8 @@ pub(crate) struct Restored {
 pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Restored>, Deposed> {
     let inventory = term.inventory(Some(id)).await;
     adopt_submission(term, id, &inventory).await?;
+    witness::read_commits(term, &inventory).await;
+    adopt_floor(term, id, &inventory).await?;
     let pending = adopt_step(term, id, &inventory).await?;
 
     term.handle(Event::StepsFound(&inventory));
@@ -83,8 +87,40 @@ pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Resto
             None => Ok(manifest),
         }
     });
+    let floor = term.state().register.floor_above(id, &record);
+    let shown_records = match floor.filter(|floor| awaits_a_holder && floor.step > record.saved_step()) {
+        None => Ok(Vec::new()),
+        Some(floor) => {
+            let records = witness::shown_records(&inventory, &floor).await;
+            let records = records.filter(|_| floor.previous_saved_step() <= record.saved_step());
+            records.ok_or_else(|| inventory.describe_missing(&floor, &describe_file(&floor)))
+        }
+    };
+    let loadable = loadable.and_then(|manifest| Ok((manifest, shown_records?)));
     term.handle(Event::Blocked(id, loadable.as_ref().err().cloned()));
-    Ok(loadable.ok().map(|manifest| Restored { record, inventory, manifest }))
+    Ok(loadable.ok().map(|(manifest, shown_records)| Restored { record, inventory, manifest, shown_records }))
+}
+
+/// Moves the record to the step that the register or a witness names, whatever the generations of other files say.
+async fn adopt_floor(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Result<(), Deposed> {
+    let record = term.state().jobs[id].record.clone();
+    let floor = term.state().register.floor_above(id, &record);
+    let Some(floor) = floor.filter(|it| it.step >= proven_step(inventory.files(id))) else { return Ok(()) };
+    let Ok(manifest) = read_manifest(inventory, &floor).await else { return Ok(()) };
+    let is_its_own = manifest.fingerprint == record.submission.job.fingerprint();
+    let adopt = |now: Option<&JobRecord>| {
+        let is_alive = record.submission.desired_state != DesiredState::Delete;
+        let mut next = now.filter(|now| **now == record && is_alive && is_its_own)?.clone();
+        next.generation = next.generation.max(floor.generation);
+        next.saved = Some(Saved { manifest: floor.clone(), digest: manifest.digest().to_string() });
+        Some(next)
+    };
+    if records::update(term, id, adopt).await? {
+        tracing::info!(job = %id, "moved the record from step {} to step {}, which was committed", record.saved_step(), floor.step);
+        term.handle(Event::EvictRecords(id));
+        term.announce();
+    }
+    Ok(())
 }
 
 fn may_return(term: &Term, host: &HostId, inventory: &Inventory) -> bool {
@@ -124,8 +160,12 @@ pub(crate) async fn adopt_submission(
     id: &JobId,
     inventory: &Inventory,
 ) -> Result<(), Deposed> {
-    let version = term.state().jobs.get(id).map(|entry| entry.record.submission.version);
-    for file in inventory.submissions_after(id, version) {
+    let age = || term.state().jobs.get(id).map(|entry| entry.record.submission.age());
+    if inventory.submissions_after(id, age()).next().is_some() {
+        // It may be of an order that is being witnessed.
+        records::settle(term, id).await;
+    }
+    for file in inventory.submissions_after(id, age()) {
         let Ok(file) = inventory.fetch(file).await else { continue };
         let Ok(submission) = serde_json::from_slice::<Submission>(file.bytes()) else { continue };
         term.handle(Event::Register(Change::SubmissionFound));
@@ -133,7 +173,7 @@ pub(crate) async fn adopt_submission(
         membership::store(term).await?;
         let adopt = |record: Option<&JobRecord>| match record.cloned() {
             None => Some(JobRecord::new(submission.clone()).with_submission(submission)),
-            Some(record) if record.submission.version >= submission.version => None,
+            Some(record) if record.submission.age() >= submission.age() => None,
             Some(record) => Some(record.with_submission(submission)),
         };
         if records::update(term, id, adopt).await? {
@@ -190,7 +230,13 @@ async fn newest_step<'a>(
 ) -> Newest<'a> {
     let (job, known_hosts) = (&record.submission.job, term.known_hosts());
     let (proven, copies) = (proven_step(inventory.files(id)), job.spec.save.copies);
-    for candidate in adoptable(inventory.files(id), record.saved_step(), record.generation) {
+    let (generation, may_adopt) = {
+        let state = term.state();
+        let may_adopt = state.jobs[id].live.is_current || state.register.may_adopt(id, record);
+        (record.generation.max(state.register.generation(id)), may_adopt)
+    };
+    let candidates = adoptable(inventory.files(id), record.saved_step(), generation);
+    for candidate in candidates.into_iter().filter(|candidate| may_adopt || candidate.step <= proven) {
         let manifest = read_manifest(inventory, candidate).await.ok();
         let is_ready = match adoption::decide(record, candidate, manifest.as_ref(), inventory, known_hosts) {
             Adoption::Skip => continue,

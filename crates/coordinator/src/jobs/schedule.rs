@@ -150,7 +150,10 @@ fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<C
         if record.submission.job.runs_code() {
             update_unsuitable(record, live, &state.hosts);
         }
-        if record.wants_hosts() && live.is_current && live.blocked.is_none() && live.trail.hold(now).is_none()
+        if record.wants_hosts()
+            && live.is_witnessed()
+            && live.blocked.is_none()
+            && live.trail.hold(now).is_none()
         {
             let left_out = live.left_out();
             let usable = |host: &&HostId| offered.contains(host) && !left_out.contains_key(host);

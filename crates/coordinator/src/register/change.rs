@@ -1,15 +1,20 @@
 //! Everything that can change the register, and what follows from it for the hosts and jobs of a term. No I/O.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
+use tokio::time::Instant;
 use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::{HostId, JobId};
 
 use super::revision::Revision;
-use super::run::Run;
+use super::run::{Doubt, Run};
 use super::staleness::Snapshot;
-use super::{Account, Finding, JobRecords};
+use super::{Account, Finding, JobRecords, witness};
 use crate::inventory::Inventory;
+use crate::record::JobRecord;
 use crate::term::{HostEntry, JobEntry, Order, State};
 
 /// After a known loss, how far into a term an absent holder may bring a step that is in doubt, which would otherwise get a new
@@ -28,6 +33,16 @@ pub(crate) enum Change<'a> {
         manifest_holders: Vec<HostId>,
         state_holders: Vec<HostId>,
     },
+    /// This commit file is on its job's witnesses, but for these.
+    CommitWritten(&'a FileId, BTreeSet<HostId>),
+    /// The next revision must list this record, which is in the store and not yet in memory.
+    Proposed(&'a JobId, &'a JobRecord),
+    /// The next revision must list the job's saved step.
+    RaiseFloor(&'a JobId),
+    /// A safe revision lists this record.
+    Witnessed(&'a JobId, &'a JobRecord),
+    /// A witness says that this manifest was committed.
+    CommitFound(&'a FileId),
     /// Only the jobs that have a driver, or are in doubt, may still save steps.
     RunsEnd,
     ImportBegins(&'a JobId),
@@ -54,16 +69,29 @@ impl State {
     pub fn change_register(&mut self, change: Change<'_>) {
         let State { register, jobs, hosts, .. } = self;
         match change {
-            Change::AddAccount(token_hash, account) => register.accounts.add(token_hash, account),
-            Change::RevokeAccount(user) => register.accounts.revoke(user),
+            Change::AddAccount(token_hash, account) => {
+                register.accounts.add(token_hash, account);
+                register.news += 1;
+            }
+            Change::RevokeAccount(user) => {
+                register.accounts.revoke(user);
+                register.news += 1;
+            }
             Change::Readmit(host) => {
                 register.quarantine.readmit(host);
                 self.order([Order::Announce]);
             }
             Change::RunBegins { job, manifest_holders, state_holders } => {
-                let record = &jobs[job].record;
+                self.job(job).live.failed_witnesses.clear();
+                let (witnesses, lists_every_commit) = self.choose_witnesses(job, &manifest_holders);
+                let (record, register) = (&self.jobs[job].record, &mut self.register);
+                let saved = record.saved.as_ref().map(|saved| saved.manifest.clone());
                 let run = Run {
                     manifest_holders,
+                    witnesses,
+                    lists_every_commit,
+                    generation: record.generation,
+                    floor: register.runs.get(job).and_then(|run| run.floor.clone()).max(saved),
                     state_holders,
                     submission_version: record.submission.version,
                     saved_step: record.saved_step(),
@@ -72,6 +100,35 @@ impl State {
                     ..Run::default()
                 };
                 register.runs.insert(job.clone(), run);
+            }
+            Change::CommitWritten(file @ FileId { job, .. }, failed) => {
+                jobs.entry(job.clone()).and_modify(|entry| entry.live.last_commit = Some(file.clone()));
+                let Some(run) = register.runs.get(job).cloned() else { return };
+                if !failed.is_empty() || run.lists_every_commit {
+                    let now = Instant::now();
+                    self.job(job).live.failed_witnesses.extend(failed.into_iter().map(|host| (host, now)));
+                    let chosen = self.choose_witnesses(job, &run.manifest_holders);
+                    let run = self.register.runs.entry(job.clone());
+                    run.and_modify(|run| (run.witnesses, run.lists_every_commit) = chosen);
+                }
+            }
+            Change::Proposed(job, record) => {
+                let saved = record.saved.as_ref().map(|saved| &saved.manifest);
+                register.runs.entry(job.clone()).and_modify(|run| run.raise_floor(saved));
+                register.proposed.insert(job.clone(), record.clone());
+            }
+            Change::RaiseFloor(job) => {
+                let saved = jobs[job].record.saved.as_ref().map(|saved| &saved.manifest);
+                register.runs.entry(job.clone()).and_modify(|run| run.raise_floor(saved));
+            }
+            Change::Witnessed(job, witnessed) => {
+                let JobEntry { record, live } = self.job(job);
+                live.is_unwitnessed &=
+                    record.submission != witnessed.submission || record.saved != witnessed.saved;
+                self.order([Order::Announce]);
+            }
+            Change::CommitFound(manifest) => {
+                register.runs.entry(manifest.job.clone()).and_modify(|run| run.raise_floor(Some(manifest)));
             }
             Change::RunsEnd | Change::ImportsEnd(_) if !register.is_settled() => {}
             Change::RunsEnd => register.runs.retain(|id, run| {
@@ -104,7 +161,10 @@ impl State {
                 }
             }
             Change::Published { news, was_written } => {
-                (register.news_spread, register.is_spread) = (news, register.is_spread || was_written)
+                (register.news_spread, register.is_spread) = (news, register.is_spread || was_written);
+                if was_written {
+                    register.safe_runs.clone_from(&register.head.running);
+                }
             }
             Change::LapsesCleared(lapses) => register.cleared_lapses = lapses,
         }
@@ -125,12 +185,16 @@ impl State {
     }
 
     /// Adds the hosts that the head lists. A forgotten host comes back only if the head is later than the forgetting.
-    pub(super) fn add_hosts_of_revision(&mut self) {
+    /// If the head `is_later` than the store's list of hosts, it alone says which are draining.
+    pub(super) fn add_hosts_of_revision(&mut self, is_later: bool) {
         let head = &self.register.head;
         for id in head.hosts() {
             if self.forgotten.get(id).is_none_or(|&forgotten_at| forgotten_at < head.number) {
                 self.forgotten.remove(id);
-                self.hosts.entry(id.clone()).or_default();
+                let host = self.hosts.entry(id.clone()).or_default();
+                if !host.has_drain_order {
+                    host.draining = head.draining.contains(id) || host.draining && !is_later;
+                }
             }
         }
     }
@@ -139,7 +203,7 @@ impl State {
     pub(super) fn learn_from(&mut self, revision: Revision) {
         match self.register.learn_from(revision) {
             Finding::Consistent => return,
-            Finding::Behind => self.add_hosts_of_revision(),
+            Finding::Behind => self.add_hosts_of_revision(true),
             Finding::Forked => {}
         }
         self.doubt_every_job();
@@ -162,6 +226,9 @@ impl State {
         let (mut current, is_early) = (Vec::new(), self.began.elapsed() < HOLDER_WAIT);
         for (id, JobEntry { live, .. }) in self.jobs.iter().filter(|(_, entry)| !entry.live.is_current) {
             self.register.find_old_holders(id, &pool);
+            if !is_early {
+                self.register.settle_for_one_witness(id, &pool);
+            }
             if !live.awaits_adoption && self.register.job_is_current(id, &pool) {
                 self.register.raise_doubt(id, &pool);
                 if !(is_early && self.register.awaits_a_holder(id, &pool)) {
@@ -170,7 +237,36 @@ impl State {
             }
         }
         let has_ended_a_doubt = self.register.end_doubts(&pool);
-        current.iter().for_each(|id| self.job(id).live.is_current = true);
+        let rest_is_listed = self.register.head.resting == Some(self.register.hash_of_resting(&pool.records));
+        let absent = BTreeSet::from_iter(pool.absent.into_iter().cloned());
+        for id in &current {
+            // The last leader may have died before it had witnessed its last change, and the head may be in the store alone.
+            let submission = &self.jobs[id].record.submission;
+            let copies = inventory.holders(submission.to_file(id).id()).intact.len() + absent.len();
+            let is_unwitnessed = self.register.runs.contains_key(id)
+                || !rest_is_listed
+                || copies < witness::copies_needed(self.hosts.len(), submission);
+            let live = &mut self.job(id).live;
+            (live.is_current, live.is_unwitnessed) = (true, is_unwitnessed);
+        }
+        for (id, JobEntry { record, .. }) in self.jobs.iter().filter(|(_, entry)| entry.live.is_current) {
+            let register = &mut self.register;
+            let floor = register.floor_above(id, register.proposed.get(id).unwrap_or(record));
+            let (Some(floor), Some(run)) = (floor, register.runs.get_mut(id)) else { continue };
+            if floor.step > record.saved_step()
+                && current.contains(id)
+                && !absent.is_empty()
+                && record.wants_hosts()
+            {
+                let doubt = run.doubt.get_or_insert(Doubt { step: 0, holders: BTreeSet::new() });
+                doubt.step = doubt.step.max(floor.step);
+                doubt.holders.extend(absent.iter().cloned());
+            } else if run.doubt.is_none() {
+                // No host has the step, which the job's status now says.
+                register.heard.note(id, record, floor.step);
+                run.floor = record.saved.as_ref().map(|saved| saved.manifest.clone());
+            }
+        }
         if has_ended_a_doubt || !current.is_empty() {
             self.order([Order::Announce]);
         }

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::files::FileId;
 
 use crate::record::{DesiredState, JobRecord};
 use crate::register::run::Run;
@@ -31,6 +32,9 @@ pub(crate) struct ListedJob {
     pub name: String,
     /// A step that it had saved. A running job may have saved later ones.
     pub saved_step: u64,
+    /// The name of that step's manifest, if the job is at rest and no stop marker has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub manifest: Option<String>,
 }
 
 impl JobList {
@@ -51,7 +55,11 @@ impl JobList {
         let list = |(&id, record): (&&JobId, &&JobRecord)| {
             let saved_step =
                 runs.get(id).map_or(record.saved_step(), |run| run.saved_step.max(step_to_list(record)));
-            (id.clone(), ListedJob { name: record.submission.job.spec.name.clone(), saved_step })
+            let is_marked = record.submission.stop_marker.is_some() && !record.is_past_its_stop_marker();
+            let is_unmarked = !runs.contains_key(id) && !is_marked;
+            let manifest =
+                record.saved.as_ref().filter(|_| is_unmarked).map(|saved| saved.manifest.to_string());
+            (id.clone(), ListedJob { name: record.submission.job.spec.name.clone(), saved_step, manifest })
         };
         // An old revision may list a job that has been deleted since, so it counts only for a job that has a record.
         let set_back = heard.lost(|id| records.get(id).copied()).filter(|(id, _)| records.contains_key(id));
@@ -61,6 +69,16 @@ impl JobList {
             present: newest.into_iter().take(LISTED_MAX).map(list).collect(),
             lost: lost.into_iter().take(LISTED_MAX).collect(),
         }
+    }
+
+    pub fn manifest(&self, id: &JobId) -> Option<FileId> {
+        FileId::parse(self.present.get(id)?.manifest.as_ref()?)
+    }
+
+    /// Notes that the job of `record` had saved this step.
+    pub fn note(&mut self, id: &JobId, record: &JobRecord, saved_step: u64) {
+        let job = ListedJob { name: record.submission.job.spec.name.clone(), saved_step, manifest: None };
+        keep_latest(&mut self.present, [(id, &job)].into_iter());
     }
 
     /// Takes in the steps that `other` lists, wherever they are later.

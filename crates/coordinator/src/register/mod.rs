@@ -22,6 +22,7 @@ mod run;
 mod staleness;
 mod sync;
 pub(crate) mod upkeep;
+pub(crate) mod witness;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -43,7 +44,7 @@ pub use self::quarantine::SuspectSteps;
 use self::revision::Revision;
 pub(crate) use self::revision::register_id;
 use self::run::{Doubt, Run};
-pub(crate) use self::sync::{announce_adoption, load, observe, publish};
+pub(crate) use self::sync::{announce_adoption, load, observe, publish, publish_surely};
 use crate::record::JobRecord;
 
 /// The newest revision that this process has seen, whether or not it was the leader then.
@@ -60,6 +61,10 @@ pub(crate) struct Register {
     memory: Memory,
     /// The running jobs that the next revision will list.
     runs: BTreeMap<JobId, Run>,
+    /// Those of the newest revision that is known to be on enough disks.
+    safe_runs: BTreeMap<JobId, Run>,
+    /// The records that are in the store, and wait for a revision before they are shown.
+    proposed: BTreeMap<JobId, JobRecord>,
     accounts: Accounts,
     quarantine: Quarantine,
     imports: BTreeSet<JobId>,
@@ -137,7 +142,8 @@ impl Register {
     }
 
     /// Call this whenever a job's record changes.
-    pub fn note_change(&mut self, old: Option<&JobRecord>, new: &JobRecord) {
+    pub fn note_change(&mut self, id: &JobId, old: Option<&JobRecord>, new: &JobRecord) {
+        self.proposed.remove(id);
         self.news += u64::from(step_to_list(new) > old.map_or(0, step_to_list));
     }
 
@@ -148,7 +154,34 @@ impl Register {
 
     /// The step that this job is known to have saved, if its `record` no longer reaches it.
     pub fn lost_step(&self, id: &JobId, record: &JobRecord) -> Option<u64> {
+        let record = self.proposed(id).unwrap_or(record);
         self.head.jobs.lost_step(id, record).max(self.heard.lost_step(id, record))
+    }
+
+    /// The record that is being witnessed, which the newest revision may list already.
+    pub fn proposed(&self, id: &JobId) -> Option<&JobRecord> {
+        self.proposed.get(id)
+    }
+
+    pub fn number(&self) -> u64 {
+        self.head.number
+    }
+
+    /// The manifest of a step that this job is known to have committed, if that is later than its `record`'s.
+    pub fn floor_above(&self, id: &JobId, record: &JobRecord) -> Option<FileId> {
+        let floor = self.runs.get(id).map_or_else(|| self.head.jobs.manifest(id), |run| run.floor.clone());
+        floor.filter(|floor| (floor.step, floor.generation) > record.saved_position())
+    }
+
+    /// The newest generation of this job that is known to have begun.
+    pub fn generation(&self, id: &JobId) -> u64 {
+        self.runs.get(id).map_or(0, |run| run.generation)
+    }
+
+    /// Whether no order that `record` lacks can have cut off a step which is durable and not known to be committed.
+    pub fn may_adopt(&self, id: &JobId, record: &JobRecord) -> bool {
+        let has_every_order = |run: &Run| record.submission.version >= run.submission_version;
+        self.runs.get(id).map_or(self.head.jobs.manifest(id).is_none(), has_every_order)
     }
 
     /// The step beyond `record` that this job may have shown to clients, if there is one.
@@ -208,6 +241,11 @@ impl Register {
 
     /// The next revision, without its lists of hosts, and still under the number of the head.
     fn draft(&self, term_id: u128, records: &JobRecords<'_>) -> Revision {
+        let records = &records
+            .iter()
+            .map(|(id, record)| (*id, *record))
+            .chain(&self.proposed)
+            .collect::<JobRecords<'_>>();
         let mut running = self.runs.clone();
         for (id, run) in &mut running {
             let version = records.get(id).map_or(0, |record| record.submission.version);

@@ -5,7 +5,10 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use trimtab_checkpoint::HostId;
+use trimtab_checkpoint::files::FileId;
+use trimtab_checkpoint::{HostId, JobId};
+
+use crate::inventory::Inventory;
 
 /// Which hosts know a job's newest step, and lower bounds for its record.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -19,6 +22,18 @@ pub(crate) struct Run {
     #[serde(rename = "card_version")]
     pub submission_version: u64,
     pub saved_step: u64,
+    /// The generation whose commits the `witnesses` hold.
+    #[serde(default)]
+    pub generation: u64,
+    /// Each of these has a file for every commit after `floor`, before anybody learns of it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub witnesses: Vec<HostId>,
+    /// Whether the witnesses are too few to outlast a fault, so that every commit raises `floor` instead.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lists_every_commit: bool,
+    /// The manifest of the newest step that is known to have been committed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub floor: Option<FileId>,
     /// No revision before this one lists the run.
     #[serde(default)]
     pub first_revision: u64,
@@ -31,6 +46,19 @@ pub(crate) struct Run {
     /// It passes from one generation to the next, and keeps the job listed while it has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub doubt: Option<Doubt>,
+}
+
+impl Run {
+    /// The newest commit of its generation on the disks, if that is beyond the floor.
+    pub fn unread_commit<'a>(&self, job: &JobId, inventory: &'a Inventory) -> Option<&'a FileId> {
+        let newest = inventory.commits(job).rfind(|file| file.generation == self.generation)?;
+        let position = |file: &FileId| (file.step, file.generation);
+        (Some(position(newest)) > self.floor.as_ref().map(position)).then_some(newest)
+    }
+
+    pub fn raise_floor(&mut self, manifest: Option<&FileId>) {
+        self.floor = self.floor.take().max(manifest.cloned());
+    }
 }
 
 /// A step that clients may have seen if the store has forgotten it. The job trains, but is not shown until it is there again.

@@ -41,7 +41,7 @@ pub(crate) async fn load(store: &TermStore, state: &mut State) -> Result<(), Met
     let Stored { revision, is_rewound } = decode(bytes.as_deref()).unwrap_or_default();
     state.register.adopt(revision);
     state.register.is_rewound = is_rewound;
-    state.add_hosts_of_revision();
+    state.add_hosts_of_revision(false);
     let remembered = state.register.memory.lock().clone();
     state.learn_from(remembered);
     store.expect(KEY, bytes);
@@ -86,6 +86,11 @@ pub(crate) async fn announce_adoption(
 /// Publishes a revision that describes the pool as it is now, and returns once it is safe. Without a quorum
 /// it does nothing.
 pub(crate) async fn publish(term: &Arc<Term>) -> Result<(), Deposed> {
+    publish_surely(term).await.map(drop)
+}
+
+/// Also says whether the revision is on two disks, or on all if the pool has fewer.
+pub(crate) async fn publish_surely(term: &Arc<Term>) -> Result<bool, Deposed> {
     let (term, (safe, is_safe)) = (term.clone(), oneshot::channel());
     // The write runs in its own task, so that it cannot be cancelled halfway and the caller need not wait for
     // slow disks.
@@ -93,7 +98,7 @@ pub(crate) async fn publish(term: &Arc<Term>) -> Result<(), Deposed> {
     is_safe.await.map_err(|_| Deposed)
 }
 
-async fn write(term: &Arc<Term>, safe: oneshot::Sender<()>) -> Result<(), Deposed> {
+async fn write(term: &Arc<Term>, safe: oneshot::Sender<bool>) -> Result<(), Deposed> {
     let mut stored = term.store.lock(KEY).await;
     // A lapse is cleared by the hosts of the revision before it, so no new one may be written until then.
     term.await_clearance().await;
@@ -105,8 +110,8 @@ async fn write(term: &Arc<Term>, safe: oneshot::Sender<()>) -> Result<(), Depose
     };
     let is_stored = stored.last_seen() == Some(&encode(&next));
     if !has_quorum || is_stored && is_spread {
-        term.handle(Event::Register(Change::Published { news, was_written: false }));
-        let _ = safe.send(());
+        term.handle(Event::Register(Change::Published { news, was_written: has_quorum }));
+        let _ = safe.send(has_quorum);
         return Ok(());
     }
     if !is_stored {
@@ -132,9 +137,17 @@ async fn write(term: &Arc<Term>, safe: oneshot::Sender<()>) -> Result<(), Depose
         }
     };
     let _ = timeout(SPREAD_TIMEOUT, most).await;
-    term.handle(Event::Register(Change::Published { news, was_written: true }));
+    // Disks that are all slow must still be able to confirm something. Each put has a timeout of its own.
+    let needed = term.state().hosts.len().min(2);
+    while copies < needed
+        && let Some(outcome) = puts.next().await
+    {
+        copies += usize::from(outcome.is_some());
+    }
+    let was_written = copies >= needed && term.state().register.has_quorum;
+    term.handle(Event::Register(Change::Published { news, was_written }));
     drop(stored);
-    let _ = safe.send(());
+    let _ = safe.send(was_written);
     puts.count().await;
     Ok(())
 }

@@ -75,7 +75,7 @@ impl<'a> JobRepair<'a> {
         }
         let domain_of = |id: &_| Some(inventory.host(id)?.domain.as_str());
         let copies = Copies::count(self.files.copies(), &holder_sets, domain_of, self.lost(inventory));
-        let is_safe = copies.files_short == 0 && term.state().jobs[&self.files.id].live.is_current;
+        let is_safe = copies.files_short == 0 && term.state().jobs[&self.files.id].live.is_witnessed();
         term.handle(Event::Counted(&self.files.id, (copies, holder_sets)));
         is_safe
     }

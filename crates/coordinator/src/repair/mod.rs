@@ -35,7 +35,7 @@ use crate::jobs::records::confirm_last_writes;
 use crate::jobs::restore::{adopt_submission, read_manifest, restore};
 use crate::record::{DesiredState, JobRecord, Saved};
 use crate::register::register_id;
-use crate::register::upkeep;
+use crate::register::{upkeep, witness};
 use crate::repair::job::{JobFiles, JobRepair};
 use crate::repair::needs::Manifests;
 use crate::repair::queue::RepairQueue;
@@ -101,7 +101,7 @@ fn is_about_to_save(JobEntry { record, live }: &JobEntry, age: Duration) -> bool
 fn may_be_given_up(JobEntry { record, live }: &JobEntry) -> bool {
     record.submission.desired_state != DesiredState::Delete
         && live.proven_step < record.saved_step()
-        && (!live.is_current || record.is_past_its_stop_marker())
+        && (!live.is_witnessed() || record.is_past_its_stop_marker())
 }
 
 pub(crate) struct Repairer {
@@ -154,16 +154,21 @@ impl Repairer {
         for id in unknown {
             adopt_submission(term, id, inventory).await?;
         }
+        witness::read_commits(term, inventory).await;
         term.handle(Event::StepsFound(inventory));
         let mut suspects = Vec::new();
-        for (id, JobEntry { record, live }) in &term.state().jobs {
-            let alive = record.submission.desired_state != DesiredState::Delete;
-            let behind = live.proven_step > record.saved_step()
-                || !adoptable(inventory.files(id), record.saved_step(), record.generation).is_empty();
-            if alive && (behind || live.blocked.is_some())
-                || inventory.submissions_after(id, Some(record.submission.version)).next().is_some()
-            {
-                suspects.push((id.clone(), live.turn.clone()));
+        {
+            let state = term.state();
+            for (id, JobEntry { record, live }) in &state.jobs {
+                let alive = record.submission.desired_state != DesiredState::Delete;
+                let behind = live.proven_step > record.saved_step()
+                    || state.register.floor_above(id, record).is_some()
+                    || !adoptable(inventory.files(id), record.saved_step(), record.generation).is_empty();
+                if alive && (behind || live.blocked.is_some())
+                    || inventory.submissions_after(id, Some(record.submission.age())).next().is_some()
+                {
+                    suspects.push((id.clone(), live.turn.clone()));
+                }
             }
         }
         for (id, turn) in suspects {
@@ -173,7 +178,7 @@ impl Repairer {
             }
         }
         term.handle(Event::CaughtUp(inventory));
-        Ok(())
+        witness::witness_again(term, inventory, None).await
     }
 
     /// Runs one pass over all jobs.
@@ -205,7 +210,8 @@ impl Repairer {
         let mut jobs = Vec::from_iter(files.iter().map(|files| JobRepair::new(files, &inventory)));
         jobs.iter().for_each(|job| job.publish_if_short(&term, &inventory));
         // First, since the copies may need the space, and a job that has lost a host is writing new steps beside the old.
-        inventory.remove(jobs.iter().flat_map(|job| job.garbage(&inventory)).collect()).await;
+        let garbage = jobs.iter().flat_map(|job| job.garbage(&inventory));
+        inventory.remove(garbage.chain(witness::spent_commits(&term, &inventory)).collect()).await;
         let is_finished = self.queue.run(&mut jobs, &inventory).await;
         for job in &jobs {
             all_safe &= job.publish(&term, &inventory);

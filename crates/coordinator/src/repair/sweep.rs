@@ -19,7 +19,7 @@ use crate::term::{Event, Term};
 /// The caller must have held [`Term::imports`] for writing since before it took the `inventory`.
 pub(super) async fn sweep(term: &Arc<Term>, inventory: &Inventory) -> Result<(), Deposed> {
     term.handle(Event::Register(Change::ImportsEnd(inventory)));
-    let leftovers = match &term.state().register {
+    let mut leftovers = match &term.state().register {
         // An import may have succeeded, and the store may have lost its record.
         register if !register.is_settled() => return Ok(()),
         register => Vec::from_iter(register.imports().iter().flat_map(|id| inventory.files(id))),
@@ -32,6 +32,8 @@ pub(super) async fn sweep(term: &Arc<Term>, inventory: &Inventory) -> Result<(),
             records::fence(term, id).await?;
         }
     }
+    // A record may have been on its way to the store.
+    leftovers.retain(|file| !term.state().jobs.contains_key(&file.job));
     let removal = inventory.remove(leftovers);
     if planted(Bug::SweepsWithALapsedLease) {
         removal.await

@@ -37,7 +37,8 @@ pub(crate) enum Event<'a> {
     Look,
 
     // From the metadata store and the register.
-    RecordWritten(&'a JobId, Box<JobRecord>),
+    /// The store has this record. If the last is true, it is witnessed too.
+    RecordWritten(&'a JobId, Box<JobRecord>, bool),
     /// The store still has the record that was last written.
     RecordConfirmed(&'a JobId),
     Register(register::Change<'a>),
@@ -103,7 +104,9 @@ impl State {
             Event::Tick => self.tick(),
             Event::Look => health::look(self),
 
-            Event::RecordWritten(job, record) => self.record_written(job, *record),
+            Event::RecordWritten(job, record, is_witnessed) => {
+                self.record_written(job, *record, is_witnessed)
+            }
             Event::RecordConfirmed(job) => {
                 _ = self.job(job).live.written_at.take_if(|at| at.elapsed() > LAPSE)
             }

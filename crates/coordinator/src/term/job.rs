@@ -7,6 +7,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
+use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::{HostId, JobId, saved::proven_step};
 use trimtab_job::StepRecord;
 
@@ -77,6 +78,12 @@ pub(crate) struct Live {
     pub proven_step: u64,
     /// Whether the record is known not to have gone back. See [`crate::register`].
     pub is_current: bool,
+    /// Whether its record is in the store alone. See [`crate::register::witness`].
+    pub is_unwitnessed: bool,
+    /// The commit file that this term wrote last.
+    pub last_commit: Option<FileId>,
+    /// The hosts that could not store a commit of the running generation in time, and when.
+    pub failed_witnesses: BTreeMap<HostId, Instant>,
     /// Whether it is kept from being current by a later step on the disks, which can be neither adopted nor ruled out.
     pub awaits_adoption: bool,
     /// From the last repair pass.
@@ -98,6 +105,11 @@ pub(crate) struct Live {
 pub(crate) type HolderSets = BTreeMap<Vec<HostId>, usize>;
 
 impl Live {
+    /// Whether clients, hosts and the repairer may act on its record.
+    pub fn is_witnessed(&self) -> bool {
+        self.is_current && !self.is_unwitnessed
+    }
+
     /// The hosts that must not run it now, and why.
     pub fn left_out(&self) -> BTreeMap<&HostId, &str> {
         let avoided = self.avoid.iter().map(|(host, (_, why))| (host, why.as_str()));
@@ -140,8 +152,8 @@ impl JobEntry {
 }
 
 impl State {
-    pub(super) fn record_written(&mut self, id: &JobId, record: JobRecord) {
-        self.register.note_change(self.jobs.get(id).map(|entry| &entry.record), &record);
+    pub(super) fn record_written(&mut self, id: &JobId, record: JobRecord, is_witnessed: bool) {
+        self.register.note_change(id, self.jobs.get(id).map(|entry| &entry.record), &record);
         let is_current = self.register.is_settled();
         let fresh = || JobEntry { record: record.clone(), live: Live { is_current, ..Live::default() } };
         let JobEntry { record: old, live } = self.jobs.entry(id.clone()).or_insert_with(fresh);
@@ -150,6 +162,10 @@ impl State {
             live.earlier_pins.retain(|(_, pin)| pin.strong_count() > 0);
         }
         (*old, live.written_at) = (record, Some(Instant::now()));
+        live.is_unwitnessed |= !is_witnessed;
+        if !is_witnessed {
+            self.order([Order::Announce, Order::Repair]);
+        }
     }
 
     pub(super) fn note_proven_steps(&mut self, inventory: &Inventory) {

@@ -114,7 +114,7 @@ fn a_pin_stays_with_its_step_while_later_ones_are_saved() {
     let seventh = state.jobs[&job()].pin();
     [8, 9]
         .into_iter()
-        .for_each(|step| drop(state.handle(Event::RecordWritten(&job(), record_at(step).into()))));
+        .for_each(|step| drop(state.handle(Event::RecordWritten(&job(), record_at(step).into(), true))));
     let _ninth = state.jobs[&job()].pin();
     assert_eq!(pinned(state), [7, 9]);
     drop(seventh);

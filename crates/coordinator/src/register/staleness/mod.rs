@@ -39,7 +39,7 @@ impl Snapshot<'_> {
 
     /// Whether a disk lists a newer submission of the job, of which a good copy may still be read.
     fn lacks_a_submission(&self, id: &JobId) -> bool {
-        let version = self.records.get(id).map(|record| record.submission.version);
+        let version = self.records.get(id).map(|record| record.submission.age());
         let mut newer = self.inventory.submissions_after(id, version);
         newer.any(|file| !self.absent.is_empty() || !self.inventory.holders(file).intact.is_empty())
     }
@@ -80,15 +80,40 @@ impl Register {
         run.old_holders.extend(run.manifest_holders.iter().chain(&run.state_holders).filter(is_old).cloned());
     }
 
+    /// Stops waiting for a job's other witnesses if one has answered, and nothing shows that the store has lost anything.
+    pub(super) fn settle_for_one_witness(&mut self, id: &JobId, pool: &Snapshot<'_>) {
+        let Some(run) = self.runs.get_mut(id).filter(|run| self.has_quorum && !run.was_rewound) else {
+            return;
+        };
+        let voters = pool.voters_since(run.first_revision);
+        let knows = |host: &HostId| pool.inventory.still_has(host) && voters.contains(host);
+        if run.unread_commit(id, pool.inventory).is_none() && run.witnesses.iter().any(knows) {
+            run.witnesses.clear();
+        }
+    }
+
     /// Whether no later step or change of the job can have been confirmed. Call [`Register::review`] first.
     pub(super) fn job_is_current(&self, id: &JobId, pool: &Snapshot<'_>) -> bool {
         if !self.has_quorum || pool.lacks_a_submission(id) {
             return false;
         }
         match self.runs.get(id) {
-            Some(run) => self.run_is_current(id, pool.records[id], run, pool),
+            Some(run) => {
+                witnesses_have_answered(id, run, pool)
+                    && self.has_taken_its_floor(id, pool)
+                    && self.run_is_current(id, pool.records[id], run, pool)
+            }
             None => !self.is_rewound,
         }
+    }
+
+    /// Whether the record has reached the newest step that is known to be committed, or no present host has that.
+    fn has_taken_its_floor(&self, id: &JobId, pool: &Snapshot<'_>) -> bool {
+        let record = pool.records[id];
+        let Some(floor) = self.floor_above(id, record) else { return true };
+        record.submission.desired_state == DesiredState::Delete
+            || pool.inventory.holders(&floor).intact.is_empty()
+                && (record.wants_hosts() || pool.absent.is_empty())
     }
 
     /// Whether half of the hosts have listed their revisions, and none has one that another term wrote after the head.
@@ -156,8 +181,10 @@ impl Register {
                 // The store may have been halfway through a rebuild, and the hosts heard so far have no vote.
                 return !pool.inventory.hosts.is_empty() && pool.absent.is_empty();
             }
-            // An empty store names no hosts, so any answer has to be enough.
-            return !pool.inventory.hosts.is_empty() || pool.hosts.len().max(pool.expected_hosts) == 0;
+            // An empty store names no hosts, so only `--expect-hosts` can say how many are half.
+            let heard = pool.inventory.hosts.len();
+            return heard > 0 && 2 * heard >= pool.expected_hosts
+                || pool.hosts.len().max(pool.expected_hosts) == 0;
         }
         let is_half = |group: &BTreeSet<&HostId>, counts: &dyn Fn(&HostId) -> bool| {
             let count = group.iter().filter(|id| counts(id)).count();
@@ -213,13 +240,27 @@ impl Register {
         if run.was_rewound && record.wants_hosts() && !has_second_opinion(run, pool) {
             return false;
         }
-        let has_later_manifest = !adoptable(inventory.files(id), step, record.generation).is_empty();
+        let has_later_manifest =
+            !adoptable(inventory.files(id), step, record.generation.max(run.generation)).is_empty();
         if self.nothing_is_hidden(pool) {
             // A later manifest that was not adopted may be damaged here, and intact on the one absent host.
             let may_be_adopted_later = has_later_manifest && !pool.absent.is_empty();
             return !may_be_adopted_later && (holders_answered || !holders.is_empty() || step == 0);
         }
         holders_answered && proven_step(inventory.files(id)) <= step && !has_later_manifest
+    }
+}
+
+/// Whether the newest commit has been read, even if one of the witnesses' disks is old.
+fn witnesses_have_answered(id: &JobId, run: &Run, pool: &Snapshot<'_>) -> bool {
+    let (voters, witnesses) = (pool.voters_since(run.first_revision), || run.witnesses.iter());
+    let absent = witnesses().filter(|host| pool.absent.contains(host)).count();
+    let knowing = witnesses().filter(|host| pool.inventory.still_has(host) && voters.contains(host)).count();
+    let heard = witnesses().filter(|host| pool.inventory.still_has(host)).count();
+    let is_enough = knowing >= 2 || knowing == 1 && heard >= 2 && absent == 1;
+    match run.unread_commit(id, pool.inventory) {
+        Some(commit) => absent == 0 && pool.inventory.holders(commit).intact.is_empty(),
+        None => absent == 0 || is_enough || run.lists_every_commit,
     }
 }
 

@@ -1,0 +1,231 @@
+//! Puts every change of a job's record on the hosts' disks before anybody acts on it.
+//!
+//! **The rule.** A client, a host or the repairer learns of a change only once it is *witnessed*:
+//! - A committed step is witnessed by a small [`Kind::Commit`] file on each of the hosts that the register names for the run.
+//! - Anything else is witnessed by a revision that lists it, after its submission has its copies. So is a step that one of
+//!   those hosts could not store.
+//!
+//! A change that is in the store and not witnessed makes its job wait, until the repairer has witnessed it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use trimtab_checkpoint::files::{File, FileId, Kind};
+use trimtab_checkpoint::saved::history;
+use trimtab_checkpoint::{HostId, JobId};
+
+use super::Change;
+use super::sync::publish_surely;
+use crate::election::store::Deposed;
+use crate::inventory::Inventory;
+use crate::record::{JobRecord, Submission};
+use crate::term::{Event, State, Term};
+
+/// A new leader must hear two, so a job that has more can do without a rack.
+const WITNESSES_MAX: usize = 5;
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A witness is replaced if it takes this much longer than three times the second fastest.
+const COMMIT_SLACK: Duration = Duration::from_millis(100);
+/// After this long a host that has failed as a witness may be one again.
+const WITNESS_RETRY: Duration = Duration::from_secs(60);
+/// After this long a submission goes to several hosts at once, so that no slow one can hold it up.
+const FIRST_HOLDERS_TIMEOUT: Duration = Duration::from_millis(500);
+const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(10);
+const SUBMISSION_TARGETS_MAX: usize = 8;
+
+/// Witnesses a `record` that the store has just taken in place of `old`. Says whether that worked.
+pub(crate) async fn witness(
+    term: &Arc<Term>,
+    id: &JobId,
+    old: Option<&JobRecord>,
+    record: &JobRecord,
+    committed: Option<Vec<Bytes>>,
+) -> Result<bool, Deposed> {
+    let is_order = old.is_none_or(|old| old.submission.version != record.submission.version);
+    let is_current = {
+        let state = term.state();
+        state.jobs.get(id).map_or(state.register.is_settled(), |entry| entry.live.is_current)
+    };
+    if let Some(records_json) = committed {
+        if store_commit(term, id, record, records_json).await {
+            return Ok(true);
+        }
+    } else if !is_current || !is_order && old.is_some_and(|old| old.saved == record.saved) {
+        // A rebuilt record is witnessed when it is found current, and a generation when it begins.
+        return Ok(true);
+    } else if is_order && !store_submission(term, id, &record.submission).await {
+        return Ok(false);
+    }
+    term.handle(Event::Register(Change::Proposed(id, record)));
+    publish_surely(term).await
+}
+
+/// Tries again for the `only` job, or for all, that wait to be witnessed.
+pub(crate) async fn witness_again(
+    term: &Arc<Term>,
+    inventory: &Inventory,
+    only: Option<&JobId>,
+) -> Result<(), Deposed> {
+    let waiting: Vec<(JobId, JobRecord)> = (term.state().jobs.iter())
+        .filter(|(id, it)| {
+            it.live.is_current && it.live.is_unwitnessed && only.is_none_or(|only| only == *id)
+        })
+        .map(|(id, entry)| (id.clone(), entry.record.clone()))
+        .collect();
+    if waiting.is_empty() {
+        return Ok(());
+    }
+    let stored = join_all(waiting.iter().map(async |(id, JobRecord { submission, .. })| {
+        let copies = inventory.holders(submission.to_file(id).id()).intact.len();
+        copies >= copies_needed(term.state().hosts.len(), submission)
+            || store_submission(term, id, submission).await
+    }));
+    let stored = stored.await;
+    waiting.iter().for_each(|(id, _)| drop(term.handle(Event::Register(Change::RaiseFloor(id)))));
+    if publish_surely(term).await? {
+        for ((id, record), _) in waiting.iter().zip(stored).filter(|(_, is_stored)| *is_stored) {
+            term.handle(Event::Register(Change::Witnessed(id, record)));
+        }
+    }
+    Ok(())
+}
+
+/// As many as a revision needs, unless the job keeps fewer. The repairer makes any further copies that are missing.
+pub(super) fn copies_needed(hosts: usize, submission: &Submission) -> usize {
+    submission.job.spec.save.copies.min(2).min(hosts)
+}
+
+async fn store_submission(term: &Term, id: &JobId, submission: &Submission) -> bool {
+    let (file, hosts, needed) =
+        (&submission.to_file(id), &term.present_hosts(), copies_needed(term.state().hosts.len(), submission));
+    let first = hosts.replicate(file.id(), Some(file), submission.job.spec.save.copies);
+    if timeout(FIRST_HOLDERS_TIMEOUT, first).await.is_ok_and(|holders| holders.len() >= needed) {
+        return true;
+    }
+    let mut targets = Vec::from_iter(&hosts.hosts);
+    targets.sort_by_key(|host| (host.draining, host.in_backoff));
+    targets.truncate(SUBMISSION_TARGETS_MAX.max(needed));
+    let puts =
+        FuturesUnordered::from_iter(targets.into_iter().map(|it| hosts.write(it, file.id(), Some(file))));
+    let stored = puts.filter(|&is_stored| std::future::ready(is_stored));
+    let stored = stored.take(submission.job.spec.save.copies).take_until(sleep(SUBMISSION_TIMEOUT));
+    stored.count().await >= needed
+}
+
+/// Writes the commit to the run's witnesses, and says whether that is enough. Any that fails is replaced.
+async fn store_commit(term: &Arc<Term>, id: &JobId, record: &JobRecord, records_json: Vec<Bytes>) -> bool {
+    let manifest = &record.saved.as_ref().expect("a step was committed").manifest;
+    let content = history::join(&[], &[vec![manifest.to_string().into()], records_json].concat());
+    let file = &File::new(id.clone(), manifest.step, manifest.generation, Kind::Commit, content);
+    let Some(run) = term.state().register.runs.get(id).cloned() else { return false };
+    let hosts = &term.present_hosts();
+    let put = |host| async move { hosts.write(host, file.id(), Some(file)).await.then_some(host) };
+    let mut puts = FuturesUnordered::from_iter(run.witnesses.iter().filter_map(|id| hosts.host(id)).map(put));
+    let (mut failed, began) = (BTreeSet::from_iter(run.witnesses.iter().cloned()), Instant::now());
+    let mut limit = COMMIT_TIMEOUT;
+    while let Ok(Some(outcome)) = timeout_at(began + limit, puts.next()).await {
+        if outcome.is_some_and(|host| failed.remove(&host.peer.id)) && run.witnesses.len() - failed.len() == 2
+        {
+            limit = limit.min(3 * began.elapsed() + COMMIT_SLACK);
+        }
+    }
+    drop(puts);
+    let has_failed = !failed.is_empty();
+    let replaced = term.state().jobs[id].live.last_commit.clone().filter(|_| !has_failed);
+    for host in run.witnesses.iter().filter_map(|id| hosts.host(id)).filter(|_| replaced.is_some()) {
+        // The repairer removes any that this misses.
+        let (term, peer, replaced) = (term.clone(), host.peer.clone(), Vec::from_iter(replaced.clone()));
+        tokio::spawn(async move { timeout(COMMIT_TIMEOUT, term.files.remove(&peer, replaced)).await });
+    }
+    term.handle(Event::Register(Change::CommitWritten(file.id(), failed)));
+    let register = &term.state().register;
+    let [now, announced] = [&register.runs, &register.safe_runs]
+        .map(|runs| runs.get(id).map(|run| (run.generation, &run.witnesses, run.lists_every_commit)));
+    let used = Some((manifest.generation, &run.witnesses, false));
+    !has_failed && now == used && announced == used
+}
+
+/// The name of the manifest that a commit file names, and the records of its steps.
+async fn read_commit(inventory: &Inventory, file: &FileId) -> Option<(FileId, Vec<Bytes>)> {
+    let mut entries = history::entries(inventory.fetch(file).await.ok()?.bytes().clone());
+    Some((FileId::parse(str::from_utf8(&entries.next()?).ok()?)?, entries.collect()))
+}
+
+/// Raises the floor of each running job that is not current yet to the newest commit on the disks.
+pub(crate) async fn read_commits(term: &Arc<Term>, inventory: &Inventory) {
+    let unread = Vec::from_iter(inventory.commits.keys().filter_map(|id| {
+        let state = term.state();
+        let is_current = state.jobs.get(id).is_some_and(|entry| entry.live.is_current);
+        state.register.runs.get(id).filter(|_| !is_current)?.unread_commit(id, inventory)
+    }));
+    for (manifest, _) in
+        join_all(unread.iter().map(|it| read_commit(inventory, it))).await.into_iter().flatten()
+    {
+        term.handle(Event::Register(Change::CommitFound(&manifest)));
+    }
+}
+
+/// The records with which the steps up to that of `manifest` were shown.
+pub(crate) async fn shown_records(inventory: &Inventory, manifest: &FileId) -> Option<Vec<Bytes>> {
+    let is_it = |file: &&FileId| (file.step, file.generation) == (manifest.step, manifest.generation);
+    let (named, records) = read_commit(inventory, inventory.commits(&manifest.job).find(is_it)?).await?;
+    let is_whole = records.len() as u64 == manifest.step - manifest.previous_saved_step();
+    (named == *manifest && is_whole).then_some(records)
+}
+
+/// The commit files that a later one, or a revision, has replaced.
+pub(crate) fn spent_commits<'a>(term: &Term, inventory: &'a Inventory) -> Vec<&'a FileId> {
+    let state = term.state();
+    let is_spent = |file: &&FileId| {
+        state.jobs.get(&file.job).is_some_and(|entry| {
+            let is_at_rest = ![&state.register.runs, &state.register.safe_runs]
+                .iter()
+                .any(|it| it.contains_key(&file.job));
+            entry.live.is_witnessed() && (file.step < entry.record.saved_step() || is_at_rest)
+        })
+    };
+    inventory.commits.values().flat_map(|files| files.keys()).filter(is_spent).collect()
+}
+
+impl State {
+    /// The job's own hosts, from as many racks as possible, and others until two would outlast any fault that the job does.
+    /// Also says whether they are too few for that.
+    pub(super) fn choose_witnesses(&self, job: &JobId, manifest_holders: &[HostId]) -> (Vec<HostId>, bool) {
+        let (live, copies) = (&self.jobs[job].live, self.jobs[job].record.submission.job.spec.save.copies);
+        let is_fit = |id: &&HostId| {
+            self.session(id).is_some()
+                && live.failed_witnesses.get(*id).is_none_or(|at| at.elapsed() > WITNESS_RETRY)
+                && (self.hosts[*id].backoff.slow.is_none() || live.grant.contains(id))
+        };
+        let domain = |id: &HostId| self.session(id).map(|session| &session.info.domain);
+        let mut rack_sizes = BTreeMap::<_, usize>::new();
+        self.hosts.keys().filter_map(domain).for_each(|rack| *rack_sizes.entry(rack).or_default() += 1);
+        // No leader takes over without more than half of the hosts, so a larger rack needs no provision.
+        let present: usize = rack_sizes.values().sum();
+        rack_sizes.retain(|_, size| 2 * *size <= present);
+        let are_enough = |witnesses: &[&HostId]| {
+            let outside = |rack| witnesses.iter().filter(|id| domain(id) != Some(rack)).count();
+            witnesses.len() > copies.max(2) && rack_sizes.keys().all(|&rack| outside(rack) >= 2)
+        };
+        let mut witnesses = Vec::from_iter(manifest_holders.iter().filter(is_fit));
+        let others = Vec::from_iter(self.hosts.keys().filter(|id| !self.hosts[*id].draining));
+        for (candidates, are_its_own) in [(Vec::from_iter(&live.grant), true), (others, false)] {
+            let count_max = if are_its_own { WITNESSES_MAX } else { WITNESSES_MAX.max(copies) + 2 };
+            while witnesses.len() < count_max && (are_its_own || !are_enough(&witnesses)) {
+                let in_its_rack =
+                    |id: &&HostId| witnesses.iter().filter(|it| domain(it) == domain(id)).count();
+                let open = candidates.iter().copied().filter(is_fit).filter(|id| !witnesses.contains(id));
+                let Some(next) = open.min_by_key(in_its_rack) else { break };
+                witnesses.push(next);
+            }
+        }
+        let are_too_few = !are_enough(&witnesses);
+        (witnesses.into_iter().cloned().collect(), are_too_few)
+    }
+}
