@@ -18,6 +18,7 @@ from pathlib import Path
 
 import psutil
 from families import FAMILIES
+from fixed_text import fixed_text
 
 import trimtab
 from trimtab._job_file import settings
@@ -95,7 +96,7 @@ def main():
     shapes, roles = [(1, 4), (3, 2), (8, 1)], ["host", "host", "worker", "worker"]
     with tempfile.TemporaryDirectory() as folder:
         data = Path(folder) / "data"
-        trimtab.prepare(data, {"docs": Path(__file__).parents[2] / "journal"}, vocab=256)
+        trimtab.prepare(data, {"docs": fixed_text()}, vocab=256)
         for name in sys.argv[1:] or FAMILIES:
             _, runs = check(family_job(name), data, shapes, roles)
             figures = [

@@ -10,6 +10,7 @@ import helm_python
 import kubernetes_validate
 import pytest
 import yaml
+from fixed_text import fixed_text
 from kubelet import Kubelet
 
 import trimtab
@@ -100,7 +101,7 @@ def test_the_containers_form_a_pool_that_grows_and_survives_losing_pods(tmp_path
 
 
 def run_pool(folder):
-    trimtab.prepare(folder / "claims/corpus/prose", {"prose": ROOT / "journal"})
+    trimtab.prepare(folder / "claims/corpus/prose", {"prose": fixed_text()})
     kubelet = Kubelet(folder, "research")
     kubelet.apply(with_hosts(3))
     kubelet.until(lambda: all(pod.passes_probes() for pod in kubelet.pods.values()))

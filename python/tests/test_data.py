@@ -11,6 +11,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import torch
+from fixed_text import fixed_text
 from transformers import AutoModelForCausalLM, AutoTokenizer, PreTrainedTokenizerFast
 
 import trimtab
@@ -72,7 +73,7 @@ def train_and_export(folder, data, *settings):
 @pytest.fixture(scope="module")
 def tokenizer_file(tmp_path_factory):
     folder = tmp_path_factory.mktemp("tokenizer")
-    trimtab.prepare(folder, {"prose": ROOT / "CONTRIBUTING.md"}, vocab=400)
+    trimtab.prepare(folder, {"prose": fixed_text("CONTRIBUTING.md")}, vocab=400)
     return folder / "tokenizer.json"
 
 
@@ -159,7 +160,7 @@ def test_a_template_that_gives_no_clear_mask_is_refused(tmp_path, template, comp
 def test_fine_tuning_has_the_loss_and_the_gradient_that_transformers_has_under_the_mask(tmp_path):
     chat = write_jsonl(tmp_path / "chat.jsonl", ({"messages": it} for it in [*conversations()] * 9))
     sources, template = (
-        {"chat": chat, "prose": ROOT / "CONTRIBUTING.md"},
+        {"chat": chat, "prose": fixed_text("CONTRIBUTING.md")},
         ROOT / "examples/chat_template.jinja",
     )
     data = trimtab.prepare(tmp_path / "data", sources, vocab=300, chat_template=template)
@@ -215,7 +216,7 @@ def test_a_step_with_no_targets_has_no_gradient(tmp_path):
 
 @pytest.mark.parametrize("vocab", [256, 400])
 def test_lm_eval_scores_an_export_with_no_extra_arguments(tmp_path, vocab):
-    data = trimtab.prepare(tmp_path / "data", {"prose": ROOT / "journal"}, vocab=vocab)
+    data = trimtab.prepare(tmp_path / "data", {"prose": fixed_text()}, vocab=vocab)
     train_and_export(tmp_path, data["path"])
     model = AutoModelForCausalLM.from_pretrained(tmp_path / "model")
     tokenizer = AutoTokenizer.from_pretrained(tmp_path / "model")

@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from fixed_text import fixed_text
 
 DOCS = Path(__file__).parents[2] / "docs"
 INTERPRETERS = {"sh": ["bash", "-euo", "pipefail", "-c"], "python": [sys.executable, "-c"]}
@@ -45,7 +46,7 @@ def test_the_router_by_itself_runs_as_the_guide_shows(tmp_path, shell_env):
 
 def test_the_readme_goes_from_your_own_text_to_an_export(tmp_path, shell_env):
     (block,) = [code for _, code in blocks("../README.md") if "$HOME/books" in code]
-    (tmp_path / "books").symlink_to(DOCS.parent / "journal")
+    (tmp_path / "books").symlink_to(fixed_text())
     installed = re.sub(r"^cargo install .*\n", "", block)
     run("sh", installed.replace("steps = 200", "steps = 3"), tmp_path, {**shell_env, "HOME": str(tmp_path)})
     assert (tmp_path / "model" / "model.safetensors").exists()

@@ -1,21 +1,19 @@
 """A job's history in pandas: a range, a choice of fields, and Parquet files."""
 
-from pathlib import Path
-
 import pandas as pd
 import pytest
+from fixed_text import fixed_text
 
 import trimtab
 import trimtab.job
 
-ROOT = Path(__file__).resolve().parents[2]
 MODEL = {"layers": 2, "hidden": 8, "heads": 1, "seq_len": 16, "experts": 4, "expert_width": 4}
 
 
 @pytest.fixture(scope="module")
 def job(tmp_path_factory):
     folder = tmp_path_factory.mktemp("history")
-    data = trimtab.prepare(folder / "data", {"prose": ROOT / "journal"})
+    data = trimtab.prepare(folder / "data", {"prose": fixed_text()})
     keys = {"steps": 12, "tokens_per_step": 256, "model": MODEL, "data": {"path": data["path"]}}
     keys |= {"eval": {"every": 10, "tokens": 256}, "balance": {"capacity_factor": 0.9}}
     with trimtab.Cluster(folder / "cluster", hosts=2) as cluster:

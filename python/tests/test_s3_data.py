@@ -11,6 +11,7 @@ from pathlib import Path
 import numpy as np
 import pandas as pd
 import pytest
+from fixed_text import fixed_text
 from s3_server import S3Server, free_port
 
 import trimtab
@@ -47,8 +48,8 @@ def local(s3, tmp_path_factory):
     folder = tmp_path_factory.mktemp("local")
     raw = folder / "raw"
     # S3 lists `a.md` before `a/`, and a folder is walked the other way round.
-    shutil.copytree(ROOT / "journal", raw / "text/a")
-    shutil.copy(ROOT / "README.md", raw / "text/a.md")
+    shutil.copytree(fixed_text(), raw / "text/a")
+    shutil.copy(fixed_text("README.md"), raw / "text/a.md")
     (raw / "text/.hidden").write_text("left out")
     pd.DataFrame({"text": [f"row {n}" for n in range(999)]}).to_parquet(raw / "text/rows.parquet")
     # Large enough to be uploaded in parts.
@@ -183,7 +184,7 @@ def test_data_that_cannot_be_cached_is_read_from_the_server(local, remote, monke
 
 
 def test_a_changed_object_is_refused(s3):
-    data = trimtab.prepare("s3://bucket/changed", {"text": ROOT / "CONTRIBUTING.md"})
+    data = trimtab.prepare("s3://bucket/changed", {"text": fixed_text("CONTRIBUTING.md")})
     size = s3.client.head_object(Bucket="bucket", Key="changed/text.tokens")["ContentLength"]
     s3.client.put_object(Bucket="bucket", Key="changed/text.tokens", Body=b"x" * size)
     with pytest.raises(ValueError, match="changed/text.tokens .* has changed"):

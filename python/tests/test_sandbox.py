@@ -23,6 +23,7 @@ import zlib
 from pathlib import Path
 
 import pytest
+from fixed_text import fixed_text
 
 import trimtab
 from trimtab._program import find_program
@@ -122,7 +123,7 @@ class Lab:
 
     def __init__(self, folder, hosts):
         self.folder, self.dir = folder, folder / "cluster"
-        data = trimtab.prepare(folder / "data", {"prose": ROOT / "journal"}, vocab=256)["path"]
+        data = trimtab.prepare(folder / "data", {"prose": fixed_text()}, vocab=256)["path"]
         self.keys = {"tokens_per_step": 256, "data.path": data, "eval.tokens": 256, "hosts": 2, "steps": 6}
         self.admin = trimtab.Cluster(self.dir, hosts=hosts, data_roots=[data])
 

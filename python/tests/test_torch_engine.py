@@ -10,6 +10,7 @@ import pytest
 import torch
 import torch.nn.functional as F
 from families import FAMILIES
+from fixed_text import fixed_text
 from safetensors.torch import load_file, save_file
 from same_digests import check, family_job, total, training
 
@@ -78,7 +79,7 @@ def model(vocab, **args):
 @pytest.fixture(scope="module")
 def data(tmp_path_factory):
     data = tmp_path_factory.mktemp("torch_engine") / "data"
-    trimtab.prepare(data, {"docs": Path(__file__).parents[2] / "journal"}, vocab=VOCAB)
+    trimtab.prepare(data, {"docs": fixed_text()}, vocab=VOCAB)
     return data
 
 

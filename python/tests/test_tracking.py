@@ -6,16 +6,15 @@ import struct
 import subprocess
 import sys
 import time
-from pathlib import Path
 
 import pytest
+from fixed_text import fixed_text
 from mlflow import MlflowClient
 from s3_server import free_port, is_listening
 from wandb.proto.wandb_internal_pb2 import Record
 
 import trimtab
 
-ROOT = Path(__file__).parents[2]
 TIMEOUT_S = 240
 MODEL = {"layers": 1, "hidden": 8, "heads": 1, "seq_len": 16, "experts": 4, "expert_width": 4}
 
@@ -23,7 +22,7 @@ MODEL = {"layers": 1, "hidden": 8, "heads": 1, "seq_len": 16, "experts": 4, "exp
 @pytest.fixture(scope="module")
 def submit(tmp_path_factory):
     folder = tmp_path_factory.mktemp("tracking")
-    data = trimtab.prepare(folder / "data", {"prose": ROOT / "journal"})
+    data = trimtab.prepare(folder / "data", {"prose": fixed_text()})
     job = {
         "tokens_per_step": 256,
         "model": MODEL,
