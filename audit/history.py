@@ -55,6 +55,23 @@ class History:
                 stretches.append((away["at"], back["at"]))
         return stretches
 
+    def unreadable(self, job):
+        """When one host of `job` was gone and another's reads hung, if the job then said that it had no copy to read."""
+        shown = [(call["at"], it) for call, it in self.statuses if it["id"] == job]
+        stretches = []
+        for hang, heal in zip(self.lines["copies-unreadable"], self.lines["copies-readable"], strict=True):
+            before = [it["hosts"] for at, it in shown if at <= hang["at"] and it["hosts"]][-1:]
+            during = [it["reason"] or "" for at, it in shown if hang["at"] < at < heal["at"]]
+            if before and set(hang["hosts"]) <= set(before[0]) and any("a good copy" in it for it in during):
+                stretches.append((hang["at"], heal["at"]))
+        return stretches
+
+    def waits(self, job):
+        """The stretches in which every answer showed `job` as queued or paused."""
+        shown = [(call["at"], it["state"]) for call, it in self.statuses if it["id"] == job]
+        runs = itertools.groupby(shown, lambda it: it[1] in ("queued", "paused"))
+        return [(run[0][0], run[-1][0]) for run in (list(run) for is_waiting, run in runs if is_waiting)]
+
     def censuses(self):
         """Lists of disks that were read together: a census ends where a machine comes up again."""
         rounds = defaultdict(itertools.count)

@@ -259,23 +259,25 @@ def hosts_level(history):
 
 
 def stalls(history, job):
-    """Stretches without a saved step, less outages and the time that the scheduler or the owner kept the job waiting."""
-    moments = [record["saved_at"] for record in history.records(job)]
-    moments += [
-        call["at"]
-        for call, status in history.statuses
-        if status["id"] == job and status["state"] in ("queued", "paused")
-    ]
+    """Stretches without a saved step, which end at an outage or when no copy can be read, and begin again afterwards.
+
+    Time for which the scheduler or the owner kept the job waiting is taken off. It does not end a stretch, or a job that
+    is paused every few seconds could never be seen to stall.
+    """
+    moments, waits = [record["saved_at"] for record in history.records(job)], history.waits(job)
     end = history.lines["load-ended"][0]["at"] if job in LONG_JOBS else max(moments)
-    outages = history.outages() + history.without_copies(job)
+    outages = history.outages() + history.without_copies(job) + history.unreadable(job)
     moments = sorted(
         moment
-        for moment in [*moments, *itertools.chain(*outages), end]
+        for moment in [history.times[job][0], *moments, *itertools.chain(*outages), end]
         if history.times[job][0] <= moment <= end
     )
     for begin, until in itertools.pairwise(moments):
         if not any(low <= begin < high for low, high in outages):
-            yield begin, until - begin
+            waited = sum(
+                min(high, until) - max(low, begin) for low, high in waits if low < until and high > begin
+            )
+            yield begin, until - begin - waited
 
 
 def recovers(history):

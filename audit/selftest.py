@@ -48,6 +48,17 @@ def stall(lines):
     add(last(lines, "load-ended"), "at", 3600)
 
 
+def stall_around_a_pause(lines):
+    """Adds a job that saves nothing for 40 s, for 4 of which it is paused."""
+    order, step = last(lines, "call", path="jobs/triple/cancel", code=200), last(lines, "step", job="triple")
+    began = order["at"] + 3600
+    for second, state in (0, "running"), (18, "paused"), (22, "paused"), (23, "running"):
+        status = {**order["statuses"][0], "id": "extra", "state": state}
+        lines.append({**order, "job": "extra", "at": began + second, "statuses": [status]})
+    for number, at in (1, began), (2, began + 40):
+        lines.append({**step, "job": "extra", "at": at, "record": {"step": number, "saved_at": at}})
+
+
 def misreport(lines, part, **fields):
     """Changes the hosts that play a part in the first fault, in every list."""
     names = next(line for line in lines if line["kind"] == "fault")[part]
@@ -130,6 +141,7 @@ LIES = [
     ),
     ("hosts_level", overload_a_host),
     ("recovers", stall),
+    ("recovers", stall_around_a_pause),
     (
         "pause_and_cancel_hold",
         lambda lines: add(

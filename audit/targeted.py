@@ -260,7 +260,8 @@ def seventh(controls, hosts, log):
     yield 272; injector.black_out("the whole pool loses power", pool); keep_disks(hosts, hosts[0].record.with_name("kept-disks") / "0"); log.note("disks-kept")
     yield 276; injector.restore(pool)
     yield 302; dark, other, *_ = hosts_in("lossy"); power_off([dark]); dark.replace_disk(); sicken(other, "HungReads"); fault("a PyTorch host is destroyed, reads hang")
-    yield 335; ailing.close(); power_on([dark])
+    log.note("copies-unreadable", hosts=[dark.name, other.name])
+    yield 335; ailing.close(); log.note("copies-readable"); power_on([dark])
     yield 345
     # fmt: on
 

@@ -128,7 +128,13 @@ class Cluster:
                 ).pid
 
     def snapshot(self, name):
-        shutil.copytree(self.processes[name]["dir"], self.folder / name)
+        """A process that was told to stop still ends the call that it is in, which may remove a file."""
+
+        def copy_if_there(source, target):
+            with suppress(FileNotFoundError):
+                shutil.copy2(source, target)
+
+        shutil.copytree(self.processes[name]["dir"], self.folder / name, copy_function=copy_if_there)
 
     def replace_disk(self, name):
         """With its snapshot, or with an empty one if there is none."""

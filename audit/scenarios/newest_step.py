@@ -43,7 +43,7 @@ def watch(cluster, seconds, meanwhile=lambda: None):
     return seen
 
 
-def is_kept(cluster, shown, seen, what, may_recompute=False):
+def is_kept(cluster, shown, seen, what):
     step = shown[-1]["step"]
     seen |= watch(cluster, 4)
     yield (
@@ -53,7 +53,7 @@ def is_kept(cluster, shown, seen, what, may_recompute=False):
     cluster("resume", "job")
     went_on, again = saves(cluster, 2), cluster("steps", "job")[1][shown[0]["step"] - 1 : step]
     yield went_on and [*map(result, again)] == [*map(result, shown)], "it goes on, with that step's result"
-    yield again == shown or may_recompute, f"that step has {'its' if again == shown else 'a NEW'} record"
+    yield again == shown, f"that step has {'its' if again == shown else 'a NEW'} record"
     yield is_repaired(cluster), f"verify finds {[it['problems'] for it in cluster('verify', 'job')[1]]}"
 
 
@@ -91,7 +91,7 @@ def manifest_is_old_and_away(cluster, hosts, is_absence_long=False):
         meanwhile()
         seen |= watch(cluster, 30 if is_absence_long else 14)
         cluster.start(away)
-        yield from is_kept(cluster, shown, seen, f"with `{meanwhile.__name__}` meanwhile", is_absence_long)
+        yield from is_kept(cluster, shown, seen, f"with `{meanwhile.__name__}` meanwhile")
     yield as_one_host(cluster)
 
 
@@ -104,7 +104,7 @@ def step_in_doubt_on_two_hosts(cluster):
 
 
 def step_in_doubt_for_long(cluster):
-    """The documents allow the step another `saved_at` once the leader has stopped waiting for its holder. Nothing else may change or be lost."""
+    """The holder stays away for longer than a leader waits for one. The step must keep its record all the same."""
     return manifest_is_old_and_away(cluster, 5, is_absence_long=True)
 
 
