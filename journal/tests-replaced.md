@@ -129,7 +129,7 @@ without exercising several groups. We called `Parallelism::choose` with and with
 | `short/wide`, `second/lossy` and `large/lossy`, on all their hosts | 2 | 1 | **Open.** They ask for no size. `short/wide` still has 2 groups on two hosts. |
 | The simulator's `fork.rs`, in seeds that draw the last variant | 2 or 3 | 1 | **Open.** Its capacity factor is 0.6. |
 
-The three new scenarios held in their first run, and the old ones remain. No scenario asserts its number of groups, except `rows_stay_in_groups`, so a later change to the planner could do this again.
+The rows that are marked as open have since got [tests of their own](bug-k8-fault-tests-in-one-group.md). The three new scenarios held in their first run, and the old ones remain. No scenario asserts its number of groups, except `rows_stay_in_groups`, so a later change to the planner could do this again.
 The comments in `third/lossy.toml` and `third/short.toml` still describe the groups that they ask for. `fifth/wide`, which is new, asks for two groups and gets one on its five hosts.
 
 All six of the simulator's variants keep their groups in the sweeps. So do the `wide` jobs of `first`, `second`, `third`, `large` and `tide`, and `heavy_drops_in_unequal_groups`.
@@ -149,7 +149,7 @@ A member must not vote before it has caught up, so the system was right to wait,
 Before that one fault, the rig now waits until every other member whose disk was replaced votes. If that takes over 30 s, the round fails, which is a new check. The seeds, the faults and the limits are the same.
 
 The first version waited before every fault of a single member. An independent review found that too wide, because a second *disk* lost during the catching up is a case that the pool must recover from.
-It also asked for a fault that kills a member during the catching up, and expects steps only once it is back. That is not built yet.
+It also asked for a fault that kills a member during the catching up, and expects steps only once it is back. That is now [a scenario](bug-k8-fault-tests-in-one-group.md).
 
 A second review found that the wait also removed one valid case, which a round used to meet by chance: killing the learner itself while the other two vote. The wait now leaves out the member that is to be killed.
 Its worry about overlapping faults does not apply, since only the simulator overlaps them, and it does not wait.

@@ -161,10 +161,11 @@ def brief(statuses):
     }
 
 
-def one_host(cluster, steps, *settings, job="short"):
+def one_host(cluster, steps, *settings, job="short", file=None):
     """The first digests of a job on one host, without faults."""
     flags = [f"--set={setting}" for setting in (f"data.path={cluster.pool}/data", *settings)]
-    command = [cluster.pool / "trimtab", "run", JOB_FILES[job], *flags, "--hosts=1", "--threads=2", "--json"]
+    file = file or JOB_FILES[job]
+    command = [cluster.pool / "trimtab", "run", file, *flags, "--hosts=1", "--threads=2", "--json"]
     folder = tempfile.mkdtemp(dir=cluster.folder)
     with subprocess.Popen(
         [*command, f"--dir={folder}"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL

@@ -5,6 +5,7 @@ import signal
 import time
 
 from .cluster import HOSTS, brief, one_host, paused_at
+from .saves import saves
 
 
 def confirmed(queue):
@@ -177,6 +178,39 @@ def old_etcd_member(cluster):
 
 def empty_etcd_member(cluster):
     return etcd_member_forgets(cluster, old=False)
+
+
+def etcd_member_dies_while_another_catches_up(cluster):
+    """A learner has no vote, so the pool may wait for the dead member. It must go on once that is back, and lose nothing."""
+    cluster.submit("job", "steps=50000")
+    is_caught = False
+    for learner, victim in ("e0", "e1"), ("e1", "e2"), ("e2", "e0"):
+        log = cluster.dir / "logs" / f"{learner}.log"
+        shown = cluster.until("job", lambda status: status["saved_step"] >= 3)["saved_step"]
+        records = cluster("steps", "job")[1][:shown]
+        cluster.kill(learner)
+        cluster.replace_disk(learner)
+        start = log.stat().st_size
+        cluster.start(learner)
+        assert is_logged(log, start, b"no vote until it has caught up")
+        cluster.signal_whole(signal.SIGKILL, victim)
+        is_caught |= b"caught up, and voting" not in log.read_bytes()[start:]
+        time.sleep(8)
+        cluster.start(victim)
+        began, went_on = time.time(), saves(cluster, 2)
+        seconds = time.time() - began
+        yield went_on and seconds <= 30, f"steps are saved {seconds:.1f} s after {victim} is back"
+        yield cluster("steps", "job")[1][:shown] == records, f"the {shown} steps that were shown are the same"
+        yield is_logged(log, start, b"caught up, and voting"), f"{learner} votes again"
+    yield is_caught, "a member was killed before the learner voted"
+    yield etcd_kept_all(cluster)
+
+
+def is_logged(log, start, words):
+    deadline = time.time() + 60
+    while words not in log.read_bytes()[start:] and time.time() < deadline:
+        time.sleep(0.005)
+    return words in log.read_bytes()[start:]
 
 
 def outdate_the_store(cluster, stores, ignorant):
@@ -384,6 +418,7 @@ SCENARIOS = [
     old_store_and_one_witness,
     old_etcd_member,
     empty_etcd_member,
+    etcd_member_dies_while_another_catches_up,
     two_etcd_disks_are_lost,
     orders_outlive_old_store,
     orders_outlive_empty_store,

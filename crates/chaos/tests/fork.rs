@@ -7,9 +7,12 @@ use trimtab_chaos::nemesis::{Disruption, Files, Layout, Node, Testbed};
 use trimtab_chaos::rng::Rng;
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 use trimtab_checkpoint::sabotage::{Bug, plant};
+use trimtab_job::placement::{HostShape, Parallelism};
 
 const SEEDS: u64 = 24;
 const FORKS_PER_SEED: usize = 3;
+/// The simulator's job in which each host is an expert-parallel group of its own.
+const VARIANT_IN_GROUPS: usize = 5;
 /// Without decay the rate does not depend on `steps`. The low capacity makes hosts keep drop logs of their own.
 const SETTINGS: [&str; 3] = ["optimizer.decay_share=0", "balance.capacity_factor=0.6", "eval.every=0"];
 
@@ -52,16 +55,25 @@ fn assert_follows_the_parent(cluster: &mut Scripted<'_>, id: &str, step: u64) {
 }
 
 /// Returns how many of its forks needed more than one attempt.
-fn forks_interrupted(seed: u64) -> usize {
-    let mut scenario = Scenario { has_rival: false, ..Scenario::of(seed) };
+fn forks_interrupted(seed: u64, is_in_groups: bool) -> usize {
+    let (mut scenario, mut settings) =
+        (Scenario { has_rival: false, ..Scenario::of(seed) }, SETTINGS.to_vec());
+    if is_in_groups {
+        scenario.variant = VARIANT_IN_GROUPS;
+        settings.push("balance.capacity_factor=1.1");
+    }
     (scenario.hosts_wanted, scenario.layout.host_count) =
         (scenario.layout.copies, 2 * scenario.layout.copies + 1);
     (scenario.weather.phase_ms_max, scenario.save_every) = (300, 1 + seed % 3);
     let (rng, mut attempts) = (&mut Rng::new(seed, "forks"), Vec::new());
-    SIMULATOR.run_script(seed, &scenario, &SETTINGS, |cluster| {
+    SIMULATOR.run_script(seed, &scenario, &settings, |cluster| {
         cluster.wait_until("step 9 is saved", |cluster| {
             cluster.job("job").is_some_and(|job| job.saved_step >= 9)
         });
+        if is_in_groups {
+            let hosts = HostShape::uniform(scenario.hosts_wanted, 1, 1);
+            assert_eq!(Parallelism::choose(&cluster.job_file(&settings), &hosts).groups.len(), hosts.len());
+        }
         let mut fork = |cluster: &mut Scripted<'_>, from, id, settings: &[&str]| {
             attempts.push(cluster.fork(from, id, settings, |cluster| disrupt(cluster, &scenario, rng)));
         };
@@ -146,9 +158,19 @@ fn a_leader_that_froze_in_a_sweep_does_not_remove_the_files_of_the_next_attempt(
 
 #[test]
 fn forks_reach_their_parents_digests_whatever_fails_while_they_are_made() {
+    assert_forks_endure(false);
+}
+
+/// At the capacity of [`SETTINGS`], the planner gives every job one group.
+#[test]
+fn forks_in_several_groups_reach_their_parents_digests_whatever_fails_while_they_are_made() {
+    assert_forks_endure(true);
+}
+
+fn assert_forks_endure(is_in_groups: bool) {
     let seeds = std::env::var("TRIMTAB_FORK_SEEDS").map_or(SEEDS, |seeds| seeds.parse().unwrap());
     LazyLock::force(&SIMULATOR);
-    let run = |seed| std::panic::catch_unwind(|| forks_interrupted(seed)).map_err(|_| seed);
+    let run = |seed| std::panic::catch_unwind(|| forks_interrupted(seed, is_in_groups)).map_err(|_| seed);
     let outcomes: Vec<Result<usize, u64>> = (0..seeds).into_par_iter().map(run).collect();
     assert_eq!(
         Vec::from_iter(outcomes.iter().filter_map(|outcome| outcome.err())),
