@@ -3,7 +3,7 @@
 #
 #   ./test.sh                all of it
 #   ./test.sh quick          formatting, and the Rust tests but for the end-to-end ones
-#   ./test.sh lint rust      some of: faults, audit, python, rust, launchers, lint
+#   ./test.sh lint rust      some of: faults, audit, python, known, rust, launchers, lint
 #
 # It needs Rust, and Python 3.11 or later.
 # System packages come from apt, through sudo unless you are root. Python packages go into a virtual
@@ -14,8 +14,8 @@
 set -euo pipefail
 cd "$(dirname "$0")"
 
-# The slowest come first. Only the first three take a copy of the program, so they must be built before the rest.
-all_parts=(faults audit python rust launchers lint)
+# The slowest come first. Only the first four take a copy of the program, so they must be built before the rest.
+all_parts=(faults audit python known rust launchers lint)
 # PROGRAM:PACKAGE pairs.
 declare -A needs=(
     [faults]="etcd:etcd-server etcdctl:etcd-client ip:iproute2 unshare:util-linux openssl:openssl python3:python3 iptables:iptables"
@@ -23,6 +23,8 @@ declare -A needs=(
     [python]="python3:python3 chromium:chromium promtool:prometheus radosgw:radosgw ceph-mon:ceph-mon
         ceph-osd:ceph-osd etcd:etcd-server etcdctl:etcd-client bwrap:bubblewrap ip:iproute2 unshare:util-linux
         g++:g++ python3-config:python3-dev pgrep:procps"
+    [known]="python3:python3 etcd:etcd-server etcdctl:etcd-client ip:iproute2 unshare:util-linux openssl:openssl
+        bwrap:bubblewrap iptables:iptables strace:strace"
     [rust]="etcd:etcd-server etcdctl:etcd-client rsync:rsync curl:curl openssl:openssl ip:iproute2
         python3:python3 bwrap:bubblewrap unshare:util-linux"
     [launchers]="python3:python3 slurmctld:slurmctld slurmd:slurmd srun:slurm-client munged:munge"
@@ -47,6 +49,8 @@ run_audit() { audit/run.sh short "$work/audit" "$work/trimtab"; }
 
 # Installed as users install it, but in the profile that the other tests build too.
 build_python() {
+    [[ ! -v has_package ]] || return 0
+    has_package=1
     await_python_packages
     SETUPTOOLS_RUST_CARGO_PROFILE=dev python -m pip install --quiet --no-deps --force-reinstall .
 }
@@ -58,6 +62,10 @@ run_python() {
     OMP_NUM_THREADS=1 python -m pytest --numprocesses $(($(nproc) / 3)) --dist loadfile --durations 5 python/tests
     TRIMTAB_BIN=$venv/bin/trimtab fuzz/api.sh --max-examples 10
 }
+
+# The cases of the README's known issues, which are expected to fail.
+build_known() { build_python; }
+run_known() { python audit/run_known_issues.py "$venv/bin/trimtab"; }
 
 build_rust() { cargo test --locked --workspace --no-run; }
 run_rust() { cargo test --locked --workspace --no-fail-fast; }
@@ -166,7 +174,7 @@ need "${wanted[@]}"
 declare -A running=()
 work=$(mktemp -d)
 trap stop_all EXIT
-if [[ " ${parts[*]} " =~ \ (python|launchers)\  ]]; then
+if [[ " ${parts[*]} " =~ \ (python|known|launchers)\  ]]; then
     make_venv
     start pip
 fi

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
@@ -110,6 +110,25 @@ fn damage_to_the_state_or_to_its_snapshot_costs_a_step_and_no_quarantine() {
         );
         assert_eq!(status["suspect"], json!([]));
         assert_ne!(faulty_host(&workspace)["state"], "quarantined");
+    }
+}
+
+/// Known issue K11. One unit in 64 is computed twice, so five errors are all caught once in a billion runs.
+#[test]
+#[should_panic(expected = "a wrong step was saved")]
+fn one_wrong_result_of_a_processor_changes_no_saved_step() {
+    static UNITS_BEFORE_IT: AtomicI64 = AtomicI64::new(0);
+    for units in 40..45 {
+        UNITS_BEFORE_IT.store(units, Relaxed);
+        let workspace = Workspace::new();
+        workspace.run("cluster up --dir pool --hosts 3 --data-root .");
+        let _host = start_faulty_host(&workspace, |site, bytes| {
+            if site == TamperSite::UnitResult && UNITS_BEFORE_IT.fetch_sub(1, Relaxed) == 0 {
+                flip_signs(bytes);
+            }
+        });
+        let saved = digests(&workspace.run("submit job.toml --dir pool --hosts 4"));
+        assert_eq!(saved, workspace.solo_digests(""), "a wrong step was saved");
     }
 }
 
