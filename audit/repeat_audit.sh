@@ -22,7 +22,7 @@ scenarios=(python3 "$audit/run_scenarios.py" "$folder/pool")
 
 part sixth "$audit/run.sh" sixth "$folder/sixth" "$program" &&
     part seventh "$audit/run.sh" seventh "$folder/seventh" "$program" &
-part scenarios "${scenarios[@]}" --parallel 3 --only '^(long_history|sick_hosts|model_checks|newest_step|saves|full_disks|groups)\.|catches_up'
+part scenarios "${scenarios[@]}" --parallel 3 --only '^(long_history|sick_hosts|model_checks|newest_step|saves|full_disks|groups|answers)\.|catches_up'
 part power-cuts python3 "$audit/power_cuts.py" "$folder/power-cuts" --program "$program"
 part idle-host python3 "$audit/idle_host.py" "$folder/idle-host" --program "$program"
 wait

@@ -11,7 +11,7 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from scenarios import commands, forks, full_disks, groups, hostile_user, hosts, limits, long_history
+from scenarios import answers, commands, forks, full_disks, groups, hostile_user, hosts, limits, long_history
 from scenarios import model_checks, newest_step, own_models, saves, shares, sick_hosts, size, store
 from scenarios.cluster import Cluster
 
@@ -59,6 +59,7 @@ if __name__ == "__main__":
             + full_disks.SCENARIOS
             + forks.SCENARIOS
             + groups.SCENARIOS
+            + answers.SCENARIOS
             + limits.SCENARIOS
             + store.SCENARIOS
             + hosts.SCENARIOS
