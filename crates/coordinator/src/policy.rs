@@ -35,6 +35,8 @@ pub struct Offer {
     pub memory_bytes: u64,
     /// Its free disk space at the last inventory.
     pub free_bytes: Option<u64>,
+    /// For how much longer it is in backoff. It is then only for a job that too few other hosts suit.
+    pub backoff: Option<Duration>,
 }
 
 /// The policy's answer for one job.
@@ -44,6 +46,8 @@ pub struct Grant {
     pub hosts: Vec<HostId>,
     /// The fewest of them that it could run on, if that is more than its job file says.
     pub min_hosts: usize,
+    /// The memory that it needs on each of them.
+    pub memory_bytes: u64,
     /// Why it has fewer than it wants.
     pub reason: Option<String>,
 }

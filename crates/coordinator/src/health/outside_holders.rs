@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
 
 use super::symptoms::{self, Reading, Symptom};
-use crate::jobs::schedule::offers;
+use crate::jobs::suitability::spare_holders;
 use crate::term::{JobEntry, State};
 
 /// The symptoms of the job's outside holders, each compared with the `members` that train it.
@@ -33,12 +33,9 @@ pub(super) fn symptoms(
 /// Whether the job's own hosts and the healthy others can keep as many copies, in as many failure domains.
 pub(super) fn can_be_replaced(state: &State, job: &JobId, holder: &HostId, now: Instant) -> bool {
     let JobEntry { record, live } = &state.jobs[job];
-    let (copies, offers) = (record.submission.job.spec.save.copies, offers(state, now));
-    let is_healthy = |id: &&HostId| {
-        *id != holder && !live.full_disks.has(id) && state.hosts[*id].backoff.active(now).is_none()
-    };
-    let others =
-        BTreeSet::from_iter(offers.iter().map(|offer| &offer.id).filter(is_healthy).chain(&live.grant));
+    let (copies, spares) = (record.submission.job.spec.save.copies, spare_holders(state, job, now));
+    let healthy = spares.iter().filter(|spare| spare.id != *holder && spare.backoff.is_none());
+    let others = BTreeSet::from_iter(healthy.map(|spare| &spare.id).chain(&live.grant));
     let domain = |id: &HostId| state.session(id).map(|session| &session.info.domain);
     let domains = BTreeSet::from_iter(others.iter().filter_map(|id| domain(id)));
     others.len() >= copies

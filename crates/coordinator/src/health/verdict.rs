@@ -6,8 +6,8 @@ use tokio::time::Instant;
 use trimtab_checkpoint::JobId;
 
 use super::backoff::doubled;
-use super::watch::can_do_without;
 use crate::jobs::blame::Verdict;
+use crate::jobs::suitability::can_do_without;
 use crate::term::State;
 
 /// How long a job avoids a host after a [`Verdict::Avoid`].

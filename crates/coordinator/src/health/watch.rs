@@ -19,7 +19,7 @@ use super::outside_holders;
 use super::pace::{Pace, StepTime};
 use super::symptoms::{self, Part, Reading};
 use super::vitals::Work;
-use crate::jobs::schedule::offers;
+use crate::jobs::suitability::{can_do_without, spare_trainers};
 use crate::term::{Interruption, JobEntry, Order, State, Task};
 
 /// Regrouping costs this much, and the time to move a host's state at this rate, or else one step.
@@ -195,7 +195,7 @@ fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64)
     found.retain(|&rank, _| !health.tolerates(now, &health.members[rank].0));
     let mut holders = outside_holders::symptoms(state, job, &readings, now);
     holders.retain(|(id, _)| !health.tolerates(now, id));
-    let spares = if found.is_empty() { 0 } else { spares(state, job, now) };
+    let spares = if found.is_empty() { 0 } else { spare_trainers(state, job, now) };
     let JobHealth { pace, members, suspects, commits_since_look, .. } = &mut state.job(job).live.health;
     let usual_s = pace.usual_s(members.len());
     let look = Look {
@@ -211,25 +211,6 @@ fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64)
         tracing::debug!(%job, %host, suspects = suspects.len(), cost_s, ?usual_s, "{symptoms:?}");
     }
     cost_s
-}
-
-/// The healthy hosts that no job has.
-fn spares(state: &State, job: &JobId, now: Instant) -> usize {
-    let left_out = state.jobs[job].live.left_out();
-    let is_spare = |id: &HostId| {
-        let host = &state.hosts[id];
-        host.session.as_ref().is_some_and(|session| session.generation.is_none())
-            && host.backoff.active(now).is_none()
-            && !left_out.contains_key(id)
-            && !state.jobs[job].live.grant.contains(id)
-    };
-    offers(state, now).iter().filter(|offer| is_spare(&offer.id)).count()
-}
-
-pub(super) fn can_do_without(state: &State, job: &JobId, hosts: &[&HostId], now: Instant) -> bool {
-    let JobEntry { record, live } = &state.jobs[job];
-    let staying = live.grant.iter().filter(|id| !hosts.contains(id) && !live.avoid.contains_key(*id)).count();
-    staying + spares(state, job, now) >= live.hosts_needed.max(record.submission.job.spec.save.copies)
 }
 
 fn state_bytes_per_host(job: &Job, hosts: usize) -> u64 {

@@ -14,7 +14,7 @@ use crate::jobs::blame::{Suspicion, Verdict};
 use crate::jobs::generation::{Ending, Generation};
 use crate::jobs::hung_data::Occasion;
 use crate::jobs::recoveries::push_bounded;
-use crate::jobs::{blame, full_disks, own_code, recoveries};
+use crate::jobs::{blame, full_disks, own_code, recoveries, suitability};
 use crate::record::Recovery;
 use crate::term::{Duty, Interruption, JobEntry, Live, Order, State};
 
@@ -152,10 +152,10 @@ impl State {
     /// Like [`Self::judge`], for the faults that a job's own code can cause. `None` if there are none.
     fn judge_own_code(&mut self, id: &JobId, faults: &[(HostId, Fault)]) -> Option<Outcome> {
         let JobEntry { record, live } = &self.jobs[id];
-        let usable = self.trainers().into_iter().filter(|host| !live.unsuitable.contains_key(host));
+        let can_spare_a_host = suitability::hosts_to_spare(self, id, |_| true) > Some(0);
         let (job, mut strikes) = (&record.submission.job, live.strikes.clone());
-        let judgement = own_code::judge(faults, usable.count() > job.min_hosts(), &mut strikes)
-            .filter(|_| job.runs_code())?;
+        let judgement =
+            own_code::judge(faults, can_spare_a_host, &mut strikes).filter(|_| job.runs_code())?;
         for (host, why) in judgement.unsuitable {
             if let Some(number) = self.session(&host).map(|session| session.number) {
                 self.job(id).live.unsuitable.insert(host, (number, why));

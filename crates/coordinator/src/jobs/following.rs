@@ -12,7 +12,8 @@ use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol::Fault;
 
-use crate::term::{JobEntry, State};
+use crate::jobs::suitability::hosts_to_spare;
+use crate::term::State;
 
 /// Two sick hosts in a row can be chance.
 const GENERATIONS_TO_CONVICT: u32 = 3;
@@ -119,9 +120,7 @@ impl State {
     }
 
     fn can_do_without_its_trail(&self, job: &JobId) -> bool {
-        let JobEntry { record, live } = &self.jobs[job];
-        let untried = self.trainers().into_iter().filter(|host| !live.trail.hosts.contains(*host));
-        untried.count() >= record.submission.job.min_hosts()
+        hosts_to_spare(self, job, |host| !self.jobs[job].live.trail.hosts.contains(host)).is_some()
     }
 
     /// Lets `job` try all hosts again at once.

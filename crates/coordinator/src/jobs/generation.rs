@@ -19,7 +19,7 @@ use crate::health::{is_too_slow_to_hold, links};
 use crate::jobs::assign::{assignments, state_holders};
 use crate::jobs::ranks::in_rank_order;
 use crate::jobs::restore::{Restored, restore};
-use crate::jobs::schedule::offers;
+use crate::jobs::suitability::spare_holders;
 use crate::jobs::{records, recoveries};
 use crate::record::JobRecord;
 use crate::register::{self, Change};
@@ -149,11 +149,14 @@ impl Plan {
         let present = members.iter().filter(|member| state.session(member).is_some());
         let mut hosts = Vec::from_iter(present.filter_map(|member| restored.inventory.host(member)));
         let complete = !members.is_empty() && hosts.len() == members.len();
-        let spares = offers(state, now).into_iter().filter(|offer| grant.binary_search(&offer.id).is_err());
-        let spares = spares.filter(|offer| !live.full_disks.has(&offer.id));
-        let spares = spares.filter(|offer| !is_too_slow_to_hold(state, &id.job, &offer.id));
-        hosts.extend(spares.filter_map(|offer| restored.inventory.host(&offer.id)));
-        if !complete || hosts.len() < restored.record.submission.job.spec.save.copies {
+        let copies = restored.record.submission.job.spec.save.copies;
+        for spare in spare_holders(state, &id.job, now) {
+            let is_wanted = spare.backoff.is_none() || hosts.len() < copies;
+            if is_wanted && !is_too_slow_to_hold(state, &id.job, &spare.id) {
+                hosts.extend(restored.inventory.host(&spare.id));
+            }
+        }
+        if !complete || hosts.len() < copies {
             let unlisted = restored.inventory.unanswered.clone();
             return Err(if unlisted.is_empty() { Ending::Dismissed } else { Ending::Unlisted(unlisted) });
         }

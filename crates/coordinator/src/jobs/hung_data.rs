@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol::data_probe::{Request, ask};
 
-use crate::jobs::schedule::offers;
+use crate::jobs::suitability::offers;
 use crate::term::{Event, Live, Order, State, Task, Term};
 
 const WHY: &str = "reading the job's data does not return there; mend its file system";

@@ -3,6 +3,8 @@
 //! `schedule` orders one `driver` task for each job that it has granted hosts. The driver does the I/O: it calls `restore` to
 //! find the saved step, plans a `generation` with the help of `assign`, and commits its steps through `records`.
 //!
+//! `suitability` says which hosts a job could use, to train or to keep its copies.
+//!
 //! `conclusion` decides what follows from a commit or from the end of a generation. It asks `blame` whom to leave out, or
 //! `health` if a link was the cause, and `own_code` before either for a job with its own code, which `uploads` stores.
 //! `following` stops a job whose fault moves with it from host to host, and `hung_data` finds out when it has healed.
@@ -25,6 +27,7 @@ pub(crate) mod records;
 mod recoveries;
 pub(crate) mod restore;
 pub(crate) mod schedule;
+pub(crate) mod suitability;
 mod uploads;
 
 use std::{convert::Infallible, sync::Arc, time::Duration};

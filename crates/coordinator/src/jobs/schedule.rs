@@ -2,7 +2,7 @@
 //!
 //! Invariants, whatever the policy answers:
 //! - No host is granted to two jobs, and no job gets a host that was not offered or fewer hosts than it can run on.
-//! - No job gets a host that is left out for it.
+//! - No job gets a host that is left out for it, and none that lacks the hosts for its copies keeps hosts from others.
 //! - A job that can run on the hosts that it has gets a new one only after `links` has verified it.
 //! - While the pool gathers around a new leader, no job takes the hosts that another had under the last.
 
@@ -13,7 +13,8 @@ use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::health::links;
-use crate::policy::{Claim, Grant, Offer};
+use crate::jobs::suitability::offers;
+use crate::policy::{Claim, Grant};
 use crate::record::JobRecord;
 use crate::term::{HostEntry, JobEntry, Live, Order, State, Task};
 
@@ -59,18 +60,17 @@ impl State {
 
         let mut changed = false;
         for (id, entry) in &mut self.jobs {
-            let Grant { mut hosts, min_hosts, reason } = grants.remove(id).unwrap_or_default();
+            let Grant { mut hosts, min_hosts, memory_bytes, reason } = grants.remove(id).unwrap_or_default();
             let left_out = entry.live.left_out();
             hosts.retain(|host| !left_out.contains_key(host));
             hosts.retain(|host| reserved.get(host).is_none_or(|owner| owner == id) && free.remove(host));
             hosts.sort();
-            let job = &entry.record.submission.job;
-            let min_hosts = min_hosts.max(job.min_hosts());
-            let with_room = || offers.iter().filter(|offer| !entry.live.full_disks.has(&offer.id)).count();
-            if hosts.len() < min_hosts || with_room() < job.spec.save.copies {
+            let min_hosts = min_hosts.max(entry.record.submission.job.min_hosts());
+            if hosts.len() < min_hosts {
                 hosts.clear();
             }
-            (entry.live.note, entry.live.hosts_needed) = (reason, min_hosts);
+            (entry.live.note, entry.live.hosts_needed, entry.live.memory_needed_bytes) =
+                (reason, min_hosts, memory_bytes);
             changed |= move_toward(&mut entry.live, hosts, min_hosts);
             if !entry.record.wants_hosts() {
                 entry.live.interruption = None;
@@ -120,27 +120,6 @@ fn move_toward(live: &mut Live, hosts: Vec<HostId>, min_hosts: usize) -> bool {
     changed
 }
 
-/// The trusted hosts, and as few of those in backoff as keep a job from stalling for want of hosts.
-pub(crate) fn offers(state: &State, now: Instant) -> Vec<Offer> {
-    let rank = |id: &HostId| {
-        let (host, info) = (&state.hosts[id], &state.session(id)?.info);
-        let (domain, memory_bytes) = (info.domain.clone(), info.memory_bytes);
-        let offer = Offer { id: id.clone(), domain, memory_bytes, free_bytes: host.free_bytes };
-        Some((host.backoff.active(now).map(|(until, _)| until), offer))
-    };
-    let mut ranked = Vec::from_iter(state.trainers().into_iter().filter_map(rank));
-    let needs = state.jobs.values().filter(|entry| entry.record.wants_hosts()).flat_map(|entry| {
-        let job = &entry.record.submission.job;
-        [job.min_hosts().max(job.spec.save.copies), entry.live.hosts_needed]
-    });
-    let needed = needs.filter(|&need| need <= ranked.len()).max().unwrap_or(0);
-    ranked.sort_by_key(|(backoff_until, _)| *backoff_until);
-    ranked.truncate(ranked.partition_point(|(backoff_until, _)| backoff_until.is_none()).max(needed));
-    let mut offers: Vec<Offer> = ranked.into_iter().map(|(_, offer)| offer).collect();
-    offers.sort_by(|left, right| left.id.cmp(&right.id));
-    offers
-}
-
 fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<Claim> {
     let mut claims = Vec::new();
     for (id, entry) in &mut state.jobs {
@@ -150,7 +129,9 @@ fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<C
         if record.submission.job.runs_code() {
             update_unsuitable(record, live, &state.hosts);
         }
+        let copies = record.submission.job.spec.save.copies;
         if record.wants_hosts()
+            && offered.iter().filter(|host| !live.full_disks.has(host)).take(copies).count() == copies
             && live.is_witnessed()
             && live.blocked.is_none()
             && live.trail.hold(now).is_none()

@@ -20,8 +20,8 @@ const LAYERS_SIZED_MAX: usize = 4096;
 #[derive(Default)]
 pub struct FairShare {
     history: History,
-    /// The hosts' memory sizes, largest first.
-    memories: Vec<u64>,
+    /// The memory sizes of the trusted hosts and of all, largest first.
+    memories: [Vec<u64>; 2],
     sizes: BTreeMap<JobId, Size>,
 }
 
@@ -49,6 +49,13 @@ fn too_small_for_its_hosts(job: &Job) -> Option<String> {
 }
 
 impl Size {
+    /// The job's size on the `trusted` hosts if they can hold it, and otherwise on `all`.
+    fn among(job: &Arc<Job>, [trusted, all]: &[Vec<u64>; 2]) -> Self {
+        let size = Self::of(job, trusted);
+        let fits = trusted.get(size.min_hosts - 1).is_some_and(|&memory| memory >= size.need.memory_bytes);
+        if fits || trusted.len() == all.len() { size } else { Self::of(job, all) }
+    }
+
     /// A job may not shrink so far that its share no longer fits in a host's memory. The memory that counts
     /// is that of the smallest host in the job's widest run. Otherwise a few large hosts would keep it off
     /// many small ones.
@@ -84,16 +91,22 @@ impl Policy for FairShare {
             claims.iter().filter(|claim| self.sizes.contains_key(&claim.id)).collect();
         claims.sort_by(|one, other| one.submitted_at.total_cmp(&other.submitted_at));
         let indices: BTreeMap<&HostId, usize> = offers.iter().map(|offer| &offer.id).zip(0..).collect();
-        let indexed: Vec<_> =
+        let mut indexed: Vec<_> =
             claims.iter().map(|claim| index(claim, &self.sizes[&claim.id], &indices)).collect();
         let hosts: Vec<_> = offers.iter().map(host).collect();
+        let mut in_backoff = Vec::from_iter((0..hosts.len()).filter(|&host| hosts[host].is_in_backoff));
+        in_backoff.sort_by_key(|&host| offers[host].backoff);
+        if !in_backoff.is_empty() {
+            indexed.iter_mut().for_each(|claim| claim.choose_last_resorts(&hosts, &in_backoff));
+        }
 
         let grants = schedule::decide(&mut self.history, now, &indexed, &hosts);
         let grants = claims.iter().zip(grants).map(|(claim, grant)| {
             let hosts = grant.hosts.iter().map(|&host| offers[host].id.clone()).collect();
             let reason =
                 grant.reason.map(|it| it.to_string()).or_else(|| too_small_for_its_hosts(&claim.job));
-            (claim.id.clone(), Grant { hosts, min_hosts: self.sizes[&claim.id].min_hosts, reason })
+            let Size { min_hosts, need, .. } = self.sizes[&claim.id];
+            (claim.id.clone(), Grant { hosts, min_hosts, memory_bytes: need.memory_bytes, reason })
         });
         grants.collect()
     }
@@ -109,8 +122,12 @@ impl Policy for FairShare {
 
 impl FairShare {
     fn update_sizes(&mut self, claims: &[Claim], offers: &[Offer]) {
-        let mut memories: Vec<u64> = offers.iter().map(|offer| offer.memory_bytes).collect();
-        memories.sort_unstable_by(|one, other| other.cmp(one));
+        let memories = [false, true].map(|with_backoff| {
+            let counted = offers.iter().filter(|offer| with_backoff || offer.backoff.is_none());
+            let mut memories = Vec::from_iter(counted.map(|offer| offer.memory_bytes));
+            memories.sort_unstable_by(|one, other| other.cmp(one));
+            memories
+        });
         let jobs = BTreeMap::from_iter(claims.iter().map(|claim| (&claim.id, &claim.job)));
         self.sizes.retain(|id, size| jobs.get(id).is_some_and(|job| Arc::ptr_eq(&size.job, job)));
         let have_changed = memories != self.memories;
@@ -129,7 +146,7 @@ impl FairShare {
                 break;
             }
             layers_sized += layers(claim);
-            self.sizes.insert(claim.id.clone(), Size::of(&claim.job, &self.memories));
+            self.sizes.insert(claim.id.clone(), Size::among(&claim.job, &self.memories));
         }
     }
 }
@@ -146,13 +163,14 @@ fn index(claim: &Claim, size: &Size, indices: &BTreeMap<&HostId, usize>) -> sche
         need: Room { disk_bytes: if claim.saved_step == 0 { size.need.disk_bytes } else { 0 }, ..size.need },
         held: indexed(&claim.held),
         avoid: indexed(&claim.avoid),
+        last_resorts: Vec::new(),
         saved_step: claim.saved_step,
     }
 }
 
 fn host(offer: &Offer) -> schedule::Host {
     let room = Room { memory_bytes: offer.memory_bytes, disk_bytes: offer.free_bytes.unwrap_or(u64::MAX) };
-    schedule::Host { failure_domain: offer.domain.clone(), room }
+    schedule::Host { failure_domain: offer.domain.clone(), room, is_in_backoff: offer.backoff.is_some() }
 }
 
 #[cfg(test)]
@@ -191,6 +209,7 @@ mod tests {
             domain: id.into(),
             memory_bytes: 1 << 40,
             free_bytes: None,
+            backoff: None,
         };
         let claim = |id: String, job: &Job, held| {
             let (id, job) = (id.parse().unwrap(), Arc::new(job.clone()));

@@ -5,6 +5,7 @@
 //!
 //! Invariants of every round:
 //! - A host is in at most one job, and only in a job that it suits.
+//! - A host in backoff suits only a job that would be below its `min_hosts` without it, whatever other jobs need.
 //! - A job has no hosts, or between `min_hosts` and `hosts_wanted`. One with fewer than it wants has a reason.
 //! - A job loses a host only to another job, and only once it has settled since its last change.
 //! - History only tunes fairness. A new leader takes up the users' recent use, and nothing but fairness suffers if that is lost.
@@ -29,6 +30,8 @@ pub(crate) struct Host {
     pub failure_domain: String,
     /// The memory and disk space that a job may use.
     pub room: Room,
+    /// Whether it has made generations fail or slow lately.
+    pub is_in_backoff: bool,
 }
 
 /// Memory and disk on one host.
@@ -66,12 +69,28 @@ pub(crate) struct Claim {
     pub held: Vec<usize>,
     /// Hosts that it must not get.
     pub avoid: Vec<usize>,
+    /// The hosts in backoff that it cannot run without.
+    pub last_resorts: Vec<usize>,
     /// Its newest saved step, which shows whether it is making progress.
     pub saved_step: u64,
 }
 
 impl Claim {
     fn suits(&self, index: usize, host: &Host) -> bool {
+        if host.is_in_backoff { self.last_resorts.contains(&index) } else { self.fits(index, host) }
+    }
+
+    /// Gives up the hosts `in_backoff`, except for as few of the first as bring it to its `min_hosts`.
+    fn choose_last_resorts(&mut self, hosts: &[Host], in_backoff: &[usize]) {
+        let is_trusted = |(index, host): &(usize, &Host)| !host.is_in_backoff && self.fits(*index, host);
+        let lacking =
+            self.min_hosts - hosts.iter().enumerate().filter(is_trusted).take(self.min_hosts).count();
+        let fitting = in_backoff.iter().copied().filter(|&index| self.fits(index, &hosts[index]));
+        self.last_resorts = fitting.take(lacking).collect();
+        self.held.retain(|index| !hosts[*index].is_in_backoff || self.last_resorts.contains(index));
+    }
+
+    fn fits(&self, index: usize, host: &Host) -> bool {
         // A host that the job already has needs no free room, because the job's own files may be what fills
         // its disk.
         (host.room.holds(self.need) || self.held.contains(&index)) && !self.avoid.contains(&index)

@@ -73,7 +73,7 @@ impl<'a> Round<'a> {
         let held = self.given[job].len();
         let needed = self.claims[job].min_hosts - held;
         let mut offer = self.offer(job, self.shares.deserved[job] - held);
-        if offer.len() < needed && self.shares.suitable[job] < self.hosts.len() {
+        if offer.len() < needed && self.has_scarce_hosts(job) {
             self.add_scarce_hosts(job, needed, &mut offer);
         }
         if offer.len() >= needed {
@@ -141,6 +141,11 @@ impl<'a> Round<'a> {
             offer.extend(self.suitable_in(giver, job).take(wanted).map(|host| (host, Some(giver))));
         }
         offer
+    }
+
+    fn has_scarce_hosts(&self, job: usize) -> bool {
+        let trusted = self.hosts.iter().filter(|host| !host.is_in_backoff).count();
+        self.shares.suitable[job] - self.claims[job].last_resorts.len() < trusted
     }
 
     /// Shares treat all hosts as equal. A job that only some hosts suit may also take those from jobs behind

@@ -29,22 +29,30 @@ pub(super) fn divide(claims: &[Claim], hosts: &[Host], history: &History) -> Sha
     let queues = line_up(claims, &suitable, history);
     let mut shares = Shares { queues, suitable, deserved: vec![0; claims.len()] };
 
-    let mut left = hosts.len();
+    // Hosts in backoff are counted apart, or jobs would deserve hosts that they cannot use.
+    let mut left_in_backoff = hosts.iter().filter(|host| host.is_in_backoff).count();
+    let mut left = hosts.len() - left_in_backoff;
+    let mut take = |job: usize, count: usize| {
+        let in_backoff = claims[job].last_resorts.len();
+        let are_left = in_backoff <= left_in_backoff && count - in_backoff <= left;
+        if are_left {
+            (left, left_in_backoff) = (left - (count - in_backoff), left_in_backoff - in_backoff);
+        }
+        are_left
+    };
     let mut bids = BinaryHeap::new();
     for (user, queue) in shares.queues.iter().enumerate() {
         let min_hosts = claims[queue[0]].min_hosts;
-        if min_hosts <= left {
-            left -= min_hosts;
+        if take(queue[0], min_hosts) {
             shares.deserved[queue[0]] = min_hosts;
             bids.extend(shares.next_bid(claims, user, 0, min_hosts));
         }
     }
-    while left > 0
-        && let Some(Reverse(bid)) = bids.pop()
-    {
-        if bid.hosts <= left {
-            left -= bid.hosts;
-            shares.deserved[shares.queues[bid.user][bid.place]] += bid.hosts;
+    // A job with last resorts has no more hosts that suit it than its `min_hosts`, so it bids only once.
+    while let Some(Reverse(bid)) = bids.pop() {
+        let job = shares.queues[bid.user][bid.place];
+        if take(job, bid.hosts) {
+            shares.deserved[job] += bid.hosts;
             bids.extend(shares.next_bid(claims, bid.user, bid.place, bid.user_total));
         } else {
             bids.extend(shares.next_bid(claims, bid.user, bid.place + 1, bid.user_total - bid.hosts));
@@ -93,10 +101,11 @@ fn count_suitable(claims: &[Claim], hosts: &[Host]) -> Vec<usize> {
         memory_bytes: least(|host| host.room.memory_bytes),
         disk_bytes: least(|host| host.room.disk_bytes),
     };
+    let trusted = hosts.iter().filter(|host| !host.is_in_backoff).count();
     let count = |claim: &Claim| {
         // Nearly every job suits every host. This shortcut avoids checking every pair of job and host.
         if claim.avoid.is_empty() && smallest.holds(claim.need) {
-            return hosts.len();
+            return trusted + claim.last_resorts.len();
         }
         hosts.iter().enumerate().filter(|(index, host)| claim.suits(*index, host)).count()
     };

@@ -42,6 +42,8 @@ pub(crate) struct Live {
     pub inherited: Vec<HostId>,
     /// The fewest hosts that it can run on, for its `min_hosts` and its memory.
     pub hosts_needed: usize,
+    /// The memory that it needs on each of those.
+    pub memory_needed_bytes: u64,
     pub health: JobHealth,
     /// The scheduler's reason for giving it less than it wants.
     pub note: Option<String>,

@@ -120,3 +120,30 @@ fn a_pin_stays_with_its_step_while_later_ones_are_saved() {
     drop(seventh);
     assert_eq!(pinned(state), [9]);
 }
+
+/// The job runs on two large hosts, and the other two have too little memory for it.
+fn pool_with_small_spares() -> State {
+    let mut state = pool();
+    join(&mut state, "d", 3);
+    for small in ["c", "d"] {
+        state.hosts.get_mut(&host(small)).unwrap().session.as_mut().unwrap().info.memory_bytes = 1;
+    }
+    Arc::make_mut(&mut state.job(&job()).record.submission.job).spec.min_hosts = Some(2);
+    state.handle(Event::Tick);
+    assert_eq!(state.jobs[&job()].live.grant, ["a", "b"].map(host));
+    state
+}
+
+#[test]
+fn spares_that_are_too_small_are_no_reason_to_give_up_a_host() {
+    let state = &pool_with_small_spares();
+    assert!(!crate::jobs::suitability::can_do_without(state, &job(), &[&host("a")], Instant::now()));
+}
+
+#[test]
+fn a_job_keeps_a_host_in_backoff_that_it_needs_for_its_memory() {
+    let state = &mut pool_with_small_spares();
+    state.hosts.get_mut(&host("a")).unwrap().backoff.slow = Some("it stutters".into());
+    state.handle(Event::Tick);
+    assert_eq!(state.jobs[&job()].live.grant, ["a", "b"].map(host));
+}

@@ -10,7 +10,7 @@ const RESTART_SECONDS: f64 = 0.3;
 
 pub(crate) fn hosts(count: usize) -> Vec<Host> {
     let room = Room { memory_bytes: 4 << 30, disk_bytes: 100 << 30 };
-    (0..count).map(|_| Host { failure_domain: "rack".into(), room }).collect()
+    (0..count).map(|_| Host { failure_domain: "rack".into(), room, is_in_backoff: false }).collect()
 }
 
 pub(crate) struct Job {
@@ -60,6 +60,7 @@ impl Pool {
             need: Room::default(),
             held: Vec::new(),
             avoid: Vec::new(),
+            last_resorts: Vec::new(),
             saved_step: 0,
         };
         self.jobs.push(Job {
