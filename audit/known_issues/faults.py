@@ -369,25 +369,6 @@ def A10():
 
 
 @racy
-def A11():
-    """A job trains on and ends, so that its earlier files are merged away. The store then goes back, or is lost."""
-    pool = start(store="own", hosts=4)
-    for turn in range(6):
-        train(pool, id := f"j{turn}", 100 + turn, shape="seldom")
-        pool.ask("POST", f"jobs/{id}/pause")
-        pool.ask("POST", f"jobs/{id}/resume")
-        pool.stores[0].back_up()
-        line = until(pool, f"jobs/{id}", lambda line: line["hosts"] or line["state"] == "done")
-        assert until(pool, f"jobs/{id}", lambda line: line["state"] == "done")
-        away = pool.named[(line["hosts"] or ["h0"])[0]]
-        away.freeze()
-        restart_with_store(pool, old=turn % 2 == 0)
-        threading.Timer(8, away.thaw).start()
-        if line := until(pool, f"jobs/{id}", lambda line: "was lost" in (line["reason"] or ""), patience=14):
-            return [f"a whole job at step {line['saved_step']} says: {line['reason']}"]
-
-
-@racy
 def W1():
     """The leader dies together with one rack of two. The store and every disk are intact."""
     pool = start(store="own", hosts=4, racks=2)

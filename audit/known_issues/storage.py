@@ -686,6 +686,21 @@ def D18(place):
     )
 
 
+def N80(place):
+    """Every copy of a finished job's shards is lost, and `status` says so. Its owner asks for an export."""
+    pool = Pool(place, "pool", 2)
+    pool.submit("j", "hosts=2")
+    pool.finish("j")
+    while pool.holders("j.*.shard"):
+        lose(pool, "j.*.shard")
+    need(
+        until(lambda: "data was lost" in (pool.status("j").get("reason") or ""), 300),
+        "the loss was not reported",
+    )
+    error = pool.export("j", timeout=300).error
+    return "data was lost" not in error and f"`export` says: {error.rpartition('error: ')[2]}"
+
+
 def restart(pool, flags_of):
     """Starts each host again with more flags, given its place in the order of ids."""
     pool.kill(*pool.hosts)

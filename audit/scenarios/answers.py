@@ -41,7 +41,10 @@ def every_copy_of_a_job_is_lost(cluster):
             reports, silent = {410, (steps[job], True), (0, True)}, (steps[job], False)
             is_reported = bool(seen[job] & reports) and seen[job] <= reports | {silent}
             yield is_reported, f"{when}, {job} had step {steps[job]}, and is shown as {seen[job]}"
-            yield cluster("export", job, cluster.folder / job)[0] not in (0, None), "its export is refused"
+            yield (
+                cluster("export", job, cluster.folder / job)[0] not in (0, None),
+                "its export is refused at once",
+            )
 
 
 def etcd_has_no_majority(cluster):
