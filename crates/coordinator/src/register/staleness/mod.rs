@@ -264,12 +264,15 @@ fn witnesses_have_answered(id: &JobId, run: &Run, pool: &Snapshot<'_>) -> bool {
     }
 }
 
-/// Whether two hosts have answered that get a file of every step, or else all that hold the manifests.
+/// Whether two hosts have answered that get a file of every step, as its witnesses do too, or else all that hold the manifests.
 ///
 /// A disk that has gone back within a generation looks whole, so one alone never answers for an absent holder.
 fn has_second_opinion(run: &Run, pool: &Snapshot<'_>) -> bool {
     let knows = |id: &&HostId| pool.inventory.still_has(id) && !run.old_holders.contains(id);
-    run.manifest_holders.iter().chain(&run.state_holders).filter(knows).count() >= 2
+    let voters = pool.voters_since(run.first_revision);
+    let witnesses = run.witnesses.iter().filter(|id| voters.contains(id));
+    let writers = run.manifest_holders.iter().chain(&run.state_holders).chain(witnesses);
+    BTreeSet::from_iter(writers.filter(knows)).len() >= 2
         || run.manifest_holders.iter().all(|holder| !pool.absent.contains(holder))
 }
 
