@@ -81,6 +81,23 @@ fn jobs_that_keep_a_gradient_log_pass() {
     assert_all_pass(0..SEEDS, with_gradient_log);
 }
 
+fn with_equal_contents(seed: u64) -> Scenario {
+    Scenario::of(seed).with_gradient_log(seed).with_equal_contents(seed)
+}
+
+#[test]
+fn jobs_with_gradients_of_zero_equal_experts_or_equal_drops_pass() {
+    assert_all_pass(0..30u64, with_equal_contents);
+}
+
+#[test]
+fn a_removal_on_one_hosts_view_is_caught() {
+    LazyLock::force(&SIMULATOR);
+    plant(Some(Bug::RemovesOnOneHostsView));
+    let broken = |seed| SIMULATOR.run_scenario(seed, &with_equal_contents(seed), &Targets::new()).violations;
+    assert!((0..30).flat_map(broken).any(|violation| violation.detail.contains("a removal left")));
+}
+
 #[test]
 fn faulty_memory_and_arithmetic_change_no_step_whatever_else_fails() {
     assert_all_pass(0..60u64, Scenario::with_faulty_hardware);

@@ -33,6 +33,8 @@ pub enum Bug {
     ContinuesAnIncompleteLog,
     /// A sealed file leaves one disk without having reached another.
     MovesWithoutCopying,
+    /// A host removes a file once it is done with it, although the manifest still names it.
+    RemovesOnOneHostsView,
 }
 
 #[cfg(feature = "sabotage")]

@@ -85,6 +85,11 @@ impl ManifestWriter {
         }
     }
 
+    /// The files that the newest manifest names.
+    pub fn named_files(&self) -> impl Iterator<Item = &FileId> {
+        self.manifest.files()
+    }
+
     /// Takes in the next step, whose `saved_at` says when it was finished, and fills in its digest.
     pub fn add_step(
         &mut self,

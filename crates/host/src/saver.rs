@@ -6,10 +6,12 @@
 //! 1. Before it reports, each host makes its chunks durable, through `state_writer.rs`, and its drop records too.
 //! 2. Rank 0 makes the records, the drop log's entries and the manifest durable.
 //! 3. The coordinator swaps the job's record. Only then are the step, and those skipped before it, visible.
-//! 4. The commit ack travels down the tree.
+//! 4. The commit ack travels down the tree. With it go the files that a host is done with and the manifest still names.
 //!
 //! Invariant: no file is written before the commit ack for the previous saved step has come, and the file's name
 //! says which step that was. Every file therefore proves a commit, which is how a lost store is rebuilt.
+
+use std::collections::BTreeSet;
 
 use blake3::Hash;
 use bytes::Bytes;
@@ -49,8 +51,26 @@ struct Acknowledgement {
     drops: Option<Part>,
     /// The hash of each of its chunks.
     hashes: Vec<(u32, Hash)>,
-    /// The files that it has made durable, if the step is saved.
-    files: Option<(Vec<Shard>, Appended)>,
+    /// Its files, if the step is saved.
+    files: Option<HostFiles>,
+}
+
+/// What a saved step changes among one host's files.
+#[derive(Serialize, Deserialize)]
+struct HostFiles {
+    /// The snapshots and gradients that it has made durable.
+    written: Vec<Shard>,
+    drop_log: Appended,
+    /// The files that it is done with, and would remove.
+    released: Vec<FileId>,
+}
+
+/// What rank 0 tells every host about a saved step.
+#[derive(Serialize, Deserialize)]
+struct Committed {
+    commit_ack: CommitAck,
+    /// Those of the released files that the step's manifest names. There are seldom any.
+    still_named: BTreeSet<FileId>,
 }
 
 pub(super) struct Saver<'a> {
@@ -122,24 +142,25 @@ impl<'a> Saver<'a> {
         };
 
         let acknowledgement = encode(&Acknowledgement { step, report, drops, hashes, files });
-        let mut commit_ack = Bytes::new();
+        let mut committed = Bytes::new();
         if let Some(acknowledgements) = self.communicator.gather(acknowledgement).await.map_err(link_fault)? {
-            let (shards, drop_logs) = self.check_step(step, summary, &acknowledgements).await?;
+            let files = self.check_step(step, summary, &acknowledgements).await?;
             if is_saved {
-                commit_ack = encode(&self.commit(step, shards, drop_logs, leader).await?);
+                committed = encode(&self.commit(step, files, leader).await?);
             }
         }
         if !is_saved {
             return Ok(None);
         }
-        let commit_ack: CommitAck =
-            decode(&self.communicator.broadcast(commit_ack).await.map_err(link_fault)?)?;
+        let Committed { commit_ack, still_named } =
+            decode(&self.communicator.broadcast(committed).await.map_err(link_fault)?)?;
         if commit_ack.step != step {
             return Err(Fault::Refused(format!(
                 "step {step} got the commit ack of step {}",
                 commit_ack.step
             )));
         }
+        self.retention.retire_released(&still_named, self.saved_step, step);
         self.saved_step = step;
         Ok(Some(commit_ack))
     }
@@ -172,11 +193,7 @@ impl<'a> Saver<'a> {
         Ok((report, Some(self.drop_log.push(records, drops))))
     }
 
-    async fn write_own_files(
-        &mut self,
-        step: u64,
-        chunks: Vec<HashedChunk>,
-    ) -> Result<(Vec<Shard>, Appended), Fault> {
+    async fn write_own_files(&mut self, step: u64, chunks: Vec<HashedChunk>) -> Result<HostFiles, Fault> {
         tracing::debug!(target: "phase", step, phase = "write");
         let to_file = self.file_namer(step);
         let flushed = self.drop_log.flush(&self.host.files, |content| to_file(Kind::Drops, content));
@@ -194,21 +211,21 @@ impl<'a> Saver<'a> {
         };
         let written = try_join(self.state_writer.write(batch, to_file), write_drops).await;
         let (Written { files, superseded }, ()) = written.map_err(needing_room_for(bytes))?;
-        superseded.into_iter().for_each(|file| self.retire_state(file, step));
-        appended.absorbed.iter().for_each(|file| self.retention.retire(file.clone(), self.saved_step));
-        Ok((files, appended))
+        self.retention.release(superseded.into_iter().filter(|file| !is_kept(assignment, file)));
+        self.retention.release(appended.absorbed.iter().cloned());
+        Ok(HostFiles { written: files, drop_log: appended, released: self.retention.released().collect() })
     }
 
-    /// On rank 0: checks a step and hands it to the manifest writer. Returns the files that the hosts wrote for it.
+    /// On rank 0: checks a step and hands it to the manifest writer. Returns the hosts' files, by rank.
     async fn check_step(
         &mut self,
         step: u64,
         summary: StepSummary,
         acknowledgements: &[Bytes],
-    ) -> Result<(Vec<Shard>, Vec<Appended>), Fault> {
+    ) -> Result<Vec<HostFiles>, Fault> {
         let Assignment { job, members, .. } = self.assignment;
         let (mut reports, mut parts, mut chunk_hashes) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut shards, mut drop_logs) = (Vec::new(), Vec::new());
+        let mut all_files = Vec::new();
         for bytes in acknowledgements {
             let Acknowledgement { step: acknowledged, report, drops, hashes, files } = decode(bytes)?;
             if acknowledged != step {
@@ -217,10 +234,7 @@ impl<'a> Saver<'a> {
             reports.push(report);
             parts.extend(drops);
             chunk_hashes.extend(hashes);
-            if let Some((written, appended)) = files {
-                shards.extend(written);
-                drop_logs.push(appended);
-            }
+            all_files.extend(files);
         }
         let (job, ids): (_, Vec<String>) =
             (job.clone(), members.iter().map(|member| member.id.to_string()).collect());
@@ -229,19 +243,28 @@ impl<'a> Saver<'a> {
         record.saved_at = (self.host.config.machine.platform.unix_time_s)();
         let writer = self.manifest_writer.as_mut().expect("only rank 0 gathers");
         writer.add_step(record, StepDrops { inline, parts }, chunk_hashes)?;
-        Ok((shards, drop_logs))
+        Ok(all_files)
     }
 
     /// On rank 0: writes the history and the manifest, and has the coordinator commit them.
     async fn commit(
         &mut self,
         step: u64,
-        shards: Vec<Shard>,
-        drop_logs: Vec<Appended>,
+        files: Vec<HostFiles>,
         leader: &mut LeaderLink,
-    ) -> Result<CommitAck, Fault> {
-        let mut entry =
-            self.manifest_writer.as_mut().expect("only rank 0 gathers").write(shards, drop_logs).await;
+    ) -> Result<Committed, Fault> {
+        let (mut shards, mut drop_logs, mut released) = (Vec::new(), Vec::new(), BTreeSet::new());
+        for of_host in files {
+            shards.extend(of_host.written);
+            drop_logs.push(of_host.drop_log);
+            released.extend(of_host.released);
+        }
+        let writer = self.manifest_writer.as_mut().expect("only rank 0 gathers");
+        let mut entry = writer.write(shards, drop_logs).await;
+        released.extend(entry.absorbed.iter().cloned());
+        self.retention.release(entry.absorbed);
+        let is_released = |file: &&FileId| released.contains(file) && !planted(Bug::RemovesOnOneHostsView);
+        let still_named = writer.named_files().filter(is_released).cloned().collect();
         let bytes = [&entry.records, &entry.drops, &entry.manifest].map(|file| file.id().bytes);
         let store = async |file| {
             let stored = put(self.host, &self.files, self.assignment, file).await;
@@ -252,9 +275,8 @@ impl<'a> Saver<'a> {
         // from a committed one that absent hosts hold, and must wait for hosts that may be gone for good.
         try_join_all([&entry.records, &entry.drops].map(&store)).await?;
         store(&entry.manifest).await?;
-        self.retire_state(entry.manifest.id().clone(), self.next_saved_after(step));
-        for file in entry.absorbed {
-            self.retention.retire(file, self.saved_step);
+        if !is_kept(self.assignment, entry.manifest.id()) {
+            self.retention.retire_manifest(entry.manifest.id().clone(), self.next_saved_after(step));
         }
 
         tracing::debug!(target: "phase", step, phase = "commit");
@@ -263,7 +285,9 @@ impl<'a> Saver<'a> {
         leader.report(Report::Prepared { manifest: entry.manifest.id().clone(), records_json }).await;
         // This wait is bounded: the coordinator either answers, ends the generation, or misses its
         // heartbeats.
-        leader.commit_acks.recv().await.ok_or_else(|| Fault::Refused("the generation has ended".into()))
+        let commit_ack = leader.commit_acks.recv().await;
+        let commit_ack = commit_ack.ok_or_else(|| Fault::Refused("the generation has ended".into()))?;
+        Ok(Committed { commit_ack, still_named })
     }
 
     fn file_namer(&self, step: u64) -> impl Fn(Kind, Bytes) -> File + use<'a> {
@@ -282,18 +306,15 @@ impl<'a> Saver<'a> {
         self.host.config.machine.platform.compute(work).await.map_err(crash_fault)
     }
 
-    /// Gives up a file that the saved step `next` no longer needs. It stays until the one after that, so that `verify` can
-    /// recompute `next`.
-    fn retire_state(&mut self, file: FileId, next: u64) {
-        if file.kind == Kind::Gradients || !self.assignment.job.spec.save.keeps(file.step) {
-            self.retention.retire(file, next);
-        }
-    }
-
     fn next_saved_after(&self, step: u64) -> u64 {
         let spec = &self.assignment.job.spec;
         spec.save.next_after(step, spec.steps)
     }
+}
+
+/// Whether a snapshot or a manifest that this generation wrote stays for good. A step that it keeps needs no other state.
+fn is_kept(assignment: &Assignment, file: &FileId) -> bool {
+    file.kind != Kind::Gradients && assignment.job.spec.save.keeps(file.step)
 }
 
 /// Stores a file of the history on the host's copyset.

@@ -57,7 +57,7 @@ impl Recorder {
         disks: &[BTreeSet<String>],
         read: impl Fn(&FileId) -> Option<File>,
     ) -> Seen {
-        let excused = |name: &str| self.state.lock().destroyed_copies.get(name).copied().unwrap_or(0);
+        let excused = |name: &str| self.destroyed_copies(name);
         let (scarcest_file, disks) = scarcest_file(&self.job, step, disks, read, excused);
         Seen::Copies { step, scarcest_file, disks }
     }
@@ -66,6 +66,11 @@ impl Recorder {
     pub fn excuse(&self, names: impl IntoIterator<Item = String>) {
         let mut state = self.state.lock();
         names.into_iter().for_each(|name| *state.destroyed_copies.entry(name).or_default() += 1);
+    }
+
+    /// How many copies of this file the nemesis has destroyed.
+    pub fn destroyed_copies(&self, name: &str) -> usize {
+        self.state.lock().destroyed_copies.get(name).copied().unwrap_or(0)
     }
 
     /// Whether the nemesis has destroyed a copy of this file.

@@ -57,6 +57,8 @@ pub struct Drive {
     pub sync_delay_ms: u64,
     /// Reads do not return while this is set.
     pub reads_hang: bool,
+    /// What has been removed since the simulator last looked.
+    pub removed: Vec<String>,
 }
 
 impl Drive {
@@ -79,6 +81,11 @@ impl Drive {
     /// The files that a running process sees.
     pub fn visible_files(&self) -> Files {
         self.visible.iter().map(|(name, content)| (name.clone(), content.bytes.clone())).collect()
+    }
+
+    /// One of those files.
+    pub fn file(&self, name: &str) -> Option<Bytes> {
+        self.visible.get(name).map(|content| content.bytes.clone())
     }
 
     /// Replaces all that is on the disk.
@@ -232,7 +239,9 @@ impl Disk for SimDisk {
 
     async fn remove(&self, name: &str) -> io::Result<()> {
         self.operate(("remove", name), |drive, name| {
-            drive.visible.remove(&name).map(drop).ok_or(io::ErrorKind::NotFound.into())
+            drive.visible.remove(&name).ok_or(io::ErrorKind::NotFound)?;
+            drive.removed.push(name);
+            Ok(())
         })
         .await
     }

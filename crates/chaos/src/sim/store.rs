@@ -2,6 +2,7 @@
 //!
 //! A request may be lost, take effect and lose its answer, or take effect long after its caller gave up or died.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,6 +32,8 @@ pub struct Store {
     pub held_swap: Option<(String, Option<Entry>, Option<Entry>)>,
     /// Each change of a job's record since the simulator last looked: the key, before, and after.
     pub moves: Vec<(String, Position, Position)>,
+    /// The highest step that each job's record has ever held, by key.
+    pub newest_steps: BTreeMap<String, u64>,
 }
 
 impl Store {
@@ -42,6 +45,8 @@ impl Store {
         let position = |value: &Option<Entry>| value.as_deref().and_then(Position::of);
         if let Some(after) = position(&new) {
             tracing::debug!(target: "store", "{key} is now at {after:?}");
+            let newest_step = self.newest_steps.entry(key.clone()).or_default();
+            *newest_step = after.step.max(*newest_step);
             self.moves.push((key.clone(), position(&expected).unwrap_or_default(), after));
         }
         match new {
