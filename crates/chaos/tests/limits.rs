@@ -104,6 +104,8 @@ fn shard_bytes_after_a_loss(
     let settings = ["save.keep_every=0", "model.experts=60", "tokens_per_step=512", "eval.every=0"];
     let (peak, mut estimate) = (Cell::new(0), 0);
     simulator.run_script(0, &scenario, &settings, |cluster| {
+        // A process that stops for seconds is a further fault, and the estimate is for the loss of one host.
+        cluster.answers_while_computing = phase_ms > 1000;
         let save_until = |cluster: &mut Scripted<'_>, step| {
             cluster.poll_until("more steps are saved", 10, |it| {
                 for host in 0..hosts {

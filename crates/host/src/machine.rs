@@ -1,5 +1,7 @@
 //! What a host's work needs of its machine, apart from the network and the disk. The simulator supplies its own.
 
+use std::{future::poll_fn, pin::pin, task::Poll, time::Duration};
+
 use trimtab_checkpoint::sabotage::{NO_TAMPERING, Tamper};
 use trimtab_checkpoint::saved::history::SEAL_BYTES;
 use trimtab_net::{Crashed, Platform};
@@ -18,6 +20,8 @@ pub struct Machine {
     pub release_thread_memory: fn(),
     /// How a fault test makes this host's hardware faulty.
     pub tamper: Tamper,
+    /// For how much longer the trainer is computing. Only the simulator needs this, since its computations take no time.
+    pub busy_for: fn() -> Option<Duration>,
     /// Records are sealed once they take this much. Tests lower it, so that a short job has sealed files.
     pub seal_bytes: u64,
     /// Only a job's own process has one.
@@ -41,6 +45,7 @@ impl Machine {
         tune_allocator: |_, _| (),
         release_thread_memory: || (),
         tamper: NO_TAMPERING,
+        busy_for: || None,
         seal_bytes: SEAL_BYTES,
         memory_meter: None,
     };
@@ -57,6 +62,22 @@ impl Machine {
         work: impl FnOnce(Compute) -> Work,
     ) -> Result<T, Crashed> {
         let threads = if self.platform.compute_thread { threads } else { 0 };
-        self.platform.compute(work(Compute { threads, clocks: self.clocks, ..Compute::default() })).await
+        let work = work(Compute { threads, clocks: self.clocks, ..Compute::default() });
+        self.platform.compute(unless_busy(self.busy_for, work)).await
+    }
+}
+
+/// Runs `work`, which makes no progress for as long as `busy_for` says.
+async fn unless_busy<T>(busy_for: fn() -> Option<Duration>, work: impl Future<Output = T>) -> T {
+    let mut work = pin!(work);
+    loop {
+        let polled = poll_fn(|context| match busy_for() {
+            Some(time) => Poll::Ready(Err(time)),
+            None => work.as_mut().poll(context).map(Ok),
+        });
+        match polled.await {
+            Ok(output) => return output,
+            Err(time) => tokio::time::sleep(time).await,
+        }
     }
 }

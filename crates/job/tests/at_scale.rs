@@ -182,3 +182,28 @@ fn a_fast_host_takes_many_more_tokens_only_where_its_link_has_room() {
     assert!(share_of_the_fastest(OCEAN, machines(16, 8, 25 << 30)) < 1.2);
     assert!(share_of_the_fastest(OCEAN, HostShape::uniform(16, 16, 8)) > 1.5);
 }
+
+/// The embedding is one chunk, and much larger than an even share of the dense weights.
+#[test]
+fn the_disk_estimate_covers_a_copyset_that_owns_the_largest_chunks() {
+    let job = job(
+        "model = { layers = 1, hidden = 16, heads = 1, seq_len = 8, experts = 60, top_k = 2, expert_width = 8 }",
+        512,
+    );
+    let chunks = Chunks::of(&job);
+    let largest_shares_bytes = |hosts: usize, count: usize| {
+        let shape = HostShape { rack: 0, machine: 0, threads: 1, memory_bytes: 1 << 40 };
+        let placement = Placement::new(&job, vec![shape; hosts], |_| OwnerHint::default());
+        let bytes = |chunk| match chunks.get(chunk) {
+            Some(Content::Model(id)) => 4 * chunks.description().size_of(id).state_values as u64,
+            _ => 0,
+        };
+        let mut shares =
+            Vec::from_iter((0..hosts).map(|rank| placement.owned_by(rank).map(bytes).sum::<u64>()));
+        shares.sort_unstable();
+        shares.iter().rev().take(count).sum::<u64>()
+    };
+    // Two old steps of its own copyset and the lost host's, and three new ones of a copyset of three.
+    let peak_bytes = 2 * largest_shares_bytes(6, 4) + 3 * largest_shares_bytes(5, 3);
+    assert!(peak_bytes <= footprint(&job, 6).disk_after_loss_bytes - job.spec.history_disk_bytes(6));
+}

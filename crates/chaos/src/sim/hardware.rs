@@ -1,6 +1,7 @@
-//! Faulty memory and arithmetic in simulated hosts.
+//! The compute threads of simulated hosts, and their faulty memory and arithmetic.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use trimtab_checkpoint::sabotage::TamperSite;
 
@@ -13,6 +14,15 @@ pub struct Hardware {
     pub defects: BTreeMap<Node, Defect>,
     /// The only hosts that may ever be quarantined.
     pub have_computed_wrongly: BTreeSet<Node>,
+    /// Until when each host's trainer computes, if the rest of its process runs meanwhile.
+    pub computing_until_ms: BTreeMap<Node, u64>,
+}
+
+/// For how much longer the running host's trainer computes.
+pub fn busy_for() -> Option<Duration> {
+    let life = running()?;
+    let until_ms = *life.world.hardware().computing_until_ms.get(&life.node)?;
+    until_ms.checked_sub(life.world.now_ms()).filter(|&ms| ms > 0).map(Duration::from_millis)
 }
 
 /// The [`Tamper`](trimtab_checkpoint::sabotage::Tamper) of every simulated host.

@@ -269,21 +269,35 @@ impl MemoryModel {
     fn state_disk_bytes(&self, hosts: usize) -> [u64; 3] {
         let (save, survivors) = (&self.spec.save, (hosts - 1).max(self.spec.min_hosts()).min(hosts));
         // Hosts keep each other's shards in copysets, and those that are left over join one of them.
-        let step_bytes = |hosts: usize, taken_over: usize| {
-            let shares = (save.copies + hosts % save.copies + taken_over) as u64;
-            (shares * self.state_bytes(hosts)).min(self.state_bytes(1))
-        };
+        let shares = |hosts: usize| save.copies + hosts % save.copies;
         // Repair gives one host all that a lost one held, so that copysets stay few.
-        let (repaired, next) = (step_bytes(hosts, save.copies), step_bytes(survivors, 0));
+        let [held, repaired, next] = [(hosts, 0), (hosts, save.copies), (survivors, 0)]
+            .map(|(hosts, taken_over)| self.largest_shares_bytes(hosts, shares(hosts) + taken_over));
         let saved_steps = SAVED_STEPS_HELD + self.spec.steps.checked_div(save.keep_every).unwrap_or(0);
+        let [usual, fullest, held] = [
+            save.copies.min(hosts) as u64 * self.state_bytes(hosts),
+            (shares(hosts) as u64 * self.state_bytes(hosts)).min(self.state_bytes(1)),
+            held,
+        ]
+        .map(|bytes| bytes.saturating_mul(saved_steps.saturating_add(1)));
         // The survivors may write all that they would hold anyway before the repairer's next pass. Beside that lie either the
         // lost generation's files with its unfinished step, or the steps that were repaired once those had been removed.
         let written_since = (SAVED_STEPS_HELD + 1) * next;
-        let [usual, fullest] =
-            [save.copies.min(hosts) as u64 * self.state_bytes(hosts), step_bytes(hosts, 0)]
-                .map(|bytes| bytes.saturating_mul(saved_steps.saturating_add(1)));
-        let earlier = fullest.max(repaired.max(next).saturating_mul(saved_steps));
+        let earlier = held.max(fullest).max(repaired.max(next).saturating_mul(saved_steps));
         [usual, fullest, earlier.saturating_add(written_since)]
+    }
+
+    /// The most state that `count` of so many hosts own together. Chunks are dealt by number, so those may have the largest.
+    fn largest_shares_bytes(&self, hosts: usize, count: usize) -> u64 {
+        let Self { model, spec, .. } = self;
+        let dense = model.stages.iter().flat_map(|stage| &stage.chunks).map(|it| 4 * it.state_values as u64);
+        let controller_bytes = Controller::saved_bytes_max(&spec.balance, model.experts);
+        let mut others =
+            Vec::from_iter(dense.chain(std::iter::repeat_n(controller_bytes, model.moe_layers())));
+        others.sort_unstable();
+        let experts = model.moe_layers() * model.experts.min(count * model.experts.div_ceil(hosts));
+        let others_bytes: u64 = others.iter().rev().take(count * others.len().div_ceil(hosts)).sum();
+        experts as u64 * 4 * model.expert.state_values as u64 + others_bytes
     }
 
     fn experts_held(&self, share: Share) -> u64 {
