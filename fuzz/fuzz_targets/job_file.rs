@@ -9,6 +9,15 @@ const TRAINED_WORK_MAX: u64 = 4 << 20;
 const TRAINED_MEMORY_BYTES_MAX: u64 = 40 << 20;
 
 libfuzzer_sys::fuzz_target!(|text: &str| {
+    // `^^` and two letters stand for so many brackets of so many dotted parts, which chance would never pile up.
+    let text = match text.split_once("^^").filter(|(_, rest)| rest.len() >= 2 && rest.is_char_boundary(2)) {
+        Some((before, rest)) => {
+            let [brackets, parts] = [0, 1].map(|at| usize::from(rest.as_bytes()[at] % 96));
+            let opening = format!("{{{}a = ", "a.".repeat(parts)).repeat(brackets);
+            format!("{before}{opening}1{}{}", "}".repeat(brackets), &rest[2..])
+        }
+        None => text.to_owned(),
+    };
     // Lines that start with `!` are given as --set.
     let (sets, lines): (Vec<&str>, Vec<&str>) = text.lines().partition(|line| line.starts_with('!'));
     let sets: Vec<String> = sets.iter().map(|set| set[1..].to_owned()).collect();

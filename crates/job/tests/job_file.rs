@@ -217,3 +217,20 @@ fn a_saved_job_with_a_retired_key_keeps_its_fingerprint_and_is_trained_only_as_i
         assert_eq!(&job.fingerprint().to_hex()[..16], fingerprint, "{keys}");
     }
 }
+
+#[test]
+fn a_value_that_nests_deeply_is_refused_before_anything_walks_it() {
+    let nested = |brackets: usize, parts: usize| {
+        format!("{{{} = ", vec!["a"; parts].join(".")).repeat(brackets) + "1" + &"}".repeat(brackets)
+    };
+    let own_model = format!("{LEAST}\nmodel.code = 'code'");
+    parse(&format!("{own_model}\nmodel.args.x = {}", nested(4, 4)), &[]).unwrap();
+    // The last is the deepest that the parser itself accepts.
+    for deep in [nested(6, 6), nested(20, 70), nested(78, 78)] {
+        let in_the_file = parse(&format!("{own_model}\nmodel.args.x = {deep}"), &[]);
+        let as_an_override = parse(&own_model, &[&format!("model.args.x={deep}")]);
+        for refused in [in_the_file, as_an_override] {
+            assert!(refused.unwrap_err().to_string().contains("nests more than"));
+        }
+    }
+}
