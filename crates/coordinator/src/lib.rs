@@ -26,6 +26,7 @@
 //! | `server` | [`serve`], which runs all of the above. Start reading here. |
 
 mod api;
+mod cause;
 mod config;
 mod election;
 mod health;
@@ -53,7 +54,7 @@ pub use health::Stall;
 pub use jobs::assign::host_shapes;
 pub use jobs::output::MODEL_OUTPUT;
 pub use policy::{Claim, Grant, Offer, Policy};
-pub use record::{DesiredState, Recovery, StopMarker, Submission};
+pub use record::{CachedFile, DesiredState, Recovery, StopMarker, Submission};
 pub use register::Account;
 pub use register::SuspectSteps;
 pub use scheduler::fair_share::{FairShare, hosts_wanted};

@@ -11,11 +11,13 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_job::{Job, SelfTest};
 
+use crate::cause;
 use crate::metastore::encode;
 
 /// The state that a job should be in.
@@ -29,7 +31,7 @@ pub enum DesiredState {
     Cancel,
     /// It cannot go on, for this reason.
     Fail(String),
-    /// Free its space. Only the submission stays, without its code, so that an old disk cannot bring the job back.
+    /// Free its space. Only the submission stays, without its job file and code, so that an old disk cannot bring the job back.
     Delete,
 }
 
@@ -61,6 +63,26 @@ pub struct Submission {
     /// For a job with its own code, what its first hosts computed. Every later host must compute the same.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<SelfTest>,
+    /// No part of its value.
+    #[serde(skip)]
+    pub cached_file: CachedFile,
+}
+
+/// The file that a submission, or a clone of it, was last encoded as. Every repair pass needs each job's, and a long job
+/// file takes milliseconds to encode.
+#[derive(Clone, Default)]
+pub struct CachedFile(Arc<Mutex<Option<(Submission, File)>>>);
+
+impl PartialEq for CachedFile {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl std::fmt::Debug for CachedFile {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("..")
+    }
 }
 
 /// The generation and saved step at which a job was stopped. A later step may have been durable but not
@@ -89,6 +111,7 @@ impl Submission {
             stop_marker: None,
             initial_step: None,
             reference: None,
+            cached_file: CachedFile::default(),
         }
     }
 
@@ -98,7 +121,13 @@ impl Submission {
     }
 
     pub(crate) fn to_file(&self, id: &JobId) -> File {
-        File::new(id.clone(), self.version, self.revision, Kind::Submission, encode(self).into())
+        let mut cached = self.cached_file.0.lock();
+        if let Some((_, file)) = cached.as_ref().filter(|(of, file)| file.id().job == *id && of == self) {
+            return file.clone();
+        }
+        let file = File::new(id.clone(), self.version, self.revision, Kind::Submission, encode(self).into());
+        *cached = Some((Self { cached_file: CachedFile::default(), ..self.clone() }, file.clone()));
+        file
     }
 }
 
@@ -181,18 +210,28 @@ impl JobRecord {
         let generation = self.generation + 1;
         let stop_marker = (desired_state != DesiredState::Run)
             .then(|| StopMarker { generation, saved: self.saved.clone() });
-        let mut job = self.submission.job.clone();
-        if desired_state == DesiredState::Delete && job.upload.is_some() {
-            Arc::make_mut(&mut job).upload = None;
+        let mut old = self.submission.clone();
+        if desired_state == DesiredState::Delete {
+            (old.job, old.reference) = (old.job.without_details().into(), None);
         }
-        let submission = Submission {
-            job,
-            desired_state,
-            version: self.submission.version + 1,
-            stop_marker,
-            ..self.submission.clone()
-        };
+        let submission =
+            Submission { desired_state, version: self.submission.version + 1, stop_marker, ..old };
         Self { submission, generation, ..self.clone() }
+    }
+
+    /// Cuts short every text that a job can choose, whether it is new or an earlier version stored it whole.
+    pub fn bounded(mut self) -> Self {
+        match &mut self.submission.desired_state {
+            DesiredState::Fail(why) => cause::shorten(why, cause::BYTES_MAX),
+            DesiredState::Delete => self.recoveries.clear(),
+            _ => {}
+        }
+        self.recoveries.iter_mut().for_each(|it| cause::shorten(&mut it.cause, cause::BRIEF_BYTES_MAX));
+        self.submission
+            .reference
+            .iter_mut()
+            .for_each(|it| it.platform = SelfTest::brief_platform(&it.platform));
+        self
     }
 
     /// Replaces the submission with one from the disks, and moves forward to its stop marker.

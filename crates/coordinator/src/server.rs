@@ -75,7 +75,10 @@ async fn lead(
     acceptor: &mut Acceptor,
     role: &watch::Sender<Role>,
 ) -> Deposed {
-    let Ok(term) = begin(config, id, memory, tenure).await else { return Deposed };
+    let term = begin(config, id, memory, tenure).await;
+    let Ok(term) = term.inspect_err(|error| tracing::warn!("cannot read the records: {error}")) else {
+        return Deposed;
+    };
     let _ends_with_this_future = term.over.clone().drop_guard();
 
     let work = async {
@@ -108,7 +111,10 @@ async fn begin(
         TermStore::new(config.store.clone()),
         State::new((config.policy)(), config.expected_hosts, config.trains, memory),
     );
-    (state.jobs, ()) = futures::try_join!(jobs::records::load(&store), membership::load(&store, &mut state))?;
+    (state.jobs, ()) = futures::try_join!(
+        jobs::records::load(&store, config.platform),
+        membership::load(&store, &mut state)
+    )?;
     jobs::handover::load(&*store.inner, &mut state).await?;
     register::load(&store, &mut state).await?;
     Ok(Arc::new(Term::new(id, config.clone(), tenure, store, state)))

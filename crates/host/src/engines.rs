@@ -80,7 +80,10 @@ impl Engines {
         let engine = TorchEngine::new(job.spec.torch_job(job.vocab), sandbox.clone(), threads);
         let engine = Arc::new(engine.map_err(|error| Fault::Model(error.0))?);
         let processes = Arc::new(Processes {
-            platform: format!("{versions} on {}", kind_of_processor(torch.kernels)),
+            platform: SelfTest::brief_platform(&format!(
+                "{versions} on {}",
+                kind_of_processor(torch.kernels)
+            )),
             digest: test_twice(config.machine.platform, engine.clone()).boxed().shared(),
             sandbox,
             engine,
@@ -101,9 +104,10 @@ impl OwnModel {
 
     /// Fails unless this host computes as the job's first hosts did.
     pub async fn reproduce(&self, reference: &SelfTest) -> Result<(), Fault> {
-        let difference = if self.0.platform != reference.platform {
-            format!("it has {}, and the job began with {}", self.0.platform, reference.platform)
-        } else if self.self_test().await? != *reference {
+        let first_platform = SelfTest::brief_platform(&reference.platform);
+        let difference = if self.0.platform != first_platform {
+            format!("it has {}, and the job began with {first_platform}", self.0.platform)
+        } else if self.self_test().await?.digest != reference.digest {
             "the model's self-test gives other bits on it than on the job's first hosts".into()
         } else {
             return Ok(());

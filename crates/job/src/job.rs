@@ -43,6 +43,18 @@ impl Job {
         Ok(Self { spec, vocab: data.vocab(), data_digest: data.digest(), upload: None })
     }
 
+    /// What is kept of a deleted job: its name, its steps, its copies and the digest of its code. It is small for every job.
+    pub fn without_details(&self) -> Self {
+        let mut spec = JobSpec::parse_saved("steps = 1\ndata.path = 'deleted'").expect("the least job file");
+        (spec.name, spec.steps) = (self.spec.name.clone(), self.spec.steps);
+        (spec.hosts, spec.save.copies) = (self.spec.hosts, self.spec.save.copies);
+        if self.runs_code() {
+            (spec.model.code, spec.torch) = (Some("deleted".into()), Some(Default::default()));
+            spec.model.digest.clone_from(&self.spec.model.digest);
+        }
+        Self { spec, vocab: self.vocab, data_digest: self.data_digest, upload: None }
+    }
+
     /// Equal for two jobs exactly when nothing that changes the result differs.
     pub fn fingerprint(&self) -> blake3::Hash {
         crate::fingerprint::fingerprint(&self.spec, self.data_digest)

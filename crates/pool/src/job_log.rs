@@ -156,8 +156,8 @@ fn keep_newest(lines: &mut VecDeque<LogLine>, bytes_max: usize) {
 
 /// Without digits, so that a reason that counts down is logged once.
 fn state_key(view: &JobView) -> String {
-    let reason = view.reason.as_deref().unwrap_or_default().replace(|c: char| c.is_ascii_digit(), "");
-    format!("{} {reason}", view.state)
+    let reason = view.reason.as_deref().unwrap_or_default().chars().filter(|c| !c.is_ascii_digit());
+    format!("{} {}", view.state, String::from_iter(reason.take(MESSAGE_CHARS_MAX)))
 }
 
 fn state_line(view: &JobView) -> LogLine {

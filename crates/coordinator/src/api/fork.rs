@@ -25,6 +25,7 @@ use trimtab_protocol::replay::encode_job;
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::reading::SavedStep;
 use crate::api::view::JobView;
+use crate::jobs::records;
 use crate::record::Submission;
 use crate::repair::whole_forms::replay_on_holders;
 
@@ -78,6 +79,8 @@ impl Fork {
             check_present(&leader, &id, point.step).await?;
             return leader.submit(&id, user, job).await;
         };
+        let job = Arc::new(job);
+        records::check_room(&leader.term, &id, &Submission::new(user, job.clone(), 0.0))?;
         let _importing = leader.begin_import(&id).await?;
         // The repairer adds any further copies that the fork asks for.
         let copies = job.spec.save.copies.min(parent.spec.save.copies);
@@ -88,7 +91,7 @@ impl Fork {
 
         // A later leader may have swept the files away.
         leader.confirm().await?;
-        let submission = Submission::new(user, Arc::new(job), (leader.term.config.platform.unix_time_s)());
+        let submission = Submission::new(user, job, (leader.term.config.platform.unix_time_s)());
         leader.import(submission, file.id(), &manifest).await.map_err(|error| match error {
             // That was most likely a repeat of this request, which the next attempt finds out.
             LeaderError::Conflict(taken) => LeaderError::Unavailable(taken),

@@ -353,7 +353,7 @@ impl Leader {
             next.submission.revision = revision;
             Some(next)
         };
-        records::update(&self.term, id, change).await?;
+        records::update_on_request(&self.term, id, change).await?;
         if refusal.is_none() && self.term.state().jobs.contains_key(id) {
             self.term.announce();
             // This request may be the retry of one that was not confirmed.

@@ -15,6 +15,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 
+use crate::jobs::quota::Quota;
 use crate::metastore::{MetaStore, MetaStoreError};
 
 /// How long to wait before asking the store again.
@@ -34,12 +35,13 @@ pub(crate) struct TermStore {
     pub inner: Arc<dyn MetaStore>,
     /// Cancelled when the term ends.
     pub over: CancellationToken,
+    pub quota: Mutex<Quota>,
     last_seen: Mutex<BTreeMap<String, LastSeen>>,
 }
 
 impl TermStore {
     pub fn new(inner: Arc<dyn MetaStore>) -> Self {
-        Self { inner, over: CancellationToken::new(), last_seen: Mutex::default() }
+        Self { inner, over: CancellationToken::new(), quota: Mutex::default(), last_seen: Mutex::default() }
     }
 
     /// Notes what `key` held when the term began. Any other key is expected to be absent.
@@ -79,7 +81,11 @@ impl LockedKey {
         {
             *self.last_seen = current;
         }
-        if swap_surely(&*self.store, &self.key, self.last_seen(), &new, Instant::now()).await != Ok(true) {
+        let outcome = swap_surely(&*self.store, &self.key, self.last_seen(), &new, Instant::now()).await;
+        if let Err(error) = &outcome {
+            tracing::warn!("cannot write the record {}: {error}", self.key);
+        }
+        if outcome != Ok(true) {
             self.over.cancel();
             return Err(Deposed);
         }

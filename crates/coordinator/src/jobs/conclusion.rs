@@ -9,7 +9,6 @@ use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::StepRecord;
 use trimtab_protocol::{self as protocol, CommitAck, Fault};
 
-use crate::health;
 use crate::jobs::blame::{Suspicion, Verdict};
 use crate::jobs::generation::{Ending, Generation};
 use crate::jobs::hung_data::Occasion;
@@ -17,6 +16,7 @@ use crate::jobs::recoveries::push_bounded;
 use crate::jobs::{blame, full_disks, own_code, recoveries};
 use crate::record::Recovery;
 use crate::term::{Duty, Interruption, JobEntry, Live, Order, State};
+use crate::{cause, health};
 
 /// A job is called stalled once this many generations in a row have failed without saving a step.
 const STALLED_AFTER_GENERATIONS: u32 = 3;
@@ -99,7 +99,8 @@ impl State {
         self.interrupt(job, outcome, began_at);
     }
 
-    fn interrupt(&mut self, job: &JobId, (cause, is_fatal): Outcome, began_at: Instant) {
+    fn interrupt(&mut self, job: &JobId, (mut cause, is_fatal): Outcome, began_at: Instant) {
+        cause::shorten(&mut cause, cause::BYTES_MAX);
         tracing::warn!(%job, "the generation ended: {cause}");
         let live = &mut self.job(job).live;
         live.failures += 1;

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use trimtab_checkpoint::{HostId, JobId};
 
+use crate::cause;
 use crate::metastore::{MetaStore, MetaStoreError, decode, encode};
 use crate::term::{Interruption, State, Term};
 
@@ -17,6 +18,8 @@ const KEY: &str = "schedule";
 const POLL: Duration = Duration::from_millis(500);
 /// Users' recent use and jobs' usual steps change all the time, and slowly.
 const POLICY_SAVED_EVERY: Duration = Duration::from_secs(30);
+/// Only so many jobs pass on what has interrupted them, so that the record stays small.
+const CAUSES_MAX: usize = 128;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Handover {
@@ -37,9 +40,12 @@ struct Running {
 
 impl Handover {
     fn of(state: &State) -> Self {
+        let mut causes = 0..CAUSES_MAX;
         let running = state.jobs.iter().filter_map(|(id, entry)| {
             let hosts = entry.live.incumbents().to_vec();
-            let interruption = entry.live.interruption.as_ref().map(|it| it.cause.clone());
+            let interruption = entry.live.interruption.as_ref().filter(|_| entry.record.wants_hosts());
+            let mut interruption = interruption.and_then(|it| causes.next().map(|_| it.cause.clone()));
+            interruption.iter_mut().for_each(|it| cause::shorten(it, cause::BRIEF_BYTES_MAX));
             (!hosts.is_empty() || interruption.is_some())
                 .then(|| (id.clone(), Running { hosts, interruption }))
         });

@@ -7,14 +7,18 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::Instant;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::sabotage::{Bug, planted};
+use trimtab_net::Platform;
 
+use crate::api::leader::LeaderError;
 use crate::election::LAPSE;
-use crate::election::store::{Deposed, TermStore};
-use crate::jobs::uploads;
-use crate::metastore::MetaStoreError;
-use crate::record::JobRecord;
+use crate::election::store::{Deposed, LockedKey, TermStore, swap_surely};
+use crate::jobs::quota::Charge;
+use crate::jobs::{job_files, uploads};
+use crate::metastore::{MetaStoreError, decode};
+use crate::record::{DesiredState, JobRecord, Submission};
 use crate::register::witness::witness;
 use crate::term::{Event, JobEntry, Term};
 
@@ -22,19 +26,22 @@ const KEY_PREFIX: &str = "jobs/";
 const READS_AT_ONCE: usize = 16;
 /// Begins a value that stands for no record. See [`fence`].
 const FENCE: &str = "fenced by term ";
+/// etcd takes 1.5 MiB in a request, and a swap carries the old value and the new.
+const SWAP_BYTES_MAX: usize = (1536 - 4) << 10;
 
 fn key(id: &JobId) -> String {
     format!("{KEY_PREFIX}{id}")
 }
 
-pub(crate) async fn load(store: &TermStore) -> Result<BTreeMap<JobId, JobEntry>, MetaStoreError> {
+pub(crate) async fn load(
+    store: &TermStore,
+    platform: Platform,
+) -> Result<BTreeMap<JobId, JobEntry>, MetaStoreError> {
     let mut jobs = BTreeMap::new();
     let read = async |(key, stored): (String, Vec<u8>)| {
-        let job = match (key[KEY_PREFIX.len()..].parse::<JobId>(), serde_json::from_slice(&stored)) {
-            (Ok(id), Ok(record)) => {
-                uploads::attach(&*store.inner, &id, record).await?.map(|record| (id, record))
-            }
-            _ => None,
+        let job = match key[KEY_PREFIX.len()..].parse::<JobId>() {
+            Ok(id) => read_record(store, platform, &id, &stored).await?.map(|record| (id, record)),
+            Err(_) => None,
         };
         Ok((key, stored, job))
     };
@@ -51,11 +58,50 @@ pub(crate) async fn load(store: &TermStore) -> Result<BTreeMap<JobId, JobEntry>,
                 // lost record.
                 tracing::error!("the record {key} cannot be read; setting it aside");
                 store.inner.swap(&format!("unreadable/{key}"), None, Some(&stored)).await?;
-                store.inner.swap(&key, Some(&stored), None).await?;
+                if !store.inner.swap(&key, Some(&stored), None).await? {
+                    return Err(MetaStoreError(format!("the record {key} changed while it was read")));
+                }
             }
         }
     }
     Ok(jobs)
+}
+
+/// A stored record with its job file and code. `None` if any of them is missing or damaged.
+async fn read_record(
+    store: &TermStore,
+    platform: Platform,
+    id: &JobId,
+    stored: &[u8],
+) -> Result<Option<JobRecord>, MetaStoreError> {
+    let whole = match job_files::key_in(stored) {
+        Some(key) => store.inner.get(&key).await?.and_then(|file| job_files::inline(stored, &key, &file)),
+        None => Some(stored.to_vec()),
+    };
+    // Parsing and encoding a thousand long job files takes longer than the lease lasts.
+    let crashed = |crash: trimtab_net::Crashed| MetaStoreError(crash.to_string());
+    let record = platform.compute(async move { decode(whole.as_deref()) }).await.map_err(crashed)?;
+    let Some(record) = record else { return Ok(None) };
+    let Some(record) = uploads::attach(&*store.inner, platform, id, record).await? else { return Ok(None) };
+    let its_id = id.clone();
+    let measure = async move {
+        record.submission.to_file(&its_id);
+        (charge(&record, job_files::entry(&its_id, &record).as_ref()), record)
+    };
+    let (charge, record) = platform.compute(measure).await.map_err(crashed)?;
+    store.quota.lock().replace(id, Some(charge));
+    Ok(Some(record))
+}
+
+fn charge(record: &JobRecord, file: Option<&(String, Vec<u8>)>) -> Charge {
+    Charge::new(&record.submission, file.map_or(0, |(_, file)| file.len()))
+}
+
+/// Fails if the metadata store has no room for this job now.
+pub(crate) fn check_room(term: &Term, id: &JobId, submission: &Submission) -> Result<(), LeaderError> {
+    let record = JobRecord::new(submission.clone());
+    let charge = charge(&record, job_files::entry(id, &record).as_ref());
+    term.store.quota.lock().check(id, &charge)
 }
 
 /// Swaps a job's record for what `change` makes of it, unless that is `None`. Says whether it did.
@@ -74,6 +120,27 @@ pub(crate) async fn update_or_commit(
     committed: Option<Vec<Bytes>>,
     change: impl FnOnce(Option<&JobRecord>) -> Option<JobRecord>,
 ) -> Result<bool, Deposed> {
+    // The store has taken this job before, so it is the store that has failed.
+    write(term, id, committed, false, change).await?.map_err(|_| term.depose())
+}
+
+/// The same, for a client's request. If the store has no room for the job's file or code, only that request fails.
+pub(crate) async fn update_on_request(
+    term: &Arc<Term>,
+    id: &JobId,
+    change: impl FnOnce(Option<&JobRecord>) -> Option<JobRecord>,
+) -> Result<bool, LeaderError> {
+    write(term, id, None, true, change).await?
+}
+
+/// After the inner error the record is as it was.
+async fn write(
+    term: &Arc<Term>,
+    id: &JobId,
+    committed: Option<Vec<Bytes>>,
+    is_request: bool,
+    change: impl FnOnce(Option<&JobRecord>) -> Option<JobRecord>,
+) -> Result<Result<bool, LeaderError>, Deposed> {
     let mut stored = term.store.lock(&key(id)).await;
     // The store may have gone back to this term's lease. A swap would then succeed, and fence steps that another term has shown.
     term.over.run_until_cancelled(term.await_clearance()).await;
@@ -81,33 +148,87 @@ pub(crate) async fn update_or_commit(
         return Err(Deposed);
     }
     let old = term.state().jobs.get(id).map(|entry| entry.record.clone());
-    let Some(changed) = change(old.as_ref()) else { return Ok(false) };
-    let has_other_code = old.as_ref().and_then(|old| old.submission.job.upload.as_ref())
-        != changed.submission.job.upload.as_ref();
+    let Some(changed) = change(old.as_ref()) else { return Ok(Ok(false)) };
     if let Some(old) = old.as_ref().filter(|_| !planted(Bug::NoFencing)) {
         changed.assert_follows(old);
     }
-    let record = JobRecord { term_id: term.id, ..changed };
-    let bytes = uploads::encode_without_code(&record);
+    let record = JobRecord { term_id: term.id, ..changed }.bounded();
 
     // The swap runs in its own task, so that cancelling the caller cannot leave memory behind the store.
     let (term, id) = (term.clone(), id.clone());
     let swap = tokio::spawn(async move {
-        let (store, job) = (&*term.store.inner, &record.submission.job);
-        if has_other_code && uploads::put(store, &id, job).await != Ok(true) {
-            return Err(term.depose());
-        }
-        stored.swap(bytes).await?;
-        if has_other_code && job.upload.is_none() {
-            // If this fails, the next leader does it.
-            let _ = uploads::remove(store, &id, job).await;
+        if let Err(refusal) = store_record(&term, &id, &mut stored, old.as_ref(), &record, is_request).await?
+        {
+            return Ok(Err(refusal));
         }
         let witnessed = term.over.run_until_cancelled(witness(&term, &id, old.as_ref(), &record, committed));
         let is_witnessed = witnessed.await.ok_or(Deposed)??;
         term.handle(Event::RecordWritten(&id, record.into(), is_witnessed));
-        Ok(true)
+        Ok(Ok(true))
     });
     swap.await.unwrap_or(Err(Deposed))
+}
+
+/// Stores the job's file and code if they are new, swaps the record, and removes what only the old one needed.
+async fn store_record(
+    term: &Term,
+    id: &JobId,
+    stored: &mut LockedKey,
+    old: Option<&JobRecord>,
+    record: &JobRecord,
+    is_request: bool,
+) -> Result<Result<(), LeaderError>, Deposed> {
+    let (store, job, old_job) =
+        (&*term.store.inner, &record.submission.job, old.map(|old| &old.submission.job));
+    let is_same_job = old_job.is_some_and(|old| Arc::ptr_eq(old, job));
+    let has_other_code = old_job.and_then(|old| old.upload.as_ref()) != job.upload.as_ref();
+    let old_key = stored.last_seen().and_then(job_files::key_in);
+    let kept_key = old_key.clone().filter(|_| is_same_job);
+    let new_file = if kept_key.is_none() { job_files::entry(id, record) } else { None };
+    let mut old_charge = None;
+    if !is_same_job {
+        let (new, mut quota) = (charge(record, new_file.as_ref()), term.store.quota.lock());
+        let may_be_refused = is_request && record.submission.desired_state != DesiredState::Delete;
+        if may_be_refused && let Err(refusal) = quota.check(id, &new) {
+            return Ok(Err(refusal));
+        }
+        old_charge = Some(quota.replace(id, Some(new)));
+    }
+    let put = async {
+        let has_file = match &new_file {
+            Some((key, file)) => swap_surely(store, key, None, file, Instant::now()).await?,
+            None => true,
+        };
+        let has_both = has_file && (!has_other_code || uploads::put(store, id, job).await?);
+        has_both.then_some(()).ok_or_else(|| MetaStoreError("another server wrote them meanwhile".into()))
+    };
+    if let Err(error) = put.await {
+        tracing::warn!("cannot store the job file or the code of job {id}: {error}");
+        old_charge.map(|old| term.store.quota.lock().replace(id, old));
+        if let Some((key, _)) = &new_file {
+            let _ = uploads::remove_key(store, key).await;
+        }
+        return Ok(Err(LeaderError::Unavailable(format!(
+            "the job's file or code could not be stored: {error}"
+        ))));
+    }
+
+    let file_key = kept_key.or(new_file.map(|(key, _)| key));
+    let bytes = job_files::encode_record(record, file_key.as_deref());
+    if stored.last_seen().map_or(0, <[u8]>::len) + bytes.len() > SWAP_BYTES_MAX {
+        // An earlier version left too little room to replace it. A term that ends here has lost a record, which is rebuilt.
+        stored.swap(format!("{FENCE}{}", term.id).into_bytes()).await?;
+    }
+    stored.swap(bytes).await?;
+    if let Some(key) = old_key.filter(|old| Some(old) != file_key.as_ref()) {
+        // If this fails, the file stays behind, and does no harm.
+        let _ = uploads::remove_key(store, &key).await;
+    }
+    if has_other_code && job.upload.is_none() {
+        // If this fails, the next leader does it.
+        let _ = uploads::remove(store, id, job).await;
+    }
+    Ok(Ok(()))
 }
 
 /// Returns once no change of the job's record is under way.

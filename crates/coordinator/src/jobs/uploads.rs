@@ -12,6 +12,7 @@ use std::sync::Arc;
 use tokio::time::Instant;
 use trimtab_checkpoint::JobId;
 use trimtab_job::{Job, Upload};
+use trimtab_net::Platform;
 
 use crate::election::store::swap_surely;
 use crate::metastore::{MetaStore, MetaStoreError, decode, encode};
@@ -21,18 +22,10 @@ fn key(id: &JobId, job: &Job) -> Option<String> {
     Some(format!("code/{id}/{}", job.spec.model.digest.as_ref()?))
 }
 
-/// The record as it is stored.
-pub(super) fn encode_without_code(record: &JobRecord) -> Vec<u8> {
-    let mut record = record.clone();
-    if record.submission.job.upload.is_some() {
-        Arc::make_mut(&mut record.submission.job).upload = None;
-    }
-    encode(&record)
-}
-
 /// Completes a record that was read from the store. `None` if its code is missing or damaged.
 pub(super) async fn attach(
     store: &dyn MetaStore,
+    platform: Platform,
     id: &JobId,
     mut record: JobRecord,
 ) -> Result<Option<JobRecord>, MetaStoreError> {
@@ -41,7 +34,9 @@ pub(super) async fn attach(
         // The leader that deleted the job may have died before it had removed the code.
         return remove(store, id, &record.submission.job).await.map(|()| Some(record));
     }
-    let upload = decode::<Upload>(store.get(&key).await?.as_deref());
+    let stored = store.get(&key).await?;
+    let upload = platform.compute(async move { decode::<Upload>(stored.as_deref()) }).await;
+    let upload = upload.map_err(|crash| MetaStoreError(crash.to_string()))?;
     let Ok(job) = Job::clone(&record.submission.job).with_upload(upload) else { return Ok(None) };
     record.submission.job = Arc::new(job);
     Ok(Some(record))
@@ -62,8 +57,12 @@ pub(super) async fn put(store: &dyn MetaStore, id: &JobId, job: &Job) -> Result<
 
 pub(super) async fn remove(store: &dyn MetaStore, id: &JobId, job: &Job) -> Result<(), MetaStoreError> {
     let Some(key) = key(id, job) else { return Ok(()) };
-    if let Some(old) = store.get(&key).await? {
-        store.swap(&key, Some(&old), None).await?;
+    remove_key(store, &key).await
+}
+
+pub(super) async fn remove_key(store: &dyn MetaStore, key: &str) -> Result<(), MetaStoreError> {
+    if let Some(old) = store.get(key).await? {
+        store.swap(key, Some(&old), None).await?;
     }
     Ok(())
 }

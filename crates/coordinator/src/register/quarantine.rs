@@ -13,6 +13,8 @@ use std::{collections::BTreeMap, fmt};
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::{HostId, JobId, saved::Contribution};
 
+use crate::cause;
+
 /// A job whose own results are not reproducible accuses one healthy host after another. So one job may keep only one
 /// host in this many of the pool in quarantine, or [`QUARANTINED_BY_ONE_JOB_MIN`] if that is more.
 const POOL_HOSTS_PER_QUARANTINED: usize = 16;
@@ -82,7 +84,8 @@ impl Quarantine {
         self.0.values().map(|findings| findings.count).sum()
     }
 
-    fn add(&mut self, host: &HostId, job: &JobId, why: String) {
+    fn add(&mut self, host: &HostId, job: &JobId, mut why: String) {
+        cause::shorten(&mut why, cause::BRIEF_BYTES_MAX);
         let findings = Findings { count: self.count(host) + 1, is_readmitted: false, job: job.clone(), why };
         self.0.insert(host.clone(), findings);
     }
@@ -93,8 +96,11 @@ impl Quarantine {
 
     pub fn merge(&mut self, other: &Self) {
         for (host, theirs) in &other.0 {
-            if self.0.get(host).is_none_or(|ours| ours < theirs) {
-                self.0.insert(host.clone(), theirs.clone());
+            // An earlier version kept the reason whole.
+            let mut theirs = theirs.clone();
+            cause::shorten(&mut theirs.why, cause::BRIEF_BYTES_MAX);
+            if self.0.get(host).is_none_or(|ours| *ours < theirs) {
+                self.0.insert(host.clone(), theirs);
             }
         }
     }

@@ -3,6 +3,7 @@
 mod long_history;
 mod lost_steps;
 mod old_store;
+mod small_records;
 mod stuck_hosts;
 
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};

@@ -18,6 +18,10 @@ struct Cluster {
 
 impl Cluster {
     async fn start() -> Self {
+        Self::start_with(&[]).await
+    }
+
+    async fn start_with(flags: &[&str]) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let ports: Vec<_> = (0..6).map(|_| TcpSocket::new_v4().unwrap()).collect();
         let reserve = |socket: &TcpSocket| {
@@ -34,6 +38,7 @@ impl Cluster {
                 .arg(format!("--initial-cluster=e0={},e1={},e2={}", peers[0], peers[1], peers[2]))
                 .args(["--listen-client-urls", &urls[index], "--advertise-client-urls", &urls[index]])
                 .args(["--listen-peer-urls", &peers[index], "--initial-advertise-peer-urls", &peers[index]])
+                .args(flags)
                 .stderr(Stdio::null())
                 .spawn()
                 .expect("etcd is on PATH; ./test.sh installs it")
@@ -87,4 +92,33 @@ async fn any_one_member_may_freeze_or_die_but_a_minority_answers_nothing() {
     cluster.signal(1, Signal::CONT);
     assert!(settled_swap(&store, "after", None, Some(b"healed")).await);
     assert!(matches!(store.get("count").await.unwrap().as_deref(), Some([4 | 5])));
+}
+
+#[tokio::test]
+async fn a_list_that_takes_many_pages_is_whole() {
+    let cluster = Cluster::start().await;
+    let store = cluster.store("pool");
+    let entry = |index: usize| {
+        (format!("jobs/{index:03}"), vec![index as u8; if index % 60 == 20 { 1 << 20 } else { 9 }])
+    };
+    let entries = Vec::from_iter((0..200).map(entry));
+    for (key, value) in &entries {
+        assert!(settled_swap(&store, key, None, Some(value)).await);
+    }
+    assert!(store.list("jobs/").await.unwrap() == entries);
+}
+
+#[tokio::test]
+async fn a_cluster_that_was_full_takes_writes_again_once_it_has_compacted() {
+    let flags = ["--quota-backend-bytes=8000000", "--auto-compaction-retention=5s"];
+    let cluster = Cluster::start_with(&flags).await;
+    let store = cluster.store("pool");
+    for round in 0_u32.. {
+        let Ok(old) = store.get("long").await else { continue };
+        let swapped = store.swap("long", old.as_deref(), Some(&round.to_le_bytes().repeat(150_000))).await;
+        if swapped.is_err_and(|error| error.0.contains("space exceeded")) {
+            break;
+        }
+    }
+    assert!(settled_swap(&store, "after", None, Some(b"there is room")).await);
 }

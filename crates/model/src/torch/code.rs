@@ -102,6 +102,11 @@ impl Code {
         self.digest
     }
 
+    /// Its length as text.
+    pub fn encoded_bytes(&self) -> usize {
+        self.compressed.len().div_ceil(3) * 4
+    }
+
     /// The contents of each file, by its path.
     pub fn files(&self) -> BTreeMap<String, Vec<u8>> {
         decompress(&self.compressed).expect("it was checked when it was made")

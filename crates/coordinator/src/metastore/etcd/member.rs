@@ -18,6 +18,7 @@ pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Raft silently drops a membership change while another is in progress, so the caller must retry.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(1);
+const DEFRAGMENT_TIMEOUT: Duration = Duration::from_secs(120);
 const ANSWER_BYTES_MAX: usize = 256 << 20;
 
 /// The PEM files for mutual TLS.
@@ -75,7 +76,7 @@ impl EtcdMember {
 
     /// The current Raft term, if this member can reach a majority right now.
     pub async fn probe(&self) -> Result<u64, MetaStoreError> {
-        let nothing = wire::Range { key: b"probe".to_vec(), range_end: Vec::new() };
+        let nothing = wire::Range::one(b"probe".to_vec());
         let answer: wire::RangeResponse = self.call("/etcdserverpb.KV/Range", nothing, PROBE_TIMEOUT).await?;
         Ok(answer.header.raft_term)
     }
@@ -124,8 +125,31 @@ impl EtcdMember {
 
     /// Adds an entry to the Raft log that changes no key.
     pub async fn write_nothing(&self) -> Result<(), MetaStoreError> {
-        let nothing = wire::Range { key: b"probe".to_vec(), range_end: Vec::new() };
+        let nothing = wire::Range::one(b"probe".to_vec());
         self.call("/etcdserverpb.KV/DeleteRange", nothing, CALL_TIMEOUT).await.map(|wire::Empty {}| ())
+    }
+
+    /// Shrinks the member's file, if compaction has freed a tenth of it. The member answers nothing meanwhile.
+    pub(super) async fn defragment(&self) -> Result<(), MetaStoreError> {
+        let status: wire::StatusResponse =
+            self.call("/etcdserverpb.Maintenance/Status", wire::Empty {}, CALL_TIMEOUT).await?;
+        if status.used_bytes > status.file_bytes / 10 * 9 {
+            return Ok(());
+        }
+        let method = "/etcdserverpb.Maintenance/Defragment";
+        self.call(method, wire::Empty {}, DEFRAGMENT_TIMEOUT).await.map(|wire::Empty {}| ())
+    }
+
+    /// Lets the cluster take writes again. A member that is still full raises its alarm anew.
+    pub(super) async fn clear_space_alarms(&self) -> Result<(), MetaStoreError> {
+        let ask = async |action, member| {
+            let request = wire::AlarmRequest { action, member, alarm: wire::AlarmRequest::NO_SPACE };
+            self.call::<wire::AlarmResponse>("/etcdserverpb.Maintenance/Alarm", request, CALL_TIMEOUT).await
+        };
+        for alarm in ask(wire::AlarmRequest::LIST, 0).await?.alarms {
+            ask(wire::AlarmRequest::CLEAR, alarm.member).await?;
+        }
+        Ok(())
     }
 
     async fn change(&self, method: &'static str, id: u64) -> Result<(), MetaStoreError> {

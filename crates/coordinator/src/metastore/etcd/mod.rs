@@ -5,11 +5,14 @@
 //!   when the first may be lost the caller gets an error, quickly, and reads to learn what happened.
 //! - A swap is followed by an empty write. etcd syncs the fact that an entry is committed only along with a later
 //!   entry, and recovery from one member's disk keeps only what that disk knows to be committed.
+//! - A list is read in pages, all at the revision of the first.
+//! - Once etcd has been full it refuses every write until somebody clears its alarm, so a swap that it refuses does that.
 //! - Nothing rests on etcd's leases or watches.
 
 mod member;
 mod wire;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -29,12 +32,20 @@ const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(25);
 /// A swap goes directly to a member that has answered within this time. Otherwise a read first finds a live
 /// member.
 const TRUSTED_FOR: Duration = Duration::from_millis(500);
+/// A list's first page has few keys, since each value may have 1.5 MiB. A short page is followed by one with more.
+const PAGE_KEYS_MIN: i64 = 16;
+const PAGE_KEYS_MAX: i64 = 128;
+const SHORT_PAGE_BYTES: usize = 1 << 20;
+/// The end of etcd's message when a member's file has reached its quota.
+const NO_SPACE: &str = "database space exceeded";
+const RECLAIM_EVERY: Duration = Duration::from_secs(5);
 
 /// A metadata store under one key prefix of an etcd cluster.
 pub struct Etcd {
     members: Vec<EtcdMember>,
     prefix: String,
     preferred: Mutex<Preferred>,
+    reclaiming: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// The member that last answered a read.
@@ -50,14 +61,19 @@ impl Etcd {
     pub fn new(members: Vec<EtcdMember>, prefix: &str) -> Self {
         assert!(!members.is_empty(), "an etcd cluster has members");
         let preferred = Preferred { member: 0, raft_term: 0, trusted_until: Instant::now() };
-        Self { members, prefix: format!("{prefix}/"), preferred: Mutex::new(preferred) }
+        Self {
+            members,
+            prefix: format!("{prefix}/"),
+            preferred: Mutex::new(preferred),
+            reclaiming: Arc::default(),
+        }
     }
 
     fn full_key(&self, key: &str) -> Vec<u8> {
         [self.prefix.as_bytes(), key.as_bytes()].concat()
     }
 
-    async fn read(&self, range: wire::Range) -> Result<Vec<wire::KeyValue>, MetaStoreError> {
+    async fn read(&self, range: wire::Range) -> Result<wire::RangeResponse, MetaStoreError> {
         let mut turn = self.preferred.lock().member;
         let mut next_attempt = Instant::now();
         let deadline = next_attempt + CALL_TIMEOUT;
@@ -75,7 +91,7 @@ impl Etcd {
                     Ok(answer) => {
                         let (raft_term, trusted_until) = (answer.header.raft_term, Instant::now() + TRUSTED_FOR);
                         *self.preferred.lock() = Preferred { member, raft_term, trusted_until };
-                        return Ok(answer.kvs);
+                        return Ok(answer);
                     }
                     Err(error) => (failure, next_attempt) = (error, Instant::now() + PAUSE_AFTER_REFUSAL),
                 },
@@ -83,6 +99,32 @@ impl Etcd {
                 () = sleep_until(next_attempt) => {}
             }
         }
+    }
+
+    /// In the background, gives back the space that compaction has freed, and clears the alarm.
+    fn reclaim_space(&self) {
+        let (Ok(turn), members) = (self.reclaiming.clone().try_lock_owned(), self.members.clone()) else {
+            return;
+        };
+        tokio::spawn(async move {
+            tracing::warn!(
+                "etcd is full; defragmenting it and clearing its alarm. If this repeats for minutes, turn its compaction on, or \
+                 raise its --quota-backend-bytes"
+            );
+            let defragmented = futures::future::join_all(members.iter().map(EtcdMember::defragment)).await;
+            for (member, outcome) in members.iter().zip(defragmented) {
+                if let Err(error) = async {
+                    outcome?;
+                    member.clear_space_alarms().await
+                }
+                .await
+                {
+                    tracing::warn!("cannot make room: {error}");
+                }
+            }
+            sleep(RECLAIM_EVERY).await;
+            drop(turn);
+        });
     }
 
     /// Returns when a write sent to `preferred` has probably been lost, because that member is cut off or the
@@ -102,15 +144,35 @@ impl Etcd {
 #[async_trait]
 impl MetaStore for Etcd {
     async fn get(&self, key: &str) -> Result<Option<Entry>, MetaStoreError> {
-        let mut found = self.read(wire::Range { key: self.full_key(key), range_end: Vec::new() }).await?;
-        Ok(found.pop().map(|record| record.value))
+        let mut found = self.read(wire::Range::one(self.full_key(key))).await?;
+        Ok(found.kvs.pop().map(|record| record.value))
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<(String, Entry)>, MetaStoreError> {
         let key = self.full_key(prefix);
         // No UTF-8 text holds the byte 0xff, so this is above every key with the prefix.
         let range_end = [&key[..], &[0xff]].concat();
-        let found = self.read(wire::Range { key, range_end }).await?;
+        let (mut next, mut found) =
+            (wire::Range { key, range_end, limit: PAGE_KEYS_MIN, revision: 0 }, Vec::new());
+        loop {
+            let page = match self.read(next.clone()).await {
+                Ok(page) => page,
+                // Long values may have followed short ones.
+                Err(_) if next.limit > PAGE_KEYS_MIN => {
+                    next.limit = PAGE_KEYS_MIN;
+                    continue;
+                }
+                Err(error) => return Err(error),
+            };
+            let is_short = page.kvs.iter().map(|record| record.value.len()).sum::<usize>() < SHORT_PAGE_BYTES;
+            found.extend(page.kvs);
+            let Some(last) = found.last().filter(|_| page.more) else { break };
+            next.key = [last.key.as_bytes(), &[0]].concat();
+            next.limit = if is_short { PAGE_KEYS_MAX } else { PAGE_KEYS_MIN };
+            if next.revision == 0 {
+                next.revision = page.header.revision;
+            }
+        }
         let ours =
             |record: wire::KeyValue| Some((record.key.strip_prefix(&self.prefix)?.to_owned(), record.value));
         Ok(found.into_iter().filter_map(ours).collect())
@@ -143,7 +205,10 @@ impl MetaStore for Etcd {
             answer = write => answer,
             doubt = self.write_is_in_doubt(preferred) => Err(doubt),
         };
-        if answer.is_err() {
+        if let Err(MetaStoreError(why)) = &answer {
+            if why.ends_with(NO_SPACE) {
+                self.reclaim_space();
+            }
             let member = (preferred.member + 1) % self.members.len();
             *self.preferred.lock() = Preferred { member, trusted_until: Instant::now(), ..preferred };
         }

@@ -10,6 +10,8 @@ pub struct Empty {}
 
 #[derive(Clone, Message)]
 pub struct Header {
+    #[prost(int64, tag = "3")]
+    pub revision: i64,
     #[prost(uint64, tag = "4")]
     pub raft_term: u64,
 }
@@ -21,6 +23,18 @@ pub struct Range {
     pub key: Vec<u8>,
     #[prost(bytes, tag = "2")]
     pub range_end: Vec<u8>,
+    /// The most keys to read, unless it is 0. A deletion leaves this and the next at 0.
+    #[prost(int64, tag = "3")]
+    pub limit: i64,
+    /// The revision to read at; 0 is the newest.
+    #[prost(int64, tag = "4")]
+    pub revision: i64,
+}
+
+impl Range {
+    pub fn one(key: Vec<u8>) -> Self {
+        Self { key, ..Self::default() }
+    }
 }
 
 #[derive(Clone, Message)]
@@ -29,6 +43,8 @@ pub struct RangeResponse {
     pub header: Header,
     #[prost(message, repeated, tag = "2")]
     pub kvs: Vec<KeyValue>,
+    #[prost(bool, tag = "3")]
+    pub more: bool,
 }
 
 #[derive(Clone, Message)]
@@ -87,7 +103,7 @@ impl Operation {
     pub fn set(key: Vec<u8>, value: Option<&[u8]>) -> Self {
         match value {
             Some(value) => Self { put: Some(Put { key, value: value.to_vec() }), delete: None },
-            None => Self { put: None, delete: Some(Range { key, range_end: Vec::new() }) },
+            None => Self { put: None, delete: Some(Range::one(key)) },
         }
     }
 }
@@ -108,8 +124,41 @@ pub struct TxnResponse {
 
 #[derive(Clone, Message)]
 pub struct StatusResponse {
+    #[prost(int64, tag = "3")]
+    pub file_bytes: i64,
     #[prost(uint64, tag = "5")]
     pub raft_index: u64,
+    #[prost(int64, tag = "9")]
+    pub used_bytes: i64,
+}
+
+/// A request to list or to clear alarms.
+#[derive(Clone, Message)]
+pub struct AlarmRequest {
+    #[prost(int32, tag = "1")]
+    pub action: i32,
+    #[prost(uint64, tag = "2")]
+    pub member: u64,
+    #[prost(int32, tag = "3")]
+    pub alarm: i32,
+}
+
+impl AlarmRequest {
+    pub const LIST: i32 = 0;
+    pub const CLEAR: i32 = 2;
+    pub const NO_SPACE: i32 = 1;
+}
+
+#[derive(Clone, Message)]
+pub struct AlarmResponse {
+    #[prost(message, repeated, tag = "2")]
+    pub alarms: Vec<Alarm>,
+}
+
+#[derive(Clone, Message)]
+pub struct Alarm {
+    #[prost(uint64, tag = "1")]
+    pub member: u64,
 }
 
 /// What an etcd cluster knows about one of its members.
