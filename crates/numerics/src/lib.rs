@@ -36,4 +36,4 @@ pub use saved::SavedMatrix;
 pub use vector::{LANES, Vector, add_scaled, dot, scale};
 
 /// Goes up whenever the same job would give other bits. State saved under another version is not resumed.
-pub const NUMERICS_VERSION: u32 = 5;
+pub const NUMERICS_VERSION: u32 = 6;

@@ -21,6 +21,8 @@ const BUCKET_MAX: usize = (1 << (63 - CHUNK_BITS - OFFSET_BITS)) - 2;
 pub(crate) struct Totals {
     /// Of the gradient of the summed loss.
     pub squared_norm: ExactSum,
+    /// Of that gradient's integers, which tells how much their rounding can have added.
+    pub squared_steps: ExactSum,
     /// Chunks whose gradient did not suit its scales.
     pub rescaled_chunks: i64,
     /// Multiply-adds a second, by rank; 0 where it could not be measured.
@@ -45,8 +47,10 @@ impl Trainer {
     ) -> Result<Totals, TrainError> {
         let seconds = self.context.pool.timer.task_seconds();
         let busy_s = seconds.dense + seconds.routing + seconds.experts;
+        let [squared_norm, squared_steps] = self.state.measure(&self.context, gradients).await;
         let mut totals = Totals {
-            squared_norm: self.state.squared_norm(&self.context, gradients).await,
+            squared_norm,
+            squared_steps,
             rescaled_chunks: rescaled_chunks as i64,
             rates: self.my_word(if busy_s < MEASURABLE_SECONDS {
                 0
@@ -56,9 +60,10 @@ impl Trainer {
             busy_micros: [busy_s, seconds.experts].map(|seconds| (seconds * 1e6) as i64),
         };
         let mut not_finite = self.my_word(self.first_not_finite(gradients).unwrap_or(0));
-        let Totals { squared_norm, rescaled_chunks, rates, busy_micros } = &mut totals;
+        let Totals { squared_norm, squared_steps, rescaled_chunks, rates, busy_micros } = &mut totals;
         let extras = vec![
             &mut squared_norm.0[..],
+            &mut squared_steps.0[..],
             std::slice::from_mut(rescaled_chunks),
             rates,
             busy_micros,

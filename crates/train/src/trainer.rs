@@ -30,6 +30,9 @@ pub struct Trainer {
     pub(crate) batches: Batches,
     pub(crate) heldout: Heldout,
     pub(crate) source_names: Vec<String>,
+    pub(crate) has_loss_mask: bool,
+    /// The tokens of the step at hand that have a loss.
+    pub(crate) targets: u64,
 
     pub(crate) state: State,
     pub(crate) replicas: Replicas,
@@ -71,14 +74,14 @@ impl Trainer {
         let ring = cross_check::neighbours(context.rank, context.placement.hosts.len());
         communicator.open_links(group.chain(replicas.peers()).chain(ring));
 
-        let state =
-            State::start(&context, &communicator, GradientScales::new(&job, data.has_loss_mask()), saved)
-                .await?;
+        let state = State::start(&context, &communicator, GradientScales::new(&job), saved).await?;
         context.pool.timer.take(context.pool.threads());
         Ok(Self {
             layout: job.batch_layout(),
             batches,
             source_names: data.source_names().into_iter().map(str::to_owned).collect(),
+            has_loss_mask: data.has_loss_mask(),
+            targets: job.batch_layout().tokens() as u64,
             heldout: job.heldout(data),
             state,
             replicas,

@@ -4,6 +4,9 @@
 use trimtab_job::JobSpec;
 use trimtab_numerics::NUMERICS_VERSION;
 
+/// By version of the arithmetic. Add an entry for a new version, and never edit one.
+const DIGESTS: &[(u32, &str)] = &[(5, "5faed5a497fe37c6"), (6, "5faed5a497fe37c6")];
+
 #[test]
 fn the_units_of_a_job_change_only_with_the_numerics_version() {
     let mut hasher = blake3::Hasher::new();
@@ -21,7 +24,7 @@ fn the_units_of_a_job_change_only_with_the_numerics_version() {
     }
     assert_eq!(
         (NUMERICS_VERSION, &hasher.finalize().to_hex()[..16]),
-        (5, "5faed5a497fe37c6"),
+        DIGESTS[DIGESTS.len() - 1],
         "if any job now gets other bits, raise NUMERICS_VERSION, or its saved steps would be resumed with them"
     );
 }

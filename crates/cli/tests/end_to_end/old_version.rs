@@ -83,6 +83,24 @@ fn a_fork_carries_it_over_to_this_version() {
 }
 
 #[test]
+fn a_job_of_the_last_arithmetic_is_exported_and_forked_from_its_gradient_log_but_never_resumed() {
+    let (workspace, step) = with_the_old_job("4fcd48e_with_log");
+    assert_eq!(workspace.run("steps old --dir run").len() as u64, step);
+    let verified = &workspace.run("verify old --dir run")[0];
+    assert_eq!((&verified["problems"], &verified["recomputed"]), (&json!([]), &json!(false)));
+    assert_exports_the_old_weights(&workspace, "old", step);
+
+    let refused = workspace.try_run("run old/job.toml --dir run");
+    assert!(refused.stderr.contains("was saved with arithmetic version 5"), "{refused:?}");
+    let command = suggested_fork(&workspace, &format!("run old/job.toml --dir run --set steps={}", step + 4));
+    let records = workspace.run(&format!("{command} --set save.keep_every=1"));
+    assert_eq!(records[..step as usize], workspace.run("steps old --dir run"));
+    assert_exports_the_old_weights(&workspace, "old-fork1", step);
+    let verified = &workspace.run("verify old-fork1 --dir run")[0];
+    assert_eq!((&verified["problems"], &verified["recomputed"]), (&json!([]), &json!(true)));
+}
+
+#[test]
 fn a_format_that_is_no_longer_read_names_the_commit_that_reads_it_and_keeps_its_files() {
     let (workspace, _) = with_the_old_job("ea8e7e9");
     workspace.run("cluster up --dir run --hosts 1");

@@ -8,10 +8,11 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use crate::{BatchLayout, Job};
+use crate::{BatchLayout, Job, JobSpec};
 use trimtab_model::ModelDescription;
 
 use super::memory::MemoryModel;
+use super::saving::finer_gradient_bytes;
 use super::schedule::microbatch_counts;
 use super::{HostShape, LoadModel, MachineSpeeds, Parallelism, StepWork};
 use trimtab_numerics::wire::RowFormat;
@@ -30,7 +31,7 @@ const NETWORK_S_PER_BYTE: f64 = 7e-9;
 /// A message to another machine costs as much as this many bytes.
 const MESSAGE_BYTES: f64 = 50e3;
 /// A replica's weights and gradient together, on the wire.
-pub(super) const WIRE_BYTES_PER_PARAMETER: f64 = 1.8;
+const WIRE_BYTES_PER_PARAMETER: f64 = 1.8;
 /// Unpacking a replica's weights, arranging them, and packing their gradient.
 const REPLICA_S_PER_PARAMETER: f64 = 4e-9;
 /// What a token costs in each layer beside matrix products: routing, dispatch and normalisation.
@@ -39,6 +40,10 @@ const TOKEN_S_PER_LAYER: f64 = 3e-6;
 const UPDATE_S_PER_PARAMETER: f64 = 20e-9;
 /// What recomputing activations adds to the dense work.
 const RECOMPUTE_COST: f64 = 1.3;
+
+pub(super) fn wire_bytes_per_parameter(spec: &JobSpec) -> f64 {
+    WIRE_BYTES_PER_PARAMETER + finer_gradient_bytes(spec)
+}
 
 struct Candidate {
     parallelism: Parallelism,
@@ -249,7 +254,7 @@ impl CostModel<'_> {
             + self.model.dense_parameters() as f64 * share_away(self.hosts.len());
         let peers = (groups as f64 - 1.0).min(2.0 * (groups as f64).sqrt());
         Traffic {
-            bytes: parameters * WIRE_BYTES_PER_PARAMETER,
+            bytes: parameters * wire_bytes_per_parameter(&self.job.spec),
             messages: 2.0 * self.model.moe_layers() as f64 * peers,
         }
     }

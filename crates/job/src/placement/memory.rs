@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use trimtab_balance::Controller;
 use trimtab_model::ModelDescription;
 
-use super::cost::WIRE_BYTES_PER_PARAMETER;
+use super::cost::wire_bytes_per_parameter;
 use super::stragglers::TOKEN_SHARE_MAX;
 use super::{HostShape, MemoryPlan, SavePlan, Speeds};
 use trimtab_numerics::wire::RowFormat;
@@ -238,7 +238,7 @@ impl MemoryModel {
         // In one group every expert stays with its owner, so none is on the wire.
         let experts_sent = if share.group_size == share.hosts { 0 } else { self.experts_held(share) };
         let sent_parameters = model.dense_parameters() + experts_sent * model.expert.parameters as u64;
-        let wire_bytes = (sent_parameters as f64 * WIRE_BYTES_PER_PARAMETER) as u64;
+        let wire_bytes = (sent_parameters as f64 * wire_bytes_per_parameter(&self.spec)) as u64;
         let save_bytes =
             (2 * state_bytes).min(SAVE_BUFFER_BYTES) + self.saving.logged_bytes / share.hosts as u64;
         // Weights travel before there are any gradients, and gradients once the activations are being freed. The save and

@@ -2,7 +2,7 @@
 //!
 //! `journal/gradient-log.md` has the measurements behind the constants.
 
-use crate::Job;
+use crate::{Job, JobSpec};
 use trimtab_model::OptimizerKind;
 
 /// A host with less state saves it whole. That takes fewer files and requests, and its trainer never waits for it.
@@ -18,6 +18,11 @@ const COPYSETS_MAX: u64 = 8;
 /// The length of a packed gradient sum, in a job that rounds and in one that rounds nothing.
 const LOGGED_BYTES_PER_PARAMETER: f64 = 1.25;
 const LOGGED_BYTES_PER_PARAMETER_EXACT: f64 = 3.25;
+
+/// What a packed gradient sum takes beyond AdamW's. Muon's are 8 bits finer.
+pub(super) fn finer_gradient_bytes(spec: &JobSpec) -> f64 {
+    if spec.optimizer.kind == OptimizerKind::Muon { 1.0 } else { 0.0 }
+}
 
 /// How the hosts of one generation save their chunks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,8 +60,10 @@ impl SavePlan {
             return Self { snapshot_every, copysets: 1, state_bytes, logged_bytes: 0 };
         }
         let parameters = (model.dense_parameters() + model.expert_parameters()).div_ceil(hosts);
-        let each =
-            if spec.rounds_nothing() { LOGGED_BYTES_PER_PARAMETER_EXACT } else { LOGGED_BYTES_PER_PARAMETER };
+        let each = match spec.rounds_nothing() {
+            true => LOGGED_BYTES_PER_PARAMETER_EXACT,
+            false => LOGGED_BYTES_PER_PARAMETER + finer_gradient_bytes(spec),
+        };
         let copysets = state_bytes.div_ceil(BYTES_PER_PARTNER_MAX).clamp(1, COPYSETS_MAX) as usize;
         Self {
             snapshot_every,

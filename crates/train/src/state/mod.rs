@@ -27,10 +27,13 @@ use crate::context::Context;
 use crate::error::TaskError;
 use crate::exec::{Phase, Task, URGENT};
 use crate::replicas::Copies;
+use crate::totals::Totals;
 use trimtab_numerics::ExactSum;
+use trimtab_numerics::wire::WorkingCopy;
 
 /// While the saver still reads a smaller state than this, an update copies it. For a larger one the update waits.
 const COPY_ON_WRITE_BYTES_MAX: usize = 64 << 20;
+const RESCALED_AT_ONCE_PER_THREAD: usize = 4;
 
 /// The complete gradients of the chunks that a host owns.
 pub(crate) type Gradients = BTreeMap<u32, ChunkGradient>;
@@ -63,24 +66,29 @@ impl State {
         self.owned.iter().map(|(&chunk, owned)| (chunk, owned.working.clone())).collect()
     }
 
-    /// This host's part of the squared norm of the summed loss's gradient.
-    pub async fn squared_norm(&self, context: &Context, gradients: &mut Gradients) -> ExactSum {
+    /// This host's part of the squared norm of the summed loss's gradient, and of the squared steps of those of its
+    /// integers that could be finer.
+    pub async fn measure(&self, context: &Context, gradients: &mut Gradients) -> [ExactSum; 2] {
         let task = Task { phase: Phase::Optimizer, priority: URGENT, name: "norm", index: 0 };
         let chunks = std::mem::take(gradients).into_iter().map(|(chunk, gradient)| {
             let owned = &self.owned[&chunk];
             // An idle expert has no sums.
             let trained = context.engine.trained_values(owned.id).min(gradient.sums.len());
-            (chunk, gradient, trained, owned.working.clone())
+            (chunk, owned.id, gradient, trained, owned.working.clone())
         });
-        let measure = |(chunk, gradient, trained, copy): (u32, ChunkGradient, usize, Arc<_>)| {
-            (chunk, squared_norm(&gradient.sums[..trained], &copy), gradient)
+        let scales = self.scales;
+        let measure = move |(chunk, id, gradient, trained, copy): (u32, _, ChunkGradient, usize, Arc<_>)| {
+            let norm = squared_norm(&gradient.sums[..trained], &copy);
+            let steps = scales::finest_shift(&gradient)
+                .map_or(0.0, |_| scales.squared_steps(id, copy.gradient_exponents(), trained));
+            (chunk, [norm, steps], gradient)
         };
-        let mut total = ExactSum::default();
+        let mut totals = [ExactSum::default(), ExactSum::default()];
         for (chunk, squares, sums) in context.pool.map(task, chunks.collect(), measure).await {
-            total.add(squares);
+            totals.iter_mut().zip(squares).for_each(|(total, squares)| total.add(squares));
             gradients.insert(chunk, sums);
         }
-        total
+        totals
     }
 
     /// The chunks whose gradient scales do not suit this step, each with the bits by which they must grow.
@@ -93,11 +101,31 @@ impl State {
             .collect()
     }
 
-    /// Applies [`Self::rescalings`], for this step only.
-    pub fn rescale(&mut self, rescalings: &[(u32, i16)]) -> Result<(), TaskError> {
-        for (chunk, shift) in rescalings {
-            let owned = self.owned.get_mut(chunk).expect("only owners have complete gradients");
-            owned.working = Arc::new(owned.working.with_gradient_shift(*shift)?);
+    /// The same, if all scales together were too coarse for valid `gradients`. It is `None` on all hosts or on none.
+    pub fn refinements(&self, gradients: &Gradients, totals: &Totals) -> Option<Vec<(u32, i16)>> {
+        let shift = self.scales.refinement(totals.squared_norm.value(), totals.squared_steps.value())?;
+        let refine = |(&chunk, sums)| Some((chunk, shift.max(scales::finest_shift(sums)?)));
+        Some(gradients.iter().filter_map(refine).collect())
+    }
+
+    /// The same, for a step in which only `target_share` of the tokens have a loss.
+    pub fn rescalings_for_targets(&self, target_share: f64) -> Vec<(u32, i16)> {
+        let shift = scales::shift_for_targets(target_share);
+        self.owned.keys().filter(|_| shift != 0).map(|&chunk| (chunk, shift)).collect()
+    }
+
+    /// Grows each of these chunks' scales by so many bits, for this step only.
+    pub async fn rescale(&mut self, context: &Context, shifts: Vec<(u32, i16)>) -> Result<(), TrainError> {
+        let task = Task { phase: Phase::Optimizer, priority: URGENT, name: "rescale", index: 0 };
+        // A few at a time, since each is copied.
+        for shifts in shifts.chunks(context.pool.threads().max(1) * RESCALED_AT_ONCE_PER_THREAD) {
+            let copies = shifts.iter().map(|&(chunk, shift)| (self.owned[&chunk].working.clone(), shift));
+            let shift = |(copy, shift): (Arc<WorkingCopy>, i16)| copy.with_gradient_shift(shift);
+            let copies = context.pool.try_map(task, copies.collect(), shift).await;
+            let copies = copies.map_err(|damaged| TaskError::from(damaged).on(context.rank))?;
+            for ((chunk, _), copy) in shifts.iter().zip(copies) {
+                self.owned.get_mut(chunk).expect("it was there a moment ago").working = Arc::new(copy);
+            }
         }
         Ok(())
     }

@@ -2,19 +2,22 @@
 //!
 //! Each block of a chunk gets a scale that is a small fraction of the gradients that the optimizer has recently seen
 //! there. The rounding then adds a fixed, tiny part to the noise that the optimizer divides by anyway, and the
-//! integers are about a byte long. If a gradient is too large for its scale, the step is redone with a larger one, as
-//! with dynamic loss scaling.
+//! integers are about a byte long, or two for Muon. If a gradient is too large for its scale, the step is redone with a
+//! larger one, as with dynamic loss scaling. If the whole gradient is too small for its scales, it is redone with finer ones.
 //!
-//! Invariant: scales follow from the saved state and from the units' gradients, never from the hosts.
+//! Invariant: scales follow from the saved state, the step's targets and the units' gradients, never from the hosts.
 
 use trimtab_job::Job;
-use trimtab_model::{ChunkGradient, ChunkId};
+use trimtab_model::{ChunkGradient, ChunkId, OptimizerKind, SCALE_BLOCK};
+use trimtab_numerics::power_of_two;
 
 /// One step of the integers, times the square root of the number of units, is at most this part of the gradient's root
 /// mean square. Stochastic rounding then adds at most 1% to its variance.
 const RESOLUTION: f64 = 1.0 / 4.0;
 /// The same for a batch of one partition. It runs on few replicas, so short gradients would save it little.
 const RESOLUTION_SMALL_BATCH: f64 = 1.0 / 32.0;
+/// The same for Muon, which makes a gradient's weakest directions as strong as any, and so magnifies their rounding.
+const RESOLUTION_MUON: f64 = 1.0 / 1024.0;
 /// The same for a job that rounds nothing else.
 const RESOLUTION_EXACT: f64 = 1.0 / (1u64 << 19) as f64;
 /// In such a job no block's root mean square counts as less than this part of its chunk's largest. A block without
@@ -23,8 +26,10 @@ const RMS_SHARE_MIN_EXACT: f32 = 1.0 / 16.0;
 /// The finest step, as a mean over the batch. It is a tenth of AdamW's usual epsilon, and leaves a range of 2.
 const STEP_MIN: f64 = 1.0 / (1u64 << 30) as f64;
 const STEP_MIN_EXACT: f64 = STEP_MIN / 64.0;
-/// Where the loss is masked, it is a mean over an unknown part of the tokens, which is taken to be at least this.
-const MASKED_SHARE_MIN: f64 = 1.0 / 16.0;
+/// A step is redone if the resolution that its whole gradient really got is coarser than this. Rounding therefore adds
+/// at most 4% to the variance, and 2% to the norm, even if the gradient is far smaller than the recent ones.
+const RESOLUTION_TOLERATED: f64 = 1.0 / 2.0;
+const RESOLUTION_TOLERATED_MUON: f64 = 1.0 / 256.0;
 /// The bits of the sums, and those that a step which is redone aims to fill.
 const SUM_BITS: u32 = 31;
 const SUM_BITS_AIMED: u32 = 29;
@@ -32,44 +37,85 @@ const SUM_BITS_AIMED: u32 = 29;
 #[derive(Clone, Copy)]
 pub(crate) struct GradientScales {
     pub is_exact: bool,
-    /// What turns a root mean square of mean gradients into the step of their sums.
-    dense_factor: f64,
-    expert_factor: f64,
+    resolution: f64,
+    resolution_tolerated: f64,
+    tokens: f64,
+    /// The units that add to one chunk.
+    dense_units: f64,
+    expert_units: f64,
     step_min: f64,
 }
 
 impl GradientScales {
-    pub fn new(job: &Job, has_loss_mask: bool) -> Self {
+    pub fn new(job: &Job) -> Self {
         let (layout, model, is_exact) = (job.batch_layout(), &job.spec.model, job.spec.rounds_nothing());
+        let is_muon = job.spec.optimizer.kind == OptimizerKind::Muon;
         let (resolution, step_min) = match layout.partitions {
             _ if is_exact => (RESOLUTION_EXACT, STEP_MIN_EXACT),
+            _ if is_muon => (RESOLUTION_MUON, STEP_MIN),
             1 => (RESOLUTION_SMALL_BATCH, STEP_MIN),
             _ => (RESOLUTION, STEP_MIN),
         };
-        let targets = layout.tokens() as f64 * if has_loss_mask { MASKED_SHARE_MIN } else { 1.0 };
         let expert_rows = layout.tokens() * model.top_k / model.experts / layout.microbatches;
         let expert_units = layout.microbatches * expert_rows.div_ceil(layout.expert_chunk_rows).max(1);
-        let factor = |units: usize| targets * resolution / (units as f64).sqrt();
         Self {
             is_exact,
-            dense_factor: factor(layout.token_chunks()),
-            expert_factor: factor(expert_units),
+            resolution,
+            resolution_tolerated: if is_muon { RESOLUTION_TOLERATED_MUON } else { RESOLUTION_TOLERATED },
+            tokens: layout.tokens() as f64,
+            dense_units: layout.token_chunks() as f64,
+            expert_units: expert_units as f64,
             step_min: step_min * layout.tokens() as f64,
         }
     }
 
-    /// The exponent of each block's step, given the root mean square of its recent gradients.
+    fn units(&self, chunk: ChunkId) -> f64 {
+        if matches!(chunk, ChunkId::Expert { .. }) { self.expert_units } else { self.dense_units }
+    }
+
+    /// The exponent of each block's step if all tokens have a loss, given the root mean square of its recent gradients.
     pub fn exponents(&self, chunk: ChunkId, gradient_rms: &[f32]) -> Vec<i16> {
-        let factor =
-            if matches!(chunk, ChunkId::Expert { .. }) { self.expert_factor } else { self.dense_factor };
+        // From a root mean square of mean gradients to the step of their sums.
+        let factor = self.tokens * self.resolution / self.units(chunk).sqrt();
         let share_min = if self.is_exact { RMS_SHARE_MIN_EXACT } else { 0.0 };
         let rms_min = share_min * gradient_rms.iter().copied().fold(0.0, f32::max);
         let exponent = |&rms: &f32| {
             let step = (f64::from(rms.max(rms_min)) * factor).max(self.step_min);
-            ((step.to_bits() >> 52) as i16 - 1023).min(126)
+            floor_log2(step).min(126)
         };
         gradient_rms.iter().map(exponent).collect()
     }
+
+    /// The squared step of each of a chunk's first `values`, added up over those and over the chunk's units.
+    pub fn squared_steps(&self, chunk: ChunkId, exponents: &[i16], values: usize) -> f64 {
+        let of_block = |(start, &exponent): (usize, &i16)| {
+            let step = f64::from(power_of_two(exponent));
+            SCALE_BLOCK.min(values - start) as f64 * step * step
+        };
+        self.units(chunk) * (0..values).step_by(SCALE_BLOCK).zip(exponents).map(of_block).sum::<f64>()
+    }
+
+    /// By how many bits the scales should grow, which is below 0, if they are too coarse for the gradient that they gave.
+    /// Both arguments are sums over all chunks.
+    pub fn refinement(&self, squared_norm: f64, squared_steps: f64) -> Option<i16> {
+        let resolution = (squared_steps / squared_norm).sqrt();
+        // The norm may be mostly rounding, so the gradient can be smaller than it seems.
+        (resolution > self.resolution_tolerated).then(|| floor_log2(self.resolution / resolution) - 1)
+    }
+}
+
+fn floor_log2(value: f64) -> i16 {
+    (value.to_bits() >> 52) as i16 - 1023
+}
+
+/// By how many bits all scales must grow in a step in which only `target_share` of the tokens have a loss.
+pub(crate) fn shift_for_targets(target_share: f64) -> i16 {
+    floor_log2(target_share)
+}
+
+/// The least shift with which a chunk's sums are sure to stay valid, or `None` if they cannot be any finer.
+pub(crate) fn finest_shift(gradient: &ChunkGradient) -> Option<i16> {
+    rescaling(gradient, true).filter(|&shift| shift < 0)
 }
 
 /// By how many bits a chunk's scales must grow for the step to be redone, or `None` if its sums are valid.

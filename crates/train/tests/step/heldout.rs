@@ -1,7 +1,5 @@
 //! A source whose held-out sample has no target has no held-out loss.
 
-use trimtab_data::DatasetWriter;
-
 use super::*;
 
 /// The record of a step that evaluates. `chat` has its only target at its start, far from the held-out end.

@@ -5,9 +5,11 @@ mod causality;
 mod corruption;
 mod cross_check;
 mod flipped_weight;
+mod golden;
 mod heldout;
 mod range;
 mod rerouting;
+mod rounding;
 mod same_result;
 
 use std::collections::BTreeMap;
@@ -17,13 +19,12 @@ use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use tempfile::TempDir;
 use trimtab_balance::{DropReason, DropRecord, LogRecord, RerouteRecord};
-use trimtab_data::{Dataset, write_synthetic};
+use trimtab_data::{Dataset, DatasetWriter, write_synthetic};
 use trimtab_engine_native::NativeEngine;
 use trimtab_job::export::{ExportError, named_tensors};
 use trimtab_job::placement::{Chunks, HostShape, MemoryPlan, Placement, footprint};
 use trimtab_job::{Breakdown, Job, JobSpec, LayerRecord, StepRecord};
 use trimtab_net::collectives::Communicator;
-use trimtab_numerics::NUMERICS_VERSION;
 
 use super::*;
 
@@ -69,6 +70,20 @@ impl Fixture {
     fn new(overrides: &[&str]) -> Self {
         let folder = TempDir::new().unwrap();
         let data = write_synthetic(folder.path(), 300, &[("prose", 240_000), ("code", 160_000)]).unwrap();
+        Self::on(folder, data, overrides)
+    }
+
+    /// The same on data in which one token of every `period` has a loss.
+    fn masked(period: usize, overrides: &[&str]) -> Self {
+        let folder = TempDir::new().unwrap();
+        let mut writer = DatasetWriter::create(folder.path(), 300, b"{}").unwrap();
+        let token = |index| (trimtab_numerics::Random::new(0, "chat").bits(index as u64) % 300) as u32;
+        let tokens = (0..400_000).map(|index| (token(index), index % period == 0));
+        writer.add_masked_source("chat", [Ok(tokens.collect())]).unwrap();
+        Self::on(folder, writer.finish().unwrap(), overrides)
+    }
+
+    fn on(folder: TempDir, data: Dataset, overrides: &[&str]) -> Self {
         let overrides: Vec<String> = overrides.iter().map(|&text| text.to_owned()).collect();
         let job = Arc::new(Job::bind(JobSpec::parse(JOB, &overrides).unwrap(), &data).unwrap());
         // The planner avoids small groups for a job that drops much. The step must be right in them all the same.
@@ -105,6 +120,15 @@ impl Fixture {
         };
         let trainers = try_join_all(communicators.into_iter().map(start)).await.unwrap();
         Cluster { job: self.job.clone(), trainers }
+    }
+
+    /// The state after the job's last step.
+    async fn last_step(&self, hosts: usize) -> Saved {
+        let mut cluster = self.start(hosts, 0, None).await;
+        for _ in 1..self.job.spec.steps {
+            cluster.step().await.unwrap();
+        }
+        cluster.step().await.unwrap()
     }
 
     /// The digest of every step of a run on `hosts` hosts.

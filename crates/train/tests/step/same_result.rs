@@ -6,31 +6,12 @@ use trimtab_numerics::Path;
 
 use super::*;
 
-/// The state after the last step of [`JOB`], in one partition, in four, and with rerouting. If this must change, raise
-/// [`NUMERICS_VERSION`] with it.
-const GOLDEN: (u32, [&str; 3]) = (5, ["5c2eb401def66c2e", "a650a1ef390c54c5", "33c1fa95790bc111"]);
-
-#[tokio::test]
-async fn golden_digest() {
-    let mut digests = Vec::new();
-    for overrides in [&[][..], &PARTITIONS, &[REROUTE]] {
-        let fixture = Fixture::new(overrides);
-        let mut cluster = fixture.start(3, 0, None).await;
-        for _ in 1..fixture.job.spec.steps {
-            cluster.step().await.unwrap();
-        }
-        digests.push(cluster.step().await.unwrap().state_digest());
-    }
-    assert_eq!((NUMERICS_VERSION, [&*digests[0], &*digests[1], &*digests[2]]), GOLDEN);
-}
-
 /// A process chooses its path once, so each gets a process of its own.
 #[test]
 fn on_every_vector_path_of_this_processor() {
     for path in Path::available() {
         let mut test = Command::new(std::env::current_exe().unwrap());
-        let output =
-            test.arg("same_result::golden_digest").env("TRIMTAB_SIMD", path.to_string()).output().unwrap();
+        let output = test.arg("golden::digests").env("TRIMTAB_SIMD", path.to_string()).output().unwrap();
         let report = String::from_utf8_lossy(&output.stdout);
         assert!(output.status.success() && report.contains(" 1 passed"), "on {path}: {report}");
     }

@@ -1,0 +1,57 @@
+//! The bits of a few jobs, which between them take every path that sets a gradient's scale or size.
+
+use trimtab_numerics::NUMERICS_VERSION;
+
+use super::*;
+
+/// By version of the arithmetic, the state after each job's last step. If any must change, raise [`NUMERICS_VERSION`] and
+/// add an entry. Never edit one: jobs that were saved under its version would resume with other bits.
+const DIGESTS: &[(u32, &[&str])] = &[
+    (5, &["5c2eb401def66c2e", "a650a1ef390c54c5", "33c1fa95790bc111"]),
+    (
+        6,
+        &[
+            "5c2eb401def66c2e",
+            "a650a1ef390c54c5",
+            "33c1fa95790bc111",
+            "f7db122371a6d12c",
+            "73c7051d8cd598bf",
+            "eae40665f6825bd2",
+            "84a21a00b1ea09fd",
+            "561fe70ddccf311f",
+            "387642e0f4d04acf",
+        ],
+    ),
+];
+
+#[tokio::test]
+async fn digests() {
+    let in_partitions = |more: &[&'static str]| [&PARTITIONS, more].concat();
+    let fixtures = [
+        Fixture::new(&[]),
+        Fixture::new(&PARTITIONS),
+        Fixture::new(&[REROUTE]),
+        // It clips in every step, so the last bits of the norm count.
+        Fixture::new(&[
+            "model.hidden=256",
+            "model.layers=4",
+            "tokens_per_step=480",
+            "optimizer.clip_norm=0.1",
+        ]),
+        Fixture::new(&in_partitions(&["optimizer.kind='muon'"])),
+        Fixture::masked(40, &in_partitions(&["balance.controller='aux'"])),
+        // Its sums overflow.
+        Fixture::new(&["model.init_std=30", "steps=2"]),
+        Fixture::new(&["exchange.precision='f32'", "model.gate='sigmoid'"]),
+    ];
+    let mut digests = Vec::new();
+    for fixture in fixtures {
+        digests.push(fixture.last_step(3).await.state_digest());
+    }
+    let (fixture, saved) = rounding::after_the_gradient_has_fallen(&[]).await;
+    digests.push(fixture.start(3, 0, Some(&saved)).await.step().await.unwrap().state_digest());
+
+    assert!(DIGESTS.is_sorted_by(|older, newer| older.0 < newer.0));
+    let digests = Vec::from_iter(digests.iter().map(String::as_str));
+    assert_eq!((NUMERICS_VERSION, &digests[..]), DIGESTS[DIGESTS.len() - 1]);
+}
