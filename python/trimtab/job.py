@@ -137,7 +137,7 @@ class Job:
     ) -> Iterator[dict[str, Any]]:
         """The same steps one at a time, as `trimtab steps --json` prints them. None is kept."""
         names = None if fields is None else ",".join(["step", *_names(fields)])
-        return self.pool._stream("steps", self.id, f"--from={first}", *options(to=last, fields=names))
+        return self.pool._stream("steps", self._by_id, f"--from={first}", *options(to=last, fields=names))
 
     def drops(
         self,
@@ -150,7 +150,7 @@ class Job:
         """One row for each dropped assignment: of one step, of those from `first` to `last`, or of all."""
         names = None if fields == _DROP_FIELDS else ",".join(_names(fields))
         flags = options(step=step, to=last, fields=names, **{"from": first})
-        return _long_table(self.pool._stream("drops", self.id, *flags), first_columns=_names(fields))
+        return _long_table(self.pool._stream("drops", self._by_id, *flags), first_columns=_names(fields))
 
     def rerouted(self, step: int | None = None) -> pd.DataFrame:
         """One row for each assignment that went `to` another expert, of one step or of all."""
@@ -179,8 +179,13 @@ class Job:
                 from .torch import from_pretrained as load
             return load(folder), AutoTokenizer.from_pretrained(folder)
 
+    @property
+    def _by_id(self) -> str:
+        """A bare id would mean another job to a user who has one of that name."""
+        return f"id:{self.id}"
+
     def _run(self, command: str, *arguments: Path, timeout: float | None = None) -> list[Any]:
-        return self.pool._run(command, self.id, *arguments, timeout=timeout)
+        return self.pool._run(command, self._by_id, *arguments, timeout=timeout)
 
 
 def table(rows: list[Any], index: str | None = None, first_columns: Sequence[str] = ()) -> pd.DataFrame:

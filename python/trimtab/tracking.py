@@ -85,7 +85,7 @@ def _describe(job: Job) -> tuple[str, str, dict[str, Any]]:
 
 def _follow(job: Job, first_step: int) -> Iterator[Any]:
     try:
-        yield from job.pool._stream("steps", job.id, "--follow", "--scalars", f"--from={first_step}")
+        yield from job.pool._stream("steps", job._by_id, "--follow", "--scalars", f"--from={first_step}")
     except TrimtabError:
         # Following a job that fails is an error too, but all its steps have arrived.
         if job.status().state != "failed":

@@ -16,6 +16,9 @@ export const token = {
   forget: () => sessionStorage.removeItem(TOKEN_KEY),
 };
 
+/** The word for a job that is never taken as a name. */
+export const byId = (id) => `id:${id}`;
+
 /** GETs a route under /v1, leaving out query values that are null or undefined. */
 export async function get(path, query = {}) {
   const search = new URLSearchParams(Object.entries(query).filter(([, value]) => value != null));

@@ -1,6 +1,6 @@
 // Several jobs on the same axes, and the keys in which their job files differ.
 
-import { get } from "./api.js";
+import { byId, get } from "./api.js";
 import { badge, element, jobLink, show, table } from "./dom.js";
 import * as format from "./format.js";
 import { heldoutSources, linePlot, metricPlots, middle, swatch } from "./plots.js";
@@ -39,7 +39,7 @@ const sourcePlot = (source) => ({
   dots: true,
 });
 
-export const compareAddress = (ids) => `#/compare/${ids.map(encodeURIComponent).join(",")}`;
+export const compareAddress = (ids) => `#/compare/${ids.map(encodeURIComponent).map(byId).join(",")}`;
 
 export function comparePage(main, wake, ids) {
   const runs = ids.slice(0, COMPARED_MAX).map((id) => ({ id, points: [], drawn: null }));
@@ -87,6 +87,7 @@ export function comparePage(main, wake, ids) {
 /** Fetches what is new of one job, and resolves to whether there is more to fetch. */
 async function update(run, range) {
   run.job = await get(["jobs", run.id]);
+  run.id = byId(run.job.id);
   run.keys ??= dottedKeys((await get(["jobs", run.id, "report"])).job_file);
   const lastStep = Math.min(run.job.saved_step, range?.to_step ?? Infinity);
   const wanted = JSON.stringify([range, lastStep]);

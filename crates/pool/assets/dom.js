@@ -1,5 +1,7 @@
 // The few building blocks of every page. Text only ever becomes text nodes, so no name or reason can inject markup.
 
+import { byId } from "./api.js";
+
 /** `element("a.muted", { href }, ...children)`; the properties may be left out. */
 export function element(selector, ...children) {
   const [tag, ...classes] = selector.split(".");
@@ -18,7 +20,7 @@ export function show(node, ...children) {
 
 export const badge = (state) => element(`span.badge.${state}`, state.replace("_", " "));
 export const notice = (tone, text) => element(`div.notice.${tone}`, text);
-export const jobLink = (id, text = id) => element("a", { href: `#/jobs/${encodeURIComponent(id)}` }, text);
+export const jobLink = (id, text = id) => element("a", { href: `#/jobs/${byId(encodeURIComponent(id))}` }, text);
 
 export function tile(label, value, note, tone) {
   const figure = element(tone ? `div.value.${tone}` : "div.value", value);

@@ -1,6 +1,6 @@
 // One job: its figures, plots and recoveries. Everything shown comes from saved steps.
 
-import { get } from "./api.js";
+import { byId, get } from "./api.js";
 import { badge, element, jobLink, notice, show, table, tile } from "./dom.js";
 import * as format from "./format.js";
 import { heatPlot, heldoutSources, linePlot, metricPlots } from "./plots.js";
@@ -203,7 +203,7 @@ export function jobPage(main, wake, id) {
     const lastStep = Math.min(job.saved_step, query.to_step ?? Infinity);
     const wanted = JSON.stringify([query, lastStep]);
     if (wanted === drawn) return false;
-    const timeline = await get(["jobs", job.id, "timeline"], query);
+    const timeline = await get(["jobs", byId(job.id), "timeline"], query);
     const hasMore = timeline.to_step < lastStep;
     drawn = hasMore ? null : wanted;
     const whenNone = "None: no host was lost or added, and saving never paused.";
@@ -226,6 +226,7 @@ export function jobPage(main, wake, id) {
   const page = { title: id, close: () => plots.forEach((plot) => plot.close()) };
   page.refresh = async () => {
     const job = await get(["jobs", id]);
+    id = byId(job.id);
     page.title = job.name;
     const origin = `${job.id} · ${job.user} · submitted ${format.clock(job.submitted_at)}`;
     const digest =
@@ -235,12 +236,12 @@ export function jobPage(main, wake, id) {
       element("span.muted", "fork of ", jobLink(job.parent.id), ` at step ${format.count(job.parent.step)}`);
     show(heading, element("h1", job.name), badge(job.state), element("span.muted", origin), parent, digest);
     if (log.open) {
-      const { lines } = await get(["jobs", job.id, "logs"]);
+      const { lines } = await get(["jobs", byId(job.id), "logs"]);
       show(logLines, table(LOG_COLUMNS, lines.toReversed(), "Nothing has happened yet."));
     }
     // The reason must show even when the history cannot be read, which may be the very trouble.
     const reason = job.reason && notice(job.state === "failed" ? "bad" : "warn", job.reason);
-    const report = await get(["jobs", job.id, "report"]).catch((error) => {
+    const report = await get(["jobs", byId(job.id), "report"]).catch((error) => {
       show(notices, reason);
       throw error;
     });

@@ -455,6 +455,14 @@ pub struct Credentials {
     pub token: String,
 }
 
+/// Begins a `{job}` that is an id and never a name. No name has a colon.
+pub(crate) const ID_PREFIX: &str = "id:";
+
+/// The word that means the job with this id, whoever asks and whatever other jobs are named.
+pub fn by_id(id: &str) -> String {
+    format!("{ID_PREFIX}{id}")
+}
+
 /// Identifies a long task, so that repeating the request polls that task instead of starting another.
 #[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

@@ -10,6 +10,7 @@ mod gradient_log;
 mod history;
 mod integrity;
 mod isolation;
+mod job_ids;
 mod job_process;
 mod launchers;
 mod logs;

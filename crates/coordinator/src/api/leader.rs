@@ -113,6 +113,11 @@ impl Leader {
         view::job(&state, id, &state.trainers()).ok_or_else(|| no_such_job(id))
     }
 
+    /// Who submitted the job with this id, even if it has been deleted.
+    pub fn owner(&self, id: &JobId) -> Option<String> {
+        self.term.state().jobs.get(id).map(|entry| entry.record.submission.user.clone())
+    }
+
     /// One job, for a client that will rely on its saved step. It fails while the store is behind the disks,
     /// because they prove only a lower bound and the client may already have seen a later step.
     pub fn status(&self, id: &JobId) -> Result<JobView, LeaderError> {

@@ -1,4 +1,7 @@
 //! The API's client: one method for each route.
+//!
+//! A parameter `id` is only ever taken as an id. A parameter `job` is what a user typed: an id, a name, or what
+//! [`by_id`] gives.
 
 pub(crate) mod transport;
 
@@ -18,7 +21,7 @@ use crate::api::{
     Archived, Credentials, DropsPage, DropsQuery, EXPORTED_STEP_HEADER, Estimate, ExportQuery, FieldsPage,
     FieldsQuery, ForkRequest, HostStatus, JobReport, JobStatus, LogsPage, LogsQuery, NewUser, QueueEntry,
     ReroutedPage, RestoreQuery, Role, SpeedsQuery, StepsPage, StepsQuery, Submission, Ticket, User,
-    Verification, VerifyQuery,
+    Verification, VerifyQuery, by_id,
 };
 use crate::token::{Token, random_hex};
 
@@ -75,11 +78,10 @@ impl Client {
         self.post(&["jobs"], &submission).await
     }
 
-    /// Queues a fork of `parent`, once, however often the request has to be sent. Give the parent's id, since the
-    /// fork may take its name.
-    pub async fn fork(&self, parent: &str, mut request: ForkRequest) -> Answer<JobStatus> {
+    /// Queues a fork of the job `id`, once, however often the request has to be sent.
+    pub async fn fork(&self, id: &str, mut request: ForkRequest) -> Answer<JobStatus> {
         request.id.get_or_insert_with(fresh_job_id);
-        self.long_task(&["jobs", parent, "fork"], |call| call.json(&request)).await
+        self.long_task(&["jobs", &by_id(id), "fork"], |call| call.json(&request)).await
     }
 
     /// Checks a job as `submit` would, and says what it needs. Queues nothing.
@@ -100,40 +102,41 @@ impl Client {
     }
 
     /// A job's recent drops and balance, its copies, and warnings.
-    pub async fn report(&self, job: &str) -> Answer<JobReport> {
-        self.ask(Method::GET, &["jobs", job, "report"], SLOW).await
+    pub async fn report(&self, id: &str) -> Answer<JobReport> {
+        self.ask(Method::GET, &["jobs", &by_id(id), "report"], SLOW).await
     }
 
     /// A page of saved steps.
-    pub async fn steps(&self, job: &str, query: StepsQuery) -> Answer<StepsPage> {
-        self.page(&["jobs", job, "steps"], &query).await
+    pub async fn steps(&self, id: &str, query: StepsQuery) -> Answer<StepsPage> {
+        self.page(&["jobs", &by_id(id), "steps"], &query).await
     }
 
     /// A page of some fields of saved steps. `names` has commas between them.
-    pub async fn fields(&self, job: &str, query: StepsQuery, names: &str) -> Answer<FieldsPage> {
-        let (path, names) = (&["jobs", job, "fields"], FieldsQuery { names: names.to_owned() });
+    pub async fn fields(&self, id: &str, query: StepsQuery, names: &str) -> Answer<FieldsPage> {
+        let (path, names) = (&["jobs", &by_id(id), "fields"], FieldsQuery { names: names.to_owned() });
         let call = Call { method: Method::GET, path, timeout: SLOW };
         Ok(serde_json::from_slice(&self.transport.send(call, |it| it.query(&query).query(&names)).await?)?)
     }
 
     /// The newest lines of a job's log.
-    pub async fn logs(&self, job: &str, query: LogsQuery) -> Answer<LogsPage> {
-        self.page(&["jobs", job, "logs"], &query).await
+    pub async fn logs(&self, id: &str, query: LogsQuery) -> Answer<LogsPage> {
+        self.page(&["jobs", &by_id(id), "logs"], &query).await
     }
 
     /// A page of dropped assignments.
-    pub async fn drops(&self, job: &str, query: DropsQuery) -> Answer<DropsPage> {
-        self.page(&["jobs", job, "drops"], &query).await
+    pub async fn drops(&self, id: &str, query: DropsQuery) -> Answer<DropsPage> {
+        self.page(&["jobs", &by_id(id), "drops"], &query).await
     }
 
     /// A page of rerouted assignments.
-    pub async fn rerouted(&self, job: &str, query: DropsQuery) -> Answer<ReroutedPage> {
-        self.page(&["jobs", job, "rerouted"], &query).await
+    pub async fn rerouted(&self, id: &str, query: DropsQuery) -> Answer<ReroutedPage> {
+        self.page(&["jobs", &by_id(id), "rerouted"], &query).await
     }
 
     /// Writes one file of an export to `path`, and returns the step that it is of.
-    pub async fn export(&self, job: &str, file: ExportFile, step: Option<u64>, path: &Path) -> Answer<u64> {
-        let call = Call { method: Method::GET, path: &["jobs", job, "export", file.name()], timeout: SLOW };
+    pub async fn export(&self, id: &str, file: ExportFile, step: Option<u64>, path: &Path) -> Answer<u64> {
+        let call =
+            Call { method: Method::GET, path: &["jobs", &by_id(id), "export", file.name()], timeout: SLOW };
         let headers = self.transport.save(call, |request| request.query(&ExportQuery { step }), path).await?;
         Ok(serde_json::from_slice(headers.get(EXPORTED_STEP_HEADER).map_or(&[], |step| step.as_bytes()))?)
     }
@@ -153,20 +156,19 @@ impl Client {
         self.ask(Method::POST, &["jobs", job, "cancel"], QUICK).await
     }
 
-    /// Deletes a job that has ended, and frees its space. Pass an id and not a name, because on a retry the
-    /// name may refer to another job.
+    /// Deletes a job that has ended, and frees its space.
     pub async fn delete(&self, id: &str) -> Answer<()> {
-        self.remove(&["jobs", id], true).await
+        self.remove(&["jobs", &by_id(id)], true).await
     }
 
     /// Verifies a job's files, history and newest step. This call has no timeout.
-    pub async fn verify(&self, job: &str, query: VerifyQuery) -> Answer<Verification> {
-        self.long_task(&["jobs", job, "verify"], |call| call.query(&query)).await
+    pub async fn verify(&self, id: &str, query: VerifyQuery) -> Answer<Verification> {
+        self.long_task(&["jobs", &by_id(id), "verify"], |call| call.query(&query)).await
     }
 
     /// Copies a job to the pool's archive now.
-    pub async fn archive(&self, job: &str) -> Answer<Archived> {
-        self.long_task(&["jobs", job, "archive"], |call| call).await
+    pub async fn archive(&self, id: &str) -> Answer<Archived> {
+        self.long_task(&["jobs", &by_id(id), "archive"], |call| call).await
     }
 
     /// Brings a job from the archive into the pool, under its own id or a new one.

@@ -11,10 +11,10 @@ use super::Server;
 use super::admission::admit;
 use super::budget::Work;
 use super::error::{ApiError, Body, Path, Query, Reply};
-use super::lookup::{OwnJob, find};
+use super::lookup::{OwnJob, check_unambiguous, find};
 use crate::api::{
     Estimate, JobState, JobStatus, Parent, QueueEntry, SpeedsQuery, Submission, UnconfirmedJob,
-    UnconfirmedState, User,
+    UnconfirmedState, User, by_id,
 };
 use crate::client::fresh_job_id;
 
@@ -178,10 +178,15 @@ async fn change(OwnJob { leader, caller, view }: OwnJob, desired_state: DesiredS
     delete, path = "/v1/jobs/{job}", params(("job" = String, Path)),
     responses((status = NO_CONTENT, description = "Deleted")),
 )]
-pub(super) async fn delete(OwnJob { leader, caller, view }: OwnJob) -> Result<StatusCode, ApiError> {
+pub(super) async fn delete(
+    OwnJob { leader, caller, view }: OwnJob,
+    Path(job): Path<String>,
+) -> Result<StatusCode, ApiError> {
+    check_unambiguous(&leader, &caller, &job, &view)?;
     let (id, state) = (view.id.clone(), view.state);
     if !state.has_ended() {
-        return Err(ApiError::conflict(format!("job {id} is {state}; run `trimtab cancel {id}` first")));
+        let job = by_id(id.as_str());
+        return Err(ApiError::conflict(format!("job {id} is {state}; run `trimtab cancel {job}` first")));
     }
     leader.set_desired_state(&id, DesiredState::Delete).await?;
     tracing::info!(by = caller.user, job = %id, "deleted");

@@ -1,13 +1,18 @@
 //! Finds the job that a request names, and checks that the caller may have it.
+//!
+//! Invariants:
+//! - A word that begins with `id:` is an id and nothing else.
+//! - Deleting a job never makes the word that it was deleted by mean another job that the caller may delete.
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use trimtab_coordinator::{JobView, Leader};
+use trimtab_checkpoint::JobId;
+use trimtab_coordinator::{JobView, Leader, LeaderError};
 
 use super::Server;
 use super::error::{ApiError, Path};
 use super::users::authenticate;
-use crate::api::User;
+use crate::api::{ID_PREFIX, Role, User, by_id};
 
 const NAMESAKES_LISTED_MAX: usize = 8;
 
@@ -30,18 +35,28 @@ impl FromRequestParts<Server> for OwnJob {
 }
 
 /// The job with this id, or else the only one with this name. The caller's own jobs come before all others, so nothing
-/// that another user submits can change which job a word means to its owner.
+/// that another user submits can change which job a word means to its owner. A deleted job keeps its id.
 pub(super) fn find(leader: &Leader, caller: &User, job: &str) -> Result<JobView, ApiError> {
-    let is_own = |view: &JobView| view.submission.user == caller.user;
-    let mut with_id = job.parse().ok().and_then(|id| leader.job(&id).ok());
-    if let Some(view) = with_id.take_if(|view| is_own(view)) {
-        return Ok(view);
+    // `status` tells a job that does not exist from one that is hidden or lost.
+    let with_id = |id: &JobId| leader.job(id).or_else(|_| leader.status(id));
+    if let Some(id) = job.strip_prefix(ID_PREFIX) {
+        return Ok(with_id(&id.parse().map_err(ApiError::not_found)?)?);
     }
+    let is_own = |view: &JobView| view.submission.user == caller.user;
     let mut named = leader.jobs_named(job);
     if named.iter().any(is_own) {
         named.retain(is_own);
-    } else if let Some(view) = with_id {
-        return Ok(view);
+    }
+    if let Ok(id) = job.parse()
+        && leader.owner(&id).is_some_and(|owner| owner == caller.user || !named.iter().any(is_own))
+    {
+        return with_id(&id).map_err(|error| match (error, named.first()) {
+            (LeaderError::NotFound(_), Some(namesake)) => ApiError::not_found(format!(
+                "job {id} was deleted; for a job with that name give its id, such as {}",
+                namesake.id
+            )),
+            (error, _) => error.into(),
+        });
     }
     if named.len() > 1 {
         let ids: Vec<&str> = named.iter().take(NAMESAKES_LISTED_MAX).map(|view| view.id.as_str()).collect();
@@ -65,4 +80,25 @@ pub(super) fn find_own(leader: &Leader, caller: &User, job: &str) -> Result<JobV
     let view = find(leader, caller, job)?;
     caller.must_own(&view.submission.user)?;
     Ok(view)
+}
+
+/// Fails if the word `job`, which means `view` now, would mean another user's job to an administrator once `view` is
+/// deleted. The request could then not be sent again.
+pub(super) fn check_unambiguous(
+    leader: &Leader,
+    caller: &User,
+    job: &str,
+    view: &JobView,
+) -> Result<(), ApiError> {
+    if caller.role != Role::Admin || job.starts_with(ID_PREFIX) || job == view.id.as_str() {
+        return Ok(());
+    }
+    let is_an_id = job.parse().is_ok_and(|id| leader.job(&id).is_ok());
+    if is_an_id || leader.jobs_named(job).len() > 1 {
+        return Err(ApiError::conflict(format!(
+            "`{job}` also means another user's job; to delete your own, give `{}`",
+            by_id(view.id.as_str())
+        )));
+    }
+    Ok(())
 }

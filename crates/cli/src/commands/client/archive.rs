@@ -1,14 +1,15 @@
 //! `trimtab archive` and `trimtab restore`.
 
 use indicatif::HumanBytes;
-use trimtab_pool::api::{Archived, JobState};
+use trimtab_pool::api::{Archived, JobState, by_id};
 
 use super::{Pool, Target};
 use crate::launcher::failure::Outcome;
 use crate::output::Output;
 
 pub async fn store(target: Target, output: Output) -> Outcome {
-    let archived = target.connect().await?.client.archive(&target.job).await?;
+    let (session, job) = target.find().await?;
+    let archived = session.client.archive(&job.id).await?;
     let Archived { id, step, files, copied_bytes } = &archived;
     let copied = HumanBytes(*copied_bytes);
     output.result(
@@ -31,7 +32,8 @@ pub struct RestoreArgs {
 pub async fn restore(args: RestoreArgs, output: Output) -> Outcome {
     let job = args.pool.connect().await?.client.restore(&args.job, args.id).await?;
     if job.state == JobState::Paused {
-        output.note(format_args!("To train on: {}", args.pool.suggest(&format!("resume {}", job.id))));
+        output
+            .note(format_args!("To train on: {}", args.pool.suggest(&format!("resume {}", by_id(&job.id)))));
     }
     output.result(
         &job,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::launcher::cluster::{self, ClusterLock, Folder, Layout, Lifetime, Running};
 use crate::launcher::failure::Outcome;
 use trimtab_pool::Client;
-use trimtab_pool::api::{ForkRequest, JobState, JobStatus, LogsQuery, QueueEntry};
+use trimtab_pool::api::{ForkRequest, JobState, JobStatus, LogsQuery, QueueEntry, by_id};
 
 use super::submit::show_queued;
 use super::{Pool, Target};
@@ -79,7 +79,7 @@ async fn make_way(client: &Client, fork: &JobStatus, output: Output) -> Outcome 
     for entry in client.queue().await? {
         let QueueEntry::Confirmed(job) = entry else { continue };
         if job.id != fork.id && !job.state.has_ended() && job.state != JobState::Paused {
-            client.pause(&job.id).await?;
+            client.pause(&by_id(&job.id)).await?;
             output.note(format_args!(
                 "{} is paused at step {}, so that the fork has the hosts",
                 job.name, job.saved_step
@@ -87,7 +87,7 @@ async fn make_way(client: &Client, fork: &JobStatus, output: Output) -> Outcome 
         }
     }
     if fork.state == JobState::Paused {
-        client.resume(&fork.id).await?;
+        client.resume(&by_id(&fork.id)).await?;
     }
     Ok(())
 }

@@ -131,7 +131,7 @@ fn note_if_stopped<'a>(session: &Session, jobs: impl IntoIterator<Item = &'a Job
 /// Which job a command is for.
 #[derive(clap::Args)]
 pub struct Target {
-    /// The job's id, or its name if only one job has it
+    /// The job's id, or its name if only one job has it. id:ID is never taken as a name
     #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
     pub job: String,
     #[command(flatten)]

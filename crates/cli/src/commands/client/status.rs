@@ -21,15 +21,10 @@ struct Status {
 }
 
 pub async fn run(target: Target, output: Output) -> Outcome {
-    let session = target.connect().await?;
-    // The state matters most when things are broken, so it does not wait for the report.
-    let no_retries = session.client.with_timeout(Duration::ZERO);
-    let (job, mut report) = tokio::join!(session.client.status(&target.job), no_retries.report(&target.job));
-    let job = job?;
+    let (session, job) = target.find().await?;
     note_if_stopped(&session, [&job], output);
-    if matches!(report, Err(ClientError::Unavailable { .. })) {
-        report = no_retries.report(&job.id).await;
-    }
+    // The state matters most when things are broken, so the report is asked for only once.
+    let report = session.client.with_timeout(Duration::ZERO).report(&job.id).await;
     let report = match report {
         Ok(report) => Some(report),
         Err(ClientError::Refused { status: 403, .. }) => None,
