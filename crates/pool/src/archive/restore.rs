@@ -1,6 +1,7 @@
 //! Restores a job from the archive into a pool, under its old id or a new one.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use trimtab_checkpoint::JobId;
@@ -52,19 +53,27 @@ impl Archive {
         }
         importer.copy_in(newest.files().collect()).await?;
         let (name, manifest) = importer.add_manifest(&name, newest).await?;
-        let submission = Submission {
-            desired_state: DesiredState::Pause,
-            version: 1,
-            stop_marker: None,
-            initial_step: None,
-            ..index.submission
-        };
-        Ok(leader.import(submission, &name, &manifest).await?)
+        Ok(leader.import(as_restored(index.submission), &name, &manifest).await?)
     }
 
     /// A manifest that names the files which the archive has of its step.
     async fn read_whole(&self, name: &FileId) -> Result<Manifest, ArchiveError> {
         Ok(Manifest::from_file(&self.read(name).await?)?.with_whole_forms(name, |_| true))
+    }
+}
+
+/// The first submission of a restored job. Whoever can write to the archive can call any code trusted, and so can the
+/// administrator of any other pool.
+fn as_restored(mut archived: Submission) -> Submission {
+    if let Some(upload) = &mut Arc::make_mut(&mut archived.job).upload {
+        upload.is_trusted = false;
+    }
+    Submission {
+        desired_state: DesiredState::Pause,
+        version: 1,
+        stop_marker: None,
+        initial_step: None,
+        ..archived
     }
 }
 
@@ -107,5 +116,24 @@ impl Importer<'_> {
         self.leader.import_file(&file, self.copies).await?;
         self.names.insert(old.clone(), file.id().clone());
         Ok((file.id().clone(), manifest))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trimtab_job::{Job, JobSpec, Upload};
+    use trimtab_model::torch::Code;
+
+    use super::*;
+
+    #[test]
+    fn restored_code_is_not_trusted_whatever_the_archive_says() {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::write(folder.path().join("model.py"), "import os").unwrap();
+        let upload = Some(Upload { code: Code::pack(folder.path()).unwrap(), is_trusted: true });
+        let spec = JobSpec::parse("steps = 1\ndata.path = 'data'", &[]).unwrap();
+        let job = Job { spec, vocab: 256, data_digest: blake3::hash(b""), upload };
+        let restored = as_restored(Submission::new("admin", job.into(), 0.0));
+        assert!(!restored.job.upload.as_ref().unwrap().is_trusted);
     }
 }
