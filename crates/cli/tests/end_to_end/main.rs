@@ -1,5 +1,6 @@
 //! The real program, with real processes, sockets and disks.
 
+mod archive;
 mod bad_input;
 mod budgets;
 mod cluster;

@@ -61,16 +61,32 @@ impl Archive {
         manifest: &FileId,
     ) -> Result<(), ArchiveError> {
         let index = Index { submission, manifest: manifest.to_string() };
-        self.0.put(&index_path(&manifest.job, manifest.step), index.encode().into()).await?;
+        self.objects.put(&index_path(&manifest.job, manifest.step), index.encode().into()).await?;
         Ok(())
     }
 
     pub(super) async fn newest_index(&self, id: &JobId) -> Result<Option<Index>, ArchiveError> {
-        let Some(path) = self.steps(id).await?.last().map(|&step| index_path(id, step)) else {
-            return Ok(None);
-        };
-        let index = Index::decode(&self.0.get(&path).await?.bytes().await?);
-        index.map(Some).map_err(|why| ArchiveError::Damaged(format!("{path} ({why})")))
+        let mut step = self.steps(id).await?.pop_last();
+        // A listing may miss both an index that is being written and the one that it replaces.
+        if step.is_none() {
+            step = self.steps(id).await?.pop_last();
+        }
+        while let Some(listed) = step {
+            let index = self.index(id, listed).await;
+            if matches!(index, Err(ArchiveError::Store(object_store::Error::NotFound { .. }))) {
+                step = self.steps(id).await?.pop_last();
+            }
+            if step == Some(listed) {
+                return index.map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    pub(super) async fn index(&self, id: &JobId, step: u64) -> Result<Index, ArchiveError> {
+        let path = index_path(id, step);
+        let index = Index::decode(&self.objects.get(&path).await?.bytes().await?);
+        index.map_err(|why| ArchiveError::Damaged(format!("{path} ({why})")))
     }
 
     /// Writes the newest index again from the pool's record of `job` and the archived manifest, or removes it if
@@ -91,7 +107,7 @@ impl Archive {
         match newest_intact {
             Some((manifest, _)) if identity(&manifest) != identity(ours.manifest()) => return Ok(false),
             Some((_, name)) if name.step == step => self.write_index(job.submission.clone(), &name).await?,
-            _ => self.0.delete(&index_path(&job.id, step)).await?,
+            _ => self.objects.delete(&index_path(&job.id, step)).await?,
         }
         tracing::warn!(job = %job.id, "the archive's index of step {step} was damaged, and is replaced");
         Ok(true)

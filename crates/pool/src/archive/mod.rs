@@ -3,29 +3,35 @@
 //! ```text
 //! JOB/files/NAME    shards, manifests and history, under the names that they have on the hosts
 //! JOB/STEP.json     an index: the job's submission, and the manifest of that step
+//! JOB/claim         which job has the id, for the time before its first index
 //! ```
 //!
 //! Invariants:
 //! - An index is written after every file that it leads to, so the newest index can always be restored.
 //! - Steps are stored whole. A manifest may name a gradient log, but the archive has the whole forms in its place.
-//! - Only what a newer index has left behind is removed, so a slow writer cannot harm a faster one.
+//! - A pool that is behind the archive changes nothing there, and no index replaces one that keeps other steps.
+//! - A file is removed only once every index that led to it has been [replaced](retire).
 //! - Nothing read back is believed unless it matches the hash in its name, or an index its checksum.
 //! - What one job has archived is never replaced by another that has the same id.
 
 mod check;
+mod claim;
 mod index;
 mod restore;
+mod retire;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
+use tokio::sync::RwLock;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Source};
 use trimtab_checkpoint::saved::{Manifest, ManifestError};
@@ -44,15 +50,30 @@ pub(crate) enum ArchiveError {
     Store(#[from] object_store::Error),
     #[error("the archive's copy of {0} is damaged")]
     Damaged(String),
+    #[error(
+        "the archive has step {archived} of job {id}, from another pool, and this one has only step {saved}; nothing \
+         was changed there"
+    )]
+    Ahead { id: JobId, archived: u64, saved: u64 },
     #[error(transparent)]
     Format(#[from] ManifestError),
     #[error(transparent)]
     Pool(#[from] LeaderError),
 }
 
+impl ArchiveError {
+    /// Whether the archive answered, and has no good copy of what was asked for.
+    fn is_missing_or_damaged(&self) -> bool {
+        matches!(self, Self::Damaged(_) | Self::Store(object_store::Error::NotFound { .. }))
+    }
+}
+
 /// Cheap to clone.
 #[derive(Clone)]
-pub(crate) struct Archive(Arc<dyn ObjectStore>);
+pub(crate) struct Archive {
+    objects: Arc<dyn ObjectStore>,
+    locks: Arc<Mutex<BTreeMap<JobId, Weak<RwLock<()>>>>>,
+}
 
 impl Archive {
     /// Opens `s3://BUCKET/PREFIX`, with the usual `AWS_*` variables, or a folder.
@@ -60,19 +81,34 @@ impl Archive {
         if let Some(rest) = place.strip_prefix("s3://") {
             let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
             let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).build()?;
-            return Ok(Self(Arc::new(PrefixStore::new(bucket, Path::parse(prefix)?))));
+            return Ok(Self::on(PrefixStore::new(bucket, Path::parse(prefix)?)));
         }
         if place.contains("://") {
             return Err("give a folder, or s3://BUCKET/PREFIX".into());
         }
         std::fs::create_dir_all(place)?;
-        Ok(Self(Arc::new(LocalFileSystem::new_with_prefix(place)?.with_fsync(true))))
+        Ok(Self::on(LocalFileSystem::new_with_prefix(place)?.with_fsync(true)))
+    }
+
+    fn on(objects: impl ObjectStore) -> Self {
+        Self { objects: Arc::new(objects), locks: Arc::default() }
+    }
+
+    /// This server changes a job's archive only while it holds this for writing. Other pools know nothing of it.
+    fn lock(&self, id: &JobId) -> Arc<RwLock<()>> {
+        let mut locks = self.locks.lock();
+        locks.retain(|_, lock| lock.strong_count() > 0);
+        let lock = locks.get(id).and_then(Weak::upgrade).unwrap_or_default();
+        locks.insert(id.clone(), Arc::downgrade(&lock));
+        lock
     }
 
     /// Brings the archive up to the job's newest saved step, with its kept steps and all its history.
     /// Reads back what is there already, and replaces what is damaged.
     pub(crate) async fn store(&self, leader: &Leader, id: &JobId) -> Result<Archived, ArchiveError> {
-        self.update(leader, id, &self.damaged_files(id, ReadRate::Unlimited).await?).await
+        let damaged = self.damaged_files(id, ReadRate::Unlimited).await?;
+        let _writing = self.lock(id).write_owned().await;
+        self.update(leader, id, &damaged).await
     }
 
     /// Copies the files that the archive lacks, and those in `damaged`. It does not check the others.
@@ -83,27 +119,62 @@ impl Archive {
         damaged: &BTreeSet<FileId>,
     ) -> Result<Archived, ArchiveError> {
         let (job, saved) = (leader.job(id)?, leader.open(id, None).await?);
-        self.newest_step(leader, &job).await?;
-        let (named, present) = (files_of(&saved).await?, self.files(id).await?);
-        let missing: Vec<FileId> =
-            named.keys().filter(|file| !present.contains(file) || damaged.contains(file)).cloned().collect();
-        let (step, copied_bytes) = (saved.manifest().step, missing.iter().map(|file| file.bytes).sum());
-        let copies: Vec<_> = missing.iter().map(|file| self.copy_out(&saved, file, &named[file])).collect();
-        stream::iter(copies).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
+        let step = saved.manifest().step;
+        self.check_may_replace(leader, &job, &saved).await?;
+        let named = files_of(&saved).await?;
+        let mut copied_bytes = self.copy_missing(&saved, &named, damaged).await?;
 
-        self.write_index(job.submission, saved.manifest_id()).await?;
-
-        let old_indices =
-            self.steps(id).await?.into_iter().filter(|&old| old < step).map(|old| index_path(id, old));
-        let old_files =
-            present.iter().filter(|file| file.step < step && !named.contains_key(file)).map(file_path);
-        for path in old_indices.chain(old_files).collect::<Vec<_>>() {
-            match self.0.delete(&path).await {
-                Err(object_store::Error::NotFound { .. }) => {}
-                outcome => outcome?,
-            }
+        // Copying may have taken hours, in which another pool may have written or removed anything.
+        if copied_bytes > 0 {
+            self.check_may_replace(leader, &job, &saved).await?;
+            copied_bytes += self.copy_missing(&saved, &named, &BTreeSet::new()).await?;
         }
+        let replaced = self.replaced_by(&saved, &named).await?;
+        self.write_index(job.submission, saved.manifest_id()).await?;
+        // Now that the index leads to them, no other pool begins to remove them.
+        copied_bytes += self.copy_missing(&saved, &named, &BTreeSet::new()).await?;
+        self.retire(saved.manifest_id(), replaced).await?;
         Ok(Archived { id: id.to_string(), step, files: named.len(), copied_bytes })
+    }
+
+    /// Fails unless an index of `saved` would give all that the newest index gives.
+    async fn check_may_replace(
+        &self,
+        leader: &Leader,
+        job: &JobView,
+        saved: &SavedStep,
+    ) -> Result<(), ArchiveError> {
+        let (id, ours) = (&job.id, saved.manifest());
+        let archived = self.newest_step(leader, job).await?;
+        if archived > ours.step {
+            return Err(ArchiveError::Ahead { id: id.clone(), archived, saved: ours.step });
+        }
+        let Some(index) = self.newest_index(id).await? else { return self.claim(job, ours).await };
+        let kept =
+            self.manifest_if_intact(&index.manifest_id()?).await?.map(|it| it.kept).unwrap_or_default();
+        match kept.iter().find(|theirs| !keeps(ours, theirs.step)) {
+            None => Ok(()),
+            Some(FileId { step, .. }) => Err(LeaderError::Conflict(format!(
+                "the archive keeps step {step} of job {id}, from another pool, and this one does not; nothing was \
+                 changed there. To archive this one, move the folder {id} out of the archive"
+            ))
+            .into()),
+        }
+    }
+
+    /// Returns how many bytes it copied.
+    async fn copy_missing(
+        &self,
+        saved: &SavedStep,
+        named: &Files,
+        damaged: &BTreeSet<FileId>,
+    ) -> Result<u64, ArchiveError> {
+        let present = self.files(&saved.manifest_id().job).await?;
+        let missing =
+            Vec::from_iter(named.keys().filter(|file| !present.contains(file) || damaged.contains(file)));
+        let copies = Vec::from_iter(missing.iter().map(|file| self.copy_out(saved, file, &named[file])));
+        stream::iter(copies).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
+        Ok(missing.iter().map(|file| file.bytes).sum())
     }
 
     async fn copy_out(
@@ -116,12 +187,12 @@ impl Archive {
             Some(source) => saved.read(source, file.step).await?,
             None => saved.file(file).await?.bytes().clone(),
         };
-        self.0.put(&file_path(file), bytes.into()).await?;
+        self.objects.put(&file_path(file), bytes.into()).await?;
         Ok(())
     }
 
     async fn read(&self, id: &FileId) -> Result<File, ArchiveError> {
-        let object = self.0.get(&file_path(id)).await?;
+        let object = self.objects.get(&file_path(id)).await?;
         let damaged = || ArchiveError::Damaged(id.to_string());
         if object.meta.size != id.bytes {
             return Err(damaged());
@@ -129,18 +200,30 @@ impl Archive {
         File::checked(id, object.bytes().await?).ok_or_else(damaged)
     }
 
+    async fn manifest_if_intact(&self, name: &FileId) -> Result<Option<Manifest>, ArchiveError> {
+        match self.read(name).await {
+            Err(error) if error.is_missing_or_damaged() => Ok(None),
+            file => Ok(Some(Manifest::from_file(&file?)?)),
+        }
+    }
+
     async fn files(&self, id: &JobId) -> Result<BTreeSet<FileId>, ArchiveError> {
-        let listed: Vec<_> = self.0.list(Some(&Path::from(format!("{id}/files")))).try_collect().await?;
-        let whole = |object: &object_store::ObjectMeta| {
-            FileId::parse(object.location.filename()?)
-                .filter(|file| file.bytes == object.size && file.job == *id)
+        Ok(self.listing(id).await?.into_keys().collect())
+    }
+
+    async fn listing(&self, id: &JobId) -> Result<BTreeMap<FileId, ObjectMeta>, ArchiveError> {
+        let listed: Vec<_> =
+            self.objects.list(Some(&Path::from(format!("{id}/files")))).try_collect().await?;
+        let whole = |object: ObjectMeta| {
+            let file = FileId::parse(object.location.filename()?)?;
+            (file.bytes == object.size && file.job == *id).then_some((file, object))
         };
-        Ok(listed.iter().filter_map(whole).collect())
+        Ok(listed.into_iter().filter_map(whole).collect())
     }
 
     /// The steps that have an index.
     async fn steps(&self, id: &JobId) -> Result<BTreeSet<u64>, ArchiveError> {
-        let listed = self.0.list_with_delimiter(Some(&Path::from(id.as_str()))).await?.objects;
+        let listed = self.objects.list_with_delimiter(Some(&Path::from(id.as_str()))).await?.objects;
         Ok(listed
             .iter()
             .filter_map(|object| object.location.filename()?.strip_suffix(".json")?.parse().ok())
@@ -158,8 +241,7 @@ impl Archive {
             Err(error) => return Err(error),
         };
         if !is_ours {
-            let taken = format!("the archive holds a different job with the id {id}");
-            return Err(LeaderError::Conflict(taken).into());
+            return Err(taken(id));
         }
         Ok(self.steps(id).await?.last().copied().unwrap_or(0))
     }
@@ -172,19 +254,25 @@ impl Archive {
         {
             return Ok(false);
         }
-        let archived = match self.read(&index.manifest_id()?).await {
-            // Nothing can be restored without that manifest, and refusing here would prevent its repair.
-            Err(ArchiveError::Damaged(_) | ArchiveError::Store(object_store::Error::NotFound { .. })) => {
-                return Ok(true);
-            }
-            file => Manifest::from_file(&file?)?,
-        };
+        // Nothing can be restored without that manifest, and refusing here would prevent its repair.
+        let Some(archived) = self.manifest_if_intact(&index.manifest_id()?).await? else { return Ok(true) };
         Ok(archived.numerics == leader.open(&job.id, None).await?.manifest().numerics)
     }
 }
 
+fn taken(id: &JobId) -> ArchiveError {
+    LeaderError::Conflict(format!("the archive holds a different job with the id {id}")).into()
+}
+
+/// Whether `step` can be exported for good from the job whose newest manifest this is.
+fn keeps(newest: &Manifest, step: u64) -> bool {
+    step == newest.step || newest.kept.binary_search_by_key(&step, |kept| kept.step).is_ok()
+}
+
 /// The files to archive, each with the chunk to replay if no host has it.
-async fn files_of(saved: &SavedStep) -> Result<BTreeMap<FileId, Option<Source>>, ArchiveError> {
+type Files = BTreeMap<FileId, Option<Source>>;
+
+async fn files_of(saved: &SavedStep) -> Result<Files, ArchiveError> {
     let (id, newest) = (saved.manifest_id(), saved.manifest());
     let mut files = BTreeMap::from_iter(saved.whole_shards(id, newest));
     files.extend(newest.history_files().chain([id]).map(|file| (file.clone(), None)));

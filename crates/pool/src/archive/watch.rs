@@ -36,6 +36,8 @@ impl Archive {
             let role = role.borrow().clone();
             if let Role::Leading(leader) = role {
                 for job in leader.jobs() {
+                    // Other jobs do not wait for a request that is using this one's archive.
+                    let Ok(_writing) = self.lock(&job.id).try_write_owned() else { continue };
                     let archived = archived_steps.entry(job.id.clone()).or_insert(0);
                     let damaged = findings.lock().remove(&job.id);
                     if let Err(error) = self.catch_up(&leader, &job, archived, damaged.as_ref()).await {
@@ -64,8 +66,16 @@ impl Archive {
             *archived = self.newest_step(leader, job).await?;
         }
         if *archived < due || damaged.is_some() {
-            *archived = self.update(leader, &job.id, damaged.unwrap_or(&BTreeSet::new())).await?.step;
-            tracing::info!(job = %job.id, "archived step {archived}");
+            match self.update(leader, &job.id, damaged.unwrap_or(&BTreeSet::new())).await {
+                // Trying again is of no use until the job has caught up, and then a step is due anyway.
+                Err(ahead @ ArchiveError::Ahead { .. }) => {
+                    tracing::warn!(job = %job.id, "not archived: {ahead}")
+                }
+                outcome => {
+                    *archived = outcome?.step;
+                    tracing::info!(job = %job.id, "archived step {archived}");
+                }
+            }
         }
         Ok(())
     }

@@ -16,6 +16,7 @@ impl From<ArchiveError> for ApiError {
             ArchiveError::Pool(error) => error.into(),
             ArchiveError::Store(object_store::Error::NotFound { .. })
             | ArchiveError::Damaged(_)
+            | ArchiveError::Ahead { .. }
             | ArchiveError::Format(_) => Self::conflict(error),
             ArchiveError::Store(_) => Self::unavailable(error),
         }

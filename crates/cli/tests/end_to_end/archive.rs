@@ -1,0 +1,89 @@
+//! The archive keeps what it was given, and `restore` and `delete` do what they report.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::PathBuf;
+
+use crate::support::{Workspace, wait_until};
+
+const ENDLESS: &str = "--set steps=1000000";
+
+fn files(workspace: &Workspace, folder: &str) -> BTreeSet<PathBuf> {
+    let entries = walkdir::WalkDir::new(workspace.path(folder)).into_iter().flatten();
+    entries.filter(|entry| entry.file_type().is_file()).map(|entry| entry.into_path()).collect()
+}
+
+fn assert_refused(workspace: &Workspace, line: &str, words: &str) {
+    let ended = workspace.try_run(line);
+    assert!(ended.status == Some(2) && ended.stderr.contains(words), "{line}: {ended:?}");
+}
+
+/// Lets the job save a step after `step`, and pauses it. Returns its saved step.
+fn pause_after(workspace: &Workspace, job: &str, step: u64) -> u64 {
+    workspace.ask(&format!("resume {job}"));
+    wait_until("a later step", || workspace.saved_step(job) > step);
+    workspace.ask(&format!("pause {job}"))["saved_step"].as_u64().unwrap()
+}
+
+#[test]
+fn a_pool_that_is_behind_the_archive_or_keeps_fewer_steps_leaves_it_alone() {
+    let workspace = Workspace::new();
+    // The two pools train the same job, and only the second keeps steps.
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.ask(&format!("submit job.toml --id twin --no-wait {ENDLESS}"));
+    let behind = pause_after(&workspace, "twin", 5);
+    workspace.run("cluster up --dir ahead --hosts 3 --archive archive");
+    workspace
+        .run(&format!("submit job.toml --id twin --no-wait {ENDLESS} --set save.keep_every=4 --dir ahead"));
+    wait_until("a later step", || {
+        workspace.run("status twin --dir ahead")[0]["saved_step"].as_u64() > Some(behind)
+    });
+    workspace.run("pause twin --dir ahead");
+    let ahead = workspace.run("archive twin --dir ahead")[0]["step"].as_u64().unwrap();
+    workspace.run("cluster down --dir ahead");
+    let archived = files(&workspace, "archive");
+
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    assert_refused(&workspace, "archive twin --dir pool", &format!("the archive has step {ahead}"));
+    pause_after(&workspace, "twin", ahead);
+    assert_refused(&workspace, "archive twin --dir pool", "the archive keeps step 4");
+    assert_eq!(files(&workspace, "archive"), archived);
+    assert_eq!(workspace.ask("restore twin --id again")["saved_step"], ahead);
+    workspace.ask("export again kept --step 4");
+}
+
+#[test]
+fn a_first_copy_that_has_no_index_yet_keeps_another_job_from_its_id() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir old --hosts 2 --archive archive");
+    workspace.run("submit job.toml --id twin --set steps=3 --dir old");
+    workspace.run("archive twin --dir old");
+    workspace.run("cluster down --dir old");
+    fs::remove_file(workspace.path("archive/twin/000000003.json")).unwrap();
+    let archived = files(&workspace, "archive");
+
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.run("submit job.toml --id twin --dir pool");
+    assert_refused(&workspace, "archive twin --dir pool", "holds a different job");
+    assert_eq!(files(&workspace, "archive"), archived);
+}
+
+#[test]
+fn a_later_step_replaces_the_index_and_the_files_of_an_earlier_one() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.ask(&format!("submit job.toml --id long --no-wait {ENDLESS}"));
+    let mut step = 0;
+    for _ in 0..2 {
+        step = pause_after(&workspace, "long", step + 3);
+        let count = workspace.ask("archive long")["files"].as_u64().unwrap() as usize;
+        assert_eq!(files(&workspace, "archive/long/files").len(), count);
+        assert_eq!(
+            files(&workspace, "archive")
+                .iter()
+                .filter(|it| it.extension().is_some_and(|it| it == "json"))
+                .count(),
+            1
+        );
+    }
+}
