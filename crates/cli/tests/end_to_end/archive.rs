@@ -2,9 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::path::PathBuf;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
 
-use crate::support::{Workspace, wait_until};
+use serde_json::json;
+
+use crate::support::{Background, Workspace, wait_until};
 
 const ENDLESS: &str = "--set steps=1000000";
 
@@ -16,6 +20,31 @@ fn files(workspace: &Workspace, folder: &str) -> BTreeSet<PathBuf> {
 fn assert_refused(workspace: &Workspace, line: &str, words: &str) {
     let ended = workspace.try_run(line);
     assert!(ended.status == Some(2) && ended.stderr.contains(words), "{line}: {ended:?}");
+}
+
+/// The files on the hosts of `pool` whose names begin and end so.
+fn on_hosts(workspace: &Workspace, start: &str, end: &str) -> Vec<PathBuf> {
+    let matches = |name: &str| name.starts_with(start) && name.ends_with(end);
+    files(workspace, "pool/hosts")
+        .into_iter()
+        .filter(|it| matches(&it.file_name().unwrap().to_string_lossy()))
+        .collect()
+}
+
+/// Makes whoever opens the file wait, by a lease, until the result is dropped or the kernel's 45 s have passed. The
+/// iterator has an item once somebody has tried.
+fn hold_up_readers(workspace: &Workspace, file: &Path) -> (Background, impl Iterator<Item = String> + use<>) {
+    const SCRIPT: &str = r#"$| = 1; $SIG{IO} = sub { print "opened\n" }; open(my $file, "<", $ARGV[0]) or die;
+        select(undef, undef, undef, 0.05) until fcntl($file, 1024, 1); print "held\n"; sleep 1 for 1..240"#;
+    let mut child =
+        workspace.command("perl", "-e").arg(SCRIPT).arg(file).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines().map_while(Result::ok);
+    assert_eq!(lines.next().unwrap(), "held");
+    (Background(child), lines)
+}
+
+fn assert_sound(workspace: &Workspace, job: &str) {
+    assert_eq!(workspace.ask(&format!("verify {job}"))["problems"], json!([]));
 }
 
 /// Lets the job save a step after `step`, and pauses it. Returns its saved step.
@@ -86,4 +115,32 @@ fn a_later_step_replaces_the_index_and_the_files_of_an_earlier_one() {
             1
         );
     }
+}
+
+#[test]
+fn a_restore_goes_on_with_the_step_that_another_pool_archives_meanwhile() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.ask(&format!("submit job.toml --id long --no-wait {ENDLESS}"));
+    let first = pause_after(&workspace, "long", 2);
+    workspace.ask("archive long");
+    workspace.run("cluster down --dir pool");
+    // The later step is archived elsewhere, and takes the place of the first while that is being read.
+    workspace.run("cluster up --dir pool --hosts 2 --archive later");
+    let later = pause_after(&workspace, "long", first + 2);
+    workspace.ask("archive long");
+    workspace.run("cluster down --dir pool");
+
+    workspace.run("cluster up --dir new --hosts 2 --archive archive");
+    let manifest = files(&workspace, "archive")
+        .into_iter()
+        .rfind(|it| it.extension().is_some_and(|it| it == "manifest"));
+    let (lease, mut readers) = hold_up_readers(&workspace, &manifest.unwrap());
+    let (_restore, mut restored) = workspace.start("restore long --dir new");
+    readers.next().unwrap();
+    fs::rename(workspace.path("archive/long"), workspace.path("replaced")).unwrap();
+    fs::rename(workspace.path("later/long"), workspace.path("archive/long")).unwrap();
+    drop(lease);
+    assert_eq!(restored.next().expect("the restore failed")["saved_step"], later);
+    assert_eq!(workspace.run("verify long --dir new")[0]["problems"], json!([]));
 }

@@ -1,14 +1,19 @@
 //! Restores a job from the archive into a pool, under its old id or a new one.
+//!
+//! The job may be archived again meanwhile, which removes files of the step that is being read. This server waits with that,
+//! and if another pool does it, the restore goes on with the newer step.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId};
 use trimtab_checkpoint::saved::Manifest;
 use trimtab_coordinator::{DesiredState, JobView, Leader, LeaderError, Submission};
 
+use super::index::Index;
 use super::{Archive, ArchiveError, FILES_AT_ONCE};
 
 impl Archive {
@@ -20,14 +25,14 @@ impl Archive {
         archived: &JobId,
         id: &JobId,
     ) -> Result<JobView, ArchiveError> {
+        let _reading = self.lock(archived).read_owned().await;
         let index = self.newest_index(archived).await?;
-        let index = index
+        let mut index = index
             .ok_or_else(|| LeaderError::NotFound(format!("the archive has no job with the id {archived}")))?;
-        let name = index.manifest_id()?;
         if !leader.is_unused(id) {
             // An earlier attempt may have succeeded.
             if let Ok(job) = leader.job(id)
-                && job.saved_step >= name.step
+                && job.saved_step >= index.manifest_id()?.step
                 && self.is_same_job(leader, &job, &index).await?
             {
                 return Ok(job);
@@ -38,22 +43,23 @@ impl Archive {
         }
 
         let _importing = leader.begin_import(id).await?;
-        let mut importer = Importer {
-            archive: self,
-            leader,
-            id,
-            copies: index.submission.job.spec.save.copies,
-            names: BTreeMap::new(),
-        };
-        let newest = self.read_whole(&name).await?;
-        for earlier in newest.earlier().cloned().collect::<Vec<_>>() {
-            let manifest = self.read_whole(&earlier).await?;
-            importer.copy_in(manifest.shard_files().collect()).await?;
-            importer.add_manifest(&earlier, manifest).await?;
+        let imported = Mutex::default();
+        loop {
+            let copies = index.submission.job.spec.save.copies;
+            let importer =
+                Importer { archive: self, leader, id, copies, imported: &imported, names: BTreeMap::new() };
+            match importer.copy_job(&index).await {
+                Ok((name, manifest)) => {
+                    return Ok(leader.import(as_restored(index.submission), &name, &manifest).await?);
+                }
+                Err(error @ ArchiveError::Store(object_store::Error::NotFound { .. })) => {
+                    let name = index.manifest_id()?;
+                    let is_another = |newest: &Index| newest.manifest_id().is_ok_and(|it| it != name);
+                    index = self.newest_index(archived).await?.filter(is_another).ok_or(error)?;
+                }
+                Err(error) => return Err(error),
+            }
         }
-        importer.copy_in(newest.files().collect()).await?;
-        let (name, manifest) = importer.add_manifest(&name, newest).await?;
-        Ok(leader.import(as_restored(index.submission), &name, &manifest).await?)
     }
 
     /// A manifest that names the files which the archive has of its step.
@@ -83,12 +89,29 @@ struct Importer<'a> {
     leader: &'a Leader,
     id: &'a JobId,
     copies: usize,
+    /// The files that need not be copied again, by their names in the archive.
+    imported: &'a Mutex<BTreeSet<FileId>>,
     /// The new name of each manifest so far. Renaming changes a manifest's content, and so its hash.
     names: BTreeMap<FileId, FileId>,
 }
 
 impl Importer<'_> {
-    async fn copy_in(&self, files: Vec<&FileId>) -> Result<(), ArchiveError> {
+    /// Returns the newest manifest, under its new name.
+    async fn copy_job(mut self, index: &Index) -> Result<(FileId, Manifest), ArchiveError> {
+        let name = index.manifest_id()?;
+        let newest = self.archive.read_whole(&name).await?;
+        // The kept steps come first. A newer index has them too, so a second attempt has little left to do.
+        for earlier in newest.earlier().cloned().collect::<Vec<_>>() {
+            let manifest = self.archive.read_whole(&earlier).await?;
+            self.copy_in(manifest.shard_files().collect()).await?;
+            self.add_manifest(&earlier, manifest).await?;
+        }
+        self.copy_in(newest.files().collect()).await?;
+        self.add_manifest(&name, newest).await
+    }
+
+    async fn copy_in(&self, mut files: Vec<&FileId>) -> Result<(), ArchiveError> {
+        files.retain(|file| !self.imported.lock().contains(file));
         let copies: Vec<_> = files.into_iter().map(|file| self.copy_one(file)).collect();
         stream::iter(copies).buffer_unordered(FILES_AT_ONCE).try_collect().await
     }
@@ -97,7 +120,9 @@ impl Importer<'_> {
         let bytes = self.archive.read(old).await?.bytes().clone();
         let file = File::new(self.id.clone(), old.step, old.generation, old.kind, bytes)
             .after(old.previous_saved_step());
-        Ok(self.leader.import_file(&file, self.copies).await?)
+        self.leader.import_file(&file, self.copies).await?;
+        self.imported.lock().insert(old.clone());
+        Ok(())
     }
 
     async fn add_manifest(
