@@ -485,6 +485,19 @@ pub struct Archived {
     pub copied_bytes: u64,
 }
 
+/// How to delete a job.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct DeleteQuery {
+    /// In a pool with an archive, delete the job without first archiving it.
+    #[serde(default)]
+    #[param(required = false)]
+    pub force: bool,
+    /// With a ticket, the answer is 202 while the job is being archived, as for any long task. Without one it is 503.
+    #[param(max_length = 64)]
+    pub ticket: Option<String>,
+}
+
 /// How to restore a job.
 #[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

@@ -144,3 +144,25 @@ fn a_restore_goes_on_with_the_step_that_another_pool_archives_meanwhile() {
     assert_eq!(restored.next().expect("the restore failed")["saved_step"], later);
     assert_eq!(workspace.run("verify long --dir new")[0]["problems"], json!([]));
 }
+
+#[test]
+fn a_job_is_deleted_only_once_the_archive_has_its_last_step() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir old --hosts 2 --archive archive");
+    let records = workspace.run("submit job.toml --id twin --dir old");
+    workspace.run("archive twin --dir old");
+    // The server takes the job for archived, so the deletion does not race with it.
+    let shard =
+        files(&workspace, "archive").into_iter().find(|it| it.extension().is_some_and(|it| it == "shard"));
+    fs::remove_file(shard.unwrap()).unwrap();
+    workspace.run("delete twin --dir old");
+    assert_eq!(workspace.run("restore twin --id again --dir old")[0]["digest"], records[11]["digest"]);
+    workspace.run("cluster down --dir old");
+
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.run("submit job.toml --id twin --set steps=3 --dir pool");
+    assert_refused(&workspace, "delete twin --dir pool", "--force");
+    assert_sound(&workspace, "twin");
+    workspace.ask("delete twin --force");
+    assert!(workspace.run("queue --dir pool").is_empty());
+}

@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use reqwest::{Method, RequestBuilder};
+use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use transport::{ClientConfig, ClientError};
@@ -18,10 +18,10 @@ use trimtab_model::weights::ExportFile;
 
 use self::transport::{Call, Transport};
 use crate::api::{
-    Archived, Credentials, DropsPage, DropsQuery, EXPORTED_STEP_HEADER, Estimate, ExportQuery, FieldsPage,
-    FieldsQuery, ForkRequest, HostStatus, JobReport, JobStatus, LogsPage, LogsQuery, NewUser, QueueEntry,
-    ReroutedPage, RestoreQuery, Role, SpeedsQuery, StepsPage, StepsQuery, Submission, Ticket, User,
-    Verification, VerifyQuery, by_id,
+    Archived, Credentials, DeleteQuery, DropsPage, DropsQuery, EXPORTED_STEP_HEADER, Estimate, ExportQuery,
+    FieldsPage, FieldsQuery, ForkRequest, HostStatus, JobReport, JobStatus, LogsPage, LogsQuery, NewUser,
+    QueueEntry, ReroutedPage, RestoreQuery, Role, SpeedsQuery, StepsPage, StepsQuery, Submission, Ticket,
+    User, Verification, VerifyQuery, by_id,
 };
 use crate::token::{Token, random_hex};
 
@@ -156,9 +156,10 @@ impl Client {
         self.ask(Method::POST, &["jobs", job, "cancel"], QUICK).await
     }
 
-    /// Deletes a job that has ended, and frees its space.
-    pub async fn delete(&self, id: &str) -> Answer<()> {
-        self.remove(&["jobs", &by_id(id)], true).await
+    /// Deletes a job that has ended, and frees its space. This call has no timeout while the job is being archived.
+    pub async fn delete(&self, id: &str, mut query: DeleteQuery) -> Answer<()> {
+        query.ticket = Some(random_hex(TICKET_BYTES));
+        self.remove(&["jobs", &by_id(id)], &query, true).await
     }
 
     /// Verifies a job's files, history and newest step. This call has no timeout.
@@ -195,7 +196,7 @@ impl Client {
     /// Forgets a host that is gone for good.
     pub async fn forget_host(&self, host: &str) -> Answer<()> {
         let existed = self.hosts().await?.iter().any(|known| known.id == host);
-        self.remove(&["hosts", host], existed).await
+        self.remove(&["hosts", host], &(), existed).await
     }
 
     /// Every user.
@@ -211,7 +212,7 @@ impl Client {
     /// Revokes a user's token. The user's jobs go on.
     pub async fn revoke_user(&self, user: &str) -> Answer<()> {
         let existed = self.users().await?.iter().any(|known| known.user == user);
-        self.remove(&["users", user], existed).await
+        self.remove(&["users", user], &(), existed).await
     }
 
     async fn page<T: DeserializeOwned>(&self, path: &[&str], query: &impl Serialize) -> Answer<T> {
@@ -248,15 +249,22 @@ impl Client {
 
     /// If the thing `existed` and a later try finds it gone, an earlier one whose answer was lost took effect.
     /// If it did not, the name is wrong, and an outage must not make that look like success.
-    async fn remove(&self, path: &[&str], existed: bool) -> Answer<()> {
+    async fn remove(&self, path: &[&str], query: &impl Serialize, existed: bool) -> Answer<()> {
         let tries = AtomicU32::new(0);
-        let count = |request| {
+        let count = |request: RequestBuilder| {
             tries.fetch_add(1, Ordering::Relaxed);
-            request
+            request.query(query)
         };
-        match self.transport.send(Call { method: Method::DELETE, path, timeout: SLOW }, count).await {
-            Err(ClientError::Refused { status: 404, .. }) if existed && tries.into_inner() > 1 => Ok(()),
-            answer => answer.map(drop),
+        loop {
+            match self.transport.status(Call { method: Method::DELETE, path, timeout: SLOW }, count).await {
+                Ok(StatusCode::ACCEPTED) => {}
+                Err(ClientError::Refused { status: 404, .. })
+                    if existed && tries.load(Ordering::Relaxed) > 1 =>
+                {
+                    return Ok(());
+                }
+                answer => return answer.map(drop),
+            }
         }
     }
 }

@@ -131,6 +131,15 @@ impl Transport {
         self.send_and_receive(call, complete, |response| within(limit, response.bytes())).await
     }
 
+    /// Like `send`, but returns only the status.
+    pub(super) async fn status(
+        &self,
+        call: Call<'_>,
+        complete: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<StatusCode, ClientError> {
+        self.send_and_receive(call, complete, |response| async move { Ok(response.status()) }).await
+    }
+
     /// Like `send`, but streams the body into a file, however long that takes while it moves. Returns the headers.
     pub(super) async fn save(
         &self,

@@ -1,13 +1,15 @@
 //! The routes to and from the archive.
 
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::response::Response;
 use trimtab_checkpoint::JobId;
+use trimtab_coordinator::{JobView, Leader};
 
 use super::Server;
 use super::error::{ApiError, Path, Query};
 use super::lookup::OwnJob;
-use crate::api::{Archived, JobStatus, RestoreQuery, Ticket, User};
+use crate::api::{Archived, JobStatus, RestoreQuery, Ticket, User, by_id};
 use crate::archive::{Archive, ArchiveError};
 
 impl From<ArchiveError> for ApiError {
@@ -46,6 +48,43 @@ pub(super) async fn store(
             Ok(archive.store(&leader, &id).await?)
         })
         .await
+}
+
+/// Checks the archive of a job that is about to be deleted, and brings it up to date. Returns false while that is under
+/// way, and true at once if there is no archive or nothing to put there.
+pub(super) async fn is_archived(
+    server: &Server,
+    leader: &Leader,
+    caller: &User,
+    view: &JobView,
+    ticket: Option<String>,
+) -> Result<bool, ApiError> {
+    let Some(archive) = server.archive.clone() else { return Ok(true) };
+    let id = &view.id;
+    let not_deleted = |error: ApiError| {
+        let status = if error.status == StatusCode::GONE { StatusCode::CONFLICT } else { error.status };
+        let advice = format!("`trimtab delete {} --force` deletes it all the same", by_id(id.as_str()));
+        ApiError::new(
+            status,
+            format!("job {id} is not deleted, because it cannot be archived: {error}. {advice}"),
+        )
+    };
+    leader.check_current(view).map_err(|error| not_deleted(error.into()))?;
+    if view.saved_step == 0 {
+        return Ok(true);
+    }
+    let what = format!("archive step {} of {id} to delete it", view.saved_step);
+    let work = {
+        let (leader, id) = (leader.clone(), id.clone());
+        async move { Ok(archive.store(&leader, &id).await?) }
+    };
+    let ticket = Ticket { ticket: ticket.unwrap_or_default() };
+    let answer = server.run_long_task(caller, what, ticket, work).await;
+    // Another request may have deleted the job meanwhile, or resumed it if it had failed.
+    let now = leader.status(id)?;
+    Ok(answer.map_err(not_deleted)?.status() == StatusCode::OK
+        && now.state.has_ended()
+        && now.saved_step == view.saved_step)
 }
 
 /// Bring an archived job into this pool (administrators only)

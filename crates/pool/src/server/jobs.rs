@@ -9,11 +9,12 @@ use trimtab_job::placement::MachineSpeeds;
 
 use super::Server;
 use super::admission::admit;
+use super::archive::is_archived;
 use super::budget::Work;
 use super::error::{ApiError, Body, Path, Query, Reply};
 use super::lookup::{OwnJob, check_unambiguous, find};
 use crate::api::{
-    Estimate, JobState, JobStatus, Parent, QueueEntry, SpeedsQuery, Submission, UnconfirmedJob,
+    DeleteQuery, Estimate, JobState, JobStatus, Parent, QueueEntry, SpeedsQuery, Submission, UnconfirmedJob,
     UnconfirmedState, User, by_id,
 };
 use crate::client::fresh_job_id;
@@ -173,20 +174,31 @@ async fn change(OwnJob { leader, caller, view }: OwnJob, desired_state: DesiredS
     Ok(Json((&leader.status(&id)?).into()))
 }
 
-/// Forget a job that has ended, and free its space
+/// Forget a job that has ended, and free its space; a pool with an archive first brings that up to date
 #[utoipa::path(
-    delete, path = "/v1/jobs/{job}", params(("job" = String, Path)),
-    responses((status = NO_CONTENT, description = "Deleted")),
+    delete, path = "/v1/jobs/{job}", params(("job" = String, Path), DeleteQuery),
+    responses(
+        (status = NO_CONTENT, description = "Deleted"),
+        (status = ACCEPTED, description = "Not yet archived; ask again"),
+    ),
 )]
 pub(super) async fn delete(
+    State(server): State<Server>,
     OwnJob { leader, caller, view }: OwnJob,
     Path(job): Path<String>,
+    Query(query): Query<DeleteQuery>,
 ) -> Result<StatusCode, ApiError> {
     check_unambiguous(&leader, &caller, &job, &view)?;
     let (id, state) = (view.id.clone(), view.state);
     if !state.has_ended() {
         let job = by_id(id.as_str());
         return Err(ApiError::conflict(format!("job {id} is {state}; run `trimtab cancel {job}` first")));
+    }
+    if !query.force && !is_archived(&server, &leader, &caller, &view, query.ticket.clone()).await? {
+        // A client that knows nothing of long tasks would take 202 for success.
+        let busy =
+            || ApiError::unavailable(format!("job {id} is being archived before it is deleted; ask again"));
+        return query.ticket.map(|_| StatusCode::ACCEPTED).ok_or_else(busy);
     }
     leader.set_desired_state(&id, DesiredState::Delete).await?;
     tracing::info!(by = caller.user, job = %id, "deleted");

@@ -1,7 +1,7 @@
 //! `trimtab pause`, `resume`, `cancel` and `delete`.
 
 use serde_json::json;
-use trimtab_pool::api::JobStatus;
+use trimtab_pool::api::{DeleteQuery, JobStatus};
 use trimtab_pool::{Client, ClientError};
 
 use super::{Target, note_if_stopped};
@@ -23,9 +23,18 @@ pub async fn run(
     )
 }
 
-pub async fn delete(target: Target, output: Output) -> Outcome {
+#[derive(clap::Args)]
+pub struct DeleteArgs {
+    #[command(flatten)]
+    target: Target,
+    /// In a pool with an archive, delete the job without first archiving it
+    #[arg(long)]
+    force: bool,
+}
+
+pub async fn delete(DeleteArgs { target, force }: DeleteArgs, output: Output) -> Outcome {
     let (session, JobStatus { id, .. }) = target.find().await?;
-    session.client.delete(&id).await?;
+    session.client.delete(&id, DeleteQuery { force, ticket: None }).await?;
     output.result(
         &json!({ "id": id, "deleted": true }),
         format_args!("{id} is deleted; hosts free its space shortly"),

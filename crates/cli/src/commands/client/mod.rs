@@ -59,7 +59,7 @@ pub enum Command {
     /// Stop a job for good; its saved steps remain
     Cancel(Target),
     /// Forget a job that has ended, and free its space
-    Delete(Target),
+    Delete(control::DeleteArgs),
     /// Copy a job to the pool's archive now
     Archive(Target),
     /// Bring a job from the archive into the pool
@@ -90,7 +90,7 @@ impl Command {
             Self::Pause(target) => control::run(target, Client::pause, output).await,
             Self::Resume(target) => control::run(target, Client::resume, output).await,
             Self::Cancel(target) => control::run(target, Client::cancel, output).await,
-            Self::Delete(target) => control::delete(target, output).await,
+            Self::Delete(args) => control::delete(args, output).await,
             Self::Archive(target) => archive::store(target, output).await,
             Self::Restore(args) => archive::restore(args, output).await,
             Self::Hosts(pool) => hosts::list(pool, output).await,
