@@ -455,6 +455,14 @@ pub struct Credentials {
     pub token: String,
 }
 
+/// Begins a `{job}` that is an id and never a name. No name has a colon.
+pub(crate) const ID_PREFIX: &str = "id:";
+
+/// The word that means the job with this id, whoever asks and whatever other jobs are named.
+pub fn by_id(id: &str) -> String {
+    format!("{ID_PREFIX}{id}")
+}
+
 /// Identifies a long task, so that repeating the request polls that task instead of starting another.
 #[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -475,6 +483,19 @@ pub struct Archived {
     pub files: usize,
     /// How much of them had to be copied this time.
     pub copied_bytes: u64,
+}
+
+/// How to delete a job.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct DeleteQuery {
+    /// In a pool with an archive, delete the job without first archiving it.
+    #[serde(default)]
+    #[param(required = false)]
+    pub force: bool,
+    /// With a ticket, the answer is 202 while the job is being archived, as for any long task. Without one it is 503.
+    #[param(max_length = 64)]
+    pub ticket: Option<String>,
 }
 
 /// How to restore a job.
