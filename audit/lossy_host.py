@@ -30,7 +30,11 @@ def run(folder, program, share):
     time.sleep(8)
     client.command("submit", JOB_FILES["wide"], *flags).wait()
     time.sleep(10)
-    name = client.insist("admin", "GET", "jobs/wide")[1]["hosts"][1]
+    deadline = time.time() + 120
+    while not (status := client.insist("admin", "GET", "jobs/wide")[1]).get("saved_step"):
+        assert time.time() < deadline, f"the job did not start: {status}"
+        time.sleep(1)
+    name = status["hosts"][1]
     began = time.time()
     next(host for host in hosts if host.name == name).lose_packets(share)
     time.sleep(LOSS_SECONDS)
