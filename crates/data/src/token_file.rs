@@ -4,13 +4,13 @@
 //!   page's place. A page or a checksum from anywhere else fails, yet opening reads nothing.
 //! - Every read copies its pages and checks the copy, so a file that changes while a job runs
 //!   gives an error, never a wrong token. See journal/checking-token-files.md.
+//! - No file is mapped into memory, since whoever cut it short would kill the process.
 
 use std::fs::File;
 use std::io::{BufWriter, ErrorKind, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use memmap2::Mmap;
 use rayon::prelude::*;
 
 use crate::DataError;
@@ -19,8 +19,8 @@ use crate::manifest::SourceEntry;
 
 pub(crate) const PAGE_BYTES: usize = 4096;
 pub(crate) const SUM_BYTES: usize = 8;
-/// Bounds the memory that checksums take while they are written.
-const PAGES_AT_ONCE: usize = 1 << 16;
+/// Bounds the memory that going through a whole file takes.
+const PAGES_AT_ONCE: usize = 1 << 12;
 
 pub(crate) fn tokens_name(source: &str) -> String {
     format!("{source}.tokens")
@@ -32,32 +32,31 @@ pub(crate) fn sums_name(source: &str) -> String {
 
 #[derive(Debug)]
 pub(crate) struct TokenFile {
-    tokens: Mapped,
-    sums: Mapped,
+    tokens: SizedFile,
+    sums: SizedFile,
     hash: blake3::Hash,
     encoding: Encoding,
 }
 
 impl TokenFile {
     pub fn open(folder: &Path, source: &SourceEntry, encoding: Encoding) -> Result<Self, DataError> {
-        let tokens = Mapped::tokens(folder, source, encoding)?;
-        let sums_bytes = tokens.map.len().div_ceil(PAGE_BYTES) * SUM_BYTES;
-        let sums = Mapped::open(folder.join(sums_name(&source.name)), sums_bytes as u64)?;
+        let tokens = SizedFile::tokens(folder, source, encoding)?;
+        let sums_bytes = tokens.bytes.div_ceil(PAGE_BYTES) * SUM_BYTES;
+        let sums = SizedFile::open(folder.join(sums_name(&source.name)), sums_bytes as u64)?;
         Ok(Self { tokens, sums, hash: source.blake3, encoding })
     }
 
     /// Writes the checksums of a finished token file.
     pub fn write_sums(folder: &Path, source: &SourceEntry, encoding: Encoding) -> Result<(), DataError> {
-        let tokens = Mapped::tokens(folder, source, encoding)?;
+        let tokens = SizedFile::tokens(folder, source, encoding)?;
         let path = folder.join(sums_name(&source.name));
         let mut out = BufWriter::new(File::create(&path).map_err(DataError::io(&path))?);
-        for (run, pages) in tokens.map.chunks(PAGES_AT_ONCE * PAGE_BYTES).enumerate() {
+        tokens.for_each_run(|first_page, pages| {
             let pages = pages.par_chunks(PAGE_BYTES).enumerate();
-            let sums: Vec<_> = pages
-                .map(|(page, bytes)| page_sum(&source.blake3, run * PAGES_AT_ONCE + page, bytes))
-                .collect();
-            out.write_all(sums.as_flattened()).map_err(DataError::io(&path))?;
-        }
+            let sums: Vec<_> =
+                pages.map(|(page, bytes)| page_sum(&source.blake3, first_page + page, bytes)).collect();
+            out.write_all(sums.as_flattened()).map_err(DataError::io(&path))
+        })?;
         out.flush().map_err(DataError::io(&path))
     }
 
@@ -83,14 +82,13 @@ impl TokenFile {
     /// Checks every page, and the whole against its hash.
     pub fn verify(&self) -> Result<(), DataError> {
         self.check_sizes()?;
-        // A map of its own, because the file that `read` uses has read-ahead turned off.
-        let whole = Mapped::open(self.tokens.path.clone(), self.tokens.map.len() as u64)?;
-        let mut hasher = blake3::Hasher::new();
-        for (run, pages) in whole.map.chunks(PAGES_AT_ONCE * PAGE_BYTES).enumerate() {
+        let (mut hasher, mut buffer) = (blake3::Hasher::new(), vec![0; PAGES_AT_ONCE * SUM_BYTES]);
+        self.tokens.for_each_run(|first_page, pages| {
             hasher.update_rayon(pages);
-            (pages.par_chunks(PAGE_BYTES).enumerate())
-                .try_for_each(|(page, bytes)| self.check_page(run * PAGES_AT_ONCE + page, bytes))?;
-        }
+            let sums = self.sums.read(first_page * SUM_BYTES, &mut buffer)?;
+            (pages.par_chunks(PAGE_BYTES).zip(sums.par_chunks(SUM_BYTES)).enumerate())
+                .try_for_each(|(page, (bytes, sum))| self.check_page(first_page + page, bytes, sum))
+        })?;
         if hasher.finalize() != self.hash {
             return Err(DataError::damaged(&self.tokens.path, "has changed since it was prepared"));
         }
@@ -105,22 +103,17 @@ impl TokenFile {
     }
 
     fn check_sizes(&self) -> Result<(), DataError> {
-        [&self.tokens, &self.sums]
-            .iter()
-            .try_for_each(|it| check_size(&it.path, &it.file, it.map.len() as u64))
+        [&self.tokens, &self.sums].iter().try_for_each(|it| check_size(&it.path, &it.file, it.bytes as u64))
     }
 
     fn copy_page<'a>(&self, page: usize, buffer: &'a mut [u8; PAGE_BYTES]) -> Result<&'a [u8], DataError> {
-        let Mapped { path, file, map } = &self.tokens;
-        let copy = &mut buffer[..(map.len() - page * PAGE_BYTES).min(PAGE_BYTES)];
-        // Not through the map: each fault there adds up to 2 MiB of cache to the host's resident size.
-        file.read_exact_at(copy, (page * PAGE_BYTES) as u64).map_err(DataError::io(path))?;
-        self.check_page(page, copy)?;
+        let copy = self.tokens.read(page * PAGE_BYTES, buffer)?;
+        self.check_page(page, copy, self.sums.read(page * SUM_BYTES, &mut [0; SUM_BYTES])?)?;
         Ok(copy)
     }
 
-    fn check_page(&self, page: usize, bytes: &[u8]) -> Result<(), DataError> {
-        if page_sum(&self.hash, page, bytes) == self.sums.map[page * SUM_BYTES..][..SUM_BYTES] {
+    fn check_page(&self, page: usize, bytes: &[u8], sum: &[u8]) -> Result<(), DataError> {
+        if page_sum(&self.hash, page, bytes) == sum {
             return Ok(());
         }
         let problem =
@@ -149,30 +142,46 @@ fn page_sum(file_hash: &blake3::Hash, page: usize, bytes: &[u8]) -> [u8; SUM_BYT
 }
 
 #[derive(Debug)]
-struct Mapped {
+struct SizedFile {
     path: PathBuf,
     file: File,
-    map: Mmap,
+    bytes: usize,
 }
 
-impl Mapped {
+impl SizedFile {
     fn tokens(folder: &Path, source: &SourceEntry, encoding: Encoding) -> Result<Self, DataError> {
         Self::open(folder.join(tokens_name(&source.name)), encoding.file_bytes(source.tokens))
     }
 
-    #[allow(unsafe_code)]
     fn open(path: PathBuf, bytes: u64) -> Result<Self, DataError> {
         let file = File::open(&path).map_err(|error| match error.kind() {
             ErrorKind::NotFound => DataError::damaged(&path, "is missing"),
             _ => DataError::io(&path)(error),
         })?;
         check_size(&path, &file, bytes)?;
-        // SAFETY: another process may change or shorten the file. Mapped bytes are only copied or
-        // hashed, never used as an index or a length, and the size is checked before each read. A
-        // cut in the microseconds between check and copy raises SIGBUS, which is a host's death
-        // like any other.
-        let map = unsafe { Mmap::map(&file) }.map_err(DataError::io(&path))?;
-        Ok(Self { path, file, map })
+        Ok(Self { path, file, bytes: bytes as usize })
+    }
+
+    /// Fills as much of `buffer` as the file has from `offset` on.
+    fn read<'a>(&self, offset: usize, buffer: &'a mut [u8]) -> Result<&'a [u8], DataError> {
+        let length = buffer.len().min(self.bytes - offset);
+        let copy = &mut buffer[..length];
+        self.file.read_exact_at(copy, offset as u64).map_err(|error| match error.kind() {
+            ErrorKind::UnexpectedEof => DataError::damaged(&self.path, "was cut short while it was read"),
+            _ => DataError::io(&self.path)(error),
+        })?;
+        Ok(copy)
+    }
+
+    /// Gives `visit` all of the file in runs of pages, each with the number of its first.
+    fn for_each_run(
+        &self,
+        mut visit: impl FnMut(usize, &[u8]) -> Result<(), DataError>,
+    ) -> Result<(), DataError> {
+        let mut buffer = vec![0; self.bytes.min(PAGES_AT_ONCE * PAGE_BYTES)];
+        (0..self.bytes.div_ceil(PAGE_BYTES))
+            .step_by(PAGES_AT_ONCE)
+            .try_for_each(|first_page| visit(first_page, self.read(first_page * PAGE_BYTES, &mut buffer)?))
     }
 }
 

@@ -152,3 +152,23 @@ fn tokens_from_another_data_set_are_refused_even_with_their_own_checksums() {
     let data = Arc::new(Dataset::open(ours.path()).unwrap());
     assert!(read_step(&batches(&data, Order::Shuffled, vec![], 1), 1).is_err());
 }
+
+#[test]
+fn a_token_file_that_is_cut_short_during_its_check_is_an_error_and_kills_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("data");
+    let data = trimtab_data::write_synthetic(&path, 256, &[("text", 4_000_000)]).unwrap();
+    for name in ["text.tokens", "text.sums"] {
+        let (file, whole) = (path.join(name), std::fs::read(path.join(name)).unwrap());
+        for delay_us in (0..20).map(|attempt| attempt * 200) {
+            std::thread::scope(|scope| {
+                let check = scope.spawn(|| while data.verify_all().is_ok() {});
+                std::thread::sleep(std::time::Duration::from_micros(delay_us));
+                std::fs::File::create(&file).unwrap();
+                check.join().unwrap();
+            });
+            std::fs::write(&file, &whole).unwrap();
+        }
+    }
+    data.verify_all().unwrap();
+}
