@@ -1,10 +1,11 @@
 //! A prepared folder or S3 prefix, open for reading. Opening reads no tokens, so its cost does not grow with the data.
 
 use std::fs;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use crate::manifest::{Manifest, TOKENIZER_FILE};
+use crate::manifest::{Manifest, TOKENIZER_BYTES_MAX, TOKENIZER_FILE, check_tokenizer_size};
 use crate::s3::{Bucket, S3Dataset, is_s3};
 use crate::split::{Part, Split};
 use crate::token_file::TokenFile;
@@ -102,8 +103,13 @@ impl Dataset {
         let path = self.path.join(TOKENIZER_FILE);
         self.check_tokenizer(match &self.files {
             Files::S3(data) => data.small_file(TOKENIZER_FILE, self.manifest.tokenizer_blake3)?,
-            Files::Local(_) => fs::read(&path)
-                .map_err(|error| DataError::damaged(&path, format!("cannot be read ({error})")))?,
+            Files::Local(_) => {
+                let unreadable = |error| DataError::damaged(&path, format!("cannot be read ({error})"));
+                let (file, mut json) = (fs::File::open(&path).map_err(unreadable)?, Vec::new());
+                check_tokenizer_size(&path, file.metadata().map_err(unreadable)?.len())?;
+                file.take(TOKENIZER_BYTES_MAX).read_to_end(&mut json).map_err(unreadable)?;
+                json
+            }
         })
     }
 

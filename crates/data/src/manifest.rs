@@ -25,6 +25,8 @@ pub(crate) const SOURCES_MAX: usize = 1024;
 /// The fewest tokens that leave a held-out token and its successor.
 pub(crate) const SOURCE_TOKENS_MIN: u64 = 40;
 const SOURCE_TOKENS_MAX: u64 = 1 << 50;
+/// As for the files of a model folder.
+pub(crate) const TOKENIZER_BYTES_MAX: u64 = 100_000_000;
 pub(crate) const MANIFEST_BYTES_MAX: u64 = 1 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -111,6 +113,17 @@ impl Manifest {
 /// Names become file names and TOML keys, so they keep to what both take bare.
 pub(crate) fn is_source_name(name: &str) -> bool {
     (1..=64).contains(&name.len()) && name.bytes().all(|c| c.is_ascii_alphanumeric() || b"-_".contains(&c))
+}
+
+/// Fails unless a tokenizer of this size may be read into memory.
+pub(crate) fn check_tokenizer_size(path: &Path, bytes: u64) -> Result<(), DataError> {
+    if bytes <= TOKENIZER_BYTES_MAX {
+        return Ok(());
+    }
+    Err(DataError::bad_input(
+        path,
+        format!("has more than {TOKENIZER_BYTES_MAX} bytes; use a smaller tokenizer"),
+    ))
 }
 
 mod hex {

@@ -172,3 +172,12 @@ fn a_token_file_that_is_cut_short_during_its_check_is_an_error_and_kills_nothing
     }
     data.verify_all().unwrap();
 }
+
+#[test]
+fn a_huge_tokenizer_is_refused_without_being_read() {
+    let folder = tempfile::tempdir().unwrap();
+    let data = trimtab_data::write_synthetic(&folder.path().join("data"), 256, &[("text", 1000)]).unwrap();
+    let tokenizer = std::fs::File::options().write(true).open(data.path().join("tokenizer.json")).unwrap();
+    tokenizer.set_len(100_000_001).unwrap();
+    assert!(data.tokenizer_json().unwrap_err().to_string().contains("use a smaller tokenizer"));
+}

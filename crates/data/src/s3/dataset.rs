@@ -20,7 +20,7 @@ use object_store::path::Path as Key;
 use super::bucket::Bucket;
 use super::cache::CacheEntry;
 use crate::DataError;
-use crate::manifest::{MANIFEST_BYTES_MAX, MANIFEST_FILE, Manifest, SourceEntry};
+use crate::manifest::{MANIFEST_BYTES_MAX, MANIFEST_FILE, Manifest, SourceEntry, check_tokenizer_size};
 use crate::token_file::{PAGE_BYTES, SUM_BYTES, first_bad_page, sums_name, tokens_name};
 
 /// After this a host gives up its part in the job, which then says why it waits and tries again later.
@@ -102,8 +102,10 @@ impl S3Dataset {
 
     pub fn fetch_small_file(&self, name: &str) -> Result<Vec<u8>, DataError> {
         let key = self.prefix.clone().join(name);
-        let get = self.bucket.request(&key, async |store, key| store.get(&key).await?.bytes().await);
-        let bytes = self.bucket.wait(&key, get)?;
+        let get = self.bucket.request(&key, async |store, key| store.get(&key).await);
+        let object = self.bucket.wait(&key, get)?;
+        check_tokenizer_size(&self.bucket.url(&key), object.meta.size)?;
+        let bytes = self.bucket.wait(&key, object.bytes())?;
         self.cache_small_file(name, &bytes);
         Ok(bytes.into())
     }
