@@ -1,7 +1,7 @@
 //! A prepared folder or S3 prefix, open for reading. Opening reads no tokens, so its cost does not grow with the data.
 
-use std::fs;
-use std::io::Read;
+use std::fs::{self, File};
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -18,6 +18,34 @@ pub struct Dataset {
     manifest: Manifest,
     digest: blake3::Hash,
     files: Files,
+    opener: Opener,
+}
+
+/// Opens the files that a job names. A server gives its own, which checks where each open file lies.
+#[derive(Clone, Default)]
+pub struct Opener(Option<Arc<OpenFile>>);
+
+type OpenFile = dyn Fn(&Path) -> io::Result<File> + Send + Sync;
+
+impl Opener {
+    /// One that leaves the opening to `open`.
+    pub fn new(open: impl Fn(&Path) -> io::Result<File> + Send + Sync + 'static) -> Self {
+        Self(Some(Arc::new(open)))
+    }
+
+    /// Opens a file for reading.
+    pub fn open(&self, path: &Path) -> io::Result<File> {
+        match &self.0 {
+            Some(open) => open(path),
+            None => File::open(path),
+        }
+    }
+}
+
+impl std::fmt::Debug for Opener {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("Opener")
+    }
 }
 
 #[derive(Debug)]
@@ -30,16 +58,22 @@ impl Dataset {
     /// Opens a folder or an `s3://BUCKET/PREFIX`, and checks the size of every file. Contents are checked as they
     /// are read.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, DataError> {
-        if is_s3(path.as_ref()) {
-            return S3Dataset::open(path.as_ref(), Bucket::FIRST_CONTACT_TIMEOUT).map(Self::on_s3);
+        Self::open_with(path.as_ref(), Opener::default())
+    }
+
+    /// The same, with every local file opened by `opener`.
+    pub fn open_with(path: &Path, opener: Opener) -> Result<Self, DataError> {
+        if is_s3(path) {
+            return Ok(Self { opener, ..Self::on_s3(S3Dataset::open(path, Bucket::FIRST_CONTACT_TIMEOUT)?) });
         }
-        let manifest = Manifest::read(path.as_ref())?;
-        let path = fs::canonicalize(&path).map_err(DataError::io(path.as_ref()))?;
+        let manifest = Manifest::read(path, &opener)?;
+        let path = fs::canonicalize(path).map_err(DataError::io(path))?;
         let open = |source| {
-            TokenFile::open(&path, source, manifest.encoding(source)).map(TokenFile::expect_scattered_reads)
+            TokenFile::open(&path, source, manifest.encoding(source), &opener)
+                .map(TokenFile::expect_scattered_reads)
         };
         let files = Files::Local(manifest.sources.iter().map(open).collect::<Result<_, _>>()?);
-        Ok(Self { path, digest: manifest.digest(), manifest, files })
+        Ok(Self { path, digest: manifest.digest(), manifest, files, opener })
     }
 
     /// Like [`Self::open`], but needs no S3 server if this machine has cached a data set with `digest`. The caller
@@ -50,7 +84,18 @@ impl Dataset {
 
     pub(crate) fn on_s3(data: S3Dataset) -> Self {
         let manifest = data.manifest().clone();
-        Self { path: data.url(), digest: manifest.digest(), manifest, files: Files::S3(Arc::new(data)) }
+        Self {
+            path: data.url(),
+            digest: manifest.digest(),
+            manifest,
+            files: Files::S3(Arc::new(data)),
+            opener: Opener::default(),
+        }
+    }
+
+    /// What this was opened with. A job's initial weights are opened with the same.
+    pub fn opener(&self) -> &Opener {
+        &self.opener
     }
 
     /// The folder, as an absolute path without links; or the `s3://` address.
@@ -105,7 +150,7 @@ impl Dataset {
             Files::S3(data) => data.small_file(TOKENIZER_FILE, self.manifest.tokenizer_blake3)?,
             Files::Local(_) => {
                 let unreadable = |error| DataError::damaged(&path, format!("cannot be read ({error})"));
-                let (file, mut json) = (fs::File::open(&path).map_err(unreadable)?, Vec::new());
+                let (file, mut json) = (self.opener.open(&path).map_err(unreadable)?, Vec::new());
                 check_tokenizer_size(&path, file.metadata().map_err(unreadable)?.len())?;
                 file.take(TOKENIZER_BYTES_MAX).read_to_end(&mut json).map_err(unreadable)?;
                 json

@@ -25,7 +25,7 @@ mod writer;
 
 pub use batches::{BatchShape, Batches};
 pub use config::{DataConfig, Order, Phase};
-pub use dataset::Dataset;
+pub use dataset::{Dataset, Opener};
 pub use encoding::NO_LOSS;
 pub use error::DataError;
 pub use heldout::Heldout;

@@ -4,14 +4,13 @@
 //! - It holds the hash of every other file, so its own hash is the data set's digest.
 //! - What format 2 added is left out where it is unused, so a data set of format 1 keeps its digest.
 
-use std::fs::File;
-use std::io::Read;
+use std::io::{ErrorKind, Read};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::Encoding;
-use crate::{DataError, SpecialTokens};
+use crate::{DataError, Opener, SpecialTokens};
 
 /// The tokenizer's file in a data set, in the format of Hugging Face's `tokenizers`.
 pub const TOKENIZER_FILE: &str = "tokenizer.json";
@@ -52,14 +51,17 @@ pub(crate) struct SourceEntry {
 }
 
 impl Manifest {
-    pub fn read(folder: &Path) -> Result<Self, DataError> {
+    pub fn read(folder: &Path, opener: &Opener) -> Result<Self, DataError> {
         let path = folder.join(MANIFEST_FILE);
         if !path.is_file() {
             return Err(DataError::NotPrepared(folder.to_owned()));
         }
         let mut json = Vec::new();
-        let read = File::open(&path).and_then(|file| file.take(MANIFEST_BYTES_MAX).read_to_end(&mut json));
-        read.map_err(|error| DataError::damaged(&path, format!("cannot be read ({error})")))?;
+        let read = opener.open(&path).and_then(|file| file.take(MANIFEST_BYTES_MAX).read_to_end(&mut json));
+        read.map_err(|error| match error.kind() {
+            ErrorKind::NotFound => DataError::NotPrepared(folder.to_owned()),
+            _ => DataError::damaged(&path, format!("cannot be read ({error})")),
+        })?;
         Self::parse(&json, &path)
     }
 

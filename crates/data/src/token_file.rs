@@ -13,9 +13,9 @@ use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
 
-use crate::DataError;
 use crate::encoding::Encoding;
 use crate::manifest::SourceEntry;
+use crate::{DataError, Opener};
 
 pub(crate) const PAGE_BYTES: usize = 4096;
 pub(crate) const SUM_BYTES: usize = 8;
@@ -39,16 +39,21 @@ pub(crate) struct TokenFile {
 }
 
 impl TokenFile {
-    pub fn open(folder: &Path, source: &SourceEntry, encoding: Encoding) -> Result<Self, DataError> {
-        let tokens = SizedFile::tokens(folder, source, encoding)?;
+    pub fn open(
+        folder: &Path,
+        source: &SourceEntry,
+        encoding: Encoding,
+        opener: &Opener,
+    ) -> Result<Self, DataError> {
+        let tokens = SizedFile::tokens(folder, source, encoding, opener)?;
         let sums_bytes = tokens.bytes.div_ceil(PAGE_BYTES) * SUM_BYTES;
-        let sums = SizedFile::open(folder.join(sums_name(&source.name)), sums_bytes as u64)?;
+        let sums = SizedFile::open(folder.join(sums_name(&source.name)), sums_bytes as u64, opener)?;
         Ok(Self { tokens, sums, hash: source.blake3, encoding })
     }
 
     /// Writes the checksums of a finished token file.
     pub fn write_sums(folder: &Path, source: &SourceEntry, encoding: Encoding) -> Result<(), DataError> {
-        let tokens = SizedFile::tokens(folder, source, encoding)?;
+        let tokens = SizedFile::tokens(folder, source, encoding, &Opener::default())?;
         let path = folder.join(sums_name(&source.name));
         let mut out = BufWriter::new(File::create(&path).map_err(DataError::io(&path))?);
         tokens.for_each_run(|first_page, pages| {
@@ -149,12 +154,17 @@ struct SizedFile {
 }
 
 impl SizedFile {
-    fn tokens(folder: &Path, source: &SourceEntry, encoding: Encoding) -> Result<Self, DataError> {
-        Self::open(folder.join(tokens_name(&source.name)), encoding.file_bytes(source.tokens))
+    fn tokens(
+        folder: &Path,
+        source: &SourceEntry,
+        encoding: Encoding,
+        opener: &Opener,
+    ) -> Result<Self, DataError> {
+        Self::open(folder.join(tokens_name(&source.name)), encoding.file_bytes(source.tokens), opener)
     }
 
-    fn open(path: PathBuf, bytes: u64) -> Result<Self, DataError> {
-        let file = File::open(&path).map_err(|error| match error.kind() {
+    fn open(path: PathBuf, bytes: u64, opener: &Opener) -> Result<Self, DataError> {
+        let file = opener.open(&path).map_err(|error| match error.kind() {
             ErrorKind::NotFound => DataError::damaged(&path, "is missing"),
             _ => DataError::io(&path)(error),
         })?;

@@ -6,12 +6,13 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
-use trimtab_data::Dataset;
+use trimtab_data::{Dataset, Opener};
 use trimtab_model::ModelConfig;
-use trimtab_model::weights::ModelFolder;
+use trimtab_model::weights::{ModelFolder, OpenFile};
 
 use crate::{JobError, JobSpec};
 
@@ -30,12 +31,17 @@ pub struct InitConfig {
 
 impl InitConfig {
     /// Opens the folder. For the native model, also checks that its `config.json` gives the job's sizes.
-    pub(crate) fn open(&self, spec: &JobSpec, vocab: usize) -> Result<ModelFolder, JobError> {
+    pub(crate) fn open(
+        &self,
+        spec: &JobSpec,
+        vocab: usize,
+        opener: &Opener,
+    ) -> Result<ModelFolder, JobError> {
         if spec.torch.is_none() {
-            let (theirs, their_vocab) = ModelFolder::read_config(&self.path)?;
+            let (theirs, their_vocab) = ModelFolder::read_config_with(&self.path, &open_file(opener))?;
             Self::check_sizes((&spec.model, vocab), (&theirs, their_vocab))?;
         }
-        Ok(ModelFolder::open(&self.path)?)
+        Ok(ModelFolder::open_with(&self.path, open_file(opener))?)
     }
 
     /// Fails unless a job's model can start from the weights of another. Each comes with its vocabulary's size.
@@ -85,7 +91,7 @@ impl InitConfig {
     }
 
     pub(crate) fn bind(&self, spec: &JobSpec, data: &Dataset) -> Result<Self, JobError> {
-        let folder = self.open(spec, data.vocab())?;
+        let folder = self.open(spec, data.vocab(), data.opener())?;
         if folder.has_other_tokenizer(&data.tokenizer_json()?)? {
             return Err(Self::other_tokenizer());
         }
@@ -93,7 +99,7 @@ impl InitConfig {
         let own_model = spec.own_model()?;
         match &own_model {
             Some(model) => model.check_config_of(&folder)?,
-            None => self.check_native_config(&spec.model)?,
+            None => self.check_native_config(&spec.model, data.opener())?,
         }
         if let Some(model) = &own_model {
             model.check_format_of(&folder)?;
@@ -120,8 +126,8 @@ impl InitConfig {
     }
 
     /// Compares the keys that change what the weights compute, and no tensor's shape.
-    fn check_native_config(&self, ours: &ModelConfig) -> Result<(), JobError> {
-        let (theirs, _) = ModelFolder::read_config(&self.path)?;
+    fn check_native_config(&self, ours: &ModelConfig, opener: &Opener) -> Result<(), JobError> {
+        let (theirs, _) = ModelFolder::read_config_with(&self.path, &open_file(opener))?;
         let keys = [
             ("top_k", theirs.top_k as f64, ours.top_k as f64),
             ("rope_theta", theirs.rope_theta, ours.rope_theta),
@@ -141,6 +147,11 @@ impl InitConfig {
                    --tokenizer and that model's tokenizer.json";
         JobError::key("data.path", problem)
     }
+}
+
+fn open_file(opener: &Opener) -> OpenFile {
+    let opener = opener.clone();
+    Arc::new(move |path: &Path| opener.open(path))
 }
 
 /// What a job must share with the model that it starts from, with the values that unset keys imply.

@@ -30,7 +30,7 @@ impl Job {
     /// Opens the folder of `[init]`, if the job has one. No weights are read yet.
     pub fn import(&self) -> Result<Option<Import>, JobError> {
         let Some(init) = self.spec.init.clone() else { return Ok(None) };
-        let folder = init.open(&self.spec, self.vocab)?;
+        let folder = init.open(&self.spec, self.vocab, &Default::default())?;
         let layout = match self.spec.own_model()? {
             Some(model) => Layout::Own(model, self.description()),
             None => Layout::Native(self.native().layout()),

@@ -174,3 +174,21 @@ fn revoking_a_misspelt_name_fails_even_while_a_server_is_down() {
     assert_eq!(workspace.try_run("user revoke adda").status, Some(2));
     workspace.run("user revoke ada");
 }
+
+#[test]
+fn links_to_another_jobs_initial_weights_give_nothing() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --data-root .");
+    workspace.run("submit job.toml --id first --set steps=1 --dir pool");
+    for (folder, links, status) in [(".trimtab-init/first", "theft", 2), ("public/first", "fair", 0)] {
+        fs::create_dir_all(workspace.path(folder).parent().unwrap()).unwrap();
+        workspace.run(&format!("export first {folder} --dir pool"));
+        fs::create_dir(workspace.path(links)).unwrap();
+        for file in fs::read_dir(workspace.path(folder)).unwrap().map(Result::unwrap) {
+            std::os::unix::fs::symlink(file.path(), workspace.path(links).join(file.file_name())).unwrap();
+        }
+        let ended =
+            workspace.try_run(&format!("submit job.toml --set init.path={links} --no-wait --dir pool"));
+        assert_eq!(ended.status, Some(status), "{ended:?}");
+    }
+}

@@ -19,9 +19,9 @@ use object_store::path::Path as Key;
 
 use super::bucket::Bucket;
 use super::cache::CacheEntry;
-use crate::DataError;
 use crate::manifest::{MANIFEST_BYTES_MAX, MANIFEST_FILE, Manifest, SourceEntry, check_tokenizer_size};
 use crate::token_file::{PAGE_BYTES, SUM_BYTES, first_bad_page, sums_name, tokens_name};
+use crate::{DataError, Opener};
 
 /// After this a host gives up its part in the job, which then says why it waits and tries again later.
 const READ_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -69,7 +69,7 @@ impl S3Dataset {
 
     /// Like `open`, but does not ask the server if this machine has seen a data set with `digest`.
     pub fn open_expecting(url: &Path, digest: blake3::Hash) -> Result<Self, DataError> {
-        let cached = Manifest::read(&super::cache::root().join(digest.to_string())).ok();
+        let cached = Manifest::read(&super::cache::root().join(digest.to_string()), &Opener::default()).ok();
         match cached.filter(|manifest| manifest.digest() == digest) {
             Some(manifest) => Self::with_manifest(url, manifest),
             None => Self::open(url, READ_RETRY_TIMEOUT),

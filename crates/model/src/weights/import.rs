@@ -9,6 +9,7 @@ use std::fs::File;
 use std::io::{self, BufReader, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use crate::{ModelConfig, hugging_face};
 use half::{bf16, f16};
@@ -25,15 +26,23 @@ const JSON_BYTES_MAX: u64 = 100_000_000;
 const READ_VALUES: usize = 1 << 18;
 
 /// A Hugging Face folder, open for reading.
-#[derive(Debug)]
 pub struct ModelFolder {
     path: PathBuf,
+    open: OpenFile,
     shards: Vec<Shard>,
     /// Each tensor's shard, and its place there.
     tensors: BTreeMap<String, (usize, TensorInfo)>,
 }
 
-#[derive(Debug)]
+/// Opens each file of a folder. A server gives its own, which checks where the open file lies.
+pub type OpenFile = Arc<dyn Fn(&Path) -> io::Result<File> + Send + Sync>;
+
+impl std::fmt::Debug for ModelFolder {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "ModelFolder({})", self.path.display())
+    }
+}
+
 struct Shard {
     path: PathBuf,
     file: File,
@@ -43,20 +52,32 @@ struct Shard {
 impl ModelFolder {
     /// Reads the files' headers, but no weights.
     pub fn open(path: &Path) -> Result<Self, FolderError> {
+        Self::open_with(path, Arc::new(|path: &Path| File::open(path)))
+    }
+
+    /// The same, with every file opened by `open`.
+    pub fn open_with(path: &Path, open: OpenFile) -> Result<Self, FolderError> {
         let (mut shards, mut tensors) = (Vec::new(), BTreeMap::new());
-        for name in shard_names(path)? {
+        for name in shard_names(path, &open)? {
             let path = path.join(name);
-            let (file, data_offset, metadata) = read_header(&path).map_err(unreadable(&path))?;
+            let (file, data_offset, metadata) =
+                open(&path).and_then(read_header).map_err(unreadable(&path))?;
             tensors
                 .extend(metadata.tensors().into_iter().map(|(name, it)| (name, (shards.len(), it.clone()))));
             shards.push(Shard { path, file, data_offset });
         }
-        Ok(Self { path: path.to_owned(), shards, tensors })
+        Ok(Self { path: path.to_owned(), open, shards, tensors })
     }
 
     /// Reads only `config.json`, as that of a native model: its sizes and its vocabulary.
     pub fn read_config(path: &Path) -> Result<(ModelConfig, usize), FolderError> {
-        hugging_face::parse_config(&read_json(&path.join(ExportFile::Config.name()))?)
+        Self::read_config_with(path, &(Arc::new(|path: &Path| File::open(path)) as OpenFile))
+    }
+
+    /// The same, with the file opened by `open`.
+    pub fn read_config_with(path: &Path, open: &OpenFile) -> Result<(ModelConfig, usize), FolderError> {
+        let file = path.join(ExportFile::Config.name());
+        hugging_face::parse_config(&open(&file).and_then(read_json).map_err(unreadable(&file))?)
             .map_err(|error| FolderError::new(path, format!("cannot be used: {error}")))
     }
 
@@ -95,7 +116,7 @@ impl ModelFolder {
     /// Its `config.json`, or null if it has none.
     pub(crate) fn config(&self) -> Result<Value, FolderError> {
         let path = self.path.join(ExportFile::Config.name());
-        if path.exists() { read_json(&path) } else { Ok(Value::Null) }
+        Ok(read_if_present(&path, &self.open, read_json)?.unwrap_or_default())
     }
 
     /// The CRC-32 of the bytes of a tensor that the folder has.
@@ -119,7 +140,8 @@ impl ModelFolder {
     pub fn has_other_tokenizer(&self, tokenizer_json: &[u8]) -> Result<bool, FolderError> {
         let path = self.path.join(ExportFile::Tokenizer.name());
         let theirs: Value = serde_json::from_slice(tokenizer_json).unwrap_or_default();
-        Ok(path.exists() && read_json(&path)?["model"]["vocab"] != theirs["model"]["vocab"])
+        let ours = read_if_present(&path, &self.open, read_json)?;
+        Ok(ours.is_some_and(|ours| ours["model"]["vocab"] != theirs["model"]["vocab"]))
     }
 
     /// Fills `values` with those of a tensor from index `first` on, and returns their share of the digest.
@@ -176,12 +198,11 @@ fn decode<const BYTES: usize>(bytes: &[u8], values: &mut [f32], one: impl Fn([u8
     values.iter_mut().zip(bytes.as_chunks().0).for_each(|(value, bytes)| *value = one(*bytes));
 }
 
-fn shard_names(folder: &Path) -> Result<BTreeSet<String>, FolderError> {
+fn shard_names(folder: &Path, open: &OpenFile) -> Result<BTreeSet<String>, FolderError> {
     let index = folder.join(INDEX_FILE);
-    if !index.exists() {
+    let Some(json) = read_if_present(&index, open, read_json)? else {
         return Ok([ExportFile::Weights.name().to_owned()].into());
-    }
-    let json = read_json(&index)?;
+    };
     let names = json["weight_map"].as_object().into_iter().flatten().map(|(_, name)| {
         let name = name.as_str().filter(|name| !name.contains('/')).map(str::to_owned);
         name.ok_or_else(|| FolderError::new(&index, "must name only files in its own folder"))
@@ -190,8 +211,8 @@ fn shard_names(folder: &Path) -> Result<BTreeSet<String>, FolderError> {
 }
 
 /// The file, where its data starts, and what lies there.
-fn read_header(path: &Path) -> io::Result<(File, u64, Metadata)> {
-    let (mut file, mut length) = (File::open(path)?, [0; 8]);
+fn read_header(mut file: File) -> io::Result<(File, u64, Metadata)> {
+    let mut length = [0; 8];
     file.read_exact(&mut length)?;
     let json_bytes = u64::from_le_bytes(length).min(JSON_BYTES_MAX);
     let metadata: Metadata = serde_json::from_reader(BufReader::new((&file).take(json_bytes)))?;
@@ -202,9 +223,19 @@ fn read_header(path: &Path) -> io::Result<(File, u64, Metadata)> {
     Ok((file, data_offset, metadata))
 }
 
-fn read_json(path: &Path) -> Result<Value, FolderError> {
-    let read = || Ok(serde_json::from_reader(BufReader::new(File::open(path)?.take(JSON_BYTES_MAX)))?);
-    read().map_err(unreadable(path))
+fn read_json(file: File) -> io::Result<Value> {
+    Ok(serde_json::from_reader(BufReader::new(file.take(JSON_BYTES_MAX)))?)
+}
+
+fn read_if_present<T>(
+    path: &Path,
+    open: &OpenFile,
+    read: impl FnOnce(File) -> io::Result<T>,
+) -> Result<Option<T>, FolderError> {
+    match open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        opened => opened.and_then(read).map(Some).map_err(unreadable(path)),
+    }
 }
 
 fn unreadable(path: &Path) -> impl Fn(io::Error) -> FolderError {

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use crate::{Gate, Layout, ModelConfig, ModelLayout, Role, hugging_face};
 pub use digest::TensorSum;
 pub use export::{ExportFile, config_json, safetensors_header, tokenizer_config_json};
-pub use import::ModelFolder;
+pub use import::{ModelFolder, OpenFile};
 pub use own_model::{OwnModel, OwnModelSizes, TensorPart, Vector};
 
 /// The names and shapes of a model's tensors.

@@ -11,6 +11,7 @@ use trimtab_job::placement::{HostShape, MachineSpeeds, Parallelism, footprint, r
 use trimtab_job::{Job, JobSpec, Upload};
 
 use super::Server;
+use super::data_roots::{DataRoots, is_private};
 use super::error::ApiError;
 use super::save_cost::save_cost;
 use crate::api::{Estimate, HostNeeds, ParallelPlan, Role, Submission, User};
@@ -20,8 +21,6 @@ const DEFAULT_HOSTS_MAX: usize = 8;
 /// Admission checks at most this many tokens, so as not to keep the client waiting. Hosts check every page
 /// that they read in any case.
 const CHECKED_TOKENS_MAX: u64 = 1 << 30;
-/// Where earlier versions exported users' weights for `init.job`. Only the pool's own account can read it.
-const PRIVATE_EXPORTS: &str = ".trimtab-init";
 
 /// Parses a job file, binds it to its data, and refuses it if it could never run here. Writes nothing.
 ///
@@ -38,14 +37,15 @@ pub(super) fn admit(
     spec.attach(code.as_ref(), probe).map_err(ApiError::invalid)?;
     let upload = code.map(|code| Upload { code, is_trusted: caller.role == Role::Admin });
     spec.hosts.get_or_insert(trainers(leader).len().min(DEFAULT_HOSTS_MAX).max(spec.min_hosts()));
-    let data = open_checked(&server.data_roots.resolve("data.path", &spec.data.path)?)?;
+    let data = open_checked(&server.data_roots, &spec.data.path)?;
     if let Some(path) = spec.init.as_mut().map(|init| &mut init.path) {
         *path = server.data_roots.resolve("init.path", path)?;
-        if path.canonicalize().unwrap_or_default().iter().any(|part| part == PRIVATE_EXPORTS) {
+        if is_private(&path.canonicalize().unwrap_or_default()) {
             return Err(ApiError::forbidden("`init.path` holds the initial weights of another job"));
         }
     }
     let job = Job { upload, ..Job::bind(spec, &data).map_err(ApiError::invalid)? };
+    job.spec.init.iter().try_for_each(|init| server.data_roots.check_bound("init.path", &init.path))?;
     check_fits(leader, &job)?;
     let shapes = host_shapes(trainers(leader).iter().filter_map(|host| host.info.as_ref()));
     let estimate = estimate(&job, &data.source_names(), &shapes, speeds);
@@ -99,8 +99,11 @@ fn check_can_run_code(job: &Job, hosts: &[HostView]) -> Result<(), ApiError> {
     })
 }
 
-pub(super) fn open_checked(path: &Path) -> Result<Dataset, ApiError> {
-    let data = Dataset::open(path).map_err(ApiError::invalid)?;
+/// The data set that a job file has `named`.
+pub(super) fn open_checked(roots: &DataRoots, named: &Path) -> Result<Dataset, ApiError> {
+    let path = roots.resolve("data.path", named)?;
+    let data = Dataset::open_with(&path, roots.opener()).map_err(ApiError::invalid)?;
+    roots.check_bound("data.path", data.path())?;
     let tokens: u64 = (0..data.source_names().len()).map(|source| data.train_tokens(source)).sum();
     if tokens <= CHECKED_TOKENS_MAX {
         data.verify_before_training().map_err(ApiError::invalid)?;

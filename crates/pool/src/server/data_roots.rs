@@ -2,21 +2,32 @@
 //!
 //! Invariants:
 //! - With roots, a job's folder and every file in it lie under one of them once all links are followed.
+//! - Users can exchange names at any moment, so what counts is where each file lies once it is open. The checks of names only
+//!   give better messages.
 //! - A root may be an `s3://` prefix. The pool reads with its own credentials, so the same rule holds there.
 //! - A refusal does not tell whether a path outside the roots exists.
 
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::path::{Component, Path, PathBuf};
 
-use trimtab_data::{canonical_s3_url, is_s3};
+use rustix::fs::{Mode, OFlags};
+use trimtab_data::{Opener, canonical_s3_url, is_s3};
 
 use super::ServeError;
 use super::error::ApiError;
 
 /// A data set has two files for each source, and a few more.
 const ENTRIES_MAX: usize = 1 << 16;
+/// As in Linux.
+const LINKS_MAX: usize = 40;
+const PATH_BYTES_MAX: usize = 4096;
+/// Where earlier versions exported users' weights for `init.job`. Only the pool's own account can read it.
+const PRIVATE_EXPORTS: &str = ".trimtab-init";
 
 /// The folders that jobs may read under, as absolute paths without links.
+#[derive(Clone)]
 pub(super) struct DataRoots(Vec<PathBuf>);
 
 impl DataRoots {
@@ -57,8 +68,41 @@ impl DataRoots {
         Ok(folder)
     }
 
+    /// Opens plain files under the roots, and takes every other for missing.
+    pub(super) fn opener(&self) -> Opener {
+        let roots = self.clone();
+        Opener::new(move |path| {
+            let open = || {
+                // This handle gives no access, so it neither waits for a pipe nor wakes a device.
+                let flags = OFlags::PATH | OFlags::CLOEXEC;
+                let handle = File::from(rustix::fs::open(follow_links(path)?, flags, Mode::empty()).ok()?);
+                let name = format!("/proc/self/fd/{}", handle.as_raw_fd());
+                let is_plain = roots.is_empty() || handle.metadata().ok()?.is_file();
+                (is_plain && roots.allow(&fs::read_link(&name).ok()?)).then(|| File::open(name))
+            };
+            let why = "there is no such file where jobs may read";
+            open().unwrap_or_else(|| Err(io::Error::new(io::ErrorKind::NotFound, why)))
+        })
+    }
+
+    /// Fails unless jobs may read the folder that one has been bound to, whose path has no links.
+    pub(super) fn check_bound(&self, key: &str, real: &Path) -> Result<(), ApiError> {
+        let moved =
+            || ApiError::invalid(format!("`{key}` was moved while it was read; submit the job again"));
+        self.allow(real).then_some(()).ok_or_else(moved)
+    }
+
+    fn allow(&self, real: &Path) -> bool {
+        (self.is_empty() || self.contain(real)) && !is_private(real)
+    }
+
+    fn contain(&self, real: &Path) -> bool {
+        self.0.iter().any(|root| real.starts_with(root))
+    }
+
     fn inside(&self, path: &Path) -> Option<PathBuf> {
-        canonicalize(path).ok().filter(|real| self.0.iter().any(|root| real.starts_with(root)))
+        let real = if is_s3(path) { canonical_s3_url(path) } else { follow_links(path) };
+        real.filter(|real| self.contain(real) && (is_s3(real) || real.exists()))
     }
 
     fn check_entries(&self, key: &str, folder: &Path) -> Result<(), ApiError> {
@@ -86,6 +130,33 @@ impl DataRoots {
     }
 }
 
+pub(super) fn is_private(real: &Path) -> bool {
+    real.iter().any(|part| part == PRIVATE_EXPORTS)
+}
+
+/// `path` without links or `..`. A folder that is missing is passed through like any other, so the result does not tell.
+fn follow_links(path: &Path) -> Option<PathBuf> {
+    let (mut real, mut rest, mut links) = (PathBuf::new(), std::path::absolute(path).ok()?, 0..LINKS_MAX);
+    'rest: loop {
+        let mut parts = rest.components();
+        while let Some(part) = parts.next() {
+            match part {
+                Component::ParentDir => drop(real.pop()),
+                Component::CurDir => {}
+                _ if real.as_os_str().len() > PATH_BYTES_MAX => return None,
+                _ => match fs::read_link(real.join(part)) {
+                    Ok(target) => {
+                        rest = links.next().map(|_| target.join(parts.as_path()))?;
+                        continue 'rest;
+                    }
+                    Err(_) => real.push(part),
+                },
+            }
+        }
+        return Some(real);
+    }
+}
+
 fn canonicalize(path: &Path) -> std::io::Result<PathBuf> {
     if is_s3(path) {
         return canonical_s3_url(path).ok_or_else(|| std::io::Error::other("write s3://BUCKET/PREFIX"));
@@ -110,6 +181,48 @@ mod tests {
         {
             assert!(roots.resolve("data.path", named.as_ref()).is_err(), "{named}");
         }
+    }
+
+    #[test]
+    fn a_name_that_is_exchanged_after_its_check_leads_to_nothing_outside() {
+        let top = tempfile::tempdir().unwrap();
+        let at = |path: &str| top.path().canonicalize().unwrap().join(path);
+        fs::create_dir_all(at("root")).unwrap();
+        for folder in ["root/mine", "secret"] {
+            trimtab_data::write_synthetic(&at(folder), 256, &[("text", 1000)]).unwrap();
+        }
+        let roots = DataRoots::new(&[at("root")]).unwrap();
+        let checked = roots.resolve("data.path", "mine".as_ref()).unwrap();
+        let open = || trimtab_data::Dataset::open_with(&checked, roots.opener())?.verify_all();
+        for name in ["/dataset.json", "/text.tokens", "/text.sums", "/tokenizer.json", ""] {
+            let (inside, outside) = (at(&format!("root/mine{name}")), at(&format!("secret{name}")));
+            fs::rename(&inside, at("root/aside")).unwrap();
+            symlink(outside, &inside).unwrap();
+            assert!(open().is_err(), "{name}");
+            fs::remove_file(&inside).unwrap();
+            symlink(at("root/aside"), &inside).unwrap();
+            open().unwrap();
+            fs::remove_file(&inside).unwrap();
+            fs::rename(at("root/aside"), &inside).unwrap();
+        }
+        assert!(roots.check_bound("init.path", &at("secret")).is_err());
+    }
+
+    #[test]
+    fn a_way_through_a_folder_outside_does_not_tell_whether_it_exists() {
+        let top = tempfile::tempdir().unwrap();
+        let at = |path: &str| top.path().canonicalize().unwrap().join(path);
+        ["root/data", "private/there"].map(at).iter().for_each(|folder| fs::create_dir_all(folder).unwrap());
+        let roots = DataRoots::new(&[at("root")]).unwrap();
+        for name in ["there", "missing"] {
+            let way = PathBuf::from(format!("../private/{name}/../../root/data"));
+            symlink(&way, at("root").join(name)).unwrap();
+            for named in [way, name.into()] {
+                assert_eq!(roots.resolve("data.path", &named).unwrap(), at("root/data"));
+            }
+        }
+        symlink("loop", at("root/loop")).unwrap();
+        assert!(roots.resolve("data.path", "loop".as_ref()).is_err());
     }
 
     #[test]
