@@ -163,8 +163,7 @@ pub struct Submission {
     pub job_file: String,
     /// The folder that `model.code` names, as `trimtab submit` packs it; see docs/api.md.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>)]
-    pub code: Option<Code>,
+    pub code: Option<String>,
     /// The shape of the model in that code, as `trimtab submit` finds it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
@@ -174,7 +173,7 @@ pub struct Submission {
 impl Submission {
     /// What queues `spec`, whose model has been probed if it has `code`.
     pub fn new(id: Option<String>, spec: &JobSpec, code: Option<Code>) -> Self {
-        Self { id, job_file: spec.to_job_file(), code, probe: spec.probe().cloned() }
+        Self { id, job_file: spec.to_job_file(), code: code.map(String::from), probe: spec.probe().cloned() }
     }
 }
 
@@ -530,4 +529,15 @@ pub struct LogLine {
     pub level: String,
     /// For people; its wording may change.
     pub message: String,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A body is parsed on the threads that commit steps, so unpacking must wait for the user's turn.
+    #[test]
+    fn parsing_a_submission_does_not_unpack_its_code() {
+        serde_json::from_str::<Submission>(r#"{"job_file": "", "code": "not even base64"}"#).unwrap();
+    }
 }

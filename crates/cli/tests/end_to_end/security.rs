@@ -192,3 +192,58 @@ fn links_to_another_jobs_initial_weights_give_nothing() {
         assert_eq!(ended.status, Some(status), "{ended:?}");
     }
 }
+
+/// Sends the headers of a request, and returns once the server has asked for its body or has answered.
+fn open_request(address: &str, path: &str, token: &str, body_bytes: usize) -> (TcpStream, u16) {
+    let mut stream = TcpStream::connect(address).unwrap();
+    let headers = format!("Host: pool\r\nAuthorization: Bearer {token}\r\nContent-Type: application/json");
+    write!(
+        stream,
+        "POST {path} HTTP/1.1\r\n{headers}\r\nContent-Length: {body_bytes}\r\nExpect: 100-continue\r\n\r\n"
+    )
+    .unwrap();
+    let status = next_status(&mut stream);
+    (stream, status)
+}
+
+/// Reads the head of the next response.
+fn next_status(stream: &mut TcpStream) -> u16 {
+    let (mut head, mut byte) = (Vec::new(), [0]);
+    while !head.ends_with(b"\r\n\r\n") {
+        stream.read_exact(&mut byte).unwrap();
+        head.extend(byte);
+    }
+    std::str::from_utf8(&head[9..12]).unwrap().parse().unwrap()
+}
+
+#[test]
+fn a_request_whose_body_comes_after_its_token_was_revoked_does_nothing() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    let (token, body) = (add_user(&workspace, "bo --admin"), r#"{"user": "back", "role": "admin"}"#);
+    let (mut request, status) =
+        open_request(&workspace.process("pool", "s0").address, "/v1/users", &token, body.len());
+    assert_eq!(status, 100);
+    workspace.run("user revoke bo --dir pool");
+    request.write_all(body.as_bytes()).unwrap();
+    assert_eq!(next_status(&mut request), 401);
+    assert_eq!(workspace.run("user list --dir pool").len(), 1);
+}
+
+#[test]
+fn a_server_holds_only_so_many_bodies_of_one_user() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    let ([ada, bo], address) =
+        (["ada", "bo"].map(|name| add_user(&workspace, name)), workspace.process("pool", "s0").address);
+    let open = |token: &str| open_request(&address, "/v1/estimates", token, 1 << 20);
+    let held = Vec::from_iter((0..32).map(|_| open(&ada)));
+    std::thread::scope(|scope| {
+        let one_more = scope.spawn(|| open(&ada).1);
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        assert_eq!(open(&bo).1, 100);
+        assert!(!one_more.is_finished());
+        drop(held);
+        assert_eq!(one_more.join().unwrap(), 100);
+    });
+}

@@ -9,6 +9,7 @@ use trimtab_coordinator::{HostView, Leader, host_shapes};
 use trimtab_data::Dataset;
 use trimtab_job::placement::{HostShape, MachineSpeeds, Parallelism, footprint, resident_bytes};
 use trimtab_job::{Job, JobSpec, Upload};
+use trimtab_model::torch::Code;
 
 use super::Server;
 use super::data_roots::{DataRoots, is_private};
@@ -34,6 +35,7 @@ pub(super) fn admit(
 ) -> Result<(Job, Estimate), ApiError> {
     check_may_submit(server, caller)?;
     let mut spec = JobSpec::parse(&job_file, &[]).map_err(ApiError::invalid)?;
+    let code = code.map(Code::try_from).transpose().map_err(ApiError::invalid)?;
     spec.attach(code.as_ref(), probe).map_err(ApiError::invalid)?;
     let upload = code.map(|code| Upload { code, is_trusted: caller.role == Role::Admin });
     spec.hosts.get_or_insert(trainers(leader).len().min(DEFAULT_HOSTS_MAX).max(spec.min_hosts()));

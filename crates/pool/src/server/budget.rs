@@ -24,6 +24,8 @@ const HISTORY_PAGES_MAX: usize = 16;
 /// A kind of work, of which each user may run only a few at once.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Work {
+    /// Holding a request's body in memory.
+    Body,
     /// Checking a job against its data, and planning it.
     Admission,
     /// Reading a page of old steps or drops.
@@ -38,6 +40,7 @@ impl Work {
     /// How many each user may run at once, and what users call them.
     fn limit(self) -> (usize, &'static str) {
         match self {
+            Self::Body => (32, "requests with a body"),
             Self::Admission => (4, "submissions"),
             Self::History => (4, "reads of history"),
             Self::Export => (4, "exports"),

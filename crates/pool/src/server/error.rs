@@ -10,6 +10,9 @@ use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 use trimtab_coordinator::LeaderError;
 
+use super::Server;
+use super::budget::{Turn, Work};
+use super::users::authenticate;
 use crate::api::Problem;
 
 pub(super) type Reply<T> = Result<axum::Json<T>, ApiError>;
@@ -91,19 +94,23 @@ macro_rules! rejections {
 }
 rejections!(JsonRejection, PathRejection, QueryRejection);
 
-/// axum's extractors, failing with a [`Problem`] like everything else.
-pub(super) struct Body<T>(pub(super) T);
+/// axum's extractors, failing with a [`Problem`] like everything else. Keep the turn for as long as the body.
+pub(super) struct Body<T>(pub(super) T, pub(super) Turn);
 
-impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
+impl<T: DeserializeOwned> FromRequest<Server> for Body<T> {
     type Rejection = ApiError;
 
-    async fn from_request(request: Request, state: &S) -> Result<Self, ApiError> {
-        let axum::Json(json) = axum::Json::<Box<RawValue>>::from_request(request, state).await?;
+    async fn from_request(request: Request, server: &Server) -> Result<Self, ApiError> {
+        let headers = request.headers().clone();
+        let turn = server.budgets.wait_for_turn(&authenticate(&headers, server)?, Work::Body).await?;
+        let axum::Json(json) = axum::Json::<Box<RawValue>>::from_request(request, server).await?;
+        // The client chooses when the body arrives, and its token may have been revoked since.
+        authenticate(&headers, server)?;
         // serde would also fill a struct's fields from an array, in the order of their declaration.
         if !json.get().starts_with('{') {
             return Err(ApiError::invalid("the body must be a JSON object"));
         }
-        Ok(Self(axum::Json::from_bytes(json.get().as_bytes())?.0))
+        Ok(Self(axum::Json::from_bytes(json.get().as_bytes())?.0, turn))
     }
 }
 

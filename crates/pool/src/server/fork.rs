@@ -1,6 +1,7 @@
 //! The route that forks a job. A fork passes the same admission checks as any other job.
 
 use axum::extract::State;
+use axum::http::HeaderMap;
 use axum::response::Response;
 use trimtab_checkpoint::JobId;
 use trimtab_coordinator::{JobView, Leader};
@@ -11,6 +12,7 @@ use super::budget::Work;
 use super::error::{ApiError, Body, Query};
 use super::jobs::check_quota;
 use super::lookup::OwnJob;
+use super::users::authenticate;
 use crate::api::{ForkRequest, JobStatus, Role, Ticket, User};
 use crate::client::fresh_job_id;
 
@@ -26,12 +28,13 @@ pub(super) async fn fork(
     State(server): State<Server>,
     OwnJob { leader, caller, view: parent }: OwnJob,
     Query(ticket): Query<Ticket>,
+    headers: HeaderMap,
     request: Result<Body<ForkRequest>, ApiError>,
 ) -> Result<Response, ApiError> {
     check_may_submit(&server, &caller)?;
-    let Body(request) = request?;
+    let Body(request, _turn) = request?;
     let what = format!("fork {} {}", parent.id, blake3::hash(format!("{request:?}").as_bytes()));
-    let work = queue(server.clone(), leader, caller.clone(), parent, request);
+    let work = queue(server.clone(), leader, caller.clone(), headers, parent, request);
     server.run_long_task(&caller, what, ticket, work).await
 }
 
@@ -39,6 +42,7 @@ async fn queue(
     server: Server,
     leader: Leader,
     caller: User,
+    headers: HeaderMap,
     parent: JobView,
     ForkRequest { id, step, mut set }: ForkRequest,
 ) -> Result<JobStatus, ApiError> {
@@ -55,6 +59,8 @@ async fn queue(
         upload.is_trusted &= caller.role == Role::Admin;
     }
     check_fits(&leader, &job)?;
+    // The caller can make the checks take long, and may have been revoked since.
+    authenticate(&headers, &server)?;
 
     let step = fork.point.step;
     let view = fork.finish(&caller.user, job).await?;

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use trimtab_checkpoint::JobId;
 use trimtab_coordinator::{DesiredState, JobView, Leader};
 use trimtab_job::placement::MachineSpeeds;
@@ -12,6 +12,7 @@ use super::admission::admit;
 use super::budget::Work;
 use super::error::{ApiError, Body, Path, Query, Reply};
 use super::lookup::{OwnJob, find};
+use super::users::authenticate;
 use crate::api::{
     Estimate, JobState, JobStatus, Parent, QueueEntry, SpeedsQuery, Submission, UnconfirmedJob,
     UnconfirmedState, User,
@@ -83,7 +84,8 @@ pub(super) async fn list(State(server): State<Server>, caller: User) -> Reply<Ve
 pub(super) async fn submit(
     State(server): State<Server>,
     caller: User,
-    Body(submission): Body<Submission>,
+    headers: HeaderMap,
+    Body(submission, _turn): Body<Submission>,
 ) -> Reply<JobStatus> {
     let leader = server.leader()?;
     let id: JobId =
@@ -93,6 +95,8 @@ pub(super) async fn submit(
         async move { admit(&server, &leader, &caller, submission, MachineSpeeds::ORDINARY) }
     };
     let (job, _) = server.budgets.run(&caller, Work::Admission, admission).await?;
+    // The caller can make the checks take long, and may have been revoked since.
+    authenticate(&headers, &server)?;
     check_quota(&leader, &caller, &id)?;
     // The task is detached, so that a request which times out does not stop halfway.
     let queueing = {
@@ -126,7 +130,7 @@ pub(super) async fn estimate(
     State(server): State<Server>,
     caller: User,
     Query(speeds): Query<SpeedsQuery>,
-    Body(submission): Body<Submission>,
+    Body(submission, _turn): Body<Submission>,
 ) -> Reply<Estimate> {
     submission.id.clone().map(JobId::try_from).transpose().map_err(ApiError::invalid)?;
     let leader = server.leader()?;

@@ -91,7 +91,7 @@ pub(super) async fn list(State(server): State<Server>, caller: User) -> Reply<Ve
 pub(super) async fn add(
     State(server): State<Server>,
     caller: User,
-    Body(new): Body<NewUser>,
+    Body(new, _turn): Body<NewUser>,
 ) -> Reply<Credentials> {
     caller.must_be_admin()?;
     if !is_name(&new.user) {
