@@ -149,7 +149,7 @@ impl Leader {
             return Ok(());
         }
         self.check_known_current(&view.id)?;
-        let why = view.reason.as_deref().unwrap_or("its record is being rebuilt");
+        let why = view.public_reason.as_deref().unwrap_or("its record is being rebuilt");
         Err(LeaderError::Unavailable(format!("job {}: {why}", view.id)))
     }
 

@@ -59,6 +59,8 @@ pub struct JobView {
     pub state: JobState,
     /// Why, wherever there is more to say.
     pub reason: Option<String>,
+    /// What any user may know of `reason`. For a job with its own code, that leaves out whatever may quote the code.
+    pub public_reason: Option<String>,
     /// What it waits for, if it is stalled because its step is overdue.
     pub stall: Option<Stall>,
     /// Its newest saved step; 0 if none.
@@ -165,10 +167,11 @@ pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Op
     });
     let is_current = live.is_witnessed() && live.proven_step <= record.saved_step() && doubt.is_none();
     let unwitnessed = live.is_unwitnessed.then(|| TOO_FEW_DISKS.to_owned());
-    let reason = [unwitnessed, set_back, doubt, reason]
-        .into_iter()
-        .flatten()
-        .reduce(|first, second| format!("{first}; {second}"));
+    let public_reason = if record.submission.job.runs_code() { lost() } else { reason.clone() };
+    let [reason, public_reason] = [reason, public_reason].map(|last| {
+        let parts = [&unwitnessed, &set_back, &doubt].into_iter().cloned().chain([last]);
+        parts.flatten().reduce(|first, second| format!("{first}; {second}"))
+    });
     // After a rollback of the store, a step that clients have seen must not appear unsaved again.
     let current = record.saved.as_ref().filter(|saved| saved.manifest.step >= live.proven_step);
     Some(JobView {
@@ -176,6 +179,7 @@ pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Op
         submission: record.submission.clone(),
         state,
         reason,
+        public_reason,
         stall: live.health.stall.clone().filter(|_| state == JobState::Stalled),
         saved_step: entry.known_step(),
         is_current,

@@ -330,3 +330,16 @@ async fn two_hosts_under_one_id_do_not_take_turns_for_ever() {
     twin_is_at("127.0.0.1:2").await;
     assert!(join_from("127.0.0.1:1").await.err().unwrap().contains("--id"));
 }
+
+/// Any user gets that refusal, in the queue and in the job's status.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_refusal_to_show_an_unconfirmed_job_does_not_quote_its_code() {
+    let mut cluster = Cluster::new();
+    let job = small_records::job_with_code(&cluster);
+    let leader = cluster.start_without_store(&[0, 1]).await;
+    leader.submit(&id(), "ada", job).await.unwrap();
+    leader.set_desired_state(&id(), DesiredState::Fail("Traceback".into())).await.unwrap();
+    let unconfirmed = JobView { is_current: false, ..leader.job(&id()).unwrap() };
+    assert_eq!(unconfirmed.reason.as_deref(), Some("Traceback"));
+    assert!(!leader.check_current(&unconfirmed).unwrap_err().to_string().contains("Traceback"));
+}

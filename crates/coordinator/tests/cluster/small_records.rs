@@ -62,7 +62,7 @@ fn long_job(cluster: &Cluster) -> Job {
 }
 
 /// A job that waits for hosts, with almost 1 MiB of code.
-fn job_with_code(cluster: &Cluster) -> Job {
+pub fn job_with_code(cluster: &Cluster) -> Job {
     let mut noise = vec![0; 760 << 10];
     blake3::Hasher::new().finalize_xof().fill(&mut noise);
     let code = Code::from_files(&[("model.py".into(), noise)].into()).unwrap();

@@ -1,0 +1,11 @@
+# X12: while a job was unconfirmed, every user saw its code's traceback
+
+**How it showed.** Another user's `queue` showed the exception of a job whose newest step was in doubt.
+
+**Cause.** The refusal to show such a job quoted its whole reason, and the queue and the job's status pass that refusal to any user.
+
+**Fix.** For a job with its own code, the refusal says only what the pool doubts or lacks.
+
+**Test.** `the_refusal_to_show_an_unconfirmed_job_does_not_quote_its_code`.
+
+**Cost.** While the job is unconfirmed, its owner does not get the traceback in that refusal either.
