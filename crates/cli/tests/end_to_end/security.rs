@@ -7,7 +7,7 @@ use std::net::TcpStream;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
 use serde_json::Value;
 
-use crate::support::{Background, PROGRAM, Workspace, wait_until};
+use crate::support::{Background, PROGRAM, Workspace, wait_for, wait_until};
 
 /// The status of one HTTP request.
 pub fn status_of(address: &str, method: &str, path: &str, token: &str, body: &str) -> u16 {
@@ -246,4 +246,25 @@ fn a_server_holds_only_so_many_bodies_of_one_user() {
         drop(held);
         assert_eq!(one_more.join().unwrap(), 100);
     });
+}
+
+#[test]
+fn a_standby_turns_a_stranger_away_without_waiting_for_the_body() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --store etcd");
+    for server in workspace.listing("pool").processes.iter().filter(|process| process.role == "server") {
+        // The answer is 503 while no server leads.
+        let status = wait_for("a leader's answer", || {
+            let began = std::time::Instant::now();
+            let (mut request, first) = open_request(&server.address, "/v1/jobs", "none", 2 << 20);
+            let status = if first == 100 { next_status(&mut request) } else { first };
+            assert!(
+                began.elapsed().as_secs() < 60,
+                "{} waited for the body until the request timed out",
+                server.id
+            );
+            (status != 503).then_some(status)
+        });
+        assert_eq!(status, 401);
+    }
 }

@@ -1,6 +1,6 @@
 //! Forwards requests to the leader, and confirms afterwards that it was still the leader.
 
-use axum::body::{Body, to_bytes};
+use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
@@ -44,9 +44,15 @@ pub(crate) async fn to_the_leader(
 
 async fn relay(http: &reqwest::Client, leader_url: &str, request: Request) -> Result<Response, ApiError> {
     let (parts, body) = request.into_parts();
-    let body = to_bytes(body, BODY_BYTES_MAX)
-        .await
-        .map_err(|error| ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, error))?;
+    if body.size_hint().lower() > BODY_BYTES_MAX as u64 {
+        return Err(ApiError::new(
+            StatusCode::PAYLOAD_TOO_LARGE,
+            format!("a body may have {BODY_BYTES_MAX} bytes"),
+        ));
+    }
+    // Only the leader can check the token, so the body is passed on as it comes, and never held here.
+    let body =
+        if body.is_end_stream() { "".into() } else { reqwest::Body::wrap_stream(body.into_data_stream()) };
     let mut url = safe_url(leader_url).map_err(ApiError::unavailable)?;
     url.set_path(parts.uri.path());
     url.set_query(parts.uri.query());
