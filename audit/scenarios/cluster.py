@@ -128,7 +128,13 @@ class Cluster:
                 ).pid
 
     def snapshot(self, name):
-        shutil.copytree(self.processes[name]["dir"], self.folder / name)
+        """A process that was told to stop still ends the call that it is in, which may remove a file."""
+
+        def copy_if_there(source, target):
+            with suppress(FileNotFoundError):
+                shutil.copy2(source, target)
+
+        shutil.copytree(self.processes[name]["dir"], self.folder / name, copy_function=copy_if_there)
 
     def replace_disk(self, name):
         """With its snapshot, or with an empty one if there is none."""
@@ -155,10 +161,11 @@ def brief(statuses):
     }
 
 
-def one_host(cluster, steps, *settings, job="short"):
+def one_host(cluster, steps, *settings, job="short", file=None):
     """The first digests of a job on one host, without faults."""
     flags = [f"--set={setting}" for setting in (f"data.path={cluster.pool}/data", *settings)]
-    command = [cluster.pool / "trimtab", "run", JOB_FILES[job], *flags, "--hosts=1", "--threads=2", "--json"]
+    file = file or JOB_FILES[job]
+    command = [cluster.pool / "trimtab", "run", file, *flags, "--hosts=1", "--threads=2", "--json"]
     folder = tempfile.mkdtemp(dir=cluster.folder)
     with subprocess.Popen(
         [*command, f"--dir={folder}"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
