@@ -4,14 +4,13 @@
 //! - It holds the hash of every other file, so its own hash is the data set's digest.
 //! - What format 2 added is left out where it is unused, so a data set of format 1 keeps its digest.
 
-use std::fs::File;
-use std::io::Read;
+use std::io::{ErrorKind, Read};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::Encoding;
-use crate::{DataError, SpecialTokens};
+use crate::{DataError, Opener, SpecialTokens};
 
 /// The tokenizer's file in a data set, in the format of Hugging Face's `tokenizers`.
 pub const TOKENIZER_FILE: &str = "tokenizer.json";
@@ -25,6 +24,8 @@ pub(crate) const SOURCES_MAX: usize = 1024;
 /// The fewest tokens that leave a held-out token and its successor.
 pub(crate) const SOURCE_TOKENS_MIN: u64 = 40;
 const SOURCE_TOKENS_MAX: u64 = 1 << 50;
+/// As for the files of a model folder.
+pub(crate) const TOKENIZER_BYTES_MAX: u64 = 100_000_000;
 pub(crate) const MANIFEST_BYTES_MAX: u64 = 1 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,14 +51,17 @@ pub(crate) struct SourceEntry {
 }
 
 impl Manifest {
-    pub fn read(folder: &Path) -> Result<Self, DataError> {
+    pub fn read(folder: &Path, opener: &Opener) -> Result<Self, DataError> {
         let path = folder.join(MANIFEST_FILE);
         if !path.is_file() {
             return Err(DataError::NotPrepared(folder.to_owned()));
         }
         let mut json = Vec::new();
-        let read = File::open(&path).and_then(|file| file.take(MANIFEST_BYTES_MAX).read_to_end(&mut json));
-        read.map_err(|error| DataError::damaged(&path, format!("cannot be read ({error})")))?;
+        let read = opener.open(&path).and_then(|file| file.take(MANIFEST_BYTES_MAX).read_to_end(&mut json));
+        read.map_err(|error| match error.kind() {
+            ErrorKind::NotFound => DataError::NotPrepared(folder.to_owned()),
+            _ => DataError::damaged(&path, format!("cannot be read ({error})")),
+        })?;
         Self::parse(&json, &path)
     }
 
@@ -111,6 +115,17 @@ impl Manifest {
 /// Names become file names and TOML keys, so they keep to what both take bare.
 pub(crate) fn is_source_name(name: &str) -> bool {
     (1..=64).contains(&name.len()) && name.bytes().all(|c| c.is_ascii_alphanumeric() || b"-_".contains(&c))
+}
+
+/// Fails unless a tokenizer of this size may be read into memory.
+pub(crate) fn check_tokenizer_size(path: &Path, bytes: u64) -> Result<(), DataError> {
+    if bytes <= TOKENIZER_BYTES_MAX {
+        return Ok(());
+    }
+    Err(DataError::bad_input(
+        path,
+        format!("has more than {TOKENIZER_BYTES_MAX} bytes; use a smaller tokenizer"),
+    ))
 }
 
 mod hex {
