@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use rustix::fs::{OFlags, fcntl_setfl};
 use tokio::time::timeout;
 
+use super::Identity;
 use super::synced::Synced;
 
 /// The alignment of direct I/O, both in memory and on disk.
@@ -83,6 +84,7 @@ pub struct LocalDisk {
     hung: Mutex<Weak<Progress>>,
     capacity_bytes: Option<u64>,
     release_thread_memory: fn(),
+    identity: Option<Arc<Identity>>,
 }
 
 impl LocalDisk {
@@ -94,6 +96,7 @@ impl LocalDisk {
             hung: Mutex::default(),
             capacity_bytes: None,
             release_thread_memory: || (),
+            identity: None,
         }
     }
 
@@ -105,6 +108,11 @@ impl LocalDisk {
     /// Has each thread call `release_thread_memory` when it has done an operation.
     pub fn with_release(self, release_thread_memory: fn()) -> Self {
         Self { release_thread_memory, ..self }
+    }
+
+    /// Lists nothing while the folder is somebody else's.
+    pub fn with_identity(self, identity: Arc<Identity>) -> Self {
+        Self { identity: Some(identity), ..self }
     }
 
     /// Runs `work`, which only reads.
@@ -265,8 +273,13 @@ impl Disk for LocalDisk {
     }
 
     async fn list(&self) -> io::Result<Vec<DiskEntry>> {
-        let synced = self.synced.clone();
-        self.look(move |folder, _| synced.list(folder)).await
+        let (synced, identity) = (self.synced.clone(), self.identity.clone());
+        self.look(move |folder, _| {
+            let entries = synced.list(folder)?;
+            identity.map_or(Ok(()), |identity| identity.check()).map_err(io::Error::other)?;
+            Ok(entries)
+        })
+        .await
     }
 
     async fn free_bytes(&self) -> io::Result<u64> {

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use trimtab_checkpoint::HostId;
+use trimtab_checkpoint::files::{Identity, IdentityError, Owner, SEAL_RENEWAL, pool_id};
 use trimtab_net::{Acceptor, Endpoint, Network, Secret, Tcp};
 
 use crate::launcher::failure::{BadInput, Failure, Outcome};
@@ -29,6 +30,9 @@ pub struct Daemon {
     /// A file with the secret that the pool's processes share; make one with `openssl rand -hex 32`
     #[arg(long, value_name = "FILE", env = "TRIMTAB_SECRET_FILE")]
     secret_file: PathBuf,
+    /// After a change of the secret, the id that the pool had before, which its folders still name
+    #[arg(long, value_name = "ID,...", value_delimiter = ',')]
+    former_pool: Vec<String>,
     /// Sign in with a cluster's folder, so that it runs one such process and `cluster down` finds it
     #[arg(long, value_name = "FOLDER", hide_short_help = true)]
     register: Option<PathBuf>,
@@ -51,6 +55,12 @@ impl Daemon {
             .transpose()?)
     }
 
+    /// Takes this process's folder, unless it is somebody else's.
+    pub fn claim_folder(&self, owner: Owner) -> Outcome<Arc<Identity>> {
+        let identity = Identity::claim(&self.dir, owner, pool_id(&self.secret()?), self.former_pool.clone());
+        identity.map(Arc::new).map_err(refusal)
+    }
+
     /// What no job may read. In a local cluster, that includes the other processes' folders.
     pub fn private_paths(&self) -> Vec<PathBuf> {
         let cluster = self.register.as_ref().and_then(|folder| folder.ancestors().nth(2));
@@ -58,10 +68,33 @@ impl Daemon {
     }
 
     pub fn endpoint(&self, encrypt: bool) -> Outcome<Endpoint> {
+        Ok(Endpoint::new(Arc::new(Tcp), self.secret()?, encrypt))
+    }
+
+    fn secret(&self) -> Outcome<Secret> {
         let read = || anyhow::Ok(fs::read_to_string(&self.secret_file)?.parse::<Secret>()?);
-        let secret =
-            read().with_context(|| format!("--secret-file {}", self.secret_file.display())).bad_input()?;
-        Ok(Endpoint::new(Arc::new(Tcp), secret, encrypt))
+        read().with_context(|| format!("--secret-file {}", self.secret_file.display())).bad_input()
+    }
+}
+
+/// Keeps renewing the folder's seal, and calls `while_unsealed` if there is none. Ends if the folder becomes somebody
+/// else's.
+pub async fn keep_folder(identity: Arc<Identity>, while_unsealed: impl AsyncFn()) -> Outcome {
+    loop {
+        let identity = identity.clone();
+        let is_sealed = tokio::task::spawn_blocking(move || identity.check().map(|()| identity.renew_seal()));
+        if !is_sealed.await?.map_err(refusal)? {
+            while_unsealed().await;
+        }
+        tokio::time::sleep(SEAL_RENEWAL).await;
+    }
+}
+
+/// A lock may be that of a process which is dying, so it is no reason to stop restarting this one.
+fn refusal(error: IdentityError) -> Failure {
+    match error {
+        IdentityError::OtherPool { .. } | IdentityError::OtherHost { .. } => Failure::BadInput(error.into()),
+        IdentityError::InUse(_) | IdentityError::Io(..) => error.into(),
     }
 }
 

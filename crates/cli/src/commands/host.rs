@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use anyhow::Context;
 use rustix::thread::{CpuSet, sched_setaffinity};
-use trimtab_checkpoint::files::{LocalDisk, Peer};
+use trimtab_checkpoint::files::{BlobStore, LocalDisk, Owner, Peer};
 use trimtab_host as host;
 use trimtab_host::{HostConfig, Machine, PythonConfig};
 use trimtab_protocol::HostInfo;
 
-use super::daemon::{Daemon, check_reachable, host_and_port, listen};
+use super::daemon::{Daemon, check_reachable, host_and_port, keep_folder, listen};
 use super::{block_on, job_process};
 use crate::launcher::cluster::{NamedPython, find_program};
 use crate::launcher::failure::{BadInput, Failure, Outcome};
@@ -102,6 +102,7 @@ async fn serve(args: Args) -> Outcome {
     check_reachable(args.advertise.as_ref().unwrap_or(&address), "--advertise")?;
     let endpoint = args.daemon.endpoint(args.encrypt)?;
     let claim = args.daemon.claim_id(&address)?;
+    let identity = args.daemon.claim_folder(Owner::Host(args.daemon.id()?))?;
     let acceptor = listen(&endpoint, &address).await?;
     let address = args.advertise.as_deref().unwrap_or(acceptor.address());
     if let Some(claim) = &claim {
@@ -121,12 +122,17 @@ async fn serve(args: Args) -> Outcome {
     let capacity_bytes = args.disk_mib.map(|mib| mib.saturating_mul(1 << 20));
     let job_program =
         Some(job_process::program(args.memory_bytes(), args.daemon.dir.clone(), capacity_bytes));
-    let disk = LocalDisk::new(args.daemon.dir).with_capacity(capacity_bytes);
+    let disk = LocalDisk::new(args.daemon.dir).with_capacity(capacity_bytes).with_identity(identity.clone());
     let disk = Arc::new(disk.with_release(memory::release_thread_memory));
+    let files = BlobStore::new(info.peer.id.clone(), disk.clone());
     let machine = Machine::REAL.with_nice(args.nice);
     let config = HostConfig { info, servers: args.servers, endpoint, disk, machine, python, job_program };
-    host::serve(config, acceptor).await;
-    Ok(())
+    // A listing syncs the files that a restore has put in the place of durable ones.
+    let sync = async || drop(files.listing(None).await);
+    tokio::select! {
+        () = host::serve(config, acceptor) => Ok(()),
+        outcome = keep_folder(identity, sync) => outcome,
+    }
 }
 
 fn pin(cores: &[usize]) -> Outcome {

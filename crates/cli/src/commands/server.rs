@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use tokio::sync::watch;
+use trimtab_checkpoint::files::{Identity, Owner};
 use trimtab_checkpoint::saved::history::SEAL_BYTES;
 use trimtab_coordinator as coordinator;
 use trimtab_coordinator::metastore::{Embedded, Etcd, EtcdMember, MetaStore};
@@ -13,7 +14,7 @@ use trimtab_coordinator::{CoordinatorConfig, FairShare, Role};
 use trimtab_net::Platform;
 use trimtab_pool::{ApiConfig, ServeError, TlsFiles, Token};
 
-use super::daemon::{Daemon, await_port, check_reachable, host_and_port, listen};
+use super::daemon::{Daemon, await_port, check_reachable, host_and_port, keep_folder, listen};
 use crate::launcher::cluster::{ApiTlsArgs, EtcdTlsArgs, Store};
 use crate::launcher::failure::{BadInput, Failure, Outcome};
 
@@ -81,7 +82,11 @@ async fn serve(args: Args) -> Outcome {
     let tls = tls_certificate.zip(tls_key).map(|(certificate, key)| TlsFiles { certificate, key, authority });
     let endpoint = args.daemon.endpoint(args.encrypt)?;
     let _claim = args.daemon.claim_id(advertised)?;
-    let store = open_store(&args)?;
+    let (store, identity) = open_store(&args).await?;
+    let keeper = async {
+        let Some(identity) = identity else { return std::future::pending().await };
+        keep_folder(identity, async || ()).await
+    };
     await_port(&args.api).await;
     let acceptor = listen(&endpoint, &args.listen).await?;
     let coordinator = CoordinatorConfig {
@@ -113,19 +118,24 @@ async fn serve(args: Args) -> Outcome {
             other => Ok(other?),
         },
         outcome = tokio::spawn(coordinator::serve(coordinator, acceptor, role)) => Ok(outcome?),
+        outcome = keeper => outcome,
     }
 }
 
-fn open_store(args: &Args) -> Outcome<Arc<dyn MetaStore>> {
+/// The store, and its folder if it is embedded.
+async fn open_store(args: &Args) -> Outcome<(Arc<dyn MetaStore>, Option<Arc<Identity>>)> {
     match &args.store {
-        Store::Embedded => Ok(Arc::new(Embedded::open(&args.daemon.dir)?)),
+        Store::Embedded => {
+            let identity = args.daemon.claim_folder(Owner::Store)?;
+            Ok((Arc::new(Embedded::open(&args.daemon.dir)?), Some(identity)))
+        }
         Store::Etcd => {
             Err(Failure::bad_input("--store needs etcd's URLs here; `trimtab etcd` runs a member"))
         }
         Store::Urls(urls) => {
             let tls = args.etcd_tls.files();
             let members = urls.iter().map(|url| EtcdMember::new(url, tls.as_ref())).collect::<Result<_, _>>();
-            Ok(Arc::new(Etcd::new(members.bad_input()?, &args.pool)))
+            Ok((Arc::new(Etcd::new(members.bad_input()?, &args.pool)), None))
         }
     }
 }

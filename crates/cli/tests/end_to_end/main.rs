@@ -5,6 +5,7 @@ mod budgets;
 mod cluster;
 mod confirmed_jobs;
 mod etcd;
+mod folders;
 mod fork;
 mod gradient_log;
 mod history;
